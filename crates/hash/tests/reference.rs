@@ -1,0 +1,96 @@
+//! Every supported kernel against `taceo-poseidon2`.
+
+use ark_bn254::Fr;
+use ark_ff::{BigInteger, Field, PrimeField};
+use forkwood_hash::{Bytes, Kernel, hash, is_canonical};
+
+fn bytes(x: Fr) -> Bytes {
+    x.into_bigint().to_bytes_be().try_into().unwrap()
+}
+
+fn modulus() -> Bytes {
+    Fr::MODULUS.to_bytes_be().try_into().unwrap()
+}
+
+fn reference(state: &[Bytes; 4]) -> [Bytes; 4] {
+    let state = state.map(|x| Fr::from_be_bytes_mod_order(&x));
+    taceo_poseidon2::bn254::t4::permutation(&state).map(bytes)
+}
+
+/// Canonical values from a fixed xorshift stream.
+fn random() -> impl FnMut() -> Bytes {
+    let mut x = 0x9e37_79b9_7f4a_7c15_u64;
+    move || {
+        let raw: [u8; 48] = std::array::from_fn(|_| {
+            x ^= x << 13;
+            x ^= x >> 7;
+            x ^= x << 17;
+            (x >> 32) as u8
+        });
+        bytes(Fr::from_be_bytes_mod_order(&raw))
+    }
+}
+
+fn kernels() -> impl Iterator<Item = Kernel> {
+    Kernel::ALL.into_iter().filter(|k| k.is_supported())
+}
+
+fn check(states: &[[Bytes; 4]]) {
+    let expected: Vec<_> = states.iter().map(reference).collect();
+    for kernel in kernels() {
+        let mut out = vec![[[0; 32]; 4]; states.len()];
+        kernel.permute_batch(states, &mut out);
+        for ((state, got), want) in states.iter().zip(&out).zip(&expected) {
+            assert_eq!(got, want, "{kernel:?} on {state:x?}");
+        }
+    }
+}
+
+#[test]
+fn random_states() {
+    let mut next = random();
+    check(&(0..100_000).map(|_| [next(), next(), next(), next()]).collect::<Vec<_>>());
+}
+
+#[test]
+fn every_combination_of_edge_values() {
+    let power = |bits: u64| Fr::from(2).pow([bits]);
+    let mut edges = [0, 1, -1, -2].map(|x| bytes(Fr::from(x))).to_vec();
+    edges.extend([52, 64, 104, 128, 156, 192, 208, 253].map(|n| bytes(power(n) - Fr::ONE)));
+    edges.extend([bytes(power(208)), bytes(power(253)), modulus(), [0xff; 32]]);
+    let n = edges.len();
+    let state = |i: usize| [0, 1, 2, 3].map(|place| edges[i / n.pow(place) % n]);
+    check(&(0..n.pow(4)).map(state).collect::<Vec<_>>());
+}
+
+fn check_hashes<const K: usize>() {
+    let mut next = random();
+    let sponge = |input: &[Bytes; K]| {
+        let mut state = [[0; 32], [0; 32], [0; 32], bytes(Fr::from((K as u128) << 64))];
+        state[..K].copy_from_slice(input);
+        reference(&state)[0]
+    };
+    for len in 0..=50 {
+        let inputs: Vec<[Bytes; K]> = (0..len).map(|_| std::array::from_fn(|_| next())).collect();
+        let expected: Vec<_> = inputs.iter().map(sponge).collect();
+        for kernel in kernels() {
+            let mut out = vec![[0; 32]; len];
+            kernel.hash_batch(&inputs, &mut out);
+            assert_eq!(out, expected, "{kernel:?}, {len} hashes of {K}");
+        }
+        assert_eq!(inputs.iter().map(hash).collect::<Vec<_>>(), expected);
+    }
+}
+
+#[test]
+fn hashes_at_every_batch_length() {
+    check_hashes::<1>();
+    check_hashes::<2>();
+    check_hashes::<3>();
+}
+
+#[test]
+fn canonical_means_below_the_modulus() {
+    assert!(is_canonical(&[0; 32]) && is_canonical(&bytes(-Fr::ONE)));
+    assert!(!is_canonical(&modulus()) && !is_canonical(&[0xff; 32]));
+}

@@ -1,0 +1,3 @@
+//! An embeddable store of Merkle state trees.
+
+pub mod record;

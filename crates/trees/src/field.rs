@@ -1,0 +1,128 @@
+//! Elements of the BN254 scalar field.
+
+use crate::{Code, Error, Result};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use std::{cmp::Ordering, fmt, str::FromStr};
+
+/// An integer below the field's modulus, held as 32 big-endian bytes.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct Field(pub(crate) [u8; 32]);
+
+impl Field {
+    pub const ZERO: Self = Self([0; 32]);
+
+    /// Refuses a value that is not below the modulus, since it would hash like a smaller one.
+    #[inline]
+    pub fn from_bytes(bytes: [u8; 32]) -> Result<Self> {
+        // The modulus starts with 0x30, so one byte settles nearly every case.
+        if bytes[0] < 0x30 || forkwood_hash::is_canonical(&bytes) {
+            Ok(Self(bytes))
+        } else {
+            Err(Code::InvalidArgument.because(format!("{} is outside the field", Self(bytes))))
+        }
+    }
+
+    /// For bytes that came from [`Field::to_bytes`] and have passed a checksum since.
+    #[inline]
+    pub const fn from_trusted_bytes(bytes: [u8; 32]) -> Self {
+        Self(bytes)
+    }
+
+    #[inline]
+    pub const fn to_bytes(self) -> [u8; 32] {
+        self.0
+    }
+
+    #[inline]
+    pub const fn as_bytes(&self) -> &[u8; 32] {
+        &self.0
+    }
+
+    #[inline]
+    pub fn is_zero(&self) -> bool {
+        *self == Self::ZERO
+    }
+
+    /// The `n`th 64-bit word, most significant first.
+    #[inline]
+    pub fn word(&self, n: usize) -> u64 {
+        u64::from_be_bytes(self.0.as_chunks().0[n])
+    }
+}
+
+impl Ord for Field {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let word = |n| self.word(n).cmp(&other.word(n));
+        word(0).then_with(|| word(1)).then_with(|| word(2)).then_with(|| word(3))
+    }
+}
+
+impl PartialOrd for Field {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl From<u64> for Field {
+    #[inline]
+    fn from(value: u64) -> Self {
+        let mut bytes = [0; 32];
+        bytes[24..].copy_from_slice(&value.to_be_bytes());
+        Self(bytes)
+    }
+}
+
+impl FromStr for Field {
+    type Err = Error;
+
+    /// Reads `0x` and 1 to 64 hex digits of either case.
+    fn from_str(text: &str) -> Result<Self> {
+        let malformed = || {
+            Code::InvalidArgument.because(format!("{text:.80?} is not 0x and 1 to 64 hex digits"))
+        };
+        let digits = text.strip_prefix("0x").filter(|d| (1..=64).contains(&d.len()));
+        let digits = digits.ok_or_else(malformed)?.as_bytes();
+        let (mut padded, mut bytes) = ([b'0'; 64], [0; 32]);
+        padded[64 - digits.len()..].copy_from_slice(digits);
+        hex::decode_to_slice(padded, &mut bytes).map_err(|_| malformed())?;
+        Self::from_bytes(bytes)
+    }
+}
+
+impl fmt::Display for Field {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let mut text = [b'0'; 66];
+        text[1] = b'x';
+        hex::encode_to_slice(self.0, &mut text[2..]).expect("64 digits hold 32 bytes");
+        f.write_str(str::from_utf8(&text).expect("hex digits are ASCII"))
+    }
+}
+
+impl fmt::Debug for Field {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+impl Serialize for Field {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            serializer.collect_str(self)
+        } else {
+            self.0.serialize(serializer)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Field {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let field = if deserializer.is_human_readable() {
+            String::deserialize(deserializer)?.parse()
+        } else {
+            Self::from_bytes(Deserialize::deserialize(deserializer)?)
+        };
+        field.map_err(|error| de::Error::custom(error.message))
+    }
+}

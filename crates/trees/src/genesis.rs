@@ -1,0 +1,169 @@
+//! The genesis file: which trees exist and what they hold at block 0.
+
+use crate::{Code, Field, Item, Leaf, LeafIndex, Result, TreeId};
+use serde::{Deserialize, Serialize};
+
+/// The most leaves that a tree of any height can store, since indices take five bytes on disk.
+pub const MAX_TREE_SIZE: u64 = 1 << 40;
+const MAX_PREFILL: u64 = 1 << 20;
+const MAX_TREES: usize = 16;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    pub name: String,
+    pub trees: Vec<TreeSpec>,
+    /// Generated leaves that block 0 holds after the prefill, for tests and benchmarks.
+    pub seed: Option<Seed>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Seed {
+    pub seed: u64,
+    /// Over all trees.
+    pub leaves: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TreeKind {
+    AppendOnly,
+    IndexedSet,
+    IndexedMap,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TreeSpec {
+    pub name: String,
+    pub kind: TreeKind,
+    pub height: u8,
+    /// Hashed in front of each node's children.
+    pub node_separator: Option<u64>,
+    /// Hashed in front of each indexed leaf's fields.
+    pub leaf_separator: Option<u64>,
+    /// The size at genesis. In an indexed tree leaf `i` has key `i`; otherwise it is zero.
+    #[serde(default)]
+    pub prefill: u64,
+    /// Items that take the last places of the prefill; in an indexed tree, sorted by key.
+    #[serde(default)]
+    pub leaves: Vec<Item>,
+}
+
+impl TreeKind {
+    #[inline]
+    pub fn is_indexed(self) -> bool {
+        self != Self::AppendOnly
+    }
+}
+
+impl Genesis {
+    pub const PROFILES: [&str; 2] = ["ledgerline", "aztec"];
+
+    /// A built-in genesis.
+    pub fn profile(name: &str) -> Result<Self> {
+        Self::from_toml(match name {
+            "ledgerline" => include_str!("../profiles/ledgerline.toml"),
+            "aztec" => include_str!("../profiles/aztec.toml"),
+            _ => return invalid(format!("profile {name:?} is not one of {:?}", Self::PROFILES)),
+        })
+    }
+
+    pub fn from_toml(text: &str) -> Result<Self> {
+        let genesis: Self = toml::from_str(text).or_else(|error| invalid(error.to_string()))?;
+        genesis.validate()?;
+        Ok(genesis)
+    }
+
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("a genesis holds only tables, lists, strings and integers")
+    }
+
+    pub fn validate(&self) -> Result<()> {
+        if !(1..=MAX_TREES).contains(&self.trees.len()) {
+            return invalid(format!("a genesis has 1 to {MAX_TREES} trees"));
+        }
+        for (id, tree) in self.iter() {
+            if self.tree_named(&tree.name)? != id {
+                return invalid(format!("two trees are named {:?}", tree.name));
+            }
+            if let Some(fault) = tree.fault() {
+                return invalid(format!("tree {:?}: {fault}", tree.name));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (TreeId, &TreeSpec)> {
+        self.trees.iter().enumerate().map(|(at, tree)| (TreeId(at as u8), tree))
+    }
+
+    pub fn tree(&self, id: TreeId) -> Result<&TreeSpec> {
+        self.trees.get(id.at()).map_or_else(|| invalid(format!("there is no tree {id}")), Ok)
+    }
+
+    pub fn tree_named(&self, name: &str) -> Result<TreeId> {
+        let found = self.iter().find(|(_, tree)| tree.name == name);
+        found.map_or_else(|| invalid(format!("there is no tree {name:?}")), |(id, _)| Ok(id))
+    }
+}
+
+impl Default for Genesis {
+    fn default() -> Self {
+        Self::profile("ledgerline").expect("the built-in profiles are tested")
+    }
+}
+
+impl TreeSpec {
+    /// The most leaves that the tree can hold.
+    pub fn capacity(&self) -> u64 {
+        MAX_TREE_SIZE.min(1 << self.height)
+    }
+
+    /// The leaves at genesis, linked if the tree is indexed.
+    pub fn prefilled_leaves(&self) -> Vec<Leaf> {
+        let implicit = 0..self.prefill - self.leaves.len() as u64;
+        let implicit = implicit.map(|i| Field::from(if self.kind.is_indexed() { i } else { 0 }));
+        let items = implicit.map(Item::from).chain(self.leaves.iter().copied());
+        let mut leaves: Vec<Leaf> = items.map(Leaf::from).collect();
+        if self.kind.is_indexed() {
+            for next in 1..leaves.len() {
+                leaves[next - 1].next_key = leaves[next].key;
+                leaves[next - 1].next_index = LeafIndex(next as u64);
+            }
+        }
+        leaves
+    }
+
+    fn fault(&self) -> Option<&'static str> {
+        let indexed = self.kind.is_indexed();
+        let linked_from_zero = |leaves: Vec<Leaf>| {
+            leaves[0].key.is_zero() && leaves.is_sorted_by(|a, b| a.key < b.key)
+        };
+        Some(if !(3..=52).contains(&self.height) {
+            "height must be 3 to 52"
+        } else if self.prefill > self.capacity().min(MAX_PREFILL) {
+            "prefill must be at most 2^height and at most 2^20"
+        } else if self.leaves.len() as u64 > self.prefill {
+            "prefill must be at least the number of leaves"
+        } else if indexed && self.prefill < 2 {
+            // Alone, the leaf of key 0 could not be told from padding.
+            "an indexed tree needs a prefill of at least 2"
+        } else if indexed && !linked_from_zero(self.prefilled_leaves()) {
+            "the prefilled keys must start at 0 and ascend"
+        } else if !indexed && self.leaf_separator.is_some() {
+            "an append-only tree does not hash its leaves, so it takes no leaf_separator"
+        } else if self.kind != TreeKind::IndexedMap
+            && self.leaves.iter().any(|l| !l.value.is_zero())
+        {
+            "only an indexed_map has values"
+        } else {
+            return None;
+        })
+    }
+}
+
+fn invalid<T>(message: String) -> Result<T> {
+    Err(Code::InvalidArgument.because(message))
+}

@@ -1,0 +1,120 @@
+//! How one tree hashes its leaves and nodes. Every call takes a batch, to fill the vector lanes.
+
+use crate::{Field, Leaf, TreeKind, TreeSpec};
+use forkwood_hash::{Bytes, Kernel};
+
+/// Hashes staged on the stack at a time: a whole number of the widest kernel's batches.
+const STAGED: usize = 64;
+
+#[derive(Clone, Debug)]
+pub struct TreeHasher {
+    kind: TreeKind,
+    node_separator: Option<Field>,
+    leaf_separator: Option<Field>,
+    /// The empty subtree of each level, up to the root's.
+    zeros: Vec<Field>,
+}
+
+impl TreeHasher {
+    pub fn new(spec: &TreeSpec) -> Self {
+        let mut hasher = Self {
+            kind: spec.kind,
+            node_separator: spec.node_separator.map(Field::from),
+            leaf_separator: spec.leaf_separator.map(Field::from),
+            zeros: vec![Field::ZERO],
+        };
+        for level in 0..spec.height {
+            let zero = hasher.zero(level);
+            hasher.zeros.push(hasher.node(zero, zero));
+        }
+        hasher
+    }
+
+    #[inline]
+    pub fn kind(&self) -> TreeKind {
+        self.kind
+    }
+
+    #[inline]
+    pub fn height(&self) -> u8 {
+        (self.zeros.len() - 1) as u8
+    }
+
+    /// The hash of an empty subtree whose root is at `level`. Leaves are level 0.
+    #[inline]
+    pub fn zero(&self, level: u8) -> Field {
+        self.zeros[level as usize]
+    }
+
+    pub fn node(&self, left: Field, right: Field) -> Field {
+        self.nodes(&[[left, right]])[0]
+    }
+
+    /// The parent of each pair of children.
+    pub fn nodes(&self, pairs: &[[Field; 2]]) -> Vec<Field> {
+        match self.node_separator {
+            None => sponge(pairs, |pair| *pair),
+            Some(separator) => sponge(pairs, |&[left, right]| [separator, left, right]),
+        }
+    }
+
+    /// [`TreeHasher::nodes`] for children at `level`, without hashing empty subtrees again.
+    pub fn nodes_above(&self, level: u8, pairs: &[[Field; 2]]) -> Vec<Field> {
+        let empty = [self.zero(level); 2];
+        skipping(pairs, &empty, self.zero(level + 1), |pairs| self.nodes(pairs))
+    }
+
+    pub fn leaves(&self, leaves: &[Leaf]) -> Vec<Field> {
+        let next = |leaf: &Leaf| Field::from(leaf.next_index.0);
+        skipping(leaves, &Leaf::EMPTY, Field::ZERO, |leaves| {
+            match (self.kind, self.leaf_separator) {
+                (TreeKind::AppendOnly, _) => leaves.iter().map(|leaf| leaf.key).collect(),
+                (TreeKind::IndexedSet, None) => sponge(leaves, |l| [l.key, l.next_key, next(l)]),
+                (TreeKind::IndexedSet, Some(separator)) => {
+                    sponge(leaves, |l| [separator, l.key, l.next_key, next(l)])
+                }
+                (TreeKind::IndexedMap, None) => {
+                    sponge(leaves, |l| [l.key, l.value, l.next_key, next(l)])
+                }
+                (TreeKind::IndexedMap, Some(separator)) => {
+                    sponge(leaves, |l| [separator, l.key, l.value, l.next_key, next(l)])
+                }
+            }
+        })
+    }
+
+    /// The ancestor at level `to` of the leftmost node at level `from`, when all else is empty.
+    pub fn lift(&self, node: Field, from: u8, to: u8) -> Field {
+        (from..to).fold(node, |node, level| self.node(node, self.zero(level)))
+    }
+}
+
+/// `hash` of the inputs, except that those equal to `empty` give `known` for free.
+fn skipping<T: Copy + PartialEq>(
+    inputs: &[T],
+    empty: &T,
+    known: Field,
+    hash: impl Fn(&[T]) -> Vec<Field>,
+) -> Vec<Field> {
+    if !inputs.contains(empty) {
+        return hash(inputs);
+    }
+    let filled: Vec<T> = inputs.iter().filter(|input| *input != empty).copied().collect();
+    let mut hashes = hash(&filled).into_iter();
+    let mut next = || hashes.next().expect("one hash for each filled input");
+    inputs.iter().map(|input| if input == empty { known } else { next() }).collect()
+}
+
+fn sponge<T, const K: usize>(inputs: &[T], fields: impl Fn(&T) -> [Field; K]) -> Vec<Field> {
+    let mut hashes = Vec::with_capacity(inputs.len());
+    let (mut staged, mut out): ([[Bytes; K]; STAGED], _) =
+        ([[[0; 32]; K]; STAGED], [[0; 32]; STAGED]);
+    for inputs in inputs.chunks(STAGED) {
+        for (staged, input) in staged.iter_mut().zip(inputs) {
+            *staged = fields(input).map(Field::to_bytes);
+        }
+        Kernel::Auto.hash_batch(&staged[..inputs.len()], &mut out[..inputs.len()]);
+        hashes.extend(out[..inputs.len()].iter().copied().map(Field));
+    }
+    hashes
+}

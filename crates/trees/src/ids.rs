@@ -1,0 +1,49 @@
+//! Newtypes that keep block numbers, heights, leaf indices and ids apart.
+
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+macro_rules! newtypes {
+    ($($(#[$doc:meta])* $name:ident($inner:ty) = $format:literal;)*) => {$(
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                write!(f, $format, self.0)
+            }
+        }
+    )*};
+}
+
+newtypes! {
+    /// Names one block for ever. Genesis is 0, and no number is reused after a rewind.
+    BlockNumber(u64) = "{}";
+    /// A block's distance from genesis. Rewinds give one height to several blocks.
+    Height(u64) = "{}";
+    /// A leaf's position in its tree.
+    LeafIndex(u64) = "{}";
+    /// A tree's position in the genesis file.
+    TreeId(u8) = "{}";
+    /// A random name for a fork.
+    ForkId(u128) = "{:032x}";
+    /// A random name for one attempt to commit or rewind, which gets one verdict.
+    AttemptId(u128) = "{:032x}";
+}
+
+impl TreeId {
+    // The positions in both built-in profiles.
+    pub const NOTES: Self = Self(0);
+    pub const NULLIFIERS: Self = Self(1);
+    pub const PUBLIC_DATA: Self = Self(2);
+    pub const MESSAGES: Self = Self(3);
+    pub const ARCHIVE: Self = Self(4);
+
+    /// For indexing lists that have one entry a tree.
+    #[inline]
+    pub const fn at(self) -> usize {
+        self.0 as usize
+    }
+}

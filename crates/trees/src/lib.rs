@@ -1,0 +1,24 @@
+//! Forkwood's vocabulary: trees, leaves, operations, answers, errors and proofs. No I/O.
+//!
+//! The store, the server and the clients all speak in these types, and a client can check a
+//! proof with this crate alone.
+
+mod block;
+mod error;
+mod field;
+mod genesis;
+mod hasher;
+mod ids;
+mod leaf;
+mod ops;
+mod proof;
+
+pub use block::{Header, MAX_METADATA_BYTES, TreeState};
+pub use error::{Code, Error, Result};
+pub use field::Field;
+pub use genesis::{Genesis, MAX_TREE_SIZE, Seed, TreeKind, TreeSpec};
+pub use hasher::TreeHasher;
+pub use ids::{AttemptId, BlockNumber, ForkId, Height, LeafIndex, TreeId};
+pub use leaf::{Item, Leaf};
+pub use ops::{Answer, BatchWitness, LowLeaf, Op, Read, SequentialWitness, WitnessKind, Write};
+pub use proof::Witness;

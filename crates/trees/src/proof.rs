@@ -1,0 +1,53 @@
+//! Checking membership and non-membership against a root, without a server.
+
+use crate::{Field, Leaf, LeafIndex, TreeHasher, TreeKind};
+use serde::{Deserialize, Serialize};
+
+/// A leaf, its index and its siblings from the leaf level up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witness {
+    pub index: LeafIndex,
+    pub leaf: Leaf,
+    pub path: Vec<Field>,
+}
+
+impl Witness {
+    /// What an insert reports where it has nothing to prove.
+    pub fn blank(height: u8) -> Self {
+        Self { index: LeafIndex(0), leaf: Leaf::EMPTY, path: vec![Field::ZERO; height as usize] }
+    }
+
+    /// Whether the tree with this root holds exactly this leaf at this index.
+    pub fn proves_leaf(&self, tree: &TreeHasher, root: Field) -> bool {
+        // Fields that the hash leaves out must be zero, or they could claim anything.
+        let all_hashed = match tree.kind() {
+            TreeKind::AppendOnly => self.leaf == Leaf { key: self.leaf.key, ..Leaf::EMPTY },
+            TreeKind::IndexedSet => self.leaf.value.is_zero(),
+            TreeKind::IndexedMap => true,
+        };
+        let fits = self.path.len() == tree.height() as usize && self.index.0 >> tree.height() == 0;
+        all_hashed && fits && self.root(tree) == root
+    }
+
+    /// Whether the tree holds `key` (in an append-only tree, that value). Padding proves nothing.
+    pub fn proves_membership(&self, tree: &TreeHasher, root: Field, key: Field) -> bool {
+        self.leaf.key == key && !self.leaf.is_empty() && self.proves_leaf(tree, root)
+    }
+
+    /// Whether the indexed tree lacks `key`, because this low leaf's link passes over it.
+    pub fn proves_non_membership(&self, tree: &TreeHasher, root: Field, key: Field) -> bool {
+        let passes_over = self.leaf.is_low_leaf_of(&key) && self.leaf.key != key;
+        tree.kind().is_indexed() && passes_over && self.proves_leaf(tree, root)
+    }
+
+    fn root(&self, tree: &TreeHasher) -> Field {
+        let leaf = tree.leaves(&[self.leaf])[0];
+        self.path.iter().enumerate().fold(leaf, |node, (level, &sibling)| {
+            if self.index.0 >> level & 1 == 0 {
+                tree.node(node, sibling)
+            } else {
+                tree.node(sibling, node)
+            }
+        })
+    }
+}
