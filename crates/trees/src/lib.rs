@@ -12,6 +12,7 @@ mod ids;
 mod leaf;
 mod ops;
 mod proof;
+pub mod seed;
 
 pub use block::{Header, MAX_METADATA_BYTES, TreeState};
 pub use error::{Code, Error, Result};
