@@ -1,0 +1,41 @@
+//! The `forkwood` command: a server, its operator's tools and a script runner in one binary.
+
+mod commands;
+mod logging;
+pub mod progress;
+
+use clap::Parser;
+use std::process::ExitCode;
+
+// Forks allocate and free on different threads, which the system allocator handles slowly.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A replicated database of Merkle state trees that many clients fork, change and commit at once
+#[derive(Parser)]
+#[command(name = "forkwood", version)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: commands::Command,
+    #[command(flatten)]
+    logging: logging::Args,
+}
+
+fn main() -> ExitCode {
+    match run(CommandLine::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(line: CommandLine) -> anyhow::Result<()> {
+    line.logging.start(line.command.default_log_filter())?;
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(line.command.run());
+    // A thread that waits for standard input must not hold the process open.
+    runtime.shutdown_background();
+    result
+}

@@ -1,0 +1,21 @@
+//! Progress bars for long work. They draw on standard error, and only if it is a terminal.
+
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use std::time::Duration;
+
+/// A bar that counts to `total` and clears itself when dropped.
+pub fn bar(label: &str, total: u64) -> ProgressBar {
+    styled(ProgressBar::new(total), label, "{msg} {wide_bar} {human_pos}/{human_len}, {eta} left")
+}
+
+/// For work of unknown length.
+pub fn spinner(label: &str) -> ProgressBar {
+    styled(ProgressBar::new_spinner(), label, "{spinner} {msg} ({elapsed})")
+}
+
+fn styled(bar: ProgressBar, label: &str, template: &str) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("the templates are literals above");
+    let bar = bar.with_style(style).with_message(label.to_owned());
+    bar.enable_steady_tick(Duration::from_millis(200));
+    bar.with_finish(ProgressFinish::AndClear)
+}
