@@ -1,0 +1,144 @@
+//! Operations on names: creating, opening, renaming and removing.
+
+use crate::{File, Simulator, at, sim::Change};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    sync::{Arc, OnceLock},
+};
+
+/// A handle to a disk, real by default. Clones share the latch of a failed sync.
+#[derive(Clone, Debug, Default)]
+pub struct Disk {
+    pub(crate) simulator: Option<Simulator>,
+    /// After a failed sync the kernel may have dropped the dirty pages and would report the
+    /// next sync as a success, so nothing more is written or synced through this handle.
+    failed_sync: Arc<OnceLock<String>>,
+}
+
+impl Disk {
+    pub(crate) fn simulated(simulator: Simulator) -> Self {
+        Self { simulator: Some(simulator), ..Self::default() }
+    }
+
+    /// The failed sync that has stopped all writing, if any.
+    pub fn failure(&self) -> Option<&str> {
+        self.failed_sync.get().map(String::as_str)
+    }
+
+    /// Creates a directory and its missing parents, durably.
+    pub fn create_dir(&self, path: &Path) -> io::Result<()> {
+        if !path.is_dir() {
+            if !parent(path).is_dir() {
+                self.create_dir(parent(path))?;
+            }
+            self.change(path, Change::CreateDir, || fs::create_dir_all(path))?;
+        }
+        self.sync_dir(parent(path))
+    }
+
+    /// Creates an empty file, or empties one. A new name is durable after [`Disk::sync_dir`].
+    pub fn create(&self, path: &Path) -> io::Result<File> {
+        let create = || read_write().create(true).truncate(true).open(path);
+        let file = self.change(path, Change::Create, create)?;
+        Ok(File::new(self, path, file))
+    }
+
+    /// Opens an existing file for reading and writing.
+    pub fn open(&self, path: &Path) -> io::Result<File> {
+        Ok(File::new(self, path, at(path, read_write().open(path))?))
+    }
+
+    pub fn read(&self, path: &Path) -> io::Result<Vec<u8>> {
+        at(path, fs::read(path))
+    }
+
+    /// The names in a directory, sorted.
+    pub fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
+        let name = |entry: fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
+        let names = fs::read_dir(dir).and_then(|dir| dir.map(|entry| entry.map(name)).collect());
+        let mut names: Vec<String> = at(dir, names)?;
+        names.sort();
+        Ok(names)
+    }
+
+    /// Renames a file or a directory. Durable after [`Disk::sync_dir`] of the new parent.
+    pub fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.change(from, Change::Rename { to }, || fs::rename(from, to))
+    }
+
+    /// Removes a file. Its open handles and mappings stay readable.
+    pub fn remove(&self, path: &Path) -> io::Result<()> {
+        self.change(path, Change::Remove, || fs::remove_file(path))
+    }
+
+    /// Removes a file, or a directory with all that it holds. A missing path is no error.
+    pub fn remove_all(&self, path: &Path) -> io::Result<()> {
+        match fs::symlink_metadata(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            Ok(found) if found.is_dir() => {
+                self.change(path, Change::Remove, || fs::remove_dir_all(path))
+            }
+            _ => self.remove(path),
+        }
+    }
+
+    pub fn sync_dir(&self, path: &Path) -> io::Result<()> {
+        let dir = at(path, fs::File::open(path))?;
+        self.sync(path, Change::SyncDir, || dir.sync_all())
+    }
+
+    /// Replaces a small file durably. A crash leaves the old content or the new.
+    pub fn write_atomic(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        let mut staged = PathBuf::from(path).into_os_string();
+        staged.push(".tmp");
+        let file = self.create(staged.as_ref())?;
+        file.write_at(bytes, 0)?;
+        file.sync()?;
+        self.rename(staged.as_ref(), path)?;
+        self.sync_dir(parent(path))
+    }
+
+    /// The one way to change the disk, so that the latch and the simulator see every change.
+    pub(crate) fn change<T>(
+        &self,
+        path: &Path,
+        change: Change,
+        real: impl FnOnce() -> io::Result<T>,
+    ) -> io::Result<T> {
+        let result = match (self.failure(), &self.simulator) {
+            (Some(failure), _) => {
+                Err(io::Error::other(format!("no writes follow a failed sync ({failure})")))
+            }
+            (None, Some(simulator)) => simulator.record(path, change, real),
+            (None, None) => real(),
+        };
+        at(path, result)
+    }
+
+    pub(crate) fn sync(
+        &self,
+        path: &Path,
+        change: Change,
+        real: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        // The simulator keeps its own account of what is durable, so a real sync is wasted.
+        let real = || if self.simulator.is_some() { Ok(()) } else { real() };
+        self.change(path, change, real).inspect_err(|error| {
+            self.failed_sync.get_or_init(|| error.to_string());
+        })
+    }
+}
+
+fn read_write() -> fs::OpenOptions {
+    let mut options = fs::OpenOptions::new();
+    options.read(true).write(true);
+    options
+}
+
+pub(crate) fn parent(path: &Path) -> &Path {
+    match path.parent() {
+        Some(parent) if parent.as_os_str().is_empty() => Path::new("."),
+        parent => parent.unwrap_or(path),
+    }
+}

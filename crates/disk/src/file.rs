@@ -1,0 +1,64 @@
+//! An open file, read and written by offset.
+
+use crate::{Disk, Map, at, sim::Change};
+use std::{
+    fs, io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+#[derive(Debug)]
+pub struct File {
+    disk: Disk,
+    path: PathBuf,
+    file: fs::File,
+    /// The simulator's name for the file, which outlives renames.
+    inode: Option<usize>,
+}
+
+impl File {
+    pub(crate) fn new(disk: &Disk, path: &Path, file: fs::File) -> Self {
+        let inode = disk.simulator.as_ref().and_then(|simulator| simulator.inode(path));
+        Self { disk: disk.clone(), path: path.into(), file, inode }
+    }
+
+    /// The path that the file was opened by.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Writes all of `bytes`. After an error, any part of them may have been written.
+    pub fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let change = Change::Write { inode: self.inode, offset, bytes };
+        self.disk.change(&self.path, change, || self.file.write_all_at(bytes, offset))
+    }
+
+    /// Fills all of `bytes`.
+    pub fn read_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+        at(&self.path, self.file.read_exact_at(bytes, offset))
+    }
+
+    pub fn len(&self) -> io::Result<u64> {
+        Ok(at(&self.path, self.file.metadata())?.len())
+    }
+
+    pub fn is_empty(&self) -> io::Result<bool> {
+        Ok(self.len()? == 0)
+    }
+
+    pub fn set_len(&self, len: u64) -> io::Result<()> {
+        let change = Change::SetLen { inode: self.inode, len };
+        self.disk.change(&self.path, change, || self.file.set_len(len))
+    }
+
+    /// Makes the content and the length durable. A failure latches: see [`Disk::failure`].
+    pub fn sync(&self) -> io::Result<()> {
+        self.disk.sync(&self.path, Change::Sync { inode: self.inode }, || self.file.sync_data())
+    }
+
+    /// Maps the file at its present length. Later writes show through. The file must not be
+    /// shortened while the mapping lives.
+    pub fn map(&self) -> io::Result<Map> {
+        at(&self.path, Map::new(&self.file))
+    }
+}

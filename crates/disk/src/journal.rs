@@ -1,0 +1,134 @@
+//! An append-only file of checksummed records.
+//!
+//! A crash may tear any record appended since the last sync, not just the last one. To tell that
+//! from damage, the header holds a length that is known to be synced. It is written after each
+//! sync, so it may lag but never leads.
+
+use crate::{Disk, File, at, disk::parent};
+use std::{io, path::Path};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Magic, version, synced length, checksum.
+const HEADER_BYTES: usize = 8 + 4 + 8 + 8;
+/// Length and checksum, in front of each record.
+const FRAME_BYTES: usize = 4 + 8;
+
+#[derive(Debug)]
+pub struct Journal {
+    file: File,
+    magic: [u8; 8],
+    version: u32,
+    len: u64,
+    synced_len: u64,
+    /// A failed append may have left bytes past `len`.
+    ragged: bool,
+}
+
+impl Journal {
+    /// Opens or creates a journal, and returns its records, which are all durable by then.
+    /// Drops a torn tail. Other damage is [`io::ErrorKind::InvalidData`], and another version is
+    /// [`io::ErrorKind::Unsupported`].
+    pub fn open(
+        disk: &Disk,
+        path: &Path,
+        magic: [u8; 8],
+        version: u32,
+    ) -> io::Result<(Self, Vec<Vec<u8>>)> {
+        if !at(path, path.try_exists())? {
+            disk.write_atomic(path, &header(magic, version, HEADER_BYTES as u64))?;
+        }
+        let (records, len) = at(path, parse(&disk.read(path)?, magic, version))?;
+        let file = disk.open(path)?;
+        let mut journal = Self { file, magic, version, len, synced_len: 0, ragged: true };
+        // The process that wrote the records, or the name, may have died before syncing them.
+        journal.sync()?;
+        disk.sync_dir(parent(path))?;
+        Ok((journal, records))
+    }
+
+    /// The records that [`Journal::open`] would return, without changing the file.
+    pub fn read(
+        disk: &Disk,
+        path: &Path,
+        magic: [u8; 8],
+        version: u32,
+    ) -> io::Result<Vec<Vec<u8>>> {
+        Ok(at(path, parse(&disk.read(path)?, magic, version))?.0)
+    }
+
+    /// Durable after [`Journal::sync`]. After an error the journal may be appended to again.
+    pub fn append(&mut self, record: &[u8]) -> io::Result<()> {
+        let len = u32::try_from(record.len()).map_err(|_| io::ErrorKind::FileTooLarge)?;
+        self.trim()?;
+        let checksum = xxh3_64_with_seed(record, self.len);
+        let framed = [&len.to_le_bytes()[..], &checksum.to_le_bytes(), record].concat();
+        self.file.write_at(&framed, self.len).inspect_err(|_| self.ragged = true)?;
+        self.len += framed.len() as u64;
+        Ok(())
+    }
+
+    pub fn sync(&mut self) -> io::Result<()> {
+        if self.synced_len != self.len {
+            self.trim()?;
+            self.file.sync()?;
+            self.file.write_at(&header(self.magic, self.version, self.len), 0)?;
+            self.synced_len = self.len;
+        }
+        Ok(())
+    }
+
+    /// The length of the file.
+    pub fn bytes(&self) -> u64 {
+        self.len
+    }
+
+    /// Cuts off a torn tail durably, lest whole records in it come back behind newer ones.
+    fn trim(&mut self) -> io::Result<()> {
+        if self.ragged {
+            self.file.set_len(self.len)?;
+            self.file.sync()?;
+            self.ragged = false;
+        }
+        Ok(())
+    }
+}
+
+fn header(magic: [u8; 8], version: u32, synced_len: u64) -> Vec<u8> {
+    let mut header = [&magic[..], &version.to_le_bytes(), &synced_len.to_le_bytes()].concat();
+    header.extend(xxh3_64_with_seed(&header, 0).to_le_bytes());
+    header
+}
+
+/// The whole records, and the offset at which they end.
+fn parse(bytes: &[u8], magic: [u8; 8], version: u32) -> io::Result<(Vec<Vec<u8>>, u64)> {
+    let damaged = |what: String| io::Error::new(io::ErrorKind::InvalidData, what);
+    let (found_version, synced_len) =
+        parse_header(bytes, magic).ok_or_else(|| damaged("the header is damaged".into()))?;
+    if found_version != version {
+        let message = format!("format version {found_version}, but this build reads {version}");
+        return Err(io::Error::new(io::ErrorKind::Unsupported, message));
+    }
+    let (mut records, mut offset) = (Vec::new(), HEADER_BYTES);
+    while let Some(record) = parse_record(bytes, offset) {
+        offset += FRAME_BYTES + record.len();
+        records.push(record.to_vec());
+    }
+    if (offset as u64) < synced_len {
+        return Err(damaged(format!("the synced record at byte {offset} is damaged")));
+    }
+    Ok((records, offset as u64))
+}
+
+fn parse_header(bytes: &[u8], magic: [u8; 8]) -> Option<(u32, u64)> {
+    let found = bytes.get(..HEADER_BYTES)?;
+    let version = u32::from_le_bytes(*found[8..].first_chunk()?);
+    let synced_len = u64::from_le_bytes(*found[12..].first_chunk()?);
+    (found == header(magic, version, synced_len)).then_some((version, synced_len))
+}
+
+fn parse_record(bytes: &[u8], offset: usize) -> Option<&[u8]> {
+    let (len, rest) = bytes[offset..].split_first_chunk()?;
+    let (checksum, rest) = rest.split_first_chunk()?;
+    let record = rest.get(..u32::from_le_bytes(*len) as usize)?;
+    (xxh3_64_with_seed(record, offset as u64).to_le_bytes() == *checksum).then_some(record)
+}

@@ -1,0 +1,26 @@
+//! Every file write of the store and the Raft log, on a real disk or a simulated one.
+//!
+//! What is assumed of a disk: a write is durable once its file is synced, a name once its
+//! directory is, and a 512-byte sector is written whole or not at all. Until the sync, writes
+//! may be lost, reordered or torn between sectors. [`Simulator`] does all of that.
+
+mod disk;
+mod file;
+mod journal;
+mod map;
+mod prefetch;
+mod sim;
+
+pub use disk::Disk;
+pub use file::File;
+pub use journal::Journal;
+pub use map::{Map, PAGE_BYTES};
+pub use prefetch::Prefetch;
+pub use sim::Simulator;
+
+use std::{io, path::Path};
+
+/// Names the path in an error.
+fn at<T>(path: &Path, result: io::Result<T>) -> io::Result<T> {
+    result.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+}

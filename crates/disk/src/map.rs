@@ -1,0 +1,139 @@
+//! A read-only file mapping that knows which of its pages are in memory.
+#![allow(unsafe_code)]
+
+use memmap2::{Advice, Mmap};
+use std::{
+    fs, io,
+    ops::{Deref, Range},
+    sync::{
+        Arc,
+        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
+    },
+};
+
+/// The unit in which files are laid out and residency is tracked.
+pub const PAGE_BYTES: usize = 4096;
+/// Pages asked about in one system call and remembered in one word.
+const SPAN_PAGES: usize = 32;
+const SPAN_BYTES: usize = SPAN_PAGES * PAGE_BYTES;
+/// How long the kernel's word that a page is in memory is believed. It holds for less time
+/// while the mapping is meeting cold pages, since pages are then being evicted too.
+const CALM_TRUST_S: u32 = 64;
+const PRESSED_TRUST_S: u32 = 2;
+
+/// Clones share the mapping. Touching a cold page blocks: see [`crate::Prefetch`].
+#[derive(Clone, Debug)]
+pub struct Map(Arc<Mapping>);
+
+#[derive(Debug)]
+struct Mapping {
+    bytes: Mmap,
+    /// For each span: the second at which it was checked, then one bit a resident page.
+    spans: Box<[AtomicU64]>,
+    pressed_until_s: AtomicU32,
+}
+
+impl Map {
+    pub(crate) fn new(file: &fs::File) -> io::Result<Self> {
+        // SAFETY: a store's files belong to one process, which never shortens a mapped one.
+        // Bytes that are overwritten in place are plain data behind a checksum, and a reader
+        // that raced with such a write discards what it read.
+        let bytes = unsafe { Mmap::map(file) }?;
+        let spans = (0..bytes.len().div_ceil(SPAN_BYTES)).map(|_| AtomicU64::new(0)).collect();
+        Ok(Self(Arc::new(Mapping { bytes, spans, pressed_until_s: AtomicU32::new(0) })))
+    }
+
+    /// Turns off read-ahead, for a file that is read at scattered places.
+    pub fn scattered(self) -> Self {
+        // Advice only affects speed.
+        let _ = self.0.bytes.advise(Advice::Random);
+        self
+    }
+
+    /// Starts the byte's way from memory to the processor's cache. Never faults.
+    #[inline]
+    pub(crate) fn hint(&self, offset: usize) {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: a prefetch is only a hint, and is allowed for any address.
+        unsafe {
+            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+            _mm_prefetch::<_MM_HINT_T0>(self.as_ptr().wrapping_add(offset).cast());
+        }
+        #[cfg(not(target_arch = "x86_64"))]
+        let _ = offset;
+    }
+
+    /// Whether the page was in memory a moment ago. Mostly one load and no system call.
+    #[inline]
+    pub(crate) fn is_warm(&self, page: usize, now_s: u32) -> bool {
+        let word = self.0.spans[page / SPAN_PAGES].load(Relaxed);
+        let pressed = now_s < self.0.pressed_until_s.load(Relaxed);
+        let trust_s = if pressed { PRESSED_TRUST_S } else { CALM_TRUST_S };
+        let fresh = now_s.saturating_sub((word >> 32) as u32) < trust_s;
+        (fresh && word >> (page % SPAN_PAGES) & 1 == 1) || self.ask_kernel(page, now_s)
+    }
+
+    #[cold]
+    fn ask_kernel(&self, page: usize, now_s: u32) -> bool {
+        let span = page / SPAN_PAGES;
+        let bytes = &self[span * SPAN_BYTES..self.len().min((span + 1) * SPAN_BYTES)];
+        let mut resident = [0_u8; SPAN_PAGES];
+        // SAFETY: the range lies inside the mapping, and no system has pages below 4 KiB, so
+        // `resident` has room for the answer. On failure it stays zero, which means cold.
+        let system_page_bytes = unsafe {
+            libc::mincore(bytes.as_ptr() as _, bytes.len(), resident.as_mut_ptr().cast());
+            libc::sysconf(libc::_SC_PAGESIZE) as usize
+        };
+        let bit = |page| u64::from(resident[page * PAGE_BYTES / system_page_bytes] & 1) << page;
+        let bits: u64 = (0..SPAN_PAGES).map(bit).sum();
+        self.0.spans[span].store(u64::from(now_s) << 32 | bits, Relaxed);
+        let warm = bits >> (page % SPAN_PAGES) & 1 == 1;
+        if !warm {
+            self.0.pressed_until_s.store(now_s + CALM_TRUST_S, Relaxed);
+        }
+        warm
+    }
+
+    /// Queues a read of the pages without waiting for it.
+    pub(crate) fn request(&self, pages: &Range<usize>) {
+        let bytes = self.bytes_of(pages);
+        // If this fails, `load` reads the pages by itself.
+        let _ = self.0.bytes.advise_range(Advice::WillNeed, bytes.start, bytes.len());
+    }
+
+    /// Waits until the pages are in memory. An unreadable one is an error, not a signal.
+    pub(crate) fn load(&self, pages: &Range<usize>) -> io::Result<()> {
+        let bytes = self.bytes_of(pages);
+        #[cfg(target_os = "linux")]
+        match self.0.bytes.advise_range(Advice::PopulateRead, bytes.start, bytes.len()) {
+            // Kernels before 5.14 lack this advice.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
+            result => return result,
+        }
+        bytes.step_by(PAGE_BYTES).for_each(|offset| _ = std::hint::black_box(self[offset]));
+        Ok(())
+    }
+
+    pub(crate) fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
+    fn bytes_of(&self, pages: &Range<usize>) -> Range<usize> {
+        pages.start * PAGE_BYTES..self.len().min(pages.end * PAGE_BYTES)
+    }
+}
+
+impl Deref for Map {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        &self.0.bytes
+    }
+}
+
+impl AsRef<[u8]> for Map {
+    fn as_ref(&self) -> &[u8] {
+        self
+    }
+}

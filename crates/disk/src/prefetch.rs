@@ -1,0 +1,83 @@
+//! Brings the mapped pages that a batch of reads needs into memory, all at once.
+
+use crate::{Map, PAGE_BYTES};
+use std::{io, ops::Range, sync::LazyLock, time::Instant};
+
+/// Reads that one batch keeps in the disk's queue, so that another's wait behind few.
+const READS_IN_FLIGHT: usize = 128;
+/// The kernel cuts a longer request short.
+const MAX_READ_PAGES: usize = 32;
+const CACHE_LINE_BYTES: usize = 64;
+const HINTED_BYTES: usize = 2 * CACHE_LINE_BYTES;
+
+static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+/// Name every range with [`Prefetch::want`], wait once, then read the mappings directly.
+/// When all is warm this costs no system call, allocation or change of thread.
+pub struct Prefetch {
+    now_s: u32,
+    cold: Vec<(Map, Range<usize>)>,
+}
+
+impl Prefetch {
+    #[inline]
+    pub fn new() -> Self {
+        Self { now_s: EPOCH.elapsed().as_secs() as u32, cold: Vec::new() }
+    }
+
+    /// Bytes past the end of the mapping are left out.
+    #[inline]
+    pub fn want(&mut self, map: &Map, bytes: Range<usize>) {
+        let end = bytes.end.min(map.len());
+        if bytes.start >= end {
+            return;
+        }
+        for offset in (bytes.start..end.min(bytes.start + HINTED_BYTES)).step_by(CACHE_LINE_BYTES) {
+            map.hint(offset);
+        }
+        for page in bytes.start / PAGE_BYTES..end.div_ceil(PAGE_BYTES) {
+            if !map.is_warm(page, self.now_s) {
+                self.add_cold(map, page);
+            }
+        }
+    }
+
+    fn add_cold(&mut self, map: &Map, page: usize) {
+        match self.cold.last_mut().filter(|(last, _)| last.is(map)) {
+            Some((_, pages)) if pages.contains(&page) => {}
+            Some((_, pages)) if pages.end == page && pages.len() < MAX_READ_PAGES => pages.end += 1,
+            _ => self.cold.push((map.clone(), page..page + 1)),
+        }
+    }
+
+    #[inline]
+    pub fn is_warm(&self) -> bool {
+        self.cold.is_empty()
+    }
+
+    /// Waits on tokio's blocking threads, or on this one if there is no runtime.
+    #[inline]
+    pub async fn wait(self) -> io::Result<()> {
+        if self.is_warm() {
+            return Ok(());
+        }
+        match tokio::runtime::Handle::try_current() {
+            Ok(runtime) => runtime.spawn_blocking(|| self.wait_blocking()).await?,
+            Err(_) => self.wait_blocking(),
+        }
+    }
+
+    pub fn wait_blocking(self) -> io::Result<()> {
+        for reads in self.cold.chunks(READS_IN_FLIGHT) {
+            reads.iter().for_each(|(map, pages)| map.request(pages));
+            reads.iter().try_for_each(|(map, pages)| map.load(pages))?;
+        }
+        Ok(())
+    }
+}
+
+impl Default for Prefetch {
+    fn default() -> Self {
+        Self::new()
+    }
+}

@@ -1,0 +1,210 @@
+//! A disk that fails on request and shows what a power cut could leave.
+//!
+//! The files are real, so reads and mappings work as ever. Beside them the simulator keeps, in
+//! memory, what is durable and what has only been written.
+
+mod inode;
+
+use crate::{Disk, disk::parent};
+use inode::{Inode, Pending};
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use std::{
+    collections::BTreeMap,
+    fmt, fs, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+/// A call that changes the disk.
+#[derive(Clone, Copy)]
+pub(crate) enum Change<'a> {
+    CreateDir,
+    Create,
+    Rename { to: &'a Path },
+    Remove,
+    SyncDir,
+    Write { inode: Option<usize>, offset: u64, bytes: &'a [u8] },
+    SetLen { inode: Option<usize>, len: u64 },
+    Sync { inode: Option<usize> },
+}
+
+/// Watches one directory tree. Clones share the state.
+#[derive(Clone)]
+pub struct Simulator(Arc<Mutex<State>>);
+
+struct State {
+    root: PathBuf,
+    /// The first is the root directory.
+    inodes: Vec<Inode>,
+    calls: u64,
+    power_cut_at: u64,
+    failing_call: Option<u64>,
+    failing_sync: bool,
+    full: bool,
+}
+
+impl Simulator {
+    /// Watches the directory `root`, whose present content counts as durable.
+    pub fn new(root: &Path) -> io::Result<Self> {
+        let mut inodes = Vec::new();
+        Inode::load(root, &mut inodes)?;
+        Ok(Self(Arc::new(Mutex::new(State {
+            root: root.into(),
+            inodes,
+            calls: 0,
+            power_cut_at: u64::MAX,
+            failing_call: None,
+            failing_sync: false,
+            full: false,
+        }))))
+    }
+
+    /// A handle such as a newly started process has: no failed sync is latched in it.
+    pub fn disk(&self) -> Disk {
+        Disk::simulated(self.clone())
+    }
+
+    /// The writes, syncs and changes of names so far.
+    pub fn calls(&self) -> u64 {
+        self.0.lock().calls
+    }
+
+    /// Lets `calls` more calls through. All later ones fail and change nothing.
+    pub fn cut_power_after(&self, calls: u64) {
+        let mut state = self.0.lock();
+        state.power_cut_at = state.calls + calls;
+    }
+
+    /// Lets `calls` more calls through, then fails one.
+    pub fn fail_after(&self, calls: u64) {
+        let mut state = self.0.lock();
+        state.failing_call = Some(state.calls + calls);
+    }
+
+    /// Fails the next sync of a file, and forgets its unsynced writes, as Linux does.
+    pub fn fail_next_sync(&self) {
+        self.0.lock().failing_sync = true;
+    }
+
+    /// While the disk is full, no file or directory can be made and no file can grow.
+    pub fn set_full(&self, full: bool) {
+        self.0.lock().full = full;
+    }
+
+    /// Writes to the directory `to` what a power cut at this moment could leave: all that was
+    /// synced, and a seeded choice of the other sectors, lengths and names.
+    pub fn crash_image(&self, to: &Path, seed: u64) -> io::Result<()> {
+        let mut random = StdRng::seed_from_u64(seed);
+        let survival = [0.0, 0.1, 0.5, 0.5, 0.9, 1.0][random.random_range(0..6)];
+        let inodes = &self.0.lock().inodes;
+        inodes[0].write_image(to, inodes, &mut || random.random_bool(survival))
+    }
+
+    pub(crate) fn inode(&self, path: &Path) -> Option<usize> {
+        self.0.lock().resolve(path)
+    }
+
+    pub(crate) fn record<T>(
+        &self,
+        path: &Path,
+        change: Change,
+        real: impl FnOnce() -> io::Result<T>,
+    ) -> io::Result<T> {
+        // Held over the real call, so that the account has the same order as the files.
+        let mut state = self.0.lock();
+        state.admit(change)?;
+        let result = real()?;
+        state.note(path, change);
+        Ok(result)
+    }
+}
+
+impl State {
+    fn admit(&mut self, change: Change) -> io::Result<()> {
+        let call = self.calls;
+        self.calls += 1;
+        if call >= self.power_cut_at {
+            return Err(io::Error::other("simulated power cut"));
+        }
+        let mut fails = self.failing_call == Some(call);
+        let grows = match change {
+            Change::Create | Change::CreateDir => true,
+            Change::Write { inode: Some(inode), offset, bytes } => {
+                offset + bytes.len() as u64 > self.inodes[inode].len
+            }
+            Change::SetLen { inode: Some(inode), len } => len > self.inodes[inode].len,
+            Change::Sync { inode: Some(inode) } => {
+                fails |= std::mem::take(&mut self.failing_sync);
+                if fails {
+                    self.inodes[inode].pending.clear();
+                }
+                false
+            }
+            _ => false,
+        };
+        match (fails, grows && self.full) {
+            (true, _) => Err(io::Error::other("simulated disk failure")),
+            (_, true) => Err(io::ErrorKind::StorageFull.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Does nothing for a path outside the root.
+    fn note(&mut self, path: &Path, change: Change) -> Option<()> {
+        match change {
+            Change::Create | Change::CreateDir => match self.resolve(path) {
+                Some(inode) => self.inodes[inode].push(Pending::SetLen(0)),
+                None => {
+                    self.inodes.push(Inode::empty(matches!(change, Change::CreateDir)));
+                    self.name(&[(path, Some(self.inodes.len() - 1))])?;
+                }
+            },
+            Change::Rename { to } if parent(to) == parent(path) => {
+                self.name(&[(path, None), (to, self.resolve(path))])?;
+            }
+            Change::Rename { to } => {
+                self.name(&[(to, self.resolve(path))])?;
+                self.name(&[(path, None)])?;
+            }
+            Change::Remove => self.name(&[(path, None)])?,
+            Change::SyncDir => {
+                let inode = self.resolve(path)?;
+                self.inodes[inode].sync();
+            }
+            Change::Write { inode, offset, bytes } => {
+                self.inodes[inode?].push(Pending::Write(offset, bytes.to_vec()));
+            }
+            Change::SetLen { inode, len } => self.inodes[inode?].push(Pending::SetLen(len)),
+            Change::Sync { inode } => self.inodes[inode?].sync(),
+        }
+        Some(())
+    }
+
+    /// Changes names of one directory, all or none.
+    fn name(&mut self, changes: &[(&Path, Option<usize>)]) -> Option<()> {
+        let dir = self.resolve(parent(changes[0].0))?;
+        let named = |&(path, inode): &(&Path, _)| Some((path.file_name()?.into(), inode));
+        let names: BTreeMap<_, _> = changes.iter().map(named).collect::<Option<_>>()?;
+        self.inodes[dir].push(Pending::Names(names));
+        Some(())
+    }
+
+    fn resolve(&self, path: &Path) -> Option<usize> {
+        let mut names = path.strip_prefix(&self.root).ok()?.iter();
+        names.try_fold(0, |dir: usize, name| self.inodes[dir].names.get(name).copied())
+    }
+}
+
+impl fmt::Debug for Simulator {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("Simulator")
+    }
+}
+
+/// The entries of a real directory, in a fixed order.
+fn entries(dir: &Path) -> io::Result<Vec<fs::DirEntry>> {
+    let mut entries: Vec<_> = fs::read_dir(dir)?.collect::<Result<_, _>>()?;
+    entries.sort_by_key(fs::DirEntry::file_name);
+    Ok(entries)
+}

@@ -1,0 +1,80 @@
+//! A journal keeps every synced record through power cuts, and reports damage.
+
+use forkwood_disk::{Disk, Journal, Simulator};
+use std::{fs, io, path::Path};
+use tempfile::tempdir;
+
+fn open(disk: &Disk, dir: &Path) -> io::Result<(Journal, Vec<Vec<u8>>)> {
+    Journal::open(disk, &dir.join("journal"), *b"test-log", 1)
+}
+
+fn record(number: usize) -> Vec<u8> {
+    vec![number as u8; number * 331 % 1500]
+}
+
+#[test]
+fn a_power_cut_leaves_a_prefix_with_every_synced_record() {
+    for seed in 0..400 {
+        let (dir, image) = (tempdir().unwrap(), tempdir().unwrap());
+        let simulator = Simulator::new(dir.path()).unwrap();
+        simulator.cut_power_after(seed % 50);
+        let mut synced = 0;
+        let mut run = || -> io::Result<()> {
+            let (mut journal, _) = open(&simulator.disk(), dir.path())?;
+            for number in 0.. {
+                journal.append(&record(number))?;
+                if number % 4 == 3 {
+                    journal.sync()?;
+                    synced = number + 1;
+                }
+            }
+            Ok(())
+        };
+        assert!(run().is_err());
+        simulator.crash_image(image.path(), seed).unwrap();
+        let (_, records) = open(&Disk::default(), image.path()).unwrap();
+        assert!(records.len() >= synced, "seed {seed}");
+        assert_eq!(records, (0..records.len()).map(record).collect::<Vec<_>>(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_flipped_bit_in_any_synced_byte_is_reported() {
+    let (disk, dir) = (Disk::default(), tempdir().unwrap());
+    let (mut journal, _) = open(&disk, dir.path()).unwrap();
+    (0..2).for_each(|number| journal.append(&record(number)).unwrap());
+    journal.sync().unwrap();
+    let path = dir.path().join("journal");
+    let bytes = fs::read(&path).unwrap();
+    for offset in 0..bytes.len() {
+        let mut damaged = bytes.clone();
+        damaged[offset] ^= 4;
+        fs::write(&path, damaged).unwrap();
+        assert_eq!(open(&disk, dir.path()).unwrap_err().kind(), io::ErrorKind::InvalidData);
+    }
+}
+
+#[test]
+fn a_full_disk_refuses_appends_until_space_returns() {
+    let dir = tempdir().unwrap();
+    let simulator = Simulator::new(dir.path()).unwrap();
+    let (mut journal, _) = open(&simulator.disk(), dir.path()).unwrap();
+    simulator.set_full(true);
+    assert_eq!(journal.append(b"refused").unwrap_err().kind(), io::ErrorKind::StorageFull);
+    simulator.set_full(false);
+    journal.append(b"kept").unwrap();
+    journal.sync().unwrap();
+    assert_eq!(open(&simulator.disk(), dir.path()).unwrap().1, [b"kept"]);
+}
+
+#[test]
+fn no_sync_succeeds_after_one_has_failed() {
+    let dir = tempdir().unwrap();
+    let simulator = Simulator::new(dir.path()).unwrap();
+    let (mut journal, _) = open(&simulator.disk(), dir.path()).unwrap();
+    journal.append(b"lost").unwrap();
+    simulator.fail_next_sync();
+    assert!(journal.sync().is_err());
+    assert!(journal.sync().is_err());
+    assert!(journal.append(b"later").is_err());
+}
