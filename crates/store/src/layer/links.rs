@@ -1,0 +1,116 @@
+//! A layer's links: the child pointers that make layers and base one persistent tree.
+//!
+//! For each tree there is a record for every node above the lowest stored level, then one for the
+//! root. A pointer into a folded block means the base at the same position. Servers fold at their
+//! own pace, so their links differ, and each server derives its own from the body.
+
+use super::{Layer, levels, word, write::push_checksum};
+use crate::record::{self, CHECKSUM_BYTES, GROUP_LEVEL};
+use forkwood_trees::{BlockNumber, Result, TreeId};
+
+pub(super) const RECORD_BYTES: usize = 16 + CHECKSUM_BYTES;
+
+/// Where a node is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Place {
+    pub block: BlockNumber,
+    pub ordinal: u32,
+}
+
+impl Place {
+    /// Genesis has no layer: it is folded from the start.
+    pub const BASE: Self = Self { block: BlockNumber(0), ordinal: 0 };
+}
+
+impl Layer {
+    #[inline]
+    pub(crate) fn children(&self, tree: TreeId, ordinal: u32) -> Result<[Place; 2]> {
+        let section = &self.sections[tree.at()];
+        let record =
+            self.record(section.links, ordinal.wrapping_sub(section.counts.groups), RECORD_BYTES);
+        let body = record::open(record, ordinal.into()).ok_or_else(|| self.damaged("a link"))?;
+        Ok([0, 8].map(|at| match word(&body[at..]) {
+            u32::MAX => Place::BASE,
+            back => Place {
+                block: BlockNumber(self.number.0.wrapping_sub(back.into())),
+                ordinal: word(&body[at + 4..]),
+            },
+        }))
+    }
+
+    /// The node at the tree's top stored level, which an earlier block may hold.
+    pub(crate) fn root(&self, tree: TreeId) -> Result<Place> {
+        Ok(self.children(tree, self.sections[tree.at()].counts.nodes)?[0])
+    }
+
+    /// Checks every link record of one tree.
+    pub fn check_links(&self, tree: TreeId) -> Result<()> {
+        let counts = self.sections[tree.at()].counts;
+        (counts.groups..=counts.nodes)
+            .try_for_each(|ordinal| self.children(tree, ordinal).map(drop))
+    }
+}
+
+/// The parent block's tree, which a new layer is linked into.
+pub(crate) struct ParentTree<F> {
+    pub root: Place,
+    pub size: u64,
+    pub children: F,
+}
+
+/// The links of one tree, for the layer of `block` that changes the groups at `positions`.
+pub(crate) fn link(
+    block: BlockNumber,
+    size: u64,
+    positions: Vec<u64>,
+    parent: ParentTree<impl Fn(Place) -> Result<[Place; 2]>>,
+) -> Result<Vec<u8>> {
+    let rows = levels(positions, size);
+    let mut first_ordinal: u32 = rows.iter().map(|row| row.len() as u32).sum();
+    let root = first_ordinal.checked_sub(1).map_or(parent.root, |ordinal| Place { block, ordinal });
+    let mut encoded = vec![encode(block, first_ordinal, &[[root; 2]])];
+
+    // Going down, `replaced` is what the parent has at each position of the row.
+    let mut replaced = vec![parent.root];
+    for (above_groups, pair) in rows.windows(2).enumerate().rev() {
+        let (below, row) = (&pair[0], &pair[1]);
+        let level = GROUP_LEVEL + above_groups as u8 + 1;
+        first_ordinal -= row.len() as u32;
+        // A tree that has outgrown its parent's top has the old root down its left edge.
+        let grown = level > record::top_level(parent.size);
+        let old = |&place| if grown { Ok([place, Place::BASE]) } else { (parent.children)(place) };
+        let mut children = replaced.iter().take(row.len()).map(old).collect::<Result<Vec<_>>>()?;
+
+        replaced.clear();
+        let mut ordinal = first_ordinal - below.len() as u32;
+        for (children, changed) in children.iter_mut().zip(below.chunk_by(|a, b| a >> 1 == b >> 1))
+        {
+            for position in changed {
+                let child = &mut children[(position & 1) as usize];
+                replaced.push(std::mem::replace(child, Place { block, ordinal }));
+                ordinal += 1;
+            }
+        }
+        encoded.push(encode(block, first_ordinal, &children));
+    }
+    encoded.reverse();
+    Ok(encoded.concat())
+}
+
+fn encode(block: BlockNumber, first_ordinal: u32, row: &[[Place; 2]]) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(row.len() * RECORD_BYTES);
+    for (children, ordinal) in row.iter().zip(first_ordinal..) {
+        let start = bytes.len();
+        for child in children {
+            let back = if *child == Place::BASE {
+                u32::MAX
+            } else {
+                u32::try_from(block.0 - child.block.0).expect("a window spans under 2^32 numbers")
+            };
+            bytes.extend_from_slice(&back.to_le_bytes());
+            bytes.extend_from_slice(&child.ordinal.to_le_bytes());
+        }
+        push_checksum(&mut bytes, start, ordinal.into());
+    }
+    bytes
+}

@@ -1,0 +1,246 @@
+//! A layer: the records that one block changed, immutable, in one file.
+//!
+//! The *body* depends only on the parent's state and the block's, so it is the same bytes on
+//! every server. It is a head and then, for each tree: the changed groups' positions, those
+//! groups, their ancestors level by level from the bottom, and the new keys in order. The *links*
+//! follow it, and are this server's own: see [`links`].
+
+pub(crate) mod links;
+pub(crate) mod write;
+
+use crate::record::{self, CHECKSUM_BYTES, GROUP_LEVEL, Group, NODE_BYTES, NodeAt, damaged};
+use bytes::Bytes;
+use forkwood_trees::{BlockNumber, Code, Field, Header, LeafIndex, Result};
+use forkwood_trees::{TreeId, TreeKind, TreeState};
+use serde::{Deserialize, Serialize};
+
+const MAGIC: &[u8; 8] = b"FKWDLAYR";
+const VERSION: u32 = 1;
+/// The magic, the version and the length of the head.
+const PREAMBLE_BYTES: usize = 16;
+const KEY_BYTES: usize = 32 + 8 + CHECKSUM_BYTES;
+
+#[derive(Serialize, Deserialize)]
+struct Head {
+    number: BlockNumber,
+    parent: BlockNumber,
+    trees: Vec<Counts>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Counts {
+    kind: TreeKind,
+    state: TreeState,
+    groups: u32,
+    nodes: u32,
+    keys: u32,
+}
+
+/// Where one tree's lists start in the file.
+#[derive(Clone, Copy)]
+struct Section {
+    counts: Counts,
+    positions: usize,
+    groups: usize,
+    nodes: usize,
+    keys: usize,
+    links: usize,
+}
+
+pub struct Layer {
+    number: BlockNumber,
+    parent: BlockNumber,
+    sections: Vec<Section>,
+    body_bytes: usize,
+    links_bytes: usize,
+    bytes: Bytes,
+}
+
+impl Layer {
+    /// Reads the head of a body, with or without links. Records are checked as they are read.
+    pub fn parse(bytes: Bytes) -> Result<Self> {
+        let bad = || damaged("a layer's head".into());
+        let preamble = bytes.first_chunk::<PREAMBLE_BYTES>().ok_or_else(bad)?;
+        let [_, _, version, head_bytes] = [0, 1, 2, 3].map(|n| word(&preamble[4 * n..]));
+        let mut end = PREAMBLE_BYTES + head_bytes as usize;
+        let sealed = bytes.get(..end).and_then(|head| record::open(head, 0));
+        let head = sealed.filter(|head| head.starts_with(MAGIC)).ok_or_else(bad)?;
+        if version != VERSION {
+            let message = format!("a layer has format {version}, and this build reads {VERSION}");
+            return Err(Code::Storage.because(message));
+        }
+        let head = head.get(PREAMBLE_BYTES..).and_then(|head| postcard::from_bytes(head).ok());
+        let head: Head = head.ok_or_else(bad)?;
+
+        let mut take = |bytes: usize| {
+            end += bytes;
+            end - bytes
+        };
+        let section = |counts: Counts| Section {
+            counts,
+            positions: take(counts.groups as usize * 8 + CHECKSUM_BYTES),
+            groups: take(counts.groups as usize * record::group_bytes(counts.kind)),
+            nodes: take(counts.nodes as usize * NODE_BYTES),
+            keys: take(counts.keys as usize * KEY_BYTES),
+            links: 0,
+        };
+        let mut sections: Vec<Section> = head.trees.into_iter().map(section).collect();
+        let body_bytes = take(0);
+        for section in &mut sections {
+            let inner = section.counts.nodes.checked_sub(section.counts.groups).ok_or_else(bad)?;
+            section.links = take((inner as usize + 1) * links::RECORD_BYTES);
+        }
+        let links_bytes = take(0) - body_bytes;
+        if bytes.len() != body_bytes && bytes.len() != body_bytes + links_bytes {
+            return Err(damaged(format!("the length of layer {}", head.number)));
+        }
+        let (number, parent) = (head.number, head.parent);
+        Ok(Self { number, parent, sections, body_bytes, links_bytes, bytes })
+    }
+
+    #[inline]
+    pub fn number(&self) -> BlockNumber {
+        self.number
+    }
+
+    pub fn size(&self, tree: TreeId) -> u64 {
+        self.sections[tree.at()].counts.state.size
+    }
+
+    /// The part that is the same on every server.
+    pub fn body(&self) -> Bytes {
+        self.bytes.slice(..self.body_bytes)
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+
+    pub fn has_links(&self) -> bool {
+        self.bytes.len() == self.body_bytes + self.links_bytes
+    }
+
+    pub fn trees(&self) -> impl Iterator<Item = TreeId> + use<> {
+        (0..self.sections.len() as u8).map(TreeId)
+    }
+
+    pub fn check_belongs_to(&self, header: &Header) -> Result<()> {
+        let states = self.sections.iter().map(|section| &section.counts.state);
+        if (self.number, self.parent) == (header.number, header.parent) && states.eq(&header.trees)
+        {
+            return Ok(());
+        }
+        Err(Code::Corrupt.because(format!("the layer of block {} is another's", header.number)))
+    }
+
+    /// Checks every record of one tree in the body.
+    pub fn check_tree(&self, tree: TreeId) -> Result<()> {
+        self.groups(tree).try_for_each(|group| group.map(drop))?;
+        self.nodes(tree).try_for_each(|node| node.map(drop))?;
+        (0..self.key_count(tree)).try_for_each(|ordinal| self.key(tree, ordinal).map(drop))
+    }
+
+    /// The changed groups' positions, ascending.
+    pub fn positions(&self, tree: TreeId) -> Result<Vec<u64>> {
+        let section = &self.sections[tree.at()];
+        let list = record::open(&self.bytes[section.positions..section.groups], 0);
+        let list = list.ok_or_else(|| self.damaged("the list of groups"))?;
+        Ok(list.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect())
+    }
+
+    /// Each changed group's position and checked record, ascending.
+    pub fn groups(&self, tree: TreeId) -> impl Iterator<Item = Result<(u64, &[u8])>> {
+        flatten(self.positions(tree)).enumerate().map(move |(ordinal, position)| {
+            let position = position?;
+            self.group(tree, ordinal as u32, position)?;
+            Ok((position, self.group_record(tree, ordinal as u32)))
+        })
+    }
+
+    /// Each changed node's place and checked record, level by level from the bottom.
+    pub fn nodes(&self, tree: TreeId) -> impl Iterator<Item = Result<(NodeAt, &[u8])>> {
+        let places = self.positions(tree).map(|groups| {
+            levels(groups, self.size(tree)).into_iter().zip(GROUP_LEVEL..).flat_map(
+                |(row, level)| row.into_iter().map(move |position| NodeAt { level, position }),
+            )
+        });
+        flatten(places).enumerate().map(move |(ordinal, at)| {
+            let at = at?;
+            self.node(tree, ordinal as u32, at)?;
+            Ok((at, self.node_record(tree, ordinal as u32)))
+        })
+    }
+
+    /// The block's new leaves that are not padding, by key and then index.
+    pub fn keys(&self, tree: TreeId) -> Result<Vec<(Field, LeafIndex)>> {
+        (0..self.key_count(tree)).map(|ordinal| self.key(tree, ordinal)).collect()
+    }
+
+    pub fn key_count(&self, tree: TreeId) -> usize {
+        self.sections[tree.at()].counts.keys as usize
+    }
+
+    #[inline]
+    pub fn key(&self, tree: TreeId, ordinal: usize) -> Result<(Field, LeafIndex)> {
+        let record = self.record(self.sections[tree.at()].keys, ordinal as u32, KEY_BYTES);
+        let body = record::open(record, ordinal as u64).ok_or_else(|| self.damaged("a key"))?;
+        let index = body.last_chunk().expect("a key record ends with its index");
+        Ok((record::field(body), LeafIndex(u64::from_le_bytes(*index))))
+    }
+
+    /// The group with this ordinal, which its node at the lowest stored level shares.
+    #[inline]
+    pub(crate) fn group(&self, tree: TreeId, ordinal: u32, position: u64) -> Result<Group<'_>> {
+        let kind = self.sections[tree.at()].counts.kind;
+        Group::decode(kind, position, self.group_record(tree, ordinal))
+            .map_err(|_| self.damaged("a leaf group"))
+    }
+
+    #[inline]
+    pub(crate) fn node(&self, tree: TreeId, ordinal: u32, at: NodeAt) -> Result<Field> {
+        record::decode_node(at, self.node_record(tree, ordinal)).map_err(|_| self.damaged("a node"))
+    }
+
+    #[inline]
+    fn group_record(&self, tree: TreeId, ordinal: u32) -> &[u8] {
+        let section = &self.sections[tree.at()];
+        self.record(section.groups, ordinal, record::group_bytes(section.counts.kind))
+    }
+
+    #[inline]
+    fn node_record(&self, tree: TreeId, ordinal: u32) -> &[u8] {
+        self.record(self.sections[tree.at()].nodes, ordinal, NODE_BYTES)
+    }
+
+    /// Empty if it lies outside the file, so that it fails its checksum like any other damage.
+    #[inline]
+    fn record(&self, list: usize, ordinal: u32, bytes: usize) -> &[u8] {
+        let start = list + ordinal as usize * bytes;
+        self.bytes.get(start..start + bytes).unwrap_or_default()
+    }
+
+    #[cold]
+    fn damaged(&self, what: &str) -> forkwood_trees::Error {
+        damaged(format!("{what} in layer {}", self.number))
+    }
+}
+
+/// The positions of `groups` and of their ancestors: one ascending row for each stored level.
+fn levels(groups: Vec<u64>, size: u64) -> Vec<Vec<u64>> {
+    let mut rows = vec![groups];
+    for _ in GROUP_LEVEL..record::top_level(size) {
+        let below = rows[rows.len() - 1].chunk_by(|a, b| a >> 1 == b >> 1);
+        rows.push(below.map(|siblings| siblings[0] >> 1).collect());
+    }
+    rows
+}
+
+fn flatten<I: IntoIterator>(list: Result<I>) -> impl Iterator<Item = Result<I::Item>> {
+    let error = list.as_ref().err().cloned();
+    list.into_iter().flatten().map(Ok).chain(error.map(Err))
+}
+
+#[inline]
+fn word(bytes: &[u8]) -> u32 {
+    u32::from_le_bytes(*bytes.first_chunk().expect("records are made of whole words"))
+}

@@ -1,0 +1,74 @@
+//! Encoding a layer's body.
+
+use super::{Counts, Head, KEY_BYTES, MAGIC, PREAMBLE_BYTES, VERSION, levels};
+use crate::record::{self, CHECKSUM_BYTES, GROUP_LEVEL, NODE_BYTES, NodeAt};
+use bytes::Bytes;
+use forkwood_trees::{Field, Header, LeafIndex, TreeKind, TreeState};
+
+/// One tree's part of a body. It does not depend on the block's number, so it can be made early.
+pub(crate) struct TreeBody {
+    counts: Counts,
+    pub positions: Vec<u64>,
+    pieces: Vec<Bytes>,
+}
+
+impl TreeBody {
+    /// `groups` are the records at `positions`, in pieces. `hashes` is given one ascending row of
+    /// positions for each stored level, lowest first, and returns the nodes in the same shape.
+    pub fn new(
+        kind: TreeKind,
+        state: TreeState,
+        positions: Vec<u64>,
+        groups: Vec<Bytes>,
+        hashes: impl FnOnce(&[Vec<u64>]) -> Vec<Vec<Field>>,
+        mut keys: Vec<(Field, LeafIndex)>,
+    ) -> Self {
+        let mut list: Vec<u8> = positions.iter().flat_map(|p| p.to_le_bytes()).collect();
+        push_checksum(&mut list, 0, 0);
+
+        let mut rows = levels(positions, state.size);
+        let node_count: usize = rows.iter().map(Vec::len).sum();
+        let mut nodes = Vec::with_capacity(node_count * NODE_BYTES);
+        for ((row, hashes), level) in rows.iter().zip(hashes(&rows)).zip(GROUP_LEVEL..) {
+            for (&position, hash) in row.iter().zip(hashes) {
+                nodes.extend_from_slice(&record::encode_node(NodeAt { level, position }, hash));
+            }
+        }
+
+        keys.sort_unstable();
+        let mut sorted = Vec::with_capacity(keys.len() * KEY_BYTES);
+        for (ordinal, (key, index)) in keys.iter().enumerate() {
+            sorted.extend_from_slice(key.as_bytes());
+            sorted.extend_from_slice(&index.0.to_le_bytes());
+            push_checksum(&mut sorted, ordinal * KEY_BYTES, ordinal as u64);
+        }
+
+        let positions = rows.swap_remove(0);
+        let count = |n: usize| u32::try_from(n).expect("a fork's changes are limited");
+        let (nodes_in, keys_in) = (count(node_count), count(keys.len()));
+        let counts =
+            Counts { kind, state, groups: count(positions.len()), nodes: nodes_in, keys: keys_in };
+        let pieces = [list.into()].into_iter().chain(groups).chain([nodes.into(), sorted.into()]);
+        Self { counts, positions, pieces: pieces.collect() }
+    }
+}
+
+/// The body of `header`'s layer, in pieces.
+pub(crate) fn body(header: &Header, trees: &[TreeBody]) -> Vec<Bytes> {
+    let counts = trees.iter().map(|tree| tree.counts).collect();
+    let head = Head { number: header.number, parent: header.parent, trees: counts };
+    let head = postcard::to_stdvec(&head).expect("a head is plain data");
+    let length = (head.len() + CHECKSUM_BYTES) as u32;
+    let mut start = [&MAGIC[..], &VERSION.to_le_bytes(), &length.to_le_bytes()].concat();
+    debug_assert_eq!(start.len(), PREAMBLE_BYTES);
+    start.extend(head);
+    push_checksum(&mut start, 0, 0);
+    let pieces = trees.iter().flat_map(|tree| tree.pieces.iter().cloned());
+    [start.into()].into_iter().chain(pieces).collect()
+}
+
+/// Seals the record that starts at `start` and runs to the end of `bytes`.
+pub(super) fn push_checksum(bytes: &mut Vec<u8>, start: usize, salt: u64) {
+    bytes.extend_from_slice(&[0; CHECKSUM_BYTES]);
+    record::seal(&mut bytes[start..], salt);
+}

@@ -1,0 +1,38 @@
+//! One store's own settings. The history window is not among them: it belongs to the chain.
+
+use forkwood_disk::Disk;
+use std::time::Duration;
+
+#[derive(Clone)]
+pub struct Options {
+    pub disk: Disk,
+    /// How long a fork lives after its last use.
+    pub lease: Duration,
+    /// How long a fork may keep its base after the base has been pruned.
+    pub pin_deadline: Duration,
+    /// How much disk such forks may keep from being freed, all together.
+    pub pin_budget_bytes: u64,
+    /// Memory for one fork's changes.
+    pub fork_budget_bytes: u64,
+    /// Memory for all forks' changes. What several forks share counts once.
+    pub forks_budget_bytes: u64,
+    /// Memory for the hashes below the lowest stored level.
+    pub hash_cache_bytes: u64,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        let mut system = sysinfo::System::new();
+        system.refresh_memory();
+        let memory = system.cgroup_limits().map_or(system.total_memory(), |c| c.total_memory);
+        Self {
+            disk: Disk::default(),
+            lease: Duration::from_secs(60),
+            pin_deadline: Duration::from_secs(600),
+            pin_budget_bytes: 4 << 30,
+            fork_budget_bytes: (memory / 4).min(2 << 30),
+            forks_budget_bytes: memory / 2,
+            hash_cache_bytes: (memory / 16).min(512 << 20),
+        }
+    }
+}
