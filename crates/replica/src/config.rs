@@ -1,0 +1,70 @@
+//! What a replica is told when it starts.
+
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, fmt, path::PathBuf, time::Duration};
+use tonic::transport::ClientTlsConfig;
+
+/// Names one server within its cluster. Ids start at 1.
+pub type ServerId = u64;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Holds the log and takes part in elections.
+    #[default]
+    Voter,
+    /// Serves forks and reads and forwards commits, but has no say.
+    Follower,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    pub id: ServerId,
+    /// `host:port`, where peers and clients reach it.
+    pub address: String,
+    #[serde(default)]
+    pub role: Role,
+}
+
+#[derive(Clone)]
+pub struct ReplicaConfig {
+    /// A name that no other cluster has. Peers and data directories with another are refused.
+    pub cluster: String,
+    pub id: ServerId,
+    /// The store lies in this directory itself, and the log in `raft/` within it.
+    pub data_dir: PathBuf,
+    /// This server, with its role, and the voters. They found the cluster; later they only say
+    /// whom to ask first, and override the address that the cluster has for the same id.
+    pub members: Vec<Member>,
+    /// Where this server dials a peer, if not at its address. Clients are not told.
+    pub dial: BTreeMap<ServerId, String>,
+    /// `None` dials without TLS.
+    pub tls: Option<ClientTlsConfig>,
+    /// A silent leader is replaced after 1.5 to 2 times this.
+    pub leader_lease: Duration,
+    /// How much applied log a voter keeps. A server that is further behind copies the state.
+    pub log_keep_bytes: u64,
+}
+
+impl ReplicaConfig {
+    /// A config with default settings and no TLS.
+    pub fn new(cluster: String, id: ServerId, data_dir: PathBuf, members: Vec<Member>) -> Self {
+        Self {
+            cluster,
+            id,
+            data_dir,
+            members,
+            dial: BTreeMap::new(),
+            tls: None,
+            leader_lease: Duration::from_millis(500),
+            log_keep_bytes: 512 << 20,
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! What a replica tells operators, and what they can tell it.
+
+use crate::{Member, Role, ServerId};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// Has not heard from enough peers to know what it may have forgotten.
+    #[default]
+    Waiting,
+    /// Copies the state from a peer.
+    Copying,
+    /// Has a state, but not yet everything that was acknowledged before it started.
+    CatchingUp,
+    /// Caught up.
+    Serving,
+    /// Acknowledges nothing until its process is restarted.
+    Stopped,
+}
+
+impl fmt::Display for Phase {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub id: ServerId,
+    pub role: Role,
+    pub phase: Phase,
+    /// Why the phase is not `Serving`, or what is wrong with the disk. Empty when all is well.
+    pub reason: String,
+    pub leader: Option<ServerId>,
+    pub term: u64,
+    /// Log entries applied to the store. The gap to another server's count is the lag.
+    pub applied_entries: u64,
+    /// The log on disk; 0 on a follower.
+    pub log_bytes: u64,
+    /// The server from which a follower gets its blocks.
+    pub relay: Option<ServerId>,
+    /// Payload sent to peers since the start, as requests and as replies.
+    pub peer_bytes_sent: u64,
+    /// Payload received for state copies since the start.
+    pub copied_bytes: u64,
+}
+
+/// Any server takes these. All but `SkipCatchUp` are safe to repeat.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminCommand {
+    /// Makes a running server a voter, once it has caught up.
+    AddVoter { id: ServerId, address: String },
+    /// Takes a voter or a follower out of the cluster.
+    Remove { id: ServerId },
+    /// Adds one voter and removes another in a single change.
+    ReplaceVoter { old: ServerId, new: Member },
+    /// Moves the leadership, by default to the voter that is furthest ahead.
+    HandOver { to: Option<ServerId> },
+    /// Lets the server that takes this command vote with only the peers that it hears now.
+    /// **Can lose acknowledged blocks**, if that server's disk is old or empty.
+    SkipCatchUp,
+}
