@@ -1,0 +1,35 @@
+//! The client's calls for operators.
+
+use crate::{AdminCommand, Client, ForkInfo, Server, ServerStatus, chain::settle, proto};
+use forkwood_trees::Result;
+use futures::future::join_all;
+
+impl Client {
+    /// Asks every server at once about itself.
+    pub async fn status(&self) -> Vec<(Server, Result<ServerStatus>)> {
+        let ask = async |server: Server| {
+            let status = self.status_of(server.id).await;
+            (server, status)
+        };
+        join_all(self.servers().into_iter().map(ask)).await
+    }
+
+    pub async fn status_of(&self, server_id: u64) -> Result<ServerStatus> {
+        self.on(server_id).ask("Status", &proto::Empty {}).await
+    }
+
+    /// One server's forks, with their owners and the blocks that they pin.
+    pub async fn forks_on(&self, server_id: u64) -> Result<Vec<ForkInfo>> {
+        let list: proto::ForkList = self.on(server_id).ask("ListForks", &proto::Empty {}).await?;
+        Ok(list.forks)
+    }
+
+    /// `Drain` and `SkipCatchUp` act on the server that is asked, so send them with [`Client::on`].
+    pub async fn administer(&self, command: AdminCommand) -> Result<()> {
+        if matches!(command, AdminCommand::Drain(_) | AdminCommand::SkipCatchUp(_)) {
+            self.require_one_server()?;
+        }
+        let request = proto::AdminRequest { command: Some(command) };
+        self.send::<proto::Empty>("Administer", &request).await.map(drop).map_err(settle)
+    }
+}

@@ -1,0 +1,141 @@
+//! The client's calls about the chain: its tip, headers, rewinds and finality.
+
+use crate::{
+    Client,
+    client::{Failed, path_of},
+    connection::Call,
+    proto,
+    servers::{Link, Purpose},
+    wire,
+};
+use forkwood_trees::{AttemptId, BlockNumber, Code, Error, Header, Height, Result};
+use prost::Message;
+use std::sync::Arc;
+
+impl Client {
+    /// The tip, linearizably.
+    pub async fn tip(&self) -> Result<Header> {
+        self.ask::<proto::Header>("Tip", &proto::Empty {}).await?.try_into()
+    }
+
+    /// The header of any block, pruned or dropped ones too.
+    pub async fn header(&self, block: BlockNumber) -> Result<Header> {
+        self.ask::<proto::Header>("GetHeader", &proto::Block { number: block.0 }).await?.try_into()
+    }
+
+    /// The canonical block at a height, or `block_not_found` above the tip.
+    pub async fn canonical_at(&self, height: Height) -> Result<Header> {
+        let request = proto::AtHeight { height: height.0 };
+        self.ask::<proto::Header>("CanonicalAt", &request).await?.try_into()
+    }
+
+    pub fn subscribe_tip(&self) -> TipSubscription {
+        TipSubscription { client: self.clone(), call: None, last: None }
+    }
+
+    /// Moves the tip back, and returns the new tip. After `outcome_unknown`, the same call on this
+    /// client or a clone gives the true outcome.
+    pub async fn rewind(&self, from: BlockNumber, to: BlockNumber) -> Result<Header> {
+        let in_doubt = &self.cluster.rewinds_in_doubt;
+        let earlier = in_doubt.lock().remove(&(from, to));
+        let attempt = earlier.unwrap_or_else(|| AttemptId(rand::random()));
+        // Runs also if this future is dropped, when the outcome is just as unknown.
+        let mut doubt = Doubt { client: self, key: (from, to), attempt: Some(attempt) };
+        let verdict = self.rewind_as(attempt, from, to).await;
+        let verdict = verdict.map_err(|error| settle(Failed(error, earlier.is_some())));
+        if !verdict.as_ref().is_err_and(|error| error.code == Code::OutcomeUnknown) {
+            doubt.attempt = None;
+        }
+        verdict
+    }
+
+    /// A rewind under the caller's own random id, which [`Client::outcome`] can be asked about.
+    pub async fn rewind_as(
+        &self,
+        attempt: AttemptId,
+        from: BlockNumber,
+        to: BlockNumber,
+    ) -> Result<Header> {
+        let attempt = attempt.0.to_be_bytes().into();
+        let request = proto::RewindRequest { attempt, from: from.0, to: to.0 };
+        self.send::<proto::Header>("Rewind", &request).await.map_err(settle)?.try_into()
+    }
+
+    /// Forbids rewinds to below this block.
+    pub async fn finalize(&self, block: BlockNumber) -> Result<()> {
+        let request = proto::Block { number: block.0 };
+        self.send::<proto::Empty>("Finalize", &request).await.map(drop).map_err(settle)
+    }
+
+    /// The one verdict on a commit or rewind: its header, its refusal, or `not_committed` if it had
+    /// not reached the log, which it now never will. `outcome_unknown` while there is no majority.
+    pub async fn outcome(&self, attempt: AttemptId) -> Result<Header> {
+        let request = proto::Attempt { id: attempt.0.to_be_bytes().into() };
+        let verdict = self.send::<proto::Header>("Outcome", &request).await;
+        verdict.map_err(|failed| settle(Failed(failed.0, true)))?.try_into()
+    }
+}
+
+/// Once a change may have reached a server, only a verdict can say that it did not happen.
+pub(crate) fn settle(Failed(error, may_have_happened): Failed) -> Error {
+    use Code::{Corrupt, Overloaded, Storage, Unavailable};
+    if may_have_happened && matches!(error.code, Unavailable | Overloaded | Corrupt | Storage) {
+        Code::OutcomeUnknown.because(error.message)
+    } else {
+        error
+    }
+}
+
+struct Doubt<'a> {
+    client: &'a Client,
+    key: (BlockNumber, BlockNumber),
+    attempt: Option<AttemptId>,
+}
+
+impl Drop for Doubt<'_> {
+    fn drop(&mut self) {
+        if let Some(attempt) = self.attempt {
+            self.client.cluster.rewinds_in_doubt.lock().insert(self.key, attempt);
+        }
+    }
+}
+
+/// The tip as it changes. Moves to another server when its own fails.
+pub struct TipSubscription {
+    client: Client,
+    call: Option<Call>,
+    last: Option<BlockNumber>,
+}
+
+impl TipSubscription {
+    /// The tip at the first call, then the next different one; a slow caller may miss some.
+    /// Safe to cancel, and to call again after an error.
+    pub async fn next(&mut self) -> Result<Header> {
+        loop {
+            let message = match &mut self.call {
+                Some(call) => call.expect().await,
+                None => {
+                    let watch = |link: Arc<Link>| async move {
+                        let (path, request) = (path_of("WatchTip"), wire::frame(&proto::Empty {}));
+                        let mut call = link.connection().await?.call(&path, request, true).await?;
+                        Ok((call.expect().await?, call))
+                    };
+                    let watched = self.client.on_first(Purpose::Call, watch).await;
+                    let (first, call) = watched.map_err(|failed| failed.0)?;
+                    self.call = Some(call);
+                    Ok(first)
+                }
+            };
+            let Ok(message) = message else {
+                self.call = None;
+                continue;
+            };
+            let malformed =
+                |error: prost::DecodeError| Code::Unavailable.because(error.to_string());
+            let tip = Header::try_from(proto::Header::decode(message).map_err(malformed)?)?;
+            if self.last.replace(tip.number) != Some(tip.number) {
+                return Ok(tip);
+            }
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! Finding a cluster's servers, and getting a call to one that can take it.
+
+use crate::{
+    ClientConfig, Fork, Server,
+    connection::{Dialer, Failure},
+    pipeline::{self, Pipeline},
+    proto,
+    servers::{self, Link, Purpose},
+    wire::{self, Broken, Encoder, Response, ResponseBody},
+};
+use forkwood_trees::{Answer, AttemptId, BlockNumber, Code, Error, Genesis, Op, Read, Result};
+use parking_lot::{Mutex, RwLock};
+use prost::Message;
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+/// How old the list of servers may be when a fork is placed.
+const SERVER_LIST_LIFE: Duration = Duration::from_secs(30);
+
+/// A handle to a cluster. Clones share their connections, which are opened when first needed.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) cluster: Arc<Cluster>,
+    only: Option<u64>,
+}
+
+pub(crate) struct Cluster {
+    pub dialer: Arc<Dialer>,
+    id: String,
+    genesis: Genesis,
+    links: RwLock<Vec<Arc<Link>>>,
+    listed_at: Mutex<Instant>,
+    /// By `from` and `to`, so that asking again learns the outcome and does not rewind again.
+    pub rewinds_in_doubt: Mutex<BTreeMap<(BlockNumber, BlockNumber), AttemptId>>,
+}
+
+impl Client {
+    /// Asks one of the configured servers for the trees and the other servers.
+    pub async fn connect(config: &ClientConfig) -> Result<Self> {
+        if config.servers.is_empty() || config.liveness_ms == 0 {
+            let why = "the client's settings need `servers`, and a `liveness_ms` above 0";
+            return Err(Code::InvalidArgument.because(why));
+        }
+        let dialer = Dialer::new(config)?;
+        let seed = |address: &String| {
+            Link::new(Server { address: address.clone(), ..Server::default() }, dialer.clone())
+        };
+        let seeds: Vec<_> = config.servers.iter().map(seed).collect();
+        let patience = Duration::from_millis(config.retry_ms);
+        let describe =
+            |link: Arc<Link>| async move { unary(&link, "Describe", &proto::Empty {}).await };
+        let described: proto::Description =
+            first_answer(|| seeds.clone(), Purpose::Call, patience, describe)
+                .await
+                .map_err(|e| e.0)?;
+        let cluster = Cluster {
+            dialer,
+            id: described.cluster_id,
+            genesis: Genesis::from_toml(&described.genesis_toml)?,
+            links: RwLock::default(),
+            listed_at: Mutex::new(Instant::now()),
+            rewinds_in_doubt: Mutex::default(),
+        };
+        cluster.list(described.servers);
+        Ok(Self { cluster: Arc::new(cluster), only: None })
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        &self.cluster.genesis
+    }
+
+    /// The servers as last heard of, in the order of their ids.
+    pub fn servers(&self) -> Vec<Server> {
+        self.cluster.links.read().iter().map(|link| link.server.clone()).collect()
+    }
+
+    /// Learns of servers that have joined or left. Opening forks does this now and then.
+    pub async fn refresh_servers(&self) -> Result<Vec<Server>> {
+        let described: proto::Description = self.ask("Describe", &proto::Empty {}).await?;
+        if described.cluster_id != self.cluster.id {
+            let why = format!("cluster {} has become {}", self.cluster.id, described.cluster_id);
+            return Err(Code::Unavailable.because(why));
+        }
+        self.cluster.list(described.servers);
+        Ok(self.servers())
+    }
+
+    /// A client that sends each call to this server only, and once.
+    pub fn on(&self, server_id: u64) -> Self {
+        Self { cluster: self.cluster.clone(), only: Some(server_id) }
+    }
+
+    pub(crate) fn require_one_server(&self) -> Result<u64> {
+        self.only.ok_or_else(|| Code::InvalidArgument.because("this call must name its server"))
+    }
+
+    pub(crate) fn on_any(&self) -> Self {
+        Self { cluster: self.cluster.clone(), only: None }
+    }
+
+    /// Forks a block, or the tip. An unwritten fork is also how to pin a snapshot.
+    pub async fn fork(&self, block: Option<BlockNumber>) -> Result<Fork> {
+        self.refresh_servers_if_due();
+        let open = |link| Pipeline::open(self.on_any(), link, block);
+        self.on_first(Purpose::Fork, open).await.map_err(|failed| failed.0)
+    }
+
+    /// Reads at a block, and gives one result a read.
+    pub async fn read(&self, block: BlockNumber, reads: Vec<Read>) -> Vec<Result<Answer>> {
+        let mut answers = Vec::with_capacity(reads.len());
+        for (ops, weight) in pipeline::cut_into_requests(reads.into_iter().map(Op::Read).collect())
+        {
+            let asked = async {
+                weight.check()?;
+                let request = Encoder::ops(block.0, 0, &ops, weight.request_bytes, false);
+                let read = |link| read_on(link, request.clone(), ops.len());
+                self.on_first(Purpose::Call, read).await.map_err(|failed| failed.0)
+            };
+            answers.extend(asked.await.unwrap_or_else(|error| vec![Err(error); ops.len()]));
+        }
+        answers
+    }
+
+    fn refresh_servers_if_due(&self) {
+        let mut listed_at = self.cluster.listed_at.lock();
+        if listed_at.elapsed() > SERVER_LIST_LIFE {
+            *listed_at = Instant::now();
+            let client = self.on_any();
+            tokio::spawn(async move { client.refresh_servers().await });
+        }
+    }
+
+    /// A call that changes nothing.
+    pub(crate) async fn ask<T: Message + Default>(
+        &self,
+        method: &str,
+        request: &impl Message,
+    ) -> Result<T> {
+        self.send(method, request).await.map_err(|failed| failed.0)
+    }
+
+    /// A call that is safe to repeat.
+    pub(crate) async fn send<T: Message + Default>(
+        &self,
+        method: &str,
+        request: &impl Message,
+    ) -> Result<T, Failed> {
+        self.on_first(Purpose::Call, |link| async move { unary(&link, method, request).await })
+            .await
+    }
+
+    pub(crate) async fn on_first<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        purpose: Purpose,
+        call: impl Fn(Arc<Link>) -> F,
+    ) -> Result<T, Failed> {
+        let allowed = |link: &&Arc<Link>| self.only.is_none_or(|id| id == link.server.id);
+        let links = || self.cluster.links.read().iter().filter(allowed).cloned().collect();
+        let retry_ms = if self.only.is_some() { 0 } else { self.cluster.dialer.config.retry_ms };
+        first_answer(links, purpose, Duration::from_millis(retry_ms), call).await
+    }
+}
+
+impl Cluster {
+    fn list(&self, mut servers: Vec<Server>) {
+        servers.sort_by_key(|server| server.id);
+        let mut links = self.links.write();
+        let link = |server| match links.iter().find(|link| link.server == server) {
+            Some(known) => known.clone(),
+            None => Link::new(server, self.dialer.clone()),
+        };
+        *links = servers.into_iter().map(link).collect();
+    }
+}
+
+/// A call's error, and whether some server may have acted on the call all the same.
+pub(crate) struct Failed(pub Error, pub bool);
+
+/// Tries each server in turn, and goes round again until `patience` runs out.
+async fn first_answer<T, F: Future<Output = Result<T, Failure>>>(
+    links: impl Fn() -> Vec<Arc<Link>>,
+    purpose: Purpose,
+    patience: Duration,
+    call: impl Fn(Arc<Link>) -> F,
+) -> Result<T, Failed> {
+    let started = Instant::now();
+    let mut failed = Failed(Code::InvalidArgument.because("the cluster has no such server"), false);
+    let mut pause_ms = 20;
+    loop {
+        let mut links = links();
+        servers::rank(&mut links, purpose);
+        let mut worth_repeating = false;
+        for link in links {
+            let failure = match call(link.clone()).await {
+                Ok(answer) => {
+                    link.forgive();
+                    return Ok(answer);
+                }
+                Err(failure) => failure,
+            };
+            failed.1 |= matches!(failure, Failure::Cut { .. });
+            failed.0 = failure.into();
+            failed.1 |= failed.0.code == Code::OutcomeUnknown;
+            match failed.0.code {
+                Code::Unavailable | Code::Overloaded | Code::OutcomeUnknown => {
+                    worth_repeating = true
+                }
+                Code::Corrupt | Code::Storage => {}
+                _ => return Err(failed),
+            }
+            link.shun();
+        }
+        if !worth_repeating || started.elapsed() >= patience {
+            return Err(failed);
+        }
+        tokio::time::sleep(Duration::from_millis(rand::random_range(pause_ms / 2..pause_ms))).await;
+        pause_ms = (pause_ms * 2).min(400);
+    }
+}
+
+pub(crate) fn path_of(method: &str) -> String {
+    format!("/forkwood.v1.Forkwood/{method}")
+}
+
+async fn unary<T: Message + Default>(
+    link: &Link,
+    method: &str,
+    request: &impl Message,
+) -> Result<T, Failure> {
+    let connection = link.connection().await?;
+    let response = connection.unary(&path_of(method), wire::frame(request)).await?;
+    T::decode(response).map_err(|error| connection.cut(Broken::Protocol(error.to_string())))
+}
+
+async fn read_on(
+    link: Arc<Link>,
+    request: bytes::Bytes,
+    count: usize,
+) -> Result<Vec<Result<Answer>>, Failure> {
+    let connection = link.connection().await?;
+    let response = connection.unary(wire::READ_PATH, request).await?;
+    match Response::decode(&response).map(|response| response.body) {
+        Ok(ResponseBody::Answers { answers, .. }) if answers.len() == count => Ok(answers),
+        _ => Err(connection.cut(Broken::Protocol("the response does not fit the reads".into()))),
+    }
+}

@@ -1,0 +1,52 @@
+//! The client's settings, and the reading of TOML files.
+
+use crate::TlsFiles;
+use forkwood_trees::{Code, Result};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::{collections::BTreeMap, fs, path::Path};
+
+/// The content of `client.toml`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClientConfig {
+    /// `host:port` of one or more servers. The client learns the others from them.
+    pub servers: Vec<String>,
+    /// A server that is silent for this long, pings included, counts as dead.
+    pub liveness_ms: u64,
+    /// For how long a call tries the servers again when none can take it.
+    pub retry_ms: u64,
+    /// Whether to send a digest in place of a write that the server is likely to know.
+    pub digests: bool,
+    /// Without it, only loopback servers can be reached.
+    pub tls: Option<TlsFiles>,
+    /// The address to dial in place of a server's own, for proxies and tunnels.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub via: BTreeMap<String, String>,
+}
+
+impl Default for ClientConfig {
+    fn default() -> Self {
+        let (servers, via) = Default::default();
+        Self { servers, liveness_ms: 900, retry_ms: 5000, digests: true, tls: None, via }
+    }
+}
+
+impl ClientConfig {
+    /// Paths in the file are relative to it.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self> {
+        let mut config: Self = read_toml(path.as_ref())?;
+        config.tls = config.tls.map(|tls| tls.beside(path.as_ref()));
+        Ok(config)
+    }
+
+    pub fn to_toml(&self) -> Result<String> {
+        toml::to_string(self).map_err(|error| Code::InvalidArgument.because(error.to_string()))
+    }
+}
+
+/// Reads a settings file. A mistake is reported with its file, line and key.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let invalid = |why| Code::InvalidArgument.because(format!("{}: {why}", path.display()));
+    let text = fs::read_to_string(path).map_err(|error| invalid(error.to_string()))?;
+    toml::from_str(text.trim_start_matches('\u{feff}')).map_err(|error| invalid(error.to_string()))
+}

@@ -1,0 +1,148 @@
+//! The handle to a fork, and its typed operations.
+
+use crate::pipeline::{self, Job};
+use forkwood_trees::{
+    Answer, AttemptId, BatchWitness, BlockNumber, Code, Error, Field, ForkId, Header, Item, Leaf,
+    LeafIndex, LowLeaf, Op, Read, Result, SequentialWitness, TreeId, TreeState, WitnessKind, Write,
+};
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use std::sync::Arc;
+use tokio::sync::{mpsc, oneshot};
+
+/// A private copy of a block's state on one server. Dropping the handle closes the fork, once the
+/// operations already submitted have run.
+///
+/// Every method submits its operation **when it is called**, not when its future is awaited, and
+/// operations take effect in that order. Dropping a future does not take its operation back.
+/// Submitting never waits, so it is the caller that bounds how much is queued, by awaiting answers.
+pub struct Fork {
+    pub(crate) id: ForkId,
+    pub(crate) base: Header,
+    pub(crate) server_id: u64,
+    pub(crate) attempt: Arc<Mutex<AttemptId>>,
+    pub(crate) jobs: mpsc::UnboundedSender<Job>,
+}
+
+/// Defines methods that submit one op and unwrap the one kind of answer that it can have.
+macro_rules! typed {
+    ($($(#[$doc:meta])* fn $name:ident($($arg:ident: $type:ty),*) -> $out:ty
+        { $op:expr, $answer:pat => $value:expr })*) => {$(
+        $(#[$doc])*
+        pub fn $name(&self $(, $arg: $type)*) -> impl Future<Output = Result<$out>> + Send + use<> {
+            let answers = self.submit(vec![$op.into()]);
+            async move {
+                match answers.await.pop().expect("each op has a result")? {
+                    $answer => Ok($value),
+                    _ => Err(Code::Unavailable.because("the server gave the wrong kind of answer")),
+                }
+            }
+        }
+    )*};
+}
+
+impl Fork {
+    pub fn id(&self) -> ForkId {
+        self.id
+    }
+
+    pub fn base(&self) -> &Header {
+        &self.base
+    }
+
+    /// The id of the server that holds the fork.
+    pub fn server(&self) -> u64 {
+        self.server_id
+    }
+
+    /// The id of the commit that is in doubt, or else of the next one.
+    pub fn attempt(&self) -> AttemptId {
+        *self.attempt.lock()
+    }
+
+    /// Submits any number of operations, and gives one result for each.
+    pub fn submit(&self, ops: Vec<Op>) -> impl Future<Output = Vec<Result<Answer>>> + Send + use<> {
+        let send = |(ops, weight): (Vec<Op>, _)| {
+            let (count, (reply, replied)) = (ops.len(), oneshot::channel());
+            self.send(Job::Ops { ops, weight, reply });
+            (count, replied)
+        };
+        let parts: SmallVec<[_; 1]> =
+            pipeline::cut_into_requests(ops).into_iter().map(send).collect();
+        async move {
+            let mut all = Vec::new();
+            for (count, replied) in parts {
+                let answers = replied.await.unwrap_or_else(|_| vec![Err(stopped()); count]);
+                if all.is_empty() { all = answers } else { all.extend(answers) }
+            }
+            all
+        }
+    }
+
+    fn send(&self, job: Job) {
+        // The pipeline outlives this handle unless the runtime has stopped. The reply is then
+        // dropped with the job, which its future reports.
+        let _ = self.jobs.send(job);
+    }
+
+    typed! {
+        /// Atomic over all its trees.
+        fn write(write: Write) -> () { write, Answer::Written => () }
+        fn insert_sequential(tree: TreeId, items: Vec<Item>) -> SequentialWitness {
+            Op::Insert { tree, items, witness: WitnessKind::Sequential },
+            Answer::Sequential(witness) => witness
+        }
+        fn insert_batch(tree: TreeId, items: Vec<Item>, subtree_height: u8) -> BatchWitness {
+            Op::Insert { tree, items, witness: WitnessKind::Batch { subtree_height } },
+            Answer::Batch(witness) => witness
+        }
+        /// One entry a tree, in genesis order.
+        fn roots() -> Vec<TreeState> { Read::Roots, Answer::Roots(roots) => roots }
+        fn sizes() -> Vec<u64> { Read::Sizes, Answer::Sizes(sizes) => sizes }
+        /// `None` past the size.
+        fn leaf(tree: TreeId, index: LeafIndex) -> Option<Leaf> {
+            Read::Leaf { tree, index }, Answer::Leaf(leaf) => leaf
+        }
+        fn path(tree: TreeId, index: LeafIndex) -> Vec<Field> {
+            Read::Path { tree, index }, Answer::Path(path) => path
+        }
+        fn low_leaf(tree: TreeId, key: Field) -> LowLeaf {
+            Read::LowLeaf { tree, key }, Answer::LowLeaf(low) => low
+        }
+        fn find(tree: TreeId, values: Vec<Field>, from: LeafIndex) -> Vec<Option<LeafIndex>> {
+            Read::Find { tree, values, from }, Answer::Find(indices) => indices
+        }
+        fn leaf_block(tree: TreeId, indices: Vec<LeafIndex>) -> Vec<Option<BlockNumber>> {
+            Read::LeafBlock { tree, indices }, Answer::LeafBlock(blocks) => blocks
+        }
+        /// This and the next two give the checkpoints that are open afterwards.
+        fn checkpoint() -> u32 { Op::Checkpoint, Answer::Depth(depth) => depth }
+        fn revert() -> u32 { Op::Revert, Answer::Depth(depth) => depth }
+        fn keep() -> u32 { Op::Keep, Answer::Depth(depth) => depth }
+        /// Renews the lease once, as any operation does.
+        fn keep_alive() -> () { Read::Sizes, Answer::Sizes(_) => () }
+    }
+
+    /// Makes the fork the next block, if its base is still the tip.
+    ///
+    /// After `outcome_unknown` the fork is frozen, and calling this again gives the true outcome,
+    /// even if the fork's server has died. Once it has succeeded it keeps giving that block.
+    pub fn commit(&self, metadata: Vec<u8>) -> impl Future<Output = Result<Header>> + Send + use<> {
+        let (reply, replied) = oneshot::channel();
+        self.send(Job::Commit { metadata, reply });
+        async {
+            replied.await.unwrap_or_else(|_| Err(Code::OutcomeUnknown.because(stopped().message)))
+        }
+    }
+
+    /// Like dropping the fork, but the future tells when the server has let go of it.
+    pub fn close(self) -> impl Future<Output = ()> + Send + use<> {
+        let (reply, replied) = oneshot::channel();
+        self.send(Job::Close { _done: reply });
+        async { replied.await.unwrap_or_default() }
+    }
+}
+
+fn stopped() -> Error {
+    Code::ForkNotFound.because("the client's runtime has stopped")
+}

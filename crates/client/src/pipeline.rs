@@ -1,0 +1,378 @@
+//! The task behind a fork: numbers its requests, matches the responses, resumes a broken stream,
+//! and settles a commit whose reply is lost.
+
+use crate::{
+    Client, Fork,
+    connection::{Call, Failure},
+    proto,
+    servers::{Link, Seat},
+    wire::{self, Broken, Encoder, Response, ResponseBody, Weight},
+};
+use forkwood_trees::{Answer, AttemptId, BlockNumber, Code, Error, ForkId, Header, Op, Result};
+use parking_lot::Mutex;
+use smallvec::{SmallVec, smallvec};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+use tokio::sync::{mpsc, oneshot};
+
+/// Unanswered requests, and their bytes, beyond which jobs wait in the queue.
+const WINDOW_REQUESTS: usize = 256;
+const WINDOW_BYTES: usize = 4 << 20;
+/// Queued jobs share a request up to this size, so that no answer waits behind much work.
+const SHARED_REQUEST_BYTES: usize = 32 << 10;
+const RESUME_TRIES: u32 = 10;
+
+type Reply = oneshot::Sender<Vec<Result<Answer>>>;
+
+pub(crate) enum Job {
+    Ops {
+        ops: Vec<Op>,
+        weight: Weight,
+        reply: Reply,
+    },
+    Commit {
+        metadata: Vec<u8>,
+        reply: oneshot::Sender<Result<Header>>,
+    },
+    /// Answered by being dropped.
+    Close {
+        _done: oneshot::Sender<()>,
+    },
+}
+
+/// Cuts ops into as few requests as the limits allow. An op that is over them gets its own.
+pub(crate) fn cut_into_requests(ops: Vec<Op>) -> SmallVec<[(Vec<Op>, Weight); 1]> {
+    let whole = ops.iter().map(Weight::of).fold(Weight::default(), |sum, weight| sum + weight);
+    if whole.check().is_ok() {
+        return smallvec![(ops, whole)];
+    }
+    let mut requests: SmallVec<[(Vec<Op>, Weight); 1]> = SmallVec::new();
+    for op in ops {
+        let weight = Weight::of(&op);
+        match requests.last_mut() {
+            Some((ops, sum)) if (*sum + weight).check().is_ok() => {
+                ops.push(op);
+                *sum = *sum + weight;
+            }
+            _ => requests.push((vec![op], weight)),
+        }
+    }
+    requests
+}
+
+/// A request with ops that has been sent and not answered.
+struct Unanswered {
+    ops: Arc<Vec<Op>>,
+    bytes: usize,
+    /// Each with the number of answers that it takes.
+    replies: SmallVec<[(usize, Reply); 1]>,
+}
+
+pub(crate) struct Pipeline {
+    client: Client,
+    seat: Seat,
+    id: ForkId,
+    call: Call,
+    jobs: mpsc::UnboundedReceiver<Job>,
+    /// Taken from `jobs`, but not able to share the last request.
+    next_job: Option<Job>,
+    /// The last request that was answered. `unanswered` holds those after it, then `commit`.
+    acked: u64,
+    unanswered: VecDeque<Unanswered>,
+    unanswered_bytes: usize,
+    /// No job is started behind a commit until it is answered.
+    commit: Option<(Vec<u8>, oneshot::Sender<Result<Header>>)>,
+    attempt: Arc<Mutex<AttemptId>>,
+    attempt_in_doubt: bool,
+    /// Whether the server knew the last write, as it will when this fork re-executes a block.
+    by_digest: bool,
+}
+
+/// How a fork came to its end.
+enum End {
+    Closed,
+    Committed(Header),
+    Lost(Error),
+}
+
+impl Pipeline {
+    pub async fn open(
+        client: Client,
+        link: Arc<Link>,
+        block: Option<BlockNumber>,
+    ) -> Result<Fork, Failure> {
+        let seat = Seat::take(&link);
+        let open = Some(proto::Open { block: block.map(|block| block.0) });
+        let (call, id, base, _) =
+            attach(&link, proto::ForkRequest { open, ..<_>::default() }).await?;
+        let (sender, jobs) = mpsc::unbounded_channel();
+        let attempt = Arc::new(Mutex::new(AttemptId(rand::random())));
+        let pipeline = Self {
+            client,
+            seat,
+            id,
+            call,
+            jobs,
+            next_job: None,
+            acked: 0,
+            unanswered: VecDeque::new(),
+            unanswered_bytes: 0,
+            commit: None,
+            attempt: attempt.clone(),
+            attempt_in_doubt: false,
+            by_digest: false,
+        };
+        tokio::spawn(pipeline.run());
+        Ok(Fork { id, base, server_id: link.server.id, attempt, jobs: sender })
+    }
+
+    async fn run(mut self) {
+        let end = loop {
+            let failure = match self.step().await {
+                Ok(None) => continue,
+                Ok(Some(end)) => break end,
+                Err(failure) => failure,
+            };
+            if let Err(error) = self.resume(failure).await {
+                break End::Lost(error);
+            }
+        };
+        self.answer_for_good(end).await;
+    }
+
+    /// Starts one job or takes one response.
+    async fn step(&mut self) -> Result<Option<End>, Failure> {
+        let waiting = !self.unanswered.is_empty() || self.commit.is_some();
+        let has_room = self.commit.is_none()
+            && self.unanswered.len() < WINDOW_REQUESTS
+            && self.unanswered_bytes < WINDOW_BYTES;
+        let job = match self.next_job.take_if(|_| has_room) {
+            Some(job) => Some(job),
+            None => tokio::select! {
+                biased;
+                job = self.jobs.recv(), if has_room => job,
+                response = self.call.expect(), if waiting => return self.take(response?).await,
+            },
+        };
+        match job {
+            Some(Job::Ops { ops, weight, reply }) => self.start(ops, weight, reply).await,
+            Some(Job::Commit { metadata, reply }) => {
+                self.commit = Some((metadata, reply));
+                self.send_commit();
+            }
+            Some(Job::Close { .. }) | None => {
+                let closing = self.close().await;
+                self.next_job = job;
+                return closing;
+            }
+        }
+        Ok(None)
+    }
+
+    async fn close(&mut self) -> Result<Option<End>, Failure> {
+        while !self.unanswered.is_empty() {
+            let response = self.call.expect().await?;
+            self.take(response).await?;
+        }
+        self.call.finish_sending();
+        match self.call.receive().await {
+            Ok(_) | Err(Failure::Refused(_)) => Ok(Some(End::Closed)),
+            Err(failure) => Err(failure),
+        }
+    }
+
+    async fn start(&mut self, mut ops: Vec<Op>, mut weight: Weight, reply: Reply) {
+        if let Err(error) = weight.check() {
+            return drop(reply.send(vec![Err(error); ops.len()]));
+        }
+        let mut replies = smallvec![(ops.len(), reply)];
+        let fits = |sum: Weight| sum.request_bytes <= SHARED_REQUEST_BYTES && sum.check().is_ok();
+        while let Ok(job) = self.jobs.try_recv() {
+            match job {
+                Job::Ops { ops: more, weight: extra, reply } if fits(weight + extra) => {
+                    weight = weight + extra;
+                    replies.extend([(more.len(), reply)]);
+                    ops.extend(more);
+                }
+                job => {
+                    self.next_job = Some(job);
+                    break;
+                }
+            }
+        }
+        let bytes = weight.request_bytes;
+        self.unanswered_bytes += bytes;
+        self.unanswered.push_back(Unanswered { ops: Arc::new(ops), bytes, replies });
+        self.send(self.unanswered.len() - 1).await;
+    }
+
+    async fn send(&mut self, at: usize) {
+        let (ops, bytes) = (self.unanswered[at].ops.clone(), self.unanswered[at].bytes);
+        let (acked, by_digest) = (self.acked, self.by_digest);
+        let encode = move || Encoder::ops(acked + 1 + at as u64, acked, &ops, bytes, by_digest);
+        self.call.send(wire::off_thread_if_large(bytes, encode).await);
+    }
+
+    fn send_commit(&mut self) {
+        let Some((metadata, _)) = &self.commit else { return };
+        let attempt = self.attempt.lock().0.to_be_bytes().into();
+        self.call.send(wire::frame(&proto::ForkRequest {
+            seq: self.acked + self.unanswered.len() as u64 + 1,
+            acked: self.acked,
+            commit: Some(proto::Commit { attempt, metadata: metadata.clone() }),
+            ..<_>::default()
+        }));
+    }
+
+    /// Sends every request after `seq` again, with whole writes.
+    async fn resend_after(&mut self, seq: u64) {
+        self.by_digest = false;
+        let first = seq.saturating_sub(self.acked) as usize;
+        for at in first..self.unanswered.len() {
+            self.send(at).await;
+        }
+        if first <= self.unanswered.len() {
+            self.send_commit();
+        }
+    }
+
+    async fn take(&mut self, message: bytes::Bytes) -> Result<Option<End>, Failure> {
+        let bytes = message.len();
+        let response = wire::off_thread_if_large(bytes, move || Response::decode(&message)).await;
+        let Response { seq, body } = response.map_err(Failure::Refused)?;
+        let misfit = || Failure::Refused(Code::Unavailable.because("a response fits no request"));
+        if seq != self.acked + 1 {
+            return Err(misfit());
+        }
+        match body {
+            ResponseBody::Resend => self.resend_after(self.acked).await,
+            ResponseBody::Answers { mut answers, write_was_known } => {
+                let fits = self.unanswered.front().is_some_and(|r| r.ops.len() == answers.len());
+                let request =
+                    fits.then(|| self.unanswered.pop_front()).flatten().ok_or_else(misfit)?;
+                self.acked = seq;
+                self.unanswered_bytes -= request.bytes;
+                if request.ops.iter().any(|op| matches!(op, Op::Write(_))) {
+                    self.by_digest = write_was_known && self.client.cluster.dialer.config.digests;
+                }
+                for (count, reply) in request.replies {
+                    let own = match count == answers.len() {
+                        true => std::mem::take(&mut answers),
+                        false => answers.drain(..count).collect(),
+                    };
+                    drop(reply.send(own));
+                }
+                if bytes > wire::STREAM_WINDOW_BYTES as usize {
+                    // The server keeps a response until it hears this.
+                    self.call.send(Encoder::ops(0, seq, &[], 0, false));
+                }
+            }
+            ResponseBody::Verdict(verdict) if self.unanswered.is_empty() => {
+                let (_, reply) = self.commit.take().ok_or_else(misfit)?;
+                self.acked = seq;
+                return Ok(self.take_verdict(verdict, reply));
+            }
+            _ => return Err(misfit()),
+        }
+        Ok(None)
+    }
+
+    fn take_verdict(
+        &mut self,
+        verdict: Result<Header>,
+        reply: oneshot::Sender<Result<Header>>,
+    ) -> Option<End> {
+        self.attempt_in_doubt = verdict.as_ref().is_err_and(|e| e.code == Code::OutcomeUnknown);
+        if verdict.is_err() && !self.attempt_in_doubt {
+            *self.attempt.lock() = AttemptId(rand::random());
+        }
+        drop(reply.send(verdict.clone()));
+        verdict.ok().map(End::Committed)
+    }
+
+    /// Takes the fork up on a new stream, or says why it is lost.
+    async fn resume(&mut self, mut failure: Failure) -> Result<()> {
+        let pause = self.client.cluster.dialer.liveness() / (2 * RESUME_TRIES);
+        for tries in 0..RESUME_TRIES {
+            if !matches!(
+                failure,
+                Failure::NotSent { gone: false, .. } | Failure::Cut { gone: false, .. }
+            ) {
+                break;
+            }
+            tokio::time::sleep(if tries == 0 { Duration::ZERO } else { pause }).await;
+            let resume = Some(proto::Resume { fork: self.id.0.to_be_bytes().into() });
+            let request = proto::ForkRequest { acked: self.acked, resume, ..<_>::default() };
+            match attach(&self.seat.0, request).await {
+                Ok((call, _, _, last_run)) => {
+                    self.call = call;
+                    self.resend_after(last_run).await;
+                    return Ok(());
+                }
+                Err(again) => failure = again,
+            }
+        }
+        if !matches!(failure, Failure::Refused(_)) {
+            self.seat.0.shun();
+        }
+        Err(Code::ForkNotFound.because(Error::from(failure).message))
+    }
+
+    /// Answers what is left, and every later job, without the fork's server.
+    async fn answer_for_good(self, end: End) {
+        let Self { client, mut jobs, mut next_job, unanswered, commit, attempt, .. } = self;
+        drop((self.seat, self.call));
+        let (lost, mut won) = match end {
+            End::Closed => return,
+            End::Lost(error) => (error, None),
+            End::Committed(block) => (
+                Code::ForkNotFound.because(format!("it became block {}", block.number)),
+                Some(block),
+            ),
+        };
+        for (count, reply) in unanswered.into_iter().flat_map(|request| request.replies) {
+            drop(reply.send(vec![Err(lost.clone()); count]));
+        }
+        let attempt = *attempt.lock();
+        let mut in_doubt = self.attempt_in_doubt || commit.is_some();
+        let mut commit = commit.map(|(metadata, reply)| Job::Commit { metadata, reply });
+        loop {
+            let job = match commit.take().or_else(|| next_job.take()) {
+                Some(job) => Some(job),
+                None => jobs.recv().await,
+            };
+            match job {
+                Some(Job::Ops { ops, reply, .. }) => {
+                    drop(reply.send(vec![Err(lost.clone()); ops.len()]))
+                }
+                Some(Job::Commit { reply, .. }) => {
+                    let verdict = match &won {
+                        Some(block) => Ok(block.clone()),
+                        None if in_doubt => client.outcome(attempt).await,
+                        None => Err(lost.clone()),
+                    };
+                    won = verdict.as_ref().ok().cloned();
+                    let never =
+                        verdict.as_ref().is_err_and(|error| error.code == Code::NotCommitted);
+                    in_doubt &= !never;
+                    drop(reply.send(if never { Err(lost.clone()) } else { verdict }));
+                }
+                Some(Job::Close { .. }) | None => return,
+            }
+        }
+    }
+}
+
+/// Starts a fork's stream, and gives its id, its base and the last request that has run.
+async fn attach(
+    link: &Link,
+    first: proto::ForkRequest,
+) -> Result<(Call, ForkId, Header, u64), Failure> {
+    let mut call =
+        link.connection().await?.call(wire::FORK_PATH, wire::frame(&first), false).await?;
+    match Response::decode(&call.expect().await?) {
+        Ok(Response { seq, body: ResponseBody::Opened { fork, base } }) => {
+            Ok((call, fork, base, seq))
+        }
+        _ => Err(call.connection.cut(Broken::Protocol("the fork did not open".into()))),
+    }
+}

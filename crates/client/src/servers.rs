@@ -1,0 +1,95 @@
+//! The servers that a client knows, and the order in which it tries them.
+
+use crate::{
+    Server,
+    connection::{Connection, Dialer, Failure},
+};
+use parking_lot::Mutex;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+/// The way to one server. Its connection is opened when first needed.
+pub(crate) struct Link {
+    pub server: Server,
+    dialer: Arc<Dialer>,
+    /// Held while dialling, so that callers share one dial. Keeps the last dial's end and result.
+    dialled: tokio::sync::Mutex<Option<(Instant, Result<Connection, Failure>)>>,
+    shunned_until: Mutex<Option<Instant>>,
+    /// This client's live forks there.
+    pub forks: AtomicUsize,
+    /// This client's own random preference, so that the clients of a dead server scatter.
+    rank: u64,
+}
+
+impl Link {
+    pub fn new(server: Server, dialer: Arc<Dialer>) -> Arc<Self> {
+        let (dialled, shunned_until, forks) = Default::default();
+        Arc::new(Self { server, dialer, dialled, shunned_until, forks, rank: rand::random() })
+    }
+
+    pub async fn connection(&self) -> Result<Connection, Failure> {
+        let asked = Instant::now();
+        let mut dialled = self.dialled.lock().await;
+        match &*dialled {
+            Some((_, Ok(connection))) if connection.is_open() => Ok(connection.clone()),
+            Some((ended, Err(failure))) if *ended > asked => Err(failure.clone()),
+            _ => {
+                let result = self.dialer.dial(&self.server.address).await;
+                *dialled = Some((Instant::now(), result.clone()));
+                result
+            }
+        }
+    }
+
+    /// Puts the server last for a while, which varies so that its clients return one by one.
+    pub fn shun(&self) {
+        let pause = Duration::from_millis(rand::random_range(5000..15_000));
+        *self.shunned_until.lock() = Some(Instant::now() + pause);
+    }
+
+    pub fn forgive(&self) {
+        *self.shunned_until.lock() = None;
+    }
+
+    fn is_shunned(&self, now: Instant) -> bool {
+        self.shunned_until.lock().is_some_and(|until| until > now)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Purpose {
+    /// Goes where this client has the fewest.
+    Fork,
+    /// Stays with one server, and so with one connection.
+    Call,
+}
+
+/// Sorts the servers into the order in which to try them.
+pub(crate) fn rank(links: &mut [Arc<Link>], purpose: Purpose) {
+    let now = Instant::now();
+    links.sort_by_cached_key(|link| {
+        let forks = if purpose == Purpose::Fork { link.forks.load(Relaxed) } else { 0 };
+        (link.is_shunned(now), forks, link.rank)
+    });
+}
+
+/// Counts one fork against a server for as long as it lives.
+pub(crate) struct Seat(pub Arc<Link>);
+
+impl Seat {
+    pub fn take(link: &Arc<Link>) -> Self {
+        link.forks.fetch_add(1, Relaxed);
+        Self(link.clone())
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.0.forks.fetch_sub(1, Relaxed);
+    }
+}

@@ -1,0 +1,162 @@
+//! The requests and responses of `Fork` and `Read`, which number their ops and answers alike.
+
+use super::{
+    MAX_OPS,
+    answers::{answer_bytes, decode_answer, encode_answer},
+    convert::id_from_bytes,
+    framing::PREFIX_BYTES,
+    ops::encode_op,
+    protobuf::{Writer, list, malformed, parse},
+};
+use crate::proto::{self, verdict::Verdict};
+use bytes::Bytes;
+use forkwood_trees::{Answer, AttemptId, BlockNumber, ForkId, Header, Op, Result};
+
+/// Builds one message behind its gRPC prefix.
+pub(crate) struct Encoder(Writer);
+
+impl Encoder {
+    fn new(bytes: usize) -> Self {
+        let mut buffer = Vec::with_capacity(bytes + 32);
+        buffer.extend_from_slice(&[0; PREFIX_BYTES]);
+        Self(Writer(buffer))
+    }
+
+    fn finish(self) -> Vec<u8> {
+        let mut buffer = self.0.0;
+        let length = (buffer.len() - PREFIX_BYTES) as u32;
+        buffer[1..PREFIX_BYTES].copy_from_slice(&length.to_be_bytes());
+        buffer
+    }
+
+    /// A `ForkRequest`, or with a block number as `seq` and no `acked`, a `ReadRequest`.
+    pub fn ops(seq: u64, acked: u64, ops: &[Op], bytes: usize, by_digest: bool) -> Bytes {
+        let mut encoder = Self::new(bytes);
+        encoder.0.uint(1, seq);
+        if acked > 0 {
+            encoder.0.uint(2, acked);
+        }
+        ops.iter().for_each(|op| encoder.0.nested(5, |w| encode_op(w, op, by_digest)));
+        encoder.finish().into()
+    }
+}
+
+/// A generated message behind its gRPC prefix.
+pub fn frame(message: &impl prost::Message) -> Bytes {
+    let mut encoder = Encoder::new(message.encoded_len());
+    message.encode(&mut encoder.0.0).expect("a Vec grows as needed");
+    encoder.finish().into()
+}
+
+/// A `ForkRequest`, or a `ReadRequest` with its block number as `seq`.
+#[derive(Debug)]
+pub struct Request<T> {
+    pub seq: u64,
+    pub acked: u64,
+    pub body: RequestBody<T>,
+}
+
+#[derive(Debug)]
+pub enum RequestBody<T> {
+    Open(Option<BlockNumber>),
+    Resume(ForkId),
+    Ops(T),
+    Commit { attempt: AttemptId, metadata: Vec<u8> },
+}
+
+impl<T> Request<T> {
+    /// Hands the ops to `decode_ops` still encoded, and only once they are known to be few enough.
+    pub fn decode(message: &[u8], decode_ops: impl FnOnce(&[&[u8]]) -> T) -> Result<Self> {
+        let [seq, acked, open, resume, ops, commit] = parse(message)?;
+        if [open, resume, ops, commit].iter().filter(|value| value.is_present()).count() > 1 {
+            return Err(malformed("a request holds one of open, resume, ops and commit"));
+        }
+        let body = if open.is_present() {
+            RequestBody::Open(open.message::<proto::Open>()?.block.map(BlockNumber))
+        } else if resume.is_present() {
+            RequestBody::Resume(ForkId(id_from_bytes(&resume.message::<proto::Resume>()?.fork)?))
+        } else if commit.is_present() {
+            let proto::Commit { attempt, metadata } = commit.message()?;
+            RequestBody::Commit { attempt: AttemptId(id_from_bytes(&attempt)?), metadata }
+        } else {
+            RequestBody::Ops(decode_ops(&list(message, 5, MAX_OPS, Ok)?))
+        };
+        Ok(Self { seq: seq.uint()?, acked: acked.uint()?, body })
+    }
+}
+
+/// A `ForkResponse`, or with no `seq` a `ReadResponse`.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Response {
+    pub seq: u64,
+    pub body: ResponseBody,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum ResponseBody {
+    Opened { fork: ForkId, base: Header },
+    Answers { answers: Vec<Result<Answer>>, write_was_known: bool },
+    Verdict(Result<Header>),
+    Resend,
+}
+
+impl Response {
+    /// A close guess at the encoded size.
+    pub fn bytes(&self) -> usize {
+        match &self.body {
+            ResponseBody::Answers { answers, .. } => answers.iter().map(answer_bytes).sum(),
+            _ => 0,
+        }
+    }
+
+    /// The message behind its gRPC prefix.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut encoder = Encoder::new(self.bytes());
+        let w = &mut encoder.0;
+        if self.seq > 0 {
+            w.uint(1, self.seq);
+        }
+        match &self.body {
+            ResponseBody::Opened { fork, base } => {
+                let fork = fork.0.to_be_bytes().into();
+                w.message(2, &proto::Opened { fork, base: Some(base.into()) });
+            }
+            ResponseBody::Answers { answers, write_was_known } => {
+                answers.iter().for_each(|answer| w.nested(3, |w| encode_answer(w, answer)));
+                if *write_was_known {
+                    w.uint(6, 1);
+                }
+            }
+            ResponseBody::Verdict(verdict) => {
+                let verdict = match verdict {
+                    Ok(header) => Verdict::Block(header.into()),
+                    Err(error) => Verdict::Error(error.into()),
+                };
+                w.message(4, &proto::Verdict { verdict: Some(verdict) });
+            }
+            ResponseBody::Resend => w.uint(5, 1),
+        }
+        encoder.finish()
+    }
+
+    pub fn decode(message: &[u8]) -> Result<Self> {
+        let [seq, opened, _, verdict, resend, write_was_known] = parse(message)?;
+        let body = if opened.is_present() {
+            let proto::Opened { fork, base } = opened.message()?;
+            let base = base.ok_or_else(|| malformed("a fork needs a base"))?.try_into()?;
+            ResponseBody::Opened { fork: ForkId(id_from_bytes(&fork)?), base }
+        } else if verdict.is_present() {
+            ResponseBody::Verdict(match verdict.message::<proto::Verdict>()?.verdict {
+                Some(Verdict::Block(header)) => Ok(header.try_into()?),
+                Some(Verdict::Error(error)) => Err(error.into()),
+                None => return Err(malformed("empty verdict")),
+            })
+        } else if resend.uint()? != 0 {
+            ResponseBody::Resend
+        } else {
+            let answers = list(message, 3, MAX_OPS, decode_answer)?;
+            ResponseBody::Answers { answers, write_was_known: write_was_known.uint()? != 0 }
+        };
+        Ok(Self { seq: seq.uint()?, body })
+    }
+}

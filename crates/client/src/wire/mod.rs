@@ -1,0 +1,124 @@
+//! The protocol as both ends speak it: limits, gRPC framing, and the encoding of operations.
+//!
+//! Operations and answers are encoded straight from and to the trees' types. Generated code would
+//! build a second copy of each, and would expand a message before its limits could be checked.
+
+mod answers;
+mod convert;
+mod framing;
+mod messages;
+mod ops;
+mod protobuf;
+mod socket;
+
+pub use convert::{from_status, id_from_bytes, to_status};
+pub use framing::{Broken, Inbox};
+pub use messages::{Request, RequestBody, Response, ResponseBody, frame};
+pub use ops::{WireOp, WriteDigest, decode_op, decode_write, is_worth_a_digest};
+pub use socket::{Counted, Socket, Traffic};
+
+pub(crate) use messages::Encoder;
+
+use forkwood_trees::{Code, Op, Read, Result};
+use std::ops::Add;
+
+pub const FORK_PATH: &str = "/forkwood.v1.Forkwood/Fork";
+pub const READ_PATH: &str = "/forkwood.v1.Forkwood/Read";
+
+/// Four million leaves, or two million key-value pairs.
+pub const MAX_REQUEST_BYTES: usize = 128 << 20;
+/// Above the largest answer that the other limits allow.
+pub const MAX_RESPONSE_BYTES: usize = 255 << 20;
+pub const MAX_OPS: usize = 1024;
+/// Items in one request's inserts, whose answers are a hundred times their size.
+pub const MAX_WITNESSED_ITEMS: usize = 1 << 16;
+/// Values and indices in one request's `find` and `leaf_block` reads.
+pub const MAX_LOOKUPS: usize = 1 << 21;
+
+// Fixed windows, the connection's large enough for all its streams: with HTTP/2's defaults, one
+// stream that nobody reads hangs the others.
+pub const STREAM_WINDOW_BYTES: u32 = 256 << 10;
+pub const MAX_STREAMS: u32 = 8000;
+pub const CONNECTION_WINDOW_BYTES: u32 = STREAM_WINDOW_BYTES * MAX_STREAMS;
+pub const MAX_FRAME_BYTES: u32 = 64 << 10;
+
+/// What some operations count against the limits of one request.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weight {
+    pub ops: usize,
+    /// An upper bound.
+    pub request_bytes: usize,
+    pub witnessed_items: usize,
+    pub lookups: usize,
+}
+
+impl Weight {
+    pub fn of(op: &Op) -> Self {
+        let one = Self { ops: 1, request_bytes: 64, ..Self::default() };
+        let with = |bytes: usize| Self { request_bytes: one.request_bytes + bytes, ..one };
+        match op {
+            Op::Write(write) => with(write.trees.iter().map(|t| 32 + ops::items_bytes(&t.1)).sum()),
+            Op::Insert { items, .. } => {
+                Self { witnessed_items: items.len(), ..with(ops::items_bytes(items)) }
+            }
+            Op::Read(Read::Find { values, .. }) => {
+                Self { lookups: values.len(), ..with(32 * values.len()) }
+            }
+            Op::Read(Read::LeafBlock { indices, .. }) => {
+                Self { lookups: indices.len(), ..with(8 * indices.len()) }
+            }
+            _ => one,
+        }
+    }
+
+    /// An upper bound, for trees of the greatest height.
+    pub fn response_bytes(&self) -> usize {
+        const WITNESS_BYTES: usize = 52 * 32 + 136;
+        (self.ops + 2 * self.witnessed_items) * WITNESS_BYTES + 8 * self.lookups
+    }
+
+    /// Refuses what one request cannot hold.
+    pub fn check(&self) -> Result<()> {
+        let limits = [
+            ("ops", self.ops, MAX_OPS),
+            ("bytes", self.request_bytes, MAX_REQUEST_BYTES),
+            ("inserted items", self.witnessed_items, MAX_WITNESSED_ITEMS),
+            ("look-ups", self.lookups, MAX_LOOKUPS),
+        ];
+        match limits.into_iter().find(|(_, given, limit)| given > limit) {
+            None => Ok(()),
+            Some((what, given, limit)) => Err(Code::InvalidArgument
+                .because(format!("a request holds at most {limit} {what}, not {given}"))),
+        }
+    }
+}
+
+impl Add for Weight {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            ops: self.ops + other.ops,
+            request_bytes: self.request_bytes + other.request_bytes,
+            witnessed_items: self.witnessed_items + other.witnessed_items,
+            lookups: self.lookups + other.lookups,
+        }
+    }
+}
+
+/// Runs `work`, which handles this many bytes, on a thread of its own if it would hold up the
+/// runtime's other tasks.
+pub async fn off_thread_if_large<T: Send + 'static>(
+    bytes: usize,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    if bytes <= 2 << 20 {
+        return work();
+    }
+    match tokio::task::spawn_blocking(work).await {
+        Ok(done) => done,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and is about to drop this task.
+        Err(_) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,159 @@
+//! The encoding of `Op`.
+
+use super::protobuf::{Value, Writer, list, malformed, numbers, one_of, parse};
+use forkwood_trees::{Code, Field, Item, LeafIndex, Op, Read, Result, TreeId, WitnessKind, Write};
+
+/// The BLAKE3 hash of an encoded `Write`.
+pub type WriteDigest = [u8; 32];
+
+/// Lists of items in one write. A tree may have several.
+const MAX_LISTS: usize = 256;
+
+/// An op whose write is still encoded, so that a server can look it up instead of decoding it.
+#[derive(Debug, PartialEq, Eq)]
+pub enum WireOp<'a> {
+    Op(Op),
+    Write(&'a [u8]),
+    KnownWrite(WriteDigest),
+}
+
+/// Whether servers remember an encoded write of this size. A smaller one saves next to nothing,
+/// and a larger one would push out many.
+pub fn is_worth_a_digest(write_bytes: usize) -> bool {
+    (512..=2 << 20).contains(&write_bytes)
+}
+
+pub fn decode_op(message: &[u8]) -> Result<WireOp<'_>> {
+    let (tag, body) = one_of(message)?;
+    let body = body.bytes()?;
+    Ok(WireOp::Op(match tag {
+        1..=7 => Op::Read(decode_read(tag, body)?),
+        8 => return Ok(WireOp::Write(body)),
+        9 => {
+            let [items, height] = parse(body)?;
+            let (tree, items) = decode_items(items.bytes()?)?;
+            let witness = if height.is_present() {
+                WitnessKind::Batch { subtree_height: small(height, "subtree_height")? }
+            } else {
+                WitnessKind::Sequential
+            };
+            Op::Insert { tree, items, witness }
+        }
+        10 => Op::Checkpoint,
+        11 => Op::Revert,
+        12 => Op::Keep,
+        13 => {
+            let digest = body.try_into().map_err(|_| malformed("a digest takes 32 bytes"));
+            return digest.map(WireOp::KnownWrite);
+        }
+        _ => return Err(malformed("unknown op")),
+    }))
+}
+
+fn decode_read(tag: u64, body: &[u8]) -> Result<Read> {
+    let [tree, subject, from] = parse(body)?;
+    let tree = TreeId(small(tree, "tree")?);
+    Ok(match tag {
+        1 => Read::Roots,
+        2 => Read::Sizes,
+        3 => Read::Leaf { tree, index: LeafIndex(subject.uint()?) },
+        4 => Read::Path { tree, index: LeafIndex(subject.uint()?) },
+        5 => Read::LowLeaf { tree, key: subject.field()? },
+        6 => Read::Find { tree, values: subject.fields()?, from: LeafIndex(from.uint()?) },
+        _ => Read::LeafBlock { tree, indices: numbers(body, 2, LeafIndex)? },
+    })
+}
+
+pub fn decode_write(message: &[u8]) -> Result<Write> {
+    Ok(Write { trees: list(message, 1, MAX_LISTS, decode_items)? })
+}
+
+pub(super) fn decode_items(message: &[u8]) -> Result<(TreeId, Vec<Item>)> {
+    let [tree, keys, values] = parse(message)?;
+    let (keys, values) = (keys.packed()?, values.packed()?);
+    if !values.is_empty() && values.len() != keys.len() {
+        return Err(malformed("items need one value a key, or none"));
+    }
+    let mut items = Vec::with_capacity(keys.len());
+    for (at, key) in keys.iter().enumerate() {
+        let value = values.get(at).map_or(Ok(Field::ZERO), |value| Field::from_bytes(*value))?;
+        items.push(Item { key: Field::from_bytes(*key)?, value });
+    }
+    Ok((TreeId(small(tree, "tree")?), items))
+}
+
+fn small(value: Value, what: &str) -> Result<u8> {
+    let value = value.uint()?;
+    let out_of_range = |_| Code::InvalidArgument.because(format!("{what} {value} is out of range"));
+    value.try_into().map_err(out_of_range)
+}
+
+fn has_values(items: &[Item]) -> bool {
+    items.iter().any(|item| !item.value.is_zero())
+}
+
+pub(super) fn items_bytes(items: &[Item]) -> usize {
+    items.len() * if has_values(items) { 64 } else { 32 }
+}
+
+pub(super) fn encode_items(w: &mut Writer, tree: TreeId, items: &[Item]) {
+    w.uint(1, tree.0.into());
+    w.fields(2, items.iter().map(|item| &item.key));
+    if has_values(items) {
+        w.fields(3, items.iter().map(|item| &item.value));
+    }
+}
+
+pub(super) fn encode_op(w: &mut Writer, op: &Op, by_digest: bool) {
+    match op {
+        Op::Read(read) => encode_read(w, read),
+        Op::Write(write) => {
+            let (start, mut body) = (w.0.len(), 0..0);
+            w.nested(8, |w| {
+                body.start = w.0.len();
+                for (tree, items) in &write.trees {
+                    w.nested(1, |w| encode_items(w, *tree, items));
+                }
+                body.end = w.0.len();
+            });
+            // `nested` moves only bodies that are too short for a digest.
+            if by_digest && is_worth_a_digest(body.len()) {
+                let digest = blake3::hash(&w.0[body]);
+                w.0.truncate(start);
+                w.bytes(13, digest.as_bytes());
+            }
+        }
+        Op::Insert { tree, items, witness } => w.nested(9, |w| {
+            w.nested(1, |w| encode_items(w, *tree, items));
+            if let WitnessKind::Batch { subtree_height } = *witness {
+                w.uint(2, subtree_height.into());
+            }
+        }),
+        Op::Checkpoint => w.bytes(10, &[]),
+        Op::Revert => w.bytes(11, &[]),
+        Op::Keep => w.bytes(12, &[]),
+    }
+}
+
+fn encode_read(w: &mut Writer, read: &Read) {
+    fn on(w: &mut Writer, tag: u8, tree: &TreeId, rest: impl FnOnce(&mut Writer)) {
+        w.nested(tag, |w| {
+            w.uint(1, tree.0.into());
+            rest(w);
+        });
+    }
+    match read {
+        Read::Roots => w.bytes(1, &[]),
+        Read::Sizes => w.bytes(2, &[]),
+        Read::Leaf { tree, index } => on(w, 3, tree, |w| w.uint(2, index.0)),
+        Read::Path { tree, index } => on(w, 4, tree, |w| w.uint(2, index.0)),
+        Read::LowLeaf { tree, key } => on(w, 5, tree, |w| w.bytes(2, key.as_bytes())),
+        Read::Find { tree, values, from } => on(w, 6, tree, |w| {
+            w.fields(2, values.iter());
+            w.uint(3, from.0);
+        }),
+        Read::LeafBlock { tree, indices } => {
+            on(w, 7, tree, |w| w.numbers(2, indices.iter().map(|index| index.0)));
+        }
+    }
+}
