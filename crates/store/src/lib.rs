@@ -2,6 +2,7 @@
 
 mod chain;
 mod command;
+pub mod keys;
 pub mod layer;
 mod options;
 pub mod record;

@@ -1,0 +1,137 @@
+//! Builds the on-disk index in bulk, on many threads.
+
+use super::{
+    KeyAt,
+    directory::{Directory, Version},
+    entry::{Entry, settle, trim},
+    level::Level,
+    merge::{BOTTOM, Merger, SPARE_BYTES, Shape, within},
+    segment::Segment,
+};
+use forkwood_disk::Disk;
+use forkwood_trees::{Code, Field, LeafIndex, Result};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use std::{collections::HashSet, mem, path::Path, sync::Arc};
+
+/// Takes each leaf's key once, in any order and from any thread. Keys are written as sorted runs,
+/// and only runs that overlap are written a second time.
+pub struct KeysBuilder {
+    directory: Directory,
+    shape: Shape,
+    unsorted: Mutex<Vec<Entry>>,
+    runs: Mutex<Vec<Arc<Segment>>>,
+}
+
+impl KeysBuilder {
+    pub fn new(disk: &Disk, dir: &Path) -> Result<Self> {
+        Self::shaped(disk, dir, Shape::default())
+    }
+
+    pub fn shaped(disk: &Disk, dir: &Path, shape: Shape) -> Result<Self> {
+        let directory = Directory::create(disk, dir)?;
+        Ok(Self { directory, shape, unsorted: Mutex::default(), runs: Mutex::default() })
+    }
+
+    /// For all the keys of some range, ascending. Each call makes at least one file.
+    pub fn add_sorted(&self, keys: &[(Field, LeafIndex)]) -> Result<()> {
+        if !keys.is_sorted() {
+            return Err(Code::InvalidArgument.because("the keys are not in ascending order"));
+        }
+        let files = keys.len().div_ceil(self.shape.segment_entries[BOTTOM]).max(1);
+        let mut runs = keys.chunks(keys.len().div_ceil(files).max(1));
+        runs.try_for_each(|keys| self.write_run(whole(keys).collect(), SPARE_BYTES[BOTTOM]))
+    }
+
+    pub fn add_unsorted(&self, keys: &[(Field, LeafIndex)]) -> Result<()> {
+        let mut unsorted = self.unsorted.lock();
+        unsorted.extend(whole(keys));
+        if unsorted.len() < self.shape.run_entries {
+            return Ok(());
+        }
+        let run = mem::take(&mut *unsorted);
+        drop(unsorted);
+        self.write_unsorted(run)
+    }
+
+    /// Makes the index durable, as of block 0. `key_at` must serve every leaf that was added.
+    pub fn finish(self, key_at: KeyAt) -> Result<()> {
+        self.write_unsorted(mem::take(&mut self.unsorted.lock()))?;
+        let mut runs = mem::take(&mut *self.runs.lock());
+        runs.sort_by_key(|run| *run.first());
+        let merger = Merger { directory: &self.directory, shape: &self.shape, key_at };
+        let (mut segments, mut rest) = (Vec::new(), &runs[..]);
+        while !rest.is_empty() {
+            let overlapping = rest.split_off(..overlapping(rest)).expect("it counts within `rest`");
+            match overlapping {
+                [run] if run.len() <= self.shape.segment_entries[BOTTOM] => {
+                    segments.push(run.clone());
+                }
+                _ => segments.extend(merge(&merger, overlapping)?),
+            }
+        }
+        let mut version = Version::default();
+        version.levels[BOTTOM] = Arc::new(Level::new(segments));
+        self.directory.save(&version, &HashSet::new())
+    }
+
+    fn write_unsorted(&self, mut run: Vec<Entry>) -> Result<()> {
+        run.sort_unstable();
+        self.write_run(run, SPARE_BYTES[0])
+    }
+
+    fn write_run(&self, mut run: Vec<Entry>, spare_bytes: usize) -> Result<()> {
+        if !run.is_empty() {
+            trim(&mut run, spare_bytes, &|_| unreachable!("every entry is whole"))?;
+            let run = self.directory.write(&run)?;
+            self.runs.lock().push(run);
+        }
+        Ok(())
+    }
+}
+
+fn whole(keys: &[(Field, LeafIndex)]) -> impl Iterator<Item = Entry> {
+    keys.iter().map(|(key, index)| Entry::whole(key, *index))
+}
+
+/// How many of the runs, which are sorted by their first entries, are chained to the first.
+fn overlapping(runs: &[Arc<Segment>]) -> usize {
+    let mut last = runs[0].last();
+    let chained = runs[1..].iter().take_while(|run| {
+        let overlaps = run.first() < last;
+        last = last.max(run.last());
+        overlaps
+    });
+    1 + chained.count()
+}
+
+/// Cuts the key space at the runs' own fences, and merges each stretch on its own.
+fn merge(merger: &Merger, runs: &[Arc<Segment>]) -> Result<Vec<Arc<Segment>>> {
+    let mut fences: Vec<Entry> = runs.iter().flat_map(|run| run.fences.iter().copied()).collect();
+    fences.par_sort_unstable();
+    let entries: usize = runs.iter().map(|run| run.len()).sum();
+    // A little under a full segment, since a stretch's size is only an estimate.
+    let stretch = fences.len() * (merger.shape.segment_entries[BOTTOM] * 7 / 8) / entries;
+    let mut cuts: Vec<Entry> = fences.into_iter().step_by(stretch.max(1)).skip(1).collect();
+    cuts.iter_mut().try_for_each(|cut| cut.complete(merger.key_at))?;
+    cuts.sort_unstable();
+
+    let merge_stretch = |at: usize| {
+        let bounds @ [start, end] = [at.checked_sub(1).map(|at| &cuts[at]), cuts.get(at)];
+        let (mut merged, mut read) = (Vec::new(), Vec::new());
+        for run in runs {
+            // A page's first entry may rank above `end` and yet stand for a key below it.
+            let past =
+                end.map_or(usize::MAX, |end| run.fences.rank(end) + 1).min(run.listing.pages);
+            let first = start.map_or(0, |start| run.fences.rank(start).saturating_sub(1));
+            read.clear();
+            run.read_pages_into(first..past, &mut read)?;
+            let wanted = within(&mut read, bounds, merger.key_at)?;
+            merged.extend(&read[wanted]);
+        }
+        settle(&mut merged, merger.key_at)?;
+        merger.write(BOTTOM, &mut merged)
+    };
+    let stretches: Result<Vec<_>> = (0..=cuts.len()).into_par_iter().map(merge_stretch).collect();
+    Ok(stretches?.concat())
+}

@@ -1,0 +1,134 @@
+//! The index's files: a manifest, replaced atomically, and the segments that it lists.
+
+use super::{
+    entry::Entry,
+    level::Level,
+    merge::{LEVELS, Levels},
+    segment::{Listing, Segment},
+};
+use crate::record::{self, CHECKSUM_BYTES};
+use forkwood_disk::Disk;
+use forkwood_trees::{BlockNumber, Code, Result};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::HashSet,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+pub const MANIFEST: &str = "manifest";
+const MAGIC: &[u8; 8] = b"FWKEYS\0\0";
+const FORMAT_VERSION: u32 = 1;
+
+/// The index at one moment.
+#[derive(Clone, Default)]
+pub struct Version {
+    /// The last block whose keys it holds.
+    pub block: BlockNumber,
+    pub levels: Levels,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Manifest {
+    block: BlockNumber,
+    levels: [Vec<Listing>; LEVELS],
+}
+
+impl Version {
+    pub fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
+        self.levels.iter().flat_map(|level| &level.segments)
+    }
+
+    pub fn ids(&self) -> HashSet<u64> {
+        self.segments().map(|segment| segment.listing.id).collect()
+    }
+
+    pub fn manifest(&self) -> Vec<u8> {
+        let list = |level: &Arc<Level>| level.segments.iter().map(|s| s.listing).collect();
+        let manifest = Manifest { block: self.block, levels: self.levels.each_ref().map(list) };
+        let head = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat();
+        let mut bytes = postcard::to_extend(&manifest, head).expect("integers always serialize");
+        bytes.extend([0; CHECKSUM_BYTES]);
+        record::seal(&mut bytes, 0);
+        bytes
+    }
+}
+
+pub struct Directory {
+    disk: Disk,
+    path: PathBuf,
+    next_id: AtomicU64,
+}
+
+impl Directory {
+    pub fn create(disk: &Disk, path: &Path) -> Result<Self> {
+        disk.create_dir(path)?;
+        Ok(Self { disk: disk.clone(), path: path.into(), next_id: AtomicU64::new(0) })
+    }
+
+    /// Changes nothing on disk. What a crash left behind goes at the next [`Self::save`].
+    pub fn open(disk: &Disk, path: &Path) -> Result<(Self, Version)> {
+        let manifest = read_manifest(disk, &path.join(MANIFEST))?;
+        let mut version = Version { block: manifest.block, ..Version::default() };
+        for (level, listings) in version.levels.iter_mut().zip(manifest.levels) {
+            let open = |listing| Segment::open(disk, path, listing).map(Arc::new);
+            *level =
+                Arc::new(Level::new(listings.into_par_iter().map(open).collect::<Result<_>>()?));
+        }
+        // After a mere kill, the manifest just read may not be durable, and an older one may yet
+        // come back. So no name that is still in the directory is used again.
+        let ids = disk.list(path)?.into_iter().filter_map(|name| id_of(&name));
+        let next_id = AtomicU64::new(ids.max().map_or(0, |id| id + 1));
+        Ok((Self { disk: disk.clone(), path: path.into(), next_id }, version))
+    }
+
+    pub fn write(&self, entries: &[Entry]) -> Result<Arc<Segment>> {
+        let id = self.next_id.fetch_add(1, Relaxed);
+        Segment::write(&self.disk, &self.path, id, entries).map(Arc::new)
+    }
+
+    /// Makes `version` the durable one. The segments in `synced` are durable already.
+    pub fn save(&self, version: &Version, synced: &HashSet<u64>) -> Result<()> {
+        for segment in version.segments().filter(|s| !synced.contains(&s.listing.id)) {
+            self.disk.open(&self.path.join(segment.listing.file_name()))?.sync()?;
+        }
+        self.disk.sync_dir(&self.path)?;
+        self.disk.write_atomic(&self.path.join(MANIFEST), &version.manifest())?;
+        self.remove_all_but(&version.ids())
+    }
+
+    fn remove_all_but(&self, kept: &HashSet<u64>) -> Result<()> {
+        for name in self.disk.list(&self.path)? {
+            if id_of(&name).is_some_and(|id| !kept.contains(&id)) {
+                self.disk.remove(&self.path.join(name))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn remove(&self, segment: &Segment) -> Result<()> {
+        Ok(self.disk.remove(&self.path.join(segment.listing.file_name()))?)
+    }
+}
+
+fn id_of(file_name: &str) -> Option<u64> {
+    file_name.strip_suffix(".keys")?.parse().ok()
+}
+
+fn read_manifest(disk: &Disk, path: &Path) -> Result<Manifest> {
+    let damaged = || record::damaged(path.display().to_string());
+    let sealed = disk.read(path)?;
+    let body = record::open(&sealed, 0).and_then(|body| body.strip_prefix(MAGIC));
+    let (version, body) = body.and_then(<[u8]>::split_first_chunk).ok_or_else(damaged)?;
+    match u32::from_le_bytes(*version) {
+        FORMAT_VERSION => postcard::from_bytes(body).map_err(|_| damaged()),
+        other => Err(Code::Storage.because(format!(
+            "{} has format version {other}, and this build reads {FORMAT_VERSION}",
+            path.display()
+        ))),
+    }
+}

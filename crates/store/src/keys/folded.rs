@@ -1,0 +1,169 @@
+//! The base's ordered index of one tree's keys, on disk.
+
+use super::{
+    Candidates, KeyAt,
+    directory::{Directory, MANIFEST, Version},
+    entry::Entry,
+    lookup,
+    merge::{Levels, Merger, Shape},
+    segment::Segment,
+};
+use arc_swap::ArcSwap;
+use bytes::Bytes;
+use forkwood_disk::Disk;
+use forkwood_trees::{BlockNumber, Code, Field, LeafIndex, MAX_TREE_SIZE, Result};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use std::{collections::HashSet, path::Path, sync::Arc};
+
+/// Maps keys to the few leaves that might hold them. Readers take a snapshot and no lock.
+pub struct FoldedKeys {
+    directory: Directory,
+    shape: Shape,
+    current: ArcSwap<Version>,
+    /// Held by whoever changes `current`.
+    writer: Mutex<Writer>,
+}
+
+struct Writer {
+    /// Segments that are known to be durable.
+    synced: HashSet<u64>,
+    /// Segments that a manifest on disk may list. A failed save may have taken effect.
+    listed: HashSet<u64>,
+    /// Whether `current` may differ from the durable manifest.
+    unsaved: bool,
+}
+
+impl FoldedKeys {
+    /// Opens what a [`super::KeysBuilder`] made, as of its last [`Self::sync`].
+    pub fn open(disk: &Disk, dir: &Path) -> Result<Self> {
+        Self::open_shaped(disk, dir, Shape::default())
+    }
+
+    pub fn open_shaped(disk: &Disk, dir: &Path, shape: Shape) -> Result<Self> {
+        let (directory, version) = Directory::open(disk, dir)?;
+        let writer = Writer { synced: version.ids(), listed: version.ids(), unsaved: true };
+        Ok(Self { directory, shape, current: Arc::new(version).into(), writer: writer.into() })
+    }
+
+    /// The last block whose keys were added.
+    pub fn block(&self) -> BlockNumber {
+        self.current.load().block
+    }
+
+    pub fn entries(&self) -> u64 {
+        self.current.load().segments().map(|segment| segment.len() as u64).sum()
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.current.load().segments().map(|segment| segment.map.len() as u64).sum()
+    }
+
+    /// For each key, leaves among which is the one with the largest key that is not above it.
+    /// They come in descending order of key as far as the index can tell, so a present key is
+    /// nearly always in the first, and an absent one nearly always has only one.
+    pub async fn low_candidates(&self, keys: &[Field]) -> Result<Vec<Candidates>> {
+        let (version, past_all) = (self.current.load_full(), LeafIndex(MAX_TREE_SIZE));
+        lookup::search(&version.levels, keys, past_all, lookup::low_candidates).await
+    }
+
+    /// For each value, ascending indices from `from` on. The first whose leaf has the value is the
+    /// lowest that does. An absent value nearly always has none.
+    pub async fn find_candidates(
+        &self,
+        values: &[Field],
+        from: LeafIndex,
+    ) -> Result<Vec<Candidates>> {
+        let version = self.current.load_full();
+        lookup::search(&version.levels, values, from, lookup::find_candidates).await
+    }
+
+    /// Adds the keys of the blocks after [`Self::block`] up to `block`, and does their share of
+    /// merging. `key_at` must serve their leaves too. Repeating a call does no harm.
+    pub fn add(
+        &self,
+        block: BlockNumber,
+        keys: &[(Field, LeafIndex)],
+        key_at: KeyAt,
+    ) -> Result<()> {
+        let mut writer = self.writer.lock();
+        let version = self.current.load_full();
+        if block <= version.block {
+            return Ok(());
+        }
+        let merger = Merger { directory: &self.directory, shape: &self.shape, key_at };
+        let entries = keys.iter().map(|(key, index)| Entry::whole(key, *index)).collect();
+        let mut next = Some(merger.insert(&version.levels, entries)?);
+        while let Some(levels) = next {
+            self.publish(&mut writer, block, &levels)?;
+            next = merger.sink(&levels)?;
+        }
+        Ok(())
+    }
+
+    fn publish(&self, writer: &mut Writer, block: BlockNumber, levels: &Levels) -> Result<()> {
+        let version = Arc::new(Version { block, levels: levels.clone() });
+        writer.unsaved = true;
+        let (kept, old) = (version.ids(), self.current.swap(version));
+        // Removed before the kernel writes it back, a short-lived file never reaches the disk.
+        let needed = |id| kept.contains(id) || writer.listed.contains(id);
+        let mut unneeded = old.segments().filter(|segment| !needed(&segment.listing.id));
+        unneeded.try_for_each(|segment| self.directory.remove(segment))
+    }
+
+    /// Makes every add so far durable, and frees the files that merges have replaced.
+    pub fn sync(&self) -> Result<()> {
+        let mut writer = self.writer.lock();
+        if writer.unsaved {
+            let version = self.current.load_full();
+            writer.listed.extend(version.ids());
+            self.directory.save(&version, &writer.synced)?;
+            *writer = Writer { synced: version.ids(), listed: version.ids(), unsaved: false };
+        }
+        Ok(())
+    }
+
+    /// The names and contents of a complete copy as of now, with the manifest last. They stay
+    /// readable whatever is merged later, and a name other than the manifest's is never reused
+    /// for other content while the index is open.
+    pub fn files(&self) -> Vec<(String, Bytes)> {
+        let version = self.current.load_full();
+        let file = |s: &Arc<Segment>| (s.listing.file_name(), Bytes::from_owner(s.map.clone()));
+        version.segments().map(file).chain([(MANIFEST.into(), version.manifest().into())]).collect()
+    }
+
+    /// Checks every stored page's checksums, without reading a leaf. `pace` is called with the
+    /// bytes just read, and may sleep.
+    pub fn scrub(&self, pace: &mut dyn FnMut(u64)) -> Result<()> {
+        let mut entries = Vec::new();
+        for segment in self.current.load_full().segments() {
+            entries.clear();
+            segment.read_into(&mut entries)?;
+            pace(segment.map.len() as u64);
+        }
+        Ok(())
+    }
+
+    /// Checks that every entry agrees with its leaf and is in order, and returns their number.
+    /// Whether every leaf has an entry is for the caller to check, by looking it up.
+    pub fn verify(&self, key_at: KeyAt) -> Result<u64> {
+        let version = self.current.load_full();
+        let disorder = |segment: &Segment| {
+            Code::Corrupt.because(format!("key segment {} is out of order", segment.listing.id))
+        };
+        for pair in version.levels.iter().flat_map(|level| level.segments.windows(2)) {
+            if pair[0].last() >= pair[1].first() {
+                return Err(disorder(&pair[1]));
+            }
+        }
+        let check = |segment: &Arc<Segment>| {
+            let mut entries = Vec::new();
+            segment.read_into(&mut entries)?;
+            entries.iter().try_for_each(|entry| entry.checked_whole(key_at).map(drop))?;
+            let apart = |a: &Entry, b: &Entry| a.ceiling < b.floor() || a.is_repeated_by(b);
+            let sound = entries.len() == segment.len() && entries.is_sorted_by(apart);
+            if sound { Ok(entries.len() as u64) } else { Err(disorder(segment)) }
+        };
+        version.segments().collect::<Vec<_>>().into_par_iter().map(check).sum()
+    }
+}

@@ -1,0 +1,130 @@
+//! An immutable file of sorted entries: pages, then a sealed list of their first entries.
+
+use super::{
+    entry::{Entry, KEY_BYTES, bytes, words},
+    fences::Fences,
+    page::{self, Page, page_salt},
+};
+use crate::record::{self, CHECKSUM_BYTES};
+use forkwood_disk::{Disk, Map, PAGE_BYTES, Prefetch};
+use forkwood_trees::Result;
+use serde::{Deserialize, Serialize};
+use std::{ops::Range, path::Path};
+
+const FENCE_BYTES: usize = KEY_BYTES + 1 + INDEX_BYTES;
+const INDEX_BYTES: usize = 5;
+
+/// What the manifest records about a segment.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Listing {
+    pub id: u64,
+    pub entries: usize,
+    pub pages: usize,
+}
+
+impl Listing {
+    pub fn file_name(&self) -> String {
+        format!("{}.keys", self.id)
+    }
+
+    fn fences_salt(&self) -> u64 {
+        !page_salt(self.id, self.pages)
+    }
+}
+
+/// Its entries are apart, and the first and the last are whole.
+pub struct Segment {
+    pub listing: Listing,
+    pub map: Map,
+    /// Each page's first entry, and then the last entry of all.
+    pub fences: Fences,
+}
+
+impl Segment {
+    /// Writes trimmed entries to a new file, which is not synced.
+    pub fn write(disk: &Disk, dir: &Path, id: u64, entries: &[Entry]) -> Result<Self> {
+        let mut out = Vec::with_capacity(12 * entries.len() + 2 * PAGE_BYTES);
+        let (mut fences, mut rest) = (Vec::new(), entries);
+        while let Some(first) = rest.first() {
+            rest = &rest[page::encode(rest, page_salt(id, fences.len()), &mut out)..];
+            fences.push(*first);
+        }
+        let listing = Listing { id, entries: entries.len(), pages: fences.len() };
+        fences.extend(entries.last());
+        for fence in &fences {
+            out.extend(bytes(&fence.ceiling));
+            out.push(fence.known() as u8);
+            out.extend(&fence.index().0.to_le_bytes()[..INDEX_BYTES]);
+        }
+        out.extend([0; CHECKSUM_BYTES]);
+        record::seal(&mut out[listing.pages * PAGE_BYTES..], listing.fences_salt());
+        let file = disk.create(&dir.join(listing.file_name()))?;
+        file.write_at(&out, 0)?;
+        let segment = Self { listing, map: file.map()?.scattered(), fences: Fences::new(fences) };
+        // Mapping the pages now spares the readers a fault on each.
+        segment.load(0..listing.pages)?;
+        Ok(segment)
+    }
+
+    pub fn open(disk: &Disk, dir: &Path, listing: Listing) -> Result<Self> {
+        let path = dir.join(listing.file_name());
+        let damaged = || record::damaged(format!("the end of {}", path.display()));
+        let file = disk.open(&path)?;
+        let fences_at = (listing.pages * PAGE_BYTES) as u64;
+        let mut sealed = vec![0; (listing.pages + 1) * FENCE_BYTES + CHECKSUM_BYTES];
+        if file.len()? != fences_at + sealed.len() as u64 {
+            return Err(damaged());
+        }
+        file.read_at(&mut sealed, fences_at)?;
+        let stored = record::open(&sealed, listing.fences_salt()).ok_or_else(damaged)?;
+        let fences = stored.chunks_exact(FENCE_BYTES).map(|fence| {
+            let mut index = [0; 8];
+            index[..INDEX_BYTES].copy_from_slice(&fence[KEY_BYTES + 1..]);
+            let key = words(record::field(fence).as_bytes());
+            Entry::new(key, fence[KEY_BYTES].into(), u64::from_le_bytes(index))
+        });
+        Ok(Self { listing, map: file.map()?.scattered(), fences: Fences::new(fences.collect()) })
+    }
+
+    pub fn len(&self) -> usize {
+        self.listing.entries
+    }
+
+    #[inline]
+    pub fn first(&self) -> &Entry {
+        &self.fences[0]
+    }
+
+    #[inline]
+    pub fn last(&self) -> &Entry {
+        &self.fences[self.listing.pages]
+    }
+
+    #[inline]
+    pub fn page(&self, page: usize) -> Page<'_> {
+        Page {
+            bytes: &self.map[page * PAGE_BYTES..][..PAGE_BYTES],
+            salt: page_salt(self.listing.id, page),
+            first: &self.fences[page],
+            next: &self.fences[page + 1],
+        }
+    }
+
+    pub fn read_into(&self, entries: &mut Vec<Entry>) -> Result<()> {
+        entries.reserve(self.len());
+        self.read_pages_into(0..self.listing.pages, entries)
+    }
+
+    pub fn read_pages_into(&self, pages: Range<usize>, entries: &mut Vec<Entry>) -> Result<()> {
+        self.load(pages.clone())?;
+        pages.into_iter().try_for_each(|page| self.page(page).read_into(entries))
+    }
+
+    fn load(&self, pages: Range<usize>) -> Result<()> {
+        let mut prefetch = Prefetch::new();
+        prefetch.want(&self.map, pages.start * PAGE_BYTES..pages.end * PAGE_BYTES);
+        prefetch.wait_blocking()?;
+        pages.for_each(|page| _ = std::hint::black_box(self.map[page * PAGE_BYTES]));
+        Ok(())
+    }
+}

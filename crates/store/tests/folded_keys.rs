@@ -1,0 +1,207 @@
+//! The on-disk key index answers as an ordered set does, through merges, crashes and damage.
+
+mod shapes;
+
+use forkwood_disk::{Disk, Simulator};
+use forkwood_store::keys::{FoldedKeys, KeysBuilder, Shape};
+use forkwood_trees::{BlockNumber, Code, Field, LeafIndex, Result};
+use futures::executor::block_on;
+use rand::Rng;
+use shapes::{KeyShape, Keys};
+use std::{collections::BTreeSet, fs, path::Path};
+
+/// Small enough that a few thousand keys fill many files in every level.
+const TINY: Shape = Shape { block_entries: 40, segment_entries: [100, 500, 900], run_entries: 700 };
+
+struct Leaves {
+    source: Keys,
+    keys: Vec<Field>,
+}
+
+impl Leaves {
+    fn new(shape: KeyShape, seed: u64) -> Self {
+        Self { source: shape.keys(seed), keys: Vec::new() }
+    }
+
+    fn append(&mut self, count: usize) -> Vec<(Field, LeafIndex)> {
+        let start = self.keys.len() as u64;
+        self.keys.extend((0..count).map(|_| self.source.draw()));
+        (start..self.keys.len() as u64).map(|i| (self.keys[i as usize], LeafIndex(i))).collect()
+    }
+
+    fn key_at(&self) -> impl Fn(LeafIndex) -> Result<Field> + Sync {
+        |index| Ok(self.keys[index.0 as usize])
+    }
+
+    fn build(&mut self, disk: &Disk, dir: &Path, count: usize) -> FoldedKeys {
+        let builder = KeysBuilder::shaped(disk, dir, TINY).unwrap();
+        self.append(count).chunks(90).for_each(|keys| builder.add_unsorted(keys).unwrap());
+        builder.finish(&self.key_at()).unwrap();
+        FoldedKeys::open_shaped(disk, dir, TINY).unwrap()
+    }
+
+    /// Checks that `index` holds exactly the first `size` leaves.
+    fn check(&mut self, index: &FoldedKeys, size: usize) {
+        assert_eq!(index.verify(&self.key_at()).unwrap(), size as u64);
+        let set: BTreeSet<_> = self.keys[..size].iter().copied().zip(0_u64..).collect();
+        let mut probes = vec![Field::ZERO, self.source.near(Field::ZERO)];
+        for &key in self.keys.iter().step_by(1 + size / 1500) {
+            probes.extend([key, self.source.near(key)]);
+        }
+        let key = |index: &LeafIndex| self.keys[index.0 as usize];
+        for (probe, found) in probes.iter().zip(block_on(index.low_candidates(&probes)).unwrap()) {
+            let low = set.range(..=(*probe, u64::MAX)).next_back().map(|(key, _)| *key);
+            assert_eq!(found.iter().map(key).filter(|key| key <= probe).max(), low, "{probe}");
+        }
+        for from in [0, self.source.rng.random_range(0..=size as u64), u64::MAX] {
+            let found = block_on(index.find_candidates(&probes, LeafIndex(from))).unwrap();
+            for (probe, found) in probes.iter().zip(found) {
+                let first = set.range((*probe, from)..=(*probe, u64::MAX)).next().map(|e| e.1);
+                assert_eq!(found.iter().find(|i| key(i) == *probe).map(|i| i.0), first, "{probe}");
+            }
+        }
+    }
+}
+
+#[test]
+fn blocks_of_every_key_shape_are_found_through_merges_and_restarts() {
+    for (seed, shape) in (0..12).zip(KeyShape::ALL.into_iter().cycle()) {
+        let dir = tempfile::tempdir().unwrap();
+        let (disk, mut leaves) = (Disk::default(), Leaves::new(shape, seed));
+        let mut index = leaves.build(&disk, dir.path(), if seed < 6 { 0 } else { 5000 });
+        for block in 1..=200 {
+            let count = [0, 1, 40, 150][leaves.source.rng.random_range(0..4)];
+            let keys = leaves.append(count);
+            for _repeat in 0..2 {
+                index.add(BlockNumber(block), &keys, &leaves.key_at()).unwrap();
+            }
+            if block < 4 || block % 50 == 0 {
+                leaves.check(&index, leaves.keys.len());
+                index.sync().unwrap();
+                index = FoldedKeys::open_shaped(&disk, dir.path(), TINY).unwrap();
+            }
+        }
+        leaves.check(&index, leaves.keys.len());
+        assert_eq!(disk.list(dir.path()).unwrap().len(), index.files().len(), "{shape:?}");
+    }
+}
+
+#[test]
+fn every_leaf_is_found_from_its_own_index() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut leaves = Leaves::new(KeyShape::Nested, 1);
+    let index = leaves.build(&Disk::default(), dir.path(), 5000);
+    for (key, at) in leaves.keys.iter().zip((0..).map(LeafIndex)) {
+        assert!(block_on(index.find_candidates(&[*key], at)).unwrap()[0].contains(&at), "{key}");
+    }
+}
+
+#[test]
+fn sorted_ranges_and_stray_keys_build_one_compact_index() {
+    for shape in KeyShape::ALL {
+        let dir = tempfile::tempdir().unwrap();
+        let (disk, mut leaves) = (Disk::default(), Leaves::new(shape, 2));
+        let builder = KeysBuilder::new(&disk, dir.path()).unwrap();
+        let mut keys = leaves.append(100_000);
+        assert!(shape == KeyShape::Ascending || builder.add_sorted(&keys).is_err());
+        keys.sort();
+        keys.chunks(30_000).rev().for_each(|range| builder.add_sorted(range).unwrap());
+        builder.add_unsorted(&leaves.append(2)).unwrap();
+        builder.finish(&leaves.key_at()).unwrap();
+        let index = FoldedKeys::open(&disk, dir.path()).unwrap();
+        leaves.check(&index, 100_002);
+        let limit = if shape == KeyShape::Nested { 20 } else { 11 };
+        assert!(index.disk_bytes() < limit * 100_000, "{shape:?}: {}", index.disk_bytes());
+    }
+}
+
+#[test]
+fn a_power_cut_at_any_call_keeps_the_synced_blocks_and_the_rest_can_be_added_again() {
+    for calls in 0.. {
+        let (dir, image) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let simulator = Simulator::new(dir.path()).unwrap();
+        let mut leaves = Leaves::new(KeyShape::Nested, 3);
+        let index = leaves.build(&simulator.disk(), dir.path(), 200);
+        let blocks: Vec<_> = (1..=4).map(|n| (BlockNumber(n), leaves.append(200))).collect();
+        let fold = |index: &FoldedKeys, leaves: &Leaves, pair: &[(BlockNumber, Vec<_>)]| {
+            pair.iter().try_for_each(|(n, keys)| index.add(*n, keys, &leaves.key_at()))?;
+            index.sync()
+        };
+        simulator.cut_power_after(calls);
+        let synced = 2 * blocks.chunks(2).take_while(|p| fold(&index, &leaves, p).is_ok()).count();
+
+        simulator.crash_image(image.path(), calls).unwrap();
+        let disk = Simulator::new(image.path()).unwrap().disk();
+        let index = FoldedKeys::open_shaped(&disk, image.path(), TINY).unwrap();
+        assert!(index.block().0 >= synced as u64);
+        leaves.check(&index, 200 + 200 * index.block().0 as usize);
+        fold(&index, &leaves, &blocks).unwrap();
+        leaves.check(&index, 1000);
+        assert_eq!(disk.list(image.path()).unwrap().len(), index.files().len());
+        if synced == blocks.len() {
+            return assert!(calls > 50, "the cuts should fall among many calls");
+        }
+    }
+}
+
+#[test]
+fn an_add_that_failed_once_can_be_repeated() {
+    for calls in 0..40 {
+        let dir = tempfile::tempdir().unwrap();
+        let simulator = Simulator::new(dir.path()).unwrap();
+        let mut leaves = Leaves::new(KeyShape::Clustered, 4);
+        let index = leaves.build(&simulator.disk(), dir.path(), 200);
+        let keys = leaves.append(1500);
+        simulator.fail_after(calls);
+        assert!(index.add(BlockNumber(1), &keys, &leaves.key_at()).is_err());
+        index.add(BlockNumber(1), &keys, &leaves.key_at()).unwrap();
+        index.sync().unwrap();
+        leaves.check(&FoldedKeys::open(&Disk::default(), dir.path()).unwrap(), 1700);
+    }
+}
+
+#[test]
+fn a_copy_of_the_files_is_whole_even_after_later_merges() {
+    let (dir, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let mut leaves = Leaves::new(KeyShape::Random, 5);
+    let index = leaves.build(&Disk::default(), dir.path(), 3000);
+    let files = index.files();
+    let keys = leaves.append(3000);
+    index.add(BlockNumber(1), &keys, &leaves.key_at()).unwrap();
+    index.sync().unwrap();
+    files.iter().for_each(|(name, bytes)| fs::write(copy.path().join(name), bytes).unwrap());
+    leaves.check(&FoldedKeys::open(&Disk::default(), copy.path()).unwrap(), 3000);
+}
+
+#[test]
+fn a_flipped_bit_anywhere_is_reported_and_never_changes_an_answer() {
+    let dir = tempfile::tempdir().unwrap();
+    let (disk, mut leaves) = (Disk::default(), Leaves::new(KeyShape::Random, 6));
+    let index = leaves.build(&disk, dir.path(), 600);
+    let sound = block_on(index.low_candidates(&leaves.keys)).unwrap();
+    let files: Vec<_> = index.files().into_iter().map(|(name, b)| (name, b.to_vec())).collect();
+    drop(index);
+    for (name, bytes) in files {
+        for at in (0..bytes.len()).step_by(11) {
+            let mut damaged = bytes.clone();
+            damaged[at] ^= 1 << (at % 8);
+            fs::write(dir.path().join(&name), damaged).unwrap();
+            let scrubbed = FoldedKeys::open(&disk, dir.path()).and_then(|index| {
+                let found = block_on(index.low_candidates(&leaves.keys));
+                assert!(found.map_or_else(|e| e.code == Code::Corrupt, |found| found == sound));
+                index.scrub(&mut |_| ())
+            });
+            assert_eq!(scrubbed.unwrap_err().code, Code::Corrupt, "byte {at} of {name}");
+        }
+        fs::write(dir.path().join(&name), bytes).unwrap();
+    }
+}
+
+#[test]
+fn verify_notices_a_leaf_that_is_not_what_the_index_says() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut leaves = Leaves::new(KeyShape::Random, 7);
+    let index = leaves.build(&Disk::default(), dir.path(), 600);
+    leaves.keys.swap(17, 18);
+    assert_eq!(index.verify(&leaves.key_at()).unwrap_err().code, Code::Corrupt);
+}
