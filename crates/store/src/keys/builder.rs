@@ -6,6 +6,7 @@ use super::{
     entry::{Entry, settle, trim},
     level::Level,
     merge::{BOTTOM, Merger, SPARE_BYTES, Shape, within},
+    pieces,
     segment::Segment,
 };
 use forkwood_disk::Disk;
@@ -38,8 +39,7 @@ impl KeysBuilder {
         if !keys.is_sorted() {
             return Err(Code::InvalidArgument.because("the keys are not in ascending order"));
         }
-        let files = keys.len().div_ceil(self.shape.segment_entries[BOTTOM]).max(1);
-        let mut runs = keys.chunks(keys.len().div_ceil(files).max(1));
+        let mut runs = pieces(keys, self.shape.segment_entries[BOTTOM]);
         runs.try_for_each(|keys| self.write_run(whole(keys).collect(), SPARE_BYTES[BOTTOM]))
     }
 

@@ -5,6 +5,7 @@ use super::{
     directory::Directory,
     entry::{Entry, KEY_BYTES, settle, trim},
     level::Level,
+    piece_len,
     segment::Segment,
 };
 use forkwood_trees::Result;
@@ -101,12 +102,12 @@ impl Merger<'_> {
 
     /// Writes sorted entries that are apart as segments of equal size.
     pub fn write(&self, level: usize, entries: &mut [Entry]) -> Result<Vec<Arc<Segment>>> {
-        let files = entries.len().div_ceil(self.shape.segment_entries[level]).max(1);
+        let each = piece_len(entries.len(), self.shape.segment_entries[level]);
         let write = |entries: &mut [Entry]| {
             trim(entries, SPARE_BYTES[level], self.key_at)?;
             self.directory.write(entries)
         };
-        entries.chunks_mut(entries.len().div_ceil(files).max(1)).map(write).collect()
+        entries.chunks_mut(each).map(write).collect()
     }
 }
 

@@ -1,0 +1,153 @@
+//! The window's key index answers each view as a search of its own ancestors would.
+
+mod shapes;
+
+use forkwood_store::keys::{SortedKeys, WindowKeys};
+use forkwood_trees::{BlockNumber, Code, Field, LeafIndex, Result, TreeId};
+use rand::{Rng, seq::IndexedRandom};
+use shapes::{KeyShape, Keys};
+use std::{
+    cell::Cell,
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+#[derive(Default)]
+struct Block {
+    number: BlockNumber,
+    /// Itself included.
+    ancestors: BTreeSet<BlockNumber>,
+    size: u64,
+    keys: Vec<(Field, LeafIndex)>,
+    damaged: bool,
+}
+
+impl SortedKeys for Block {
+    fn number(&self) -> BlockNumber {
+        self.number
+    }
+
+    fn key_count(&self, _: TreeId) -> usize {
+        self.keys.len()
+    }
+
+    fn key(&self, _: TreeId, ordinal: usize) -> Result<(Field, LeafIndex)> {
+        if self.damaged && ordinal > 0 {
+            return Err(Code::Corrupt.because("damaged on purpose"));
+        }
+        Ok(self.keys[ordinal])
+    }
+}
+
+impl Block {
+    fn child(&self, number: u64, keys: impl Iterator<Item = Field>) -> Self {
+        let mut keys: Vec<_> = keys.zip((self.size..).map(LeafIndex)).collect();
+        keys.sort();
+        let number = BlockNumber(number);
+        let ancestors = self.ancestors.iter().copied().chain([number]).collect();
+        Self { number, ancestors, size: self.size + keys.len() as u64, keys, damaged: false }
+    }
+}
+
+fn check(index: &WindowKeys<Block>, window: &[Arc<Block>], view: &Block, source: &mut Keys) {
+    let visible = |block| view.ancestors.contains(&block);
+    let seen = window.iter().filter(|block| visible(block.number));
+    let set: BTreeSet<_> = seen.flat_map(|block| block.keys.iter().copied()).collect();
+    for _ in 0..100 {
+        let stored = window.choose(&mut source.rng).unwrap().keys.choose(&mut source.rng);
+        let (key, at) = stored.copied().unwrap_or_default();
+        for key in [key, source.near(key)] {
+            let up_to = (key, LeafIndex(u64::MAX));
+            let low = set.range(..=up_to).next_back().map(|entry| entry.1);
+            assert_eq!(index.low(&key, visible, view.number).unwrap(), low, "{key}");
+            for from in [0, at.0, at.0 + 1, u64::MAX].map(LeafIndex) {
+                let first = set.range((key, from)..=up_to).next().map(|entry| entry.1);
+                assert_eq!(index.find(&key, from, visible).unwrap(), first, "{key} from {from}");
+            }
+        }
+    }
+}
+
+#[test]
+fn every_view_finds_its_own_keys_through_rewinds_removals_and_rebuilds() {
+    for (seed, shape) in (0..12).zip(KeyShape::ALL.into_iter().cycle()) {
+        let mut source = shape.keys(seed);
+        let mut index = WindowKeys::new(TreeId::NOTES);
+        let mut window = vec![Arc::new(Block::default())];
+        for number in 1..=100 {
+            let back = if source.rng.random_bool(0.2) { source.rng.random_range(0..4) } else { 0 };
+            let parent = &window[(window.len() - 1).saturating_sub(back)];
+            let count = [0, 1, 30, 2000][source.rng.random_range(0..4)];
+            // After a rewind the dropped block's keys often come back, at the same indices too.
+            let again = window[window.len() - 1].keys.iter().filter(|_| back > 0).map(|e| e.0);
+            let block = parent.child(number, again.chain((0..count).map(|_| source.draw())));
+            window.push(Arc::new(block));
+            index.add_all(&window[window.len() - 2..]).unwrap();
+            if window.len() > 30 {
+                index.remove(window.remove(source.rng.random_range(0..3)).number);
+            }
+            if number % 40 == 0 {
+                index = WindowKeys::new(TreeId::NOTES);
+                index.add_all(&window).unwrap();
+            }
+            check(&index, &window, window.choose(&mut source.rng).unwrap(), &mut source);
+        }
+        index.remove_all(&window.iter().map(|block| block.number).collect::<Vec<_>>());
+        assert_eq!(index.bytes(), 0);
+    }
+}
+
+#[test]
+fn an_old_view_does_not_scan_the_ascending_keys_of_later_blocks() {
+    let (index, mut source) = (WindowKeys::new(TreeId::NOTES), KeyShape::Ascending.keys(1));
+    let mut tip = Arc::new(Block::default());
+    for number in 1..=100 {
+        tip = Arc::new(tip.child(number, (0..2000).map(|_| source.draw())));
+        index.add(&tip).unwrap();
+    }
+    // As a view of block 1, and as a later child of it, for which all the rest was rewound.
+    for newest in [1, 101].map(BlockNumber) {
+        let asked = Cell::new(0);
+        let visible = |block| {
+            asked.set(asked.get() + 1);
+            block == BlockNumber(1)
+        };
+        assert_eq!(index.low(&source.draw(), visible, newest).unwrap(), Some(LeafIndex(1999)));
+        assert!(asked.get() < 1000, "{} of 200,000 keys", asked.get());
+    }
+}
+
+#[test]
+fn a_damaged_layer_is_refused_whole() {
+    let (index, mut source) = (WindowKeys::new(TreeId::NOTES), KeyShape::Random.keys(2));
+    let sound = Arc::new(Block::default().child(1, (0..500).map(|_| source.draw())));
+    let next = Block { damaged: true, ..sound.child(2, (0..500).map(|_| source.draw())) };
+    index.add(&sound).unwrap();
+    let next = Arc::new(next);
+    assert_eq!(index.add(&next).unwrap_err().code, Code::Corrupt);
+    check(&index, &[sound], &next, &mut source);
+}
+
+#[test]
+fn a_reader_keeps_its_answers_while_other_blocks_come_and_go() {
+    let (index, mut source) = (WindowKeys::new(TreeId::NOTES), KeyShape::Nested.keys(3));
+    let view = Arc::new(Block::default().child(1, (0..3000).map(|_| source.draw())));
+    index.add(&view).unwrap();
+    let done = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let mut probes = KeyShape::Nested.keys(4);
+            while !done.load(Relaxed) {
+                check(&index, std::slice::from_ref(&view), &view, &mut probes);
+            }
+        });
+        for number in 2..300 {
+            index.add(&Arc::new(view.child(number, (0..500).map(|_| source.draw())))).unwrap();
+            index.remove(BlockNumber(number.max(7) - 5));
+        }
+        done.store(true, Relaxed);
+    });
+}
