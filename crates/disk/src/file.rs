@@ -7,6 +7,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
+const SPARE_BYTES: usize = 16 << 20;
+
 #[derive(Debug)]
 pub struct File {
     disk: Disk,
@@ -59,6 +61,19 @@ impl File {
     /// Maps the file at its present length. Later writes show through. The file must not be
     /// shortened while the mapping lives.
     pub fn map(&self) -> io::Result<Map> {
-        at(&self.path, Map::new(&self.file))
+        let len = self.len()? as usize;
+        at(&self.path, Map::new(&self.file, len, len))
+    }
+
+    /// [`File::map`] for a file that grows and is read at scattered places. It reserves addresses
+    /// to grow into, so that it can mostly reuse `earlier`, a mapping of the same file.
+    pub fn map_growing(&self, earlier: Option<&Map>) -> io::Result<Map> {
+        let len = self.len()? as usize;
+        match earlier.and_then(|earlier| earlier.grown(len)) {
+            Some(map) => Ok(map),
+            None => {
+                Ok(at(&self.path, Map::new(&self.file, len, 2 * len + SPARE_BYTES))?.scattered())
+            }
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! A read-only file mapping that knows which of its pages are in memory.
 #![allow(unsafe_code)]
 
-use memmap2::{Advice, Mmap};
+use memmap2::{Advice, Mmap, MmapOptions};
 use std::{
     fs, io,
     ops::{Deref, Range},
@@ -23,7 +23,11 @@ const PRESSED_TRUST_S: u32 = 2;
 
 /// Clones share the mapping. Touching a cold page blocks: see [`crate::Prefetch`].
 #[derive(Clone, Debug)]
-pub struct Map(Arc<Mapping>);
+pub struct Map {
+    mapping: Arc<Mapping>,
+    /// The file's length when it was mapped. The mapping may reach further.
+    len: usize,
+}
 
 #[derive(Debug)]
 struct Mapping {
@@ -34,19 +38,25 @@ struct Mapping {
 }
 
 impl Map {
-    pub(crate) fn new(file: &fs::File) -> io::Result<Self> {
+    pub(crate) fn new(file: &fs::File, len: usize, capacity: usize) -> io::Result<Self> {
         // SAFETY: a store's files belong to one process, which never shortens a mapped one.
         // Bytes that are overwritten in place are plain data behind a checksum, and a reader
-        // that raced with such a write discards what it read.
-        let bytes = unsafe { Mmap::map(file) }?;
+        // that raced with such a write discards what it read. Nothing past `len` is touched.
+        let bytes = unsafe { MmapOptions::new().len(capacity).map(file) }?;
         let spans = (0..bytes.len().div_ceil(SPAN_BYTES)).map(|_| AtomicU64::new(0)).collect();
-        Ok(Self(Arc::new(Mapping { bytes, spans, pressed_until_s: AtomicU32::new(0) })))
+        let mapping = Arc::new(Mapping { bytes, spans, pressed_until_s: AtomicU32::new(0) });
+        Ok(Self { mapping, len })
+    }
+
+    /// The same mapping for a file that has grown to `len`, if it reaches that far.
+    pub(crate) fn grown(&self, len: usize) -> Option<Self> {
+        (len <= self.mapping.bytes.len()).then(|| Self { mapping: self.mapping.clone(), len })
     }
 
     /// Turns off read-ahead, for a file that is read at scattered places.
     pub fn scattered(self) -> Self {
         // Advice only affects speed.
-        let _ = self.0.bytes.advise(Advice::Random);
+        let _ = self.mapping.bytes.advise(Advice::Random);
         self
     }
 
@@ -66,8 +76,8 @@ impl Map {
     /// Whether the page was in memory a moment ago. Mostly one load and no system call.
     #[inline]
     pub(crate) fn is_warm(&self, page: usize, now_s: u32) -> bool {
-        let word = self.0.spans[page / SPAN_PAGES].load(Relaxed);
-        let pressed = now_s < self.0.pressed_until_s.load(Relaxed);
+        let word = self.mapping.spans[page / SPAN_PAGES].load(Relaxed);
+        let pressed = now_s < self.mapping.pressed_until_s.load(Relaxed);
         let trust_s = if pressed { PRESSED_TRUST_S } else { CALM_TRUST_S };
         let fresh = now_s.saturating_sub((word >> 32) as u32) < trust_s;
         (fresh && word >> (page % SPAN_PAGES) & 1 == 1) || self.ask_kernel(page, now_s)
@@ -86,10 +96,10 @@ impl Map {
         };
         let bit = |page| u64::from(resident[page * PAGE_BYTES / system_page_bytes] & 1) << page;
         let bits: u64 = (0..SPAN_PAGES).map(bit).sum();
-        self.0.spans[span].store(u64::from(now_s) << 32 | bits, Relaxed);
+        self.mapping.spans[span].store(u64::from(now_s) << 32 | bits, Relaxed);
         let warm = bits >> (page % SPAN_PAGES) & 1 == 1;
         if !warm {
-            self.0.pressed_until_s.store(now_s + CALM_TRUST_S, Relaxed);
+            self.mapping.pressed_until_s.store(now_s + CALM_TRUST_S, Relaxed);
         }
         warm
     }
@@ -98,14 +108,14 @@ impl Map {
     pub(crate) fn request(&self, pages: &Range<usize>) {
         let bytes = self.bytes_of(pages);
         // If this fails, `load` reads the pages by itself.
-        let _ = self.0.bytes.advise_range(Advice::WillNeed, bytes.start, bytes.len());
+        let _ = self.mapping.bytes.advise_range(Advice::WillNeed, bytes.start, bytes.len());
     }
 
     /// Waits until the pages are in memory. An unreadable one is an error, not a signal.
     pub(crate) fn load(&self, pages: &Range<usize>) -> io::Result<()> {
         let bytes = self.bytes_of(pages);
         #[cfg(target_os = "linux")]
-        match self.0.bytes.advise_range(Advice::PopulateRead, bytes.start, bytes.len()) {
+        match self.mapping.bytes.advise_range(Advice::PopulateRead, bytes.start, bytes.len()) {
             // Kernels before 5.14 lack this advice.
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
             result => return result,
@@ -115,7 +125,7 @@ impl Map {
     }
 
     pub(crate) fn is(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.0, &other.0)
+        Arc::ptr_eq(&self.mapping, &other.mapping) && self.len == other.len
     }
 
     fn bytes_of(&self, pages: &Range<usize>) -> Range<usize> {
@@ -128,7 +138,7 @@ impl Deref for Map {
 
     #[inline]
     fn deref(&self) -> &[u8] {
-        &self.0.bytes
+        &self.mapping.bytes[..self.len]
     }
 }
 

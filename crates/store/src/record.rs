@@ -5,6 +5,7 @@
 //! Each checksum covers the record's position too, so a misplaced write cannot pass.
 
 use forkwood_trees::{Code, Error, Field, Leaf, LeafIndex, Result, TreeKind};
+use serde::{Deserialize, Serialize};
 
 /// The lowest stored level. The hashes below it are recomputed from a group of leaves.
 pub const GROUP_LEVEL: u8 = 3;
@@ -14,7 +15,7 @@ pub const NODE_BYTES: usize = 32 + CHECKSUM_BYTES;
 const INDEX_BYTES: usize = 5;
 
 /// A node's place in its tree. Leaves are level 0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeAt {
     pub level: u8,
     pub position: u64,

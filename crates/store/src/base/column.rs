@@ -1,0 +1,67 @@
+//! One file of records: read through a mapping, and patched in place.
+
+use arc_swap::{ArcSwap, Guard};
+use forkwood_disk::{File, Map, PAGE_BYTES, Prefetch};
+use std::{io, sync::Arc};
+
+/// Patches whose pages are fetched together.
+const PATCHES_AT_ONCE: usize = 4096;
+const MAX_WRITE_BYTES: usize = 256 << 10;
+
+/// Bytes for an offset.
+pub type Patch<'a> = (usize, &'a [u8]);
+
+pub struct ColumnFile {
+    pub file: File,
+    map: ArcSwap<Map>,
+}
+
+impl ColumnFile {
+    pub fn new(file: File) -> io::Result<Self> {
+        Ok(Self { map: ArcSwap::from_pointee(file.map_growing(None)?), file })
+    }
+
+    #[inline]
+    pub fn map(&self) -> Guard<Arc<Map>> {
+        self.map.load()
+    }
+
+    /// Shows readers what was written past the old end.
+    pub fn remap(&self) -> io::Result<()> {
+        self.map.store(Arc::new(self.file.map_growing(Some(&self.map()))?));
+        Ok(())
+    }
+
+    /// Writes patches that ascend and do not overlap, and returns the bytes of the pages touched.
+    ///
+    /// Patches that share a page go in one write, with the old bytes between them. Those stay the
+    /// same for a reader and in a torn write, provided that no one else is writing.
+    pub fn patch(&self, patches: &[Patch]) -> io::Result<u64> {
+        let (old, mut buffer, mut pages) = (self.map.load_full(), Vec::new(), 0);
+        for patches in patches.chunks(PATCHES_AT_ONCE) {
+            // Left to itself, the kernel would read each cold page only when it is written.
+            let mut prefetch = Prefetch::new();
+            patches.iter().for_each(|&(at, bytes)| prefetch.want(&old, at..at + bytes.len()));
+            prefetch.wait_blocking()?;
+
+            let share_a_page = |&(before, bytes): &Patch, &(at, _): &Patch| {
+                (before + bytes.len()) / PAGE_BYTES == at / PAGE_BYTES
+                    && before / MAX_WRITE_BYTES == at / MAX_WRITE_BYTES
+            };
+            for run in patches.chunk_by(share_a_page) {
+                let start = run[0].0;
+                buffer.clear();
+                for &(at, bytes) in run {
+                    let between = (start + buffer.len()).min(old.len())..at.min(old.len());
+                    buffer.extend_from_slice(&old[between]);
+                    buffer.resize(at - start, 0);
+                    buffer.extend_from_slice(bytes);
+                }
+                self.file.write_at(&buffer, start as u64)?;
+                pages += (start + buffer.len()).div_ceil(PAGE_BYTES) - start / PAGE_BYTES;
+            }
+        }
+        self.remap()?;
+        Ok((pages * PAGE_BYTES) as u64)
+    }
+}

@@ -1,0 +1,203 @@
+//! Where each record of the base lies. Pure arithmetic; `docs/format.md` draws it.
+//!
+//! A tree is cut into *stripes* of 4,096 leaves, which are dealt in turn to the parts. The nodes
+//! from a stripe's root upwards are the *top*, which is small. Within a file, records lie in the
+//! order of a walk from left to right, each pair of siblings where its parent would be, so that
+//! the records of one path are close together.
+
+use crate::record::{self, GROUP_LEAVES, GROUP_LEVEL, NODE_BYTES, NodeAt};
+use forkwood_trees::{TreeId, TreeKind};
+use serde::{Deserialize, Serialize};
+use std::{fmt, ops::Range};
+
+pub const STRIPE_LEVEL: u8 = 12;
+pub const STRIPE_LEAVES: u64 = 1 << STRIPE_LEVEL;
+/// Nodes below this level lie among their leaves, so that one cold read mostly gets both. Those
+/// above are an eighth as many, and are kept together so that they stay in memory.
+const TILE_LEVEL: u8 = 6;
+const TILE_GROUPS: u64 = 1 << (TILE_LEVEL - GROUP_LEVEL);
+const STRIPE_TILES: u64 = 1 << (STRIPE_LEVEL - TILE_LEVEL);
+const PAIR_BYTES: u64 = 2 * NODE_BYTES as u64;
+
+/// One share of the base, held and folded as a whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PartId(pub u16);
+
+impl PartId {
+    /// The top of every tree, which every server holds. The other parts count from 1.
+    pub const TOP: Self = Self(0);
+
+    pub(crate) fn at(self) -> usize {
+        self.0.into()
+    }
+}
+
+/// The name of the part's directory.
+impl fmt::Display for PartId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        if *self == Self::TOP { f.write_str("top") } else { write!(f, "part-{}", self.0) }
+    }
+}
+
+/// Names a record of one tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Record {
+    Group(u64),
+    Node(NodeAt),
+}
+
+impl Record {
+    /// Whether a tree of this size has the record.
+    pub fn is_stored(self, size: u64) -> bool {
+        let at = match self {
+            Self::Group(position) => NodeAt { level: GROUP_LEVEL, position },
+            Self::Node(at) => at,
+        };
+        (GROUP_LEVEL..=record::top_level(size)).contains(&at.level)
+            && at.position < size.div_ceil(1 << at.level)
+    }
+
+    /// Checks the record's length and checksum.
+    pub fn check(self, kind: TreeKind, bytes: &[u8]) -> forkwood_trees::Result<()> {
+        match self {
+            _ if bytes.len() != self.bytes(kind) => Err(record::damaged(format!("{self:?}"))),
+            Self::Group(group) => record::Group::decode(kind, group, bytes).map(drop),
+            Self::Node(at) => record::decode_node(at, bytes).map(drop),
+        }
+    }
+
+    #[inline]
+    pub fn bytes(self, kind: TreeKind) -> usize {
+        if matches!(self, Self::Group(_)) { record::group_bytes(kind) } else { NODE_BYTES }
+    }
+}
+
+/// The two files that a part has for each tree. The top has only the second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Column {
+    Leaves,
+    Nodes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Spot {
+    pub part: PartId,
+    pub column: Column,
+    pub bytes: Range<usize>,
+}
+
+/// The layout of one tree.
+#[derive(Clone, Copy, Debug)]
+pub struct Layout {
+    pub tree: TreeId,
+    pub kind: TreeKind,
+    /// Not counting the top.
+    pub parts: u16,
+}
+
+impl Layout {
+    #[inline]
+    pub fn locate(&self, record: Record) -> Spot {
+        let unit = record::group_bytes(self.kind) as u64 + PAIR_BYTES;
+        let in_tile = |slot: u64| {
+            slot / TILE_GROUPS % STRIPE_TILES * self.tile_bytes() + slot % TILE_GROUPS * unit
+        };
+        let (stripe, column, offset) = match record {
+            Record::Group(group) => {
+                (Some(group >> (STRIPE_LEVEL - GROUP_LEVEL)), Column::Leaves, in_tile(group))
+            }
+            Record::Node(at) => {
+                let pair = |lowest: u8| ((at.position | 1) << (at.level - lowest)) - 1;
+                let side = (at.position & 1) * NODE_BYTES as u64;
+                let stripe = Some(at.first_leaf() >> STRIPE_LEVEL);
+                if at.level < TILE_LEVEL {
+                    (stripe, Column::Leaves, in_tile(pair(GROUP_LEVEL)) + unit - PAIR_BYTES + side)
+                } else if at.level < STRIPE_LEVEL {
+                    (stripe, Column::Nodes, pair(TILE_LEVEL) % STRIPE_TILES * PAIR_BYTES + side)
+                } else {
+                    (None, Column::Nodes, pair(STRIPE_LEVEL) * PAIR_BYTES + side)
+                }
+            }
+        };
+        let part = stripe.map_or(PartId::TOP, |stripe| self.part_of(stripe));
+        let start = stripe.map_or(0, |stripe| self.stripe_offset(stripe, column)) + offset as usize;
+        Spot { part, column, bytes: start..start + record.bytes(self.kind) }
+    }
+
+    /// Each tree starts at another part, so that small trees do not all land on the first.
+    #[inline]
+    pub fn part_of(&self, stripe: u64) -> PartId {
+        PartId(1 + ((stripe + u64::from(self.tree.0)) % u64::from(self.parts)) as u16)
+    }
+
+    #[inline]
+    pub fn stripe_offset(&self, stripe: u64, column: Column) -> usize {
+        let stripe_bytes = match column {
+            Column::Leaves => STRIPE_TILES * self.tile_bytes(),
+            Column::Nodes => STRIPE_TILES * PAIR_BYTES,
+        };
+        (stripe / u64::from(self.parts) * stripe_bytes) as usize
+    }
+
+    /// Eight groups, with a pair of nodes between each two.
+    #[inline]
+    fn tile_bytes(&self) -> u64 {
+        TILE_GROUPS * (record::group_bytes(self.kind) as u64 + PAIR_BYTES) - PAIR_BYTES
+    }
+}
+
+pub fn stripes(size: u64) -> Range<u64> {
+    0..size.div_ceil(STRIPE_LEAVES)
+}
+
+/// The indices that a stripe holds in a tree of this size.
+pub fn stripe_leaves(stripe: u64, size: u64) -> Range<u64> {
+    stripe * STRIPE_LEAVES..size.min((stripe + 1) * STRIPE_LEAVES)
+}
+
+pub fn groups_of(leaves: &Range<u64>) -> Range<u64> {
+    leaves.start / GROUP_LEAVES as u64..leaves.end.div_ceil(GROUP_LEAVES as u64)
+}
+
+/// The stored nodes of these levels above a range of leaves, from the bottom.
+pub fn nodes_of(leaves: Range<u64>, levels: Range<u8>, size: u64) -> impl Iterator<Item = NodeAt> {
+    (levels.start..levels.end.min(record::top_level(size) + 1)).flat_map(move |level| {
+        let positions = leaves.start >> level..leaves.end.div_ceil(1 << level);
+        positions.map(move |position| NodeAt { level, position })
+    })
+}
+
+/// A stripe's groups, then its nodes from the bottom.
+pub fn stripe_records(stripe: u64, size: u64) -> impl Iterator<Item = Record> {
+    let leaves = stripe_leaves(stripe, size);
+    let groups = groups_of(&leaves).map(Record::Group);
+    groups.chain(nodes_of(leaves, GROUP_LEVEL..STRIPE_LEVEL, size).map(Record::Node))
+}
+
+pub fn top_records(size: u64) -> impl Iterator<Item = Record> {
+    nodes_of(0..size, STRIPE_LEVEL..u8::MAX, size).map(Record::Node)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn records_never_overlap_and_leave_little_unused() {
+        for (kind, parts) in [(TreeKind::AppendOnly, 1), (TreeKind::IndexedMap, 3)] {
+            let (layout, size) = (Layout { tree: TreeId(2), kind, parts }, 11 * STRIPE_LEAVES - 77);
+            let records = stripes(size).flat_map(|stripe| stripe_records(stripe, size));
+            let records: Vec<_> = records.chain(top_records(size)).collect();
+            assert!(records.iter().all(|record| record.is_stored(size)));
+            let mut spots: Vec<_> = records.iter().map(|&record| layout.locate(record)).collect();
+            spots.sort_by_key(|spot| (spot.part, spot.column, spot.bytes.start));
+            let mut file_bytes = 0;
+            for file in spots.chunk_by(|a, b| (a.part, a.column) == (b.part, b.column)) {
+                assert!(file.windows(2).all(|pair| pair[0].bytes.end <= pair[1].bytes.start));
+                file_bytes += file[file.len() - 1].bytes.end;
+            }
+            let used: usize = spots.iter().map(|spot| spot.bytes.len()).sum();
+            assert!(file_bytes < used + used / 500);
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! Where the bulk loader gets its leaves.
+
+use forkwood_trees::{Field, Genesis, Leaf, LeafIndex, Result, TreeId, seed::SeededTree};
+use std::ops::Range;
+
+/// The leaves of every tree. It is asked from many threads, in no order.
+pub trait LeafSource: Sync {
+    fn size(&self, tree: TreeId) -> u64;
+
+    /// The leaves of these indices, which are below the size; linked, if the tree is indexed.
+    fn leaves(&self, tree: TreeId, indices: Range<u64>) -> Result<Vec<Leaf>>;
+
+    /// The first index of the leaves that [`LeafSource::sorted`] lists. The loader sorts the rest.
+    fn sorted_from(&self, tree: TreeId) -> u64 {
+        self.size(tree)
+    }
+
+    /// Those leaves' keys in ascending order, at these places of `sorted_from..size`.
+    fn sorted(&self, _tree: TreeId, _places: Range<u64>) -> Vec<(Field, LeafIndex)> {
+        Vec::new()
+    }
+
+    fn key(&self, tree: TreeId, index: LeafIndex) -> Result<Field> {
+        Ok(self.leaves(tree, index.0..index.0 + 1)?[0].key)
+    }
+}
+
+/// Block 0 of a genesis: its prefill, then its seed.
+pub struct Seeded(Vec<SeededTree>);
+
+impl Seeded {
+    pub fn new(genesis: &Genesis) -> Result<Self> {
+        let trees = genesis.iter().map(|(tree, _)| SeededTree::new(genesis, tree));
+        trees.collect::<Result<_>>().map(Self)
+    }
+}
+
+impl LeafSource for Seeded {
+    fn size(&self, tree: TreeId) -> u64 {
+        self.0[tree.at()].size()
+    }
+
+    fn leaves(&self, tree: TreeId, indices: Range<u64>) -> Result<Vec<Leaf>> {
+        Ok(self.0[tree.at()].leaves(indices).collect())
+    }
+
+    fn sorted_from(&self, tree: TreeId) -> u64 {
+        self.0[tree.at()].prefill()
+    }
+
+    fn sorted(&self, tree: TreeId, places: Range<u64>) -> Vec<(Field, LeafIndex)> {
+        self.0[tree.at()].sorted(places).collect()
+    }
+
+    fn key(&self, tree: TreeId, index: LeafIndex) -> Result<Field> {
+        Ok(self.0[tree.at()].key(index))
+    }
+}

@@ -1,0 +1,27 @@
+//! How a store reaches the stores of other servers. The network belongs to whoever embeds it.
+
+use bytes::Bytes;
+use forkwood_trees::Result;
+use futures::future::BoxFuture;
+
+/// A server's id in its cluster.
+pub type PeerId = u64;
+
+/// No request or reply between stores is longer.
+pub const MAX_PEER_MESSAGE_BYTES: usize = 16 << 20;
+
+/// Requests of different lanes must not share a connection, lest a read queue behind a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Lane {
+    Reads,
+    Bulk,
+}
+
+/// Carries opaque requests to another server's `Store::answer`, and brings back its result.
+pub trait Peers: Send + Sync + 'static {
+    /// The cluster's other servers.
+    fn ids(&self) -> Vec<PeerId>;
+
+    /// Dropping the future gives the request up. The caller sets the deadline.
+    fn ask(&self, peer: PeerId, lane: Lane, request: Bytes) -> BoxFuture<'static, Result<Bytes>>;
+}
