@@ -1,0 +1,176 @@
+//! One server's settings.
+
+use forkwood_client::{TlsFiles, read_toml};
+use forkwood_disk::Disk;
+use forkwood_replica::{Member, ReplicaConfig, ServerId};
+use forkwood_store::Options;
+use forkwood_trees::{Code, Result};
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+use tonic::transport::{Certificate, ClientTlsConfig, Identity};
+
+/// The content of `server.toml`.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ServerConfig {
+    /// A name that no other cluster has.
+    pub cluster: String,
+    pub id: ServerId,
+    pub data_dir: PathBuf,
+    /// The address to bind, if not this server's own in `members`.
+    pub listen: Option<String>,
+    pub pid_file: Option<PathBuf>,
+    /// A silent leader is replaced after 1.5 to 2 times this.
+    pub leader_lease_ms: Option<u64>,
+    /// How much applied log a voter keeps. A server that is further behind copies the state.
+    pub log_keep_bytes: Option<u64>,
+    /// This server and the voters, at the addresses where peers and clients reach them.
+    pub members: Vec<Member>,
+    /// Where this server dials a peer, by id, if not at its address.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub dial: BTreeMap<ServerId, String>,
+    /// Without it the server listens on loopback only, and every caller has every role.
+    pub tls: Option<TlsFiles>,
+    #[serde(default)]
+    pub limits: Limits,
+    /// For tests that run a server on a simulated disk.
+    #[serde(skip)]
+    pub disk: Disk,
+}
+
+/// What is left out has a default, which for sizes follows the machine's memory.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Limits {
+    /// How long a fork lives after its last use.
+    pub lease_ms: Option<u64>,
+    /// How long a fork may keep its base after the base has been pruned.
+    pub pin_deadline_ms: Option<u64>,
+    /// How much disk such forks may keep from being freed, all together.
+    pub pin_budget_bytes: Option<u64>,
+    /// Memory for one fork's changes.
+    pub fork_budget_bytes: Option<u64>,
+    /// Memory for all forks' changes.
+    pub forks_budget_bytes: Option<u64>,
+    /// Memory for the hashes below the lowest stored level.
+    pub hash_cache_bytes: Option<u64>,
+    /// Forks and calls in progress.
+    pub calls: Option<u64>,
+    pub connections: Option<u64>,
+    /// Memory for large requests, and as much again for large responses.
+    pub message_budget_bytes: Option<u64>,
+    /// Memory for recent writes, which clients can then name by digest.
+    pub write_cache_bytes: Option<u64>,
+    /// How much of the calls, connections, messages and forks' memory one identity may take.
+    pub client_share_percent: Option<u64>,
+}
+
+impl ServerConfig {
+    /// Default settings, and no TLS.
+    pub fn new(cluster: String, id: ServerId, data_dir: PathBuf, members: Vec<Member>) -> Self {
+        Self {
+            cluster,
+            id,
+            data_dir,
+            listen: None,
+            pid_file: None,
+            leader_lease_ms: None,
+            log_keep_bytes: None,
+            members,
+            dial: BTreeMap::new(),
+            tls: None,
+            limits: Limits::default(),
+            disk: Disk::default(),
+        }
+    }
+
+    /// Paths in the file are relative to it.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self> {
+        let path = path.as_ref();
+        let mut config: Self = read_toml(path)?;
+        let dir = path.parent().unwrap_or(Path::new(""));
+        config.data_dir = dir.join(config.data_dir);
+        config.pid_file = config.pid_file.map(|file| dir.join(file));
+        config.tls = config.tls.map(|tls| tls.beside(path));
+        let in_file = |why| Code::InvalidArgument.because(format!("{}: {why}", path.display()));
+        config.validate().map_err(|error| in_file(error.message))?;
+        Ok(config)
+    }
+
+    pub fn to_toml(&self) -> Result<String> {
+        toml::to_string(self).map_err(|error| Code::InvalidArgument.because(error.to_string()))
+    }
+
+    pub fn validate(&self) -> Result<()> {
+        let Limits { lease_ms, calls, connections, message_budget_bytes, .. } = self.limits;
+        let positive = [
+            ("id", Some(self.id)),
+            ("leader_lease_ms", self.leader_lease_ms),
+            ("limits.lease_ms", lease_ms),
+            ("limits.calls", calls),
+            ("limits.connections", connections),
+            ("limits.message_budget_bytes", message_budget_bytes),
+        ];
+        let is_twice = |id| self.members.iter().filter(|member| member.id == id).count() > 1;
+        let fault = if let Some((key, _)) = positive.iter().find(|(_, value)| *value == Some(0)) {
+            format!("`{key}` must be above 0")
+        } else if self.limits.client_share_percent.is_some_and(|p| !(1..=100).contains(&p)) {
+            "`limits.client_share_percent` must be 1 to 100".into()
+        } else if let Some(member) = self.members.iter().find(|member| is_twice(member.id)) {
+            format!("`members` has id {} twice", member.id)
+        } else {
+            return self.member().map(drop);
+        };
+        Err(Code::InvalidArgument.because(fault))
+    }
+
+    /// This server's own entry in `members`.
+    pub fn member(&self) -> Result<&Member> {
+        let missing = || format!("`members` lacks this server's `id`, {}", self.id);
+        let own = self.members.iter().find(|member| member.id == self.id);
+        own.ok_or_else(|| Code::InvalidArgument.because(missing()))
+    }
+
+    pub fn store_options(&self) -> Options {
+        let (limits, default) = (&self.limits, Options::default());
+        Options {
+            disk: self.disk.clone(),
+            lease: duration(limits.lease_ms, default.lease),
+            pin_deadline: duration(limits.pin_deadline_ms, default.pin_deadline),
+            pin_budget_bytes: limits.pin_budget_bytes.unwrap_or(default.pin_budget_bytes),
+            fork_budget_bytes: limits.fork_budget_bytes.unwrap_or(default.fork_budget_bytes),
+            forks_budget_bytes: limits.forks_budget_bytes.unwrap_or(default.forks_budget_bytes),
+            hash_cache_bytes: limits.hash_cache_bytes.unwrap_or(default.hash_cache_bytes),
+        }
+    }
+
+    pub fn replica_config(&self) -> Result<ReplicaConfig> {
+        let (cluster, dir) = (self.cluster.clone(), self.data_dir.clone());
+        let mut config = ReplicaConfig::new(cluster, self.id, dir, self.members.clone());
+        config.dial = self.dial.clone();
+        config.tls = self.tls.as_ref().map(peer_tls).transpose()?;
+        config.leader_lease = duration(self.leader_lease_ms, config.leader_lease);
+        config.log_keep_bytes = self.log_keep_bytes.unwrap_or(config.log_keep_bytes);
+        Ok(config)
+    }
+}
+
+fn duration(ms: Option<u64>, default: Duration) -> Duration {
+    ms.map_or(default, Duration::from_millis)
+}
+
+fn peer_tls(files: &TlsFiles) -> Result<ClientTlsConfig> {
+    let read = |path: &Path| {
+        let unreadable =
+            |error| Code::InvalidArgument.because(format!("{}: {error}", path.display()));
+        fs::read(path).map_err(unreadable)
+    };
+    Ok(ClientTlsConfig::new()
+        .ca_certificate(Certificate::from_pem(read(&files.ca)?))
+        .identity(Identity::from_pem(read(&files.cert)?, read(&files.key)?)))
+}

@@ -1,0 +1,7 @@
+//! A Forkwood server: forks and reads over gRPC, on top of a replica.
+
+mod config;
+pub mod credentials;
+
+pub use config::{Limits, ServerConfig};
+pub use forkwood_replica::{Member, Role, ServerId};
