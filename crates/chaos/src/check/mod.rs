@@ -1,0 +1,70 @@
+//! Holds a recorded history against the guarantees. It needs no server and no clock.
+
+mod attempts;
+mod blocks;
+mod order;
+mod report;
+mod timeline;
+mod views;
+mod window;
+
+use crate::{
+    history::{Call, Event},
+    model::View,
+};
+use anyhow::Context;
+pub use report::{Promise, Report, Violation};
+use std::time::Duration;
+
+/// `events` are sorted by `sent_us`. The clocks of two hosts differ by at most `clock_error`.
+pub fn check(events: &[Event], clock_error: Duration) -> anyhow::Result<Report> {
+    let starts = events.iter().filter_map(|event| match &event.call {
+        Call::Start { genesis, history_blocks, header, leaves } => {
+            Some((event, genesis, *history_blocks, header, leaves))
+        }
+        _ => None,
+    });
+    let (started, genesis, history_blocks, start, leaves) =
+        starts.min_by_key(|start| start.3.number).context("the history has no start event")?;
+
+    let mut report = tally(events);
+    let violations = &mut report.violations;
+    let view = View::new(genesis, leaves);
+    if view.roots() != start.trees {
+        let what = format!("the leaves of block {} do not hash to its roots", start.number);
+        violations.push(Promise::BlocksNeverChange.broken(started, what));
+    }
+    let blocks = &blocks::Blocks::gather(events, violations);
+    let attempts = &attempts::gather(events, violations);
+    attempts::check_commits(attempts, blocks, start.number, violations);
+    let states = &timeline::rebuild(start, blocks, attempts, violations);
+    let forks = views::gather_forks(events, violations);
+    let bases = &forks.iter().map(|(&label, fork)| (label, fork.base)).collect();
+    let clock_error_us = clock_error.as_micros() as u64;
+    let order = &order::Order { states, blocks, attempts, bases, clock_error_us };
+    order.check(events, violations);
+    window::Window { order, history_blocks }.check(events, violations);
+
+    report.forks = forks.len() as u64;
+    report.blocks = blocks.after(start.number).count() as u64;
+    report.rewinds = states.len() as u64 - 1 - report.blocks;
+    let views = views::Views::new(blocks, attempts, start.number, view);
+    report.answers = views.check(start.number, forks, events, violations);
+    violations.sort_by_key(|violation| violation.sent_us);
+    Ok(report)
+}
+
+fn tally(events: &[Event]) -> Report {
+    let mut report = Report::default();
+    for event in events {
+        match &event.call {
+            Call::Fault { kind, .. } => *report.faults.entry(kind.clone()).or_default() += 1,
+            Call::Stuck { what } => report.violations.push(Promise::Recovery.broken(event, what)),
+            _ => report.calls += 1,
+        }
+        if let Some(error) = event.call.error() {
+            *report.errors.entry(error.code).or_default() += 1;
+        }
+    }
+    report
+}

@@ -1,0 +1,224 @@
+//! Replays every fork and every read at a block on the model, and compares the answers.
+
+use super::{Promise, Violation, attempts::Attempts, blocks::Blocks};
+use crate::{
+    history::{Call, Event, Got, Label, attempt_of},
+    model::View,
+};
+use forkwood_trees::{Answer, BlockNumber, Code, LeafIndex, Op, Read, Result, TreeId};
+use rayon::prelude::*;
+use std::{
+    collections::{HashMap, HashSet},
+    ops::Range,
+    sync::atomic::{AtomicU64, Ordering},
+};
+
+/// One fork's calls, in submission order.
+pub struct ForkHistory<'a> {
+    pub base: BlockNumber,
+    calls: Vec<(u32, &'a Event)>,
+}
+
+pub type Forks<'a> = HashMap<Label, ForkHistory<'a>>;
+
+pub fn gather_forks<'a>(events: &'a [Event], violations: &mut Vec<Violation>) -> Forks<'a> {
+    let (mut forks, mut ids) = (Forks::new(), HashSet::new());
+    for event in events {
+        match &event.call {
+            Call::Fork { fork, got: Ok((id, base)), .. } => {
+                forks.insert(*fork, ForkHistory { base: base.number, calls: Vec::new() });
+                if !ids.insert(id) {
+                    let what = format!("fork id {id} was given out twice");
+                    violations.push(Promise::ForkIsolation.broken(event, what));
+                }
+            }
+            Call::Ops { fork, turn, .. } | Call::Commit { fork, turn, .. } => {
+                forks.entry(*fork).and_modify(|fork| fork.calls.push((*turn, event)));
+            }
+            _ => {}
+        }
+    }
+    forks.values_mut().for_each(|fork| fork.calls.sort_by_key(|&(turn, _)| turn));
+    forks
+}
+
+pub struct Views<'a> {
+    blocks: &'a Blocks<'a>,
+    attempts: &'a Attempts<'a>,
+    states: HashMap<BlockNumber, View>,
+    compared: AtomicU64,
+}
+
+impl<'a> Views<'a> {
+    pub fn new(blocks: &'a Blocks, attempts: &'a Attempts, start: BlockNumber, view: View) -> Self {
+        Self { blocks, attempts, states: HashMap::from([(start, view)]), compared: 0.into() }
+    }
+
+    /// Returns how many answers were compared.
+    pub fn check(
+        mut self,
+        start: BlockNumber,
+        mut forks: Forks,
+        events: &[Event],
+        violations: &mut Vec<Violation>,
+    ) -> u64 {
+        // The winners go first and in order, since each makes the state that later forks start on.
+        for (header, seen) in self.blocks.after(start) {
+            let attempt = attempt_of(header).and_then(|label| self.attempts.get(&label));
+            let Some(Call::Commit { fork, .. }) = attempt.map(|attempt| &attempt.sent.call) else {
+                continue;
+            };
+            let Some(fork) = forks.remove(fork) else { continue };
+            let Some(view) = self.replay(&fork, violations) else { continue };
+            let block = header.number;
+            if fork.base != header.parent {
+                let what = format!("a fork of {} became {block}, on {}", fork.base, header.parent);
+                violations.push(Promise::BaseIsTip.broken(seen, what));
+            } else if view.roots() != header.trees {
+                let what = format!("block {block} does not hold exactly its fork's writes");
+                violations.push(Promise::ForkOrder.broken(seen, what));
+            }
+            self.states.insert(block, view.into_block());
+        }
+        violations.par_extend(forks.par_iter().flat_map_iter(|(_, fork)| {
+            let mut found = Vec::new();
+            self.replay(fork, &mut found);
+            found
+        }));
+        violations.par_extend(events.par_iter().filter_map(|event| self.check_block_read(event)));
+        self.compared.into_inner()
+    }
+
+    /// The fork's last state, unless its base is unknown. Reports only the first violation.
+    fn replay(&self, fork: &ForkHistory, violations: &mut Vec<Violation>) -> Option<View> {
+        let view = self.states.get(&fork.base)?.clone();
+        let mut replay = Replay { views: self, base: fork.base, view, written: false, ended: None };
+        let results = fork.calls.iter().map(|&(turn, event)| {
+            replay.call(&event.call).map_err(|(promise, what)| {
+                promise.broken(event, format!("fork of block {}, turn {turn}: {what}", fork.base))
+            })
+        });
+        violations.extend(results.filter_map(Result::err).reduce(|first, _| first));
+        Some(replay.view)
+    }
+
+    fn check_block_read(&self, event: &Event) -> Option<Violation> {
+        let block = event.call.named_block()?;
+        let view = self.states.get(&block)?;
+        let what = match &event.call {
+            Call::Read { reads, got, .. } if reads.len() != got.len() => {
+                "answers are missing".into()
+            }
+            Call::Read { reads, got, .. } => reads
+                .iter()
+                .zip(got)
+                .find_map(|(read, got)| self.read(view, block, read, got).err())?,
+            Call::Scan { tree, indices, got: Ok(got), .. } => {
+                self.compared.fetch_add(2 * (indices.end - indices.start), Ordering::Relaxed);
+                let is_right = scan(view, *tree, indices.clone()).as_ref() == Ok(got);
+                (!is_right).then(|| format!("leaves {indices:?} of tree {tree}, or their index"))?
+            }
+            _ => return None,
+        };
+        Some(Promise::BlocksNeverChange.broken(event, format!("at block {block}: {what}")))
+    }
+
+    fn read(
+        &self,
+        view: &View,
+        base: BlockNumber,
+        read: &Read,
+        got: &Result<Got>,
+    ) -> Result<(), String> {
+        if got.as_ref().is_err_and(|error| !error.code.is_about_content()) {
+            return Ok(());
+        }
+        let expected = view.read(read, &|tree, index| self.blocks.added_by(base, tree, index));
+        self.compare(expected, got).map_err(|difference| format!("{read:?} {difference}"))
+    }
+
+    fn compare(&self, expected: Result<Answer, Code>, got: &Result<Got>) -> Result<(), String> {
+        self.compared.fetch_add(1, Ordering::Relaxed);
+        let expected = expected.map(Got::from);
+        if expected.as_ref() == got.as_ref().map_err(|error| &error.code) {
+            return Ok(());
+        }
+        Err(format!("got {got:?}, and the model has {expected:?}"))
+    }
+}
+
+struct Replay<'a> {
+    views: &'a Views<'a>,
+    base: BlockNumber,
+    view: View,
+    written: bool,
+    /// Why nothing more may run on the fork, and the promise that says so.
+    ended: Option<(Promise, &'static str)>,
+}
+
+type Broken = (Promise, String);
+
+impl Replay<'_> {
+    fn call(&mut self, call: &Call) -> Result<(), Broken> {
+        match call {
+            Call::Ops { ops, got, .. } if ops.len() != got.len() => {
+                Err((Promise::ForkOrder, "answers are missing".into()))
+            }
+            // Every op runs, even behind a wrong one, so that a block gets all its writes.
+            Call::Ops { ops, got, .. } => {
+                let results: Vec<_> =
+                    ops.iter().zip(got).map(|(op, got)| self.op(op, got)).collect();
+                results.into_iter().collect()
+            }
+            Call::Commit { attempt, .. } => {
+                let attempt = &self.views.attempts[attempt];
+                if std::ptr::eq(&attempt.sent.call, call)
+                    && matches!(attempt.verdict, Some((_, Ok(_))))
+                {
+                    self.must_be_open("a commit")?;
+                    self.ended = Some((Promise::ForkOrder, "the commit that won"));
+                }
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn op(&mut self, op: &Op, got: &Result<Got>) -> Result<(), Broken> {
+        if let Err(error) = got
+            && !error.code.is_about_content()
+        {
+            // A frozen fork turns work away without ending; its commit's verdict decides that.
+            if !matches!(op, Op::Read(_)) && error.code != Code::OutcomeUnknown {
+                self.ended.get_or_insert((Promise::ForkOrder, "a write that failed"));
+            } else if error.code == Code::ForkNotFound {
+                self.ended.get_or_insert((Promise::ForkIsolation, "fork_not_found"));
+            }
+            return Ok(());
+        }
+        self.must_be_open("an operation")?;
+        let promise = if self.written { Promise::ForkOrder } else { Promise::ForkIsolation };
+        let outcome = match op {
+            Op::Read(read) => self.views.read(&self.view, self.base, read, got),
+            _ => {
+                self.written = true;
+                let difference = self.views.compare(self.view.change(op), got);
+                difference.map_err(|difference| format!("a write {difference}: {op:?}"))
+            }
+        };
+        outcome.map_err(|what| (promise, what))
+    }
+
+    fn must_be_open(&self, what: &str) -> Result<(), Broken> {
+        self.ended
+            .map_or(Ok(()), |(promise, end)| Err((promise, format!("{what} ran behind {end}"))))
+    }
+}
+
+fn scan(view: &View, tree: TreeId, indices: Range<u64>) -> Result<Got, Code> {
+    let read = |read| view.read(&read, &|_, _| None);
+    let leaves = indices.map(|index| read(Read::Leaf { tree, index: LeafIndex(index) }));
+    let mut answers = leaves.collect::<Result<Vec<_>, _>>()?;
+    answers.push(read(crate::history::find_all(tree, &answers))?);
+    Ok(Got::digest(&answers))
+}

@@ -1,0 +1,259 @@
+//! The record of what clients sent and got: one JSON event a line.
+
+use anyhow::Context;
+use forkwood_trees::{
+    Answer, BlockNumber, Error, Genesis, Header, Height, Leaf, LeafIndex, Op, Read, Result, TreeId,
+};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::{
+    fs::File,
+    io::{BufRead, BufReader, BufWriter, Write},
+    ops::Range,
+    path::Path,
+    time::{Instant, SystemTime},
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Event {
+    /// Names the clock: times compare exactly within a host, and loosely between hosts.
+    pub host: u32,
+    /// Microseconds since 1970.
+    pub sent_us: u64,
+    pub got_us: u64,
+    /// The server that was asked, unless the client chose.
+    pub server: Option<u64>,
+    pub call: Call,
+}
+
+/// Names a fork or an attempt within the merged histories: the host, then a counter.
+pub type Label = u64;
+
+/// A fork's calls are in its submission order when sorted by `turn`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Call {
+    /// A final block from which every other in the history descends, with all its leaves.
+    Start {
+        genesis: Genesis,
+        history_blocks: u64,
+        header: Header,
+        leaves: Vec<Vec<Leaf>>,
+    },
+    Tip {
+        got: Result<Header>,
+    },
+    Header {
+        block: BlockNumber,
+        got: Result<Header>,
+    },
+    CanonicalAt {
+        height: Height,
+        got: Result<Option<Header>>,
+    },
+    Read {
+        block: BlockNumber,
+        reads: Vec<Read>,
+        got: Vec<Result<Got>>,
+    },
+    /// Reads a run of leaves, then finds each by its key. The digest covers both.
+    Scan {
+        block: BlockNumber,
+        tree: TreeId,
+        indices: Range<u64>,
+        got: Result<Got>,
+    },
+    /// Gives the fork's id and base. No `block` means the tip.
+    Fork {
+        fork: Label,
+        block: Option<BlockNumber>,
+        got: Result<(String, Header)>,
+    },
+    Ops {
+        fork: Label,
+        turn: u32,
+        ops: Vec<Op>,
+        got: Vec<Result<Got>>,
+    },
+    /// The block's metadata is [`metadata_of`] the attempt.
+    Commit {
+        fork: Label,
+        turn: u32,
+        attempt: Label,
+        got: Result<Header>,
+    },
+    Rewind {
+        attempt: Label,
+        from: BlockNumber,
+        to: BlockNumber,
+        got: Result<Header>,
+    },
+    Outcome {
+        attempt: Label,
+        got: Result<Header>,
+    },
+    Finalize {
+        block: BlockNumber,
+        got: Result<()>,
+    },
+    /// For the reader of a failed history; the checker only counts these.
+    Fault {
+        kind: String,
+        detail: String,
+    },
+    /// Something that should have happened once the faults had ended did not.
+    Stuck {
+        what: String,
+    },
+}
+
+/// An answer, or for the long ones its digest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Got {
+    Answer(Answer),
+    Digest(u64),
+}
+
+impl Got {
+    pub fn digest(answers: &[Answer]) -> Self {
+        let bytes = postcard::to_stdvec(answers).expect("answers hold only lists and integers");
+        Self::Digest(u64::from_le_bytes(blake3::hash(&bytes).as_bytes().as_chunks().0[0]))
+    }
+}
+
+impl From<Answer> for Got {
+    fn from(answer: Answer) -> Self {
+        match answer {
+            Answer::Path(_) | Answer::Sequential(_) | Answer::Batch(_) => Self::digest(&[answer]),
+            _ => Self::Answer(answer),
+        }
+    }
+}
+
+/// The second half of a [`Call::Scan`], given the answers to the first.
+pub fn find_all(tree: TreeId, leaves: &[Answer]) -> Read {
+    let keys = leaves.iter().filter_map(|answer| match answer {
+        Answer::Leaf(leaf) => leaf.map(|leaf| leaf.key),
+        _ => None,
+    });
+    Read::Find { tree, values: keys.collect(), from: LeafIndex(0) }
+}
+
+const METADATA_PREFIX: &str = "chaos ";
+
+pub fn metadata_of(attempt: Label) -> Vec<u8> {
+    format!("{METADATA_PREFIX}{attempt}").into_bytes()
+}
+
+pub fn attempt_of(header: &Header) -> Option<Label> {
+    str::from_utf8(&header.metadata).ok()?.strip_prefix(METADATA_PREFIX)?.parse().ok()
+}
+
+impl Call {
+    /// The header that the answer carried, if any.
+    pub fn header(&self) -> Option<&Header> {
+        match self {
+            Self::Start { header, .. } | Self::Fork { got: Ok((_, header)), .. } => Some(header),
+            Self::CanonicalAt { got: Ok(header), .. } => header.as_ref(),
+            Self::Tip { got }
+            | Self::Header { got, .. }
+            | Self::Commit { got, .. }
+            | Self::Rewind { got, .. }
+            | Self::Outcome { got, .. } => got.as_ref().ok(),
+            _ => None,
+        }
+    }
+
+    /// The block that a read or fork asked for by number.
+    pub fn named_block(&self) -> Option<BlockNumber> {
+        match *self {
+            Self::Header { block, .. } | Self::Read { block, .. } | Self::Scan { block, .. } => {
+                Some(block)
+            }
+            Self::Fork { block, .. } => block,
+            _ => None,
+        }
+    }
+
+    /// The call's error; of a batch, the first.
+    pub fn error(&self) -> Option<&Error> {
+        match self {
+            Self::Start { .. } | Self::Fault { .. } | Self::Stuck { .. } => None,
+            Self::Tip { got }
+            | Self::Header { got, .. }
+            | Self::Commit { got, .. }
+            | Self::Rewind { got, .. }
+            | Self::Outcome { got, .. } => got.as_ref().err(),
+            Self::CanonicalAt { got, .. } => got.as_ref().err(),
+            Self::Scan { got, .. } => got.as_ref().err(),
+            Self::Fork { got, .. } => got.as_ref().err(),
+            Self::Finalize { got, .. } => got.as_ref().err(),
+            Self::Read { got, .. } | Self::Ops { got, .. } => {
+                got.iter().find_map(|got| got.as_ref().err())
+            }
+        }
+    }
+}
+
+/// Appends one host's events to a file.
+pub struct Recorder {
+    host: u32,
+    /// The wall clock is read once, so that a step in it cannot reorder this host's events.
+    origin: (Instant, u64),
+    /// The first failure to write is kept for [`Recorder::flush`].
+    file: Mutex<std::io::Result<BufWriter<File>>>,
+}
+
+impl Recorder {
+    pub fn create(path: &Path, host: u32) -> anyhow::Result<Self> {
+        let file =
+            File::create_new(path).with_context(|| format!("creating {}", path.display()))?;
+        let origin = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64);
+        Ok(Self { host, origin, file: Mutex::new(Ok(BufWriter::new(file))) })
+    }
+
+    pub fn host(&self) -> u32 {
+        self.host
+    }
+
+    pub fn now_us(&self) -> u64 {
+        self.origin.1 + self.origin.0.elapsed().as_micros() as u64
+    }
+
+    /// Records a call that was sent at `sent_us` and has just been answered.
+    pub fn record(&self, sent_us: u64, server: Option<u64>, call: Call) {
+        let event = Event { host: self.host, sent_us, got_us: self.now_us(), server, call };
+        let mut line = serde_json::to_vec(&event).expect("an event has no map with odd keys");
+        line.push(b'\n');
+        let mut file = self.file.lock();
+        if let Ok(Err(error)) = file.as_mut().map(|file| file.write_all(&line)) {
+            *file = Err(error);
+        }
+    }
+
+    pub fn note(&self, call: Call) {
+        self.record(self.now_us(), None, call);
+    }
+
+    pub fn flush(&self) -> anyhow::Result<()> {
+        match &mut *self.file.lock() {
+            Ok(file) => Ok(file.flush()?),
+            Err(error) => anyhow::bail!("writing the history: {error}"),
+        }
+    }
+}
+
+/// Merges histories, in the order of sending.
+pub fn read_histories(paths: &[impl AsRef<Path>]) -> anyhow::Result<Vec<Event>> {
+    let mut events: Vec<Event> = Vec::new();
+    for path in paths.iter().map(AsRef::as_ref) {
+        let file = File::open(path).with_context(|| format!("opening {}", path.display()))?;
+        for (at, line) in BufReader::new(file).lines().enumerate() {
+            let event = serde_json::from_str(&line?);
+            events.push(event.with_context(|| format!("{}, line {}", path.display(), at + 1))?);
+        }
+    }
+    events.sort_by_key(|event| event.sent_us);
+    Ok(events)
+}

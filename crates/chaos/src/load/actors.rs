@@ -1,0 +1,67 @@
+//! The clients that work beside the slots. Each function is one round of one of them.
+
+use super::{Shared, slot};
+use crate::probe::Probe;
+use forkwood_trees::{BlockNumber, Header, Height};
+use futures::future::join_all;
+use rand::Rng;
+use std::sync::Arc;
+
+/// Rewinds race each other, forks of the tip that they drop, and sometimes a finalize.
+pub async fn reorg(shared: Arc<Shared>) {
+    let mut traffic = shared.traffic();
+    let probe = shared.probe.anywhere(&mut traffic.rng);
+    let Ok(tip) = probe.tip().await else { return };
+    let mut targets = Vec::new();
+    for _ in 0..2 {
+        let depth = traffic.rng.random_range(0..=3) * (1 + traffic.rng.random_ratio(1, 8) as u64);
+        targets.extend(ancestor(&shared, &probe, &tip, depth).await);
+    }
+    let (shared, from) = (&*shared, tip.number);
+    let rewinds = join_all(targets.iter().map(|&to| {
+        let probe = shared.probe.anywhere(&mut traffic.rng);
+        async move { probe.rewind(from, to).await }
+    }));
+    // Empty forks have their base's roots and sizes, so only the number tells them apart.
+    let bases = [Some(from), Some(tip.parent), targets.first().copied()];
+    let racers = join_all(bases.map(|base| async move {
+        let mut traffic = shared.traffic();
+        if let Some(fork) = slot::execute(shared, &mut traffic, base, &[]).await {
+            slot::race(shared, &mut traffic, fork).await;
+        }
+    }));
+    let to_finalize = traffic.rng.random_ratio(1, 6).then_some(tip.parent.max(shared.start));
+    tokio::join!(rewinds, racers, join_all(to_finalize.map(|block| probe.finalize(block))));
+}
+
+async fn ancestor(shared: &Shared, probe: &Probe, of: &Header, depth: u64) -> Option<BlockNumber> {
+    let found = probe.canonical_at(Height(of.height.0.checked_sub(depth)?)).await.ok()??;
+    Some(found.number).filter(|&block| block >= shared.start)
+}
+
+/// Reads a block in, just past or just ahead of the window, by number or through a pin.
+pub async fn read_history(shared: Arc<Shared>) {
+    let mut traffic = shared.traffic();
+    let probe = shared.probe.anywhere(&mut traffic.rng);
+    let newest = shared.probe.newest_seen().0;
+    let oldest = newest.saturating_sub(shared.history_blocks * 3 / 2).max(shared.start.0);
+    let block = BlockNumber(traffic.rng.random_range(oldest..=newest + 1));
+    let Ok(header) = probe.header(block).await else { return };
+    drop(probe.read(block, traffic.reads(12, &header.trees)).await);
+    if traffic.rng.random_ratio(1, 3)
+        && let Ok(pin) = probe.fork(Some(block)).await
+    {
+        shared.keep(&mut traffic, pin);
+    }
+}
+
+/// Comes back to a held fork, whose base may have lost, been dropped or been pruned by now.
+pub async fn use_held_fork(shared: Arc<Shared>) {
+    let mut traffic = shared.traffic();
+    let Some(mut fork) = shared.take_held(&mut traffic) else { return };
+    let changes = traffic.block(2);
+    let ops = traffic.with_reads(&changes, &fork.base().trees);
+    if fork.submit(ops).await && fork.read_some(&mut traffic).await {
+        shared.keep(&mut traffic, fork);
+    }
+}

@@ -1,0 +1,166 @@
+//! The slot workload, with reorgs, racing commits, held forks and history readers.
+
+mod actors;
+mod slot;
+mod traffic;
+
+use crate::{
+    audit::Start,
+    probe::{PATIENCE, Probe, RecordedFork},
+};
+use forkwood_trees::BlockNumber;
+use parking_lot::Mutex;
+use rand::Rng;
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+use tokio::{sync::watch, task::JoinSet, time::MissedTickBehavior};
+pub use traffic::Traffic;
+
+/// Rounds of one kind that may overlap, so that one frozen server does not halt the load.
+const OVERLAP: usize = 12;
+
+#[derive(Clone, Debug)]
+pub struct Workload {
+    pub seed: u64,
+    pub slot_period: Duration,
+    pub txs_per_block: u64,
+    pub builders: u32,
+    pub validators: u32,
+    /// Forks that stay open and are used now and then. Past this many, a random one is closed.
+    pub held_forks: usize,
+    /// Forks that stay open and are never used again.
+    pub abandoned_forks: usize,
+    pub slots_per_reorg: Option<u32>,
+}
+
+impl Default for Workload {
+    /// Small, frequent blocks: the faults then meet many commits, rewinds and folds.
+    fn default() -> Self {
+        Self {
+            seed: 1,
+            slot_period: Duration::from_millis(80),
+            txs_per_block: 12,
+            builders: 2,
+            validators: 4,
+            held_forks: 24,
+            abandoned_forks: 24,
+            slots_per_reorg: Some(8),
+        }
+    }
+}
+
+struct Shared {
+    probe: Probe,
+    workload: Workload,
+    start: BlockNumber,
+    history_blocks: u64,
+    plans: AtomicU64,
+    held: Mutex<Vec<RecordedFork>>,
+    abandoned: Mutex<VecDeque<RecordedFork>>,
+}
+
+/// A running workload. Dropping it aborts calls without recording them, so call [`Load::stop`].
+pub struct Load {
+    shared: Arc<Shared>,
+    stopping: watch::Sender<bool>,
+    actors: JoinSet<()>,
+}
+
+impl Load {
+    pub fn start(probe: &Probe, start: &Start, workload: Workload) -> Self {
+        let period = workload.slot_period;
+        let (reorgs, held_forks) = (workload.slots_per_reorg, workload.held_forks as u32);
+        let shared = Arc::new(Shared {
+            probe: probe.clone(),
+            workload,
+            start: start.block,
+            history_blocks: start.history_blocks,
+            plans: 0.into(),
+            held: Mutex::default(),
+            abandoned: Mutex::default(),
+        });
+        let mut load = Self { shared, stopping: watch::Sender::new(false), actors: JoinSet::new() };
+        load.every(period, slot::run);
+        load.every(period / 2, actors::read_history);
+        load.every(period / (1 + held_forks / 200), actors::use_held_fork);
+        if let Some(slots) = reorgs {
+            // Off the slots' beat, so that rewinds land at every moment of a slot.
+            load.every(period * slots + period / 7, actors::reorg);
+        }
+        for server in probe.each_server() {
+            load.every(period, move |_| {
+                let server = server.clone();
+                async move { drop(server.tip().await) }
+            });
+        }
+        load
+    }
+
+    /// Waits for the calls under way, which needs a cluster that works.
+    pub async fn stop(mut self) {
+        self.stopping.send_replace(true);
+        let ended = async { while self.actors.join_next().await.is_some() {} };
+        if tokio::time::timeout(2 * PATIENCE, ended).await.is_err() {
+            self.shared.probe.stuck("calls were still unanswered long after the load had stopped");
+        }
+    }
+
+    fn every<F>(&mut self, period: Duration, round: impl Fn(Arc<Shared>) -> F + Send + 'static)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let (shared, stopping) = (self.shared.clone(), self.stopping.subscribe());
+        self.actors.spawn(async move {
+            let (mut clock, mut rounds) = (tokio::time::interval(period), JoinSet::new());
+            clock.set_missed_tick_behavior(MissedTickBehavior::Delay);
+            while !*stopping.borrow() {
+                while rounds.try_join_next().is_some() {}
+                if rounds.len() < OVERLAP {
+                    rounds.spawn(round(shared.clone()));
+                }
+                clock.tick().await;
+            }
+            rounds.join_all().await;
+        });
+    }
+}
+
+impl Shared {
+    fn traffic(&self) -> Traffic {
+        Traffic::new(self.workload.seed, self.plans.fetch_add(1, Ordering::Relaxed))
+    }
+
+    /// Closes, keeps or abandons a fork that has done its work.
+    fn hold(&self, traffic: &mut Traffic, fork: RecordedFork) {
+        match traffic.rng.random_range(0..10) {
+            0..=2 => self.keep(traffic, fork),
+            3 => {
+                let mut abandoned = self.abandoned.lock();
+                abandoned.push_front(fork);
+                abandoned.truncate(self.workload.abandoned_forks);
+            }
+            _ => {}
+        }
+    }
+
+    fn keep(&self, traffic: &mut Traffic, fork: RecordedFork) {
+        let mut held = self.held.lock();
+        held.push(fork);
+        if held.len() > self.workload.held_forks {
+            let at = traffic.rng.random_range(0..held.len());
+            held.swap_remove(at);
+        }
+    }
+
+    fn take_held(&self, traffic: &mut Traffic) -> Option<RecordedFork> {
+        let mut held = self.held.lock();
+        let at = (!held.is_empty()).then(|| traffic.rng.random_range(0..held.len()))?;
+        Some(held.swap_remove(at))
+    }
+}

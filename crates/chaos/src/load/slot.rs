@@ -1,0 +1,93 @@
+//! One slot: builders, validators that replay the proposal, and a race to commit it.
+
+use super::{Shared, traffic::Traffic};
+use crate::probe::RecordedFork;
+use forkwood_trees::{BlockNumber, Op};
+use futures::future::join_all;
+use rand::Rng;
+use std::sync::Arc;
+
+pub async fn run(shared: Arc<Shared>) {
+    let workload = &shared.workload;
+    let mut traffic = shared.traffic();
+    let txs = if traffic.rng.random_ratio(1, 10) { 0 } else { workload.txs_per_block };
+    let proposal = traffic.block(txs);
+    let mut crowd = tokio::task::JoinSet::new();
+    for _ in 1..workload.builders {
+        let mut traffic = shared.traffic();
+        let changes = traffic.block(txs);
+        crowd.spawn(take_part(shared.clone(), traffic, None, changes));
+    }
+    if let Some(proposer) = execute(&shared, &mut traffic, None, &proposal).await {
+        let base = Some(proposer.base().number);
+        for _ in 0..workload.validators {
+            let mut traffic = shared.traffic();
+            let mut changes = traffic.recut(&proposal);
+            if traffic.rng.random_ratio(1, 5) {
+                changes.truncate(traffic.rng.random_range(0..=changes.len()));
+                changes.extend(traffic.block(txs / 2));
+            }
+            crowd.spawn(take_part(shared.clone(), traffic, base, changes));
+        }
+        tokio::time::sleep(workload.slot_period.mul_f64(traffic.rng.random_range(0.0..0.2))).await;
+        race(&shared, &mut traffic, proposer).await;
+    }
+    crowd.join_all().await;
+}
+
+/// A builder that did not get to propose, or a validator.
+async fn take_part(
+    shared: Arc<Shared>,
+    mut traffic: Traffic,
+    base: Option<BlockNumber>,
+    changes: Vec<Op>,
+) {
+    let Some(fork) = execute(&shared, &mut traffic, base, &changes).await else { return };
+    if traffic.rng.random_ratio(1, if base.is_some() { 3 } else { 6 }) {
+        race(&shared, &mut traffic, fork).await;
+    } else {
+        shared.hold(&mut traffic, fork);
+    }
+}
+
+pub async fn execute(
+    shared: &Shared,
+    traffic: &mut Traffic,
+    base: Option<BlockNumber>,
+    changes: &[Op],
+) -> Option<RecordedFork> {
+    let mut fork = shared.probe.anywhere(&mut traffic.rng).fork(base).await.ok()?;
+    let ops = traffic.with_reads(changes, &fork.base().trees);
+    let (mut rest, mut in_flight) = (&ops[..], Vec::new());
+    while !rest.is_empty() {
+        let batch;
+        (batch, rest) = rest.split_at(traffic.rng.random_range(1..=rest.len().min(6)));
+        in_flight.push(fork.submit(batch.to_vec()));
+        if traffic.rng.random_ratio(1, 4) {
+            join_all(in_flight.drain(..)).await;
+        }
+    }
+    join_all(in_flight).await;
+    // A fork that was lost on the way goes on to its commit, which must then fail.
+    Some(fork)
+}
+
+/// Commits, sometimes right behind a write that is still in flight. A loser carries on.
+pub async fn race(shared: &Shared, traffic: &mut Traffic, mut fork: RecordedFork) {
+    let last_write = traffic.rng.random_ratio(1, 4).then(|| fork.submit(vec![traffic.write(1)]));
+    let (verdict, _) = tokio::join!(fork.commit(), join_all(last_write));
+    match verdict {
+        Ok(header) => {
+            let elsewhere = shared.probe.anywhere(&mut traffic.rng);
+            let (fork, _) = tokio::join!(elsewhere.fork(Some(header.number)), elsewhere.tip());
+            if let Ok(mut fork) = fork {
+                fork.read_some(traffic).await;
+            }
+        }
+        Err(_) if traffic.rng.random_ratio(1, 4) => {
+            let write = fork.submit(vec![traffic.write(1)]);
+            drop(tokio::join!(write, fork.commit()));
+        }
+        Err(_) => shared.hold(traffic, fork),
+    }
+}

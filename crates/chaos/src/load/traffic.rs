@@ -1,0 +1,176 @@
+//! Seeded operations, shaped to meet each other: reads find earlier keys, and some writes clash.
+
+use forkwood_trees::{
+    Field, Item, LeafIndex, Op, Read, TreeId, TreeState, WitnessKind, Write, seed::mix,
+};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+/// Public slots that all blocks keep rewriting.
+const HOT_SLOTS: u64 = 64;
+/// More new keys than any one block takes.
+const KEYS_A_PLAN: u64 = 1 << 24;
+const INDEXED: [TreeId; 2] = [TreeId::NULLIFIERS, TreeId::PUBLIC_DATA];
+
+pub struct Traffic {
+    pub rng: StdRng,
+    seed: u64,
+    /// Which keys are new. Plans with smaller numbers have probably been run.
+    plan: u64,
+    keys_taken: u64,
+    keys_to_read: Vec<Field>,
+}
+
+impl Traffic {
+    pub fn new(seed: u64, plan: u64) -> Self {
+        let rng = StdRng::seed_from_u64(mix(seed, plan));
+        Self { rng, seed, plan, keys_taken: 0, keys_to_read: Vec::new() }
+    }
+
+    /// The changes of one block of about `txs` transactions.
+    pub fn block(&mut self, txs: u64) -> Vec<Op> {
+        let (mut changes, mut left) = (Vec::new(), txs);
+        while left > 0 {
+            let count = self.rng.random_range(1..=left.min(2 + txs / 4));
+            left -= count;
+            match self.rng.random_range(0..20) {
+                0..=1 => changes.push(self.insert(count.min(8))),
+                2..=3 => changes.extend([Op::Checkpoint, self.write(count), Op::Revert]),
+                4 => changes.extend([Op::Checkpoint, self.write(count)]),
+                5 => changes.extend([self.write(count), Op::Keep]),
+                6 => changes.extend([self.write(count), Op::Revert]),
+                _ => changes.push(self.write(count)),
+            }
+        }
+        changes
+    }
+
+    pub fn write(&mut self, txs: u64) -> Op {
+        let mut write = Write::default();
+        for (tree, count) in [(0, 2 * txs), (1, 2 * txs), (2, txs), (3, 1), (4, 1)] {
+            // Without nullifiers, nothing but the server stops a write from applying twice.
+            if self.rng.random_ratio(if tree < 3 { 4 } else { 1 }, 5) {
+                write = write.with(TreeId(tree), self.items(TreeId(tree), count));
+            }
+        }
+        write.into()
+    }
+
+    fn insert(&mut self, count: u64) -> Op {
+        let tree = INDEXED[self.rng.random_range(0..2)];
+        let batch = WitnessKind::Batch { subtree_height: self.rng.random_range(0..6) };
+        let witness = if self.rng.random() { batch } else { WitnessKind::Sequential };
+        Op::Insert { tree, items: self.items(tree, count), witness }
+    }
+
+    fn items(&mut self, tree: TreeId, count: u64) -> Vec<Item> {
+        let repeat_at = self.rng.random_ratio(1, 8).then(|| self.rng.random_range(0..count));
+        let item = |at| {
+            let is_map = tree == TreeId::PUBLIC_DATA;
+            let key = match self.rng.random_range(0..24) {
+                _ if repeat_at == Some(at) => self.old_key(),
+                0 => return Item::EMPTY,
+                1..=12 if is_map => self.hot_slot(),
+                _ => self.new_key(),
+            };
+            Item {
+                key,
+                value: Field::from(if is_map { self.rng.random::<u32>() as u64 } else { 0 }),
+            }
+        };
+        (0..count).map(item).collect()
+    }
+
+    /// Splits some of the writes, as another client would.
+    pub fn recut(&mut self, changes: &[Op]) -> Vec<Op> {
+        let mut recut = Vec::new();
+        for change in changes {
+            let (Op::Write(write), true) = (change, self.rng.random()) else {
+                recut.push(change.clone());
+                continue;
+            };
+            let (mut first, mut second) = (Write::default(), Write::default());
+            for (tree, items) in &write.trees {
+                let (head, tail) = items.split_at(self.rng.random_range(0..=items.len()));
+                first = first.with(*tree, head.iter().copied());
+                second = second.with(*tree, tail.iter().copied());
+            }
+            recut.extend([first.into(), second.into()]);
+        }
+        recut
+    }
+
+    /// Puts reads before and after each change, some of them for that change's keys.
+    pub fn with_reads(&mut self, changes: &[Op], base: &[TreeState]) -> Vec<Op> {
+        let mut ops = Vec::new();
+        for change in changes {
+            if let Op::Write(write) = change {
+                let firsts = write.trees.iter().filter_map(|(_, items)| items.first());
+                self.keys_to_read = firsts.map(|item| item.key).collect();
+            }
+            ops.push(self.read(base).into());
+            ops.extend([change.clone(), self.read(base).into()]);
+        }
+        ops.push(Read::Roots.into());
+        ops
+    }
+
+    pub fn reads(&mut self, count: usize, base: &[TreeState]) -> Vec<Read> {
+        (0..count).map(|_| self.read(base)).collect()
+    }
+
+    fn read(&mut self, base: &[TreeState]) -> Read {
+        let tree = TreeId([0, 0, 1, 1, 1, 2, 2, 2, 3, 4][self.rng.random_range(0..10)]);
+        let size = base[tree.at()].size;
+        let lowest = if self.rng.random() { 0 } else { size.saturating_sub(16) };
+        let index = LeafIndex(self.rng.random_range(lowest..size + 16));
+        match self.rng.random_range(0..20) {
+            0 => Read::Roots,
+            1..=2 => Read::Sizes,
+            3 => Read::LeafBlock { tree, indices: vec![index] },
+            4..=6 => Read::Path { tree, index },
+            7..=11 => Read::Leaf { tree, index },
+            12..=15 => Read::LowLeaf { tree: INDEXED[tree.at() % 2], key: self.key_to_read() },
+            _ => {
+                let from = if self.rng.random_ratio(1, 4) { index } else { LeafIndex(0) };
+                Read::Find { tree, values: vec![self.key_to_read(), self.key_to_read()], from }
+            }
+        }
+    }
+
+    fn key_to_read(&mut self) -> Field {
+        match (self.rng.random_range(0..5), self.keys_to_read.choose(&mut self.rng)) {
+            (0..=1, Some(&key)) => key,
+            (2, _) => self.hot_slot(),
+            _ => self.old_key(),
+        }
+    }
+
+    fn new_key(&mut self) -> Field {
+        self.keys_taken += 1;
+        self.key(self.plan * KEYS_A_PLAN + HOT_SLOTS + self.keys_taken)
+    }
+
+    fn hot_slot(&mut self) -> Field {
+        let slot = self.rng.random_range(0..HOT_SLOTS);
+        self.key(slot)
+    }
+
+    fn old_key(&mut self) -> Field {
+        let span = if self.rng.random() { self.plan } else { self.plan.min(40) };
+        let plan = self.plan - self.rng.random_range(0..=span);
+        let taken = self.rng.random_range(1..12);
+        self.key(plan * KEYS_A_PLAN + HOT_SLOTS + taken)
+    }
+
+    /// Scattered, ascending, or behind a long shared prefix.
+    fn key(&self, number: u64) -> Field {
+        let noise = mix(self.seed, number);
+        let words = match noise % 4 {
+            0 => [1, self.seed, 0, number],
+            1 => [2 + (noise >> 63), 7, 7, noise],
+            _ => [noise >> 3, 0, 0, 0],
+        };
+        let bytes = words.map(u64::to_be_bytes);
+        Field::from_trusted_bytes(bytes.as_flattened().try_into().expect("four words are 32 bytes"))
+    }
+}

@@ -1,0 +1,94 @@
+//! What a view should answer. It shares the hash function with the servers, and no tree code.
+
+mod merkle;
+mod tree;
+
+use forkwood_trees::{
+    Answer, BlockNumber, Code, Genesis, Leaf, LeafIndex, Op, Read, TreeId, TreeState, WitnessKind,
+};
+use tree::Tree;
+
+/// Names the block that added a leaf, among a view's base and its ancestors.
+pub type AddedBy<'a> = &'a dyn Fn(TreeId, LeafIndex) -> Option<BlockNumber>;
+
+/// The trees of a block or fork, and a fork's checkpoints. Cheap to clone.
+#[derive(Clone)]
+pub struct View {
+    trees: Vec<Tree>,
+    checkpoints: Vec<Vec<Tree>>,
+}
+
+impl View {
+    /// `leaves` has one list a tree.
+    pub fn new(genesis: &Genesis, leaves: &[Vec<Leaf>]) -> Self {
+        let trees = genesis.trees.iter().zip(leaves).map(|(spec, leaves)| Tree::new(spec, leaves));
+        Self { trees: trees.collect(), checkpoints: Vec::new() }
+    }
+
+    pub fn into_block(self) -> Self {
+        Self { checkpoints: Vec::new(), ..self }
+    }
+
+    pub fn roots(&self) -> Vec<TreeState> {
+        self.trees.iter().map(Tree::state).collect()
+    }
+
+    pub fn read(&self, read: &Read, added_by: AddedBy) -> Result<Answer, Code> {
+        let tree = |id: &TreeId| self.trees.get(id.at()).ok_or(Code::InvalidArgument);
+        Ok(match read {
+            Read::Roots => Answer::Roots(self.roots()),
+            Read::Sizes => Answer::Sizes(self.trees.iter().map(Tree::size).collect()),
+            Read::Leaf { tree: id, index } => Answer::Leaf(tree(id)?.leaf(*index)?),
+            Read::Path { tree: id, index } => Answer::Path(tree(id)?.path(*index)?),
+            Read::LowLeaf { tree: id, key } => Answer::LowLeaf(tree(id)?.low_leaf(*key)?),
+            Read::Find { tree: id, values, from } => {
+                let tree = tree(id)?;
+                Answer::Find(values.iter().map(|&value| tree.find(value, *from)).collect())
+            }
+            Read::LeafBlock { tree: id, indices } => {
+                Answer::LeafBlock(indices.iter().map(|&index| added_by(*id, index)).collect())
+            }
+        })
+    }
+
+    /// Runs a write or a checkpoint operation. A refusal changes nothing.
+    pub fn change(&mut self, op: &Op) -> Result<Answer, Code> {
+        let mut trees = self.trees.clone();
+        let answer = match op {
+            Op::Read(_) => return Err(Code::InvalidArgument),
+            Op::Write(write) => {
+                for (tree, items) in &write.trees {
+                    trees.get_mut(tree.at()).ok_or(Code::InvalidArgument)?.write(items)?;
+                }
+                Answer::Written
+            }
+            Op::Insert { tree, items, witness } => {
+                let tree = trees.get_mut(tree.at()).ok_or(Code::InvalidArgument)?;
+                match *witness {
+                    WitnessKind::Sequential => Answer::Sequential(tree.insert_sequential(items)?),
+                    WitnessKind::Batch { subtree_height } => {
+                        Answer::Batch(tree.insert_batch(items, subtree_height)?)
+                    }
+                }
+            }
+            Op::Checkpoint => {
+                self.checkpoints.push(trees.clone());
+                self.depth()
+            }
+            Op::Revert => {
+                trees = self.checkpoints.pop().ok_or(Code::NoCheckpoint)?;
+                self.depth()
+            }
+            Op::Keep => {
+                self.checkpoints.pop().ok_or(Code::NoCheckpoint)?;
+                self.depth()
+            }
+        };
+        self.trees = trees;
+        Ok(answer)
+    }
+
+    fn depth(&self) -> Answer {
+        Answer::Depth(self.checkpoints.len() as u32)
+    }
+}

@@ -1,0 +1,166 @@
+//! Loopback proxies between the parties of a local cluster, which can be stalled, slowed or cut.
+
+use crate::ServerId;
+use std::{collections::BTreeMap, io, net::SocketAddr, time::Duration};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream, tcp},
+    sync::watch,
+    task::JoinSet,
+};
+
+const CHUNK_BYTES: usize = 32 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Party {
+    Clients,
+    Server(ServerId),
+}
+
+#[derive(Clone, Copy, Default)]
+struct Conditions {
+    /// Stalled bytes arrive after the healing, as retransmitted packets would.
+    requests_stalled: bool,
+    replies_stalled: bool,
+    /// For each connection and direction.
+    bytes_per_s: Option<u64>,
+    /// Connections end when this changes.
+    cuts: u64,
+    /// Where the server listens. Nowhere until it has been given an address.
+    target: Option<SocketAddr>,
+}
+
+/// The connections that one party makes to one server.
+struct Link {
+    address: SocketAddr,
+    conditions: watch::Sender<Conditions>,
+}
+
+pub struct Network {
+    links: BTreeMap<(Party, ServerId), Link>,
+    _listeners: JoinSet<()>,
+}
+
+impl Network {
+    /// Links for servers 1 to `servers`.
+    pub async fn new(servers: ServerId) -> io::Result<Self> {
+        let (mut links, mut listeners) = (BTreeMap::new(), JoinSet::new());
+        for from in (1..=servers).map(Party::Server).chain([Party::Clients]) {
+            for to in (1..=servers).filter(|&to| from != Party::Server(to)) {
+                let listener = TcpListener::bind("127.0.0.1:0").await?;
+                let (conditions, watched) = watch::channel(Conditions::default());
+                links.insert((from, to), Link { address: listener.local_addr()?, conditions });
+                listeners.spawn(accept(listener, watched));
+            }
+        }
+        Ok(Self { links, _listeners: listeners })
+    }
+
+    /// What `from` dials to reach `to`.
+    pub fn address(&self, from: Party, to: ServerId) -> SocketAddr {
+        self.links[&(from, to)].address
+    }
+
+    pub fn dial_table(&self, from: ServerId) -> BTreeMap<ServerId, String> {
+        let own = self.links.iter().filter(|((party, _), _)| *party == Party::Server(from));
+        own.map(|(&(_, to), link)| (to, link.address.to_string())).collect()
+    }
+
+    pub fn route(&self, server: ServerId, listens_at: SocketAddr) {
+        self.change(|_, to| to == Party::Server(server), |link| link.target = Some(listens_at));
+    }
+
+    /// Stalls every byte that travels a way for which `is_stalled(sender, receiver)` holds.
+    pub fn stall(&self, is_stalled: impl Fn(Party, Party) -> bool) {
+        self.stall_calls(&is_stalled);
+        self.change(|from, to| is_stalled(to, from), |link| link.replies_stalled = true);
+    }
+
+    /// Stalls the calls that a party makes, and not its replies to the calls of others.
+    pub fn stall_calls(&self, between: impl Fn(Party, Party) -> bool) {
+        self.change(between, |link| link.requests_stalled = true);
+    }
+
+    /// Stalls both ways between `servers` and the other servers. Clients still reach all.
+    pub fn partition(&self, servers: &[ServerId]) {
+        self.stall(|a, b| crosses(servers, a, b) || crosses(servers, b, a));
+    }
+
+    pub fn throttle(&self, between: impl Fn(Party, Party) -> bool, bytes_per_s: u64) {
+        self.change(between, |link| link.bytes_per_s = Some(bytes_per_s));
+    }
+
+    /// Ends connections, and loses what was stalled in them.
+    pub fn cut(&self, between: impl Fn(Party, Party) -> bool) {
+        self.change(between, |link| link.cuts += 1);
+    }
+
+    pub fn heal(&self) {
+        let heal = |link: &mut Conditions| {
+            *link = Conditions { cuts: link.cuts, target: link.target, ..Conditions::default() };
+        };
+        self.change(|_, _| true, heal);
+    }
+
+    fn change(&self, between: impl Fn(Party, Party) -> bool, change: impl Fn(&mut Conditions)) {
+        for (&(from, to), link) in &self.links {
+            if between(from, Party::Server(to)) {
+                link.conditions.send_modify(&change);
+            }
+        }
+    }
+}
+
+/// Whether the way leads from one of `servers` to a server that is not among them.
+pub fn crosses(servers: &[ServerId], from: Party, to: Party) -> bool {
+    matches!((from, to), (Party::Server(from), Party::Server(to))
+        if servers.contains(&from) && !servers.contains(&to))
+}
+
+async fn accept(listener: TcpListener, conditions: watch::Receiver<Conditions>) {
+    let mut connections = JoinSet::new();
+    loop {
+        match listener.accept().await {
+            Ok((caller, _)) => drop(connections.spawn(relay(caller, conditions.clone()))),
+            // Out of file descriptors, until some connection ends.
+            Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,
+        }
+        while connections.try_join_next().is_some() {}
+    }
+}
+
+async fn relay(mut caller: TcpStream, conditions: watch::Receiver<Conditions>) -> io::Result<()> {
+    let Conditions { cuts, target: Some(target), .. } = *conditions.borrow() else { return Ok(()) };
+    let mut server = TcpStream::connect(target).await?;
+    caller.set_nodelay(true)?;
+    server.set_nodelay(true)?;
+    let ((from_caller, to_caller), (from_server, to_server)) = (caller.split(), server.split());
+    let mut watched = conditions.clone();
+    tokio::select! {
+        biased;
+        _ = watched.wait_for(|now| now.cuts != cuts) => Ok(()),
+        end = pump(from_caller, to_server, conditions.clone(), |now| now.requests_stalled) => end,
+        end = pump(from_server, to_caller, conditions, |now| now.replies_stalled) => end,
+    }
+}
+
+async fn pump(
+    mut from: tcp::ReadHalf<'_>,
+    mut to: tcp::WriteHalf<'_>,
+    mut conditions: watch::Receiver<Conditions>,
+    is_stalled: fn(&Conditions) -> bool,
+) -> io::Result<()> {
+    let mut chunk = vec![0; CHUNK_BYTES];
+    loop {
+        // The end of a connection is stalled like its bytes.
+        let length = from.read(&mut chunk).await.unwrap_or(0);
+        let now = *conditions.wait_for(|now| !is_stalled(now)).await.map_err(io::Error::other)?;
+        if length == 0 {
+            return Ok(());
+        }
+        if let Some(bytes_per_s) = now.bytes_per_s {
+            tokio::time::sleep(Duration::from_secs_f64(length as f64 / bytes_per_s as f64)).await;
+        }
+        to.write_all(&chunk[..length]).await?;
+    }
+}

@@ -1,0 +1,209 @@
+//! The checker passes legal histories, and names the promise that each illegal one breaks.
+
+use forkwood_chaos::{
+    check::{Promise, Report, check},
+    history::{Call, Event, Got, metadata_of},
+    model::View,
+};
+use forkwood_trees::{
+    Answer, BlockNumber, Code, Field, Genesis, Header, Height, Op, Read, Result, TreeId, Write,
+};
+use std::time::Duration;
+
+/// A history of empty blocks, whose calls follow one another a second apart.
+struct Story {
+    events: Vec<Event>,
+    headers: Vec<Header>,
+    host: u32,
+}
+
+impl Story {
+    fn new() -> Self {
+        let genesis = Genesis::default();
+        let leaves: Vec<_> = genesis.trees.iter().map(|tree| tree.prefilled_leaves()).collect();
+        let trees = View::new(&genesis, &leaves).roots();
+        let (number, parent, height, metadata) = Default::default();
+        let header = Header { number, parent, height, trees, metadata };
+        let mut story = Self { events: Vec::new(), headers: vec![header.clone()], host: 0 };
+        story.then(Call::Start { genesis, history_blocks: 3, header, leaves });
+        story
+    }
+
+    fn then(&mut self, call: Call) -> &mut Self {
+        let sent_us = self.events.len() as u64 * 1_000_000;
+        self.events.push(Event {
+            host: self.host,
+            sent_us,
+            got_us: sent_us + 9,
+            server: None,
+            call,
+        });
+        self
+    }
+
+    fn fork(&mut self, base: u64) -> u64 {
+        let (fork, header) = (self.events.len() as u64, self.headers[base as usize].clone());
+        self.then(Call::Fork {
+            fork,
+            block: Some(header.number),
+            got: Ok((fork.to_string(), header)),
+        });
+        fork
+    }
+
+    fn next_block(&mut self, base: u64, attempt: u64) -> Header {
+        let parent = self.headers[base as usize].clone();
+        let (number, height) =
+            (BlockNumber(self.headers.len() as u64), Height(parent.height.0 + 1));
+        let metadata = metadata_of(attempt);
+        self.headers.push(Header { number, parent: parent.number, height, metadata, ..parent });
+        self.headers[number.0 as usize].clone()
+    }
+
+    fn commit(&mut self, base: u64) -> &mut Self {
+        let fork = self.fork(base);
+        let got = Ok(self.next_block(base, fork));
+        self.then(Call::Commit { fork, turn: 9, attempt: fork, got })
+    }
+
+    fn rewind(&mut self, from: u64, to: u64) -> &mut Self {
+        let (attempt, got) = (self.events.len() as u64, Ok(self.headers[to as usize].clone()));
+        self.then(Call::Rewind { attempt, from: BlockNumber(from), to: BlockNumber(to), got })
+    }
+
+    fn tip(&mut self, block: usize) -> &mut Self {
+        self.then(Call::Tip { got: Ok(self.headers[block].clone()) })
+    }
+
+    fn read_fails(&mut self, block: u64, code: Code) -> &mut Self {
+        let (block, reads) = (BlockNumber(block), vec![Read::Sizes]);
+        self.then(Call::Read { block, reads, got: vec![refused(code)] })
+    }
+
+    fn op(&mut self, fork: u64, turn: u32, op: impl Into<Op>, got: Result<Answer>) -> &mut Self {
+        self.then(Call::Ops { fork, turn, ops: vec![op.into()], got: vec![got.map(Got::from)] })
+    }
+
+    fn report(&self, clock_error_s: u64) -> Report {
+        check(&self.events, Duration::from_secs(clock_error_s)).expect("a story has a start")
+    }
+
+    fn broken(&self) -> Vec<Promise> {
+        self.report(0).violations.iter().map(|violation| violation.promise).collect()
+    }
+}
+
+fn refused<T>(code: Code) -> Result<T> {
+    Err(code.because("so the story goes"))
+}
+
+fn one_note() -> Write {
+    Write::default().with(TreeId::NOTES, [Field::from(7)])
+}
+
+#[test]
+fn the_model_has_the_genesis_roots_of_aztec() {
+    let roots = &Story::new().headers[0].trees;
+    let nullifiers = "0x0c499b373a1f0fe1b510a63563546d2d39e206895056a5af0143c5f30d639073";
+    let public_data = "0x23c08a6b1297210c5e24c76b9a936250a1ce2721576c26ea797c7ec35f9e46a9";
+    assert_eq!([roots[1].root.to_string(), roots[2].root.to_string()], [nullifiers, public_data]);
+}
+
+#[test]
+fn a_tip_may_come_back_by_a_rewind() {
+    let mut story = Story::new();
+    story.commit(0).commit(1).tip(2).rewind(2, 1).tip(1).commit(1).tip(3);
+    assert_eq!(story.broken(), []);
+    assert_eq!((story.report(0).blocks, story.report(0).rewinds), (3, 1));
+}
+
+#[test]
+fn a_commit_on_an_old_or_dropped_tip_is_caught() {
+    assert_eq!(Story::new().commit(0).commit(0).broken(), [Promise::BaseIsTip]);
+    assert!(!Story::new().commit(0).rewind(1, 0).commit(1).report(0).passed());
+}
+
+#[test]
+fn a_stale_tip_and_a_denied_block_are_caught() {
+    assert_eq!(Story::new().commit(0).tip(0).broken(), [Promise::NoStaleAnswers]);
+    let denied = Story::new().commit(0).read_fails(1, Code::BlockNotFound).broken();
+    assert_eq!(denied, [Promise::NoStaleAnswers]);
+}
+
+#[test]
+fn a_tip_from_before_its_rewind_was_sent_is_caught() {
+    assert!(Story::new().commit(0).tip(0).rewind(1, 0).report(0).breaks(Promise::NoStaleAnswers));
+}
+
+#[test]
+fn another_hosts_clock_gets_the_benefit_of_the_doubt_and_no_more() {
+    let mut story = Story::new();
+    story.commit(0).host = 1;
+    story.tip(0);
+    assert!(story.report(2).passed());
+    assert!(story.tip(0).tip(0).report(2).breaks(Promise::NoStaleAnswers));
+}
+
+#[test]
+fn a_lost_block_is_caught_when_its_number_is_reused() {
+    let mut story = Story::new();
+    story.commit(0).headers.pop();
+    assert!(story.commit(0).report(0).breaks(Promise::Saved));
+}
+
+#[test]
+fn a_block_whose_commit_was_denied_is_caught() {
+    for (code, broken) in
+        [(Code::OutcomeUnknown, vec![]), (Code::NotCommitted, vec![Promise::OneVerdict])]
+    {
+        let mut story = Story::new();
+        let fork = story.fork(0);
+        story.next_block(0, fork);
+        story.then(Call::Commit { fork, turn: 1, attempt: fork, got: refused(code) });
+        assert_eq!(story.tip(1).broken(), broken);
+    }
+}
+
+#[test]
+fn a_write_that_applied_twice_is_caught() {
+    for (notes, broken) in [(1, vec![]), (2, vec![Promise::ForkOrder])] {
+        let mut story = Story::new();
+        let fork = story.fork(0);
+        story.op(fork, 1, one_note(), Ok(Answer::Written));
+        story.op(fork, 2, Read::Sizes, Ok(Answer::Sizes(vec![notes, 128, 128, 0, 1])));
+        assert_eq!(story.broken(), broken);
+    }
+}
+
+#[test]
+fn work_behind_a_shed_write_is_caught() {
+    let mut story = Story::new();
+    let fork = story.fork(0);
+    story.op(fork, 1, one_note(), refused(Code::Overloaded));
+    assert_eq!(story.op(fork, 2, one_note(), Ok(Answer::Written)).broken(), [Promise::ForkOrder]);
+}
+
+#[test]
+fn a_block_that_lacks_a_write_is_caught() {
+    let mut story = Story::new();
+    let fork = story.fork(0);
+    story.op(fork, 1, one_note(), Ok(Answer::Written));
+    let got = Ok(story.next_block(0, fork));
+    story.then(Call::Commit { fork, turn: 2, attempt: fork, got });
+    assert_eq!(story.broken(), [Promise::ForkOrder]);
+}
+
+#[test]
+fn pruning_inside_the_window_is_caught() {
+    let mut story = Story::new();
+    story.commit(0).commit(1).commit(2).read_fails(0, Code::BlockPruned);
+    assert_eq!(story.broken(), []);
+    assert_eq!(story.read_fails(1, Code::BlockPruned).broken(), [Promise::Window]);
+}
+
+#[test]
+fn a_rewind_below_a_final_block_is_caught() {
+    let mut story = Story::new();
+    story.commit(0).then(Call::Finalize { block: BlockNumber(1), got: Ok(()) }).rewind(1, 0);
+    assert_eq!(story.broken(), [Promise::Finality]);
+}
