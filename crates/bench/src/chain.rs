@@ -1,0 +1,74 @@
+//! The newest canonical blocks, as far as the generator knows them.
+
+use crate::recipe::{Recipe, STATE_TREES};
+use forkwood_trees::{BlockNumber, Field, Header, LeafIndex, TreeId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Link {
+    pub number: BlockNumber,
+    pub parent: BlockNumber,
+    /// Of the [`STATE_TREES`].
+    pub sizes: [u64; 3],
+    /// `None` if the generator did not make this block.
+    pub recipe: Option<Recipe>,
+}
+
+impl From<&Header> for Link {
+    fn from(header: &Header) -> Self {
+        Self {
+            number: header.number,
+            parent: header.parent,
+            sizes: STATE_TREES.map(|tree| header.trees[tree.at()].size),
+            recipe: Recipe::from_metadata(&header.metadata).filter(|r| r.base == header.parent),
+        }
+    }
+}
+
+/// How the chain changed: these links, oldest first, replace whatever followed their parent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Advance {
+    pub links: Vec<Link>,
+    pub finalized: BlockNumber,
+}
+
+/// Consecutive blocks up to the tip, oldest first. Their numbers ascend.
+#[derive(Clone, Debug, Default)]
+pub struct Chain {
+    pub links: Vec<Link>,
+    pub finalized: BlockNumber,
+}
+
+impl Chain {
+    pub fn advance(&mut self, advance: &Advance, most_links: usize) {
+        if let Some(first) = advance.links.first() {
+            let kept = self.up_to(first.parent).len();
+            self.links.truncate(if first.number == first.parent { 0 } else { kept });
+        }
+        self.links.extend_from_slice(&advance.links);
+        self.links.drain(..self.links.len().saturating_sub(most_links));
+        self.finalized = self.finalized.max(advance.finalized);
+    }
+
+    /// The block and its known ancestors; nothing if it is not on this chain.
+    pub fn up_to(&self, block: BlockNumber) -> &[Link] {
+        let place = self.links.binary_search_by_key(&block, |link| link.number);
+        place.map_or(&[], |place| &self.links[..=place])
+    }
+
+    /// The tip and up to `depth` blocks behind it.
+    pub fn newest(&self, depth: usize) -> &[Link] {
+        &self.links[self.links.len().saturating_sub(depth + 1)..]
+    }
+
+    pub fn unfinalized(&self) -> &[Link] {
+        &self.links[self.links.partition_point(|link| link.number <= self.finalized)..]
+    }
+}
+
+/// The key at an index, if one of these consecutive blocks put it there from a recipe.
+pub fn key_added_by(links: &[Link], tree: TreeId, index: LeafIndex) -> Option<Field> {
+    let place = links.partition_point(|link| link.sizes[tree.at()] <= index.0);
+    let parent = &links[place.checked_sub(1)?];
+    Some(links.get(place)?.recipe?.new_key(tree, index.0 - parent.sizes[tree.at()]))
+}

@@ -1,0 +1,207 @@
+//! The one process that keeps the clock: it starts slots, counts votes and gathers the results.
+
+mod fill;
+mod reorg;
+mod results;
+mod slot;
+mod tip;
+
+pub use results::Results;
+pub use slot::SlotTimes;
+
+use crate::message::{News, Notice, Progress, Round};
+use crate::recipe::Origin;
+use crate::report::{Report, cost::Reading};
+use crate::workload::WARM_UP_SLOTS;
+use crate::{Options, Pace, Workload, audit::audit, chain::Chain, dice::Dice};
+use anyhow::{Context, Result};
+use forkwood_client::Client;
+use forkwood_trees::{BlockNumber, Error};
+use futures::{StreamExt, stream::FuturesOrdered};
+use parking_lot::Mutex;
+use std::sync::{Arc, atomic::AtomicU64};
+use std::{collections::HashMap, time::Duration};
+use tokio::sync::{broadcast, mpsc, watch};
+use tokio::time::{Instant, sleep_until, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+/// Notices that a slow process may fall behind by before it counts as lost.
+const NOTICE_BACKLOG: usize = 1 << 14;
+const CONNECT_WAIT: Duration = Duration::from_secs(300);
+const LAST_TALLY_WAIT: Duration = Duration::from_secs(30);
+
+/// The `chain` lock is taken first; the others are never held together or across an await.
+pub struct Coordinator {
+    workload: Workload,
+    options: Options,
+    client: Client,
+    origin: Arc<Origin>,
+    notices: broadcast::Sender<Notice>,
+    chain: tokio::sync::Mutex<Chain>,
+    tip: watch::Sender<BlockNumber>,
+    /// Odd while a rewind is under way.
+    rewind_epoch: AtomicU64,
+    /// Where each open round takes its news, stamped on arrival.
+    rounds: Mutex<HashMap<Round, mpsc::Sender<(Instant, Progress)>>>,
+    processes: watch::Sender<Processes>,
+    results: Mutex<Results>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Processes {
+    ready: u32,
+    done: u32,
+    lost: u32,
+}
+
+impl Coordinator {
+    pub fn new(
+        workload: &Workload,
+        options: &Options,
+        client: Client,
+        origin: Arc<Origin>,
+    ) -> Self {
+        Self {
+            workload: workload.clone(),
+            options: options.clone(),
+            client,
+            origin,
+            notices: broadcast::Sender::new(NOTICE_BACKLOG),
+            chain: Default::default(),
+            tip: Default::default(),
+            rewind_epoch: Default::default(),
+            rounds: Default::default(),
+            processes: Default::default(),
+            results: Default::default(),
+        }
+    }
+
+    pub fn subscribe(&self) -> broadcast::Receiver<Notice> {
+        self.notices.subscribe()
+    }
+
+    /// Takes in the news of all processes.
+    pub async fn listen(self: Arc<Self>, mut news: mpsc::Receiver<News>) {
+        while let Some(news) = news.recv().await {
+            match news {
+                News::Ready => self.processes.send_modify(|processes| processes.ready += 1),
+                News::Done => self.processes.send_modify(|processes| processes.done += 1),
+                News::Tally(slot, tally) => self.results.lock().add(slot, *tally),
+                News::Round(round, progress) => {
+                    // A round's queue has room for all that its clients can say.
+                    if let Some(open) = self.rounds.lock().get(&round) {
+                        _ = open.try_send((Instant::now(), progress));
+                    }
+                }
+            }
+        }
+    }
+
+    /// The run goes on without that process's clients, and the report says so.
+    pub fn lost(&self, process: u32, why: &anyhow::Error) {
+        self.note(format!("generator process {process} was lost, with its clients: {why:#}"));
+        self.processes.send_modify(|processes| processes.lost += 1);
+    }
+
+    pub async fn run(self: &Arc<Self>) -> Result<Report> {
+        let count = self.options.team.as_ref().map_or(1, |team| team.processes);
+        let mut processes = self.processes.subscribe();
+        let ready = processes.wait_for(|all| all.ready + all.lost >= count);
+        timeout(CONNECT_WAIT, ready).await.context("the generator's clients did not connect")??;
+        if self.options.fill_window {
+            self.fill_window().await.context("filling the history window")?;
+        }
+        let first_tip = self.follow_tip().await.context("reading the chain")?;
+
+        let (readings, measured) = self.run_slots().await?;
+        self.announce(Notice::End);
+        let done = processes.wait_for(|all| all.done + all.lost >= count);
+        if timeout(LAST_TALLY_WAIT, done).await.is_err() {
+            self.note("some generator processes sent no last tally".into());
+        }
+
+        self.say("checking sampled answers against the reference");
+        let mut results = std::mem::take(&mut *self.results.lock());
+        let (samples, dice) =
+            (results.take_samples(), Dice::new(self.workload.seed).named("audit"));
+        let (committed, tally) = (&results.committed, &mut results.unmeasured);
+        let audited = audit(&self.client, &self.origin, samples, committed, dice, tally).await;
+        let run = crate::report::Run { processes: count, first_tip, measured, readings, audited };
+        Ok(Report::new(&self.workload, &self.client, run, results).await)
+    }
+
+    /// Gives the servers' status at the edges of the measured slots, and how long those took.
+    async fn run_slots(self: &Arc<Self>) -> Result<(Vec<Reading>, Duration)> {
+        let workload = &self.workload;
+        let (mut slots, mut readings) = (FuturesOrdered::new(), FuturesOrdered::new());
+        let read_status =
+            || AbortOnDropHandle::new(tokio::spawn(Reading::take(self.client.clone())));
+        let mut due = Instant::now();
+        let (mut measured_from, mut expected_length) = (due, Duration::ZERO);
+        for slot in 0..WARM_UP_SLOTS + workload.slots {
+            self.announce(Notice::Slot(slot));
+            if slot >= WARM_UP_SLOTS {
+                readings.push_back(read_status());
+            }
+            if slot == WARM_UP_SLOTS {
+                measured_from = due;
+            }
+            let mut attempt = 0;
+            let mut dice = Dice::new(workload.seed).named("reorg").numbered(slot);
+            if workload.reorg_every > 0.0 && dice.chance(1.0 / workload.reorg_every) {
+                let length =
+                    if workload.pace == Pace::Clock { workload.period() } else { expected_length };
+                let moment = due + length.mul_f64(dice.unit());
+                attempt = self.run_until_rewind(slot, due, moment, dice).await;
+                due = Instant::now();
+            }
+            let this = self.clone();
+            let running = async move { this.run_and_record(Round { slot, attempt }, due).await };
+            slots.push_back(AbortOnDropHandle::new(tokio::spawn(running)));
+            if workload.pace == Pace::Clock {
+                due += workload.period();
+                sleep_until(due).await;
+            } else {
+                slots.next().await.transpose()?;
+                (expected_length, due) = (due.elapsed(), Instant::now());
+            }
+        }
+        while slots.next().await.transpose()?.is_some() {}
+        readings.push_back(read_status());
+        let measured = measured_from.elapsed();
+        let readings: Vec<_> = readings.collect().await;
+        Ok((readings.into_iter().collect::<Result<_, _>>()?, measured))
+    }
+
+    async fn run_and_record(&self, first: Round, due: Instant) {
+        let times = self.run_slot(first, due).await;
+        let label = match first.slot.checked_sub(WARM_UP_SLOTS) {
+            Some(measured) => format!("slot {}/{}", measured + 1, self.workload.slots),
+            None => format!("warm-up {}/{WARM_UP_SLOTS}", first.slot + 1),
+        };
+        self.say(&format!("{label}: {times}"));
+        self.results.lock().times.insert(first.slot, times);
+    }
+
+    fn announce(&self, notice: Notice) {
+        // With no process left to hear it, the slot is missed and reported as such.
+        _ = self.notices.send(notice);
+    }
+
+    fn say(&self, line: &str) {
+        (self.options.progress)(line);
+    }
+
+    fn note(&self, note: String) {
+        self.say(&note);
+        self.results.lock().notes.push(note);
+    }
+
+    fn refused(&self, error: &Error) {
+        self.results.lock().newest().refused(error);
+    }
+
+    fn found_wrong(&self, what: String) {
+        self.results.lock().newest().found_wrong(what);
+    }
+}

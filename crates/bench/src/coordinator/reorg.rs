@@ -1,0 +1,107 @@
+//! A rewind in mid-slot, with forks of the old tip racing it.
+
+use super::{Coordinator, slot::FIRST_ATTEMPT_AFTER_REWIND};
+use crate::worker::{RETRY_PAUSE, commit_to_verdict, is_passing};
+use crate::{dice::Dice, message::Round, recipe::Recipe};
+use forkwood_trees::{BlockNumber, Code, Header, Result};
+use futures::future::{join_all, try_join_all};
+use std::sync::atomic::Ordering::SeqCst;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+/// A racer's block is small, since only its commit matters.
+const RACER_TXS: u64 = 4;
+
+impl Coordinator {
+    /// Runs the slot until a rewind at `moment` has landed, and gives its next attempt's number.
+    pub(super) async fn run_until_rewind(
+        &self,
+        slot: u32,
+        due: Instant,
+        moment: Instant,
+        dice: Dice,
+    ) -> u32 {
+        let doomed = async {
+            self.run_slot(Round { slot, attempt: 0 }, due).await;
+            std::future::pending().await
+        };
+        let rewind = async {
+            sleep_until(moment).await;
+            self.rewind_epoch.fetch_add(1, SeqCst);
+            if let Ok(Err(error)) = timeout(self.workload.patience(), self.rewind(dice)).await {
+                self.refused(&error);
+            }
+            self.rewind_epoch.fetch_add(1, SeqCst);
+        };
+        tokio::select! {
+            () = doomed => {}
+            () = rewind => {}
+        }
+        if let Err(error) = self.follow_tip().await {
+            self.refused(&error);
+        }
+        FIRST_ATTEMPT_AFTER_REWIND
+    }
+
+    async fn rewind(&self, mut dice: Dice) -> Result<()> {
+        let depth = dice.whole(self.workload.reorg_depth) as usize;
+        let mut racers = self.workload.racers;
+        loop {
+            let from = self.follow_tip().await?.number;
+            let Some(to) = self.ancestor_to_rewind_to(from, depth).await else { return Ok(()) };
+            let prepare = |racer: u32| {
+                let recipe = Recipe::new(&self.workload, from, &mut dice.numbered(racer));
+                let recipe = Recipe { txs: RACER_TXS, ..recipe };
+                async move {
+                    let fork = self.client.fork(Some(from)).await?;
+                    fork.write(recipe.write(&self.origin, 0..RACER_TXS)).await?;
+                    Result::<_>::Ok((fork, recipe))
+                }
+            };
+            let forks = try_join_all((0..racers).map(prepare)).await?;
+            let refused = |error: &_| self.refused(error);
+            let commits =
+                forks.iter().map(|(fork, recipe)| commit_to_verdict(fork, *recipe, refused));
+            let (rewound, commits) =
+                tokio::join!(self.rewind_to_verdict(from, to), join_all(commits));
+
+            let winners = commits.iter().chain([&rewound]).flatten().count();
+            if winners > 1 {
+                self.found_wrong(format!("a rewind's race on block {from} had {winners} winners"));
+            }
+            match rewound {
+                // A commit came first. The next try has no racers, so that the rewind does land.
+                Err(error) if error.code == Code::StaleBase => {
+                    self.refused(&error);
+                    if self.follow_tip().await?.number == from {
+                        self.found_wrong(format!(
+                            "a rewind from the tip, {from}, was called stale"
+                        ));
+                        return Ok(());
+                    }
+                    racers = 0;
+                }
+                verdict => return verdict.map(drop),
+            }
+        }
+    }
+
+    /// `depth` blocks behind `from`, or the finalized block if that is nearer.
+    async fn ancestor_to_rewind_to(&self, from: BlockNumber, depth: usize) -> Option<BlockNumber> {
+        let chain = self.chain.lock().await;
+        let ancestors = chain.up_to(from).iter().rev().skip(1).take(depth);
+        ancestors.map(|link| link.number).take_while(|block| *block >= chain.finalized).last()
+    }
+
+    async fn rewind_to_verdict(&self, from: BlockNumber, to: BlockNumber) -> Result<Header> {
+        let due = Instant::now();
+        loop {
+            match self.client.rewind(from, to).await {
+                Err(error) if is_passing(error.code) => self.refused(&error),
+                verdict => {
+                    return verdict.inspect(|_| self.results.lock().rewinds.push(due.elapsed()));
+                }
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}

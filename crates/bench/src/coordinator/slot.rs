@@ -1,0 +1,250 @@
+//! One slot: its proposal, the votes, the race to commit, and how long each took.
+
+use super::Coordinator;
+use crate::message::{Entry, Notice, Progress, Proposal, Round};
+use crate::{Workload, tally::millis, worker::RETRY_PAUSE};
+use forkwood_trees::{BlockNumber, Code, TreeState};
+use futures::future::{Fuse, FusedFuture, FutureExt, join_all};
+use std::sync::atomic::Ordering::SeqCst;
+use std::{fmt, pin::pin, time::Duration};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, sleep_until};
+
+#[derive(Clone, Debug)]
+pub struct SlotTimes {
+    /// For a slot that never finished, the time until it was given up.
+    pub slot: Duration,
+    pub build: Duration,
+    /// `None` if nothing was committed.
+    pub commit: Option<Duration>,
+    pub missed: bool,
+    pub late_validators: u32,
+    /// How often the tip moved under it, rewinds included.
+    pub restarts: u32,
+}
+
+impl fmt::Display for SlotTimes {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let (build, validate) = (millis(self.build), millis(self.slot - self.build));
+        write!(f, "{:.0} ms (build {build:.0}, validate {validate:.0}", millis(self.slot))?;
+        match self.commit {
+            Some(commit) => write!(f, ", commit {:.0})", millis(commit))?,
+            None => write!(f, ", no commit)")?,
+        }
+        if self.late_validators > 0 {
+            write!(f, ", {} late validators", self.late_validators)?;
+        }
+        f.write_str(if self.missed { ", MISSED" } else { "" })
+    }
+}
+
+/// What has happened in a round so far.
+#[derive(Default)]
+struct RoundState {
+    proposal: Option<(Instant, Proposal)>,
+    /// The matching votes that let the proposer commit.
+    quorum: usize,
+    votes: Vec<Instant>,
+    matching: Vec<u32>,
+    /// How many forks were told to commit, once they were.
+    racers: Option<usize>,
+    entries: Vec<Entry>,
+    committed: Option<(Instant, Duration)>,
+    forkable: Option<Instant>,
+}
+
+/// Stops the round's clients when dropped, unless the round ran to its end.
+struct OpenRound<'a> {
+    coordinator: &'a Coordinator,
+    round: Round,
+    complete: bool,
+}
+
+impl Drop for OpenRound<'_> {
+    fn drop(&mut self) {
+        self.coordinator.rounds.lock().remove(&self.round);
+        if !self.complete {
+            self.coordinator.announce(Notice::Dropped(self.round));
+        }
+    }
+}
+
+/// The attempts of a slot that follow a rewind are numbered from here.
+pub const FIRST_ATTEMPT_AFTER_REWIND: u32 = 1 << 16;
+
+impl Coordinator {
+    /// Runs rounds until one commits or the deadline has passed.
+    pub(super) async fn run_slot(&self, mut round: Round, due: Instant) -> SlotTimes {
+        loop {
+            let state = self.run_round(round, due + self.workload.patience()).await;
+            if state.committed.is_some() || due.elapsed() >= self.workload.period() {
+                let rewinds = round.attempt / FIRST_ATTEMPT_AFTER_REWIND;
+                let restarts = rewinds + round.attempt % FIRST_ATTEMPT_AFTER_REWIND;
+                return state.times(&self.workload, due, restarts);
+            }
+            round.attempt += 1;
+        }
+    }
+
+    async fn run_round(&self, round: Round, give_up: Instant) -> RoundState {
+        let Workload { validators, racers, .. } = self.workload;
+        let (sender, mut news) = mpsc::channel((1 + validators + racers) as usize);
+        self.rounds.lock().insert(round, sender);
+        let mut open = OpenRound { coordinator: self, round, complete: false };
+        let (mut tip, epoch) = (self.tip.subscribe(), self.rewind_epoch.load(SeqCst));
+        self.announce(Notice::Build(round));
+
+        let (mut state, mut settling) = (RoundState::default(), pin!(Fuse::terminated()));
+        loop {
+            tokio::select! {
+                Some((at, progress)) = news.recv() => match progress {
+                    Progress::Proposed(proposal) => self.proposed(round, &mut state, at, proposal),
+                    Progress::Voted { validator, roots } => {
+                        self.voted(round, &mut state, at, validator, &roots);
+                    }
+                    Progress::Raced(entry) => {
+                        if let (Ok(block), None) = (entry.outcome, state.committed) {
+                            state.committed = Some((at, entry.took));
+                            settling.set(self.settle(block).fuse());
+                        }
+                        state.entries.push(entry);
+                    }
+                },
+                forkable = &mut settling, if !settling.is_terminated() => state.forkable = Some(forkable),
+                // Once the commit is on its way, only its verdict tells whose block the tip is.
+                Ok(()) = tip.changed(), if state.racers.is_none() => {
+                    let base = state.proposal.as_ref().map(|(_, proposal)| proposal.recipe.base);
+                    if base != Some(*tip.borrow()) {
+                        return state;
+                    }
+                }
+                () = sleep_until(give_up) => break,
+            }
+            self.agree_if_due(round, &mut state);
+            let raced = state.racers == Some(state.entries.len());
+            open.complete =
+                raced && state.forkable.is_some() && state.votes.len() >= validators as usize;
+            if open.complete || (raced && state.committed.is_none()) {
+                break;
+            }
+        }
+        if let Some((_, Proposal { recipe, .. })) = &state.proposal {
+            let outcomes: Vec<_> = state.entries.iter().map(|entry| entry.outcome).collect();
+            self.judge_race(recipe.base, &outcomes, epoch).await;
+            if state.committed.is_some() {
+                self.results.lock().committed.insert(recipe.id);
+            }
+        }
+        state
+    }
+
+    fn proposed(&self, round: Round, state: &mut RoundState, at: Instant, proposal: Proposal) {
+        self.announce(Notice::Proposed(round, proposal.recipe));
+        let on_block = |&validator: &u32| {
+            round.block_of(&self.workload, validator, &proposal.recipe) == proposal.recipe
+        };
+        state.quorum = (2 * (0..self.workload.validators).filter(on_block).count()).div_ceil(3);
+        state.proposal = Some((at, proposal));
+    }
+
+    fn voted(
+        &self,
+        round: Round,
+        state: &mut RoundState,
+        at: Instant,
+        validator: u32,
+        roots: &[TreeState],
+    ) {
+        state.votes.push(at);
+        let Some((_, proposal)) = &state.proposal else { return };
+        if round.block_of(&self.workload, validator, &proposal.recipe) != proposal.recipe {
+            return;
+        }
+        if roots == proposal.roots {
+            state.matching.push(validator);
+        } else {
+            let base = proposal.recipe.base;
+            self.found_wrong(format!("two forks of one block on {base} have different roots"));
+        }
+    }
+
+    fn agree_if_due(&self, round: Round, state: &mut RoundState) {
+        if state.proposal.is_some()
+            && state.racers.is_none()
+            && state.matching.len() >= state.quorum
+        {
+            let others = state.matching.iter().take(self.workload.racers as usize - 1);
+            let others: Vec<u32> = others.copied().collect();
+            state.racers = Some(1 + others.len());
+            self.announce(Notice::Agreed(round, others));
+        }
+    }
+
+    /// Gives the moment at which the last live server could fork the new block.
+    async fn settle(&self, block: BlockNumber) -> Instant {
+        let acknowledged = Instant::now();
+        let fork_on = |server: forkwood_client::Server| async move {
+            match self.client.on(server.id).fork(Some(block)).await {
+                Ok(_) => return Instant::now(),
+                Err(error) if error.code == Code::BlockNotFound => {
+                    self.found_wrong(format!("server {} denies saved block {block}", server.id));
+                }
+                Err(_) => {}
+            }
+            acknowledged
+        };
+        let advance = async {
+            self.follow_tip().await?;
+            self.finalize().await
+        };
+        let forks = join_all(self.client.servers().into_iter().map(fork_on));
+        let (forked, advanced) = tokio::join!(forks, advance);
+        advanced.unwrap_or_else(|error| self.refused(&error));
+        forked.into_iter().max().unwrap_or(acknowledged)
+    }
+
+    /// Of the attempts to move the tip from `base`, one must win, unless something else moved it.
+    /// `epoch` is the rewind epoch before the race.
+    pub(super) async fn judge_race(
+        &self,
+        base: BlockNumber,
+        outcomes: &[Result<BlockNumber, Code>],
+        epoch: u64,
+    ) {
+        let winners = outcomes.iter().flatten().count();
+        let mut all_stale = !outcomes.is_empty();
+        all_stale &= outcomes.iter().all(|outcome| *outcome == Err(Code::StaleBase));
+        let tip = if winners == 0 { self.follow_tip().await.ok() } else { None };
+        let unmoved = tip.is_some_and(|tip| tip.number == base);
+        // A rewind can make `base` the tip again, and then a second fork may rightly win.
+        let no_rewind = epoch.is_multiple_of(2) && self.rewind_epoch.load(SeqCst) == epoch;
+        if no_rewind && (winners > 1 || (all_stale && unmoved)) {
+            self.found_wrong(format!("a race on block {base} had {winners} winners: {outcomes:?}"));
+        }
+        if winners == 0 && !all_stale {
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+impl RoundState {
+    fn times(&self, workload: &Workload, due: Instant, restarts: u32) -> SlotTimes {
+        let (now, deadline) = (Instant::now(), due + workload.period());
+        let validators = workload.validators as usize;
+        let most_voted = match (validators * 99).div_ceil(100).checked_sub(1) {
+            Some(place) => self.votes.get(place).copied().unwrap_or(now),
+            None => due,
+        };
+        let proposed = self.proposal.as_ref().map_or(now, |(at, _)| *at);
+        SlotTimes {
+            slot: self.forkable.unwrap_or(now).max(most_voted) - due,
+            build: proposed - due,
+            commit: self.committed.map(|(_, took)| took),
+            missed: self.committed.is_none_or(|(at, _)| at > deadline),
+            late_validators: validators
+                .saturating_sub(self.votes.partition_point(|at| *at <= deadline))
+                as u32,
+            restarts,
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Forkwood's load generator: a rollup's slots, run on the clock through the public client.
+//!
+//! A coordinator keeps the clock and counts votes. Workers, in its own process and in any number of
+//! others, play the builders, validators and readers. Every answer is held to what the generator
+//! knows of it, and after the run a sample is checked against an independent reference.
+
+mod audit;
+mod cast;
+mod chain;
+mod coordinator;
+mod dice;
+mod meeting;
+mod message;
+mod recipe;
+mod report;
+mod tally;
+mod targets;
+mod worker;
+mod workload;
+
+pub use audit::Audited;
+pub use meeting::Team;
+pub use report::{Report, SlotRow};
+pub use tally::Percentiles;
+pub use workload::{KeyShape, Pace, Span, WARM_UP_SLOTS, WitnessMode, Workload};
+
+use anyhow::{Context, Result, ensure};
+use coordinator::Coordinator;
+use forkwood_client::{Client, ClientConfig};
+use forkwood_trees::Answer;
+use recipe::Origin;
+use std::sync::Arc;
+use tokio::{sync::mpsc, task::JoinSet};
+use worker::Worker;
+
+/// News that waits for the coordinator, or for the connection to it, before its sender does.
+const NEWS_BACKLOG: usize = 4096;
+
+/// Changes a fork's answer before the generator sees it, to show that the checks notice.
+pub type Tamper = Arc<dyn Fn(&mut Answer) + Send + Sync>;
+
+/// How to run a workload.
+#[derive(Clone)]
+pub struct Options {
+    /// Commit full blocks first, until the history window is full and blocks are being folded.
+    pub fill_window: bool,
+    /// `None` if this process is the only one.
+    pub team: Option<Team>,
+    /// Gets a line for each slot and each phase.
+    pub progress: Arc<dyn Fn(&str) + Send + Sync>,
+    pub tamper: Option<Tamper>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { fill_window: false, team: None, progress: Arc::new(|_| {}), tamper: None }
+    }
+}
+
+/// Runs the workload, alone or as process 0 of a team, and reports on the whole run.
+pub async fn run(workload: &Workload, config: &ClientConfig, options: &Options) -> Result<Report> {
+    let (client, origin) = connect(workload, config, options).await?;
+    let coordinator = Arc::new(Coordinator::new(workload, options, client, origin.clone()));
+    let (news, heard) = mpsc::channel(NEWS_BACKLOG);
+    let mut tasks = JoinSet::new();
+    tasks.spawn(coordinator.clone().listen(heard));
+    if let Some(team) = &options.team {
+        ensure!(team.process == 0, "only process 0 coordinates; the others call `assist`");
+        (options.progress)(&format!("waiting for {} processes at {}", team.processes, team.meet));
+        for (process, line) in team.gather(workload).await? {
+            let (relayed, coordinator) =
+                (line.relay(coordinator.subscribe(), news.clone()), coordinator.clone());
+            tasks.spawn(async move {
+                relayed.await.unwrap_or_else(|why| coordinator.lost(process, &why))
+            });
+        }
+    }
+    let worker = Worker::connect(workload, config, origin, options, news).await?;
+    let notices = futures::stream::unfold(coordinator.subscribe(), |mut notices| async {
+        Some((notices.recv().await.map_err(anyhow::Error::from), notices))
+    });
+    let own = coordinator.clone();
+    tasks
+        .spawn(async move { worker.follow(notices).await.unwrap_or_else(|why| own.lost(0, &why)) });
+    coordinator.run().await
+}
+
+/// Plays one process's clients in a team's run. Process 0 has the report.
+pub async fn assist(workload: &Workload, config: &ClientConfig, options: &Options) -> Result<()> {
+    let team = options.team.as_ref().filter(|team| team.process > 0);
+    let team = team.context("only a team's processes after the first assist")?;
+    let (_, origin) = connect(workload, config, options).await?;
+    let (news, to_send) = mpsc::channel(NEWS_BACKLOG);
+    let worker = Worker::connect(workload, config, origin, options, news).await?;
+    let (notices, sending) = team.join(workload).await?.split(to_send);
+    (options.progress)(&format!("process {} has joined the run", team.process));
+    tokio::try_join!(worker.follow(notices), sending).map(drop)
+}
+
+async fn connect(
+    workload: &Workload,
+    config: &ClientConfig,
+    options: &Options,
+) -> Result<(Client, Arc<Origin>)> {
+    workload.validate()?;
+    options.team.iter().try_for_each(Team::validate)?;
+    // Each client has its own connections, far more than the usual soft limit allows. If the limit
+    // cannot be raised, connecting says so.
+    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+    let raised = rustix::process::Rlimit { current: files.maximum, ..files };
+    _ = rustix::process::setrlimit(rustix::process::Resource::Nofile, raised);
+    let client = Client::connect(config).await.context("connecting to the cluster")?;
+    let origin = Origin::new(client.genesis())?;
+    Ok((client, Arc::new(origin)))
+}

@@ -1,0 +1,61 @@
+//! What the processes of a run tell each other: slots, proposals, votes and results.
+//!
+//! No message carries a point in time, so the hosts' clocks need not agree.
+
+use crate::{chain::Advance, recipe::Recipe, tally::Tally};
+use forkwood_trees::{BlockNumber, Code, TreeState};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// One try at a slot. A slot starts again when the tip moves under it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Round {
+    pub slot: u32,
+    pub attempt: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal {
+    pub recipe: Recipe,
+    pub roots: Vec<TreeState>,
+}
+
+/// From the coordinator to every process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Notice {
+    Chain(Advance),
+    /// This slot's time has come, and the last one's tally is due.
+    Slot(u32),
+    Build(Round),
+    Proposed(Round, Recipe),
+    /// Enough validators agree. The proposer and these validators send the commit.
+    Agreed(Round, Vec<u32>),
+    Dropped(Round),
+    /// The last slot's tally is due.
+    End,
+}
+
+/// From a process to the coordinator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum News {
+    /// All its clients are connected.
+    Ready,
+    Round(Round, Progress),
+    Tally(u32, Box<Tally>),
+    /// Its last tally has been sent.
+    Done,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Progress {
+    Proposed(Proposal),
+    Voted { validator: u32, roots: Vec<TreeState> },
+    Raced(Entry),
+}
+
+/// How one commit of a race ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub outcome: Result<BlockNumber, Code>,
+    pub took: Duration,
+}

@@ -1,0 +1,183 @@
+//! A block's content as a pure function of a few numbers.
+//!
+//! A proposal carries only the recipe, and a committed block keeps it as its metadata, so any
+//! process, and any later run, can name each leaf of the block without having seen it.
+
+use crate::{KeyShape, Workload, dice::Dice};
+use anyhow::{Result, ensure};
+use forkwood_trees::seed::{SeededTree, mix};
+use forkwood_trees::{BlockNumber, Field, Genesis, Item, LeafIndex, TreeId, Write};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+const MESSAGES_PER_BLOCK: u64 = 16;
+const CLUSTERS: u64 = 16;
+const METADATA_TAG: &[u8] = b"forkwood bench 1";
+
+/// The trees that transactions write to. Their ids are 0, 1 and 2.
+pub const STATE_TREES: [TreeId; 3] = [TreeId::NOTES, TreeId::NULLIFIERS, TreeId::PUBLIC_DATA];
+
+/// A cluster's genesis, and the leaves that it put in the [`STATE_TREES`].
+pub struct Origin {
+    pub genesis: Genesis,
+    seeded: Vec<SeededTree>,
+}
+
+impl Origin {
+    pub fn new(genesis: &Genesis) -> Result<Self> {
+        let layout = |genesis: &Genesis| -> Vec<_> {
+            genesis.trees.iter().take(5).map(|tree| (tree.name.clone(), tree.kind)).collect()
+        };
+        let needed = layout(&Genesis::default());
+        ensure!(
+            layout(genesis) == needed,
+            "the workload needs a genesis that starts with {needed:?}"
+        );
+        let seeded = STATE_TREES.iter().map(|&tree| SeededTree::new(genesis, tree));
+        Ok(Self { genesis: genesis.clone(), seeded: seeded.collect::<Result<_, _>>()? })
+    }
+
+    pub fn seeded(&self, tree: TreeId) -> &SeededTree {
+        &self.seeded[tree.at()]
+    }
+
+    pub fn height(&self, tree: TreeId) -> u8 {
+        self.genesis.trees[tree.at()].height
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Recipe {
+    pub base: BlockNumber,
+    /// Tells this block from all others. It depends on the base, so no ancestor has its keys.
+    pub id: u64,
+    pub txs: u64,
+    /// From this transaction on, the leaves are those of another id.
+    pub detour: Option<(u64, u64)>,
+    /// Items a transaction, for each of the [`STATE_TREES`].
+    pub per_tx: [f64; 3],
+    pub update_share: f64,
+    pub key_skew: f64,
+    pub key_shape: KeyShape,
+    /// Fixes the prefixes of clustered keys, which all blocks of a run share.
+    pub cluster_seed: u64,
+}
+
+impl Recipe {
+    pub fn new(workload: &Workload, base: BlockNumber, dice: &mut Dice) -> Self {
+        Self {
+            base,
+            id: mix(dice.word(), base.0),
+            txs: dice.whole(workload.txs_per_block),
+            detour: None,
+            per_tx: [
+                workload.notes_per_tx,
+                workload.nullifiers_per_tx,
+                workload.public_writes_per_tx,
+            ],
+            update_share: workload.update_share,
+            key_skew: workload.key_skew,
+            key_shape: workload.key_shape,
+            cluster_seed: workload.seed,
+        }
+    }
+
+    /// About this many new leaves, in the workload's mix.
+    pub fn bulk(workload: &Workload, base: BlockNumber, leaves: u64, dice: &mut Dice) -> Self {
+        let txs = (leaves as f64 / workload.leaves_per_tx().max(1e-3)).ceil() as u64;
+        Self { txs, update_share: 0.0, ..Self::new(workload, base, dice) }
+    }
+
+    pub fn to_metadata(self) -> Vec<u8> {
+        postcard::to_extend(&self, METADATA_TAG.to_vec()).expect("a recipe holds only numbers")
+    }
+
+    /// `None` for a block that something else committed.
+    pub fn from_metadata(metadata: &[u8]) -> Option<Self> {
+        postcard::from_bytes(metadata.strip_prefix(METADATA_TAG)?).ok()
+    }
+
+    /// The position after the last write. A block with no transactions still takes one.
+    pub fn end(&self) -> u64 {
+        self.txs.max(1)
+    }
+
+    /// The items of these transactions. The first brings the messages, the last the archive leaf.
+    pub fn write(&self, origin: &Origin, txs: Range<u64>) -> Write {
+        let mut trees = Vec::with_capacity(5);
+        for tree in STATE_TREES {
+            let items = self.items_before(tree, txs.start)..self.items_before(tree, txs.end);
+            trees.push((tree, items.map(|nth| self.item(origin, tree, nth)).collect()));
+        }
+        let plain = |tree: TreeId, id, count| {
+            let leaf = |nth| Field::from_noise(mix(mix(id, tree.0.into()), nth)).into();
+            (tree, (0..count).map(leaf).collect::<Vec<Item>>())
+        };
+        if txs.contains(&0) {
+            trees.push(plain(TreeId::MESSAGES, self.id_of(|from| from == 0), MESSAGES_PER_BLOCK));
+        }
+        if txs.contains(&(self.end() - 1)) {
+            trees.push(plain(TreeId::ARCHIVE, self.id_of(|from| from < self.end()), 1));
+        }
+        trees.retain(|(_, items)| !items.is_empty());
+        Write { trees }
+    }
+
+    /// How many leaves the transactions before this one add to the tree.
+    pub fn leaves_before(&self, tree: TreeId, tx: u64) -> u64 {
+        let items = self.items_before(tree, tx);
+        items - self.updates_before(tree, items)
+    }
+
+    /// The key of the `nth` leaf that the block adds to the tree.
+    pub fn new_key(&self, tree: TreeId, nth: u64) -> Field {
+        let id = self.id_of(|from| nth >= self.leaves_before(tree, from));
+        let noise = mix(mix(id, tree.0.into()), nth);
+        if tree == TreeId::NOTES {
+            return Field::from_noise(noise);
+        }
+        // Seeded keys lie between these two runs, and block numbers grow along a chain.
+        let words = match self.key_shape {
+            KeyShape::Random => return Field::from_noise(noise),
+            KeyShape::Ascending => [Field::FIRST_WORD_LIMIT - 1, self.base.0, nth, noise],
+            KeyShape::Descending => [0, !self.base.0, !nth, noise],
+            KeyShape::Clustered => {
+                let prefix = Field::from_noise(mix(!self.cluster_seed, mix(noise, 0) % CLUSTERS));
+                [prefix.word(0), prefix.word(1), prefix.word(2), noise]
+            }
+        };
+        let mut bytes = [0; 32];
+        bytes.copy_from_slice(words.map(u64::to_be_bytes).as_flattened());
+        Field::from_bytes(bytes).expect("the first word is below the modulus's")
+    }
+
+    fn item(&self, origin: &Origin, tree: TreeId, nth: u64) -> Item {
+        if tree != TreeId::PUBLIC_DATA {
+            return self.new_key(tree, nth).into();
+        }
+        let id = self.id_of(|from| nth >= self.items_before(tree, from));
+        let mut dice = Dice::new(id).numbered(nth);
+        let updates = self.updates_before(tree, nth);
+        let key = if self.updates_before(tree, nth + 1) > updates {
+            // Only the genesis's slots, so that a recipe means the same whatever its ancestors are.
+            let seeded = origin.seeded(tree);
+            seeded.key(LeafIndex(dice.skewed(seeded.size(), self.key_skew)))
+        } else {
+            self.new_key(tree, nth - updates)
+        };
+        Item { key, value: Field::from_noise(dice.word()) }
+    }
+
+    fn items_before(&self, tree: TreeId, tx: u64) -> u64 {
+        (tx.min(self.txs) as f64 * self.per_tx[tree.at()]) as u64
+    }
+
+    /// Updates are spread evenly, so that every new leaf's index is known without counting.
+    fn updates_before(&self, tree: TreeId, item: u64) -> u64 {
+        if tree == TreeId::PUBLIC_DATA { (item as f64 * self.update_share) as u64 } else { 0 }
+    }
+
+    fn id_of(&self, is_past: impl Fn(u64) -> bool) -> u64 {
+        self.detour.filter(|&(from, _)| is_past(from)).map_or(self.id, |(_, id)| id)
+    }
+}

@@ -1,0 +1,98 @@
+//! The report as lines for people, which the terminal and the HTML page both show.
+
+use super::Report;
+use crate::tally::Percentiles;
+use std::fmt;
+
+impl Report {
+    /// The times that the run measured.
+    pub(super) fn timings(&self) -> Vec<(&'static str, Percentiles)> {
+        let mut timings = vec![
+            ("slot", self.slot_ms),
+            ("build", self.build_ms),
+            ("validate", self.validate_ms),
+            ("commit", self.commit_ms),
+            ("rewind", self.rewind_ms),
+            ("validator read", self.read_ms),
+            ("history read", self.history_read_ms),
+        ];
+        timings.retain(|(_, ms)| ms.max > 0.0);
+        timings
+    }
+
+    pub(super) fn facts(&self) -> Vec<(&'static str, String)> {
+        let Self { slots, measured_s, restarts, rewinds, audited, .. } = self;
+        let mb = |bytes: f64| format!("{:.1} MB", bytes / 1e6);
+        let refusal = |(code, count)| format!("{count} {code} ({})", self.refusal_examples[code]);
+        let window = if self.window_full { "full" } else { "not full" };
+        let mut facts = vec![
+            (
+                "slots",
+                format!("{slots} in {measured_s:.1} s, {restarts} restarts, {rewinds} rewinds"),
+            ),
+            (
+                "missed",
+                format!("{} slots, {} validator runs", self.missed_slots, self.late_validators),
+            ),
+            (
+                "wrong",
+                format!(
+                    "{} (the reference checked {} answers of {} views)",
+                    self.wrong, audited.answers, audited.views
+                ),
+            ),
+            (
+                "load",
+                format!(
+                    "{:.0} reads/s, {:.0} writes/s, {} bulk writes, {} replays",
+                    self.reads_per_s, self.writes_per_s, self.bulk_writes, self.replays
+                ),
+            ),
+            ("forks", format!("{} live at most, {} lost", self.peak_live_forks, self.forks_lost)),
+            (
+                "servers",
+                format!(
+                    "{} with {} cores; {} of disk; the largest used {} of memory",
+                    self.servers,
+                    self.server_cores,
+                    mb(self.server_disk_bytes as f64),
+                    mb(self.server_peak_memory_bytes as f64)
+                ),
+            ),
+            (
+                "a slot costs",
+                format!(
+                    "{:.2} s of server CPU, {} in, {} out; {:.2} s of generator CPU",
+                    self.server_cpu_s_per_slot,
+                    mb(self.server_bytes_received_per_slot),
+                    mb(self.server_bytes_sent_per_slot),
+                    self.generator_cpu_s_per_slot
+                ),
+            ),
+            (
+                "state",
+                format!(
+                    "{} leaves, {:.1} bytes a leaf; window of {} blocks {window}, {} filled in first",
+                    self.leaves_stored,
+                    self.disk_bytes_per_leaf,
+                    self.history_blocks,
+                    self.filled_blocks
+                ),
+            ),
+        ];
+        facts.extend(self.refusals.iter().map(|counted| ("refused", refusal(counted))));
+        facts.extend(self.wrong_examples.iter().map(|example| ("WRONG", example.clone())));
+        facts.extend(self.notes.iter().map(|note| ("note", note.clone())));
+        facts
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.facts().iter().try_for_each(|(name, fact)| writeln!(f, "{name:<14} {fact}"))?;
+        write!(f, "\n{:<14} {:>10} {:>10} {:>10}", "ms", "p50", "p99", "max")?;
+        self.timings().iter().try_for_each(|(name, Percentiles { p50, p99, max })| {
+            write!(f, "\n{name:<14} {p50:>10.2} {p99:>10.2} {max:>10.2}")
+        })
+    }
+}

@@ -1,0 +1,123 @@
+//! The clients that ignore slots: bulk writers and history readers.
+
+use super::stage::{RETRY_PAUSE, Stage};
+use super::{execute::execute, script::Manner};
+use crate::targets::{Expected, Targets};
+use crate::{WitnessMode, audit::Sample, dice::Dice, recipe::Recipe};
+use forkwood_client::Client;
+use forkwood_trees::{Answer, BlockNumber, Read, Result};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use std::{sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep, sleep_until};
+
+/// A history reader with this many reads unanswered sends no more. They stay due, and so late.
+const MAX_READS_IN_FLIGHT: usize = 1024;
+/// All history readers together give the audit about this many answers a second.
+const HISTORY_SAMPLES_PER_S: f64 = 20.0;
+
+pub async fn write_in_bulk(stage: Arc<Stage>, client: Client, number: u32) {
+    let workload = &stage.workload;
+    let mut dice = Dice::new(workload.seed).named("bulk").numbered(number);
+    loop {
+        let (leaves, content) = (dice.whole(workload.bulk_leaves), Dice::new(dice.word()));
+        let recipe_on = |base| Recipe::bulk(workload, base, leaves, &mut content.clone());
+        let manner = Manner {
+            txs_per_write: u64::MAX,
+            reads_per_write: 0,
+            witness: WitnessMode::None,
+            revert_share: 0.0,
+            timed: false,
+            sampled: number == 0,
+        };
+        match execute(&stage, &client, None, recipe_on, manner, &mut dice).await {
+            Some(_) => stage.tally.lock().bulk_writes += 1,
+            None => sleep(RETRY_PAUSE).await,
+        }
+    }
+}
+
+pub async fn read_history(stage: Arc<Stage>, client: Client, number: u32) {
+    let workload = &stage.workload;
+    if workload.history_reads_per_s == 0.0 {
+        return;
+    }
+    let mut dice = Dice::new(workload.seed).named("history").numbered(number);
+    let gap = Duration::from_secs_f64((1.0 / workload.history_reads_per_s).min(1e6));
+    let due = Instant::now() + gap.mul_f64(dice.unit());
+    let mut reader = HistoryReader { stage: &stage, client, pins: number % 2 == 1, dice, gap, due };
+    loop {
+        let chain = stage.chain();
+        let blocks = chain.newest(workload.history_depth as usize);
+        let block = blocks[reader.dice.below(blocks.len() as u64) as usize].number;
+        if let Err(error) = reader.stay_at(block).await {
+            stage.refused(&error);
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+struct HistoryReader<'a> {
+    stage: &'a Stage,
+    client: Client,
+    /// Whether it pins its block with a fork, or names it by number in each read.
+    pins: bool,
+    dice: Dice,
+    gap: Duration,
+    /// When its next read is due, whatever became of the earlier ones.
+    due: Instant,
+}
+
+impl HistoryReader<'_> {
+    async fn stay_at(&mut self, block: BlockNumber) -> Result<()> {
+        let Stage { workload, origin, .. } = self.stage;
+        let base = self.client.header(block).await?;
+        let pin = match self.pins {
+            true => Some(self.stage.fork(&self.client, Some(block)).await?),
+            false => None,
+        };
+        let recipe = Recipe { id: 0, txs: 0, ..Recipe::new(workload, block, &mut self.dice) };
+        let chain = self.stage.chain();
+        let targets = Targets { workload, origin, chain: &chain, base: &base, recipe: &recipe };
+        let leave = self.due + Duration::from_millis(self.dice.whole(workload.hold_ms).max(1));
+        let client = self.client.clone();
+        let mut in_flight = FuturesUnordered::new();
+        while self.due < leave || !in_flight.is_empty() {
+            let may_send = self.due < leave && in_flight.len() < MAX_READS_IN_FLIGHT;
+            tokio::select! {
+                () = sleep_until(self.due), if may_send => {
+                    let (due, (read, expected)) = (self.due, targets.pick(0, &mut self.dice));
+                    let answers = match &pin {
+                        Some(pin) => pin.fork.submit(vec![read.clone().into()]).left_future(),
+                        None => client.read(block, vec![read.clone()]).right_future(),
+                    };
+                    in_flight.push(answers.map(move |answers| (due, read, expected, answers)));
+                    self.due += self.gap;
+                }
+                Some((due, read, expected, answers)) = in_flight.next() => {
+                    for answer in answers {
+                        self.record(recipe, due, &read, expected, answer?);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn record(
+        &mut self,
+        recipe: Recipe,
+        due: Instant,
+        read: &Read,
+        known: Expected,
+        answer: Answer,
+    ) {
+        let workload = &self.stage.workload;
+        let all_per_s = workload.history_reads_per_s * f64::from(workload.history_readers);
+        let mut tally = self.stage.tally.lock();
+        tally.history_reads.record(due.elapsed(), 1);
+        tally.answered(recipe.base, read, known, &answer);
+        if self.dice.chance(HISTORY_SAMPLES_PER_S / all_per_s) {
+            tally.samples.push(Sample { recipe, txs: 0, read: read.clone(), answer });
+        }
+    }
+}

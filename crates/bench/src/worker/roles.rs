@@ -1,0 +1,176 @@
+//! The clients that act once a round: builders, validators and replayers.
+
+use super::execute::{Executed, execute};
+use super::script::Manner;
+use super::stage::{RETRY_PAUSE, Stage};
+use crate::message::{Entry, News, Progress, Proposal, Round};
+use crate::{WitnessMode, Workload, dice::Dice, recipe::Recipe};
+use forkwood_client::{Client, Fork};
+use forkwood_trees::{Code, Header, Result};
+use std::{sync::Arc, time::Duration};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+/// About this many executions a round are sampled, however many clients there are.
+const SAMPLED_A_ROUND: f64 = 48.0;
+
+/// One client in one round.
+pub struct Turn {
+    pub stage: Arc<Stage>,
+    pub client: Client,
+    /// Among the clients of its kind.
+    pub number: u32,
+    pub round: Round,
+    /// The validators that race the proposer, once enough of them agree.
+    pub racers: watch::Receiver<Option<Vec<u32>>>,
+}
+
+impl Turn {
+    pub async fn build(mut self) {
+        let stage = &self.stage.clone();
+        let workload = &stage.workload;
+        let proposes = self.round.proposer(workload) == self.number;
+        let (mut dice, mut manner) = self.prepare("builder");
+        (manner.revert_share, manner.sampled) = (workload.revert_share, manner.sampled || proposes);
+        let content = dice.named("block");
+        let recipe_on = |base| Recipe::new(workload, base, &mut content.clone());
+        let Some(mut built) =
+            execute(stage, &self.client, None, recipe_on, manner, &mut dice).await
+        else {
+            return;
+        };
+        if !proposes {
+            return stage.retire(built.live, built.roots, &mut dice);
+        }
+
+        let (recipe, roots) = (built.recipe, built.roots.clone());
+        self.tell(Progress::Proposed(Proposal { recipe, roots: roots.clone() })).await;
+        self.agreed_racers().await;
+        let due = Instant::now();
+        let outcome = loop {
+            match commit(stage, &built).await {
+                Err(error) if matches!(error.code, Code::ForkNotFound | Code::NotCommitted) => {
+                    let base = Some(recipe.base);
+                    match execute(stage, &self.client, base, |_| recipe, manner, &mut dice).await {
+                        Some(again) => built = again,
+                        None => break Err(error),
+                    }
+                    if built.roots != roots {
+                        let what = format!("a block on {} got new roots when rebuilt", recipe.base);
+                        stage.tally.lock().found_wrong(what);
+                    }
+                }
+                outcome => break outcome,
+            }
+        };
+        self.raced(outcome, due).await;
+    }
+
+    pub async fn validate(mut self, proposed: Recipe) {
+        let stage = &self.stage.clone();
+        let workload = &stage.workload;
+        let (mut dice, manner) = self.prepare("validator");
+        let manner = Manner { witness: WitnessMode::None, timed: true, ..manner };
+        if workload.start_spread_ms > 0 {
+            sleep(Duration::from_millis(workload.start_spread_ms).mul_f64(dice.unit())).await;
+        }
+        let recipe = self.round.block_of(workload, self.number, &proposed);
+        let base = Some(recipe.base);
+        let Some(done) = execute(stage, &self.client, base, |_| recipe, manner, &mut dice).await
+        else {
+            return;
+        };
+        self.tell(Progress::Voted { validator: self.number, roots: done.roots.clone() }).await;
+        if workload.racers > 1 && self.agreed_racers().await.contains(&self.number) {
+            let due = Instant::now();
+            return self.raced(commit(stage, &done).await, due).await;
+        }
+        stage.retire(done.live, done.roots, &mut dice);
+    }
+
+    pub async fn replay(self) {
+        let stage = &self.stage;
+        let (mut dice, manner) = self.prepare("replayer");
+        let chain = stage.chain();
+        let replayable = chain.unfinalized().iter().filter_map(|l| Some((l.number, l.recipe?)));
+        let replayable: Vec<_> = replayable.collect();
+        let place = dice.below(replayable.len() as u64) as usize;
+        let Some(&(block, recipe)) = replayable.get(place) else { return };
+        let base = Some(recipe.base);
+        let Some(done) = execute(stage, &self.client, base, |_| recipe, manner, &mut dice).await
+        else {
+            return;
+        };
+        match self.client.header(block).await {
+            Ok(header) if header.trees == done.roots => stage.tally.lock().replays += 1,
+            Ok(_) => {
+                stage.tally.lock().found_wrong(format!("block {block} replays to other roots"))
+            }
+            Err(error) => _ = stage.refused(&error),
+        }
+        stage.retire(done.live, done.roots, &mut dice);
+    }
+
+    fn prepare(&self, role: &str) -> (Dice, Manner) {
+        let workload: &Workload = &self.stage.workload;
+        let mut dice = self.round.dice(workload).named(role).numbered(self.number);
+        let clients = workload.builders + workload.validators + workload.replayers;
+        let sizes = &workload.txs_per_write;
+        let manner = Manner {
+            txs_per_write: sizes[self.number as usize % sizes.len()],
+            reads_per_write: workload.reads_per_write,
+            witness: workload.witness,
+            revert_share: 0.0,
+            timed: false,
+            sampled: dice.chance(SAMPLED_A_ROUND / f64::from(clients)),
+        };
+        (dice, manner)
+    }
+
+    async fn agreed_racers(&mut self) -> Vec<u32> {
+        let agreed = self.racers.wait_for(Option::is_some).await.map(|racers| racers.clone());
+        match agreed {
+            Ok(racers) => racers.unwrap_or_default(),
+            // The round was dropped, which also cancels this task.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    async fn raced(&self, outcome: Result<Header>, due: Instant) {
+        let outcome = outcome.map(|header| header.number).map_err(|error| error.code);
+        self.tell(Progress::Raced(Entry { outcome, took: due.elapsed() })).await;
+    }
+
+    async fn tell(&self, progress: Progress) {
+        self.stage.tell(News::Round(self.round, progress)).await;
+    }
+}
+
+/// Commits the executed block, and checks that the new block is that one.
+async fn commit(stage: &Stage, done: &Executed) -> Result<Header> {
+    let refused = |error: &_| _ = stage.refused(error);
+    let header = commit_to_verdict(&done.live.fork, done.recipe, refused).await?;
+    if header.trees != done.roots || header.parent != done.recipe.base {
+        stage.tally.lock().found_wrong(format!("block {} is not its fork's", header.number));
+    }
+    Ok(header)
+}
+
+/// Commits, and asks again for as long as the answer is not a verdict.
+pub async fn commit_to_verdict(
+    fork: &Fork,
+    recipe: Recipe,
+    refused: impl Fn(&forkwood_trees::Error),
+) -> Result<Header> {
+    loop {
+        match fork.commit(recipe.to_metadata()).await.inspect_err(&refused) {
+            Err(error) if is_passing(error.code) => sleep(RETRY_PAUSE).await,
+            verdict => return verdict,
+        }
+    }
+}
+
+/// Whether the same request may get a real answer later.
+pub fn is_passing(code: Code) -> bool {
+    matches!(code, Code::OutcomeUnknown | Code::Unavailable | Code::Overloaded)
+}

@@ -1,0 +1,127 @@
+//! The operations that execute a block: its writes, and the reads between them.
+
+use crate::targets::{Expected, Targets};
+use crate::{WitnessMode, dice::Dice, recipe::Recipe};
+use forkwood_trees::{Op, Read, TreeId, WitnessKind, Write};
+use std::{collections::VecDeque, ops::Range};
+
+/// How one client executes blocks.
+#[derive(Clone, Copy)]
+pub struct Manner {
+    pub txs_per_write: u64,
+    pub reads_per_write: u32,
+    pub witness: WitnessMode,
+    pub revert_share: f64,
+    /// Whether its reads count towards the validators' read latency.
+    pub timed: bool,
+    /// Whether the audit gets its roots and the answers around one of its writes.
+    pub sampled: bool,
+}
+
+/// What to do with an operation's answer. Positions count the transactions written before it.
+pub enum Check {
+    Nothing,
+    Written,
+    Read { expected: Expected, sample_at: Option<u64> },
+    Roots { sample_at: Option<u64> },
+    Insert { tree: TreeId, items: usize, sample_at: Option<u64> },
+}
+
+/// The operations of one execution, made one write at a time.
+pub struct Script<'a> {
+    pub targets: Targets<'a>,
+    pub manner: Manner,
+    dice: &'a mut Dice,
+    txs_written: u64,
+    writes: u64,
+    sampled_tx: Option<u64>,
+    ready: VecDeque<(Op, Check)>,
+}
+
+impl<'a> Script<'a> {
+    pub fn new(targets: Targets<'a>, manner: Manner, dice: &'a mut Dice) -> Self {
+        let sampled_tx = manner.sampled.then(|| dice.below(targets.recipe.end()));
+        let ready = VecDeque::new();
+        Self { targets, manner, dice, txs_written: 0, writes: 0, sampled_tx, ready }
+    }
+
+    /// Operations that may be in flight together: a write waits for the reads before it.
+    pub fn next_batch(&mut self) -> (Vec<Op>, Vec<Check>) {
+        let limit = self.targets.workload.pipeline;
+        let (mut ops, mut checks) = (Vec::new(), Vec::new());
+        while limit == 0 || ops.len() < limit {
+            if self.ready.is_empty() && (limit > 0 || ops.is_empty()) {
+                self.make_write();
+            }
+            let after_read = matches!(ops.last(), Some(Op::Read(_)));
+            if after_read && !matches!(self.ready.front(), Some((Op::Read(_), _))) {
+                break;
+            }
+            let Some((op, check)) = self.ready.pop_front() else { break };
+            ops.push(op);
+            checks.push(check);
+        }
+        (ops, checks)
+    }
+
+    fn make_write(&mut self) {
+        let Targets { workload, recipe, .. } = self.targets;
+        if self.txs_written == recipe.end() {
+            return;
+        }
+        let jitter = 1.0 + workload.batch_jitter * (2.0 * self.dice.unit() - 1.0);
+        let count = (self.manner.txs_per_write as f64 * jitter).round().max(1.0) as u64;
+        let txs = self.txs_written..self.txs_written.saturating_add(count).min(recipe.end());
+        let checkpointed = self.manner.revert_share > 0.0;
+        if checkpointed {
+            self.ready.push_back((Op::Checkpoint, Check::Nothing));
+        }
+        if self.dice.chance(self.manner.revert_share) {
+            let extra = Recipe { id: self.dice.word(), ..*recipe };
+            self.push_write(&extra, txs.clone(), false);
+            // These aim only at leaves that the revert leaves alone.
+            self.push_reads(txs.start, false);
+            return self.ready.push_back((Op::Revert, Check::Nothing));
+        }
+        let sampled = self.sampled_tx.is_some_and(|tx| txs.contains(&tx));
+        self.push_write(recipe, txs.clone(), sampled);
+        if checkpointed {
+            self.ready.push_back((Op::Keep, Check::Nothing));
+        }
+        self.push_reads(txs.end, sampled);
+        (self.txs_written, self.writes) = (txs.end, self.writes + 1);
+        let last = txs.end == recipe.end();
+        if last || self.writes.is_multiple_of(workload.roots_every) {
+            let sample_at = (sampled || last && self.manner.sampled).then_some(txs.end);
+            self.ready.push_back((Read::Roots.into(), Check::Roots { sample_at }));
+        }
+    }
+
+    fn push_write(&mut self, recipe: &Recipe, txs: Range<u64>, sampled: bool) {
+        let sample_at = sampled.then_some(txs.start);
+        let Write { mut trees } = recipe.write(self.targets.origin, txs);
+        let mode = self.manner.witness;
+        let inserted = |(tree, _): &mut (TreeId, _)| {
+            mode != WitnessMode::None && [TreeId::NULLIFIERS, TreeId::PUBLIC_DATA].contains(tree)
+        };
+        for (tree, items) in trees.extract_if(.., inserted) {
+            // A batch insert of public data would pad its updates, which `write` cannot replay.
+            let witness = if mode == WitnessMode::Batch && tree == TreeId::NULLIFIERS {
+                WitnessKind::Batch { subtree_height: items.len().next_power_of_two().ilog2() as u8 }
+            } else {
+                WitnessKind::Sequential
+            };
+            let check = Check::Insert { tree, items: items.len(), sample_at };
+            self.ready.push_back((Op::Insert { tree, items, witness }, check));
+        }
+        self.ready.push_back((Write { trees }.into(), Check::Written));
+    }
+
+    fn push_reads(&mut self, txs: u64, sampled: bool) {
+        for _ in 0..self.manner.reads_per_write {
+            let (read, expected) = self.targets.pick(txs, self.dice);
+            let check = Check::Read { expected, sample_at: sampled.then_some(txs) };
+            self.ready.push_back((read.into(), check));
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! The workload file: what load to generate. `docs/workload.md` explains each setting.
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// Slots that run before the measured ones.
+pub const WARM_UP_SLOTS: u32 = 3;
+const MAX_BLOCK_LEAVES: f64 = 1e8;
+const MAX_CLIENTS: u32 = 1_000_000;
+const MAX_MS: u64 = 24 * 3600 * 1000;
+
+/// The default is the peak of a network of 400 validators and 30 builders.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Workload {
+    pub seed: u64,
+    pub slots: u32,
+    pub slot_period_ms: u64,
+    pub pace: Pace,
+    pub initial_leaves: u64,
+    pub txs_per_block: Span<u64>,
+    pub notes_per_tx: f64,
+    pub nullifiers_per_tx: f64,
+    pub public_writes_per_tx: f64,
+    pub update_share: f64,
+    pub key_shape: KeyShape,
+    pub key_skew: f64,
+    pub validators: u32,
+    pub start_spread_ms: u64,
+    pub divergent_share: f64,
+    pub diverge_at: Span<f64>,
+    pub txs_per_write: Vec<u64>,
+    pub batch_jitter: f64,
+    pub reads_per_write: u32,
+    /// Weights of `low_leaf`, `leaf`, `find` and `path`.
+    pub read_mix: [f64; 4],
+    pub read_own_share: f64,
+    pub roots_every: u64,
+    pub pipeline: usize,
+    pub builders: u32,
+    pub revert_share: f64,
+    pub witness: WitnessMode,
+    pub replayers: u32,
+    pub hold_share: f64,
+    pub hold_ms: Span<u64>,
+    pub abandon_share: f64,
+    pub finalize_lag: u32,
+    pub history_readers: u32,
+    pub history_reads_per_s: f64,
+    pub history_depth: u32,
+    pub bulk_forks: u32,
+    pub bulk_leaves: Span<u64>,
+    pub reorg_every: f64,
+    pub reorg_depth: Span<u64>,
+    pub racers: u32,
+}
+
+/// A number, or `[min, max]` to draw from afresh each time.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged, expecting = "a number that is not negative, or [min, max]")]
+pub enum Span<T> {
+    Exactly(T),
+    Between([T; 2]),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Pace {
+    /// Slots start on time, even if the last one is late.
+    Clock,
+    /// Each slot starts when the last one ends.
+    Flat,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum KeyShape {
+    Random,
+    Ascending,
+    Descending,
+    Clustered,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WitnessMode {
+    None,
+    Sequential,
+    Batch,
+}
+
+impl Default for Workload {
+    fn default() -> Self {
+        Self {
+            seed: 1,
+            slots: 100,
+            slot_period_ms: 6000,
+            pace: Pace::Clock,
+            initial_leaves: 2_000_000_000,
+            txs_per_block: Span::Exactly(8000),
+            notes_per_tx: 2.0,
+            nullifiers_per_tx: 2.0,
+            public_writes_per_tx: 1.0,
+            update_share: 0.5,
+            key_shape: KeyShape::Random,
+            key_skew: 0.0,
+            validators: 400,
+            start_spread_ms: 0,
+            divergent_share: 0.0,
+            diverge_at: Span::Between([0.0, 1.0]),
+            txs_per_write: vec![27],
+            batch_jitter: 0.0,
+            reads_per_write: 10,
+            read_mix: [40.0, 35.0, 15.0, 10.0],
+            read_own_share: 0.3,
+            roots_every: 0,
+            pipeline: 11,
+            builders: 30,
+            revert_share: 0.0,
+            witness: WitnessMode::None,
+            replayers: 0,
+            hold_share: 0.35,
+            hold_ms: Span::Exactly(12_000),
+            abandon_share: 0.0,
+            finalize_lag: 64,
+            history_readers: 0,
+            history_reads_per_s: 100.0,
+            history_depth: 64,
+            bulk_forks: 0,
+            bulk_leaves: Span::Exactly(40_000),
+            reorg_every: 0.0,
+            reorg_depth: Span::Exactly(1),
+            racers: 1,
+        }
+    }
+}
+
+impl<T: Copy> Span<T> {
+    pub fn ends(self) -> [T; 2] {
+        match self {
+            Self::Exactly(only) => [only; 2],
+            Self::Between(ends) => ends,
+        }
+    }
+}
+
+impl Workload {
+    /// Reads a workload file. Its errors give the line and the key.
+    pub fn from_toml(text: &str) -> Result<Self> {
+        Ok(toml::from_str(text.strip_prefix('\u{feff}').unwrap_or(text))?)
+    }
+
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("a workload holds only numbers, words and lists")
+    }
+
+    /// Applies `KEY=VALUE`, where the value is TOML or a bare word.
+    pub fn set(&mut self, assignment: &str) -> Result<()> {
+        let (key, value) = assignment.split_once('=').context("expected KEY=VALUE")?;
+        let value = value.trim().parse().unwrap_or_else(|_| toml::Value::from(value.trim()));
+        let mut table = toml::Table::try_from(&*self)?;
+        table.insert(key.trim().to_owned(), value);
+        *self = table.try_into()?;
+        Ok(())
+    }
+
+    /// Refuses settings that describe no load, naming the key.
+    pub fn validate(&self) -> Result<()> {
+        let within = |key: &str, [min, max]: [f64; 2], least: f64, most: f64| {
+            ensure!(min >= least && max <= most, "`{key}` must be between {least} and {most}");
+            ensure!(min <= max, "`{key}` must be [min, max], in that order");
+            Ok(())
+        };
+        let whole = |span: Span<u64>| span.ends().map(|end| end as f64);
+        for (key, share) in [
+            ("update_share", self.update_share),
+            ("divergent_share", self.divergent_share),
+            ("batch_jitter", self.batch_jitter),
+            ("read_own_share", self.read_own_share),
+            ("hold_share", self.hold_share),
+            ("abandon_share", self.abandon_share),
+            ("revert_share", self.revert_share),
+        ] {
+            within(key, [share; 2], 0.0, 1.0)?;
+        }
+        for (key, count, least) in [
+            ("slots", self.slots, 1.0),
+            ("builders", self.builders, 1.0),
+            ("racers", self.racers, 1.0),
+            ("validators", self.validators, 0.0),
+            ("replayers", self.replayers, 0.0),
+            ("history_readers", self.history_readers, 0.0),
+            ("bulk_forks", self.bulk_forks, 0.0),
+            ("reads_per_write", self.reads_per_write, 0.0),
+        ] {
+            within(key, [count.into(); 2], least, MAX_CLIENTS.into())?;
+        }
+        for (key, rate) in [
+            ("notes_per_tx", self.notes_per_tx),
+            ("nullifiers_per_tx", self.nullifiers_per_tx),
+            ("public_writes_per_tx", self.public_writes_per_tx),
+            ("key_skew", self.key_skew),
+            ("reorg_every", self.reorg_every),
+            ("history_reads_per_s", self.history_reads_per_s),
+        ] {
+            within(key, [rate; 2], 0.0, 1e6)?;
+        }
+        within("diverge_at", self.diverge_at.ends(), 0.0, 1.0)?;
+        within("slot_period_ms", [self.slot_period_ms as f64; 2], 1.0, MAX_MS as f64)?;
+        within("start_spread_ms", [self.start_spread_ms as f64; 2], 0.0, MAX_MS as f64)?;
+        within("hold_ms", whole(self.hold_ms), 0.0, MAX_MS as f64)?;
+        within("reorg_depth", whole(self.reorg_depth), 1.0, 1e6)?;
+        within("bulk_leaves", whole(self.bulk_leaves), 1.0, MAX_BLOCK_LEAVES)?;
+        let most_txs = (MAX_BLOCK_LEAVES / self.leaves_per_tx().max(1.0)).floor();
+        within("txs_per_block", whole(self.txs_per_block), 0.0, most_txs)?;
+        ensure!(self.revert_share < 1.0, "`revert_share` must be below 1, or no block would end");
+        ensure!(
+            !self.txs_per_write.is_empty() && !self.txs_per_write.contains(&0),
+            "`txs_per_write` must list at least one size, and no size may be 0"
+        );
+        ensure!(
+            self.read_mix.iter().all(|weight| weight.is_finite() && *weight >= 0.0)
+                && self.read_mix.iter().sum::<f64>() > 0.0,
+            "`read_mix` must be four weights that are not negative and not all 0"
+        );
+        Ok(())
+    }
+
+    pub fn period(&self) -> Duration {
+        Duration::from_millis(self.slot_period_ms)
+    }
+
+    /// How long after its start a slot's work is given up, so that overload cannot pile up.
+    pub(crate) fn patience(&self) -> Duration {
+        let grace = Duration::from_secs(if self.pace == Pace::Clock { 30 } else { 600 });
+        self.period() + Duration::from_millis(self.start_spread_ms) + grace
+    }
+
+    /// How many of the newest blocks the generator keeps track of.
+    pub(crate) fn chain_links(&self) -> usize {
+        let deepest = self.history_depth.max(self.finalize_lag).max(256) as usize;
+        deepest.max(self.reorg_depth.ends()[1] as usize) + 1
+    }
+
+    pub fn leaves_per_tx(&self) -> f64 {
+        self.notes_per_tx + self.nullifiers_per_tx + self.public_writes_per_tx
+    }
+}
