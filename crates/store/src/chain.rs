@@ -4,7 +4,9 @@
 //! nothing but the events so far, so every replica and every restart arrives at the same one.
 
 use crate::command::{Command, Verdict};
-use forkwood_trees::{AttemptId, BlockNumber, Code, Error, Header, Height, Result, TreeState};
+use forkwood_trees::{
+    AttemptId, BlockNumber, Code, Error, Genesis, Header, Height, Result, TreeState,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -15,7 +17,7 @@ pub const MAX_HISTORY_BLOCKS: u64 = 8192;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Event {
-    Founded { trees: Vec<TreeState>, history_blocks: u64 },
+    Founded { genesis: Box<Genesis>, trees: Vec<TreeState>, history_blocks: u64 },
     Committed { attempt: AttemptId, header: Arc<Header> },
     Rewound { attempt: AttemptId, to: BlockNumber },
     Refused { attempt: AttemptId, error: Error },
@@ -38,6 +40,7 @@ pub struct ChainSummary {
 
 #[derive(Default)]
 pub(crate) struct Chain {
+    genesis: Option<Box<Genesis>>,
     /// By number.
     headers: Vec<Arc<Header>>,
     /// By height.
@@ -133,7 +136,8 @@ impl Chain {
 
     pub fn record(&mut self, event: Event) {
         match event {
-            Event::Founded { trees, history_blocks } => {
+            Event::Founded { genesis, trees, history_blocks } => {
+                self.genesis = Some(genesis);
                 let (number, height) = Default::default();
                 self.history_blocks = history_blocks;
                 self.push(Arc::new(Header {
@@ -179,6 +183,11 @@ impl Chain {
         self.dropped.retain(|block, branch| *block >= recent && *branch >= self.oldest);
     }
 
+    /// Fails for a chain that was never founded, on which nothing else may be called.
+    pub fn genesis(&self) -> Result<&Genesis> {
+        self.genesis.as_deref().ok_or_else(|| Code::Corrupt.because("the chain file is empty"))
+    }
+
     pub fn tip(&self) -> &Arc<Header> {
         self.at(Height(self.canonical.len() as u64 - 1))
     }
@@ -216,11 +225,6 @@ impl Chain {
     pub fn is_readable(&self, header: &Header) -> bool {
         (self.is_canonical(header) && header.height >= self.oldest)
             || self.dropped.contains_key(&header.number)
-    }
-
-    /// The canonical blocks above `height`, oldest first.
-    pub fn canonical_after(&self, height: Height) -> &[BlockNumber] {
-        &self.canonical[height.0 as usize + 1..]
     }
 
     pub fn readable(&self) -> impl Iterator<Item = &Arc<Header>> {

@@ -1,15 +1,33 @@
-//! An embeddable store of Merkle state trees.
+//! An embeddable store of Merkle state trees that many clients fork, change and commit at once.
+//!
+//! ```text
+//! Fork, Snapshot ── view ─► trail    what forks wrote, shared by content; in memory
+//!                     └───► block ─► layer   what each recent block changed; one file each
+//!                             └────► base    everything older; flat files by position
+//! Store ─► chain (the rules), and the ledger, pruning and leases around them
+//! ```
 
+mod adopt;
 pub mod base;
+mod block;
 mod chain;
 mod command;
+mod forest;
+mod fork;
 pub mod keys;
 pub mod layer;
 pub mod load;
 mod options;
+mod pace;
 pub mod peers;
 pub mod record;
+mod store;
+mod trail;
+mod view;
 
 pub use chain::{ChainSummary, DEFAULT_HISTORY_BLOCKS, MAX_HISTORY_BLOCKS};
 pub use command::{Command, LayerSource, NoPeers, Proposal, Verdict};
+pub use fork::{Fork, ForkWatcher};
 pub use options::Options;
+pub use store::{Stats, Store};
+pub use view::{MAX_INSERT_ITEMS, MAX_WRITE_ITEMS, Snapshot};

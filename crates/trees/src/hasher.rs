@@ -46,6 +46,11 @@ impl TreeHasher {
         self.zeros[level as usize]
     }
 
+    /// The siblings of any leaf of an empty tree.
+    pub fn empty_path(&self) -> &[Field] {
+        &self.zeros[..self.height().into()]
+    }
+
     pub fn node(&self, left: Field, right: Field) -> Field {
         self.nodes(&[[left, right]])[0]
     }

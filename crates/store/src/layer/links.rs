@@ -6,6 +6,7 @@
 
 use super::{Layer, levels, word, write::push_checksum};
 use crate::record::{self, CHECKSUM_BYTES, GROUP_LEVEL};
+use forkwood_disk::Prefetch;
 use forkwood_trees::{BlockNumber, Result, TreeId};
 
 pub(super) const RECORD_BYTES: usize = 16 + CHECKSUM_BYTES;
@@ -23,6 +24,17 @@ impl Place {
 }
 
 impl Layer {
+    #[inline]
+    pub(crate) fn want_children(&self, prefetch: &mut Prefetch, tree: TreeId, ordinal: u32) {
+        let section = &self.sections[tree.at()];
+        self.want(
+            prefetch,
+            section.links,
+            ordinal.wrapping_sub(section.counts.groups),
+            RECORD_BYTES,
+        );
+    }
+
     #[inline]
     pub(crate) fn children(&self, tree: TreeId, ordinal: u32) -> Result<[Place; 2]> {
         let section = &self.sections[tree.at()];

@@ -5,11 +5,13 @@
 //! groups, their ancestors level by level from the bottom, and the new keys in order. The *links*
 //! follow it, and are this server's own: see [`links`].
 
+pub(crate) mod files;
 pub(crate) mod links;
 pub(crate) mod write;
 
 use crate::record::{self, CHECKSUM_BYTES, GROUP_LEVEL, Group, NODE_BYTES, NodeAt, damaged};
 use bytes::Bytes;
+use forkwood_disk::{Map, Prefetch};
 use forkwood_trees::{BlockNumber, Code, Field, Header, LeafIndex, Result};
 use forkwood_trees::{TreeId, TreeKind, TreeState};
 use serde::{Deserialize, Serialize};
@@ -54,6 +56,8 @@ pub struct Layer {
     body_bytes: usize,
     links_bytes: usize,
     bytes: Bytes,
+    /// What `bytes` are, if they are a file's.
+    map: Option<Map>,
 }
 
 impl Layer {
@@ -95,7 +99,7 @@ impl Layer {
             return Err(damaged(format!("the length of layer {}", head.number)));
         }
         let (number, parent) = (head.number, head.parent);
-        Ok(Self { number, parent, sections, body_bytes, links_bytes, bytes })
+        Ok(Self { number, parent, sections, body_bytes, links_bytes, bytes, map: None })
     }
 
     #[inline]
@@ -199,6 +203,25 @@ impl Layer {
     #[inline]
     pub(crate) fn node(&self, tree: TreeId, ordinal: u32, at: NodeAt) -> Result<Field> {
         record::decode_node(at, self.node_record(tree, ordinal)).map_err(|_| self.damaged("a node"))
+    }
+
+    #[inline]
+    pub(crate) fn want_group(&self, prefetch: &mut Prefetch, tree: TreeId, ordinal: u32) {
+        let section = &self.sections[tree.at()];
+        self.want(prefetch, section.groups, ordinal, record::group_bytes(section.counts.kind));
+    }
+
+    #[inline]
+    pub(crate) fn want_node(&self, prefetch: &mut Prefetch, tree: TreeId, ordinal: u32) {
+        self.want(prefetch, self.sections[tree.at()].nodes, ordinal, NODE_BYTES);
+    }
+
+    #[inline]
+    fn want(&self, prefetch: &mut Prefetch, list: usize, ordinal: u32, bytes: usize) {
+        if let Some(map) = &self.map {
+            let start = list + ordinal as usize * bytes;
+            prefetch.want(map, start..start + bytes);
+        }
     }
 
     #[inline]

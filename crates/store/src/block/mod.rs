@@ -1,0 +1,82 @@
+//! A committed block as something to read: root pointers into the layers and the base.
+
+mod group_hashes;
+mod keys;
+mod walk;
+
+pub(crate) use group_hashes::GroupHashes;
+
+use crate::chain::Chain;
+use crate::forest::Forest;
+use crate::layer::links::Place;
+use crate::trail::Trail;
+use forkwood_trees::{BlockNumber, Code, Header, Result, TreeHasher, TreeId};
+use std::ops::RangeInclusive;
+use std::sync::atomic::{Ordering, fence};
+use std::sync::{Arc, OnceLock};
+
+/// Holding one pins it: nothing that it reads is folded over or deleted unless it is revoked.
+pub(crate) struct Block {
+    pub forest: Arc<Forest>,
+    pub header: Arc<Header>,
+    /// For each tree, what the forks of this block have written.
+    pub trails: Vec<Trail>,
+    roots: Vec<Place>,
+    /// This block and its unfolded ancestors, newest first. Only rewinds leave gaps.
+    lineage: Vec<RangeInclusive<BlockNumber>>,
+    revoked: OnceLock<String>,
+}
+
+impl Block {
+    pub fn new(forest: Arc<Forest>, chain: &Chain, number: BlockNumber, roots: Vec<Place>) -> Self {
+        let folded = forest.shelf.load().folded;
+        let mut lineage: Vec<RangeInclusive<BlockNumber>> = Vec::new();
+        for block in chain.lineage(number).map(|h| h.number).take_while(|&block| block > folded) {
+            match lineage.last_mut().filter(|run| run.start().0 == block.0 + 1) {
+                Some(run) => *run = block..=*run.end(),
+                None => lineage.push(block..=block),
+            }
+        }
+        let header = chain.known(number).clone();
+        let trails = header.trees.iter().map(|_| Trail::new(&forest.fork_bytes)).collect();
+        Self { forest, header, trails, roots, lineage, revoked: OnceLock::new() }
+    }
+
+    #[inline]
+    pub fn size(&self, tree: TreeId) -> u64 {
+        self.header.trees[tree.at()].size
+    }
+
+    #[inline]
+    pub fn hasher(&self, tree: TreeId) -> &TreeHasher {
+        self.forest.hasher(tree)
+    }
+
+    pub fn root(&self, tree: TreeId) -> Place {
+        self.roots[tree.at()]
+    }
+
+    /// Whether the unfolded `block` is this one or an ancestor.
+    #[inline]
+    pub fn includes(&self, block: BlockNumber) -> bool {
+        let run = self.lineage.partition_point(|run| *run.start() > block);
+        self.lineage.get(run).is_some_and(|run| run.contains(&block))
+    }
+
+    /// Must come before anything that this block reads is overwritten.
+    pub fn revoke(&self, reason: String) {
+        let _first_reason_stays = self.revoked.set(reason);
+        fence(Ordering::SeqCst);
+    }
+
+    pub fn revoked(&self) -> Option<&str> {
+        self.revoked.get().map(String::as_str)
+    }
+
+    /// Passes on what was just read, unless a fold may have run under the read.
+    #[inline]
+    pub fn if_still_valid<T>(&self, read: Result<T>) -> Result<T> {
+        fence(Ordering::Acquire);
+        self.revoked().map_or(read, |reason| Err(Code::BlockPruned.because(reason)))
+    }
+}

@@ -1,0 +1,108 @@
+//! The stored trees that all views of one store share: the base, the layers and their indexes.
+
+use crate::base::Base;
+use crate::block::GroupHashes;
+use crate::keys::WindowKeys;
+use crate::layer::{Layer, links::Place};
+use crate::options::Options;
+use arc_swap::ArcSwap;
+use forkwood_trees::{BlockNumber, Code, Genesis, Result, TreeHasher, TreeId};
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+pub(crate) struct Forest {
+    pub genesis: Genesis,
+    pub options: Options,
+    pub base: Base,
+    pub shelf: ArcSwap<Shelf>,
+    pub group_hashes: GroupHashes,
+    /// The memory that forks hold.
+    pub fork_bytes: Arc<AtomicU64>,
+    hashers: Vec<TreeHasher>,
+    window_keys: Vec<WindowKeys>,
+}
+
+/// The layers at one moment. An old shelf stays good for a view for as long as the view is valid.
+#[derive(Clone)]
+pub(crate) struct Shelf {
+    pub folded: BlockNumber,
+    pub layers: FxHashMap<BlockNumber, Arc<Layer>>,
+}
+
+impl Shelf {
+    /// The layer that holds a place, or `None` for the base. Every valid view descends from the
+    /// folded block, so the smaller numbers that it meets are folded too.
+    #[inline]
+    pub fn holder(&self, place: Place) -> Result<Option<&Layer>> {
+        if place.block <= self.folded {
+            return Ok(None);
+        }
+        let gone = || Code::BlockPruned.because(format!("block {} is pruned", place.block));
+        Ok(Some(self.layers.get(&place.block).ok_or_else(gone)?))
+    }
+
+    pub fn children(&self, tree: TreeId, place: Place) -> Result<[Place; 2]> {
+        let holder = self.holder(place)?;
+        holder.map_or(Ok([Place::BASE; 2]), |layer| layer.children(tree, place.ordinal))
+    }
+}
+
+impl Forest {
+    pub fn new(
+        genesis: Genesis,
+        options: Options,
+        base: Base,
+        layers: &[Arc<Layer>],
+    ) -> Result<Self> {
+        let shelved = layers.iter().map(|layer| (layer.number(), layer.clone())).collect();
+        let forest = Self {
+            shelf: ArcSwap::from_pointee(Shelf { folded: base.folded(), layers: shelved }),
+            group_hashes: GroupHashes::new(options.hash_cache_bytes),
+            fork_bytes: Arc::default(),
+            hashers: genesis.trees.iter().map(TreeHasher::new).collect(),
+            window_keys: genesis.iter().map(|(tree, _)| WindowKeys::new(tree)).collect(),
+            genesis,
+            options,
+            base,
+        };
+        forest.index_keys(layers)?;
+        Ok(forest)
+    }
+
+    /// Adds layers to every tree's window index, or after an error to none.
+    pub fn index_keys(&self, layers: &[Arc<Layer>]) -> Result<()> {
+        let added: Vec<_> = self.window_keys.par_iter().map(|keys| keys.add_all(layers)).collect();
+        added.into_iter().collect::<Result<()>>().inspect_err(|_| {
+            let blocks: Vec<_> = layers.iter().map(|layer| layer.number()).collect();
+            self.window_keys.iter().for_each(|keys| keys.remove_all(&blocks));
+        })
+    }
+
+    #[inline]
+    pub fn hasher(&self, tree: TreeId) -> &TreeHasher {
+        &self.hashers[tree.at()]
+    }
+
+    #[inline]
+    pub fn window_keys(&self, tree: TreeId) -> &WindowKeys {
+        &self.window_keys[tree.at()]
+    }
+
+    pub fn trees(&self) -> impl Iterator<Item = TreeId> + use<> {
+        (0..self.hashers.len() as u8).map(TreeId)
+    }
+
+    pub fn change_shelf(&self, change: impl Fn(&mut Shelf)) {
+        self.shelf.rcu(|shelf| {
+            let mut shelf = Shelf::clone(shelf);
+            change(&mut shelf);
+            shelf
+        });
+    }
+
+    pub fn has_room_for_forks(&self, share: f64) -> bool {
+        self.fork_bytes.load(Relaxed) as f64 <= self.options.forks_budget_bytes as f64 * share
+    }
+}

@@ -1,0 +1,84 @@
+//! The directory of layer files, each named by its block's number.
+
+use super::Layer;
+use bytes::Bytes;
+use forkwood_disk::{Disk, File, Map};
+use forkwood_trees::{BlockNumber, Code, Header, Result};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+#[derive(Clone)]
+pub(crate) struct LayerFiles {
+    disk: Disk,
+    dir: PathBuf,
+}
+
+struct Mapped(Map);
+
+impl AsRef<[u8]> for Mapped {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl LayerFiles {
+    pub fn new(disk: &Disk, data_dir: &Path) -> Self {
+        Self { disk: disk.clone(), dir: data_dir.join("layers") }
+    }
+
+    pub fn create_dir(&self) -> Result<()> {
+        Ok(self.disk.create_dir(&self.dir)?)
+    }
+
+    pub fn open(&self, header: &Header) -> Result<Arc<Layer>> {
+        let file =
+            self.disk.open(&self.path(header.number)).map_err(|error| match error.kind() {
+                std::io::ErrorKind::NotFound => Code::Corrupt.because(error.to_string()),
+                _ => error.into(),
+            })?;
+        map(&file, header)
+    }
+
+    /// The layer is durable once the file, and then the directory, are synced.
+    pub fn write(&self, header: &Header, pieces: &[Bytes]) -> Result<(Arc<Layer>, File)> {
+        let write = || {
+            let file = self.disk.create(&self.path(header.number))?;
+            pieces.iter().try_fold(0, |offset, piece| {
+                file.write_at(piece, offset).map(|()| offset + piece.len() as u64)
+            })?;
+            Ok((map(&file, header)?, file))
+        };
+        // Half a layer would keep a full disk full.
+        write().inspect_err(|_| drop(self.remove(header.number)))
+    }
+
+    pub fn sync_dir(&self) -> Result<()> {
+        Ok(self.disk.sync_dir(&self.dir)?)
+    }
+
+    pub fn remove(&self, block: BlockNumber) -> Result<()> {
+        Ok(self.disk.remove(&self.path(block))?)
+    }
+
+    /// Removes what a crash left behind.
+    pub fn retain(&self, keep: impl Fn(BlockNumber) -> bool) -> Result<()> {
+        let names = self.disk.list(&self.dir)?;
+        let blocks = names.iter().filter_map(|name| name.parse().ok()).map(BlockNumber);
+        blocks.filter(|&block| !keep(block)).try_for_each(|block| self.remove(block))
+    }
+
+    fn path(&self, block: BlockNumber) -> PathBuf {
+        self.dir.join(block.to_string())
+    }
+}
+
+fn map(file: &File, header: &Header) -> Result<Arc<Layer>> {
+    let map = file.map()?;
+    let mut layer = Layer::parse(Bytes::from_owner(Mapped(map.clone())))?;
+    layer.check_belongs_to(header)?;
+    if !layer.has_links() {
+        return Err(layer.damaged("the end"));
+    }
+    layer.map = Some(map);
+    Ok(Arc::new(layer))
+}

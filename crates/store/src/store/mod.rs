@@ -1,0 +1,187 @@
+//! The store: a chain of blocks on disk, and the forks and snapshots of them.
+
+mod apply;
+mod embedded;
+mod ledger;
+mod open;
+mod pruning;
+mod upkeep;
+
+use crate::block::Block;
+use crate::chain::{Chain, ChainSummary};
+use crate::command::Verdict;
+use crate::forest::Forest;
+use crate::fork::{Fork, ForkWatcher};
+use crate::layer::files::LayerFiles;
+use crate::pace;
+use crate::view::{Snapshot, View};
+use bytes::Bytes;
+use forkwood_trees::{AttemptId, BlockNumber, Code, Error, Genesis, Header, Height, Result};
+use ledger::Ledger;
+use parking_lot::{Mutex, RwLock};
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Instant;
+use tokio::sync::watch;
+
+/// New forks are refused past this share of the budget, which leaves room for those at work.
+const ADMISSION_SHARE: f64 = 0.8;
+
+/// Clones share one store, which closes with the last of them. Async calls need a tokio runtime.
+#[derive(Clone)]
+pub struct Store {
+    pub(crate) inner: Arc<Inner>,
+    _upkeep: Arc<upkeep::Upkeep>,
+}
+
+/// Lock order: `writer`, `blocks`, `chain`. The others are held alone.
+pub(crate) struct Inner {
+    pub forest: Arc<Forest>,
+    pub chain: Arc<RwLock<Chain>>,
+    pub ledger: Ledger,
+    pub layer_files: LayerFiles,
+    blocks: RwLock<Blocks>,
+    tip: watch::Sender<Arc<Header>>,
+    /// Held by the one command that is being applied, with the error that stopped all further ones.
+    writer: Arc<tokio::sync::Mutex<Option<Error>>>,
+    prepared: Mutex<Option<Arc<apply::Prepared>>>,
+    forks: Mutex<Vec<ForkWatcher>>,
+    /// Held for a whole round of pruning, outside every other lock.
+    pruning: Mutex<()>,
+    pruning_error: Mutex<Option<Error>>,
+    blocks_adopted: AtomicU64,
+    blocks_pulled: AtomicU64,
+    blocks_rehashed: AtomicU64,
+}
+
+#[derive(Default)]
+struct Blocks {
+    readable: BTreeMap<BlockNumber, Arc<Block>>,
+    /// Pruned blocks that something may still pin, with when each was pruned. Oldest first.
+    pruned: Vec<(Weak<Block>, Instant)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    pub forks: u64,
+    /// Pruned blocks that forks or snapshots keep.
+    pub pins: u64,
+    pub fork_bytes: u64,
+    pub layers: u64,
+    pub layer_bytes: u64,
+    pub base_bytes: u64,
+    /// Written to the base since the store was opened.
+    pub folded_bytes: u64,
+    pub folded: BlockNumber,
+    /// Blocks whose hashes came from a fork here, from a peer, or from hashing the steps again.
+    pub blocks_adopted: u64,
+    pub blocks_pulled: u64,
+    pub blocks_rehashed: u64,
+}
+
+impl Store {
+    pub fn genesis(&self) -> &Genesis {
+        &self.inner.forest.genesis
+    }
+
+    pub fn tip(&self) -> Arc<Header> {
+        self.inner.chain.read().tip().clone()
+    }
+
+    pub fn watch_tip(&self) -> watch::Receiver<Arc<Header>> {
+        self.inner.tip.subscribe()
+    }
+
+    /// Any block's header, pruned or not.
+    pub fn header(&self, block: BlockNumber) -> Result<Arc<Header>> {
+        self.inner.chain.read().header(block).cloned()
+    }
+
+    pub fn canonical_at(&self, height: Height) -> Option<Arc<Header>> {
+        self.inner.chain.read().canonical_at(height).cloned()
+    }
+
+    pub fn chain(&self) -> ChainSummary {
+        self.inner.chain.read().summary()
+    }
+
+    pub fn verdict(&self, attempt: AttemptId) -> Option<Verdict> {
+        self.inner.chain.read().verdict(attempt)
+    }
+
+    pub fn snapshot(&self, block: BlockNumber) -> Result<Snapshot> {
+        self.inner.view(Some(block)).map(Snapshot)
+    }
+
+    /// A fork of `block`, or of the tip.
+    pub fn fork(&self, block: Option<BlockNumber>) -> Result<Fork> {
+        if !self.inner.forest.has_room_for_forks(ADMISSION_SHARE) {
+            return Err(Code::Overloaded.because("the memory budget for forks is nearly used up"));
+        }
+        let fork = Fork::new(self.inner.view(block)?);
+        self.inner.forks.lock().push(fork.watcher());
+        Ok(fork)
+    }
+
+    /// The live forks, oldest first.
+    pub fn forks(&self) -> Vec<ForkWatcher> {
+        let mut forks = self.inner.forks.lock().clone();
+        forks.retain(|fork| fork.lost().is_none());
+        forks
+    }
+
+    /// A block's layer as a peer can pull it, until it is folded or deleted.
+    pub fn layer_bytes(&self, block: BlockNumber) -> Option<Bytes> {
+        Some(self.inner.forest.shelf.load().layers.get(&block)?.body())
+    }
+
+    /// The stamp of the last command applied. After a crash, that of the last one synced.
+    pub fn stamp(&self) -> Vec<u8> {
+        self.inner.ledger.stamp()
+    }
+
+    /// Makes every command applied so far durable.
+    pub async fn sync(&self) -> Result<()> {
+        let inner = self.inner.clone();
+        pace::off_thread(move || inner.ledger.sync()).await
+    }
+
+    /// Folds and deletes now all that can be, instead of soon and in the background.
+    pub async fn prune(&self) -> Result<()> {
+        let inner = self.inner.clone();
+        pace::off_thread(move || inner.prune(|| true)).await
+    }
+
+    pub fn stats(&self) -> Stats {
+        let (inner, forest) = (&self.inner, &self.inner.forest);
+        let shelf = forest.shelf.load();
+        let pins = inner.blocks.read().pruned.iter().filter(|b| b.0.strong_count() > 0).count();
+        Stats {
+            forks: self.forks().len() as u64,
+            pins: pins as u64,
+            fork_bytes: forest.fork_bytes.load(Relaxed),
+            layers: shelf.layers.len() as u64,
+            layer_bytes: shelf.layers.values().map(|layer| layer.disk_bytes()).sum(),
+            base_bytes: forest.base.disk_bytes(),
+            folded_bytes: forest.base.written_bytes(),
+            folded: shelf.folded,
+            blocks_adopted: inner.blocks_adopted.load(Relaxed),
+            blocks_pulled: inner.blocks_pulled.load(Relaxed),
+            blocks_rehashed: inner.blocks_rehashed.load(Relaxed),
+        }
+    }
+}
+
+impl Inner {
+    /// A view of `block`, or of the tip.
+    fn view(&self, block: Option<BlockNumber>) -> Result<View> {
+        let (blocks, chain) = (self.blocks.read(), self.chain.read());
+        let number = block.unwrap_or(chain.tip().number);
+        let Some(block) = blocks.readable.get(&number) else {
+            chain.header(number)?;
+            return Err(Code::BlockPruned.because(format!("block {number} has been pruned")));
+        };
+        Ok(View::new(block.clone(), self.chain.clone()))
+    }
+}

@@ -1,0 +1,124 @@
+//! Pruning: folding old layers into the base, deleting dropped ones, and ending overdue pins.
+
+use super::Inner;
+use crate::block::Block;
+use crate::layer::Layer;
+use forkwood_trees::{BlockNumber, Result};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Layers folded under one sync. More of them share more of the pages that they write.
+const LAYERS_A_FOLD: usize = 16;
+/// Commits wait while more layers than this are due to be folded and nothing pins them.
+const MAX_FOLDS_BEHIND: usize = 4 * LAYERS_A_FOLD;
+
+/// What pruning can do at one moment.
+struct Plan {
+    /// Canonical layers that every live view descends from, oldest first.
+    fold: Vec<Arc<Layer>>,
+    /// Layers of dropped blocks that no live view reads.
+    delete: Vec<BlockNumber>,
+    /// What only pins keep from those two lists.
+    pinned_bytes: u64,
+}
+
+impl Inner {
+    /// Prunes until nothing is left to do, or `go_on` says no.
+    pub(super) fn prune(&self, go_on: impl Fn() -> bool) -> Result<()> {
+        let _round = self.pruning.lock();
+        let mut pruned = Ok(true);
+        while pruned == Ok(true) && go_on() {
+            pruned = self.prune_once();
+        }
+        *self.pruning_error.lock() = pruned.as_ref().err().cloned();
+        pruned.map(drop)
+    }
+
+    /// Returns whether anything was freed.
+    fn prune_once(&self) -> Result<bool> {
+        let mut plan = self.plan();
+        // What the plan rests on must outlive a crash before anything is destroyed.
+        self.ledger.sync()?;
+        self.remove_layers(&plan.delete)?;
+        plan.fold.truncate(LAYERS_A_FOLD);
+        if !plan.fold.is_empty() {
+            self.forest.base.fold(&plan.fold)?;
+        }
+        let folded = self.forest.base.folded();
+        let done = plan.fold.iter().map(|layer| layer.number()).filter(|&block| block <= folded);
+        let done: Vec<BlockNumber> = done.collect();
+        self.forest.change_shelf(|shelf| shelf.folded = folded);
+        self.remove_layers(&done)?;
+        Ok(!done.is_empty())
+    }
+
+    fn remove_layers(&self, blocks: &[BlockNumber]) -> Result<()> {
+        if !blocks.is_empty() {
+            self.forest.trees().for_each(|tree| self.forest.window_keys(tree).remove_all(blocks));
+            self.forest
+                .change_shelf(|shelf| shelf.layers.retain(|block, _| !blocks.contains(block)));
+        }
+        blocks.iter().try_for_each(|&block| self.layer_files.remove(block))
+    }
+
+    fn plan(&self) -> Plan {
+        let (blocks, chain) = (self.blocks.read(), self.chain.read());
+        let shelf = self.forest.shelf.load();
+        let pins = blocks.pruned.iter().filter_map(|(block, _)| block.upgrade());
+        let pins: Vec<Arc<Block>> = pins.filter(|block| block.revoked().is_none()).collect();
+        let shared = pins.iter().map(|block| chain.branch_point(block.header.number).number);
+        let oldest = chain.oldest().number;
+        let fold_to = shared.fold(oldest, Ord::min);
+
+        let mut plan = Plan { fold: Vec::new(), delete: Vec::new(), pinned_bytes: 0 };
+        for (&number, layer) in &shelf.layers {
+            if chain.is_canonical(chain.known(number)) {
+                if number <= fold_to {
+                    plan.fold.push(layer.clone());
+                } else if number <= oldest {
+                    plan.pinned_bytes += layer.disk_bytes();
+                }
+            } else if !blocks.readable.range(number..).any(|(_, block)| block.includes(number)) {
+                if pins.iter().any(|block| block.includes(number)) {
+                    plan.pinned_bytes += layer.disk_bytes();
+                } else {
+                    plan.delete.push(number);
+                }
+            }
+        }
+        plan.fold.sort_unstable_by_key(|layer| layer.number());
+        plan
+    }
+
+    /// Revokes the pins that are past their deadline, then the oldest while over the budget.
+    pub(super) fn end_overdue_pins(&self) {
+        let options = &self.forest.options;
+        let mut blocks = self.blocks.write();
+        blocks.pruned.retain(|(block, _)| block.upgrade().is_some_and(|b| b.revoked().is_none()));
+        let pins = blocks.pruned.clone();
+        drop(blocks);
+        for (block, pruned_at) in pins {
+            let Some(block) = block.upgrade() else { continue };
+            let limit = if pruned_at.elapsed() > options.pin_deadline {
+                format!("the deadline of {:?}", options.pin_deadline)
+            } else if self.plan().pinned_bytes > options.pin_budget_bytes {
+                format!("the budget of {} bytes", options.pin_budget_bytes)
+            } else {
+                return;
+            };
+            block.revoke(format!(
+                "block {} is pruned, and its pin passed {limit}",
+                block.header.number
+            ));
+        }
+    }
+
+    /// Keeps commits from outrunning the disk, which would let layers pile up without bound.
+    pub(super) async fn wait_for_folding(&self) -> Result<()> {
+        while self.plan().fold.len() > MAX_FOLDS_BEHIND {
+            self.pruning_error.lock().clone().map_or(Ok(()), Err)?;
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,78 @@
+//! The store's two background threads, and closing it.
+
+use super::Inner;
+use forkwood_trees::Result;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+const TICK: Duration = Duration::from_millis(100);
+
+pub(super) struct Upkeep {
+    inner: Arc<Inner>,
+    open: Arc<AtomicBool>,
+    threads: Vec<JoinHandle<()>>,
+    _directory_lock: std::fs::File,
+}
+
+impl Upkeep {
+    pub fn start(inner: Arc<Inner>, directory_lock: std::fs::File) -> Result<Self> {
+        let open = Arc::new(AtomicBool::new(true));
+        let mut upkeep = Self { inner, open, threads: Vec::new(), _directory_lock: directory_lock };
+        // Leases have their own thread, so that a slow fold does not keep memory from being freed.
+        upkeep.every_tick("leases", |inner, _| inner.sweep())?;
+        upkeep.every_tick("pruning", |inner, open| {
+            let was_failing = inner.pruning_error.lock().is_some();
+            if let Err(error) = inner.prune(|| open.load(Relaxed))
+                && !was_failing
+            {
+                tracing::error!(%error, "pruning failed, and will be tried again");
+            }
+        })?;
+        Ok(upkeep)
+    }
+
+    fn every_tick(&mut self, name: &str, work: fn(&Inner, &AtomicBool)) -> Result<()> {
+        let (inner, open) = (self.inner.clone(), self.open.clone());
+        self.threads.push(std::thread::Builder::new().name(name.into()).spawn(move || {
+            while open.load(Relaxed) {
+                work(&inner, &open);
+                std::thread::park_timeout(TICK);
+            }
+        })?);
+        Ok(())
+    }
+}
+
+impl Drop for Upkeep {
+    fn drop(&mut self) {
+        self.open.store(false, Relaxed);
+        for thread in self.threads.drain(..) {
+            thread.thread().unpark();
+            let _reported_by_the_panic_hook = thread.join();
+        }
+        if let Err(error) = self.inner.ledger.sync() {
+            tracing::warn!(%error, "the last commands were not saved");
+        }
+        // Whoever opens the directory next will fold under any view that is left.
+        let blocks = self.inner.blocks.read();
+        let pinned = blocks.pruned.iter().filter_map(|(block, _)| block.upgrade());
+        for block in blocks.readable.values().cloned().chain(pinned) {
+            block.revoke("the store was closed".into());
+        }
+    }
+}
+
+impl Inner {
+    fn sweep(&self) {
+        self.end_overdue_pins();
+        let mut forks = self.forks.lock().clone();
+        let swept = forks.len();
+        forks.retain(|fork| fork.sweep(self.forest.options.lease));
+        // Only this thread removes forks, so the first `swept` are still the same ones.
+        self.forks.lock().splice(..swept, forks);
+        let blocks: Vec<_> = self.blocks.read().readable.values().cloned().collect();
+        blocks.iter().flat_map(|block| &block.trails).for_each(crate::trail::Trail::sweep);
+    }
+}

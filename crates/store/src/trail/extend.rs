@@ -1,0 +1,213 @@
+//! Taking steps: following a trail where it matches, and resolving the steps where it does not.
+
+use super::log::{Change, Effect, Log, Logs};
+use super::segment::Segment;
+use super::{CHANGES_A_STEP, Cursor};
+use crate::block::Block;
+use crate::pace::{self, Pace};
+use forkwood_trees::{Code, Field, Item, Leaf, LeafIndex, Result, TreeKind, TreeSpec};
+use std::sync::Arc;
+
+/// Steps resolved under one hold of the lock, and keys looked up in one job.
+const STEPS_A_SLICE: usize = 128;
+/// Steps whose low leaves are looked up together. Followers wait for at most one such run.
+const STEPS_A_RUN: usize = 4096;
+/// Every look-up probes each segment on the way, so deeper trails are merged as they branch.
+const FREE_DEPTH: u32 = 4;
+
+impl Cursor {
+    /// Moves over `steps`. After an error the cursor is part of the way, and must be thrown away.
+    pub async fn extend(&mut self, block: &Arc<Block>, mut steps: &[Item]) -> Result<()> {
+        let mut pace = Pace::new();
+        while let Some(&step) = steps.first() {
+            pace.breathe().await;
+            let taken = match self.follow(steps) {
+                0 if self.enter_branch(step) => 0,
+                0 if self.segment.ends_at(self.count) => {
+                    self.continue_segment(block, steps).await?
+                }
+                0 => self.start_branch(block, steps).await?,
+                followed => followed,
+            };
+            steps = &steps[taken..];
+        }
+        Ok(())
+    }
+
+    /// Moves over the first steps that this segment already has next, and counts them.
+    fn follow(&mut self, steps: &[Item]) -> usize {
+        let log = self.segment.log.read();
+        let ahead = &log.changes[(self.count - self.segment.first) as usize..];
+        let ahead = ahead.iter().filter(|change| change.effect != Effect::Link);
+        let mut followed = 0;
+        for (change, step) in ahead.zip(steps).take(CHANGES_A_STEP as usize) {
+            if change.leaf.key != step.key || change.leaf.value != step.value {
+                break;
+            }
+            followed += 1;
+            self.count = change.number + 1;
+            self.size += u64::from(change.effect == Effect::Add);
+        }
+        if followed > 0 {
+            self.segment.note_follower();
+        }
+        followed
+    }
+
+    /// A branch holds its first step, so `follow` is sure to make progress in it.
+    fn enter_branch(&mut self, step: Item) -> bool {
+        self.segment.branch(self.count, step).map(|branch| self.segment = branch).is_some()
+    }
+
+    /// Returns the steps taken, which is none if another fork got there first.
+    async fn continue_segment(&mut self, block: &Arc<Block>, steps: &[Item]) -> Result<usize> {
+        let segment = self.segment.clone();
+        let _turn = match segment.extending.try_lock() {
+            Ok(turn) => turn,
+            Err(_) if *segment.coming.lock() != steps[0] => {
+                return if segment.ends_at(self.count) {
+                    self.start_branch(block, steps).await
+                } else {
+                    Ok(0)
+                };
+            }
+            Err(_) => segment.extending.lock().await,
+        };
+        if !segment.ends_at(self.count) {
+            return Ok(0);
+        }
+        *segment.coming.lock() = steps[0];
+        self.resolve(block, &steps[..steps.len().min(STEPS_A_RUN)]).await
+    }
+
+    /// Returns the steps taken, which is none if another fork made the same branch meanwhile.
+    async fn start_branch(&mut self, block: &Arc<Block>, steps: &[Item]) -> Result<usize> {
+        // Merging only runs no longer than what is being merged keeps the depth logarithmic.
+        let (mut parent, mut first) = (&self.segment, self.count);
+        while let Some(above) = &parent.parent
+            && parent.depth >= FREE_DEPTH
+            && first - parent.first <= 2 * (self.count - first) + 256
+        {
+            (parent, first) = (above, parent.first);
+        }
+        let mut branch = Self { segment: Arc::new(parent.child(first)), ..self.clone() };
+        let merged = self.changes(first).await;
+        let mut pace = Pace::new();
+        for changes in merged.chunks(STEPS_A_SLICE) {
+            pace.breathe().await;
+            let mut log = branch.segment.log.write();
+            changes.iter().for_each(|change| log.push(*change));
+        }
+        branch.segment.charge(merged.len() as u64 * super::log::CHANGE_BYTES);
+
+        let taken = branch.resolve(block, &steps[..steps.len().min(STEPS_A_SLICE)]).await?;
+        if !self.segment.offer(self.count, steps[0], &branch.segment, false) {
+            return Ok(0);
+        }
+        if let Some(step) = merged.iter().find_map(Change::step) {
+            // The merged segments may now be freed, so later forks are sent to their copy.
+            parent.offer(first, step, &branch.segment, true);
+        }
+        *self = branch;
+        Ok(taken)
+    }
+
+    /// Appends the changes of `steps` to the segment, which ends here and has no other writer.
+    async fn resolve(&mut self, block: &Arc<Block>, steps: &[Item]) -> Result<usize> {
+        let spec = &block.forest.genesis.trees[self.tree.at()];
+        let mut block_lows = self.look_up(block, spec, steps).await?.into_iter().flatten();
+        let (segment, base_size) = (self.segment.clone(), block.size(self.tree));
+        let mut pace = Pace::new();
+        for steps in steps.chunks(STEPS_A_SLICE) {
+            pace.breathe().await;
+            let bytes_before = self.bytes(base_size);
+            let mut end = End::new(&segment, self.count, self.size);
+            let taken = steps.iter().try_for_each(|step| end.take(spec, *step, &mut block_lows));
+            (self.count, self.size) = (end.count, end.size);
+            segment.charge(self.bytes(base_size).saturating_sub(bytes_before));
+            taken?;
+        }
+        Ok(steps.len())
+    }
+
+    /// The low leaf in the block, without this trail, of each step that needs one.
+    async fn look_up(
+        &self,
+        block: &Arc<Block>,
+        spec: &TreeSpec,
+        steps: &[Item],
+    ) -> Result<Vec<Vec<(u64, Leaf)>>> {
+        if !spec.kind.is_indexed() {
+            return Ok(Vec::new());
+        }
+        let job = |steps: &[Item]| {
+            let keys: Vec<Field> = steps.iter().filter(|s| !s.is_empty()).map(|s| s.key).collect();
+            let (block, tree) = (block.clone(), self.tree);
+            async move { block.low_leaves(tree, &keys).await }
+        };
+        pace::in_parallel(steps.chunks(STEPS_A_SLICE).map(job).collect()).await
+    }
+}
+
+/// The end of a segment, locked for appending.
+struct End<'a> {
+    log: parking_lot::RwLockWriteGuard<'a, Log>,
+    earlier: Logs<'a>,
+    count: u32,
+    size: u64,
+}
+
+impl<'a> End<'a> {
+    fn new(segment: &'a Segment, count: u32, size: u64) -> Self {
+        let log = segment.log.write();
+        Self { log, earlier: Logs::new(segment.parent.as_deref(), segment.first), count, size }
+    }
+
+    /// The one implementation of appending, linking, updating and padding.
+    fn take(
+        &mut self,
+        spec: &TreeSpec,
+        step: Item,
+        block_lows: &mut impl Iterator<Item = (u64, Leaf)>,
+    ) -> Result<()> {
+        if step.is_empty() || !spec.kind.is_indexed() {
+            self.check_room(spec)?;
+            self.push(Effect::Add, self.size, step.into());
+            return Ok(());
+        }
+        let block_low = block_lows.next().expect("each key was looked up");
+        let (index, low) = self.low_leaf(step.key, block_low);
+        if low.key != step.key {
+            self.check_room(spec)?;
+            let link = Leaf { next_key: step.key, next_index: LeafIndex(self.size), ..low };
+            self.push(Effect::Link, index, link);
+            self.push(Effect::Add, self.size, Leaf { key: step.key, value: step.value, ..low });
+        } else if spec.kind == TreeKind::IndexedMap {
+            self.push(Effect::Update, index, Leaf { value: step.value, ..low });
+        } else {
+            let message = format!("{} is already in {}", step.key, spec.name);
+            return Err(Code::DuplicateKey.because(message));
+        }
+        Ok(())
+    }
+
+    fn low_leaf(&self, key: Field, (block_index, block_leaf): (u64, Leaf)) -> (u64, Leaf) {
+        let added = self.log.low(key, self.count).max(self.earlier.low(key));
+        let index = added.filter(|(key, _)| *key > block_leaf.key).map_or(block_index, |low| low.1);
+        let changed = self.log.leaf(index, self.count).or_else(|| self.earlier.leaf(index));
+        (index, changed.unwrap_or(block_leaf))
+    }
+
+    fn check_room(&self, spec: &TreeSpec) -> Result<()> {
+        if self.size < spec.capacity() {
+            return Ok(());
+        }
+        Err(Code::TreeFull.because(format!("{} holds at most {} leaves", spec.name, self.size)))
+    }
+
+    fn push(&mut self, effect: Effect, index: u64, leaf: Leaf) {
+        self.log.push(Change { index, leaf, number: self.count, effect });
+        self.count += 1;
+        self.size += u64::from(effect == Effect::Add);
+    }
+}

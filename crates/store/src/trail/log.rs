@@ -1,0 +1,117 @@
+//! The leaf changes that steps resolve to, and looking leaves and keys up in them.
+
+use super::keys::{Entry, Keys};
+use super::segment::Segment;
+use forkwood_trees::{Field, Item, Leaf};
+use parking_lot::RwLockReadGuard;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use std::ops::Range;
+
+/// A change with its share of the indexes.
+pub(super) const CHANGE_BYTES: u64 = 220;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Effect {
+    /// Fills the next position, perhaps with padding.
+    Add,
+    /// Replaces a present slot's value.
+    Update,
+    /// Points a low leaf at a new key. Always followed by the `Add` of that key.
+    Link,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Change {
+    pub index: u64,
+    /// The leaf afterwards.
+    pub leaf: Leaf,
+    /// The changes before this one, from the base.
+    pub number: u32,
+    pub effect: Effect,
+}
+
+impl Change {
+    /// The step that this change completes, if it completes one.
+    #[inline]
+    pub fn step(&self) -> Option<Item> {
+        (self.effect != Effect::Link).then(|| self.leaf.item())
+    }
+}
+
+/// One segment's changes. They are only ever appended, so any prefix can be read.
+#[derive(Default)]
+pub(super) struct Log {
+    pub changes: Vec<Change>,
+    /// For each leaf, the places in `changes` that wrote it.
+    versions: FxHashMap<u64, SmallVec<[u32; 4]>>,
+    keys: Keys,
+}
+
+impl Log {
+    pub fn push(&mut self, change: Change) {
+        self.versions.entry(change.index).or_default().push(self.changes.len() as u32);
+        if change.effect == Effect::Add && !change.leaf.is_empty() {
+            self.keys.add(Entry {
+                key: change.leaf.key,
+                index: change.index,
+                change: change.number,
+            });
+        }
+        self.changes.push(change);
+    }
+
+    pub fn leaf(&self, index: u64, count: u32) -> Option<Leaf> {
+        let versions = self.versions.get(&index)?;
+        let seen = count - self.changes[0].number;
+        let last = versions[..versions.partition_point(|&at| at < seen)].last()?;
+        Some(self.changes[*last as usize].leaf)
+    }
+
+    /// The largest added key at most `key`, and its index.
+    pub fn low(&self, key: Field, count: u32) -> Option<(Field, u64)> {
+        self.keys.low(key, count).map(|entry| (entry.key, entry.index))
+    }
+}
+
+/// The logs on the way to a cursor, newest first, each with the count at which it was left.
+pub(crate) struct Logs<'a>(SmallVec<[(RwLockReadGuard<'a, Log>, u32); 4]>);
+
+impl<'a> Logs<'a> {
+    pub(super) fn new(mut next: Option<&'a Segment>, mut count: u32) -> Self {
+        let mut logs = SmallVec::new();
+        while let Some(segment) = next.filter(|_| count > 0) {
+            logs.push((segment.log.read(), count));
+            (next, count) = (segment.parent.as_deref(), segment.first);
+        }
+        Self(logs)
+    }
+
+    /// The leaf, if these changes wrote it.
+    pub fn leaf(&self, index: u64) -> Option<Leaf> {
+        self.0.iter().find_map(|(log, count)| log.leaf(index, *count))
+    }
+
+    pub(super) fn low(&self, key: Field) -> Option<(Field, u64)> {
+        self.0.iter().filter_map(|(log, count)| log.low(key, *count)).max()
+    }
+
+    /// The low leaf of `key` and its index, if these changes added that leaf.
+    pub fn low_leaf(&self, key: Field) -> Option<(u64, Leaf)> {
+        let (_, index) = self.low(key)?;
+        self.leaf(index).filter(|leaf| leaf.is_low_leaf_of(&key)).map(|leaf| (index, leaf))
+    }
+
+    /// The lowest added index at or after `from` that holds `value`.
+    pub fn find(&self, value: Field, from: u64) -> Option<u64> {
+        self.0.iter().rev().find_map(|(log, count)| log.keys.find(value, from, *count))
+    }
+
+    pub(super) fn copy(&self, numbers: Range<u32>, into: &mut Vec<Change>) {
+        for (log, count) in self.0.iter().rev() {
+            let first = log.changes[0].number;
+            let [start, end] = [numbers.start, numbers.end].map(|n| n.clamp(first, *count) - first);
+            into.extend_from_slice(&log.changes[start as usize..end as usize]);
+        }
+    }
+}

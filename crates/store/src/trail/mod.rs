@@ -1,0 +1,152 @@
+//! Trails: what the forks of one block have written to one tree, stored once however many wrote it.
+//!
+//! A *step* is an item to put in the tree, or the empty item for one position of padding. A
+//! tree's state is a function of its base and its steps, so the steps of all forks form a trie,
+//! and a fork is a [`Cursor`] into it. A write that matches moves the cursor and does no other
+//! work, wherever its batch boundaries fall. The first difference starts a branch that others may
+//! follow. A checkpoint is a saved cursor, and a refused write is a cursor thrown away.
+//!
+//! Sharing is by full content, and only ever saves work: a branch that nobody finds is made again.
+
+mod extend;
+mod keys;
+mod log;
+mod overlay;
+mod rehash;
+mod segment;
+
+pub(crate) use log::{Change, Effect, Logs};
+
+use crate::block::Block;
+use crate::pace::{self, Pace};
+use crate::record::top_level;
+use forkwood_trees::{TreeId, TreeState};
+use overlay::Hashed;
+use parking_lot::Mutex;
+use segment::Segment;
+use std::collections::VecDeque;
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+/// Changes copied under one hold of a segment's lock.
+const CHANGES_A_STEP: u32 = 2048;
+const MAX_ROOTED: usize = 1024;
+const MAX_LINGERING: usize = 8;
+/// Long enough for a slot's commit to arrive after the validators here have closed their forks.
+const LINGER: Duration = Duration::from_secs(6);
+
+pub(crate) struct Trail {
+    /// Has branches and no changes of its own.
+    start: Arc<Segment>,
+    /// Cursors whose roots were asked for, so that a commit can adopt their hashes. Newest last.
+    rooted: Mutex<VecDeque<Rooted>>,
+    /// Keeps the last few of those that several forks shared.
+    lingering: Mutex<VecDeque<(Instant, Cursor)>>,
+}
+
+/// A cursor that does not keep its trail alive, and its tree's state.
+type Rooted = (TreeState, Weak<Segment>, Weak<Hashed>);
+
+/// One tree of one fork.
+#[derive(Clone)]
+pub(crate) struct Cursor {
+    pub tree: TreeId,
+    /// The tree's size here.
+    pub size: u64,
+    /// The changes from the base to here.
+    pub count: u32,
+    segment: Arc<Segment>,
+    /// The nearest point at or before this one that the fork has hashed.
+    hashed: Option<Arc<Hashed>>,
+}
+
+impl Trail {
+    pub fn new(meter: &Arc<AtomicU64>) -> Self {
+        let start = Arc::new(Segment::new(None, 0, meter));
+        Self { start, rooted: Mutex::default(), lingering: Mutex::default() }
+    }
+
+    /// A hashed cursor with this root and size, if some fork here has or lately had one.
+    pub fn with_state(&self, tree: TreeId, state: TreeState) -> Option<Cursor> {
+        let rooted = self.rooted.lock();
+        rooted.iter().filter(|entry| entry.0 == state).find_map(|(_, segment, hashed)| {
+            let (segment, hashed) = (segment.upgrade()?, hashed.upgrade()?);
+            let (size, count) = (state.size, hashed.count);
+            Some(Cursor { tree, size, count, segment, hashed: Some(hashed) })
+        })
+    }
+
+    fn note_root(&self, cursor: &Cursor, hashed: &Arc<Hashed>, state: TreeState) {
+        let mut rooted = self.rooted.lock();
+        let (segment, hashed) = (Arc::downgrade(&cursor.segment), Arc::downgrade(hashed));
+        rooted.retain(|entry| entry.2.strong_count() > 0 && !entry.2.ptr_eq(&hashed));
+        if rooted.len() == MAX_ROOTED {
+            rooted.pop_front();
+        }
+        rooted.push_back((state, segment, hashed));
+        drop(rooted);
+
+        if cursor.segment.is_followed() {
+            let mut lingering = self.lingering.lock();
+            lingering.retain(|(_, other)| !other.is_at(cursor));
+            if lingering.len() == MAX_LINGERING {
+                lingering.pop_front();
+            }
+            lingering.push_back((Instant::now(), cursor.clone()));
+        }
+    }
+
+    pub fn sweep(&self) {
+        self.lingering.lock().retain(|(since, _)| since.elapsed() < LINGER);
+    }
+}
+
+impl Cursor {
+    pub fn start(block: &Block, tree: TreeId) -> Self {
+        let segment = block.trails[tree.at()].start.clone();
+        Self { tree, size: block.size(tree), count: 0, segment, hashed: None }
+    }
+
+    fn is_at(&self, other: &Self) -> bool {
+        self.count == other.count && Arc::ptr_eq(&self.segment, &other.segment)
+    }
+
+    /// The changes up to here, locked for reading. Hold it only briefly.
+    pub fn logs(&self) -> Logs<'_> {
+        Logs::new(Some(&self.segment), self.count)
+    }
+
+    /// About what this cursor would hold if it shared nothing.
+    pub fn bytes(&self, base_size: u64) -> u64 {
+        let added = self.size - base_size;
+        let scattered = u64::from(self.count) - added;
+        // Scattered leaves share the top levels of their paths, and added ones nearly all.
+        let unshared = u32::from(top_level(self.size)).saturating_sub(scattered.max(1).ilog2());
+        let nodes = 2 * added + scattered * u64::from(unshared + 2);
+        u64::from(self.count) * log::CHANGE_BYTES + nodes * overlay::NODE_BYTES
+    }
+
+    /// The changes from number `from` up to here, in order.
+    pub async fn changes(&self, from: u32) -> Vec<Change> {
+        let mut changes = Vec::with_capacity((self.count - from) as usize);
+        let mut pace = Pace::new();
+        for start in (from..self.count).step_by(CHANGES_A_STEP as usize) {
+            pace.breathe().await;
+            self.logs().copy(start..self.count.min(start + CHANGES_A_STEP), &mut changes);
+        }
+        changes
+    }
+
+    /// The last change to each leaf from number `from` up to here, by index.
+    pub async fn net_changes(&self, from: u32) -> Vec<Change> {
+        let changes = self.changes(from).await;
+        pace::sized(changes.len(), move || {
+            let mut order: Vec<(u64, u32)> = changes.iter().map(|c| c.index).zip(0..).collect();
+            order.sort_unstable();
+            let last = order.chunk_by(|a, b| a.0 == b.0).map(|same| same[same.len() - 1].1);
+            last.map(|at| changes[at as usize]).collect()
+        })
+        .await
+    }
+}

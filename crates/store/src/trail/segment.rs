@@ -1,0 +1,107 @@
+//! One unbranched run of a trail.
+
+use super::log::Log;
+use super::overlay::Hashes;
+use crate::pace;
+use forkwood_trees::Item;
+use parking_lot::{Mutex, RwLock};
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+/// Freeing more changes than this takes longer than a slice.
+pub(super) const MANY_CHANGES: u32 = 512;
+
+/// Lock order: `extending`, then `log` before its parent's. The other locks are held alone.
+pub(super) struct Segment {
+    /// Holds the changes before `first`. Only a trail's start has none.
+    pub parent: Option<Arc<Segment>>,
+    pub first: u32,
+    pub depth: u32,
+    pub log: RwLock<Log>,
+    /// By the count at which each leaves, and its first step. A branch lives while a fork uses it.
+    branches: Mutex<HashMap<(u32, Item), Weak<Segment>>>,
+    /// Held by the one fork that is resolving steps at the end, for one run of them.
+    pub extending: tokio::sync::Mutex<()>,
+    /// The first step of that run. A fork with another step branches instead of waiting.
+    pub coming: Mutex<Item>,
+    pub hashes: Mutex<Hashes>,
+    followed: AtomicBool,
+    meter: Arc<AtomicU64>,
+    charged_bytes: AtomicU64,
+}
+
+impl Segment {
+    pub fn new(parent: Option<Arc<Self>>, first: u32, meter: &Arc<AtomicU64>) -> Self {
+        Self {
+            depth: parent.as_ref().map_or(0, |parent| parent.depth + 1),
+            parent,
+            first,
+            log: RwLock::default(),
+            branches: Mutex::default(),
+            extending: tokio::sync::Mutex::default(),
+            coming: Mutex::default(),
+            hashes: Mutex::default(),
+            followed: AtomicBool::new(false),
+            meter: meter.clone(),
+            charged_bytes: AtomicU64::new(0),
+        }
+    }
+
+    pub fn child(self: &Arc<Self>, first: u32) -> Self {
+        Self::new(Some(self.clone()), first, &self.meter)
+    }
+
+    /// Whether another step could be appended by a cursor at `count`.
+    pub fn ends_at(&self, count: u32) -> bool {
+        self.parent.is_some() && self.first + self.log.read().changes.len() as u32 == count
+    }
+
+    pub fn branch(&self, count: u32, step: Item) -> Option<Arc<Self>> {
+        self.branches.lock().get(&(count, step))?.upgrade()
+    }
+
+    /// Offers `branch` to other forks. Returns false if a live one is there and must stay.
+    pub fn offer(&self, count: u32, step: Item, branch: &Arc<Self>, replace: bool) -> bool {
+        let mut branches = self.branches.lock();
+        if branches.len() == branches.capacity() {
+            branches.retain(|_, branch| branch.strong_count() > 0);
+        }
+        let slot = branches.entry((count, step)).or_default();
+        let free = replace || slot.strong_count() == 0;
+        if free {
+            *slot = Arc::downgrade(branch);
+        }
+        free
+    }
+
+    /// Whether a fork has found its steps already here.
+    pub fn is_followed(&self) -> bool {
+        self.followed.load(Relaxed)
+    }
+
+    pub fn note_follower(&self) {
+        // Reading first keeps the cache line shared between cores.
+        if !self.is_followed() {
+            self.followed.store(true, Relaxed);
+        }
+    }
+
+    /// Counts memory against the store's budget for forks, until the segment is freed.
+    pub fn charge(&self, bytes: u64) {
+        self.charged_bytes.fetch_add(bytes, Relaxed);
+        self.meter.fetch_add(bytes, Relaxed);
+    }
+}
+
+impl Drop for Segment {
+    fn drop(&mut self) {
+        self.meter.fetch_sub(*self.charged_bytes.get_mut(), Relaxed);
+        if self.log.get_mut().changes.len() > MANY_CHANGES as usize {
+            pace::discard((
+                std::mem::take(self.log.get_mut()),
+                std::mem::take(self.hashes.get_mut()),
+            ));
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! A view: a block and, for each tree, a cursor. Forks and reads at a block both use it.
+
+mod insert;
+mod read;
+mod tree;
+mod write;
+
+pub(crate) use write::{MAX_CHANGES, decode_steps};
+pub use {insert::MAX_INSERT_ITEMS, write::MAX_WRITE_ITEMS};
+
+use crate::block::Block;
+use crate::chain::Chain;
+use crate::trail::Cursor;
+use forkwood_trees::{Answer, Code, Read, Result, TreeId, TreeSpec, TreeState};
+use futures::future::try_join_all;
+use parking_lot::RwLock;
+use std::sync::Arc;
+use tree::Tree;
+
+#[derive(Clone)]
+pub(crate) struct View {
+    pub block: Arc<Block>,
+    pub cursors: Vec<Cursor>,
+    chain: Arc<RwLock<Chain>>,
+}
+
+impl View {
+    pub fn new(block: Arc<Block>, chain: Arc<RwLock<Chain>>) -> Self {
+        let cursors = block.forest.trees().map(|tree| Cursor::start(&block, tree)).collect();
+        Self { block, cursors, chain }
+    }
+
+    pub async fn roots(&mut self) -> Result<Vec<TreeState>> {
+        let states = self.cursors.iter_mut().map(|cursor| cursor.state(&self.block));
+        let states = try_join_all(states).await;
+        self.block.if_still_valid(states)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.cursors.iter().map(|cursor| cursor.bytes(self.block.size(cursor.tree))).sum()
+    }
+
+    fn tree(&self, tree: TreeId) -> Tree<'_> {
+        Tree { block: &self.block, cursor: &self.cursors[tree.at()] }
+    }
+
+    fn spec(&self, tree: TreeId) -> Result<&TreeSpec> {
+        self.block.forest.genesis.tree(tree)
+    }
+
+    fn indexed_spec(&self, tree: TreeId) -> Result<&TreeSpec> {
+        let spec = self.spec(tree)?;
+        if spec.kind.is_indexed() {
+            return Ok(spec);
+        }
+        Err(Code::InvalidArgument.because(format!("{} is not an indexed tree", spec.name)))
+    }
+}
+
+/// A committed block, pinned for as long as this is held, within the store's pin limits.
+#[derive(Clone)]
+pub struct Snapshot(pub(crate) View);
+
+impl Snapshot {
+    pub fn header(&self) -> &Arc<forkwood_trees::Header> {
+        &self.0.block.header
+    }
+
+    pub async fn read(&self, reads: &[Read]) -> Vec<Result<Answer>> {
+        let mut answers = Vec::with_capacity(reads.len());
+        self.0.clone().read(&reads.iter().collect::<Vec<_>>(), &mut answers).await;
+        answers
+    }
+}

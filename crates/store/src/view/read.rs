@@ -1,0 +1,162 @@
+//! Answering a run of reads together, so that their look-ups and hashing are batched.
+
+use super::View;
+use super::tree::Tree;
+use crate::pace::Pace;
+use forkwood_trees::{Answer, BlockNumber, Code, Field, LeafIndex, LowLeaf, Read, Result, TreeId};
+use futures::future::try_join_all;
+use smallvec::SmallVec;
+
+/// About a slice, if all are path reads that miss the cache.
+const READS_A_STEP: usize = 32;
+const VALUES_A_STEP: usize = 128;
+
+/// The reads of one kind, with the places of their answers.
+#[derive(Default)]
+struct Asked<T> {
+    places: SmallVec<[usize; 4]>,
+    questions: SmallVec<[T; 4]>,
+}
+
+impl<T> Asked<T> {
+    fn push(&mut self, place: usize, question: T) {
+        self.places.push(place);
+        self.questions.push(question);
+    }
+}
+
+#[derive(Default)]
+struct TreeReads<'a> {
+    leaves: Asked<u64>,
+    paths: Asked<u64>,
+    lows: Asked<Field>,
+    finds: Asked<(&'a [Field], u64)>,
+}
+
+impl View {
+    /// Appends one answer for each read.
+    pub async fn read(&mut self, reads: &[&Read], answers: &mut Vec<Result<Answer>>) {
+        let mut pace = Pace::new();
+        for reads in reads.chunks(READS_A_STEP) {
+            pace.breathe().await;
+            let start = answers.len();
+            answers.extend(reads.iter().map(|read| self.check(read).map(|()| Answer::Written)));
+            let answers = &mut answers[start..];
+            let done = self.answer(reads, answers).await;
+            if let Err(error) = self.block.if_still_valid(done) {
+                answers.iter_mut().filter(|a| a.is_ok()).for_each(|a| *a = Err(error.clone()));
+            }
+        }
+    }
+
+    fn check(&self, read: &Read) -> Result<()> {
+        match read {
+            Read::Roots | Read::Sizes => Ok(()),
+            Read::Leaf { tree, index } | Read::Path { tree, index } => {
+                self.check_indices(*tree, &[*index])
+            }
+            Read::LeafBlock { tree, indices } => self.check_indices(*tree, indices),
+            Read::LowLeaf { tree, .. } => self.indexed_spec(*tree).map(drop),
+            Read::Find { tree, .. } => self.spec(*tree).map(drop),
+        }
+    }
+
+    fn check_indices(&self, tree: TreeId, indices: &[LeafIndex]) -> Result<()> {
+        let spec = self.spec(tree)?;
+        indices.iter().find(|index| index.0 >> spec.height != 0).map_or(Ok(()), |index| {
+            let message =
+                format!("index {index} is outside {}, of height {}", spec.name, spec.height);
+            Err(Code::InvalidArgument.because(message))
+        })
+    }
+
+    /// Replaces each `Ok` among `answers`, which marks a read that passed its check.
+    async fn answer(&mut self, reads: &[&Read], answers: &mut [Result<Answer>]) -> Result<()> {
+        let mut trees: Vec<(TreeId, TreeReads)> = Vec::with_capacity(self.cursors.len());
+        for (place, (&read, answer)) in reads.iter().zip(answers.iter_mut()).enumerate() {
+            let Ok(answer) = answer else { continue };
+            match *read {
+                Read::Roots => *answer = Answer::Roots(Box::pin(self.roots()).await?),
+                Read::Sizes => {
+                    *answer = Answer::Sizes(self.cursors.iter().map(|c| c.size).collect())
+                }
+                Read::LeafBlock { tree, ref indices } => {
+                    *answer = Answer::LeafBlock(self.leaf_blocks(tree, indices).await);
+                }
+                Read::Leaf { tree, index } => of(&mut trees, tree).leaves.push(place, index.0),
+                Read::Path { tree, index } => of(&mut trees, tree).paths.push(place, index.0),
+                Read::LowLeaf { tree, key } => of(&mut trees, tree).lows.push(place, key),
+                Read::Find { tree, ref values, from } => {
+                    of(&mut trees, tree).finds.push(place, (values, from.0));
+                }
+            }
+        }
+        let has_paths =
+            |tree| trees.iter().any(|(id, r)| *id == tree && !r.paths.places.is_empty());
+        let unhashed = self.cursors.iter_mut().filter(|c| has_paths(c.tree) && !c.is_hashed());
+        let hashing: Vec<_> = unhashed.map(|cursor| cursor.hash(&self.block)).collect();
+        try_join_all(hashing).await?;
+
+        let reading: Vec<_> =
+            trees.iter().map(|(id, reads)| reads.answer(self.tree(*id))).collect();
+        for (place, answer) in try_join_all(reading).await?.into_iter().flatten() {
+            answers[place] = Ok(answer);
+        }
+        Ok(())
+    }
+
+    async fn leaf_blocks(&self, tree: TreeId, indices: &[LeafIndex]) -> Vec<Option<BlockNumber>> {
+        let mut blocks = Vec::with_capacity(indices.len());
+        let mut pace = Pace::new();
+        for indices in indices.chunks(VALUES_A_STEP) {
+            pace.breathe().await;
+            let (chain, block) = (self.chain.read(), self.block.header.number);
+            blocks.extend(indices.iter().map(|index| {
+                chain.first_where(block, |header| header.trees[tree.at()].size > index.0)
+            }));
+        }
+        blocks
+    }
+}
+
+fn of<'t, 'a>(trees: &'t mut Vec<(TreeId, TreeReads<'a>)>, tree: TreeId) -> &'t mut TreeReads<'a> {
+    let at = trees.iter().position(|(id, _)| *id == tree).unwrap_or_else(|| {
+        trees.push((tree, TreeReads::default()));
+        trees.len() - 1
+    });
+    &mut trees[at].1
+}
+
+impl TreeReads<'_> {
+    /// The kinds run concurrently, so that their waits for a cold or remote base overlap.
+    async fn answer(&self, tree: Tree<'_>) -> Result<Vec<(usize, Answer)>> {
+        let mut finds = Vec::with_capacity(self.finds.questions.len());
+        for &(values, from) in &self.finds.questions {
+            finds.push(find(tree, values, from));
+        }
+        let (leaves, paths, lows, finds) = futures::try_join!(
+            tree.leaves(&self.leaves.questions),
+            tree.paths(&self.paths.questions),
+            tree.low_leaves(&self.lows.questions),
+            try_join_all(finds),
+        )?;
+        let lows = lows.into_iter().zip(&self.lows.questions).map(|((index, low), key)| {
+            Answer::LowLeaf(LowLeaf { index: LeafIndex(index), present: low.key == *key })
+        });
+        let answers =
+            leaves.into_iter().map(Answer::Leaf).chain(paths.into_iter().map(Answer::Path));
+        let places =
+            [&self.leaves.places, &self.paths.places, &self.lows.places, &self.finds.places];
+        Ok(places.into_iter().flatten().copied().zip(answers.chain(lows).chain(finds)).collect())
+    }
+}
+
+async fn find(tree: Tree<'_>, values: &[Field], from: u64) -> Result<Answer> {
+    let mut found = Vec::with_capacity(values.len());
+    let mut pace = Pace::new();
+    for values in values.chunks(VALUES_A_STEP) {
+        pace.breathe().await;
+        found.extend(tree.find(values, from).await?.into_iter().map(|index| index.map(LeafIndex)));
+    }
+    Ok(Answer::Find(found))
+}

@@ -1,0 +1,109 @@
+//! Batched reads of one tree of a view: the cursor's changes first, and the block for the rest.
+
+use crate::block::Block;
+use crate::record::NodeAt;
+use crate::trail::Cursor;
+use forkwood_trees::{Field, Leaf, Result};
+
+#[derive(Clone, Copy)]
+pub(super) struct Tree<'a> {
+    pub block: &'a Block,
+    pub cursor: &'a Cursor,
+}
+
+impl Tree<'_> {
+    /// `None` past the size.
+    pub async fn leaves(self, indices: &[u64]) -> Result<Vec<Option<Leaf>>> {
+        if indices.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut leaves = self.changed(indices, |logs, &index| logs.leaf(index));
+        let unchanged = |at: usize| leaves[at].is_none() && indices[at] < self.cursor.size;
+        let (places, asked) = select(indices, unchanged);
+        for (at, leaf) in places.into_iter().zip(self.block.leaves(self.cursor.tree, &asked).await?)
+        {
+            leaves[at] = Some(leaf);
+        }
+        Ok(leaves)
+    }
+
+    /// Each key's low leaf and its index.
+    pub async fn low_leaves(self, keys: &[Field]) -> Result<Vec<(u64, Leaf)>> {
+        if keys.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut lows = self.changed(keys, |logs, &key| logs.low_leaf(key));
+        let (places, asked) = select(keys, |at| lows[at].is_none());
+        let in_block = self.block.low_leaves(self.cursor.tree, &asked).await?;
+        let logs = self.cursor.logs();
+        for (at, (index, leaf)) in places.into_iter().zip(in_block) {
+            lows[at] = Some((index, logs.leaf(index).unwrap_or(leaf)));
+        }
+        Ok(lows.into_iter().flatten().collect())
+    }
+
+    /// The lowest index at or after `from` that holds each value, or in an indexed tree each key.
+    pub async fn find(self, values: &[Field], from: u64) -> Result<Vec<Option<u64>>> {
+        let tree = self.cursor.tree;
+        if self.block.hasher(tree).kind().is_indexed() {
+            let lows = self.low_leaves(values).await?.into_iter().zip(values);
+            let present = lows.map(|((index, low), key)| (low.key == *key).then_some(index));
+            return Ok(present.map(|index| index.filter(|&index| index >= from)).collect());
+        }
+        let mut found = self.changed(values, |logs, &value| logs.find(value, from));
+        let (places, asked) = select(values, |at| !values[at].is_zero());
+        for (at, earlier) in places.into_iter().zip(self.block.find(tree, &asked, from).await?) {
+            found[at] = earlier.or(found[at]);
+        }
+        Ok(found)
+    }
+
+    /// The cursor must be hashed.
+    pub async fn paths(self, indices: &[u64]) -> Result<Vec<Vec<Field>>> {
+        if indices.is_empty() {
+            return Ok(Vec::new());
+        }
+        debug_assert!(self.cursor.is_hashed());
+        let (tree, hasher) = (self.cursor.tree, self.block.hasher(self.cursor.tree));
+        let mut paths = Vec::with_capacity(indices.len());
+        let mut wants = Vec::with_capacity(indices.len() * 32);
+        let mut places = Vec::with_capacity(indices.len() * 32);
+        for (at, &index) in indices.iter().enumerate() {
+            let mut path = hasher.empty_path().to_vec();
+            let mut changed = 0_u64;
+            if let Some(overlay) = self.cursor.overlay() {
+                overlay.siblings(index, |level, hash, from| {
+                    path[level as usize] = hasher.lift(hash, from, level);
+                    changed |= 1 << level;
+                });
+            }
+            for level in (0..hasher.height()).filter(|level| changed >> level & 1 == 0) {
+                let sibling = NodeAt { level, position: index >> level ^ 1 };
+                if sibling.first_leaf() < self.block.size(tree) {
+                    wants.push(sibling);
+                    places.push(at);
+                }
+            }
+            paths.push(path);
+        }
+        let hashes = self.block.nodes(tree, &wants).await?;
+        for ((at, sibling), hash) in places.into_iter().zip(wants).zip(hashes) {
+            paths[at][sibling.level as usize] = hash;
+        }
+        Ok(paths)
+    }
+
+    fn changed<Q, A>(
+        self,
+        questions: &[Q],
+        ask: impl Fn(&crate::trail::Logs, &Q) -> Option<A>,
+    ) -> Vec<Option<A>> {
+        let logs = self.cursor.logs();
+        questions.iter().map(|question| ask(&logs, question)).collect()
+    }
+}
+
+/// The places that `keep` accepts, and the things at them.
+fn select<T: Copy>(things: &[T], keep: impl Fn(usize) -> bool) -> (Vec<usize>, Vec<T>) {
+    things.iter().copied().enumerate().filter(|(at, _)| keep(*at)).unzip()
+}
