@@ -109,8 +109,8 @@ impl Kernel {
             let left = input.len() / k;
             let kernel = if self == Self::Auto { Self::best(left) } else { self };
             let n = left.min(kernel.width());
-            let now = input.split_off(..n * k).unwrap();
-            let out = out.split_off_mut(..n * m).unwrap();
+            let now = input.split_off(..n * k).expect("`n` is at most what is left");
+            let out = out.split_off_mut(..n * m).expect("the callers compare the lengths");
             #[cfg(target_arch = "x86_64")]
             // SAFETY: `kernel` is supported, by the assertion above or by `best`.
             unsafe {

@@ -63,12 +63,22 @@ fn every_combination_of_edge_values() {
     check(&(0..n.pow(4)).map(state).collect::<Vec<_>>());
 }
 
+fn sponge<const K: usize>(input: &[Bytes; K]) -> Bytes {
+    let mut state = [0, 0, 0, (K as u128) << 64].map(Fr::from);
+    for group in input.chunks(3) {
+        state.iter_mut().zip(group).for_each(|(word, x)| *word += Fr::from_be_bytes_mod_order(x));
+        state = taceo_poseidon2::bn254::t4::permutation(&state);
+    }
+    bytes(state[0])
+}
+
 fn check_hashes<const K: usize>() {
-    let mut next = random();
-    let sponge = |input: &[Bytes; K]| {
-        let mut state = [[0; 32], [0; 32], [0; 32], bytes(Fr::from((K as u128) << 64))];
-        state[..K].copy_from_slice(input);
-        reference(&state)[0]
+    let mut random = random();
+    // A quarter of the inputs are edge values, so that absorbing meets every kind of carry.
+    let edges = [[0; 32], bytes(-Fr::ONE), modulus(), [0xff; 32]];
+    let mut next = || {
+        let x = random();
+        edges.get(x[31] as usize % 16).copied().unwrap_or(x)
     };
     for len in 0..=50 {
         let inputs: Vec<[Bytes; K]> = (0..len).map(|_| std::array::from_fn(|_| next())).collect();
@@ -83,10 +93,18 @@ fn check_hashes<const K: usize>() {
 }
 
 #[test]
-fn hashes_at_every_batch_length() {
+fn hashes_of_one_permutation_at_every_batch_length() {
     check_hashes::<1>();
     check_hashes::<2>();
     check_hashes::<3>();
+}
+
+#[test]
+fn hashes_of_several_permutations_at_every_batch_length() {
+    check_hashes::<4>();
+    check_hashes::<5>();
+    check_hashes::<6>();
+    check_hashes::<23>();
 }
 
 #[test]

@@ -1,0 +1,59 @@
+//! A malformed field or genesis is refused with a message that says what is wrong.
+
+use forkwood_trees::{Code, Field, Genesis};
+
+const MODULUS: &str = "0x30644e72e131a029b85045b68181585d2833e84879b9709143e1f593f0000001";
+
+#[test]
+fn a_field_is_1_to_64_hex_digits_below_the_modulus() {
+    let largest = format!("{}0", &MODULUS[..65]);
+    assert_eq!(largest.parse::<Field>().unwrap().to_string(), largest);
+    assert_eq!("0xAbC".parse(), Ok(Field::from(0xabc)));
+    let (too_long, all_ones) = (format!("0x{}", "0".repeat(65)), format!("0x{}", "f".repeat(64)));
+    for text in ["", "0x", "12", "0X1", "0x-1", "0xg", "0xé", " 0x1", MODULUS, &too_long, &all_ones]
+    {
+        assert_eq!(text.parse::<Field>().unwrap_err().code, Code::InvalidArgument, "{text}");
+    }
+}
+
+#[test]
+fn a_genesis_survives_being_written_out() {
+    for name in Genesis::PROFILES {
+        let mut genesis = Genesis::profile(name).unwrap();
+        genesis.trees[1].leaf_separator = Some(u64::from(u32::MAX));
+        genesis.trees[1].node_separator = Some(u64::MAX);
+        assert_eq!(Genesis::from_toml(&genesis.to_toml()), Ok(genesis));
+    }
+}
+
+#[test]
+fn a_bad_genesis_is_refused_for_its_own_reason() {
+    let tree = |kind: &str, rest: &str| format!("[[trees]]\nname = 't'\nkind = '{kind}'\n{rest}\n");
+    let list = |rest: &str| tree("append_only", &format!("height = 4\n{rest}"));
+    let set = |rest: &str| tree("indexed_set", &format!("height = 4\n{rest}"));
+    let cases = [
+        ("trees = []".into(), "1 to 16 trees"),
+        (list("").repeat(17), "1 to 16 trees"),
+        (list("").repeat(2), "two trees are named"),
+        (tree("sparse", "height = 4"), "unknown variant"),
+        (tree("append_only", ""), "missing field"),
+        (tree("append_only", "height = 2"), "height must be"),
+        (tree("append_only", "height = 64"), "height must be"),
+        (tree("append_only", "height = 40\nprefill = 2000000"), "prefill must be at most"),
+        (list("hieght = 5"), "unknown field"),
+        (list("prefill = 17"), "prefill must be at most"),
+        (list("leaves = [{ key = '0x1' }]"), "at least the number of leaves"),
+        (list("leaf_separator = 1"), "no leaf_separator"),
+        (list(&format!("prefill = 1\nleaves = [{{ key = '{MODULUS}' }}]")), "outside the field"),
+        (set("prefill = 1"), "at least 2"),
+        (set("prefill = 2\nleaves = [{ key = '0x1' }, { key = '0x2' }]"), "start at 0"),
+        (set("prefill = 3\nleaves = [{ key = '0x1' }]"), "ascend"),
+        (set("prefill = 2\nleaves = [{ key = '0x5', value = '0x1' }]"), "only an indexed_map"),
+    ];
+    for (trees, reason) in cases {
+        let error = Genesis::from_toml(&format!("name = 'test'\n{trees}")).unwrap_err();
+        assert_eq!(error.code, Code::InvalidArgument);
+        assert!(error.message.contains(reason), "{trees}: {error}");
+    }
+    assert!(Genesis::profile("mainnet").unwrap_err().message.contains("ledgerline"));
+}
