@@ -1,8 +1,13 @@
 //! The `forkwood` command: a server, its operator's tools and a script runner in one binary.
 
+mod arguments;
 mod commands;
 mod logging;
+mod output;
 pub mod progress;
+mod script;
+mod signals;
+mod target;
 
 use clap::Parser;
 use std::process::ExitCode;

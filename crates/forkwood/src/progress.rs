@@ -1,11 +1,17 @@
 //! Progress bars for long work. They draw on standard error, and only if it is a terminal.
 
+use forkwood_trees::Genesis;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use std::time::Duration;
 
 /// A bar that counts to `total` and clears itself when dropped.
 pub fn bar(label: &str, total: u64) -> ProgressBar {
     styled(ProgressBar::new(total), label, "{msg} {wide_bar} {human_pos}/{human_len}, {eta} left")
+}
+
+pub fn seeding(genesis: &Genesis) -> ProgressBar {
+    let prefilled: u64 = genesis.trees.iter().map(|tree| tree.prefill).sum();
+    bar("Seeding leaves", prefilled + genesis.seed.map_or(0, |seed| seed.leaves))
 }
 
 /// For work of unknown length.

@@ -2,6 +2,7 @@
 
 mod config;
 pub mod credentials;
+pub mod layout;
 
 pub use config::{Limits, ServerConfig};
 pub use forkwood_replica::{Member, Role, ServerId};

@@ -92,7 +92,6 @@ impl Chain {
                 Ok((Event::Committed { attempt: proposal.attempt, header: header.clone() }, header))
             }
             Command::Rewind { attempt, from, to } => {
-                self.header(from)?;
                 let target = self.header(to)?;
                 self.check_is_tip(from)?;
                 self.check_is_canonical(target)?;

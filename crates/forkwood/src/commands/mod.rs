@@ -1,9 +1,41 @@
-//! The subcommands, one file each.
+//! The subcommands, a file for each or for a few that belong together.
 
+mod block;
 mod completions;
+mod forks;
+mod init;
+mod leaf;
+mod proof;
+mod rewind;
+mod run;
+mod status;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Run a script of JSON requests on a cluster or an embedded store
+    Run(run::Args),
+    /// Show each server's role, lag, forks, pins and disk
+    Status(status::Args),
+    /// Show the newest block of the chain
+    Tip(block::TipArgs),
+    /// Show a block's header
+    Block(block::Args),
+    /// Read a leaf, by index or by key
+    Leaf(leaf::Args),
+    /// Get or check a proof of membership or non-membership
+    #[command(subcommand)]
+    Proof(proof::Command),
+    /// List the live forks, and who pins which block
+    Forks(forks::Args),
+    /// Move the tip back to an earlier block
+    Rewind(rewind::Args),
+    /// Forbid rewinds to below a block
+    Finalize(rewind::FinalizeArgs),
+    /// Write the configs, genesis and certificates for a list of hosts
+    Init(init::Args),
+    /// Issue credentials to a client or to a new server
+    #[command(subcommand)]
+    Issue(init::Issue),
     /// Print a shell's completion script
     Completions(completions::Args),
 }
@@ -11,6 +43,17 @@ pub enum Command {
 impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Run(args) => args.run().await,
+            Self::Status(args) => args.run().await,
+            Self::Tip(args) => args.run().await,
+            Self::Block(args) => args.run().await,
+            Self::Leaf(args) => args.run().await,
+            Self::Proof(command) => command.run().await,
+            Self::Forks(args) => args.run().await,
+            Self::Rewind(args) => args.run().await,
+            Self::Finalize(args) => args.run().await,
+            Self::Init(args) => args.run(),
+            Self::Issue(command) => command.run(),
             Self::Completions(args) => args.run(),
         }
     }

@@ -1,0 +1,101 @@
+//! Options that several subcommands share.
+
+use anyhow::{Context, Result, bail, ensure};
+use forkwood_client::{Client, ClientConfig, read_toml};
+use forkwood_store::MAX_HISTORY_BLOCKS;
+use forkwood_trees::{Genesis, Seed};
+use std::path::{Path, PathBuf};
+
+#[derive(clap::Args)]
+pub struct ClusterArg {
+    /// The client config that names the cluster and holds your credentials
+    #[arg(long, env = "FORKWOOD_CLUSTER", value_name = "CLIENT.TOML")]
+    cluster: PathBuf,
+}
+
+impl ClusterArg {
+    pub async fn connect(&self) -> Result<Client> {
+        connect(&self.cluster).await
+    }
+}
+
+pub async fn connect(config: &Path) -> Result<Client> {
+    let client = Client::connect(&ClientConfig::load(config)?).await;
+    client.with_context(|| format!("cannot reach the cluster of {}", config.display()))
+}
+
+#[derive(clap::Args)]
+pub struct GenesisArgs {
+    /// Built-in trees [default for a new state: ledgerline]
+    #[arg(long, value_parser = Genesis::PROFILES)]
+    profile: Option<String>,
+    /// A file that describes your own trees
+    #[arg(long, value_name = "GENESIS.TOML", conflicts_with = "profile")]
+    genesis: Option<PathBuf>,
+}
+
+impl GenesisArgs {
+    pub fn or_default(&self) -> Result<Genesis> {
+        Ok(self.given()?.unwrap_or_default())
+    }
+
+    /// With `leaves` generated leaves, if there are any.
+    pub fn seeded(&self, leaves: Option<u64>) -> Result<Genesis> {
+        let mut genesis = self.or_default()?;
+        if let Some(leaves) = leaves {
+            genesis.seed = (leaves > 0).then_some(Seed { seed: 1, leaves });
+        }
+        Ok(genesis)
+    }
+
+    /// An existing state keeps its trees, so asking for others would give unexpected roots.
+    pub fn check(&self, existing: &Genesis) -> Result<()> {
+        if let Some(given) = self.given()? {
+            let (has, asked) = (&existing.name, &given.name);
+            let same = given.trees == existing.trees;
+            ensure!(same, "this state has the trees of {has:?}, not those asked for ({asked:?})");
+        }
+        Ok(())
+    }
+
+    fn given(&self) -> Result<Option<Genesis>> {
+        match &self.genesis {
+            Some(file) => read_genesis(file).map(Some),
+            None => Ok(self.profile.as_deref().map(Genesis::profile).transpose()?),
+        }
+    }
+}
+
+pub fn read_genesis(file: &Path) -> Result<Genesis> {
+    let genesis: Genesis = read_toml(file)?;
+    genesis.validate().with_context(|| file.display().to_string())?;
+    Ok(genesis)
+}
+
+pub fn history_blocks() -> clap::builder::RangedU64ValueParser {
+    clap::value_parser!(u64).range(1..=MAX_HISTORY_BLOCKS)
+}
+
+#[derive(clap::Args)]
+pub struct Confirmation {
+    /// Do not ask first
+    #[arg(long)]
+    yes: bool,
+}
+
+impl Confirmation {
+    /// Shows `consequence`, and succeeds only if the user then types `word` or gave `--yes`.
+    pub fn ask(&self, consequence: &str, word: &str) -> Result<()> {
+        eprintln!("{consequence}");
+        if self.yes {
+            return Ok(());
+        }
+        eprint!("Type {word:?} to go on: ");
+        let mut typed = String::new();
+        std::io::stdin().read_line(&mut typed)?;
+        if typed.trim() != word {
+            bail!("not confirmed, so nothing has changed (--yes confirms in a script)");
+        }
+        Ok(())
+    }
+}

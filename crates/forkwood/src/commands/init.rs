@@ -1,0 +1,153 @@
+//! `forkwood init` and `forkwood issue`: configs and certificates for real hosts.
+
+use crate::arguments::GenesisArgs;
+use crate::output;
+use anyhow::{Context, Result, ensure};
+use forkwood_server::credentials::{Access, DEFAULT_DAYS};
+use forkwood_server::{Member, Role, ServerConfig, layout::Layout};
+use std::collections::HashSet;
+use std::net::IpAddr;
+use std::path::PathBuf;
+
+const DEFAULT_PORT: u16 = 7400;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where to write. Keep it safe: it holds the key that issues all certificates
+    #[arg(long)]
+    dir: PathBuf,
+    /// Three or five of HOST or HOST:PORT, as peers and clients reach them [default port: 7400]
+    #[arg(long, required = true, num_args = 1.., value_delimiter = ',', value_name = "HOST")]
+    voters: Vec<Address>,
+    /// Servers that take forks without voting
+    #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "HOST")]
+    followers: Vec<Address>,
+    #[command(flatten)]
+    genesis: GenesisArgs,
+    /// Seed block 0 with this many generated leaves, for load tests
+    #[arg(long, value_name = "N")]
+    leaves: Option<u64>,
+    /// Where each server keeps its state; a relative path starts at its config
+    #[arg(long, value_name = "DIR", default_value = "data")]
+    data_dir: PathBuf,
+}
+
+#[derive(clap::Subcommand)]
+pub enum Issue {
+    /// Write a client config with a certificate of its own
+    Client {
+        /// Its identity, which owns its forks and has its own share of each server
+        name: String,
+        /// reader (reads and forks), committer (also commits) or admin (everything)
+        #[arg(long, value_parser = client_role)]
+        role: Access,
+        /// The directory that `init` or `cluster up` wrote
+        #[arg(long)]
+        dir: PathBuf,
+        /// Where to write [default: DIR/clients/NAME]
+        #[arg(long, value_name = "DIR")]
+        out: Option<PathBuf>,
+        /// How long the certificate lasts
+        #[arg(long, default_value_t = DEFAULT_DAYS)]
+        days: u32,
+    },
+    /// Write the config and certificate of a server that is to join the cluster
+    Server {
+        /// HOST or HOST:PORT, as peers and clients reach it
+        address: Address,
+        /// Make it a voter, not a follower
+        #[arg(long)]
+        voter: bool,
+        /// The directory that `init` wrote
+        #[arg(long)]
+        dir: PathBuf,
+    },
+}
+
+/// `host:port`, checked.
+#[derive(Clone)]
+pub struct Address(pub String);
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        let voters = self.voters.into_iter().map(|address| (address, Role::Voter));
+        let all = voters.chain(self.followers.into_iter().map(|address| (address, Role::Follower)));
+        let member = |(id, (Address(address), role))| Member { id, address, role };
+        let members: Vec<_> = (1..).zip(all).map(member).collect();
+        let mut seen = HashSet::new();
+        for Member { address, .. } in &members {
+            ensure!(seen.insert(address), "{address} is given twice");
+        }
+        let layout = Layout::new(&self.dir)?;
+        layout.write_servers(&members, &self.genesis.seeded(self.leaves)?, |config| {
+            config.data_dir = self.data_dir.clone();
+            listen_where_reachable(config)
+        })?;
+        let client = layout.write_admin()?;
+        let rows = members.into_iter().map(|Member { id, address, role }| {
+            vec![address, role.to_string(), layout.server_dir(id).display().to_string()]
+        });
+        output::table(&["HOST", "ROLE", "COPY THIS DIRECTORY THERE"], rows)?;
+        output::line(format_args!(
+            "\nOn each host, in its directory:\n  \
+             forkwood found --config server.toml    # once\n  \
+             forkwood serve --config server.toml\n\
+             Then, here:\n  forkwood status --cluster {}",
+            client.display()
+        ))
+    }
+}
+
+impl Issue {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Client { name, role, dir, out, days } => {
+                let out = out.unwrap_or_else(|| dir.join("clients").join(&name));
+                let config = Layout::new(&dir)?.write_client(&out, &name, role, days)?;
+                let config = config.display();
+                output::line(format_args!("Wrote {config}. Give {name} its whole directory."))
+            }
+            Self::Server { address: Address(address), voter, dir } => {
+                let role = if voter { Role::Voter } else { Role::Follower };
+                let layout = Layout::new(&dir)?;
+                let Member { id, address, .. } =
+                    layout.add_server(address, role, listen_where_reachable)?;
+                output::line(format_args!(
+                    "Copy {} to {address}, and run there: forkwood serve --config server.toml",
+                    layout.server_dir(id).display()
+                ))?;
+                if voter {
+                    output::line(format_args!("Then: forkwood admin add-voter {id} {address}"))?;
+                }
+                Ok(())
+            }
+        }
+    }
+}
+
+/// On its own host a name often resolves to loopback, or to nothing that the host can bind.
+fn listen_where_reachable(config: &mut ServerConfig) -> Result<()> {
+    let (host, port) = config.member()?.address.rsplit_once(':').expect("an `Address` has a port");
+    if host != "localhost" && host.trim_matches(['[', ']']).parse::<IpAddr>().is_err() {
+        config.listen = Some(format!("0.0.0.0:{port}"));
+    }
+    Ok(())
+}
+
+fn client_role(name: &str) -> Result<Access> {
+    let role = name.parse().ok().filter(|role| *role != Access::Peer);
+    role.context("must be reader, committer or admin")
+}
+
+impl std::str::FromStr for Address {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let form = "must be HOST or HOST:PORT, with an IPv6 address in brackets";
+        let parsed: http::uri::Authority = text.trim().parse().ok().context(form)?;
+        let (host, port) = (parsed.host(), parsed.port_u16().unwrap_or(DEFAULT_PORT));
+        let address = format!("{host}:{port}");
+        ensure!(!host.is_empty() && port > 0 && [host, &address].contains(&text.trim()), form);
+        Ok(Self(address))
+    }
+}

@@ -1,0 +1,61 @@
+//! `forkwood run`.
+
+use crate::arguments::{GenesisArgs, connect, history_blocks};
+use crate::{script, target::Target};
+use anyhow::{Context, Result, ensure};
+use forkwood_store::{DEFAULT_HISTORY_BLOCKS, Options, Store};
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Run on the cluster that this client config names
+    #[arg(long, value_name = "CLIENT.TOML", conflicts_with_all = ["data", "history_blocks"])]
+    cluster: Option<PathBuf>,
+    /// Run on the store in this directory, and create it if there is none [default: a temporary one]
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    #[command(flatten)]
+    genesis: GenesisArgs,
+    /// How many blocks a new store keeps readable [default: 256]
+    #[arg(long, value_name = "N", value_parser = history_blocks())]
+    history_blocks: Option<u64>,
+    /// The script: one JSON request a line [default: standard input]
+    file: Option<PathBuf>,
+}
+
+impl Args {
+    pub async fn run(self) -> Result<()> {
+        let (name, source): (_, Box<dyn Read + Send>) = match &self.file {
+            Some(path) if path != "-" => {
+                let name = path.display().to_string();
+                let file = std::fs::File::open(path).with_context(|| format!("cannot read {name}"));
+                (name, Box::new(file?))
+            }
+            _ => ("stdin".to_owned(), Box::new(std::io::stdin())),
+        };
+        let mut temporary = None;
+        let target = match (&self.cluster, &self.data) {
+            (Some(config), _) => Target::Cluster(connect(config).await?),
+            (_, Some(dir)) => self.open(dir)?,
+            _ => {
+                self.open(temporary.insert(tempfile::TempDir::with_prefix("forkwood-")?).path())?
+            }
+        };
+        self.genesis.check(target.genesis())?;
+        crate::signals::until_stopped(script::run(target, &name, source)).await
+    }
+
+    fn open(&self, dir: &Path) -> Result<Target> {
+        let options = Options::default();
+        if !Store::exists(dir) {
+            let history_blocks = self.history_blocks.unwrap_or(DEFAULT_HISTORY_BLOCKS);
+            Store::create(dir, &self.genesis.or_default()?, history_blocks, &options, &|_| ())?;
+        }
+        let store = Store::open(dir, options)?;
+        let kept = store.chain().history_blocks;
+        let as_asked = self.history_blocks.is_none_or(|asked| asked == kept);
+        ensure!(as_asked, "{} was created with --history-blocks {kept}", dir.display());
+        Ok(Target::Embedded { store, replicated: dir.join("raft").exists() })
+    }
+}

@@ -1,0 +1,205 @@
+//! Reads one line of a script.
+
+use forkwood_trees::{
+    BlockNumber, Code, Error, Field, Genesis, Item, LeafIndex, Op, Read, Result, TreeId, TreeKind,
+    WitnessKind, Write,
+};
+use serde::{Deserialize, Deserializer, de};
+use serde_json::value::RawValue;
+use std::fmt::{self, Display};
+
+/// The largest integer that every JSON library holds exactly.
+const MAX_INTEGER: u64 = (1 << 53) - 1;
+
+pub enum Request {
+    OnFork { fork: String, op: Op },
+    OnBlock { block: BlockNumber, read: Read },
+    Close { fork: String },
+    Control(Control),
+}
+
+/// The requests that change the chain, or whose answers depend on it.
+pub enum Control {
+    Fork { name: String, block: Option<BlockNumber> },
+    Commit { fork: String },
+    Tip,
+    Rewind { from: BlockNumber, to: BlockNumber },
+    Finalize { block: BlockNumber },
+}
+
+impl Request {
+    pub fn parse(line: &[u8], genesis: &Genesis) -> Result<Self> {
+        let fields: Object = serde_json::from_slice(line).map_err(|error| {
+            let (column, fault) = (error.column(), without_position(&error));
+            Code::InvalidArgument.because(format!("not a JSON object: column {column}: {fault}"))
+        })?;
+        let name: String = fields.get("op")?;
+        if name == "close" {
+            return Ok(Self::Close { fork: fields.get("fork")? });
+        }
+        if let Some(control) = fields.control(&name)? {
+            return Ok(Self::Control(control));
+        }
+        if let Some(op) = fields.change(&name, genesis)? {
+            return Ok(Self::OnFork { fork: fields.get("fork")?, op });
+        }
+        let read = fields.read(&name, genesis)?;
+        match (fields.optional("fork")?, fields.optional_block()?) {
+            (Some(_), _) if name == "leaf_block" => {
+                Err(invalid("fork", "leaf_block takes a block"))
+            }
+            (Some(fork), None) => Ok(Self::OnFork { fork, op: read.into() }),
+            (None, Some(block)) => Ok(Self::OnBlock { block, read }),
+            _ => Err(invalid("fork", "give exactly one of \"fork\" and \"block\"")),
+        }
+    }
+}
+
+/// An object whose values are decoded only when an op asks for them, so that keys which mean
+/// nothing to it are ignored whatever they hold.
+struct Object<'a>(Vec<(String, &'a RawValue)>);
+
+impl<'a> Object<'a> {
+    fn control(&self, op: &str) -> Result<Option<Control>> {
+        Ok(Some(match op {
+            "fork" => {
+                let name: String = self.get("name")?;
+                if name.is_empty() {
+                    return Err(invalid("name", "must not be empty"));
+                }
+                Control::Fork { name, block: self.optional_block()? }
+            }
+            "commit" => Control::Commit { fork: self.get("fork")? },
+            "tip" => Control::Tip,
+            "rewind" => Control::Rewind { from: self.block("from")?, to: self.block("to")? },
+            "finalize" => Control::Finalize { block: self.block("block")? },
+            _ => return Ok(None),
+        }))
+    }
+
+    fn change(&self, op: &str, genesis: &Genesis) -> Result<Option<Op>> {
+        Ok(Some(match op {
+            "write" => {
+                let (leaves, mut write) = (self.get::<Object>("leaves")?, Write::default());
+                for (name, _) in &leaves.0 {
+                    let tree =
+                        genesis.tree_named(name).map_err(|e| invalid("leaves", e.message))?;
+                    write.trees.push((tree, leaves.items(name, genesis.tree(tree)?.kind)?));
+                }
+                write.into()
+            }
+            "insert" => {
+                let tree = self.tree(genesis)?;
+                let items = self.items("leaves", genesis.tree(tree)?.kind)?;
+                let witness = match self.get::<String>("witness")?.as_str() {
+                    "sequential" => WitnessKind::Sequential,
+                    "batch" => WitnessKind::Batch { subtree_height: self.get("subtree_height")? },
+                    _ => return Err(invalid("witness", "must be \"sequential\" or \"batch\"")),
+                };
+                Op::Insert { tree, items, witness }
+            }
+            "checkpoint" => Op::Checkpoint,
+            "revert" => Op::Revert,
+            "keep" => Op::Keep,
+            _ => return Ok(None),
+        }))
+    }
+
+    fn read(&self, op: &str, genesis: &Genesis) -> Result<Read> {
+        let tree = || self.tree(genesis);
+        let index = |Integer(index)| LeafIndex(index);
+        Ok(match op {
+            "roots" => Read::Roots,
+            "leaf" => Read::Leaf { tree: tree()?, index: index(self.get("index")?) },
+            "path" => Read::Path { tree: tree()?, index: index(self.get("index")?) },
+            "low_leaf" => Read::LowLeaf { tree: tree()?, key: self.get("key")? },
+            "find" => Read::Find {
+                tree: tree()?,
+                values: self.get("values")?,
+                from: self.optional("from")?.map_or(LeafIndex(0), index),
+            },
+            "leaf_block" => Read::LeafBlock {
+                tree: tree()?,
+                indices: self.get::<Vec<_>>("indices")?.into_iter().map(index).collect(),
+            },
+            _ => return Err(invalid("op", format!("there is no op {op:?}"))),
+        })
+    }
+
+    fn items(&self, key: &str, kind: TreeKind) -> Result<Vec<Item>> {
+        Ok(if kind == TreeKind::IndexedMap {
+            let pairs: Vec<(Field, Field)> = self.get(key)?;
+            pairs.into_iter().map(|(key, value)| Item { key, value }).collect()
+        } else {
+            self.get::<Vec<Field>>(key)?.into_iter().map(Item::from).collect()
+        })
+    }
+
+    fn tree(&self, genesis: &Genesis) -> Result<TreeId> {
+        genesis.tree_named(&self.get::<String>("tree")?).map_err(|e| invalid("tree", e.message))
+    }
+
+    fn block(&self, key: &str) -> Result<BlockNumber> {
+        self.get(key).map(|Integer(number)| BlockNumber(number))
+    }
+
+    fn optional_block(&self) -> Result<Option<BlockNumber>> {
+        Ok(self.optional("block")?.map(|Integer(number)| BlockNumber(number)))
+    }
+
+    fn get<T: Deserialize<'a>>(&self, key: &str) -> Result<T> {
+        self.optional(key)?.ok_or_else(|| invalid(key, "is missing"))
+    }
+
+    fn optional<T: Deserialize<'a>>(&self, key: &str) -> Result<Option<T>> {
+        let mut values = self.0.iter().filter(|(name, _)| name == key);
+        match (values.next(), values.next()) {
+            (None, _) => Ok(None),
+            (Some((_, value)), None) => serde_json::from_str(value.get())
+                .map(Some)
+                .map_err(|error| invalid(key, without_position(&error))),
+            // JSON libraries disagree on which would count, and a write would lose the other.
+            _ => Err(invalid(key, "is given twice")),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Object<'de> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct Entries;
+
+        impl<'de> de::Visitor<'de> for Entries {
+            type Value = Object<'de>;
+
+            fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                f.write_str("an object")
+            }
+
+            fn visit_map<M: de::MapAccess<'de>>(self, mut map: M) -> Result<Object<'de>, M::Error> {
+                let entries = std::iter::from_fn(|| map.next_entry().transpose());
+                entries.collect::<Result<_, _>>().map(Object)
+            }
+        }
+
+        deserializer.deserialize_map(Entries)
+    }
+}
+
+struct Integer(u64);
+
+impl<'de> Deserialize<'de> for Integer {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let number = u64::deserialize(deserializer).ok().filter(|number| *number <= MAX_INTEGER);
+        number.map(Self).ok_or_else(|| de::Error::custom("must be an integer from 0 to 2^53 - 1"))
+    }
+}
+
+fn invalid(key: &str, fault: impl Display) -> Error {
+    Code::InvalidArgument.because(format!("{key:?}: {fault}"))
+}
+
+/// The position counts from the start of a value, so it would mislead.
+fn without_position(error: &serde_json::Error) -> String {
+    let text = error.to_string();
+    text.rsplit_once(" at line ").map_or(&*text, |(fault, _)| fault).to_owned()
+}

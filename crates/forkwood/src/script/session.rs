@@ -1,0 +1,149 @@
+//! The rules that make pipelined lines look sequential.
+//!
+//! Ops on a fork, and closing it, need no waiting: it keeps their order. Reads of a
+//! block run together, and end before the chain moves, which could create or prune that block.
+//! Everything else ends before the next line starts.
+
+use super::Pending;
+use super::forks::Forks;
+use super::input::Line;
+use super::reply::{Reply, tree_shown};
+use super::request::{Control, Request};
+use crate::target::Target;
+use forkwood_trees::{Answer, BlockNumber, Error, Genesis, Op, Read, Result, TreeId};
+use futures::future::{FutureExt, ready};
+use std::iter::Peekable;
+use std::sync::Arc;
+use tokio::sync::Semaphore;
+
+const BLOCK_READS_AT_ONCE: u32 = 32;
+
+type Lines = Peekable<std::vec::IntoIter<Line>>;
+
+pub struct Session {
+    target: Target,
+    genesis: Arc<Genesis>,
+    script: Arc<str>,
+    forks: Forks,
+    block_reads: Arc<Semaphore>,
+}
+
+impl Session {
+    pub fn new(target: Target, script: &str) -> Self {
+        Self {
+            genesis: Arc::new(target.genesis().clone()),
+            target,
+            script: script.into(),
+            forks: Forks::new(),
+            block_reads: Arc::new(Semaphore::new(BLOCK_READS_AT_ONCE as usize)),
+        }
+    }
+
+    /// Submits the next line, with those after it that use the same view.
+    pub async fn submit_next(&self, lines: &mut Lines) -> Option<Pending> {
+        let Line { number, request } = lines.next()?;
+        let reply = match request {
+            Ok(Request::OnFork { fork, op }) => {
+                let mut ops = vec![(number, op)];
+                ops.extend(std::iter::from_fn(|| next_on_fork(lines, &fork)));
+                return Some(self.run_on_fork(&fork, ops).await);
+            }
+            Ok(Request::OnBlock { block, read }) => {
+                let mut reads = vec![(number, read)];
+                reads.extend(std::iter::from_fn(|| next_on_block(lines, block)));
+                return Some(self.read_block(block, reads).await);
+            }
+            Ok(Request::Close { fork }) => match self.forks.close(&fork).await {
+                Ok(closed) => {
+                    let answers = closed.map(|closed| vec![closed.map(|()| Answer::Written)]);
+                    return Some(self.replies(vec![(number, None)], answers));
+                }
+                Err(error) => Err(error),
+            },
+            Ok(Request::Control(control)) => self.control(control).await,
+            Err(error) => Err(error),
+        };
+        let reply = reply.unwrap_or_else(|error| refused(error, &self.script, number));
+        Some(ready(vec![reply]).boxed())
+    }
+
+    pub async fn close(self) {
+        self.forks.close_all().await;
+    }
+
+    async fn run_on_fork(&self, name: &str, ops: Vec<(u64, Op)>) -> Pending {
+        let lines: Vec<_> = ops.iter().map(|(line, op)| (*line, tree_shown(op))).collect();
+        let answers = match self.forks.get(name) {
+            Ok(fork) => fork.submit(ops.into_iter().map(|(_, op)| op).collect()).await,
+            Err(error) => ready(vec![Err(error); ops.len()]).boxed(),
+        };
+        self.replies(lines, answers)
+    }
+
+    async fn read_block(&self, block: BlockNumber, reads: Vec<(u64, Read)>) -> Pending {
+        let shown = |read: &Read| tree_shown(&read.clone().into());
+        let lines = reads.iter().map(|(line, read)| (*line, shown(read))).collect();
+        let (target, turn) = (self.target.clone(), self.block_reads.clone().acquire_owned().await);
+        let reading = tokio::spawn(async move {
+            let _turn = turn;
+            target.read(block, reads.into_iter().map(|(_, read)| read).collect()).await
+        });
+        self.replies(lines, reading.map(|answers| answers.expect("the task is never aborted")))
+    }
+
+    fn replies(
+        &self,
+        lines: Vec<(u64, Option<TreeId>)>,
+        answers: impl Future<Output = Vec<Result<Answer>>> + Send + 'static,
+    ) -> Pending {
+        let (genesis, script) = (self.genesis.clone(), self.script.clone());
+        let reply = move |((line, tree), answer)| match answer {
+            Ok(answer) => Reply::new(answer, tree, &genesis),
+            Err(error) => refused(error, &script, line),
+        };
+        answers.map(|answers| lines.into_iter().zip(answers).map(reply).collect()).boxed()
+    }
+
+    async fn control(&self, control: Control) -> Result<Reply> {
+        use Control::{Commit, Finalize, Fork, Rewind, Tip};
+        if matches!(control, Commit { .. } | Rewind { .. } | Finalize { .. }) {
+            self.target.check_chain_may_change()?;
+            drop(self.block_reads.acquire_many(BLOCK_READS_AT_ONCE).await);
+        }
+        match control {
+            Fork { name, block } => {
+                self.forks.check_free(&name).await?;
+                let fork = self.target.fork(block).await?;
+                let base = fork.base();
+                self.forks.insert(name, fork);
+                Ok(Reply::Forked { base })
+            }
+            Commit { fork } => {
+                let block = self.forks.get(&fork)?.commit().await?;
+                self.forks.forget(&fork);
+                Ok(Reply::tip(&block))
+            }
+            Tip => Ok(Reply::tip(&self.target.tip().await?)),
+            Rewind { from, to } => Ok(Reply::tip(&self.target.rewind(from, to).await?)),
+            Finalize { block } => self.target.finalize(block).await.map(|()| Reply::Done {}),
+        }
+    }
+}
+
+fn next_on_fork(lines: &mut Lines, name: &str) -> Option<(u64, Op)> {
+    let line = lines
+        .next_if(|l| matches!(&l.request, Ok(Request::OnFork { fork, .. }) if fork == name))?;
+    let Ok(Request::OnFork { op, .. }) = line.request else { return None };
+    Some((line.number, op))
+}
+
+fn next_on_block(lines: &mut Lines, number: BlockNumber) -> Option<(u64, Read)> {
+    let line = lines
+        .next_if(|l| matches!(l.request, Ok(Request::OnBlock { block, .. }) if block == number))?;
+    let Ok(Request::OnBlock { read, .. }) = line.request else { return None };
+    Some((line.number, read))
+}
+
+fn refused(error: Error, script: &str, line: u64) -> Reply {
+    Reply::refused(error, format_args!("{script}:{line}"))
+}

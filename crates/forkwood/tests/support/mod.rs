@@ -1,0 +1,124 @@
+//! Runs the built `forkwood` binary as a user would.
+
+// Each test file uses its own part of this.
+#![allow(dead_code)]
+
+use serde_json::Value;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output, Stdio};
+use tempfile::TempDir;
+
+pub const FORKWOOD: &str = env!("CARGO_BIN_EXE_forkwood");
+
+/// A scratch directory in which commands run. Dropping it stops the clusters that they started.
+pub struct Shell {
+    dir: TempDir,
+}
+
+impl Shell {
+    pub fn new() -> Self {
+        Self { dir: tempfile::tempdir().unwrap() }
+    }
+
+    /// With a cluster in `c/`.
+    pub fn with_cluster(options: &str) -> Self {
+        let shell = Self::new();
+        shell.ok(&format!("cluster up --dir c {options}"));
+        shell
+    }
+
+    pub fn path(&self, relative: impl AsRef<Path>) -> PathBuf {
+        self.dir.path().join(relative)
+    }
+
+    pub fn write(&self, file: &str, content: impl AsRef<[u8]>) {
+        std::fs::write(self.path(file), content).unwrap();
+    }
+
+    pub fn read(&self, file: &str) -> String {
+        std::fs::read_to_string(self.path(file)).unwrap()
+    }
+
+    pub fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(FORKWOOD);
+        command.args(line.split_whitespace()).current_dir(&self.dir).env_remove("FORKWOOD_CLUSTER");
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        command
+    }
+
+    pub fn output(&self, line: &str, input: &[u8]) -> Output {
+        let mut child = self.command(line).spawn().unwrap();
+        let mut stdin = child.stdin.take().unwrap();
+        std::thread::scope(|scope| {
+            // A command that fails early closes its input, and its output then says why.
+            scope.spawn(move || stdin.write_all(input));
+            child.wait_with_output().unwrap()
+        })
+    }
+
+    #[track_caller]
+    pub fn ok(&self, line: &str) -> String {
+        self.ok_with(line, b"")
+    }
+
+    #[track_caller]
+    pub fn ok_with(&self, line: &str, input: &[u8]) -> String {
+        let Output { status, stdout, stderr } = self.output(line, input);
+        assert!(status.success(), "`{line}`: {status}: {}", String::from_utf8_lossy(&stderr));
+        String::from_utf8(stdout).unwrap()
+    }
+
+    #[track_caller]
+    pub fn json(&self, line: &str) -> Value {
+        serde_json::from_str(&self.ok(line)).unwrap()
+    }
+
+    /// Asserts that the command fails without crashing, and that its error has all of `words`.
+    #[track_caller]
+    pub fn fails(&self, line: &str, words: &[&str]) {
+        let Output { status, stderr, .. } = self.output(line, b"");
+        let error = String::from_utf8_lossy(&stderr);
+        assert!(matches!(status.code(), Some(1 | 2)), "`{line}`: {status}: {error}");
+        assert!(words.iter().all(|word| error.contains(word)), "`{line}` lacks {words:?}: {error}");
+    }
+
+    /// The answers of `forkwood run OPTIONS`.
+    #[track_caller]
+    pub fn script(&self, options: &str, lines: &[Value]) -> Vec<Value> {
+        let script: String = lines.iter().map(|line| format!("{line}\n")).collect();
+        let answers = self.ok_with(&format!("run {options}"), script.as_bytes());
+        let answers: Vec<_> = answers.lines().map(|l| serde_json::from_str(l).unwrap()).collect();
+        assert_eq!(answers.len(), lines.len(), "one answer a line");
+        answers
+    }
+
+    /// Commits one block for each of `blocks`, with leaves that depend on that number.
+    #[track_caller]
+    pub fn commit_blocks(&self, options: &str, blocks: std::ops::RangeInclusive<u64>) {
+        let lines = blocks.flat_map(|n| {
+            let keys: Vec<_> = (0..20).map(|i| format!("{:#x}", 0x1000 * (i + 1) + n)).collect();
+            let slots = [["0x77".to_owned(), format!("{n:#x}")], [keys[0].clone(), "0x1".into()]];
+            let leaves =
+                serde_json::json!({"notes": keys, "nullifiers": keys, "public_data": slots});
+            [
+                serde_json::json!({"op": "fork", "name": "f"}),
+                serde_json::json!({"op": "write", "fork": "f", "leaves": leaves}),
+                serde_json::json!({"op": "commit", "fork": "f"}),
+            ]
+        });
+        for answer in self.script(options, &lines.collect::<Vec<_>>()) {
+            assert!(answer.get("error").is_none(), "{answer}");
+        }
+    }
+}
+
+impl Drop for Shell {
+    fn drop(&mut self) {
+        for entry in std::fs::read_dir(&self.dir).unwrap().flatten() {
+            if entry.path().join("node-1").exists() {
+                self.output(&format!("cluster down --dir {}", entry.file_name().display()), b"");
+            }
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! The directory that holds a cluster's configs and certificates.
+//!
+//! ```text
+//! authority/     ca.pem and ca.key, which issue the rest and never go to a server
+//! node-K/        all that server K needs: server.toml, genesis.toml and its certificate
+//! client.toml    an admin's client config, with its certificate beside it
+//! ```
+
+use crate::credentials::{Access, Authority, DEFAULT_DAYS};
+use crate::{Member, Role, ServerConfig, ServerId};
+use anyhow::{Context, Result, ensure};
+use forkwood_client::{ClientConfig, read_toml};
+use forkwood_disk::Disk;
+use forkwood_trees::Genesis;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+pub const CLIENT_FILE: &str = "client.toml";
+pub const SERVER_FILE: &str = "server.toml";
+pub const GENESIS_FILE: &str = "genesis.toml";
+
+pub struct Layout {
+    dir: PathBuf,
+}
+
+impl Layout {
+    pub fn new(dir: &Path) -> Result<Self> {
+        Ok(Self { dir: std::path::absolute(dir)? })
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    pub fn server_dir(&self, id: ServerId) -> PathBuf {
+        self.dir.join(format!("node-{id}"))
+    }
+
+    /// In ascending order.
+    pub fn server_ids(&self) -> Result<Vec<ServerId>> {
+        let id = |path: PathBuf| path.file_name()?.to_str()?.strip_prefix("node-")?.parse().ok();
+        let entries = fs::read_dir(&self.dir).with_context(|| self.dir.display().to_string())?;
+        let mut ids: Vec<_> = entries.filter_map(|entry| id(entry.ok()?.path())).collect();
+        ids.sort();
+        ensure!(!ids.is_empty(), "{} holds no cluster", self.dir.display());
+        Ok(ids)
+    }
+
+    pub fn check_unused(&self) -> Result<()> {
+        for name in ["authority", "node-1", CLIENT_FILE] {
+            let path = self.dir.join(name);
+            ensure!(
+                !path.exists(),
+                "{} exists; delete it or use another directory",
+                path.display()
+            );
+        }
+        Ok(())
+    }
+
+    /// Writes a new cluster's authority and server directories. `adjust` sees each config first.
+    pub fn write_servers(
+        &self,
+        members: &[Member],
+        genesis: &Genesis,
+        mut adjust: impl FnMut(&mut ServerConfig) -> Result<()>,
+    ) -> Result<()> {
+        self.check_unused()?;
+        let cluster = format!("{}-{:016x}", genesis.name, rand::random::<u64>());
+        let authority = Authority::create(&self.dir.join("authority"), &cluster)?;
+        for own in members {
+            let known = members.iter().filter(|m| m.role == Role::Voter || m.id == own.id);
+            let mut config =
+                ServerConfig::new(cluster.clone(), own.id, "data".into(), known.cloned().collect());
+            adjust(&mut config)?;
+            self.write_server(&authority, config)?;
+            write(&self.server_dir(own.id).join(GENESIS_FILE), &genesis.to_toml())?;
+        }
+        Ok(())
+    }
+
+    /// Writes the directory of one more server, with the newest server's settings. It gets no
+    /// genesis, because it must copy the cluster's state and not found its own.
+    pub fn add_server(
+        &self,
+        address: String,
+        role: Role,
+        adjust: impl FnOnce(&mut ServerConfig) -> Result<()>,
+    ) -> Result<Member> {
+        let newest = self.server_ids()?.pop().expect("the list is never empty");
+        let mut config: ServerConfig = read_toml(&self.server_dir(newest).join(SERVER_FILE))?;
+        let member = Member { id: newest + 1, address, role };
+        config.members.retain(|other| other.role == Role::Voter && other.address != member.address);
+        config.members.push(member.clone());
+        (config.id, config.listen) = (member.id, None);
+        config.dial.clear();
+        adjust(&mut config)?;
+        self.write_server(&self.authority()?, config)?;
+        Ok(member)
+    }
+
+    /// Writes a client config and its certificate into `out`, and gives the config's path.
+    pub fn write_client(&self, out: &Path, name: &str, role: Access, days: u32) -> Result<PathBuf> {
+        let path = out.join(CLIENT_FILE);
+        ensure!(!path.exists(), "{} exists already", path.display());
+        let mut servers = Vec::new();
+        for id in self.server_ids()? {
+            let config: ServerConfig = read_toml(&self.server_dir(id).join(SERVER_FILE))?;
+            let member = config.member()?;
+            servers.extend((member.role == Role::Voter).then(|| member.address.clone()));
+        }
+        let tls = self.authority()?.issue(out, name, role, &[], days)?;
+        let config = ClientConfig { servers, tls: Some(tls), ..ClientConfig::default() };
+        write(&path, &config.to_toml()?)?;
+        Ok(path)
+    }
+
+    /// The last step of creating a cluster, so its file tells that the others are complete.
+    pub fn write_admin(&self) -> Result<PathBuf> {
+        self.write_client(&self.dir, "admin", Access::Admin, DEFAULT_DAYS)
+    }
+
+    fn authority(&self) -> Result<Authority> {
+        Ok(Authority::open(&self.dir.join("authority"))?)
+    }
+
+    fn write_server(&self, authority: &Authority, mut config: ServerConfig) -> Result<()> {
+        let (dir, name) = (self.server_dir(config.id), format!("node-{}", config.id));
+        let (host, _port) = config.member()?.address.rsplit_once(':').context("no port")?;
+        config.tls =
+            Some(authority.issue(&dir, &name, Access::Peer, &[host.into()], DEFAULT_DAYS)?);
+        write(&dir.join(SERVER_FILE), &config.to_toml()?)
+    }
+}
+
+pub(crate) fn write(path: &Path, text: &str) -> Result<()> {
+    Ok(Disk::default().write_atomic(path, text.as_bytes())?)
+}

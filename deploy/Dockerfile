@@ -1,0 +1,15 @@
+# From the repository's root: docker build -f deploy/Dockerfile -t forkwood .
+FROM rust:1-bookworm AS build
+WORKDIR /source
+COPY Cargo.toml Cargo.lock ./
+COPY crates crates
+RUN cargo install --locked --path crates/forkwood --root /usr/local
+
+FROM debian:bookworm-slim
+RUN useradd --system --uid 10001 forkwood && install -d -o forkwood -m 700 /var/lib/forkwood
+COPY --from=build /usr/local/bin/forkwood /usr/local/bin/
+USER forkwood
+VOLUME /var/lib/forkwood
+EXPOSE 7400
+ENTRYPOINT ["forkwood"]
+CMD ["serve", "--config", "/etc/forkwood/server.toml"]
