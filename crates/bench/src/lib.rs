@@ -18,6 +18,13 @@ mod targets;
 mod worker;
 mod workload;
 
+/// The generator's blocks and choices, for other benchmarks.
+pub mod data {
+    pub use crate::dice::Dice;
+    pub use crate::recipe::{Origin, Recipe};
+    pub use crate::tally::process_cpu;
+}
+
 pub use audit::Audited;
 pub use meeting::Team;
 pub use report::{Report, SlotRow};

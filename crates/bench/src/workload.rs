@@ -146,11 +146,6 @@ impl<T: Copy> Span<T> {
 }
 
 impl Workload {
-    /// Reads a workload file. Its errors give the line and the key.
-    pub fn from_toml(text: &str) -> Result<Self> {
-        Ok(toml::from_str(text.strip_prefix('\u{feff}').unwrap_or(text))?)
-    }
-
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("a workload holds only numbers, words and lists")
     }
