@@ -3,7 +3,7 @@
 use crate::block::Block;
 use crate::layer::write::TreeBody;
 use crate::pace;
-use crate::record::{self, GROUP_LEAVES, GROUP_LEVEL};
+use crate::record;
 use crate::trail::{Change, Cursor};
 use crate::view::View;
 use bytes::Bytes;
@@ -36,10 +36,11 @@ impl View {
 async fn tree_body(block: &Arc<Block>, cursor: Cursor, state: TreeState) -> Result<TreeBody> {
     let (tree, old_size) = (cursor.tree, block.size(cursor.tree));
     let changes = Arc::new(cursor.net_changes(0).await);
-    let mut jobs = Vec::new();
+    let (mut jobs, level) = (Vec::new(), block.group_level(tree));
     let mut start = 0;
     while start < changes.len() {
-        let count: usize = by_group(&changes[start..]).take(GROUPS_A_JOB).map(<[_]>::len).sum();
+        let count: usize =
+            by_group(&changes[start..], level).take(GROUPS_A_JOB).map(<[_]>::len).sum();
         jobs.push(changed_groups(block.clone(), tree, changes.clone(), start..start + count));
         start += count;
     }
@@ -55,8 +56,8 @@ async fn tree_body(block: &Arc<Block>, cursor: Cursor, state: TreeState) -> Resu
     Ok(body.await)
 }
 
-fn by_group(changes: &[Change]) -> impl Iterator<Item = &[Change]> {
-    changes.chunk_by(|a, b| a.index >> GROUP_LEVEL == b.index >> GROUP_LEVEL)
+fn by_group(changes: &[Change], level: u8) -> impl Iterator<Item = &[Change]> {
+    changes.chunk_by(move |a, b| a.index >> level == b.index >> level)
 }
 
 /// The positions and records of the groups that differ from the block's. Leaving out those that
@@ -67,21 +68,24 @@ async fn changed_groups(
     changes: Arc<Vec<Change>>,
     span: Range<usize>,
 ) -> Result<(Vec<u64>, Bytes)> {
-    let groups: Vec<&[Change]> = by_group(&changes[span]).collect();
-    let position = |changes: &[Change]| changes[0].index >> GROUP_LEVEL;
+    let level = block.group_level(tree);
+    let groups: Vec<&[Change]> = by_group(&changes[span], level).collect();
+    let position = |changes: &[Change]| changes[0].index >> level;
     let (kind, old_size) = (block.hasher(tree).kind(), block.size(tree));
     let existing = groups.iter().map(|group| position(group));
-    let existing: Vec<u64> = existing.take_while(|group| group << GROUP_LEVEL < old_size).collect();
-    let mut leaves = vec![[Leaf::EMPTY; GROUP_LEAVES]; groups.len()];
-    block.groups(tree, &existing, |at, group| leaves[at] = group.leaves()).await?;
+    let existing: Vec<u64> = existing.take_while(|group| group << level < old_size).collect();
+    let mut leaves = vec![Leaf::EMPTY; groups.len() << level];
+    block.groups(tree, &existing, |at, group| group.copy_to(&mut leaves, at)).await?;
 
     let group_bytes = record::group_bytes(kind);
     let (mut positions, mut records) = (Vec::new(), Vec::with_capacity(groups.len() * group_bytes));
-    for (changes, leaves) in groups.into_iter().zip(&mut leaves) {
+    for (changes, leaves) in groups.into_iter().zip(leaves.chunks_mut(1 << level)) {
         let mut differs = false;
         for change in changes {
-            let old =
-                std::mem::replace(&mut leaves[change.index as usize % GROUP_LEAVES], change.leaf);
+            let old = std::mem::replace(
+                &mut leaves[change.index as usize & ((1 << level) - 1)],
+                change.leaf,
+            );
             differs |= change.index >= old_size || old != change.leaf;
         }
         if differs {

@@ -7,9 +7,7 @@
 use forkwood_trees::{Code, Error, Field, Leaf, LeafIndex, Result, TreeKind};
 use serde::{Deserialize, Serialize};
 
-/// The lowest stored level. The hashes below it are recomputed from a group of leaves.
-pub const GROUP_LEVEL: u8 = 3;
-pub const GROUP_LEAVES: usize = 1 << GROUP_LEVEL;
+const MIN_TOP_LEVEL: u8 = group_level(TreeKind::AppendOnly);
 pub const CHECKSUM_BYTES: usize = 4;
 pub const NODE_BYTES: usize = 32 + CHECKSUM_BYTES;
 const INDEX_BYTES: usize = 5;
@@ -33,10 +31,23 @@ impl NodeAt {
     }
 }
 
+/// The lowest stored level. The hashes below it are recomputed from a group of leaves. Every write
+/// to an indexed tree does that for an old group, so those are small; an append-only tree's old
+/// groups are never written, so they are large, which saves the disk that the others spend.
+#[inline]
+pub const fn group_level(kind: TreeKind) -> u8 {
+    if matches!(kind, TreeKind::AppendOnly) { 4 } else { 2 }
+}
+
+#[inline]
+pub const fn group_leaves(kind: TreeKind) -> usize {
+    1 << group_level(kind)
+}
+
 /// The highest stored level of a tree of this size. Above it only empty subtrees join in.
 #[inline]
 pub fn top_level(size: u64) -> u8 {
-    (size.next_power_of_two().trailing_zeros() as u8).max(GROUP_LEVEL)
+    (size.next_power_of_two().trailing_zeros() as u8).max(MIN_TOP_LEVEL)
 }
 
 pub fn encode_node(at: NodeAt, hash: Field) -> [u8; NODE_BYTES] {
@@ -53,7 +64,7 @@ pub fn decode_node(at: NodeAt, record: &[u8]) -> Result<Field> {
 
 #[inline]
 pub const fn group_bytes(kind: TreeKind) -> usize {
-    GROUP_LEAVES * leaf_bytes(kind) + CHECKSUM_BYTES
+    group_leaves(kind) * leaf_bytes(kind) + CHECKSUM_BYTES
 }
 
 /// Fills `record`, which is [`group_bytes`] long. Positions past `leaves` are empty.
@@ -72,7 +83,7 @@ pub fn encode_group(kind: TreeKind, group: u64, leaves: &[Leaf], record: &mut [u
     seal(record, NodeAt { level: 0, position: group }.salt());
 }
 
-/// Eight adjacent leaves whose checksum has held.
+/// Adjacent leaves whose checksum has held.
 #[derive(Clone, Copy)]
 pub struct Group<'a> {
     kind: TreeKind,
@@ -86,8 +97,10 @@ impl<'a> Group<'a> {
         Ok(Self { kind, bytes: bytes.ok_or_else(|| damaged(format!("leaf group {group}")))? })
     }
 
+    /// The leaf with this index in the tree.
     #[inline]
-    pub fn leaf(&self, offset: usize) -> Leaf {
+    pub fn leaf(&self, index: u64) -> Leaf {
+        let offset = index as usize & (group_leaves(self.kind) - 1);
         let bytes = &self.bytes[offset * leaf_bytes(self.kind)..];
         let mut leaf = Leaf { key: field(bytes), ..Leaf::EMPTY };
         if self.kind.is_indexed() {
@@ -102,8 +115,12 @@ impl<'a> Group<'a> {
         leaf
     }
 
-    pub fn leaves(&self) -> [Leaf; GROUP_LEAVES] {
-        std::array::from_fn(|offset| self.leaf(offset))
+    /// Fills the `place`th run of [`group_leaves`] leaves.
+    pub fn copy_to(&self, leaves: &mut [Leaf], place: usize) {
+        let width = group_leaves(self.kind);
+        for (leaf, offset) in leaves[place * width..][..width].iter_mut().zip(0..) {
+            *leaf = self.leaf(offset);
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use forkwood_disk::Disk;
 use forkwood_store::base::Base;
-use forkwood_store::record::{GROUP_LEVEL, NodeAt, top_level};
+use forkwood_store::record::{NodeAt, group_level, top_level};
 use forkwood_trees::{Genesis, LeafIndex, Seed, TreeHasher, TreeId, seed::SeededTree};
 use tempfile::tempdir;
 
@@ -31,15 +31,16 @@ async fn a_seeded_base_holds_every_leaf_node_and_key() {
         for tree in [TreeId::NOTES, TreeId::NULLIFIERS, TreeId::PUBLIC_DATA] {
             let seeded = SeededTree::new(&genesis, tree).unwrap();
             let expected: Vec<_> = seeded.leaves(0..u64::MAX).collect();
-            let groups: Vec<_> = (0..seeded.size().div_ceil(8)).collect();
-            let mut stored = vec![Default::default(); groups.len()];
-            base.groups(tree, &groups, |at, group| stored[at] = group.leaves()).await.unwrap();
-            assert_eq!(stored.as_flattened()[..expected.len()], expected);
+            let lowest = group_level(genesis.tree(tree).unwrap().kind);
+            let groups: Vec<_> = (0..seeded.size().div_ceil(1 << lowest)).collect();
+            let mut stored = vec![Default::default(); groups.len() << lowest];
+            base.groups(tree, &groups, |at, group| group.copy_to(&mut stored, at)).await.unwrap();
+            assert_eq!(stored[..expected.len()], expected);
 
             let hasher = TreeHasher::new(genesis.tree(tree).unwrap());
             let mut row = hasher.leaves(&expected);
             for level in 0..hasher.height() {
-                if (GROUP_LEVEL..=top_level(seeded.size())).contains(&level) {
+                if (lowest..=top_level(seeded.size())).contains(&level) {
                     let at = (0..row.len() as u64).map(|position| NodeAt { level, position });
                     assert_eq!(base.nodes(tree, &at.collect::<Vec<_>>()).await.unwrap(), row);
                 }

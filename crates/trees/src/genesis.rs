@@ -141,8 +141,8 @@ impl TreeSpec {
         let linked_from_zero = |leaves: Vec<Leaf>| {
             leaves[0].key.is_zero() && leaves.is_sorted_by(|a, b| a.key < b.key)
         };
-        Some(if !(3..=52).contains(&self.height) {
-            "height must be 3 to 52"
+        Some(if !(4..=52).contains(&self.height) {
+            "height must be 4 to 52"
         } else if self.prefill > self.capacity().min(MAX_PREFILL) {
             "prefill must be at most 2^height and at most 2^20"
         } else if self.leaves.len() as u64 > self.prefill {

@@ -5,7 +5,7 @@
 //! order of a walk from left to right, each pair of siblings where its parent would be, so that
 //! the records of one path are close together.
 
-use crate::record::{self, GROUP_LEAVES, GROUP_LEVEL, NODE_BYTES, NodeAt};
+use crate::record::{self, NODE_BYTES, NodeAt, group_level};
 use forkwood_trees::{TreeId, TreeKind};
 use serde::{Deserialize, Serialize};
 use std::{fmt, ops::Range};
@@ -13,9 +13,8 @@ use std::{fmt, ops::Range};
 pub const STRIPE_LEVEL: u8 = 12;
 pub const STRIPE_LEAVES: u64 = 1 << STRIPE_LEVEL;
 /// Nodes below this level lie among their leaves, so that one cold read mostly gets both. Those
-/// above are an eighth as many, and are kept together so that they stay in memory.
+/// above are far fewer, and are kept together so that they stay in memory.
 const TILE_LEVEL: u8 = 6;
-const TILE_GROUPS: u64 = 1 << (TILE_LEVEL - GROUP_LEVEL);
 const STRIPE_TILES: u64 = 1 << (STRIPE_LEVEL - TILE_LEVEL);
 const PAIR_BYTES: u64 = 2 * NODE_BYTES as u64;
 
@@ -48,12 +47,12 @@ pub enum Record {
 
 impl Record {
     /// Whether a tree of this size has the record.
-    pub fn is_stored(self, size: u64) -> bool {
+    pub fn is_stored(self, kind: TreeKind, size: u64) -> bool {
         let at = match self {
-            Self::Group(position) => NodeAt { level: GROUP_LEVEL, position },
+            Self::Group(position) => NodeAt { level: group_level(kind), position },
             Self::Node(at) => at,
         };
-        (GROUP_LEVEL..=record::top_level(size)).contains(&at.level)
+        (group_level(kind)..=record::top_level(size)).contains(&at.level)
             && at.position < size.div_ceil(1 << at.level)
     }
 
@@ -99,19 +98,21 @@ impl Layout {
     #[inline]
     pub fn locate(&self, record: Record) -> Spot {
         let unit = record::group_bytes(self.kind) as u64 + PAIR_BYTES;
+        let (lowest, tile_groups) = (group_level(self.kind), self.tile_groups());
         let in_tile = |slot: u64| {
-            slot / TILE_GROUPS % STRIPE_TILES * self.tile_bytes() + slot % TILE_GROUPS * unit
+            (slot >> (TILE_LEVEL - lowest)) % STRIPE_TILES * self.tile_bytes()
+                + (slot & (tile_groups - 1)) * unit
         };
         let (stripe, column, offset) = match record {
             Record::Group(group) => {
-                (Some(group >> (STRIPE_LEVEL - GROUP_LEVEL)), Column::Leaves, in_tile(group))
+                (Some(group >> (STRIPE_LEVEL - lowest)), Column::Leaves, in_tile(group))
             }
             Record::Node(at) => {
                 let pair = |lowest: u8| ((at.position | 1) << (at.level - lowest)) - 1;
                 let side = (at.position & 1) * NODE_BYTES as u64;
                 let stripe = Some(at.first_leaf() >> STRIPE_LEVEL);
                 if at.level < TILE_LEVEL {
-                    (stripe, Column::Leaves, in_tile(pair(GROUP_LEVEL)) + unit - PAIR_BYTES + side)
+                    (stripe, Column::Leaves, in_tile(pair(lowest)) + unit - PAIR_BYTES + side)
                 } else if at.level < STRIPE_LEVEL {
                     (stripe, Column::Nodes, pair(TILE_LEVEL) % STRIPE_TILES * PAIR_BYTES + side)
                 } else {
@@ -139,10 +140,15 @@ impl Layout {
         (stripe / u64::from(self.parts) * stripe_bytes) as usize
     }
 
-    /// Eight groups, with a pair of nodes between each two.
+    #[inline]
+    fn tile_groups(&self) -> u64 {
+        1 << (TILE_LEVEL - group_level(self.kind))
+    }
+
+    /// A tile's groups, with a pair of nodes between each two.
     #[inline]
     fn tile_bytes(&self) -> u64 {
-        TILE_GROUPS * (record::group_bytes(self.kind) as u64 + PAIR_BYTES) - PAIR_BYTES
+        self.tile_groups() * (record::group_bytes(self.kind) as u64 + PAIR_BYTES) - PAIR_BYTES
     }
 }
 
@@ -155,8 +161,8 @@ pub fn stripe_leaves(stripe: u64, size: u64) -> Range<u64> {
     stripe * STRIPE_LEAVES..size.min((stripe + 1) * STRIPE_LEAVES)
 }
 
-pub fn groups_of(leaves: &Range<u64>) -> Range<u64> {
-    leaves.start / GROUP_LEAVES as u64..leaves.end.div_ceil(GROUP_LEAVES as u64)
+pub fn groups_of(kind: TreeKind, leaves: &Range<u64>) -> Range<u64> {
+    leaves.start >> group_level(kind)..leaves.end.div_ceil(1 << group_level(kind))
 }
 
 /// The stored nodes of these levels above a range of leaves, from the bottom.
@@ -168,10 +174,10 @@ pub fn nodes_of(leaves: Range<u64>, levels: Range<u8>, size: u64) -> impl Iterat
 }
 
 /// A stripe's groups, then its nodes from the bottom.
-pub fn stripe_records(stripe: u64, size: u64) -> impl Iterator<Item = Record> {
+pub fn stripe_records(kind: TreeKind, stripe: u64, size: u64) -> impl Iterator<Item = Record> {
     let leaves = stripe_leaves(stripe, size);
-    let groups = groups_of(&leaves).map(Record::Group);
-    groups.chain(nodes_of(leaves, GROUP_LEVEL..STRIPE_LEVEL, size).map(Record::Node))
+    let groups = groups_of(kind, &leaves).map(Record::Group);
+    groups.chain(nodes_of(leaves, group_level(kind)..STRIPE_LEVEL, size).map(Record::Node))
 }
 
 pub fn top_records(size: u64) -> impl Iterator<Item = Record> {
@@ -186,9 +192,9 @@ mod tests {
     fn records_never_overlap_and_leave_little_unused() {
         for (kind, parts) in [(TreeKind::AppendOnly, 1), (TreeKind::IndexedMap, 3)] {
             let (layout, size) = (Layout { tree: TreeId(2), kind, parts }, 11 * STRIPE_LEAVES - 77);
-            let records = stripes(size).flat_map(|stripe| stripe_records(stripe, size));
+            let records = stripes(size).flat_map(|stripe| stripe_records(kind, stripe, size));
             let records: Vec<_> = records.chain(top_records(size)).collect();
-            assert!(records.iter().all(|record| record.is_stored(size)));
+            assert!(records.iter().all(|record| record.is_stored(kind, size)));
             let mut spots: Vec<_> = records.iter().map(|&record| layout.locate(record)).collect();
             spots.sort_by_key(|spot| (spot.part, spot.column, spot.bytes.start));
             let mut file_bytes = 0;

@@ -2,7 +2,7 @@
 
 use super::{Base, PartId, Record};
 use crate::keys::Candidates;
-use crate::record::{self, GROUP_LEAVES, Group, NodeAt};
+use crate::record::{self, Group, NodeAt};
 use forkwood_disk::Prefetch;
 use forkwood_trees::{Error, Field, LeafIndex, Result, TreeId};
 
@@ -83,14 +83,12 @@ impl Base {
 
     /// The key of a folded leaf. It blocks, and is for the writer, which no fold can race.
     pub(super) fn key_at(&self, tree: TreeId, index: LeafIndex) -> Result<Field> {
-        let (layout, group) = (&self.layouts[tree.at()], index.0 / GROUP_LEAVES as u64);
+        let layout = &self.layouts[tree.at()];
+        let group = index.0 >> record::group_level(layout.kind);
         let spot = layout.locate(Record::Group(group));
         let map = self.parts[spot.part.at()].file(tree, spot.column).map();
         let group = Group::decode(layout.kind, group, map.get(spot.bytes).unwrap_or_default());
-        Ok(group
-            .map_err(|error| in_part(error, tree, spot.part))?
-            .leaf(index.0 as usize % GROUP_LEAVES)
-            .key)
+        Ok(group.map_err(|error| in_part(error, tree, spot.part))?.leaf(index.0).key)
     }
 }
 

@@ -2,47 +2,50 @@
 
 use super::Block;
 use crate::pace::Pace;
-use crate::record::{GROUP_LEAVES, GROUP_LEVEL, NodeAt};
-use forkwood_trees::{Field, Leaf, Result, TreeId};
+use crate::record::{NodeAt, group_leaves};
+use forkwood_trees::{Field, Leaf, Result, TreeId, TreeKind};
 use parking_lot::Mutex;
 
-const BELOW: usize = 2 * GROUP_LEAVES - 2;
-/// About a slice of hashing.
-const GROUPS_A_STEP: usize = 8;
+/// About half a slice of hashing.
+const LEAVES_A_STEP: usize = 64;
 const GROUPS_A_READ: usize = 128;
 
-/// The nodes under one group's root: the leaves' hashes, then each level above them.
+/// One group's nodes: its leaves' hashes, each level above them, and last its root.
 #[derive(Clone, Copy)]
-pub(crate) struct Below([Field; BELOW]);
+pub(crate) struct Below<'a>(&'a [Field]);
 
-impl Below {
+impl Below<'_> {
     #[inline]
-    pub fn get(&self, at: NodeAt) -> Field {
-        let width = GROUP_LEAVES >> at.level;
-        self.0[2 * (GROUP_LEAVES - width) + at.position as usize % width]
+    pub fn get(self, at: NodeAt) -> Field {
+        let leaves = self.0.len().div_ceil(2);
+        let width = leaves >> at.level;
+        self.0[2 * (leaves - width) + (at.position as usize & (width - 1))]
     }
 }
 
-/// An entry is named by the group's root, which fixes all below it, so it is never out of date.
-struct Entry {
-    tree: TreeId,
-    root: Field,
-    below: Below,
-}
+/// A tree and a [`Below`]. A group's root fixes all under it, so an entry is never out of date.
+type Slot = Mutex<(TreeId, Vec<Field>)>;
 
 /// Direct-mapped by position, so that a state that fits has no conflicts.
-pub(crate) struct GroupHashes(Vec<Mutex<Option<Box<Entry>>>>);
+pub(crate) struct GroupHashes {
+    append_only: Vec<Slot>,
+    indexed: Vec<Slot>,
+}
 
 impl GroupHashes {
     pub fn new(bytes: u64) -> Self {
-        let slots = bytes as usize / (size_of::<Entry>() + 32);
-        Self((0..slots).map(|_| Mutex::default()).collect())
+        let table = |kind, bytes| {
+            let slot_bytes = size_of::<Slot>() + (2 * group_leaves(kind) - 1) * size_of::<Field>();
+            (0..bytes as usize / slot_bytes).map(|_| Slot::default()).collect()
+        };
+        let append_only = table(TreeKind::AppendOnly, bytes / 3);
+        Self { append_only, indexed: table(TreeKind::IndexedSet, bytes / 3 * 2) }
     }
 
     #[inline]
-    fn slot(&self, tree: TreeId, group: u64) -> Option<&Mutex<Option<Box<Entry>>>> {
-        let slots = self.0.len();
-        self.0.get((group as usize + slots * tree.at() * 3 / 8).checked_rem(slots)?)
+    fn slot(&self, tree: TreeId, kind: TreeKind, group: u64) -> Option<&Slot> {
+        let table = if kind.is_indexed() { &self.indexed } else { &self.append_only };
+        table.get((group as usize + table.len() * tree.at() * 9 / 16).checked_rem(table.len())?)
     }
 }
 
@@ -52,36 +55,40 @@ impl Block {
         &self,
         tree: TreeId,
         groups: &[(u64, Field)],
-        mut visit: impl FnMut(usize, &Below),
+        mut visit: impl FnMut(usize, Below),
     ) -> Result<()> {
-        let cache = &self.forest.group_hashes;
+        let kind = self.hasher(tree).kind();
+        let slot = |group| self.forest.group_hashes.slot(tree, kind, group).map(Mutex::lock);
         let mut missing = Vec::new();
-        for (want, &(group, root)) in groups.iter().enumerate() {
-            let entry = cache.slot(tree, group).map(Mutex::lock);
-            match entry.as_ref().and_then(|entry| entry.as_deref()) {
-                Some(entry) if (entry.tree, entry.root) == (tree, root) => {
-                    visit(want, &entry.below)
-                }
-                _ => missing.push(want),
+        for (want, (group, root)) in groups.iter().enumerate() {
+            match slot(*group).filter(|slot| slot.0 == tree && slot.1.last() == Some(root)) {
+                Some(slot) => visit(want, Below(&slot.1)),
+                None => missing.push(want),
             }
         }
         if missing.is_empty() {
             return Ok(());
         }
-        let mut pace = Pace::new();
+        let (width, mut pace) = (group_leaves(kind), Pace::new());
         for missing in missing.chunks(GROUPS_A_READ) {
             let positions: Vec<u64> = missing.iter().map(|&want| groups[want].0).collect();
-            let mut leaves = vec![[Leaf::EMPTY; GROUP_LEAVES]; missing.len()];
-            let read = self.groups(tree, &positions, |at, group| leaves[at] = group.leaves()).await;
+            let mut leaves = vec![Leaf::EMPTY; missing.len() * width];
+            let read = self.groups(tree, &positions, |at, group| group.copy_to(&mut leaves, at));
             // Other blocks use the cache too, so nothing doubtful may enter it.
-            self.if_still_valid(read)?;
-            for (wants, leaves) in missing.chunks(GROUPS_A_STEP).zip(leaves.chunks(GROUPS_A_STEP)) {
+            self.if_still_valid(read.await)?;
+            let steps = missing.chunks(LEAVES_A_STEP / width).zip(leaves.chunks(LEAVES_A_STEP));
+            for (wants, leaves) in steps {
                 pace.breathe().await;
-                for (&want, below) in wants.iter().zip(self.hash_groups(tree, leaves)) {
-                    visit(want, &below);
+                let mut hashed = self.hash_groups(tree, leaves);
+                for (&want, below) in wants.iter().zip(hashed.chunks_mut(2 * width - 1)) {
                     let (group, root) = groups[want];
-                    if let Some(slot) = cache.slot(tree, group) {
-                        *slot.lock() = Some(Box::new(Entry { tree, root, below }));
+                    below[2 * width - 2] = root;
+                    visit(want, Below(below));
+                    if let Some(mut slot) = slot(group) {
+                        slot.0 = tree;
+                        slot.1.clear();
+                        slot.1.reserve_exact(below.len());
+                        slot.1.extend_from_slice(below);
                     }
                 }
             }
@@ -89,19 +96,21 @@ impl Block {
         Ok(())
     }
 
-    fn hash_groups(&self, tree: TreeId, groups: &[[Leaf; GROUP_LEAVES]]) -> Vec<Below> {
+    /// The [`Below`] of each group in turn, with the roots left zero.
+    fn hash_groups(&self, tree: TreeId, leaves: &[Leaf]) -> Vec<Field> {
         let hasher = self.hasher(tree);
-        let mut below = vec![Below([Field::ZERO; BELOW]); groups.len()];
-        let mut row = hasher.leaves(groups.as_flattened());
-        for level in 0..GROUP_LEVEL {
+        let width = group_leaves(hasher.kind());
+        let mut hashed = vec![Field::ZERO; leaves.len() / width * (2 * width - 1)];
+        let mut row = hasher.leaves(leaves);
+        for level in 0..self.group_level(tree) {
             if level > 0 {
                 row = hasher.nodes_above(level - 1, row.as_chunks().0);
             }
-            let width = GROUP_LEAVES >> level;
-            for (below, row) in below.iter_mut().zip(row.chunks(width)) {
-                below.0[2 * (GROUP_LEAVES - width)..][..width].copy_from_slice(row);
+            let nodes = width >> level;
+            for (below, row) in hashed.chunks_mut(2 * width - 1).zip(row.chunks(nodes)) {
+                below[2 * (width - nodes)..][..nodes].copy_from_slice(row);
             }
         }
-        below
+        hashed
     }
 }

@@ -23,9 +23,18 @@ impl Block {
             } else {
                 self.forest.base.low_candidates(tree, &asked).await
             };
-            for (at, index, leaf) in self.read_candidates(tree, &candidates?).await? {
-                if leaf.is_low_leaf_of(&asked[at]) {
-                    lows[open[at]] = (index, leaf);
+            let mut candidates = candidates?;
+            // The likeliest candidate comes first, and nearly always makes the others needless.
+            let others: Vec<Candidates> =
+                candidates.iter_mut().map(|c| c.drain(c.len().min(1)..).collect()).collect();
+            for mut round in [candidates, others] {
+                for (candidates, &want) in round.iter_mut().zip(&open) {
+                    candidates.retain(|_| lows[want].1.is_empty());
+                }
+                for (at, index, leaf) in self.read_candidates(tree, &round).await? {
+                    if leaf.is_low_leaf_of(&asked[at]) {
+                        lows[open[at]] = (index, leaf);
+                    }
                 }
             }
             open.retain(|&want| lows[want].1.is_empty());

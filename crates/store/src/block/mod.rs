@@ -52,6 +52,11 @@ impl Block {
         self.forest.hasher(tree)
     }
 
+    #[inline]
+    pub fn group_level(&self, tree: TreeId) -> u8 {
+        crate::record::group_level(self.hasher(tree).kind())
+    }
+
     pub fn root(&self, tree: TreeId) -> Place {
         self.roots[tree.at()]
     }

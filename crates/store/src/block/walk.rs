@@ -3,7 +3,7 @@
 use super::Block;
 use crate::forest::Shelf;
 use crate::layer::Layer;
-use crate::record::{GROUP_LEAVES, GROUP_LEVEL, Group, NodeAt, top_level};
+use crate::record::{Group, NodeAt, top_level};
 use forkwood_disk::Prefetch;
 use forkwood_trees::{Field, Leaf, Result, TreeId};
 use std::cmp::Reverse;
@@ -20,15 +20,15 @@ impl Block {
     /// Any nodes of the tree, stored or not.
     pub async fn nodes(&self, tree: TreeId, wants: &[NodeAt]) -> Result<Vec<Field>> {
         let (size, hasher) = (self.size(tree), self.hasher(tree));
-        let top = top_level(size);
+        let (lowest, top) = (self.group_level(tree), top_level(size));
         let mut hashes = vec![Field::ZERO; wants.len()];
         let mut stored = Vec::with_capacity(wants.len());
         let mut low = Vec::new();
         for (want, &at) in wants.iter().enumerate() {
             if at.first_leaf() >= size {
                 hashes[want] = hasher.zero(at.level);
-            } else if at.level < GROUP_LEVEL {
-                low.push((at.first_leaf() >> GROUP_LEVEL, want));
+            } else if at.level < lowest {
+                low.push((at.first_leaf() >> lowest, want));
             } else {
                 stored.push(want);
             }
@@ -37,7 +37,7 @@ impl Block {
         let groups = || low.chunk_by(|a, b| a.0 == b.0);
 
         let capped = |&want: &usize| NodeAt { level: wants[want].level.min(top), ..wants[want] };
-        let group_roots = groups().map(|low| NodeAt { level: GROUP_LEVEL, position: low[0].0 });
+        let group_roots = groups().map(|low| NodeAt { level: lowest, position: low[0].0 });
         let asked: Vec<NodeAt> = stored.iter().map(capped).chain(group_roots).collect();
         let found = self.stored_nodes(tree, &asked).await?;
         for (&want, &hash) in stored.iter().zip(&found) {
@@ -57,9 +57,10 @@ impl Block {
     /// Leaves below the size.
     pub async fn leaves(&self, tree: TreeId, indices: &[u64]) -> Result<Vec<Leaf>> {
         let mut leaves = vec![Leaf::EMPTY; indices.len()];
-        let groups: Vec<u64> = indices.iter().map(|index| index >> GROUP_LEVEL).collect();
+        let groups: Vec<u64> =
+            indices.iter().map(|index| index >> self.group_level(tree)).collect();
         self.groups(tree, &groups, |want, group| {
-            leaves[want] = group.leaf(indices[want] as usize % GROUP_LEAVES);
+            leaves[want] = group.leaf(indices[want]);
         })
         .await?;
         Ok(leaves)
@@ -76,7 +77,7 @@ impl Block {
             return Ok(());
         }
         let shelf = self.forest.shelf.load();
-        let at = |&position| NodeAt { level: GROUP_LEVEL, position };
+        let at = |&position| NodeAt { level: self.group_level(tree), position };
         let wants: Vec<NodeAt> = groups.iter().map(at).collect();
         let Located { in_layers, in_base } =
             self.locate(&shelf, tree, &wants, Layer::want_group).await?;

@@ -5,9 +5,9 @@
 //! own pace, so their links differ, and each server derives its own from the body.
 
 use super::{Layer, levels, word, write::push_checksum};
-use crate::record::{self, CHECKSUM_BYTES, GROUP_LEVEL};
+use crate::record::{self, CHECKSUM_BYTES};
 use forkwood_disk::Prefetch;
-use forkwood_trees::{BlockNumber, Result, TreeId};
+use forkwood_trees::{BlockNumber, Result, TreeId, TreeKind};
 
 pub(super) const RECORD_BYTES: usize = 16 + CHECKSUM_BYTES;
 
@@ -73,11 +73,12 @@ pub(crate) struct ParentTree<F> {
 /// The links of one tree, for the layer of `block` that changes the groups at `positions`.
 pub(crate) fn link(
     block: BlockNumber,
+    kind: TreeKind,
     size: u64,
     positions: Vec<u64>,
     parent: ParentTree<impl Fn(Place) -> Result<[Place; 2]>>,
 ) -> Result<Vec<u8>> {
-    let rows = levels(positions, size);
+    let rows = levels(kind, positions, size);
     let mut first_ordinal: u32 = rows.iter().map(|row| row.len() as u32).sum();
     let root = first_ordinal.checked_sub(1).map_or(parent.root, |ordinal| Place { block, ordinal });
     let mut encoded = vec![encode(block, first_ordinal, &[[root; 2]])];
@@ -86,7 +87,7 @@ pub(crate) fn link(
     let mut replaced = vec![parent.root];
     for (above_groups, pair) in rows.windows(2).enumerate().rev() {
         let (below, row) = (&pair[0], &pair[1]);
-        let level = GROUP_LEVEL + above_groups as u8 + 1;
+        let level = record::group_level(kind) + above_groups as u8 + 1;
         first_ordinal -= row.len() as u32;
         // A tree that has outgrown its parent's top has the old root down its left edge.
         let grown = level > record::top_level(parent.size);

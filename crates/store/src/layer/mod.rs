@@ -9,7 +9,7 @@ pub(crate) mod files;
 pub(crate) mod links;
 pub(crate) mod write;
 
-use crate::record::{self, CHECKSUM_BYTES, GROUP_LEVEL, Group, NODE_BYTES, NodeAt, damaged};
+use crate::record::{self, CHECKSUM_BYTES, Group, NODE_BYTES, NodeAt, damaged, group_level};
 use bytes::Bytes;
 use forkwood_disk::{Map, Prefetch};
 use forkwood_trees::{BlockNumber, Code, Field, Header, LeafIndex, Result};
@@ -163,8 +163,9 @@ impl Layer {
 
     /// Each changed node's place and checked record, level by level from the bottom.
     pub fn nodes(&self, tree: TreeId) -> impl Iterator<Item = Result<(NodeAt, &[u8])>> {
+        let kind = self.sections[tree.at()].counts.kind;
         let places = self.positions(tree).map(|groups| {
-            levels(groups, self.size(tree)).into_iter().zip(GROUP_LEVEL..).flat_map(
+            levels(kind, groups, self.size(tree)).into_iter().zip(group_level(kind)..).flat_map(
                 |(row, level)| row.into_iter().map(move |position| NodeAt { level, position }),
             )
         });
@@ -249,9 +250,9 @@ impl Layer {
 }
 
 /// The positions of `groups` and of their ancestors: one ascending row for each stored level.
-fn levels(groups: Vec<u64>, size: u64) -> Vec<Vec<u64>> {
+fn levels(kind: TreeKind, groups: Vec<u64>, size: u64) -> Vec<Vec<u64>> {
     let mut rows = vec![groups];
-    for _ in GROUP_LEVEL..record::top_level(size) {
+    for _ in group_level(kind)..record::top_level(size) {
         let below = rows[rows.len() - 1].chunk_by(|a, b| a >> 1 == b >> 1);
         rows.push(below.map(|siblings| siblings[0] >> 1).collect());
     }

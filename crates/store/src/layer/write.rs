@@ -1,7 +1,7 @@
 //! Encoding a layer's body.
 
 use super::{Counts, Head, KEY_BYTES, MAGIC, PREAMBLE_BYTES, VERSION, levels};
-use crate::record::{self, CHECKSUM_BYTES, GROUP_LEVEL, NODE_BYTES, NodeAt};
+use crate::record::{self, CHECKSUM_BYTES, NODE_BYTES, NodeAt};
 use bytes::Bytes;
 use forkwood_trees::{Field, Header, LeafIndex, TreeKind, TreeState};
 
@@ -26,10 +26,12 @@ impl TreeBody {
         let mut list: Vec<u8> = positions.iter().flat_map(|p| p.to_le_bytes()).collect();
         push_checksum(&mut list, 0, 0);
 
-        let mut rows = levels(positions, state.size);
+        let mut rows = levels(kind, positions, state.size);
         let node_count: usize = rows.iter().map(Vec::len).sum();
         let mut nodes = Vec::with_capacity(node_count * NODE_BYTES);
-        for ((row, hashes), level) in rows.iter().zip(hashes(&rows)).zip(GROUP_LEVEL..) {
+        for ((row, hashes), level) in
+            rows.iter().zip(hashes(&rows)).zip(record::group_level(kind)..)
+        {
             for (&position, hash) in row.iter().zip(hashes) {
                 nodes.extend_from_slice(&record::encode_node(NodeAt { level, position }, hash));
             }

@@ -11,7 +11,7 @@ use crate::base::layout::{self, Column, Layout, STRIPE_LEAVES};
 use crate::base::manifest::{self, Manifest};
 use crate::base::{Folding, PartId, Record, part};
 use crate::keys::KeysBuilder;
-use crate::record::{self, GROUP_LEAVES};
+use crate::record;
 use forkwood_disk::{Disk, File};
 use forkwood_trees::{Field, Genesis, LeafIndex, Result, TreeHasher, TreeState};
 use rayon::prelude::*;
@@ -112,7 +112,9 @@ impl TreeLoader<'_> {
             let bytes = spot.bytes.start - start..spot.bytes.end - start;
             fill(reach(&mut columns[spot.column as usize], bytes));
         };
-        for (group, leaves) in layout::groups_of(&indices).zip(leaves.chunks(GROUP_LEAVES)) {
+        for (group, leaves) in
+            layout::groups_of(kind, &indices).zip(leaves.chunks(record::group_leaves(kind)))
+        {
             put(Record::Group(group), &|bytes| record::encode_group(kind, group, leaves, bytes));
         }
         let root = subtree::hash_stripe(&self.hasher, self.size, stripe, &leaves, |at, hash| {

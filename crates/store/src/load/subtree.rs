@@ -1,7 +1,7 @@
 //! Hashes whole subtrees from the bottom, for loading and for verifying.
 
 use crate::base::layout::STRIPE_LEVEL;
-use crate::record::{self, GROUP_LEVEL, NodeAt};
+use crate::record::{self, NodeAt};
 use forkwood_trees::{Field, Leaf, TreeHasher, TreeState};
 
 /// Hashes one stripe of a tree of this size, shows `visit` its stored nodes, and returns its
@@ -16,7 +16,7 @@ pub fn hash_stripe(
     let first = NodeAt { level: 0, position: stripe << STRIPE_LEVEL };
     let last_level = record::top_level(size).min(STRIPE_LEVEL);
     climb(hasher, first, hasher.leaves(leaves), last_level, |at, hash| {
-        if (GROUP_LEVEL..STRIPE_LEVEL).contains(&at.level) {
+        if (record::group_level(hasher.kind())..STRIPE_LEVEL).contains(&at.level) {
             visit(at, hash);
         }
     })

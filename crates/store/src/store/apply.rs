@@ -209,8 +209,9 @@ async fn link(
         pace::sized(16 * positions.len(), move || {
             let shelf = parent.forest.shelf.load_full();
             let children = |place| shelf.children(tree, place);
+            let kind = parent.hasher(tree).kind();
             let parent = ParentTree { root: parent.root(tree), size: parent.size(tree), children };
-            links::link(number, size, positions, parent).map(Bytes::from)
+            links::link(number, kind, size, positions, parent).map(Bytes::from)
         })
     };
     try_join_all(parent.forest.trees().zip(positions).map(link_tree)).await
