@@ -1,0 +1,43 @@
+//! Batches large enough to be cut into slices and parallel jobs give the model's answers.
+
+use crate::draw::Draw;
+use crate::seeds;
+use crate::world::World;
+use forkwood_trees::{Genesis, Op, TreeId, WitnessKind, Write};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn large_writes_and_inserts_of_every_key_shape_survive_commit_and_fold() {
+    for seed in seeds(0..6) {
+        let (mut draw, mut genesis) = (Draw::new(seed), Genesis::default());
+        // Low enough for the model to keep up with the witnesses.
+        genesis.trees.iter_mut().for_each(|tree| tree.height = 17);
+        let mut world = World::new(&genesis, 2);
+        for round in 0..3 {
+            let mut pair = world.fork_tip();
+            let mut write = Write::default();
+            for tree in [TreeId::NOTES, TreeId::NULLIFIERS, TreeId::PUBLIC_DATA] {
+                let count = if (seed + round) % 3 == u64::from(tree.0) { 17_000 } else { 1500 };
+                write =
+                    write.with(tree, draw.sound_items(&pair.state.trees[tree.at()], count, true));
+            }
+            // The same again with a spent nullifier at the very end must leave no trace.
+            let spent = write.clone().with(TreeId::NULLIFIERS, [forkwood_trees::Field::from(1)]);
+            pair.run(&[spent.into(), write.into()]).await;
+
+            let tree = draw.pick(&[TreeId::NULLIFIERS, TreeId::PUBLIC_DATA]);
+            let batch = WitnessKind::Batch { subtree_height: 6 };
+            let witness = if round == 1 { WitnessKind::Sequential } else { batch };
+            let items = draw.sound_items(&pair.state.trees[tree.at()], 1200, round == 1);
+            let mut ops = vec![Op::Insert { tree, items, witness }];
+            ops.extend(draw.reads(&pair.state, 500).into_iter().map(Op::Read));
+            pair.run(&ops).await;
+            assert!(world.commit(&mut pair).await);
+        }
+        world.store().prune().await.unwrap();
+        world.restart();
+        for &block in &world.canonical.clone()[2..] {
+            let reads = draw.reads(&world.block(block).state, 3000);
+            world.read(block, &reads).await;
+        }
+    }
+}

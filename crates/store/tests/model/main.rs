@@ -1,0 +1,25 @@
+//! The store against a naive model that shares nothing with it but the hash function.
+//!
+//! Every test is seeded. `FORKWOOD_TEST_SEEDS=100..200` runs other seeds than the usual ones.
+
+mod draw;
+mod naive;
+#[path = "../shapes/mod.rs"]
+mod shapes;
+mod world;
+
+mod large_batches;
+mod limits;
+mod random_histories;
+mod replicas;
+mod shared_work;
+
+use std::ops::Range;
+
+fn seeds(usual: Range<u64>) -> impl Iterator<Item = u64> {
+    let chosen = std::env::var("FORKWOOD_TEST_SEEDS").ok().map(|text| {
+        let (start, end) = text.split_once("..").expect("seeds are given as START..END");
+        start.parse().unwrap()..end.parse().unwrap()
+    });
+    chosen.unwrap_or(usual).inspect(|seed| println!("seed {seed}"))
+}
