@@ -54,6 +54,16 @@ impl Cursor {
         followed
     }
 
+    /// Moves to the end of the segment, if that is at most `changes` away.
+    pub(super) fn skip_to_end_within(&mut self, changes: u32) {
+        let log = self.segment.log.read();
+        let ahead = &log.changes[(self.count - self.segment.first) as usize..];
+        if ahead.len() <= changes as usize {
+            self.count += ahead.len() as u32;
+            self.size += ahead.iter().filter(|change| change.effect == Effect::Add).count() as u64;
+        }
+    }
+
     /// A branch holds its first step, so `follow` is sure to make progress in it.
     fn enter_branch(&mut self, step: Item) -> bool {
         self.segment.branch(self.count, step).map(|branch| self.segment = branch).is_some()

@@ -10,10 +10,13 @@ use crate::pace;
 use crate::record::{NodeAt, top_level};
 use forkwood_trees::{Field, Result, TreeState};
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 use tokio::sync::OnceCell;
 
 pub(super) const NODE_BYTES: u64 = 64;
+/// Changes that take a few milliseconds to hash.
+const NEAR: u32 = 768;
 
 /// Without the standard `Arc`'s weak count, a node fills exactly one cache line.
 pub(super) type NodeRef = triomphe::Arc<Node>;
@@ -27,7 +30,7 @@ pub(super) struct Node {
 }
 
 pub(crate) struct Overlay {
-    /// The node at the top stored level. Only `drop` takes it.
+    /// The node at the top stored level. Taken only to free it.
     top: Option<NodeRef>,
     level: u8,
     count: u32,
@@ -82,10 +85,48 @@ impl Cursor {
     }
 
     pub async fn hash(&mut self, block: &Arc<Block>) -> Result<()> {
-        if !self.is_hashed() {
-            let point = self.segment.hashes.lock().point(self.count);
-            point.overlay.get_or_try_init(|| Box::pin(self.make_overlay(block, &point))).await?;
-            self.hashed = Some(point);
+        if self.is_hashed() {
+            return Ok(());
+        }
+        let _donor = if self.leads_others() { Box::pin(self.hash_ahead(block)).await? } else { None };
+        self.hash_here(block).await
+    }
+
+    /// Whether this is a shared segment on which nothing has been hashed this far.
+    fn leads_others(&self) -> bool {
+        self.segment.is_followed()
+            && first_ready(self.segment.hashes.lock().points.range(self.count..)).is_none()
+    }
+
+    /// Forks that each hashed their own way past the last hashed point would hash the same leaves,
+    /// in narrow batches. So one at a time does it, as far as the segment goes if that is near.
+    async fn hash_ahead(&self, block: &Arc<Block>) -> Result<Option<Self>> {
+        let segment = &self.segment;
+        let _turn = match segment.advancing.try_lock() {
+            Ok(turn) => turn,
+            // Waiting for much more than its own work would let a bulk write stall this fork.
+            Err(_) if segment.advancing_to.load(Relaxed) > self.count + NEAR => return Ok(None),
+            Err(_) => segment.advancing.lock().await,
+        };
+        if !self.leads_others() {
+            return Ok(None);
+        }
+        let mut ahead = self.clone();
+        ahead.skip_to_end_within(NEAR);
+        segment.advancing_to.store(ahead.count, Relaxed);
+        ahead.hash_here(block).await?;
+        Ok(Some(ahead))
+    }
+
+    async fn hash_here(&mut self, block: &Arc<Block>) -> Result<()> {
+        let point = self.segment.hashes.lock().point(self.count);
+        point.overlay.get_or_try_init(|| Box::pin(self.make_overlay(block, &point))).await?;
+        let old = self.hashed.replace(point).filter(|old| self.count - old.count <= NEAR);
+        // Only the few nodes just replaced are freed with it, and they are still in the cache.
+        if !self.segment.is_followed()
+            && let Some(mut old) = old.and_then(Arc::into_inner).and_then(|old| old.overlay.into_inner())
+        {
+            old.top = None;
         }
         Ok(())
     }
@@ -141,7 +182,7 @@ impl Cursor {
 
 impl Overlay {
     fn top(&self) -> &NodeRef {
-        self.top.as_ref().expect("only drop takes the top")
+        self.top.as_ref().expect("the top is taken only to free it")
     }
 
     fn descend(&self, at: NodeAt) -> Option<&NodeRef> {
@@ -188,7 +229,7 @@ impl Overlay {
 
 impl Drop for Overlay {
     fn drop(&mut self) {
-        if self.count > MANY_CHANGES {
+        if self.count > MANY_CHANGES && self.top.is_some() {
             pace::discard(self.top.take());
         }
     }

@@ -6,13 +6,13 @@ use crate::pace;
 use forkwood_trees::Item;
 use parking_lot::{Mutex, RwLock};
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 /// Freeing more changes than this takes longer than a slice.
 pub(super) const MANY_CHANGES: u32 = 512;
 
-/// Lock order: `extending`, then `log` before its parent's. The other locks are held alone.
+/// Lock order: `extending` or `advancing`, then `log` before its parent's. The other locks are held alone.
 pub(super) struct Segment {
     /// Holds the changes before `first`. Only a trail's start has none.
     pub parent: Option<Arc<Segment>>,
@@ -26,6 +26,9 @@ pub(super) struct Segment {
     /// The first step of that run. A fork with another step branches instead of waiting.
     pub coming: Mutex<Item>,
     pub hashes: Mutex<Hashes>,
+    /// Held by the one fork that is hashing past every hashed point, and the count that it aims at.
+    pub advancing: tokio::sync::Mutex<()>,
+    pub advancing_to: AtomicU32,
     followed: AtomicBool,
     meter: Arc<AtomicU64>,
     charged_bytes: AtomicU64,
@@ -42,6 +45,8 @@ impl Segment {
             extending: tokio::sync::Mutex::default(),
             coming: Mutex::default(),
             hashes: Mutex::default(),
+            advancing: tokio::sync::Mutex::default(),
+            advancing_to: AtomicU32::new(0),
             followed: AtomicBool::new(false),
             meter: meter.clone(),
             charged_bytes: AtomicU64::new(0),
