@@ -88,7 +88,8 @@ impl Cursor {
         if self.is_hashed() {
             return Ok(());
         }
-        let _donor = if self.leads_others() { Box::pin(self.hash_ahead(block)).await? } else { None };
+        let _donor =
+            if self.leads_others() { Box::pin(self.hash_ahead(block)).await? } else { None };
         self.hash_here(block).await
     }
 
@@ -124,7 +125,8 @@ impl Cursor {
         let old = self.hashed.replace(point).filter(|old| self.count - old.count <= NEAR);
         // Only the few nodes just replaced are freed with it, and they are still in the cache.
         if !self.segment.is_followed()
-            && let Some(mut old) = old.and_then(Arc::into_inner).and_then(|old| old.overlay.into_inner())
+            && let Some(mut old) =
+                old.and_then(Arc::into_inner).and_then(|old| old.overlay.into_inner())
         {
             old.top = None;
         }

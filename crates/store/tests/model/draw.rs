@@ -37,7 +37,7 @@ impl Draw {
         let kinds = [TreeKind::AppendOnly, TreeKind::IndexedSet, TreeKind::IndexedMap];
         let kinds = kinds.into_iter().chain([self.pick(&kinds)]);
         let tree = |(number, kind): (usize, TreeKind)| {
-            let height = self.pick(&[3, 4, 6, 8, 9, 10, 12, 20, 52]);
+            let height = self.pick(&[4, 5, 6, 8, 9, 10, 12, 20, 52]);
             let least = if kind.is_indexed() { 2 } else { 0 };
             let prefill = self.pick(&[0_u64, 1, 7, 8, 9, 128]).clamp(least, 1 << height);
             let leaves = (1..=prefill.saturating_sub(1).min(self.pick(&[0, 3]))).map(|n| Item {
