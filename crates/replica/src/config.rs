@@ -1,7 +1,13 @@
 //! What a replica is told when it starts.
 
+use forkwood_trees::{Code, Result};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, fmt, path::PathBuf, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    path::PathBuf,
+    time::Duration,
+};
 use tonic::transport::ClientTlsConfig;
 
 /// Names one server within its cluster. Ids start at 1.
@@ -47,6 +53,7 @@ pub struct ReplicaConfig {
     pub dial: BTreeMap<ServerId, String>,
     /// `None` dials without TLS.
     pub tls: Option<ClientTlsConfig>,
+    pub store: forkwood_store::Options,
     /// A silent leader is replaced after 1.5 to 2 times this.
     pub leader_lease: Duration,
     /// How much applied log a voter keeps. A server that is further behind copies the state.
@@ -63,8 +70,36 @@ impl ReplicaConfig {
             members,
             dial: BTreeMap::new(),
             tls: None,
+            store: Default::default(),
             leader_lease: Duration::from_millis(500),
             log_keep_bytes: 512 << 20,
         }
+    }
+
+    /// Checks the config, and returns this server's own entry.
+    pub(crate) fn me(&self) -> Result<&Member> {
+        let invalid = |message: String| Err(Code::InvalidArgument.because(message));
+        let ids: BTreeSet<_> = self.members.iter().map(|member| member.id).collect();
+        if ids.len() != self.members.len() || ids.contains(&0) {
+            return invalid("server ids start at 1, and no two members may share one".into());
+        }
+        if self.voter_ids().next().is_none() {
+            return invalid("the members include no voter".into());
+        }
+        if self.leader_lease < Duration::from_millis(50) {
+            return invalid("the leader lease must be at least 50 ms".into());
+        }
+        match self.members.iter().find(|member| member.id == self.id) {
+            Some(me) => Ok(me),
+            None => invalid(format!("server {} is not among its own members", self.id)),
+        }
+    }
+
+    pub(crate) fn voter_ids(&self) -> impl Iterator<Item = ServerId> {
+        self.members.iter().filter(|member| member.role == Role::Voter).map(|member| member.id)
+    }
+
+    pub(crate) fn address_of(&self, id: ServerId) -> Option<&String> {
+        self.members.iter().find(|member| member.id == id).map(|member| &member.address)
     }
 }

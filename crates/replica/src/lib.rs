@@ -1,8 +1,27 @@
 //! Keeps a store in step with its cluster: Raft among the voters, a relayed feed for followers,
-//! and recovery for both.
+//! and recovery for both. [`Replica`] is the way in; `docs/replication.md` gives the design.
 
+mod admin;
+mod barrier;
+mod codec;
 mod config;
+mod consensus;
+mod feed;
+mod founding;
+mod layers;
+mod lifecycle;
+mod log;
+mod machine;
+mod node;
+mod peer;
+mod position;
+mod recent;
+mod relay;
+mod replica;
 mod status;
+mod submit;
+mod voter;
 
 pub use config::{Member, ReplicaConfig, Role, ServerId};
+pub use replica::Replica;
 pub use status::{AdminCommand, Phase, ReplicaStatus};

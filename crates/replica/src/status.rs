@@ -56,7 +56,7 @@ pub enum AdminCommand {
     Remove { id: ServerId },
     /// Adds one voter and removes another in a single change.
     ReplaceVoter { old: ServerId, new: Member },
-    /// Moves the leadership, by default to the voter that is furthest ahead.
+    /// Moves the leadership, by default to any voter that is caught up and healthy.
     HandOver { to: Option<ServerId> },
     /// Lets the server that takes this command vote with only the peers that it hears now.
     /// **Can lose acknowledged blocks**, if that server's disk is old or empty.

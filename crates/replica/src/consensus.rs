@@ -1,0 +1,103 @@
+//! The types that Raft is built over, and what a log entry holds.
+
+use crate::ServerId;
+use forkwood_store::{Command, Proposal};
+use openraft::{BasicNode, EntryPayload, alias};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+openraft::declare_raft_types!(pub Types: D = Submission, R = (), Node = BasicNode);
+
+pub type Entry = alias::EntryOf<Types>;
+/// A term and a server. These are totally ordered, and each leads at most once.
+pub type Leadership = alias::LeaderIdOf<Types>;
+pub type LogId = alias::LogIdOf<Types>;
+pub type Vote = alias::VoteOf<Types>;
+/// The voters (two sets of them during a change), and the entry that named them.
+pub type Voters = alias::StoredMembershipOf<Types>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Submission {
+    /// The server that waits for the verdict, and holds the fork if this is a commit.
+    pub origin: ServerId,
+    /// Random, so that the origin knows its entry again.
+    pub nonce: u128,
+    pub action: Action,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Action {
+    Chain(Command),
+    AddFollower { id: ServerId, address: String },
+    RemoveFollower { id: ServerId },
+}
+
+impl Action {
+    pub fn command(&self) -> &Command {
+        match self {
+            Self::Chain(command) => command,
+            Self::AddFollower { .. } | Self::RemoveFollower { .. } => &Command::Nothing,
+        }
+    }
+
+    pub fn proposal(&self) -> Option<&Proposal> {
+        match self.command() {
+            Command::Commit(proposal) => Some(proposal),
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for Submission {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:x} from server {}", self.nonce, self.origin)
+    }
+}
+
+/// Leaves out the steps, which run to megabytes.
+impl fmt::Debug for Submission {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// `None` for the entries that Raft writes for itself.
+pub fn submission(entry: &Entry) -> Option<&Submission> {
+    match &entry.payload {
+        EntryPayload::Normal(submission) => Some(submission),
+        _ => None,
+    }
+}
+
+pub fn voters(entry: &Entry) -> Option<Voters> {
+    match &entry.payload {
+        EntryPayload::Membership(named) => Some(Voters::new(Some(entry.log_id), named.clone())),
+        _ => None,
+    }
+}
+
+/// Moves Raft's own account of what is applied past `entry`.
+pub fn advance(applied: &mut alias::SnapshotMetaOf<Types>, entry: &Entry) {
+    applied.last_log_id = Some(entry.log_id);
+    if let Some(voters) = voters(entry) {
+        applied.last_membership = voters;
+    }
+}
+
+/// Roughly what an entry takes. Small ones count for more, which bounds their number too.
+pub fn weight_bytes(entry: &Entry) -> u64 {
+    let proposal = submission(entry).and_then(|submission| submission.action.proposal());
+    2048 + proposal.map_or(0, |proposal| proposal.steps.len() + proposal.metadata.len()) as u64
+}
+
+/// Collects entries until they fill one message. Takes at least one, however large.
+pub fn one_message<T>(items: impl Iterator<Item = T>, weigh: impl Fn(&T) -> u64) -> Vec<T> {
+    const MESSAGE_BYTES: u64 = 4 << 20;
+    let mut bytes = 0;
+    let fits = |item: &T| {
+        let first = bytes == 0;
+        bytes += weigh(item);
+        first || bytes <= MESSAGE_BYTES
+    };
+    items.take_while(fits).collect()
+}

@@ -1,0 +1,98 @@
+//! Committed entries from a peer: a follower's only source, and a voter's way over a gap.
+
+use crate::{
+    Role, ServerId, codec,
+    layers::Peers,
+    node::Node,
+    peer::{Feed, Lane, Request},
+    relay,
+};
+use forkwood_trees::{Code, Result};
+use std::{sync::Arc, time::Duration};
+
+/// A relay answers at least this often, with or without entries.
+const POLL: Duration = Duration::from_millis(250);
+const PATIENCE: Duration = Duration::from_millis(650);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+pub async fn run(node: Arc<Node>) {
+    let mut wanted = node.machine.wanted.subscribe();
+    loop {
+        let behind = wanted.wait_for(|wanted| *wanted > node.machine.applied()).await.map(drop);
+        behind.expect("the sender is part of this node");
+        if !step(&node).await {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+/// Gets the next entries from the best peer that has them. False if there is none.
+async fn step(node: &Arc<Node>) -> bool {
+    let position = node.machine.position();
+    let mut too_far_behind = position.last.is_none();
+    for relay in relay::upstream(node).into_iter().filter(|_| position.last.is_some()) {
+        match ask(node, relay, position.applied()).await {
+            Ok(Feed { entries: None, .. }) => too_far_behind |= position.is_voter(relay),
+            Ok(feed) => return take(node, relay, feed).await,
+            Err(error) => {
+                node.links.suspect(relay, &error);
+                // Barriers and layers that wait on the same relay turn elsewhere at once too.
+                if node.me.role == Role::Follower {
+                    node.links.cut(relay);
+                }
+            }
+        }
+    }
+    if too_far_behind {
+        node.progress.lock().waiting = Some("no peer has the entries that it needs".into());
+    }
+    false
+}
+
+async fn ask(node: &Node, relay: ServerId, from: u64) -> Result<Feed> {
+    let reply = node.links.fetch(relay, Lane::Log, &Request::Entries { from }, PATIENCE).await?;
+    codec::decode("a relay's entries", &reply.bytes().await?)
+}
+
+/// True unless the relay had nothing to offer and cannot expect to.
+async fn take(node: &Arc<Node>, relay: ServerId, feed: Feed) -> bool {
+    let entries = feed.entries.unwrap_or_default();
+    let reaches = entries.last().map_or(node.machine.applied(), |entry| entry.log_id.index + 1);
+    if node.me.role == Role::Follower {
+        node.leader.send_if_modified(|leader| {
+            std::mem::replace(leader, feed.leader.max(*leader)) < feed.leader
+        });
+        node.progress.lock().relay = Some(relay);
+        if feed.in_touch && reaches >= feed.committed {
+            node.touch();
+        }
+    }
+    if feed.in_touch {
+        node.links.trust(relay);
+    } else {
+        let why = format!("server {relay} is not in touch with a leader");
+        node.links.suspect(relay, &Code::Unavailable.because(why));
+    }
+    for entry in &entries {
+        node.machine.apply(entry, &Peers::new(node, entry, Some(relay))).await;
+    }
+    feed.in_touch || !entries.is_empty()
+}
+
+pub async fn answer(node: &Node, from: u64) -> Result<Feed> {
+    node.machine.store()?;
+    let mut recent = node.machine.recent.subscribe();
+    if node.in_touch() {
+        // Running out of time is the usual end: the reply then says only that all is well.
+        let news = recent.wait_for(|recent| recent.committed() > from);
+        let _ = tokio::time::timeout(POLL, news).await;
+    }
+    let (mut entries, committed) = {
+        let recent = recent.borrow();
+        (recent.message(from), recent.committed())
+    };
+    if let (None, Ok(run)) = (&entries, node.run()) {
+        entries = run.committed_entries(from).await?;
+    }
+    Ok(Feed { entries, committed, in_touch: node.in_touch(), leader: *node.leader.borrow() })
+}

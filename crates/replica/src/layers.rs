@@ -1,0 +1,86 @@
+//! Pulls a block's layer from a peer, when no fork here has the block's content.
+
+use crate::{
+    Role, ServerId,
+    consensus::{self, Entry},
+    node::Node,
+    peer::{Incoming, Lane, Request},
+    relay,
+};
+use bytes::Bytes;
+use forkwood_store::LayerSource;
+use forkwood_trees::{BlockNumber, Code, Result};
+use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use std::time::Duration;
+
+/// How long the peer that should have the layer first may take over it, for a small block.
+const WAIT: Duration = Duration::from_millis(600);
+/// Any other peer may be waiting for this server in turn, so it is given little.
+const BRIEF_WAIT: Duration = Duration::from_millis(50);
+const SLACK: Duration = Duration::from_millis(400);
+/// The next peer is asked too when no reply has begun after this.
+const HEDGE_AFTER: Duration = Duration::from_millis(250);
+const MOST_PEERS: usize = 4;
+
+/// The source of one entry's layer.
+pub struct Peers<'a> {
+    node: &'a Node,
+    /// The relay that brought the entry, or else the server whose fork became the block.
+    first: Option<ServerId>,
+    wait: Duration,
+}
+
+impl<'a> Peers<'a> {
+    pub fn new(node: &'a Node, entry: &Entry, relay: Option<ServerId>) -> Self {
+        let origin = consensus::submission(entry).map(|submission| submission.origin);
+        // If the origin has lost its fork, all the others are waiting for it.
+        let first = origin.filter(|origin| *origin != node.me.id).map(|id| relay.unwrap_or(id));
+        let hops = if node.me.role == Role::Follower { 3 } else { 1 };
+        let per_mib = Duration::from_millis(100 * (consensus::weight_bytes(entry) >> 20));
+        Self {
+            node,
+            first: first.filter(|id| !node.links.is_suspect(*id)),
+            wait: (WAIT + per_mib) * hops,
+        }
+    }
+
+    async fn ask(&self, peer: ServerId, block: BlockNumber) -> Result<Incoming> {
+        let wait = if Some(peer) == self.first { self.wait } else { BRIEF_WAIT };
+        let request = Request::Layer { block, wait_ms: wait.as_millis() as u64 };
+        self.node.links.fetch(peer, Lane::Layers, &request, wait + SLACK).await
+    }
+
+    async fn download(&self, block: BlockNumber) -> Option<Bytes> {
+        let others = relay::upstream(self.node).into_iter();
+        let others =
+            others.filter(|id| Some(*id) != self.first && !self.node.links.is_suspect(*id));
+        let mut peers = self.first.into_iter().chain(others).take(MOST_PEERS).peekable();
+        let mut asked = FuturesUnordered::new();
+        loop {
+            asked.extend(peers.next().map(|peer| self.ask(peer, block)));
+            let patience = if peers.peek().is_some() { HEDGE_AFTER } else { Duration::MAX };
+            let Ok(begun) = tokio::time::timeout(patience, asked.next()).await else { continue };
+            match begun.and_then(Result::ok) {
+                Some(incoming) => match incoming.bytes().await {
+                    Ok(layer) => return Some(layer),
+                    Err(error) => tracing::warn!(%block, %error, "a layer did not arrive whole"),
+                },
+                None if asked.is_empty() && peers.peek().is_none() => return None,
+                None => {}
+            }
+        }
+    }
+}
+
+impl LayerSource for Peers<'_> {
+    fn pull(&self, block: BlockNumber) -> BoxFuture<'_, Option<Bytes>> {
+        Box::pin(self.download(block))
+    }
+}
+
+pub async fn answer(node: &Node, block: BlockNumber, wait: Duration) -> Result<Bytes> {
+    let store = node.machine.store()?;
+    let _ = tokio::time::timeout(wait, node.machine.until(|_| store.header(block).is_ok())).await;
+    let lacks = || format!("server {} has no layer of block {block}", node.me.id);
+    store.layer_bytes(block).ok_or_else(|| Code::Unavailable.because(lacks()))
+}

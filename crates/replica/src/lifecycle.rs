@@ -1,0 +1,122 @@
+//! Starts a replica's tasks, and stops them.
+
+use crate::{
+    Role, barrier,
+    consensus::Action,
+    feed,
+    node::{Node, blocking},
+    position::Position,
+    relay,
+    submit::submit,
+    voter,
+};
+use forkwood_store::Store;
+use forkwood_trees::{Code, Result};
+use std::{sync::Arc, time::Duration};
+use tokio::time::{sleep, timeout};
+
+const SYNC_EVERY: Duration = Duration::from_millis(500);
+const DISK_CHECK_EVERY: Duration = Duration::from_millis(100);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const LAST_ENTRY_PATIENCE: Duration = Duration::from_secs(2);
+
+pub async fn start(node: Arc<Node>) -> Result<()> {
+    if Store::exists(&node.config.data_dir) {
+        open_store(&node).await?;
+    }
+    match node.me.role {
+        Role::Voter => {
+            node.progress.lock().waiting = Some("it is reading its log".into());
+            node.tasks.spawn(voter::supervise(node.clone()));
+        }
+        Role::Follower => {
+            node.machine.want(u64::MAX);
+            node.spawn(relay::recheck_suspects(node.clone()));
+            node.spawn(sync_store(node.clone()));
+        }
+    }
+    node.spawn(feed::run(node.clone()));
+    node.spawn(barrier::run(node.clone()));
+    node.spawn(become_current(node.clone()));
+    node.spawn(watch_disk(node.clone()));
+    Ok(())
+}
+
+pub async fn open_store(node: &Node) -> Result<()> {
+    let config = node.config.clone();
+    let store = blocking(move || Store::open(&config.data_dir, config.store.clone())).await??;
+    let position = Position::of(&store, &node.config)?;
+    node.machine.install(store, position);
+    Ok(())
+}
+
+/// Hands over the leadership, stops every task, and closes the store.
+pub async fn shut_down(node: &Node) {
+    node.progress.lock().leaving = true;
+    if node.leader_id() == Some(node.me.id)
+        && let Err(error) = node.unless_stopped(voter::hand_over(node, None)).await
+    {
+        tracing::info!(%error, "stopping without handing over the leadership");
+    }
+    let _turn = timeout(LAST_ENTRY_PATIENCE, node.machine.turn.lock()).await;
+    node.halt(Code::Unavailable.because("it was shut down"));
+    node.tasks.close();
+    node.tasks.wait().await;
+    if let Some(store) = node.machine.discard() {
+        if let Err(error) = store.sync().await {
+            tracing::warn!(%error, "the store was not synced; the next start replays the log");
+        }
+        let _ = blocking(move || drop(store)).await;
+    }
+}
+
+/// Marks the server as serving once it has all that was acknowledged, and is listed to clients.
+async fn become_current(node: Arc<Node>) {
+    let (mut stores, mut listed) = (node.machine.store.subscribe(), node.me.role == Role::Voter);
+    loop {
+        node.progress.lock().current = false;
+        node.machine.reach(1).await;
+        stores.mark_unchanged();
+        node.machine.reach(node.barrier.count().await).await;
+        while !listed {
+            listed = enlist(&node).await;
+        }
+        node.progress.lock().current = true;
+        stores.changed().await.expect("the sender is part of this node");
+    }
+}
+
+/// A follower joins by being started. Once removed, it stays out until it is started again.
+async fn enlist(node: &Node) -> bool {
+    let (id, address, position) = (node.me.id, node.me.address.clone(), node.machine.position());
+    if position.voters.get_node(&id).is_some() {
+        let why = format!("it is set up as a follower, but the cluster has a voter with id {id}");
+        node.halt(Code::InvalidArgument.because(why));
+    } else if position.followers.get(&id) == Some(&address)
+        || submit(node, Action::AddFollower { id, address }).await.is_ok()
+    {
+        return true;
+    }
+    sleep(RETRY_PAUSE).await;
+    false
+}
+
+/// A follower has no log, so this bounds what it must fetch again after a power loss.
+async fn sync_store(node: Arc<Node>) {
+    loop {
+        sleep(SYNC_EVERY).await;
+        node.machine.make_durable(node.machine.applied()).await;
+    }
+}
+
+/// The disk handle refuses every write after a failed sync, so nothing more is acknowledged in
+/// any case. Stopping tells the peers and the operator too.
+async fn watch_disk(node: Arc<Node>) {
+    loop {
+        if let Some(failure) = node.config.store.disk.failure() {
+            tracing::error!(failure, "a sync failed; stopping");
+            node.halt(Code::Storage.because(format!("a sync failed: {failure}")));
+        }
+        sleep(DISK_CHECK_EVERY).await;
+    }
+}

@@ -1,0 +1,120 @@
+//! What the log holds, in memory. Replaying the records on disk rebuilds it.
+
+use crate::consensus::{self, Entry, LogId, Vote, Voters};
+use openraft::LogIdOptionExt;
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::VecDeque,
+    ops::{Bound, RangeBounds},
+};
+
+/// Every change is appended, so one sync covers a batch and a crash leaves a prefix.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Record {
+    Entry(Entry),
+    Vote(Vote),
+    TruncateAfter(Option<LogId>),
+    PurgeThrough(LogId),
+}
+
+#[derive(Clone)]
+pub enum Place {
+    Memory(Entry),
+    Segment(u64),
+}
+
+#[derive(Clone)]
+pub struct Slot {
+    pub id: LogId,
+    pub bytes: u64,
+    pub place: Place,
+}
+
+#[derive(Default)]
+pub struct Index {
+    pub vote: Option<Vote>,
+    pub purged: Option<LogId>,
+    slots: VecDeque<Slot>,
+    /// The entries that change the voters, oldest first.
+    voters: Vec<Voters>,
+    bytes: u64,
+}
+
+impl Index {
+    pub fn record(&mut self, record: Record) {
+        match record {
+            Record::Vote(vote) => self.vote = Some(vote),
+            Record::Entry(entry) => {
+                self.truncate(entry.log_id.index);
+                self.voters.extend(consensus::voters(&entry));
+                let bytes = consensus::weight_bytes(&entry);
+                self.bytes += bytes;
+                self.slots.push_back(Slot { id: entry.log_id, bytes, place: Place::Memory(entry) });
+            }
+            Record::TruncateAfter(last) => self.truncate(last.next_index()),
+            Record::PurgeThrough(last) => {
+                let gone = self.slots.drain(..self.place_of(last.index.saturating_add(1)));
+                self.bytes -= gone.map(|slot| slot.bytes).sum::<u64>();
+                self.voters.retain(|voters| voters.log_id().index() > Some(last.index));
+                self.purged = self.purged.max(Some(last));
+            }
+        }
+    }
+
+    fn truncate(&mut self, from: u64) {
+        self.bytes -= self.slots.drain(self.place_of(from)..).map(|slot| slot.bytes).sum::<u64>();
+        self.voters.retain(|voters| voters.log_id().next_index() <= from);
+    }
+
+    fn place_of(&self, index: u64) -> usize {
+        self.slots.partition_point(|slot| slot.id.index < index)
+    }
+
+    pub fn last(&self) -> Option<LogId> {
+        self.slots.back().map(|slot| slot.id).or(self.purged)
+    }
+
+    pub fn voters(&self) -> Option<&Voters> {
+        self.voters.last()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn has_gap(&self) -> bool {
+        let indices = self.slots.iter().map(|slot| slot.id.index);
+        !indices.eq((self.purged.next_index()..).take(self.slots.len()))
+    }
+
+    pub fn slots(&self, range: impl RangeBounds<u64>) -> impl Iterator<Item = &Slot> {
+        let start = match range.start_bound() {
+            Bound::Included(&index) => index,
+            Bound::Excluded(&index) => index + 1,
+            Bound::Unbounded => 0,
+        };
+        let from_start = self.slots.range(self.place_of(start)..);
+        from_start.take_while(move |slot| range.contains(&slot.id.index))
+    }
+
+    /// The first index of the longest tail that fits in `bytes`.
+    pub fn tail_within(&self, bytes: u64) -> u64 {
+        let mut left = self.bytes;
+        let first_kept = self.slots.iter().find(|slot| {
+            let fits = left <= bytes;
+            left -= slot.bytes;
+            fits
+        });
+        first_kept.map_or(self.last().next_index(), |slot| slot.id.index)
+    }
+
+    /// Frees the memory of entries that can be read back from `segment`.
+    pub fn evict(&mut self, segment: u64, ids: &[LogId]) {
+        for id in ids {
+            let place = self.place_of(id.index);
+            if let Some(slot) = self.slots.get_mut(place).filter(|slot| slot.id == *id) {
+                slot.place = Place::Segment(segment);
+            }
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! The Raft log and the vote: checksummed segment files, with the newest entries in memory.
+
+mod index;
+mod segments;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use crate::consensus::{self, Entry, LogId, Types, Vote};
+use forkwood_disk::Disk;
+use index::{Index, Place, Record, Slot};
+use openraft::{
+    LogState, RaftLogReader,
+    storage::{IOFlushed, RaftLogStorage},
+    type_config::TypeConfigExt,
+};
+use parking_lot::{Mutex, MutexGuard};
+use segments::Segments;
+use std::{
+    fmt::Debug,
+    io,
+    ops::{Range, RangeBounds},
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::{Duration, Instant},
+};
+use tokio::sync::mpsc;
+use writer::Job;
+
+#[derive(Clone)]
+pub struct Log {
+    shared: Arc<Shared>,
+    jobs: mpsc::Sender<Job>,
+}
+
+/// No lock is held while another is taken.
+struct Shared {
+    disk: Disk,
+    dir: PathBuf,
+    index: Mutex<Index>,
+    /// The segment last read back. A peer that is behind asks for its entries in order.
+    loaded: Mutex<Option<(u64, Arc<Vec<Entry>>)>>,
+    trouble: Mutex<Option<String>>,
+    /// When the last vote became durable, and how long that took.
+    vote_saved: Mutex<Option<(Instant, Duration)>>,
+    closing: AtomicBool,
+    damaged: AtomicBool,
+}
+
+impl Log {
+    /// Blocks while it reads the files. Damage is [`io::ErrorKind::InvalidData`].
+    pub fn open(disk: &Disk, dir: &Path, segment_bytes: u64) -> io::Result<Self> {
+        let (segments, index) = Segments::open(disk, dir, segment_bytes)?;
+        let shared = Arc::new(Shared {
+            disk: disk.clone(),
+            dir: dir.to_owned(),
+            index: Mutex::new(index),
+            loaded: Mutex::default(),
+            trouble: Mutex::default(),
+            vote_saved: Mutex::default(),
+            closing: AtomicBool::new(false),
+            damaged: AtomicBool::new(false),
+        });
+        let (jobs, queue) = mpsc::channel(writer::QUEUE_JOBS);
+        let for_writer = shared.clone();
+        std::thread::Builder::new()
+            .name("log-writer".into())
+            .spawn(move || writer::run(segments, for_writer, queue))?;
+        Ok(Self { shared, jobs })
+    }
+
+    /// Includes changes that are not durable yet.
+    pub fn index(&self) -> MutexGuard<'_, Index> {
+        self.shared.index.lock()
+    }
+
+    /// Why the writer is stuck, while it is.
+    pub fn trouble(&self) -> Option<String> {
+        self.shared.trouble.lock().clone()
+    }
+
+    /// Whether a read has met a bad checksum.
+    pub fn is_damaged(&self) -> bool {
+        self.shared.damaged.load(Ordering::Relaxed)
+    }
+
+    pub fn vote_saved(&self) -> Option<(Instant, Duration)> {
+        *self.shared.vote_saved.lock()
+    }
+
+    /// Returns once every change so far is durable.
+    pub async fn flush(&self) -> io::Result<()> {
+        self.write_durably(Vec::new()).await
+    }
+
+    /// Makes the log resume right after `applied`, if it ends before. What it holds by then is
+    /// either in the store or was never committed.
+    pub async fn skip_to(&self, applied: LogId) -> io::Result<()> {
+        if self.index().last() >= Some(applied) {
+            return Ok(());
+        }
+        self.write_durably(vec![Record::PurgeThrough(applied), Record::TruncateAfter(None)]).await
+    }
+
+    /// The first entries of `range` that fit in one message.
+    pub async fn message(&self, range: Range<u64>) -> io::Result<Vec<Entry>> {
+        let slots = consensus::one_message(self.index().slots(range).cloned(), |slot| slot.bytes);
+        self.load(slots).await
+    }
+
+    /// Returns when the files are no longer written.
+    pub async fn close(&self) {
+        self.abandon();
+        // An error means that the writer has ended already.
+        let _ = self.jobs.send(Job::Close).await;
+        self.jobs.closed().await;
+    }
+
+    /// Stops waiting for room on a full disk.
+    pub fn abandon(&self) {
+        self.shared.closing.store(true, Ordering::Relaxed);
+    }
+
+    async fn write(&self, records: Vec<Record>, callback: IOFlushed<Types>) -> io::Result<()> {
+        let permit = self.jobs.reserve().await.map_err(|_| closed())?;
+        let mut index = self.index();
+        records.iter().for_each(|record| index.record(record.clone()));
+        permit.send(Job::Write(records, callback));
+        Ok(())
+    }
+
+    async fn write_durably(&self, records: Vec<Record>) -> io::Result<()> {
+        let (done, written) = Types::oneshot();
+        self.write(records, IOFlushed::signal(done)).await?;
+        written.await.map_err(|_| closed())?
+    }
+
+    async fn load(&self, slots: Vec<Slot>) -> io::Result<Vec<Entry>> {
+        let mut entries = Vec::with_capacity(slots.len());
+        for slot in slots {
+            match slot.place {
+                Place::Memory(entry) => entries.push(entry),
+                Place::Segment(number) => match self.read_back(number, slot.id).await {
+                    Ok(entry) => entries.push(entry),
+                    // It was purged meanwhile, and so was everything before it.
+                    Err(_) if self.index().purged >= Some(slot.id) => entries.clear(),
+                    Err(error) => {
+                        self.shared.damaged.store(true, Ordering::Relaxed);
+                        return Err(error);
+                    }
+                },
+            }
+        }
+        Ok(entries)
+    }
+
+    async fn read_back(&self, number: u64, id: LogId) -> io::Result<Entry> {
+        let loaded = self.shared.loaded.lock().clone().filter(|(loaded, _)| *loaded == number);
+        let entries = match loaded {
+            Some((_, entries)) => entries,
+            None => {
+                let shared = self.shared.clone();
+                let read = move || segments::read(&shared.disk, &shared.dir, number);
+                let entries = Arc::new(tokio::task::spawn_blocking(read).await??);
+                *self.shared.loaded.lock() = Some((number, entries.clone()));
+                entries
+            }
+        };
+        let found = entries.iter().find(|entry| entry.log_id == id).cloned();
+        found.ok_or_else(|| segments::damaged(format!("log segment {number} lacks entry {id}")))
+    }
+}
+
+fn closed() -> io::Error {
+    io::Error::other("the log is closed")
+}
+
+impl RaftLogReader<Types> for Log {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        let slots = self.index().slots(range).cloned().collect();
+        self.load(slots).await
+    }
+
+    /// Raft caps a message by count alone, and one entry may be megabytes.
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        self.message(start..end).await
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.index().vote)
+    }
+}
+
+impl RaftLogStorage<Types> for Log {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let index = self.index();
+        Ok(LogState { last_purged_log_id: index.purged, last_log_id: index.last() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        let start = Instant::now();
+        self.write_durably(vec![Record::Vote(*vote)]).await?;
+        *self.shared.vote_saved.lock() = Some((Instant::now(), start.elapsed()));
+        Ok(())
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        self.write(entries.into_iter().map(Record::Entry).collect(), callback).await
+    }
+
+    // Neither of these waits for the disk: whatever is acknowledged next is synced behind them.
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        self.write(vec![Record::TruncateAfter(last)], IOFlushed::noop()).await
+    }
+
+    async fn purge(&mut self, last: LogId) -> io::Result<()> {
+        self.write(vec![Record::PurgeThrough(last)], IOFlushed::noop()).await
+    }
+}

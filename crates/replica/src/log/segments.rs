@@ -1,0 +1,136 @@
+//! The log's files: numbered journals, of which only the last is written.
+
+use super::index::{Index, Record};
+use crate::{
+    codec,
+    consensus::{Entry, LogId, Vote},
+};
+use forkwood_disk::{Disk, Journal};
+use parking_lot::Mutex;
+use std::{
+    collections::VecDeque,
+    io,
+    path::{Path, PathBuf},
+};
+
+const MAGIC: [u8; 8] = *b"FWRAFLOG";
+const VERSION: u32 = 1;
+
+struct Segment {
+    number: u64,
+    entries: Vec<LogId>,
+}
+
+pub struct Segments {
+    disk: Disk,
+    dir: PathBuf,
+    segment_bytes: u64,
+    sealed: VecDeque<Segment>,
+    active: Segment,
+    journal: Journal,
+    /// As written so far. They are written again before a segment is deleted.
+    vote: Option<Vote>,
+    purged: Option<LogId>,
+}
+
+impl Segments {
+    /// Replays the files. Damage is [`io::ErrorKind::InvalidData`].
+    pub fn open(disk: &Disk, dir: &Path, segment_bytes: u64) -> io::Result<(Self, Index)> {
+        disk.create_dir(dir)?;
+        let mut numbers: Vec<u64> = disk.list(dir)?.iter().filter_map(|n| n.parse().ok()).collect();
+        let newest = numbers.pop().unwrap_or(0);
+        let mut index = Index::default();
+        let mut sealed = VecDeque::new();
+        for number in numbers {
+            let records = Journal::read(disk, &path(dir, number), MAGIC, VERSION)?;
+            let segment = replay(&mut index, number, records)?;
+            index.evict(number, &segment.entries);
+            sealed.push_back(segment);
+        }
+        let (journal, records) = Journal::open(disk, &path(dir, newest), MAGIC, VERSION)?;
+        let active = replay(&mut index, newest, records)?;
+        if index.has_gap() {
+            return Err(damaged(format!("{}: entries are missing", dir.display())));
+        }
+        let (disk, dir, vote, purged) = (disk.clone(), dir.to_owned(), index.vote, index.purged);
+        Ok((Self { disk, dir, segment_bytes, sealed, active, journal, vote, purged }, index))
+    }
+
+    /// May be called again after an error.
+    pub fn append(&mut self, record: &Record) -> io::Result<()> {
+        self.journal.append(&codec::encode(record))?;
+        match record {
+            Record::Entry(entry) => self.active.entries.push(entry.log_id),
+            Record::Vote(vote) => self.vote = Some(*vote),
+            Record::PurgeThrough(last) => self.purged = self.purged.max(Some(*last)),
+            Record::TruncateAfter(_) => {}
+        }
+        Ok(())
+    }
+
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.journal.sync()
+    }
+
+    /// Starts a new segment if this one is full, and deletes purged ones. Follows a sync.
+    pub fn tidy(&mut self, index: &Mutex<Index>) -> io::Result<()> {
+        if self.journal.bytes() >= self.segment_bytes {
+            let number = self.active.number + 1;
+            self.journal = Journal::open(&self.disk, &path(&self.dir, number), MAGIC, VERSION)?.0;
+            // The segment that is sealed now stays in memory, as peers may be about to read it.
+            if let Some(older) = self.sealed.back() {
+                index.lock().evict(older.number, &older.entries);
+            }
+            let full = std::mem::replace(&mut self.active, Segment { number, entries: Vec::new() });
+            self.sealed.push_back(full);
+        }
+        let purged = self.purged.map(|last| last.index);
+        let spent = |segment: &&Segment| segment.entries.iter().all(|id| Some(id.index) <= purged);
+        let count = self.sealed.iter().take_while(spent).count();
+        if count > 0 {
+            let state = [self.vote.map(Record::Vote), self.purged.map(Record::PurgeThrough)];
+            state.iter().flatten().try_for_each(|record| self.append(record))?;
+            self.sync()?;
+        }
+        for _ in 0..count {
+            self.disk.remove(&path(&self.dir, self.sealed[0].number))?;
+            self.sealed.pop_front();
+        }
+        Ok(())
+    }
+}
+
+/// The entries of a sealed segment, checked again.
+pub fn read(disk: &Disk, dir: &Path, number: u64) -> io::Result<Vec<Entry>> {
+    let mut entries = Vec::new();
+    for bytes in Journal::read(disk, &path(dir, number), MAGIC, VERSION)? {
+        if let Record::Entry(entry) = decode(&bytes)? {
+            entries.push(entry);
+        }
+    }
+    Ok(entries)
+}
+
+fn replay(index: &mut Index, number: u64, records: Vec<Vec<u8>>) -> io::Result<Segment> {
+    let mut entries = Vec::new();
+    for bytes in records {
+        let record = decode(&bytes)?;
+        if let Record::Entry(entry) = &record {
+            entries.push(entry.log_id);
+        }
+        index.record(record);
+    }
+    Ok(Segment { number, entries })
+}
+
+fn decode(bytes: &[u8]) -> io::Result<Record> {
+    codec::decode("a log record", bytes).map_err(|error| damaged(error.message))
+}
+
+pub fn damaged(message: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message)
+}
+
+fn path(dir: &Path, number: u64) -> PathBuf {
+    dir.join(format!("{number:012}"))
+}

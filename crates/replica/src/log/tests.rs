@@ -1,0 +1,186 @@
+//! The log against openraft's own suite, and against power loss, a full disk and damage.
+
+use super::*;
+use crate::consensus::{Action, Leadership, Submission, Voters};
+use forkwood_disk::Simulator;
+use forkwood_store::{Command, Proposal};
+use futures::{Stream, TryStreamExt};
+use openraft::{
+    EntryPayload, RaftSnapshotBuilder, Snapshot,
+    alias::{SnapshotMetaOf, SnapshotOf},
+    storage::{EntryResponder, RaftLogStorageExt, RaftStateMachine},
+    testing::log::Suite,
+};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tempfile::TempDir;
+
+const SEGMENT_BYTES: u64 = 2000;
+
+/// The suite needs a state machine that takes entries with gaps, which the real one does not.
+#[derive(Clone, Default)]
+struct Positions {
+    applied: SnapshotMetaOf<Types>,
+    snapshot: Arc<Mutex<Option<SnapshotOf<Types, ()>>>>,
+}
+
+impl RaftSnapshotBuilder<Types> for Positions {
+    type SnapshotData = ();
+
+    async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, ()>> {
+        let snapshot = Snapshot { meta: self.applied.clone(), snapshot: () };
+        Ok(self.snapshot.lock().insert(snapshot).clone())
+    }
+}
+
+impl RaftStateMachine<Types> for Positions {
+    type SnapshotData = ();
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Voters)> {
+        Ok((self.applied.last_log_id, self.applied.last_membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            consensus::advance(&mut self.applied, &entry);
+            responder.into_iter().for_each(|responder| responder.send(()));
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMetaOf<Types>, _: ()) -> io::Result<()> {
+        self.applied = meta.clone();
+        self.build_snapshot().await.map(drop)
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, ()>>> {
+        Ok(self.snapshot.lock().clone())
+    }
+}
+
+struct Builder;
+
+impl openraft::testing::log::StoreBuilder<Types, Log, Positions, TempDir> for Builder {
+    async fn build(&self) -> Result<(TempDir, Log, Positions), openraft::StorageError<Types>> {
+        let dir = TempDir::new().unwrap();
+        // So small that most entries are read back from disk.
+        let log = Log::open(&Disk::default(), dir.path(), 64).unwrap();
+        Ok((dir, log, Positions::default()))
+    }
+}
+
+#[tokio::test]
+async fn passes_the_openraft_suite() {
+    Suite::test_all(Builder).await.unwrap();
+}
+
+fn entry(term: u64, index: u64) -> Entry {
+    let steps = vec![(term + index) as u8; 100 + 37 * (index as usize % 20)].into();
+    let (attempt, base, trees, metadata) = Default::default();
+    let action = Action::Chain(Command::Commit(Proposal { attempt, base, trees, metadata, steps }));
+    Entry {
+        log_id: LogId::new(Leadership { term, node_id: 1 }, index),
+        payload: EntryPayload::Normal(Submission { origin: 1, nonce: index.into(), action }),
+    }
+}
+
+/// The vote, the purged id and the entries, encoded.
+async fn contents(log: &mut Log) -> Vec<u8> {
+    let entries = log.try_get_log_entries(..).await.unwrap();
+    let index = log.index();
+    crate::codec::encode(&(index.vote, index.purged, entries))
+}
+
+fn random_record(log: &Log, term: &mut u64, rng: &mut StdRng) -> Record {
+    let (ids, next) = {
+        let index = log.index();
+        let ids: Vec<_> = index.slots(..).map(|slot| slot.id).collect();
+        (ids, index.last().map_or(0, |last| last.index + 1))
+    };
+    let some_id = ids.get(rng.random_range(0..=ids.len())).copied();
+    match (rng.random_range(0..12), some_id) {
+        (0, _) => Record::Vote(Vote::new(*term, 1)),
+        (1, Some(id)) => {
+            *term += 1;
+            Record::TruncateAfter(Some(id))
+        }
+        (2, Some(id)) => Record::PurgeThrough(id),
+        _ => Record::Entry(entry(*term, next)),
+    }
+}
+
+#[tokio::test]
+async fn after_power_loss_it_holds_what_was_acknowledged_and_at_most_one_change_more() {
+    for seed in 0..150 {
+        let (mut rng, mut term) = (StdRng::seed_from_u64(seed), 1);
+        let (dir, image) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+        let simulator = Simulator::new(dir.path()).unwrap();
+        let mut log = Log::open(&simulator.disk(), &dir.path().join("log"), SEGMENT_BYTES).unwrap();
+        simulator.cut_power_after(rng.random_range(0..300));
+        let mut acknowledged = contents(&mut log).await;
+        while log.write_durably(vec![random_record(&log, &mut term, &mut rng)]).await.is_ok() {
+            acknowledged = contents(&mut log).await;
+        }
+        let allowed = [acknowledged, contents(&mut log).await];
+        log.close().await;
+
+        simulator.crash_image(&image.path().join("disk"), seed).unwrap();
+        let reopened = Log::open(&Disk::default(), &image.path().join("disk/log"), SEGMENT_BYTES);
+        assert!(allowed.contains(&contents(&mut reopened.unwrap()).await), "seed {seed}");
+    }
+}
+
+#[tokio::test]
+async fn purged_segments_are_deleted() {
+    let dir = TempDir::new().unwrap();
+    let mut log = Log::open(&Disk::default(), dir.path(), SEGMENT_BYTES).unwrap();
+    log.save_vote(&Vote::new(1, 1)).await.unwrap();
+    for index in 0..100 {
+        log.blocking_append([entry(1, index)]).await.unwrap();
+    }
+    log.purge(entry(1, 97).log_id).await.unwrap();
+    log.flush().await.unwrap();
+    log.flush().await.unwrap();
+    let before = contents(&mut log).await;
+    log.close().await;
+    assert!(Disk::default().list(dir.path()).unwrap().len() <= 2);
+    let mut log = Log::open(&Disk::default(), dir.path(), SEGMENT_BYTES).unwrap();
+    assert_eq!(contents(&mut log).await, before);
+}
+
+#[tokio::test]
+async fn a_flipped_bit_is_reported_and_never_read() {
+    let dir = TempDir::new().unwrap();
+    let mut log = Log::open(&Disk::default(), dir.path(), SEGMENT_BYTES).unwrap();
+    for index in 0..40 {
+        log.blocking_append([entry(1, index)]).await.unwrap();
+    }
+    log.flush().await.unwrap();
+    let names = Disk::default().list(dir.path()).unwrap();
+    let flip = |name: &String, rng: &mut StdRng| {
+        let whole = std::fs::read(dir.path().join(name)).unwrap();
+        let mut bytes = whole.clone();
+        bytes[rng.random_range(0..whole.len())] ^= 1 << rng.random_range(0..8);
+        std::fs::write(dir.path().join(name), bytes).unwrap();
+        whole
+    };
+    let mut rng = StdRng::seed_from_u64(1);
+    let whole = flip(&names[0], &mut rng);
+    assert!(log.try_get_log_entries(..).await.is_err() && log.is_damaged());
+    std::fs::write(dir.path().join(&names[0]), whole).unwrap();
+    log.close().await;
+
+    for name in names.iter().cycle().take(300) {
+        let whole = flip(name, &mut rng);
+        let error = Log::open(&Disk::default(), dir.path(), SEGMENT_BYTES).err().unwrap();
+        assert_eq!(error.kind(), io::ErrorKind::InvalidData);
+        std::fs::write(dir.path().join(name), whole).unwrap();
+    }
+}

@@ -1,0 +1,66 @@
+//! The thread that writes the log, so that Raft never waits for the disk to send a heartbeat.
+
+use super::{Shared, index::Record, segments::Segments};
+use crate::consensus::Types;
+use openraft::storage::IOFlushed;
+use std::{io, sync::Arc, sync::atomic::Ordering, time::Duration};
+use tokio::sync::mpsc;
+
+const FULL_DISK_PAUSE: Duration = Duration::from_millis(100);
+pub const QUEUE_JOBS: usize = 1024;
+
+pub enum Job {
+    /// The callback learns when these and all earlier records are durable.
+    Write(Vec<Record>, IOFlushed<Types>),
+    /// Ends the thread, even if the log still has handles.
+    Close,
+}
+
+pub fn run(mut segments: Segments, shared: Arc<Shared>, mut jobs: mpsc::Receiver<Job>) {
+    let mut batch = Vec::new();
+    let mut failure = None;
+    while jobs.blocking_recv_many(&mut batch, QUEUE_JOBS) > 0 {
+        // After a failure nothing is written: a later record must not survive an earlier one.
+        failure = failure.or_else(|| write(&mut segments, &shared, &batch).err());
+        let outcome = || failure.as_ref().map_or(Ok(()), |e| Err(io::Error::other(e.to_string())));
+        for job in batch.drain(..) {
+            match job {
+                Job::Write(_, callback) => callback.io_completed(outcome()),
+                Job::Close => return,
+            }
+        }
+        let mut tidy = || patiently(&shared, || segments.tidy(&shared.index)).err();
+        failure = failure.or_else(&mut tidy);
+    }
+}
+
+fn write(segments: &mut Segments, shared: &Shared, batch: &[Job]) -> io::Result<()> {
+    for job in batch {
+        if let Job::Write(records, _) = job {
+            for record in records {
+                patiently(shared, || segments.append(record))?;
+            }
+        }
+    }
+    patiently(shared, || segments.sync())
+}
+
+/// Waits out a full disk. Nothing is acknowledged meanwhile, but the server keeps its place.
+fn patiently(shared: &Shared, mut step: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+    use io::ErrorKind::{QuotaExceeded, StorageFull};
+    loop {
+        match step() {
+            Err(error)
+                if matches!(error.kind(), StorageFull | QuotaExceeded)
+                    && !shared.closing.load(Ordering::Relaxed) =>
+            {
+                *shared.trouble.lock() = Some(format!("the log cannot be written: {error}"));
+                std::thread::sleep(FULL_DISK_PAUSE);
+            }
+            result => {
+                *shared.trouble.lock() = None;
+                return result;
+            }
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! Applies committed entries to the store, each once and in order, whoever brings them.
+//!
+//! On a voter that is mostly Raft. The feed brings them to a follower, and fills any gap that
+//! Raft cannot: after a state copy, or when the leader's log no longer reaches back.
+
+use crate::{
+    codec,
+    consensus::{self, Entry},
+    position::Position,
+    recent::Recent,
+};
+use forkwood_store::{Command, LayerSource, Proposal, Store, Verdict};
+use forkwood_trees::{Code, Error, Result};
+use parking_lot::Mutex;
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::{Duration, Instant},
+};
+use tokio::sync::{oneshot, watch};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// `turn` is taken before any other lock.
+#[derive(Default)]
+pub struct Machine {
+    pub store: watch::Sender<Option<Store>>,
+    pub position: watch::Sender<Arc<Position>>,
+    pub recent: watch::Sender<Recent>,
+    /// The feed runs until this many entries are applied.
+    pub wanted: watch::Sender<u64>,
+    /// Held while the store changes or is replaced.
+    pub turn: tokio::sync::Mutex<()>,
+    /// This many entries would survive a power loss.
+    durable: AtomicU64,
+    /// By nonce. Bounded by the submissions that this server has in flight.
+    waiters: Mutex<HashMap<u128, oneshot::Sender<Verdict>>>,
+    busy_since: Mutex<Option<Instant>>,
+    trouble: Mutex<Option<Error>>,
+}
+
+impl Machine {
+    pub fn position(&self) -> Arc<Position> {
+        self.position.borrow().clone()
+    }
+
+    pub fn applied(&self) -> u64 {
+        self.position.borrow().applied()
+    }
+
+    pub fn store(&self) -> Result<Store> {
+        let missing = || Code::Unavailable.because("this server has no state at present");
+        self.store.borrow().clone().ok_or_else(missing)
+    }
+
+    /// The store, if it has applied `count` entries. One that replaced it may not have.
+    pub fn store_with(&self, count: u64) -> Result<Store> {
+        let store = self.store()?;
+        let behind = || Code::Unavailable.because("this server's state was just replaced");
+        (self.applied() >= count).then_some(store).ok_or_else(behind)
+    }
+
+    /// Why the store cannot be written, while that lasts.
+    pub fn trouble(&self) -> Option<Error> {
+        self.trouble.lock().clone()
+    }
+
+    /// How long the entry in hand has taken so far.
+    pub fn busy_for(&self) -> Duration {
+        self.busy_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    /// Takes a store that has just been opened, so that all of it is durable.
+    pub fn install(&self, store: Store, position: Position) {
+        self.durable.store(position.applied(), Ordering::SeqCst);
+        self.recent.send_replace(Recent::after(position.applied()));
+        self.store.send_replace(Some(store));
+        self.position.send_replace(Arc::new(position));
+    }
+
+    /// Gives up the store, with the turn held. The feed gets another that is at least as far.
+    pub fn discard(&self) -> Option<Store> {
+        self.want(self.applied());
+        self.durable.store(0, Ordering::SeqCst);
+        self.position.send_modify(|position| Arc::make_mut(position).last = None);
+        self.store.send_replace(None)
+    }
+
+    pub fn want(&self, count: u64) {
+        self.wanted
+            .send_if_modified(|wanted| std::mem::replace(wanted, count.max(*wanted)) < count);
+    }
+
+    pub async fn reach(&self, count: u64) {
+        self.until(|position| position.applied() >= count).await;
+    }
+
+    pub async fn until(&self, mut done: impl FnMut(&Position) -> bool) {
+        let mut positions = self.position.subscribe();
+        let reached = positions.wait_for(|position| done(position)).await;
+        reached.expect("the sender is part of this machine");
+    }
+
+    /// The verdict of the entry with this nonce, sent before the position moves past it.
+    pub fn expect_verdict(&self, nonce: u128) -> oneshot::Receiver<Verdict> {
+        let (sender, verdict) = oneshot::channel();
+        let mut waiters = self.waiters.lock();
+        waiters.retain(|_, waiter| !waiter.is_closed());
+        waiters.insert(nonce, sender);
+        verdict
+    }
+
+    /// Lets the store start on a block's layer while the voters write its entry.
+    pub fn prepare(&self, proposal: Option<&Proposal>) {
+        if let (Some(proposal), Ok(store)) = (proposal, self.store()) {
+            store.prepare(proposal);
+        }
+    }
+
+    /// Returns once `entry` is applied, however long the disk refuses.
+    pub async fn apply(&self, entry: &Entry, peers: &dyn LayerSource) {
+        let index = entry.log_id.index;
+        loop {
+            self.want(index);
+            self.reach(index).await;
+            if self.note(self.try_apply(entry, peers).await).await && self.applied() > index {
+                *self.busy_since.lock() = None;
+                return;
+            }
+        }
+    }
+
+    async fn try_apply(&self, entry: &Entry, peers: &dyn LayerSource) -> Result<()> {
+        let _turn = self.turn.lock().await;
+        let position = self.position();
+        if position.applied() != entry.log_id.index {
+            return Ok(());
+        }
+        self.busy_since.lock().get_or_insert_with(Instant::now);
+        // Followers further out start on the entry while this server is still applying it.
+        if self.recent.borrow().committed() != entry.log_id.index + 1 {
+            self.recent.send_modify(|recent| recent.push(entry));
+        }
+        let next = position.after(entry);
+        let submission = consensus::submission(entry);
+        let command = submission.map_or(&Command::Nothing, |s| s.action.command());
+        let verdict = self.store()?.apply(codec::encode(&next), command, peers).await?;
+        if let Some(waiter) = submission.and_then(|s| self.waiters.lock().remove(&s.nonce)) {
+            // An error means that the submitter gave up.
+            let _ = waiter.send(verdict);
+        }
+        self.position.send_replace(Arc::new(next));
+        Ok(())
+    }
+
+    /// Returns once `count` entries are applied and on disk, however long that takes.
+    pub async fn make_durable(&self, count: u64) {
+        while self.durable.load(Ordering::SeqCst) < count {
+            self.reach(count).await;
+            self.note(self.sync().await).await;
+        }
+    }
+
+    pub async fn sync(&self) -> Result<()> {
+        let mut stores = self.store.subscribe();
+        let (store, applied) = (self.store()?, self.applied());
+        store.sync().await?;
+        // The count says nothing about a store that has replaced this one.
+        if !stores.borrow_and_update().has_changed() {
+            self.durable.fetch_max(applied, Ordering::SeqCst);
+        }
+        Ok(())
+    }
+
+    /// Records how a write to the store went, and pauses after a failure.
+    async fn note(&self, result: Result<()>) -> bool {
+        let before = std::mem::replace(&mut *self.trouble.lock(), result.clone().err());
+        let Err(error) = result else { return true };
+        if before.is_none() {
+            tracing::error!(%error, "the store cannot be written; trying again");
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+        false
+    }
+}

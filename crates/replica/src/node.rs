@@ -1,0 +1,198 @@
+//! What the tasks of one replica share.
+
+use crate::{
+    Member, Phase, ReplicaConfig, ReplicaStatus, Role, ServerId, barrier::Barrier,
+    consensus::Leadership, machine::Machine, peer::Links, submit::Unsettled, voter::Run,
+};
+use forkwood_trees::{Code, Error, Result};
+use parking_lot::Mutex;
+use std::{
+    sync::{Arc, OnceLock, atomic::Ordering},
+    time::{Duration, Instant},
+};
+use tokio::{runtime::Handle, sync::watch};
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+pub struct Node {
+    pub config: Arc<ReplicaConfig>,
+    pub me: Member,
+    pub machine: Machine,
+    pub links: Links,
+    pub barrier: Barrier,
+    /// A hint: the newest leader heard of.
+    pub leader: watch::Sender<Option<Leadership>>,
+    /// A voter's Raft.
+    pub run: Mutex<Option<Arc<Run>>>,
+    pub progress: Mutex<Progress>,
+    pub unsettled: Unsettled,
+    pub runtime: Handle,
+    pub tasks: TaskTracker,
+    pub stop: CancellationToken,
+    stopped_by: OnceLock<Error>,
+}
+
+#[derive(Default)]
+pub struct Progress {
+    /// Why a voter may not start Raft yet.
+    pub waiting: Option<String>,
+    /// How a state copy is going.
+    pub copying: Option<String>,
+    pub copied_bytes: u64,
+    /// The store has been current once.
+    pub current: bool,
+    /// The server is about to shut down, and must not be handed the leadership.
+    pub leaving: bool,
+    pub relay: Option<ServerId>,
+    /// When news last came from the leader, directly or through relays.
+    pub touched: Option<Instant>,
+}
+
+impl Node {
+    pub fn new(config: ReplicaConfig, runtime: Handle) -> Result<Self> {
+        let (me, config, machine) = (config.me()?.clone(), Arc::new(config), Machine::default());
+        Ok(Self {
+            links: Links::new(config.clone(), machine.position.subscribe(), runtime.clone()),
+            config,
+            me,
+            machine,
+            barrier: Barrier::default(),
+            leader: watch::Sender::default(),
+            run: Mutex::default(),
+            progress: Mutex::default(),
+            unsettled: Unsettled::default(),
+            runtime,
+            tasks: TaskTracker::new(),
+            stop: CancellationToken::new(),
+            stopped_by: OnceLock::new(),
+        })
+    }
+
+    pub fn run(&self) -> Result<Arc<Run>> {
+        let absent = || format!("server {} is not running as a voter", self.me.id);
+        self.run.lock().clone().ok_or_else(|| Code::Unavailable.because(absent()))
+    }
+
+    pub fn leader_id(&self) -> Option<ServerId> {
+        self.leader.borrow().map(|leader| leader.node_id)
+    }
+
+    /// The first leader heard of that is not `stale`.
+    pub async fn leader_other_than(&self, stale: Option<Leadership>) -> Leadership {
+        let mut leaders = self.leader.subscribe();
+        let found = leaders.wait_for(|leader| leader.is_some() && *leader != stale).await;
+        found.ok().and_then(|leader| *leader).expect("the sender is part of this node")
+    }
+
+    /// Whether a block that is committed now would soon be applied here.
+    pub fn in_touch(&self) -> bool {
+        // Longer than an election, or every follower would change relay during one.
+        let limit = self.config.leader_lease * 3;
+        let touched = self.progress.lock().touched.is_some_and(|at| at.elapsed() < limit);
+        touched && self.machine.busy_for() < limit && self.machine.applied() > 0
+    }
+
+    pub fn touch(&self) {
+        self.progress.lock().touched = Some(Instant::now());
+    }
+
+    /// Why the disk takes no writes, while that lasts.
+    pub fn trouble(&self) -> Option<String> {
+        let of_log = self.run().ok().and_then(|run| run.log.trouble());
+        of_log.or_else(|| self.machine.trouble().map(|error| error.message))
+    }
+
+    /// Runs `task` on the replica's runtime until the replica stops.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.tasks.spawn_on(self.stop.clone().run_until_cancelled_owned(task), &self.runtime);
+    }
+
+    pub fn halt(&self, reason: Error) {
+        self.stopped_by.get_or_init(|| reason);
+        self.stop.cancel();
+    }
+
+    pub fn stopped_by(&self) -> Option<&Error> {
+        self.stopped_by.get()
+    }
+
+    pub async fn unless_stopped<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let stopped = || Code::Unavailable.because(format!("server {} has stopped", self.me.id));
+        self.stop.run_until_cancelled(work).await.ok_or_else(stopped)?
+    }
+
+    /// Gives up on `work` after `patience`, saying what this server is waiting for.
+    pub async fn within<T>(
+        &self,
+        patience: Duration,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let late = |_| {
+            let ReplicaStatus { id, reason, .. } = self.status();
+            let reason = if reason.is_empty() { "no majority answered in time" } else { &reason };
+            Code::Unavailable.because(format!("server {id}: {reason}"))
+        };
+        tokio::time::timeout(patience, self.unless_stopped(work)).await.map_err(late)?
+    }
+
+    pub fn status(&self) -> ReplicaStatus {
+        let (run, leader) = (self.run().ok(), *self.leader.borrow());
+        let (phase, reason) = self.phase(run.as_deref());
+        let (relay, copied_bytes) = {
+            let progress = self.progress.lock();
+            (progress.relay, progress.copied_bytes)
+        };
+        ReplicaStatus {
+            id: self.me.id,
+            role: self.me.role,
+            phase,
+            reason,
+            leader: leader.map(|leader| leader.node_id).filter(|_| self.in_touch()),
+            term: leader.map_or(0, |leader| leader.term),
+            applied_entries: self.machine.applied(),
+            log_bytes: run.map_or(0, |run| run.log.index().bytes()),
+            relay: relay.filter(|_| self.me.role == Role::Follower),
+            peer_bytes_sent: self.links.sent_bytes.load(Ordering::Relaxed),
+            copied_bytes,
+        }
+    }
+
+    fn phase(&self, run: Option<&Run>) -> (Phase, String) {
+        let position = self.machine.position();
+        let is_voter = self.me.role == Role::Voter;
+        let stranger = is_voter && !position.is_voter(self.me.id);
+        let problem = (self.trouble())
+            .or_else(|| stranger.then(|| "it is not one of the cluster's voters".into()))
+            .or_else(|| (!self.in_touch()).then(|| self.out_of_touch()));
+        let may_vote = run.is_some_and(Run::is_caught_up);
+        let progress = self.progress.lock();
+        if let Some(error) = self.stopped_by() {
+            (Phase::Stopped, error.message.clone())
+        } else if let Some(how) = &progress.copying {
+            (Phase::Copying, how.clone())
+        } else if let Some(why) = &progress.waiting {
+            (Phase::Waiting, why.clone())
+        } else if progress.current && position.last.is_some() && (may_vote || !is_voter) {
+            (Phase::Serving, problem.unwrap_or_default())
+        } else {
+            (Phase::CatchingUp, problem.unwrap_or_else(|| "it is applying the log".into()))
+        }
+    }
+
+    fn out_of_touch(&self) -> String {
+        let suspects = self.links.suspects().into_values().take(5).map(|why| format!("; {why}"));
+        format!("it is not in touch with a leader{}", suspects.collect::<String>())
+    }
+}
+
+/// Runs `work` on a thread that may block.
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
+    joined(tokio::task::spawn_blocking(work).await)
+}
+
+/// Passes a task's panic on. Otherwise a task fails only because its runtime is gone.
+pub fn joined<T>(result: Result<T, tokio::task::JoinError>) -> Result<T> {
+    result.map_err(|error| match error.try_into_panic() {
+        Ok(panic) => std::panic::resume_unwind(panic),
+        Err(_) => Code::Unavailable.because("the server has stopped"),
+    })
+}

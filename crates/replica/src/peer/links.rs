@@ -1,0 +1,210 @@
+//! Connections to peers, and which of them have stopped answering.
+
+use super::{
+    MAX_MESSAGE_BYTES, Request, VERSION,
+    proto::{Envelope, Piece, peer_client::PeerClient},
+};
+use crate::{ReplicaConfig, ServerId, codec, consensus::Voters, position::Position};
+use bytes::{Bytes, BytesMut};
+use forkwood_trees::{Code, Error, Result};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+use tokio::{runtime::Handle, sync::watch};
+use tokio_util::sync::CancellationToken;
+use tonic::transport::{Channel, Endpoint};
+
+/// A reply that has begun may pause for this long.
+const STALL: Duration = Duration::from_secs(1);
+
+/// Each lane is a TCP connection of its own, so a heartbeat never waits behind bulk data.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Lane {
+    Control,
+    Log,
+    Layers,
+}
+
+#[derive(Default)]
+struct Link {
+    address: String,
+    lanes: HashMap<Lane, PeerClient<Channel>>,
+    cut: CancellationToken,
+}
+
+pub struct Links {
+    config: Arc<ReplicaConfig>,
+    position: watch::Receiver<Arc<Position>>,
+    runtime: Handle,
+    /// Addresses of voters whose entry is not applied here yet.
+    heard_of: Mutex<HashMap<ServerId, String>>,
+    links: Mutex<HashMap<ServerId, Link>>,
+    /// Peers to route around, with the reason.
+    suspects: Mutex<BTreeMap<ServerId, String>>,
+    pub sent_bytes: AtomicU64,
+}
+
+impl Links {
+    pub fn new(
+        config: Arc<ReplicaConfig>,
+        position: watch::Receiver<Arc<Position>>,
+        runtime: Handle,
+    ) -> Self {
+        let (heard_of, links, suspects, sent_bytes) = Default::default();
+        Self { config, position, runtime, heard_of, links, suspects, sent_bytes }
+    }
+
+    pub fn learn(&self, voters: &Voters) {
+        self.heard_of.lock().extend(voters.nodes().map(|(id, node)| (*id, node.addr.clone())));
+    }
+
+    pub fn learn_address(&self, id: ServerId, address: &str) {
+        self.heard_of.lock().insert(id, address.to_owned());
+    }
+
+    pub fn suspect(&self, id: ServerId, reason: &Error) {
+        if self.suspects.lock().insert(id, reason.message.clone()).is_none() {
+            tracing::info!(server = id, reason = reason.message, "routing around a peer");
+        }
+    }
+
+    pub fn trust(&self, id: ServerId) {
+        self.suspects.lock().remove(&id);
+    }
+
+    pub fn is_suspect(&self, id: ServerId) -> bool {
+        self.suspects.lock().contains_key(&id)
+    }
+
+    pub fn suspects(&self) -> BTreeMap<ServerId, String> {
+        self.suspects.lock().clone()
+    }
+
+    /// Ends every call to a silent peer. After a partition TCP may take minutes to notice.
+    pub fn cut(&self, id: ServerId) {
+        if let Some(link) = self.links.lock().remove(&id) {
+            link.cut.cancel();
+        }
+    }
+
+    pub async fn call<R: DeserializeOwned>(
+        &self,
+        to: ServerId,
+        lane: Lane,
+        request: &Request,
+        patience: Duration,
+    ) -> Result<R> {
+        let (mut client, cut) = self.client(to, lane)?;
+        let reply = within(to, patience, &cut, client.call(self.envelope(to, request))).await?;
+        codec::decode("a peer's reply", &reply.into_inner().data)
+    }
+
+    /// Returns once the reply has begun.
+    pub async fn fetch(
+        &self,
+        to: ServerId,
+        lane: Lane,
+        request: &Request,
+        patience: Duration,
+    ) -> Result<Incoming> {
+        let (mut client, cut) = self.client(to, lane)?;
+        let reply = within(to, patience, &cut, client.fetch(self.envelope(to, request))).await?;
+        Ok(Incoming { from: to, pieces: reply.into_inner(), cut })
+    }
+
+    fn envelope(&self, to: ServerId, request: &Request) -> Envelope {
+        let body = Bytes::from(codec::encode(request));
+        self.sent_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
+        let founding = Bytes::copy_from_slice(&self.position.borrow().founding);
+        let cluster = self.config.cluster.clone();
+        Envelope { version: VERSION, cluster, founding, from: self.config.id, to, body }
+    }
+
+    fn address(&self, id: ServerId) -> Option<String> {
+        let configured = self.config.dial.get(&id).or_else(|| self.config.address_of(id));
+        let logged = || self.position.borrow().members().find(|member| member.id == id);
+        (configured.cloned())
+            .or_else(|| logged().map(|member| member.address))
+            .or_else(|| self.heard_of.lock().get(&id).cloned())
+    }
+
+    fn client(&self, to: ServerId, lane: Lane) -> Result<(PeerClient<Channel>, CancellationToken)> {
+        let address = self.address(to).ok_or_else(|| unreachable(to, "no address is known"))?;
+        let mut links = self.links.lock();
+        let link = links.entry(to).or_default();
+        if link.address != address {
+            *link = Link { address, ..Link::default() };
+        }
+        if !link.lanes.contains_key(&lane) {
+            let client = self.dial(&link.address).map_err(|error| unreachable(to, error))?;
+            link.lanes.insert(lane, client);
+        }
+        Ok((link.lanes[&lane].clone(), link.cut.clone()))
+    }
+
+    fn dial(&self, address: &str) -> Result<PeerClient<Channel>, tonic::transport::Error> {
+        let scheme = if self.config.tls.is_some() { "https" } else { "http" };
+        let mut endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))?
+            .connect_timeout(Duration::from_secs(2))
+            .tcp_nodelay(true)
+            .http2_keep_alive_interval(Duration::from_secs(5))
+            .keep_alive_timeout(Duration::from_secs(20))
+            .max_frame_size(256 << 10)
+            .initial_stream_window_size(8 << 20)
+            .initial_connection_window_size(64 << 20);
+        if let Some(tls) = &self.config.tls {
+            endpoint = endpoint.tls_config(tls.clone())?;
+        }
+        // The connection lives on the replica's runtime, whichever task asked for it.
+        let _entered = self.runtime.enter();
+        Ok(PeerClient::new(endpoint.connect_lazy()).max_decoding_message_size(MAX_MESSAGE_BYTES))
+    }
+}
+
+/// A reply on its way.
+pub struct Incoming {
+    from: ServerId,
+    pieces: tonic::Streaming<Piece>,
+    cut: CancellationToken,
+}
+
+impl Incoming {
+    pub async fn bytes(mut self) -> Result<Bytes> {
+        let mut whole = BytesMut::new();
+        while let Some(piece) = within(self.from, STALL, &self.cut, self.pieces.message()).await? {
+            if whole.is_empty() {
+                whole.reserve((piece.total_bytes as usize).min(MAX_MESSAGE_BYTES));
+            }
+            whole.extend_from_slice(&piece.data);
+            if whole.len() as u64 > piece.total_bytes {
+                return Err(unreachable(self.from, "its reply is longer than it said"));
+            }
+        }
+        Ok(whole.freeze())
+    }
+}
+
+async fn within<T>(
+    to: ServerId,
+    patience: Duration,
+    cut: &CancellationToken,
+    call: impl Future<Output = Result<T, tonic::Status>>,
+) -> Result<T> {
+    match tokio::time::timeout(patience, cut.run_until_cancelled(call)).await {
+        Ok(Some(Ok(reply))) => Ok(reply),
+        Ok(Some(Err(status))) => Err(codec::decode("", status.details())
+            .unwrap_or_else(|_| unreachable(to, status.message()))),
+        Ok(None) | Err(_) => Err(unreachable(to, "it does not answer")),
+    }
+}
+
+fn unreachable(id: ServerId, why: impl std::fmt::Display) -> Error {
+    Code::Unavailable.because(format!("server {id}: {why}"))
+}

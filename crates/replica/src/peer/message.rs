@@ -1,0 +1,60 @@
+//! What one server asks of another. Each request names its reply.
+
+use crate::{
+    AdminCommand,
+    consensus::{Entry, Leadership, Submission, Types, Vote},
+};
+use forkwood_trees::BlockNumber;
+use openraft::{
+    alias::SnapshotMetaOf,
+    raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse},
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// Raft's append or heartbeat: `StreamAppendResult`.
+    Append(AppendEntriesRequest<Types>),
+    /// [`Ballot`].
+    PreVote(VoteRequest<Types>),
+    /// [`Ballot`]. `ticket` is the receiver's, as known before the election began.
+    Vote { request: VoteRequest<Types>, ticket: Option<u64> },
+    /// `TransferLeaderResponse`.
+    HandOver(TransferLeaderRequest<Types>),
+    /// The leader no longer has the entries up to `meta`, so get them elsewhere:
+    /// `SnapshotResponse` once that is done.
+    SkipTo { vote: Vote, meta: SnapshotMetaOf<Types> },
+    /// `Standing`. A voter that is catching up names its run in `surveyor`.
+    Probe { surveyor: Option<u64> },
+    /// Whether the receiver is in touch with the leader: `bool`.
+    Ping,
+    /// Logs a submission under that leadership or not at all: `true` once it is committed,
+    /// `false` if it was not logged.
+    Submit { leader: Leadership, submission: Submission },
+    /// A count of entries that covers all that was acknowledged before the request: `u64`.
+    Barrier { leader_only: bool },
+    /// To the leader: `()`.
+    Admin(AdminCommand),
+    /// Committed entries, waiting briefly for the first: [`Feed`].
+    Entries { from: u64 },
+    /// The layer as it is, waiting that long for the block.
+    Layer { block: BlockNumber, wait_ms: u64 },
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Ballot {
+    /// `None` if the voter abstains.
+    pub response: Option<VoteResponse<Types>>,
+    pub ticket: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Feed {
+    /// `None` if the sender no longer has the first entry asked for.
+    pub entries: Option<Vec<Entry>>,
+    /// The count of entries that the sender knows to be committed.
+    pub committed: u64,
+    /// Whether the sender is in touch with the leader, directly or through its own relay.
+    pub in_touch: bool,
+    pub leader: Option<Leadership>,
+}

@@ -1,0 +1,105 @@
+//! Answers peers: refuses strangers, and hands each request to the part that owns it.
+
+use super::{
+    MAX_MESSAGE_BYTES, Request, VERSION,
+    proto::{
+        Envelope, Piece,
+        peer_server::{Peer, PeerServer},
+    },
+};
+use crate::{barrier, codec, feed, layers, node::Node, voter};
+use bytes::Bytes;
+use forkwood_trees::{Code, Result};
+use futures::stream::{self, BoxStream, StreamExt};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+use tonic::{Response, Status, service::Routes};
+
+const PIECE_BYTES: usize = 256 << 10;
+
+pub fn routes(node: Arc<Node>) -> Routes {
+    Routes::new(PeerServer::new(Service(node)).max_decoding_message_size(MAX_MESSAGE_BYTES))
+}
+
+struct Service(Arc<Node>);
+
+#[tonic::async_trait]
+impl Peer for Service {
+    type FetchStream = BoxStream<'static, Result<Piece, Status>>;
+
+    async fn call(&self, request: tonic::Request<Envelope>) -> Result<Response<Piece>, Status> {
+        let data = self.reply(request.into_inner()).await?;
+        Ok(Response::new(Piece { total_bytes: data.len() as u64, data }))
+    }
+
+    async fn fetch(
+        &self,
+        request: tonic::Request<Envelope>,
+    ) -> Result<Response<Self::FetchStream>, Status> {
+        let data = self.reply(request.into_inner()).await?;
+        let total = data.len();
+        let pieces = (0..total).step_by(PIECE_BYTES).map(move |start| {
+            let data = data.slice(start..total.min(start + PIECE_BYTES));
+            Ok(Piece { total_bytes: total as u64, data })
+        });
+        Ok(Response::new(stream::iter(pieces).boxed()))
+    }
+}
+
+impl Service {
+    async fn reply(&self, envelope: Envelope) -> Result<Bytes, Status> {
+        let node = &self.0;
+        let answered = async {
+            admit(node, &envelope)?;
+            answer(node, envelope.from, codec::decode("a peer's request", &envelope.body)?).await
+        };
+        let reply = node.unless_stopped(answered).await.map_err(|error| {
+            Status::with_details(tonic::Code::Aborted, &error.message, codec::encode(&error).into())
+        })?;
+        node.links.sent_bytes.fetch_add(reply.len() as u64, Ordering::Relaxed);
+        Ok(reply)
+    }
+}
+
+fn admit(node: &Node, envelope: &Envelope) -> Result<()> {
+    let Envelope { version, cluster, founding, to, .. } = envelope;
+    let (config, position) = (&node.config, node.machine.position());
+    let both_have_state = !founding.is_empty() && !position.founding.is_empty();
+    let mismatch = if *version != VERSION {
+        format!("speaks peer protocol {VERSION}, not {version}")
+    } else if *cluster != config.cluster {
+        format!("belongs to the cluster `{}`, not to `{cluster}`", config.cluster)
+    } else if both_have_state && *founding != position.founding {
+        "was founded with another genesis, history or set of voters".to_owned()
+    } else if *to != config.id {
+        format!("was dialled as server {to}")
+    } else {
+        return Ok(());
+    };
+    Err(Code::PermissionDenied.because(format!("server {} {mismatch}", config.id)))
+}
+
+async fn answer(node: &Arc<Node>, from: crate::ServerId, request: Request) -> Result<Bytes> {
+    use codec::encode;
+    let reply = match request {
+        Request::Append(append) => encode(&node.run()?.append(node, append).await?),
+        Request::PreVote(request) => encode(&node.run()?.pre_vote(request).await?),
+        Request::Vote { request, ticket } => encode(&node.run()?.vote(request, ticket).await?),
+        Request::HandOver(request) => encode(&node.run()?.take_over(request).await?),
+        Request::SkipTo { vote, meta } => encode(&node.run()?.skip_to(node, vote, meta).await?),
+        Request::Probe { surveyor } => encode(&node.run()?.probed(node, from, surveyor).await),
+        Request::Ping => encode(&node.in_touch()),
+        Request::Submit { leader, submission } => {
+            encode(&node.run()?.propose(node, leader, submission).await?)
+        }
+        Request::Barrier { leader_only } => encode(&barrier::answer(node, leader_only).await?),
+        Request::Admin(command) => encode(&voter::administer(node, command).await?),
+        Request::Entries { from } => encode(&feed::answer(node, from).await?),
+        Request::Layer { block, wait_ms } => {
+            return layers::answer(node, block, Duration::from_millis(wait_ms)).await;
+        }
+    };
+    Ok(reply.into())
+}

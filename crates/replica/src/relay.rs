@@ -1,0 +1,109 @@
+//! Who gets blocks from whom.
+//!
+//! Followers form a tree under the voters that do not lead, so the leader's work does not grow
+//! with them. Every server works the tree out from the member list. A follower only ever turns
+//! to a voter or to a follower with a lower id, so a detour cannot make a cycle.
+
+use crate::{
+    ServerId,
+    node::Node,
+    peer::{Lane, Request},
+};
+use forkwood_trees::{Code, Result};
+use futures::future::join_all;
+use std::{sync::Arc, time::Duration};
+
+const FAN_OUT: usize = 4;
+const RECHECK_EVERY: Duration = Duration::from_secs(1);
+const PING_PATIENCE: Duration = Duration::from_millis(300);
+
+/// Whom this server asks for anything, best first. Suspects come last.
+pub fn upstream(node: &Node) -> Vec<ServerId> {
+    let position = node.machine.position();
+    let mut voters: Vec<_> = position.voters.voter_ids().collect();
+    // The config is all that an empty server knows, and may know more than a stale one.
+    let configured = node.config.voter_ids().filter(|id| !position.is_voter(*id));
+    let spare: Vec<_> = configured.filter(|id| *id != node.me.id).collect();
+    if voters.is_empty() {
+        voters.clone_from(&spare);
+    }
+    let followers: Vec<_> = position.followers.keys().copied().collect();
+    let mut order = rank(node.me.id, &voters, &followers, node.leader_id());
+    order.extend(spare.iter().filter(|id| !voters.contains(id)));
+    order.sort_by_key(|id| node.links.is_suspect(*id));
+    order
+}
+
+pub fn choose(node: &Node) -> Result<ServerId> {
+    upstream(node).first().copied().ok_or_else(|| Code::Unavailable.because("it has no peers"))
+}
+
+/// Each ancestor in the tree, then a neighbour of it that is no deeper, then all the voters.
+fn rank(
+    me: ServerId,
+    voters: &[ServerId],
+    followers: &[ServerId],
+    leader: Option<ServerId>,
+) -> Vec<ServerId> {
+    let others = || voters.iter().copied().filter(|id| *id != me);
+    let mut roots: Vec<_> = others().filter(|id| Some(*id) != leader).collect();
+    let first_level = roots.len().max(1) * FAN_OUT;
+    let mut order = Vec::new();
+    let mut place = followers.binary_search(&me).unwrap_or(me as usize % first_level);
+    while place >= first_level {
+        // Orphans go to different neighbours, so that no one relay takes them all.
+        let (parent, birth) = ((place - first_level) / FAN_OUT, place % FAN_OUT);
+        let neighbour = (parent + 1 + birth) % place;
+        order.push(followers[parent]);
+        order.extend((neighbour != parent).then(|| followers[neighbour]));
+        place = parent;
+    }
+    let turn = place % roots.len().max(1);
+    roots.rotate_left(turn);
+    order.extend(roots.into_iter().chain(others().filter(|id| Some(*id) == leader)));
+    order
+}
+
+/// Pings a follower's suspects, so that it returns to one without betting a block on it.
+pub async fn recheck_suspects(node: Arc<Node>) {
+    loop {
+        tokio::time::sleep(RECHECK_EVERY).await;
+        let (links, upstream) = (&node.links, upstream(&node));
+        let recheck = async |id| {
+            let ping = links.call(id, Lane::Control, &Request::Ping, PING_PATIENCE);
+            if !upstream.contains(&id) || ping.await == Ok(true) {
+                links.trust(id);
+            }
+        };
+        join_all(links.suspects().into_keys().map(recheck)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const VOTERS: [ServerId; 5] = [1, 2, 3, 4, 5];
+
+    fn ranks() -> Vec<(ServerId, Vec<ServerId>)> {
+        let followers: Vec<_> = (6..206).collect();
+        followers.iter().map(|&id| (id, rank(id, &VOTERS, &followers, Some(3)))).collect()
+    }
+
+    #[test]
+    fn no_server_feeds_more_than_the_fan_out_and_the_leader_feeds_none() {
+        let ranks = ranks();
+        let fed_by = |relay| ranks.iter().filter(|(_, order)| order[0] == relay).count();
+        assert_eq!(fed_by(3), 0);
+        assert_eq!((1..206).map(fed_by).max(), Some(FAN_OUT));
+    }
+
+    #[test]
+    fn every_detour_leads_towards_the_voters_and_ends_with_the_leader() {
+        for (id, order) in ranks() {
+            assert!(order.iter().all(|relay| *relay < id), "{id}: {order:?}");
+            assert!(VOTERS.iter().all(|voter| order.contains(voter)));
+            assert_eq!(order.last(), Some(&3));
+        }
+    }
+}

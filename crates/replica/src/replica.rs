@@ -1,0 +1,158 @@
+//! The handle through which a server uses its replica.
+
+use crate::{
+    AdminCommand, Member, ReplicaConfig, ReplicaStatus, admin,
+    consensus::Action,
+    founding, lifecycle,
+    node::{Node, joined},
+    peer, submit,
+};
+use forkwood_store::{Command, Store, Verdict};
+use forkwood_trees::{BlockNumber, Code, Error, Genesis, Result};
+use std::{sync::Arc, time::Duration};
+use tokio::{
+    runtime::{Handle, Runtime},
+    sync::watch,
+};
+use tokio_util::task::AbortOnDropHandle;
+
+/// Several elections' worth.
+const READ_PATIENCE: Duration = Duration::from_secs(5);
+
+/// One server's copy of the cluster's state. Dropping the last clone stops it as a crash would.
+#[derive(Clone)]
+pub struct Replica {
+    node: Arc<Node>,
+    _owner: Arc<Owner>,
+}
+
+/// Replication has threads of its own, so that busy forks cannot delay a heartbeat or a commit.
+struct Owner {
+    node: Arc<Node>,
+    runtime: Option<Runtime>,
+}
+
+impl Drop for Owner {
+    fn drop(&mut self) {
+        self.node.halt(Code::Unavailable.because("it was dropped"));
+        self.node.run.lock().take().inspect(|run| run.log.abandon());
+        self.node.machine.discard();
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+impl Replica {
+    /// Prepares the data directory of one of a new cluster's servers. Blocks. A store that is
+    /// there already is kept, and must be the same on every founder.
+    pub fn found(
+        config: &ReplicaConfig,
+        genesis: &Genesis,
+        history_blocks: u64,
+        progress: &(dyn Fn(u64) + Sync),
+    ) -> Result<()> {
+        founding::found(config, genesis, history_blocks, progress)
+    }
+
+    /// Returns before the replica has caught up, which needs [`Replica::peer_routes`] to be
+    /// served. On an empty directory it joins the cluster, and never founds one.
+    pub async fn start(config: ReplicaConfig) -> Result<Self> {
+        config.me()?;
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads((cores / 2).clamp(2, 4))
+            .thread_name("replica")
+            .enable_all()
+            .build()?;
+        let node = Arc::new(Node::new(config, runtime.handle().clone())?);
+        let owner = Arc::new(Owner { node: node.clone(), runtime: Some(runtime) });
+        joined(node.runtime.spawn(lifecycle::start(node.clone())).await)??;
+        Ok(Self { node, _owner: owner })
+    }
+
+    /// For peers only: whoever reaches these can rewrite the log.
+    pub fn peer_routes(&self) -> tonic::service::Routes {
+        peer::routes(self.node.clone())
+    }
+
+    /// Where peers' connections should be served, out of the way of forks.
+    pub fn runtime(&self) -> &Handle {
+        &self.node.runtime
+    }
+
+    /// The store as it is, which may be behind the cluster.
+    pub fn store(&self) -> Result<Store> {
+        self.node.machine.store()
+    }
+
+    /// The store is absent during a state copy, and a new one after it. The copy starts when
+    /// every handle and fork of the old one is dropped.
+    pub fn watch_store(&self) -> watch::Receiver<Option<Store>> {
+        self.node.machine.store.subscribe()
+    }
+
+    /// The store, once it has everything that was acknowledged before this call.
+    pub async fn current(&self) -> Result<Store> {
+        self.node.within(READ_PATIENCE, self.pass_barrier()).await
+    }
+
+    /// The store, once it has had `block`. Asks no peer if it has already.
+    pub async fn with_block(&self, block: BlockNumber) -> Result<Store> {
+        let holder = || self.store().ok().filter(|store| store.header(block).is_ok());
+        if let Some(store) = holder() {
+            return Ok(store);
+        }
+        let arrived = async {
+            tokio::select! {
+                () = self.node.machine.until(|_| holder().is_some()) => self.store(),
+                current = self.pass_barrier() => current,
+            }
+        };
+        let store = self.node.within(READ_PATIENCE, arrived).await?;
+        store.header(block).map(|_| store)
+    }
+
+    async fn pass_barrier(&self) -> Result<Store> {
+        let count = self.node.barrier.count().await;
+        self.node.machine.reach(count).await;
+        self.node.machine.store_with(count)
+    }
+
+    /// Returns once the command is on a majority's disks and applied here. After
+    /// `outcome_unknown`, submit it again or fence its attempt.
+    pub async fn submit(&self, command: Command) -> Verdict {
+        let node = self.node.clone();
+        let submitted = async move { submit::submit(&node, Action::Chain(command)).await };
+        let task = AbortOnDropHandle::new(self.runtime().spawn(submitted));
+        joined(task.await).map_err(|error| Code::OutcomeUnknown.because(error.message))?
+    }
+
+    /// The voters, then the followers, as far as this server knows.
+    pub fn members(&self) -> Vec<Member> {
+        let (config, position) = (&self.node.config, self.node.machine.position());
+        let readdress = |member: Member| match config.address_of(member.id) {
+            Some(address) => Member { address: address.clone(), ..member },
+            None => member,
+        };
+        let members: Vec<_> = position.members().map(readdress).collect();
+        if members.is_empty() { config.members.clone() } else { members }
+    }
+
+    pub fn status(&self) -> ReplicaStatus {
+        self.node.status()
+    }
+
+    pub async fn admin(&self, command: AdminCommand) -> Result<()> {
+        self.node.unless_stopped(admin::run(&self.node, command)).await
+    }
+
+    /// Waits until the replica has stopped, by [`Replica::shutdown`] or because its disk failed.
+    pub async fn stopped(&self) -> Error {
+        self.node.stop.cancelled().await;
+        self.node.stopped_by().cloned().expect("a node stops only by `halt`, which gives a reason")
+    }
+
+    /// Hands over the leadership and closes the store. Serve the peer routes until it returns.
+    pub async fn shutdown(&self) {
+        lifecycle::shut_down(&self.node).await;
+    }
+}

@@ -1,0 +1,72 @@
+//! A voter's own files, in `raft/` beside the store.
+
+use crate::{ReplicaConfig, log::Log};
+use forkwood_disk::Disk;
+use std::{io, path::PathBuf};
+
+/// The segments.
+const LOG: &str = "log";
+/// The last log that failed a checksum, for an operator to look at.
+const DAMAGED_LOG: &str = "damaged-log";
+/// An empty file. Without it, the voter knows that it has lost a log since it was last caught up.
+const INTACT: &str = "intact";
+
+#[derive(Clone)]
+pub struct Files {
+    disk: Disk,
+    dir: PathBuf,
+    segment_bytes: u64,
+}
+
+impl Files {
+    pub fn new(config: &ReplicaConfig) -> Self {
+        Self {
+            disk: config.store.disk.clone(),
+            dir: config.data_dir.join("raft"),
+            segment_bytes: (config.log_keep_bytes / 4).clamp(4 << 10, 16 << 20),
+        }
+    }
+
+    /// Whether a voter was founded here, or has run here.
+    pub fn exist(&self) -> bool {
+        self.dir.exists()
+    }
+
+    /// An empty log that is known to have lost nothing.
+    pub fn found(&self) -> io::Result<()> {
+        self.disk.create_dir(&self.dir.join(LOG))?;
+        self.mark_intact()
+    }
+
+    /// Sets a damaged log aside and starts an empty one, which the peers will fill.
+    pub fn open_log(&self) -> io::Result<Log> {
+        let path = self.dir.join(LOG);
+        if !path.exists() {
+            self.mark_lost()?;
+        }
+        match Log::open(&self.disk, &path, self.segment_bytes) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                tracing::error!(%error, "the log is damaged; getting it again from the peers");
+                self.mark_lost()?;
+                self.disk.remove_all(&self.dir.join(DAMAGED_LOG))?;
+                self.disk.rename(&path, &self.dir.join(DAMAGED_LOG))?;
+                Log::open(&self.disk, &path, self.segment_bytes)
+            }
+            opened => opened,
+        }
+    }
+
+    pub fn is_intact(&self) -> bool {
+        self.dir.join(INTACT).exists()
+    }
+
+    pub fn mark_intact(&self) -> io::Result<()> {
+        self.disk.write_atomic(&self.dir.join(INTACT), &[])
+    }
+
+    fn mark_lost(&self) -> io::Result<()> {
+        self.disk.create_dir(&self.dir)?;
+        self.disk.remove_all(&self.dir.join(INTACT))?;
+        self.disk.sync_dir(&self.dir)
+    }
+}

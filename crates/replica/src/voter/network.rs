@@ -1,0 +1,142 @@
+//! Carries Raft's messages to one peer.
+//!
+//! Raft's own timeouts are ignored: they derive from the heartbeat, and a large entry on a slow
+//! link would never arrive within one. A silent peer's calls end when its probe fails.
+
+use super::{Run, run::SKIP_PATIENCE};
+use crate::{
+    ServerId,
+    consensus::{Types, Vote},
+    node::Node,
+    peer::{Ballot, Lane, Request},
+};
+use openraft::{
+    AnyError, BasicNode, RaftNetworkFactory, RaftNetworkV2,
+    alias::SnapshotOf,
+    errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
+    network::RPCOption,
+    raft::{
+        AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendResult,
+        TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
+    },
+};
+use serde::de::DeserializeOwned;
+use std::{collections::BTreeSet, fmt::Display, sync::Arc, time::Duration};
+
+/// Long enough for the peer to sync a vote to a very slow disk.
+const CONTROL_PATIENCE: Duration = Duration::from_secs(5);
+const APPEND_PATIENCE: Duration = Duration::from_secs(120);
+
+type Sent<T> = Result<T, RPCError<Types>>;
+
+#[derive(Clone)]
+pub struct Network {
+    pub node: Arc<Node>,
+    pub run: Arc<Run>,
+    pub target: ServerId,
+}
+
+impl Network {
+    async fn control<R: DeserializeOwned>(&self, request: Request) -> Sent<R> {
+        let sent = self.node.links.call(self.target, Lane::Control, &request, CONTROL_PATIENCE);
+        Ok(sent.await.map_err(unreachable)?)
+    }
+
+    async fn canvass(&self, request: Request) -> Sent<VoteResponse<Types>> {
+        let ballot: Ballot = self.control(request).await?;
+        self.run.learn_ticket(self.target, ballot.ticket);
+        Ok(ballot.response.ok_or_else(|| unreachable("it abstains"))?)
+    }
+
+    /// A leader that reaches only a minority would keep that minority from electing another.
+    fn is_cut_off(&self) -> bool {
+        let suspects = self.node.links.suspects();
+        let lacks_majority = |set: &BTreeSet<ServerId>| {
+            set.iter().filter(|id| !suspects.contains_key(id)).count() <= set.len() / 2
+        };
+        !suspects.is_empty()
+            && self.run.voters(&self.node).get_joint_config().iter().any(lacks_majority)
+    }
+}
+
+fn unreachable(why: impl Display) -> Unreachable<Types> {
+    Unreachable::new(&AnyError::error(why))
+}
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Self;
+
+    async fn new_client(&mut self, target: ServerId, _: &BasicNode) -> Self {
+        self.node.links.learn(&self.run.voters(&self.node));
+        Self { target, ..self.clone() }
+    }
+}
+
+impl RaftNetworkV2<Types> for Network {
+    type SnapshotData = ();
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Sent<AppendResult<Types>> {
+        if self.is_cut_off() {
+            return Err(unreachable("this leader reaches no majority").into());
+        }
+        let result: StreamAppendResult<Types> = if request.entries.is_empty() {
+            self.control(Request::Append(request)).await?
+        } else {
+            let request = Request::Append(request);
+            let sent = self.node.links.call(self.target, Lane::Log, &request, APPEND_PATIENCE);
+            sent.await.map_err(unreachable)?
+        };
+        Ok(result.map_err(Into::into))
+    }
+
+    async fn pre_vote(
+        &mut self,
+        ask: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Sent<VoteResponse<Types>> {
+        // An election takes several synced votes in a row. On disks that are slower than the
+        // election timeout, each would otherwise be cut short by the next.
+        if self.run.log.vote_saved().is_some_and(|(at, took)| at.elapsed() < took * 4) {
+            return Err(unreachable("the last election may still succeed").into());
+        }
+        self.canvass(Request::PreVote(ask)).await
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Sent<VoteResponse<Types>> {
+        let ticket = self.run.ticket_to_quote(self.target, request.vote.leader_id);
+        self.canvass(Request::Vote { request, ticket }).await
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: SnapshotOf<Types, ()>,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let request = Request::SkipTo { vote, meta: snapshot.meta };
+        let patience = SKIP_PATIENCE + CONTROL_PATIENCE;
+        tokio::select! {
+            sent = self.node.links.call(self.target, Lane::Control, &request, patience) => {
+                Ok(sent.map_err(unreachable)?)
+            }
+            closed = cancel => Err(closed.into()),
+        }
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Sent<TransferLeaderResponse<Types>> {
+        self.control(Request::HandOver(request)).await
+    }
+}

@@ -1,0 +1,129 @@
+//! Voters ask each other for their standing all the time: to catch up, to keep tickets fresh,
+//! and to notice who has gone silent.
+
+use super::{
+    Run,
+    survey::{self, Floor, Heard, Standing},
+};
+use crate::{
+    ServerId,
+    node::Node,
+    peer::{Lane, Request},
+};
+use forkwood_trees::Result;
+use futures::{StreamExt, stream::FuturesUnordered};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::atomic::Ordering,
+    time::{Duration, Instant},
+};
+
+const EVERY: Duration = Duration::from_millis(200);
+const EVERY_WHILE_WAITING: Duration = Duration::from_millis(40);
+pub const PATIENCE: Duration = Duration::from_millis(1500);
+
+/// A peer's last answer.
+pub struct Answer {
+    standing: Standing,
+    asked: Instant,
+    /// When this run of the peer was first heard.
+    first_heard: Instant,
+}
+
+pub type Answers = HashMap<ServerId, Answer>;
+
+pub async fn run<T>(node: &Node, run: &Run) -> T {
+    let (mut asking, mut probes) = (BTreeSet::new(), FuturesUnordered::new());
+    loop {
+        let targets = targets(node, run);
+        run.answers.lock().retain(|id, _| targets.contains(id));
+        node.links
+            .suspects()
+            .keys()
+            .filter(|id| !targets.contains(id))
+            .for_each(|id| node.links.trust(*id));
+        for id in targets.into_iter().filter(|id| asking.insert(*id)) {
+            probes.push(async move { (id, probe(node, run, id, PATIENCE).await) });
+        }
+        let pause = if run.floor().is_some() { EVERY } else { EVERY_WHILE_WAITING };
+        let mut next_round = std::pin::pin!(tokio::time::sleep(pause));
+        loop {
+            let (id, result) = tokio::select! {
+                () = &mut next_round => break,
+                Some(probed) = probes.next() => probed,
+            };
+            asking.remove(&id);
+            match result {
+                Ok(_) => node.links.trust(id),
+                Err(error) => {
+                    run.answers.lock().remove(&id);
+                    node.links.suspect(id, &error);
+                    node.links.cut(id);
+                }
+            }
+        }
+    }
+}
+
+fn targets(node: &Node, run: &Run) -> BTreeSet<ServerId> {
+    let own = run.voters(node);
+    node.links.learn(&own);
+    let mut targets: BTreeSet<_> = own.nodes().map(|(id, _)| *id).collect();
+    if run.floor().is_none() || !targets.contains(&node.me.id) {
+        targets.extend(node.config.voter_ids());
+        for answer in run.answers.lock().values() {
+            node.links.learn(&answer.standing.voters);
+            targets.extend(answer.standing.voters.voter_ids());
+        }
+    }
+    targets.remove(&node.me.id);
+    targets
+}
+
+pub async fn probe(node: &Node, run: &Run, id: ServerId, patience: Duration) -> Result<Standing> {
+    let (asked, surveyor) = (Instant::now(), run.floor().is_none().then_some(run.id));
+    let standing: Standing =
+        node.links.call(id, Lane::Control, &Request::Probe { surveyor }, patience).await?;
+    run.learn_ticket(id, standing.ticket);
+    let mut answers = run.answers.lock();
+    let same_run = answers.get(&id).filter(|before| before.standing.run == standing.run);
+    let first_heard = same_run.map_or_else(Instant::now, |before| before.first_heard);
+    answers.insert(id, Answer { standing: standing.clone(), asked, first_heard });
+    Ok(standing)
+}
+
+/// Waits until the answers are enough, or an operator says that they must do.
+pub async fn survey(node: &Node, run: &Run) -> Floor {
+    loop {
+        let mut heard = alive_together(&run.answers.lock());
+        heard.insert(node.me.id, run.standing(node, 0));
+        let overruled = run.skip_catch_up.load(Ordering::SeqCst);
+        match survey::decide(&heard) {
+            Err(why) if !overruled => report(node, why),
+            decided => {
+                let floor = decided.unwrap_or_else(|_| survey::floor(&heard));
+                tracing::info!(heard = ?heard.keys(), overruled, "heard enough to start Raft");
+                node.progress.lock().waiting = None;
+                run.set_floor(floor);
+                return floor;
+            }
+        }
+        tokio::time::sleep(EVERY_WHILE_WAITING / 4).await;
+    }
+}
+
+fn report(node: &Node, why: String) {
+    let suspects = node.links.suspects().into_values().map(|why| format!("; {why}"));
+    let why = why + &suspects.collect::<String>();
+    if node.progress.lock().waiting.replace(why.clone()).as_ref() != Some(&why) {
+        tracing::info!("waiting: {why}");
+    }
+}
+
+/// Answers from different times could each come from a voter in the middle of its own loss,
+/// though no majority ever was. So only answers asked for after all had been heard once count.
+fn alive_together(answers: &Answers) -> Heard {
+    let all_heard = answers.values().map(|answer| answer.first_heard).max();
+    let counted = answers.iter().filter(|(_, answer)| Some(answer.asked) >= all_heard);
+    counted.map(|(id, answer)| (*id, answer.standing.clone())).collect()
+}

@@ -1,0 +1,277 @@
+//! One run of a voter, from opening its log until Raft stops: the gate in front of Raft.
+
+use super::{
+    Files, Raft, probe, stopped,
+    survey::{Floor, Standing},
+};
+use crate::{
+    ServerId,
+    consensus::{self, Entry, Leadership, Submission, Types, Vote, Voters},
+    log::Log,
+    node::Node,
+    peer::Ballot,
+};
+use forkwood_trees::{Code, Result};
+use openraft::{
+    LogIdOptionExt, ReadPolicy, Snapshot,
+    alias::SnapshotMetaOf,
+    errors::ClientWriteError,
+    impls::ProgressResponder,
+    raft::{
+        AppendEntriesRequest, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
+        TransferLeaderResponse, VoteRequest,
+    },
+};
+use parking_lot::Mutex;
+use std::{
+    collections::HashMap,
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+use tokio::sync::RwLock;
+
+/// A voter that is further behind than this is no use as a relay, or as the next leader.
+pub const CLOSE_BEHIND_ENTRIES: u64 = 32;
+pub const SKIP_PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct Run {
+    pub id: u64,
+    pub files: Files,
+    pub log: Log,
+    pub answers: Mutex<probe::Answers>,
+    pub skip_catch_up: AtomicBool,
+    /// The log's first this many entries are known to be committed.
+    pub committed: AtomicU64,
+    raft: OnceLock<Raft>,
+    floor: OnceLock<Floor>,
+    intact: bool,
+    caught_up: AtomicBool,
+    /// Read-locked while a vote is cast, so that a survey sees every vote with the old ticket.
+    ticket: RwLock<Ticket>,
+    tickets: Mutex<PeerTickets>,
+}
+
+/// A starting peer may have voted in an election that is still being counted, and forgotten it.
+/// This voter changes its ticket when surveyed, and so takes no part in such an election.
+struct Ticket {
+    value: u64,
+    /// The run of each peer that it was last changed for.
+    surveyors: HashMap<ServerId, u64>,
+}
+
+#[derive(Default)]
+struct PeerTickets {
+    newest: HashMap<ServerId, u64>,
+    /// As they were when this voter's latest election began.
+    election: (Option<Leadership>, HashMap<ServerId, u64>),
+}
+
+impl Run {
+    pub fn open(files: Files) -> Result<Self> {
+        Ok(Self {
+            id: rand::random(),
+            log: files.open_log()?,
+            intact: files.is_intact(),
+            files,
+            answers: Mutex::default(),
+            skip_catch_up: AtomicBool::new(false),
+            committed: AtomicU64::new(0),
+            raft: OnceLock::new(),
+            floor: OnceLock::new(),
+            caught_up: AtomicBool::new(false),
+            ticket: RwLock::new(Ticket { value: rand::random(), surveyors: HashMap::new() }),
+            tickets: Mutex::default(),
+        })
+    }
+
+    pub async fn close(&self) {
+        self.log.abandon();
+        if let Some(raft) = self.raft.get() {
+            // An error only repeats why Raft has stopped already.
+            let _ = raft.shutdown().await;
+        }
+        self.log.close().await;
+    }
+
+    pub fn floor(&self) -> Option<Floor> {
+        self.floor.get().copied()
+    }
+
+    pub fn set_floor(&self, floor: Floor) {
+        self.floor.get_or_init(|| floor);
+    }
+
+    pub(super) fn started(&self, raft: Raft) -> &Raft {
+        self.raft.get_or_init(|| raft)
+    }
+
+    pub(super) fn raft(&self) -> Result<&Raft> {
+        self.raft.get().ok_or_else(|| stopped("this voter is still catching up"))
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.caught_up.load(Ordering::SeqCst)
+    }
+
+    pub fn set_caught_up(&self) {
+        self.caught_up.store(true, Ordering::SeqCst);
+    }
+
+    /// The newest that this voter knows of, committed or not.
+    pub fn voters(&self, node: &Node) -> Voters {
+        let (applied, logged) = (node.machine.position(), self.log.index().voters().cloned());
+        let newer = logged.filter(|logged| logged.log_id() > applied.voters.log_id());
+        newer.unwrap_or_else(|| applied.voters.clone())
+    }
+
+    pub fn standing(&self, node: &Node, ticket: u64) -> Standing {
+        // Read first, so that it is true of the vote and the log below.
+        let caught_up = self.is_caught_up();
+        let (vote, logged) = {
+            let index = self.log.index();
+            (index.vote, index.last())
+        };
+        let leaving = node.progress.lock().leaving;
+        Standing {
+            run: self.id,
+            ticket,
+            caught_up,
+            intact: self.intact || caught_up,
+            fit: caught_up && !leaving && node.trouble().is_none() && node.in_touch(),
+            vote,
+            last: logged.max(node.machine.position().last),
+            voters: self.voters(node),
+        }
+    }
+
+    pub async fn probed(&self, node: &Node, from: ServerId, surveyor: Option<u64>) -> Standing {
+        if let Some(run) = surveyor {
+            let mut ticket = self.ticket.write().await;
+            if ticket.surveyors.insert(from, run) != Some(run) {
+                ticket.value = rand::random();
+            }
+        }
+        self.standing(node, self.ticket.read().await.value)
+    }
+
+    pub fn learn_ticket(&self, of: ServerId, ticket: u64) {
+        self.tickets.lock().newest.insert(of, ticket);
+    }
+
+    pub fn ticket_to_quote(&self, of: ServerId, election: Leadership) -> Option<u64> {
+        let mut tickets = self.tickets.lock();
+        if tickets.election.0 < Some(election) {
+            tickets.election = (Some(election), tickets.newest.clone());
+        }
+        tickets.election.1.get(&of).copied().filter(|_| tickets.election.0 == Some(election))
+    }
+
+    fn may_vote_for(&self, request: &VoteRequest<Types>) -> bool {
+        self.is_caught_up() || self.floor().is_some_and(|floor| request.last_log_id >= floor.last)
+    }
+
+    pub async fn pre_vote(&self, request: VoteRequest<Types>) -> Result<Ballot> {
+        let response = match self.may_vote_for(&request) {
+            true => Some(self.raft()?.pre_vote(request).await.map_err(stopped)?),
+            false => None,
+        };
+        Ok(Ballot { response, ticket: self.ticket.read().await.value })
+    }
+
+    pub async fn vote(&self, request: VoteRequest<Types>, quoted: Option<u64>) -> Result<Ballot> {
+        let ticket = self.ticket.read().await;
+        let response = match quoted == Some(ticket.value) && self.may_vote_for(&request) {
+            true => Some(self.raft()?.vote(request).await.map_err(stopped)?),
+            false => None,
+        };
+        Ok(Ballot { response, ticket: ticket.value })
+    }
+
+    pub async fn take_over(
+        &self,
+        request: TransferLeaderRequest<Types>,
+    ) -> Result<TransferLeaderResponse<Types>> {
+        if !self.is_caught_up() {
+            return Err(stopped("this voter is still catching up"));
+        }
+        self.raft()?.handle_transfer_leader(request).await.map_err(stopped)
+    }
+
+    pub async fn append(
+        &self,
+        node: &Node,
+        request: AppendEntriesRequest<Types>,
+    ) -> Result<StreamAppendResult<Types>> {
+        let raft = self.raft()?;
+        for submission in request.entries.iter().filter_map(consensus::submission) {
+            node.machine.prepare(submission.action.proposal());
+        }
+        let committed = request.leader_commit.next_index();
+        let result = raft.append_entries(request).await.map_err(stopped)?;
+        if result.is_ok() && committed <= node.machine.applied() + CLOSE_BEHIND_ENTRIES {
+            node.touch();
+        }
+        Ok(result.map_err(Into::into))
+    }
+
+    /// Raft's snapshot carries no data here. The feed gets the state, from whichever peer suits.
+    pub async fn skip_to(
+        &self,
+        node: &Node,
+        vote: Vote,
+        meta: SnapshotMetaOf<Types>,
+    ) -> Result<SnapshotResponse<Types>> {
+        let (raft, count) = (self.raft()?, meta.last_log_id.next_index());
+        node.machine.want(count);
+        let durable = async {
+            node.machine.make_durable(count).await;
+            Ok(())
+        };
+        node.within(SKIP_PATIENCE, durable).await?;
+        raft.install_full_snapshot(vote, Snapshot { meta, snapshot: () }).await.map_err(stopped)
+    }
+
+    /// True once committed, and false if not logged. After an error it may be either.
+    pub async fn propose(
+        &self,
+        node: &Node,
+        leader: Leadership,
+        submission: Submission,
+    ) -> Result<bool> {
+        let Some(raft) = self.raft.get().filter(|_| node.trouble().is_none()) else {
+            return Ok(false);
+        };
+        node.machine.prepare(submission.action.proposal());
+        let (responder, committed, completed) = ProgressResponder::new();
+        raft.write(submission).with_leader(leader).responder(responder).await.map_err(stopped)?;
+        // The leader's own apply may wait for a layer from the very server that asks.
+        if committed.await.is_ok() {
+            return Ok(true);
+        }
+        match completed.await.map_err(stopped)? {
+            Ok(_) => Ok(true),
+            Err(ClientWriteError::ForwardToLeader(_)) => Ok(false),
+            Err(error) => Err(Code::OutcomeUnknown.because(error.to_string())),
+        }
+    }
+
+    /// On the leader: the committed entries, once a majority has confirmed that it still leads.
+    pub async fn confirmed_count(&self) -> Result<u64> {
+        let confirmed = self.raft()?.get_read_linearizer(ReadPolicy::ReadIndex).await;
+        let unconfirmed = |error| Code::Unavailable.because(format!("no leader confirms: {error}"));
+        Ok(confirmed.map_err(unconfirmed)?.read_log_id().index() + 1)
+    }
+
+    /// `None` if the log no longer reaches back to `from`.
+    pub async fn committed_entries(&self, from: u64) -> Result<Option<Vec<Entry>>> {
+        let entries = self.log.message(from..self.committed.load(Ordering::SeqCst)).await?;
+        if entries.first().is_some_and(|first| first.log_id.index == from) {
+            return Ok(Some(entries));
+        }
+        let purged = from < self.log.index().purged.next_index();
+        if purged { Ok(None) } else { Err(stopped("this voter is still catching up")) }
+    }
+}

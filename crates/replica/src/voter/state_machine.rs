@@ -1,0 +1,98 @@
+//! Raft's view of the machine.
+//!
+//! A snapshot is only a log position that is durable in the store. Raft purges its log up to a
+//! snapshot and no further, so the log always covers what a power loss could take from the store.
+
+use super::Run;
+use crate::{
+    consensus::{self, LogId, Types, Voters},
+    layers::Peers,
+    node::Node,
+    position::Position,
+};
+use futures::{Stream, TryStreamExt};
+use openraft::{
+    LogIdOptionExt, RaftSnapshotBuilder, Snapshot,
+    alias::{SnapshotMetaOf, SnapshotOf},
+    storage::{EntryResponder, RaftStateMachine},
+};
+use parking_lot::Mutex;
+use std::{
+    io,
+    sync::{Arc, atomic::Ordering},
+};
+
+type Meta = SnapshotMetaOf<Types>;
+
+#[derive(Clone)]
+pub struct StateMachine {
+    node: Arc<Node>,
+    run: Arc<Run>,
+    /// What Raft has applied. The machine may be further, through the feed.
+    applied: Meta,
+    snapshot: Arc<Mutex<Meta>>,
+}
+
+impl StateMachine {
+    /// `durable` is a position that is on disk, and that the log reaches.
+    pub fn new(node: Arc<Node>, run: Arc<Run>, durable: &Position) -> Self {
+        run.committed.store(durable.applied(), Ordering::SeqCst);
+        let applied = Meta { last_log_id: durable.last, last_membership: durable.voters.clone() };
+        Self { node, run, snapshot: Arc::new(Mutex::new(applied.clone())), applied }
+    }
+
+    async fn unless_stopped(&self, work: impl Future<Output = ()>) -> io::Result<()> {
+        let done = self.node.stop.run_until_cancelled(work).await;
+        done.ok_or_else(|| io::Error::other("the server has stopped"))
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for StateMachine {
+    type SnapshotData = ();
+
+    async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, ()>> {
+        let meta = self.applied.clone();
+        self.unless_stopped(self.node.machine.make_durable(meta.last_log_id.next_index())).await?;
+        let mut newest = self.snapshot.lock();
+        if newest.last_log_id < meta.last_log_id {
+            *newest = meta.clone();
+        }
+        Ok(Snapshot { meta, snapshot: () })
+    }
+}
+
+impl RaftStateMachine<Types> for StateMachine {
+    type SnapshotData = ();
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Voters)> {
+        Ok((self.applied.last_log_id, self.applied.last_membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            self.run.committed.store(entry.log_id.index + 1, Ordering::SeqCst);
+            let peers = Peers::new(&self.node, &entry, None);
+            self.unless_stopped(self.node.machine.apply(&entry, &peers)).await?;
+            consensus::advance(&mut self.applied, &entry);
+            responder.into_iter().for_each(|responder| responder.send(()));
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, meta: &Meta, _: ()) -> io::Result<()> {
+        self.applied = meta.clone();
+        self.build_snapshot().await.map(drop)
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, ()>>> {
+        Ok(Some(Snapshot { meta: self.snapshot.lock().clone(), snapshot: () }))
+    }
+}

@@ -1,0 +1,95 @@
+//! What a running voter does besides answering: it follows Raft's state, finishes catching up,
+//! trims the log, and gives up the leadership when its disk fails it.
+
+use super::{Raft, Run, admin, stopped};
+use crate::node::{Node, blocking};
+use forkwood_trees::{Code, Result};
+use openraft::{Instant, LogIdOptionExt, async_runtime::WatchReceiver};
+use std::{convert::Infallible, sync::atomic::Ordering, time::Duration};
+use tokio::time::sleep;
+
+const CATCH_UP_CHECK_EVERY: Duration = Duration::from_millis(10);
+const CHORES_EVERY: Duration = Duration::from_millis(500);
+
+/// Returns only why Raft must start again.
+pub async fn run(node: &Node, run: &Run, raft: &Raft) -> Result<Infallible> {
+    tokio::try_join!(follow(node, raft), catch_up(run, raft), chores(node, run, raft))
+        .map(|(never, (), ())| never)
+}
+
+async fn follow(node: &Node, raft: &Raft) -> Result<Infallible> {
+    let (mut metrics, lease) = (raft.metrics(), node.config.leader_lease);
+    loop {
+        let (vote, confirmed) = {
+            let metrics = metrics.borrow_watched();
+            metrics.running_state.clone().map_err(stopped)?;
+            let alone = metrics.membership_config.voter_ids().eq([node.me.id]);
+            let acked = metrics.last_quorum_acked.is_some_and(|at| at.elapsed() < lease);
+            (metrics.vote, metrics.state.is_leader() && (alone || acked))
+        };
+        let leader = vote.committed.then_some(vote.leader_id);
+        if node.leader.send_if_modified(|known| std::mem::replace(known, leader) != leader) {
+            tracing::info!(term = vote.leader_id.term, leader = node.leader_id(), "leadership");
+        }
+        if confirmed {
+            node.touch();
+        }
+        // A lone voter gets no replies, so nothing changes while it is idle.
+        let changed = tokio::time::timeout(lease, metrics.changed()).await;
+        changed.unwrap_or(Ok(())).map_err(stopped)?;
+    }
+}
+
+/// Lets the voter campaign, and vouch for others, once its log is durable up to the floor.
+async fn catch_up(run: &Run, raft: &Raft) -> Result<()> {
+    let floor = run.floor().unwrap_or_default();
+    // An override that ended the survey does not waive the floor too. A second one does.
+    run.skip_catch_up.store(false, Ordering::SeqCst);
+    while run.log.index().last() < floor.last && !run.skip_catch_up.load(Ordering::SeqCst) {
+        sleep(CATCH_UP_CHECK_EVERY).await;
+    }
+    run.log.flush().await?;
+    if !run.files.is_intact() {
+        let files = run.files.clone();
+        blocking(move || files.mark_intact()).await??;
+    }
+    run.set_caught_up();
+    raft.runtime_config().elect(true);
+    tracing::info!("caught up; voting");
+    Ok(())
+}
+
+async fn chores(node: &Node, run: &Run, raft: &Raft) -> Result<()> {
+    loop {
+        sleep(CHORES_EVERY).await;
+        if run.log.is_damaged() {
+            return Err(Code::Corrupt.because("a log segment failed its checksum"));
+        }
+        trim(node, run, raft).await?;
+        let cannot_apply = node.trouble().is_some() || node.machine.applied() == 0;
+        if cannot_apply && raft.is_leader() {
+            // An error means that no other voter is better off.
+            let _ = admin::hand_over(node, None).await;
+        }
+    }
+}
+
+async fn trim(node: &Node, run: &Run, raft: &Raft) -> Result<()> {
+    let (applied, snapshot) = {
+        let metrics = raft.data_metrics();
+        let metrics = metrics.borrow_watched();
+        (metrics.last_applied, metrics.snapshot)
+    };
+    if applied > snapshot {
+        raft.trigger().snapshot().await.map_err(stopped)?;
+    }
+    let (first_kept, purged) = {
+        let index = run.log.index();
+        (index.tail_within(node.config.log_keep_bytes), index.purged)
+    };
+    // Raft itself stops at the snapshot, which is what the store has synced.
+    if first_kept > purged.next_index() {
+        raft.trigger().purge_log(first_kept - 1).await.map_err(stopped)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,83 @@
+//! A voter that may have forgotten something neither votes nor acknowledges until it knows what.
+
+use crate::harness::{Cluster, copy_dir};
+use forkwood_replica::{AdminCommand, Phase};
+use forkwood_store::Command;
+use forkwood_trees::Code;
+
+/// A block is on A and B only, B loses it, and A stops. B and C are a majority, but without it.
+async fn two_of_three_do_not_go_on_without_the_block(emptied: bool) {
+    let cluster = Cluster::of(3).await;
+    let (a, others) = cluster.leader().await;
+    let (b, c, backup) = (others[0], others[1], cluster.dir.path().join("backup"));
+    cluster.commit(a).await;
+    cluster.kill(b).await;
+    copy_dir(&cluster.data_dir(b), &backup);
+    cluster.start_all([b]).await;
+
+    cluster.wire.cut(&[c], &[a, b]);
+    let header = cluster.commit(a).await;
+    cluster.kill(a).await;
+    cluster.wipe(b).await;
+    if !emptied {
+        copy_dir(&backup, &cluster.data_dir(b));
+    }
+    cluster.start(b).await;
+    cluster.wire.heal();
+    let (on_b, on_c) = (cluster.replica(b), cluster.replica(c));
+    let (tip_b, tip_c) = tokio::join!(on_b.current(), on_c.current());
+    assert_eq!([tip_b, tip_c].map(|tip| tip.err().unwrap().code), [Code::Unavailable; 2]);
+    cluster.until_says(b, &format!("[{a}] have not answered")).await;
+    assert_eq!(cluster.status(b).phase, Phase::Waiting);
+
+    cluster.start_all([a]).await;
+    cluster.assert_all_at(&header).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_does_not_help_to_lose_a_block() {
+    two_of_three_do_not_go_on_without_the_block(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_of_five_restarts_while_another_is_dead() {
+    let cluster = Cluster::of(5).await;
+    let (leader, others) = cluster.leader().await;
+    cluster.kill(others[0]).await;
+    cluster.kill(leader).await;
+    cluster.start_all([leader]).await;
+    // The three that are left include the one that restarted.
+    cluster.kill(others[1]).await;
+    let header = cluster.commit(leader).await;
+    cluster.assert_all_at(&header).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_can_end_the_wait_for_a_voter_that_is_gone() {
+    let cluster = Cluster::of(3).await;
+    let first = cluster.commit(1).await;
+    cluster.kill(3).await;
+    cluster.kill(2).await;
+    cluster.start(2).await;
+    cluster.until_says(2, "[3] have not answered").await;
+    cluster.replica(2).admin(AdminCommand::SkipCatchUp).await.unwrap();
+    let second = cluster.commit(2).await;
+    assert_eq!(second.parent, first.number);
+    let again = cluster.replica(2).admin(AdminCommand::SkipCatchUp).await;
+    assert_eq!(again.unwrap_err().code, Code::InvalidArgument);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn empty_servers_found_nothing() {
+    let cluster = Cluster::founded(3, 0, |_| {}).await;
+    for id in 1..=3 {
+        cluster.wipe(id).await;
+        cluster.start(id).await;
+    }
+    let verdict = cluster.replica(1).submit(Command::Nothing).await;
+    assert_eq!(verdict.unwrap_err().code, Code::OutcomeUnknown);
+    for id in 1..=3 {
+        cluster.until_says(id, "no peer that has one").await;
+        assert!(cluster.replica(id).store().is_err());
+    }
+}

@@ -1,0 +1,38 @@
+//! Leadership moves on request and on shutdown, while commits go on.
+
+use crate::harness::Cluster;
+use forkwood_replica::AdminCommand;
+use forkwood_trees::Code;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn any_server_hands_the_leadership_to_any_voter_under_load() {
+    let cluster = Cluster::of(3).await;
+    let moves = async {
+        for to in [1, 2, 3, 1] {
+            cluster.replica(2).admin(AdminCommand::HandOver { to: Some(to) }).await.unwrap();
+            assert_eq!(cluster.leader().await.0, to);
+        }
+        cluster.replica(3).admin(AdminCommand::HandOver { to: None }).await.unwrap();
+        assert_ne!(cluster.leader().await.0, 1);
+        let unknown = cluster.replica(1).admin(AdminCommand::HandOver { to: Some(9) }).await;
+        assert_eq!(unknown.unwrap_err().code, Code::InvalidArgument);
+    };
+    let header = cluster.under_load(3, moves).await;
+    cluster.assert_all_at(&header).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_has_a_successor_by_the_time_it_has_shut_down() {
+    let cluster = Cluster::of(3).await;
+    for _ in 0..3 {
+        let (leader, others) = cluster.leader().await;
+        let restart = async {
+            cluster.shut_down(leader).await;
+            let named = |id: &u64| cluster.status(*id).leader == Some(*id);
+            assert!(others.iter().any(named));
+            cluster.start_all([leader]).await;
+        };
+        let header = cluster.under_load(others[0], restart).await;
+        cluster.assert_all_at(&header).await;
+    }
+}

@@ -1,0 +1,90 @@
+//! A loopback proxy for each ordered pair of servers, which a test can cut or slow down.
+
+use forkwood_replica::ServerId;
+use parking_lot::Mutex;
+use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Duration};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    sync::watch,
+};
+
+type Pair = (ServerId, ServerId);
+
+#[derive(Clone, Default)]
+struct Conditions {
+    cut: Vec<Pair>,
+    /// For each connection and direction.
+    bytes_per_s: Option<u64>,
+}
+
+#[derive(Clone, Default)]
+pub struct Wire {
+    listening: Arc<Mutex<HashMap<ServerId, SocketAddr>>>,
+    conditions: watch::Sender<Conditions>,
+}
+
+impl Wire {
+    pub fn listen(&self, id: ServerId, address: SocketAddr) {
+        self.listening.lock().insert(id, address);
+    }
+
+    /// Its port may go to someone else now, so the proxies must stop dialling it.
+    pub fn unplug(&self, id: ServerId) {
+        self.listening.lock().remove(&id);
+    }
+
+    /// Nothing passes between the two sides, and neither is told.
+    pub fn cut(&self, one: &[ServerId], other: &[ServerId]) {
+        let pairs = one.iter().flat_map(|a| other.iter().flat_map(|b| [(*a, *b), (*b, *a)]));
+        self.conditions.send_modify(|conditions| conditions.cut.extend(pairs));
+    }
+
+    pub fn throttle(&self, bytes_per_s: u64) {
+        self.conditions.send_modify(|conditions| conditions.bytes_per_s = Some(bytes_per_s));
+    }
+
+    pub fn heal(&self) {
+        self.conditions.send_replace(Conditions::default());
+    }
+
+    /// The address at which `from` dials `to`.
+    pub async fn proxy(&self, from: ServerId, to: ServerId) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, wire) = (listener.local_addr().unwrap(), self.clone());
+        tokio::spawn(async move {
+            while let Ok((near, _)) = listener.accept().await {
+                tokio::spawn(wire.clone().carry((from, to), near));
+            }
+        });
+        address.to_string()
+    }
+
+    async fn carry(self, pair: Pair, mut near: TcpStream) -> Option<()> {
+        let address = *self.listening.lock().get(&pair.1)?;
+        let mut far = TcpStream::connect(address).await.ok()?;
+        near.set_nodelay(true).and(far.set_nodelay(true)).ok()?;
+        let ((near_in, near_out), (far_in, far_out)) = (near.split(), far.split());
+        tokio::select! {
+            ended = self.pump(pair, near_in, far_out) => ended,
+            ended = self.pump(pair, far_in, near_out) => ended,
+        }
+    }
+
+    async fn pump(
+        &self,
+        pair: Pair,
+        mut from: impl AsyncRead + Unpin,
+        mut to: impl AsyncWrite + Unpin,
+    ) -> Option<()> {
+        let (mut buffer, mut conditions) = (vec![0; 64 << 10], self.conditions.subscribe());
+        loop {
+            let length = from.read(&mut buffer).await.ok().filter(|length| *length > 0)?;
+            let rate = conditions.wait_for(|now| !now.cut.contains(&pair)).await.ok()?.bytes_per_s;
+            if let Some(rate) = rate {
+                tokio::time::sleep(Duration::from_secs_f64(length as f64 / rate as f64)).await;
+            }
+            to.write_all(&buffer[..length]).await.ok()?;
+        }
+    }
+}

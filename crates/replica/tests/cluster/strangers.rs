@@ -1,0 +1,32 @@
+//! A server of another cluster or genesis is refused, and says so.
+
+use crate::harness::{Cluster, HISTORY_BLOCKS, genesis};
+use forkwood_replica::{Phase, Replica};
+use forkwood_trees::{Code, Genesis};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_of_another_genesis_or_cluster_gets_nothing() {
+    let cluster = Cluster::of(3).await;
+    let strangers = [("test", "aztec", "another genesis"), ("other", "ledgerline", "`test`")];
+    for (name, profile, why) in strangers {
+        cluster.wipe(3).await;
+        cluster.edit(3, |config| config.cluster = name.into());
+        let genesis = Genesis::profile(profile).unwrap();
+        Replica::found(&cluster.config(3), &genesis, HISTORY_BLOCKS, &|_| {}).unwrap();
+        cluster.start(3).await;
+        cluster.commit(1).await;
+        cluster.until_says(3, why).await;
+        assert_eq!(cluster.status(3).phase, Phase::Waiting);
+        assert_eq!(cluster.replica(3).store().unwrap().tip().number.0, 0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_data_directory_serves_one_cluster_and_is_founded_once() {
+    let cluster = Cluster::founded(1, 0, |_| {}).await;
+    let again = Replica::found(&cluster.config(1), &genesis(), HISTORY_BLOCKS, &|_| {});
+    assert_eq!(again.unwrap_err().code, Code::InvalidArgument);
+    cluster.edit(1, |config| config.cluster = "other".into());
+    let error = Replica::start(cluster.config(1)).await.err().unwrap();
+    assert!(error.message.contains("belongs to the cluster `test`"), "{error}");
+}
