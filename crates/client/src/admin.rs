@@ -11,7 +11,12 @@ impl Client {
             let status = self.status_of(server.id).await;
             (server, status)
         };
-        join_all(self.servers().into_iter().map(ask)).await
+        let mut all = join_all(self.servers().into_iter().map(ask)).await;
+        let applied = all.iter().flat_map(|(_, status)| status).map(|s| s.applied_entries).max();
+        for status in all.iter_mut().flat_map(|(_, status)| status) {
+            status.lag = applied.unwrap_or(0) - status.applied_entries;
+        }
+        all
     }
 
     pub async fn status_of(&self, server_id: u64) -> Result<ServerStatus> {

@@ -76,14 +76,8 @@ impl Client {
     }
 }
 
-/// Once a change may have reached a server, only a verdict can say that it did not happen.
 pub(crate) fn settle(Failed(error, may_have_happened): Failed) -> Error {
-    use Code::{Corrupt, Overloaded, Storage, Unavailable};
-    if may_have_happened && matches!(error.code, Unavailable | Overloaded | Corrupt | Storage) {
-        Code::OutcomeUnknown.because(error.message)
-    } else {
-        error
-    }
+    if may_have_happened { wire::verdict_or_unknown(error) } else { error }
 }
 
 struct Doubt<'a> {

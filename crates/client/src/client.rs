@@ -6,7 +6,7 @@ use crate::{
     pipeline::{self, Pipeline},
     proto,
     servers::{self, Link, Purpose},
-    wire::{self, Broken, Encoder, Response, ResponseBody},
+    wire::{self, Broken, Response, ResponseBody},
 };
 use forkwood_trees::{Answer, AttemptId, BlockNumber, Code, Error, Genesis, Op, Read, Result};
 use parking_lot::{Mutex, RwLock};
@@ -115,7 +115,7 @@ impl Client {
         {
             let asked = async {
                 weight.check()?;
-                let request = Encoder::ops(block.0, 0, &ops, weight.request_bytes, false);
+                let request = wire::encode_ops(block.0, 0, &ops, weight.request_bytes, false);
                 let read = |link| read_on(link, request.clone(), ops.len());
                 self.on_first(Purpose::Call, read).await.map_err(|failed| failed.0)
             };

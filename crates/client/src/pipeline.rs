@@ -6,7 +6,7 @@ use crate::{
     connection::{Call, Failure},
     proto,
     servers::{Link, Seat},
-    wire::{self, Broken, Encoder, Response, ResponseBody, Weight},
+    wire::{self, Broken, Response, ResponseBody, Weight},
 };
 use forkwood_trees::{Answer, AttemptId, BlockNumber, Code, Error, ForkId, Header, Op, Result};
 use parking_lot::Mutex;
@@ -208,7 +208,7 @@ impl Pipeline {
     async fn send(&mut self, at: usize) {
         let (ops, bytes) = (self.unanswered[at].ops.clone(), self.unanswered[at].bytes);
         let (acked, by_digest) = (self.acked, self.by_digest);
-        let encode = move || Encoder::ops(acked + 1 + at as u64, acked, &ops, bytes, by_digest);
+        let encode = move || wire::encode_ops(acked + 1 + at as u64, acked, &ops, bytes, by_digest);
         self.call.send(wire::off_thread_if_large(bytes, encode).await);
     }
 
@@ -261,9 +261,9 @@ impl Pipeline {
                     };
                     drop(reply.send(own));
                 }
-                if bytes > wire::STREAM_WINDOW_BYTES as usize {
+                if bytes > wire::MAX_FRAME_BYTES as usize {
                     // The server keeps a response until it hears this.
-                    self.call.send(Encoder::ops(0, seq, &[], 0, false));
+                    self.call.send(wire::encode_ops(0, seq, &[], 0, false));
                 }
             }
             ResponseBody::Verdict(verdict) if self.unanswered.is_empty() => {

@@ -59,14 +59,16 @@ pub struct Limits {
     pub forks_budget_bytes: Option<u64>,
     /// Memory for the hashes below the lowest stored level.
     pub hash_cache_bytes: Option<u64>,
-    /// Forks and calls in progress.
+    /// Live forks, with reads at blocks counting as forks while they last.
+    pub forks: Option<u64>,
+    /// Other calls in progress, subscriptions included.
     pub calls: Option<u64>,
     pub connections: Option<u64>,
     /// Memory for large requests, and as much again for large responses.
     pub message_budget_bytes: Option<u64>,
     /// Memory for recent writes, which clients can then name by digest.
     pub write_cache_bytes: Option<u64>,
-    /// How much of the calls, connections, messages and forks' memory one identity may take.
+    /// How much of the forks, their memory, the calls, connections and messages one identity gets.
     pub client_share_percent: Option<u64>,
 }
 
@@ -112,6 +114,7 @@ impl ServerConfig {
             ("id", Some(self.id)),
             ("leader_lease_ms", self.leader_lease_ms),
             ("limits.lease_ms", lease_ms),
+            ("limits.forks", self.limits.forks),
             ("limits.calls", calls),
             ("limits.connections", connections),
             ("limits.message_budget_bytes", message_budget_bytes),
@@ -153,6 +156,7 @@ impl ServerConfig {
         let (cluster, dir) = (self.cluster.clone(), self.data_dir.clone());
         let mut config = ReplicaConfig::new(cluster, self.id, dir, self.members.clone());
         config.dial = self.dial.clone();
+        config.store = self.store_options();
         config.tls = self.tls.as_ref().map(peer_tls).transpose()?;
         config.leader_lease = duration(self.leader_lease_ms, config.leader_lease);
         config.log_keep_bytes = self.log_keep_bytes.unwrap_or(config.log_keep_bytes);

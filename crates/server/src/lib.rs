@@ -1,8 +1,27 @@
 //! A Forkwood server: forks and reads over gRPC, on top of a replica.
 
+// The replica's futures nest deeper than the default allows.
+#![recursion_limit = "256"]
+
+mod batch;
+mod budget;
+mod calls;
 mod config;
 pub mod credentials;
+mod forks;
 pub mod layout;
+mod listener;
+mod node;
+mod reads;
+mod serve;
+mod service;
+mod session;
+mod status;
+mod stream;
+mod tips;
+mod upkeep;
+mod writes;
 
 pub use config::{Limits, ServerConfig};
 pub use forkwood_replica::{Member, Role, ServerId};
+pub use serve::{found, serve};

@@ -28,6 +28,6 @@ mod view;
 pub use chain::{ChainSummary, DEFAULT_HISTORY_BLOCKS, MAX_HISTORY_BLOCKS};
 pub use command::{Command, LayerSource, NoPeers, Proposal, Verdict};
 pub use fork::{Fork, ForkWatcher};
-pub use options::Options;
+pub use options::{Options, memory_bytes};
 pub use store::{Stats, Store};
 pub use view::{MAX_INSERT_ITEMS, MAX_WRITE_ITEMS, Snapshot};

@@ -20,11 +20,16 @@ pub struct Options {
     pub hash_cache_bytes: u64,
 }
 
+/// The memory of the machine or the container, from which default budgets are cut.
+pub fn memory_bytes() -> u64 {
+    let mut system = sysinfo::System::new();
+    system.refresh_memory();
+    system.cgroup_limits().map_or(system.total_memory(), |c| c.total_memory)
+}
+
 impl Default for Options {
     fn default() -> Self {
-        let mut system = sysinfo::System::new();
-        system.refresh_memory();
-        let memory = system.cgroup_limits().map_or(system.total_memory(), |c| c.total_memory);
+        let memory = memory_bytes();
         Self {
             disk: Disk::default(),
             lease: Duration::from_secs(60),

@@ -44,6 +44,16 @@ pub fn from_status(status: &Status) -> Option<Error> {
     Some(code.because(status.message()))
 }
 
+/// Once a change may have reached the log, only a verdict can say that it did not happen.
+pub fn verdict_or_unknown(error: Error) -> Error {
+    match error.code {
+        Code::Unavailable | Code::Overloaded | Code::Corrupt | Code::Storage => {
+            Code::OutcomeUnknown.because(error.message)
+        }
+        _ => error,
+    }
+}
+
 pub fn id_from_bytes(bytes: &[u8]) -> Result<u128> {
     bytes.try_into().map(u128::from_be_bytes).map_err(|_| malformed("an id takes 16 bytes"))
 }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use forkwood_trees::{Answer, AttemptId, BlockNumber, ForkId, Header, Op, Result};
 
 /// Builds one message behind its gRPC prefix.
-pub(crate) struct Encoder(Writer);
+struct Encoder(Writer);
 
 impl Encoder {
     fn new(bytes: usize) -> Self {
@@ -28,17 +28,18 @@ impl Encoder {
         buffer[1..PREFIX_BYTES].copy_from_slice(&length.to_be_bytes());
         buffer
     }
+}
 
-    /// A `ForkRequest`, or with a block number as `seq` and no `acked`, a `ReadRequest`.
-    pub fn ops(seq: u64, acked: u64, ops: &[Op], bytes: usize, by_digest: bool) -> Bytes {
-        let mut encoder = Self::new(bytes);
-        encoder.0.uint(1, seq);
-        if acked > 0 {
-            encoder.0.uint(2, acked);
-        }
-        ops.iter().for_each(|op| encoder.0.nested(5, |w| encode_op(w, op, by_digest)));
-        encoder.finish().into()
+/// A `ForkRequest` of about this many bytes behind its gRPC prefix, or with a block number as `seq`
+/// and no `acked`, a `ReadRequest`.
+pub fn encode_ops(seq: u64, acked: u64, ops: &[Op], bytes: usize, by_digest: bool) -> Bytes {
+    let mut encoder = Encoder::new(bytes);
+    encoder.0.uint(1, seq);
+    if acked > 0 {
+        encoder.0.uint(2, acked);
     }
+    ops.iter().for_each(|op| encoder.0.nested(5, |w| encode_op(w, op, by_digest)));
+    encoder.finish().into()
 }
 
 /// A generated message behind its gRPC prefix.

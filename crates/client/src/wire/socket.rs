@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, IoSlice},
+    os::fd::AsFd,
     pin::Pin,
     sync::{
         Arc,
@@ -35,6 +36,12 @@ impl Counted {
         // Both ends write whole messages and then wait, so there is nothing to gain by delay.
         tcp.set_nodelay(true)?;
         Ok(Self { tcp, traffic })
+    }
+
+    /// Has the current runtime, and no longer the one that made it, watch the socket.
+    pub fn move_to_this_runtime(&mut self) -> io::Result<()> {
+        self.tcp = TcpStream::from_std(self.tcp.as_fd().try_clone_to_owned()?.into())?;
+        Ok(())
     }
 
     fn sent(&self, count: usize) -> usize {

@@ -1,0 +1,73 @@
+//! One request's operations: decoded, held to the limits, and matched with their answers.
+
+use crate::writes::{self, RecentWrites};
+use forkwood_client::wire::{self, Weight, WireOp};
+use forkwood_trees::{Answer, Error, Op, Result};
+
+#[derive(Default)]
+pub(crate) struct Batch {
+    /// Those that are fit to run.
+    pub ops: Vec<Op>,
+    /// The others, each with its place in the request.
+    refusals: Vec<(usize, Error)>,
+    weight: Weight,
+    /// Of writes that were named by digest, which the request's own size does not cover.
+    known_write_bytes: usize,
+    pub write_was_known: bool,
+}
+
+impl Batch {
+    /// `None` if the request names a write that is not known.
+    pub fn decode(encoded: &[&[u8]], writes: &RecentWrites) -> Option<Self> {
+        let mut batch = Self { ops: Vec::with_capacity(encoded.len()), ..Self::default() };
+        for (place, op) in encoded.iter().enumerate() {
+            let op = match wire::decode_op(op) {
+                Ok(WireOp::Op(op)) => Ok(op),
+                Ok(WireOp::Write(write)) => writes.decode(write).map(|(write, was_known)| {
+                    batch.write_was_known = was_known;
+                    Op::Write(write)
+                }),
+                Ok(WireOp::KnownWrite(digest)) => {
+                    let write = writes.get(&digest)?;
+                    batch.write_was_known = true;
+                    batch.known_write_bytes += writes::memory_bytes(&write);
+                    Ok(Op::Write(write))
+                }
+                Err(error) => Err(error),
+            };
+            if let Err(error) = op.and_then(|op| batch.push(op)) {
+                batch.refusals.push((place, error));
+            }
+        }
+        Some(batch)
+    }
+
+    fn push(&mut self, op: Op) -> Result<()> {
+        let weight = self.weight + Weight::of(&op);
+        weight.check()?;
+        self.weight = weight;
+        self.ops.push(op);
+        Ok(())
+    }
+
+    /// The memory that running and answering takes: the answers exist twice while being encoded.
+    pub fn working_bytes(&self) -> usize {
+        2 * self.weight.response_bytes() + 16 * self.weight.lookups + self.known_write_bytes
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.ops.is_empty() && self.refusals.is_empty()
+    }
+
+    pub fn reads(&self) -> usize {
+        self.ops.iter().filter(|op| matches!(op, Op::Read(_))).count()
+    }
+
+    /// Given the answers to `ops`, those to the whole request.
+    pub fn with_refusals(self, mut answers: Vec<Result<Answer>>) -> Vec<Result<Answer>> {
+        for (place, error) in self.refusals {
+            answers.insert(place, Err(error));
+        }
+        answers
+    }
+}

@@ -1,0 +1,143 @@
+//! Admitting each call by its caller's role and budget, and starting what serves it.
+
+use crate::{
+    budget::Permit,
+    credentials::Access,
+    node::{Caller, Node},
+    reads,
+    service::Service,
+    session,
+    stream::{self, Stream},
+};
+use bytes::Bytes;
+use forkwood_client::{
+    proto::{self, forkwood_server::ForkwoodServer},
+    wire::{self, Broken},
+};
+use forkwood_trees::Result;
+use h2::{RecvStream, server::SendResponse};
+use http::Request;
+use http_body::Frame;
+use http_body_util::{BodyExt, StreamBody};
+use std::{future::poll_fn, sync::Arc, task::Poll};
+use tokio::runtime::Handle;
+use tonic::{codegen::Service as _, service::Routes};
+use tonic_health::server::HealthReporter;
+
+/// The requests of all calls but `Fork` and `Read` are tiny.
+const SMALL_REQUEST_BYTES: usize = 16 << 10;
+
+pub(crate) struct Router {
+    pub node: Arc<Node>,
+    routes: Routes,
+}
+
+/// The role that a call needs. Whatever is not listed needs a peer, so nothing opens by oversight.
+fn role_for(path: &str) -> Access {
+    match path.strip_prefix("/forkwood.v1.Forkwood/") {
+        Some("Outcome") => Access::Committer,
+        Some("Describe" | "Fork" | "Read" | "Tip" | "GetHeader" | "CanonicalAt") => Access::Reader,
+        Some("WatchTip" | "Status") => Access::Reader,
+        Some(_) => Access::Admin,
+        None if path.starts_with("/grpc.health.") || path.starts_with("/grpc.reflection.") => {
+            Access::Reader
+        }
+        None => Access::Peer,
+    }
+}
+
+impl Router {
+    pub fn new(node: Arc<Node>) -> (Arc<Self>, HealthReporter) {
+        let (reporter, health) = tonic_health::server::health_reporter();
+        let reflection = || {
+            tonic_reflection::server::Builder::configure()
+                .register_encoded_file_descriptor_set(proto::FILE_DESCRIPTOR_SET)
+                .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+        };
+        let valid = "the descriptors come from the build";
+        let (v1, v1alpha) = (reflection().build_v1(), reflection().build_v1alpha());
+        let service = ForkwoodServer::new(Service(node.clone()));
+        let routes = (node.replica.peer_routes())
+            .add_service(service.max_decoding_message_size(SMALL_REQUEST_BYTES))
+            .add_service(health.max_decoding_message_size(SMALL_REQUEST_BYTES))
+            .add_service(v1.expect(valid).max_decoding_message_size(SMALL_REQUEST_BYTES))
+            .add_service(v1alpha.expect(valid).max_decoding_message_size(SMALL_REQUEST_BYTES));
+        (Arc::new(Self { node, routes: routes.prepare() }), reporter)
+    }
+
+    pub fn start(
+        &self,
+        caller: &Caller,
+        request: Request<RecvStream>,
+        mut respond: SendResponse<Bytes>,
+    ) {
+        let path = request.uri().path();
+        let role = role_for(path);
+        let call = match admit(caller, role) {
+            Ok(call) => call,
+            Err(error) => {
+                return drop(respond.send_response(wire::to_status(error).into_http(), true));
+            }
+        };
+        let (is_fork, is_read) = (path == wire::FORK_PATH, path == wire::READ_PATH);
+        if is_fork || is_read {
+            let Ok(stream) = Stream::accept(request.into_body(), respond) else { return };
+            let (node, caller) = (self.node.clone(), caller.clone());
+            return match is_fork {
+                true => self.node.spawn(session::serve(node, caller, stream, call)),
+                false => self.node.spawn(reads::serve(node, caller, stream)),
+            };
+        }
+        let runtime: &Handle =
+            if role == Access::Peer { self.node.replica.runtime() } else { &self.node.runtime };
+        let routes = self.routes.clone();
+        self.node.spawn_on(runtime, async move {
+            // A broken stream leaves nobody to tell.
+            let _ = through_tonic(routes, request, respond, Arc::new(call)).await;
+        });
+    }
+}
+
+fn admit(caller: &Caller, role: Access) -> Result<Permit> {
+    caller.identity.require(role)?;
+    if role == Access::Peer { Ok(Permit::default()) } else { caller.account.calls.admit() }
+}
+
+/// Serves a call with a generated service, and drops the work if the caller cancels.
+async fn through_tonic(
+    mut routes: Routes,
+    request: Request<RecvStream>,
+    mut respond: SendResponse<Bytes>,
+    call: Arc<Permit>,
+) -> Result<(), Broken> {
+    let request = request.map(|mut body| {
+        StreamBody::new(futures::stream::poll_fn(move |cx| {
+            let data = std::task::ready!(body.poll_data(cx));
+            Poll::Ready(data.map(|data| {
+                let data = data?;
+                body.flow_control().release_capacity(data.len()).map(|()| Frame::data(data))
+            }))
+        }))
+    });
+    let (head, mut body) = tokio::select! {
+        Ok(response) = routes.call(request) => response.into_parts(),
+        _ = poll_fn(|cx| respond.poll_reset(cx)) => return Ok(()),
+    };
+    let is_all = http_body::Body::is_end_stream(&body);
+    let mut outbox = respond.send_response(http::Response::from_parts(head, ()), is_all)?;
+    if is_all {
+        return Ok(());
+    }
+    loop {
+        let frame = tokio::select! {
+            biased;
+            frame = body.frame() => frame,
+            _ = poll_fn(|cx| outbox.poll_reset(cx)) => return Ok(()),
+        };
+        let Some(frame) = frame else { return Ok(outbox.send_data(Bytes::new(), true)?) };
+        match frame.map_err(|status| Broken::Protocol(status.to_string()))?.into_data() {
+            Ok(data) => stream::send(&mut outbox, stream::holding(data, call.clone())).await?,
+            Err(last) => return Ok(outbox.send_trailers(last.into_trailers().unwrap_or_default())?),
+        }
+    }
+}

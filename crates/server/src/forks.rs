@@ -1,0 +1,83 @@
+//! The server's live forks, and why recent ones ended.
+
+use crate::{budget::Account, stream::Stream};
+use forkwood_client::ForkInfo;
+use forkwood_store::ForkWatcher;
+use forkwood_trees::{Code, Error, ForkId, Result};
+use parking_lot::Mutex;
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::Arc,
+    time::Instant,
+};
+use tokio::sync::mpsc;
+
+const REMEMBERED_ENDS: usize = 4096;
+
+/// Interrupts a session that is waiting for its client.
+pub(crate) enum Signal {
+    Resume { stream: Box<Stream>, acked: u64 },
+    Lost(Error),
+}
+
+pub(crate) struct LiveFork {
+    pub watcher: ForkWatcher,
+    pub owner: Arc<Account>,
+    pub signals: mpsc::Sender<Signal>,
+    pub opened: Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct Forks {
+    live: Mutex<HashMap<ForkId, Arc<LiveFork>>>,
+    /// Each with its owner's name.
+    ended: Mutex<VecDeque<(ForkId, String, Error)>>,
+}
+
+impl Forks {
+    pub fn add(&self, fork: LiveFork) {
+        self.live.lock().insert(fork.watcher.id(), Arc::new(fork));
+    }
+
+    pub fn remove(&self, id: ForkId, owner: &Account, why: Error) {
+        let mut ended = self.ended.lock();
+        if ended.len() == REMEMBERED_ENDS {
+            ended.pop_front();
+        }
+        ended.push_back((id, owner.name.clone(), why));
+        drop(ended);
+        self.live.lock().remove(&id);
+    }
+
+    /// Another identity's fork looks just like one that never was.
+    pub fn find(&self, id: ForkId, caller: &Account) -> Result<Arc<LiveFork>> {
+        let live = self.live.lock().get(&id).cloned();
+        live.filter(|fork| fork.owner.name == caller.name).ok_or_else(|| self.why_gone(id, caller))
+    }
+
+    pub fn why_gone(&self, id: ForkId, caller: &Account) -> Error {
+        let ended = self.ended.lock();
+        let known = ended.iter().rfind(|(fork, owner, _)| *fork == id && *owner == caller.name);
+        let unknown = "the server has no such fork of this client; it may have restarted";
+        known.map_or_else(|| Code::ForkNotFound.because(unknown), |(.., why)| why.clone())
+    }
+
+    pub fn all(&self) -> Vec<Arc<LiveFork>> {
+        self.live.lock().values().cloned().collect()
+    }
+
+    /// Oldest first.
+    pub fn list(&self) -> Vec<ForkInfo> {
+        let mut forks = self.all();
+        forks.sort_by_key(|fork| fork.opened);
+        let info = |fork: &Arc<LiveFork>| ForkInfo {
+            id: fork.watcher.id().to_string(),
+            owner: fork.owner.name.clone(),
+            base: fork.watcher.base().number.0,
+            bytes: fork.watcher.bytes(),
+            idle_ms: fork.watcher.idle().as_millis() as u64,
+            age_ms: fork.opened.elapsed().as_millis() as u64,
+        };
+        forks.iter().map(info).collect()
+    }
+}

@@ -1,0 +1,172 @@
+//! Accepting connections, learning who is at the other end, and speaking HTTP/2 with them.
+
+use crate::{
+    ServerConfig,
+    calls::Router,
+    credentials::{Access, Identity},
+    node::{Caller, Node},
+};
+use bytes::Bytes;
+use forkwood_client::wire::{self, Counted, Socket};
+use forkwood_trees::{Code, Result};
+use h2::{Ping, PingPong};
+use std::{error::Error, net::SocketAddr, sync::Arc, time::Duration};
+use tokio::{
+    net::{TcpListener, TcpSocket, TcpStream, lookup_host},
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
+use tokio_rustls::TlsAcceptor;
+
+const HANDSHAKES: usize = 2048;
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
+/// Peers move whole layers, and are trusted with the memory.
+const PEER_STREAM_WINDOW_BYTES: u32 = 8 << 20;
+/// HTTP/2's own bookkeeping for the small frames that wait on one connection.
+const SMALL_FRAMES_BYTES: usize = 16 << 20;
+
+type Failure = Box<dyn Error + Send + Sync>;
+
+pub(crate) struct Listener {
+    tcp: TcpListener,
+    tls: Option<TlsAcceptor>,
+}
+
+impl Listener {
+    pub async fn bind(config: &ServerConfig) -> Result<Self> {
+        let address = config.listen.as_ref().unwrap_or(&config.member()?.address);
+        let cannot =
+            |why| Code::InvalidArgument.because(format!("cannot listen on {address}: {why}"));
+        let resolved =
+            lookup_host(address).await.map_err(|error| cannot(error.to_string()))?.next();
+        let resolved = resolved.ok_or_else(|| cannot("it names no address".into()))?;
+        if config.tls.is_none() && !resolved.ip().is_loopback() {
+            return Err(cannot("beyond loopback, a server needs a [tls] section".into()));
+        }
+        let tls = config.tls.as_ref().map(|files| files.for_server()).transpose()?;
+        let tcp = listen(resolved).map_err(|error| cannot(error.to_string()))?;
+        Ok(Self { tcp, tls: tls.map(|tls| Arc::new(tls).into()) })
+    }
+
+    pub async fn run(self, router: Arc<Router>) {
+        let handshakes = Arc::new(Semaphore::new(HANDSHAKES));
+        loop {
+            let turn = handshakes.clone().acquire_owned().await.expect("it is never closed");
+            let (tcp, from) = match self.tcp.accept().await {
+                Ok(accepted) => accepted,
+                Err(error) => {
+                    // Such as having no file descriptor left, which time may cure.
+                    tracing::warn!("cannot accept a connection: {error}");
+                    sleep(Duration::from_millis(100)).await;
+                    continue;
+                }
+            };
+            let (tls, shared) = (self.tls.clone(), router.clone());
+            router.node.spawn(async move {
+                if let Err(error) = admit(shared, tls, tcp).await {
+                    tracing::debug!(%from, "connection refused: {error}");
+                }
+                drop(turn);
+            });
+        }
+    }
+}
+
+fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    // All validators may connect in the same instant.
+    socket.listen(4096)
+}
+
+async fn admit(
+    router: Arc<Router>,
+    tls: Option<TlsAcceptor>,
+    tcp: TcpStream,
+) -> Result<(), Failure> {
+    let node = router.node.clone();
+    let tcp = Counted::new(tcp, node.traffic.clone())?;
+    let Some(tls) = tls else {
+        return admit_client(router, Identity::local(), Box::new(tcp));
+    };
+    let mut socket = timeout(HANDSHAKE_PATIENCE, tls.accept(tcp)).await??;
+    let certificate = socket.get_ref().1.peer_certificates().and_then(<[_]>::first);
+    let identity = Identity::from_certificate(certificate.ok_or("no certificate")?);
+    if !identity.roles.contains(&Access::Peer) {
+        return admit_client(router, identity, Box::new(socket));
+    }
+    // On the replica's runtime, so that heartbeats never wait behind forks.
+    let runtime = node.replica.runtime();
+    let moved = runtime.enter();
+    socket.get_mut().0.move_to_this_runtime()?;
+    drop(moved);
+    let caller = caller(&node, identity);
+    node.spawn_on(runtime, converse(router, caller, Box::new(socket), PEER_STREAM_WINDOW_BYTES));
+    Ok(())
+}
+
+fn admit_client(
+    router: Arc<Router>,
+    who: Identity,
+    socket: Box<dyn Socket>,
+) -> Result<(), Failure> {
+    let node = router.node.clone();
+    let caller = caller(&node, who);
+    let place = caller.account.connections.admit()?;
+    node.spawn(async move {
+        converse(router, caller, socket, wire::STREAM_WINDOW_BYTES).await;
+        drop(place);
+    });
+    Ok(())
+}
+
+fn caller(node: &Node, identity: Identity) -> Caller {
+    Caller { account: node.budgets.account(&identity.name), identity: Arc::new(identity) }
+}
+
+async fn converse(router: Arc<Router>, caller: Caller, socket: Box<dyn Socket>, window_bytes: u32) {
+    let conversation = async {
+        let handshake = h2::server::Builder::new()
+            .initial_window_size(window_bytes)
+            .initial_connection_window_size(wire::CONNECTION_WINDOW_BYTES)
+            .max_concurrent_streams(wire::MAX_STREAMS)
+            .max_send_buffer_size(window_bytes as usize)
+            .max_frame_size(wire::MAX_FRAME_BYTES)
+            .max_header_list_size(8 << 10)
+            .data_frame_budget(SMALL_FRAMES_BYTES)
+            // A client may well cancel many calls at once.
+            .max_pending_accept_reset_streams(1024)
+            .handshake::<_, Bytes>(socket);
+        let mut connection = timeout(HANDSHAKE_PATIENCE, handshake).await??;
+        let pings = connection.ping_pong().expect("the pings are taken only here");
+        let calls = async {
+            while let Some(call) = connection.accept().await {
+                let (request, respond) = call?;
+                router.start(&caller, request, respond);
+            }
+            Ok::<_, Failure>(())
+        };
+        tokio::select! {
+            biased;
+            ended = calls => ended,
+            dead = until_dead(pings, router.node.lease) => Err(dead),
+        }
+    };
+    if let Err(error) = conversation.await {
+        tracing::debug!(client = caller.identity.name, "connection ended: {error}");
+    }
+}
+
+/// Returns once the other end has been deaf for so long that its forks are gone anyway.
+async fn until_dead(mut pings: PingPong, lease: Duration) -> Failure {
+    let patience = lease.max(Duration::from_secs(30));
+    loop {
+        sleep(patience).await;
+        match timeout(patience, pings.ping(Ping::opaque())).await {
+            Ok(Ok(_)) => {}
+            Ok(Err(error)) => return error.into(),
+            Err(_) => return "it does not answer pings".into(),
+        }
+    }
+}

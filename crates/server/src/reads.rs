@@ -1,0 +1,41 @@
+//! The `Read` call: reads at a block.
+
+use crate::{
+    node::{Caller, Node},
+    stream::{self, Stream, refusal},
+};
+use forkwood_client::wire::{Request, RequestBody, Response, ResponseBody};
+use forkwood_trees::{BlockNumber, Code, Op, Result};
+use std::sync::Arc;
+use tokio::time::timeout;
+
+pub(crate) async fn serve(node: Arc<Node>, caller: Caller, mut stream: Stream) {
+    // A caller that stalls gets as long as a fork would.
+    if let Ok(result) = timeout(node.lease, answer(&node, &caller, &mut stream)).await {
+        stream.finish(result);
+    }
+}
+
+async fn answer(node: &Arc<Node>, caller: &Caller, stream: &mut Stream) -> Result<()> {
+    let place = Arc::new(caller.account.forks.admit()?);
+    let not_reads = || Code::InvalidArgument.because("`Read` takes one request, of reads only");
+    let received = stream.receive(node, &caller.account).await.map_err(refusal)?;
+    let Some((Request { seq: block, body: RequestBody::Ops(Some(mut batch)), .. }, _memory)) =
+        received
+    else {
+        return Err(not_reads());
+    };
+    let as_read = |op| if let Op::Read(read) = op { Ok(read) } else { Err(not_reads()) };
+    let reads = batch.ops.drain(..).map(as_read).collect::<Result<Vec<_>>>()?;
+
+    let block = BlockNumber(block);
+    let store = node.replica.with_block(block).await?;
+    let memory = caller.account.responses.reserve(batch.working_bytes()).await;
+    let answers = store.snapshot(block)?.read(&reads).await;
+    node.counters.count_ops(reads.len(), 0);
+
+    let answers = batch.with_refusals(answers);
+    let body = ResponseBody::Answers { answers, write_was_known: false };
+    let response = stream::encode(Response { seq: 0, body }, memory, place).await;
+    stream.send(response).await.map_err(refusal)
+}

@@ -1,0 +1,72 @@
+//! A server's life: founding its data, starting, and stopping without cutting a slot short.
+
+use crate::{ServerConfig, calls::Router, listener::Listener, node::Node, upkeep};
+use forkwood_replica::Replica;
+use forkwood_trees::{Genesis, Result};
+use std::{
+    sync::atomic::Ordering::Relaxed,
+    time::{Duration, Instant},
+};
+
+/// On the way out, a fork that was used this recently is taken to be in mid-slot.
+const BUSY: Duration = Duration::from_secs(1);
+const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(6);
+
+/// Creates the data of one of a new cluster's servers. Without this, a server only ever joins.
+pub fn found(
+    config: &ServerConfig,
+    genesis: &Genesis,
+    history_blocks: u64,
+    progress: &(dyn Fn(u64) + Sync),
+) -> Result<()> {
+    config.validate()?;
+    Replica::found(&config.replica_config()?, genesis, history_blocks, progress)
+}
+
+/// Runs a server until `shutdown` is ready, or until its replica can go on no longer.
+pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> Result<()> {
+    config.validate()?;
+    raise_file_limit();
+    let listener = Listener::bind(&config).await?;
+    let replica = Replica::start(config.replica_config()?).await?;
+    let node = Node::new(config, replica);
+    let tasks = node.stop.clone().drop_guard();
+    let (router, health) = Router::new(node.clone());
+    health.set_service_status("", tonic_health::ServingStatus::NotServing).await;
+    node.spawn(upkeep::run(node.clone(), health));
+    node.spawn(listener.run(router));
+    tracing::info!(id = node.config.id, address = node.config.member()?.address, "listening");
+
+    let result = tokio::select! {
+        failure = node.replica.stopped() => Err(failure),
+        () = shutdown => {
+            let_busy_forks_finish(&node).await;
+            Ok(())
+        }
+    };
+    // Peers must still be heard while the leadership is handed over.
+    node.replica.shutdown().await;
+    drop(tasks);
+    node.tasks.close();
+    node.tasks.wait().await;
+    result
+}
+
+async fn let_busy_forks_finish(node: &Node) {
+    node.draining.store(true, Relaxed);
+    let started = Instant::now();
+    while started.elapsed() < SHUTDOWN_PATIENCE
+        && node.forks.all().iter().any(|fork| fork.watcher.idle() < BUSY)
+    {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+/// Each client takes a descriptor, and the usual soft limit of 1,024 is soon reached.
+fn raise_file_limit() {
+    use rustix::process::{Resource::Nofile, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Nofile).maximum;
+    if let Err(error) = setrlimit(Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!("cannot raise the limit on open files: {error}");
+    }
+}

@@ -1,0 +1,138 @@
+//! The calls that carry no operations. The connection has checked the caller's role already.
+
+use crate::node::Node;
+use forkwood_client::{
+    proto::{self, Empty, admin_request, forkwood_server::Forkwood},
+    wire::{id_from_bytes, to_status},
+};
+use forkwood_replica::{AdminCommand, Member, Role};
+use forkwood_store::Command;
+use forkwood_trees::{AttemptId, BlockNumber, Code, Height, Result, TreeKind};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+use tonic::{Request, Response, Status, codegen::BoxStream};
+
+pub(crate) struct Service(pub Arc<Node>);
+
+type Reply<T> = Result<Response<T>, Status>;
+
+async fn reply<T>(work: impl Future<Output = Result<T>>) -> Reply<T> {
+    work.await.map(Response::new).map_err(to_status)
+}
+
+impl Service {
+    async fn submit(&self, command: Command) -> Result<proto::Header> {
+        Ok((&*self.0.replica.submit(command).await?).into())
+    }
+
+    async fn administer(&self, command: Option<admin_request::Command>) -> Result<()> {
+        use admin_request::Command as Asked;
+        let command = match command {
+            Some(Asked::AddVoter(proto::Server { id, address, .. })) => {
+                AdminCommand::AddVoter { id, address }
+            }
+            Some(Asked::ReplaceVoter(proto::Replacement { old, new: Some(new) })) => {
+                let new = Member { id: new.id, address: new.address, role: Role::Voter };
+                AdminCommand::ReplaceVoter { old, new }
+            }
+            Some(Asked::RemoveServer(id)) => AdminCommand::Remove { id },
+            Some(Asked::HandOver(id)) => AdminCommand::HandOver { to: (id != 0).then_some(id) },
+            Some(Asked::SkipCatchUp(_)) => AdminCommand::SkipCatchUp,
+            Some(Asked::SetHistoryBlocks(blocks)) => {
+                return self.submit(Command::SetHistory { blocks }).await.map(drop);
+            }
+            Some(Asked::Drain(draining)) => {
+                self.0.draining.store(draining, Relaxed);
+                return Ok(());
+            }
+            Some(Asked::ReplaceVoter(_)) | None => {
+                return Err(Code::InvalidArgument.because("the command is unknown or incomplete"));
+            }
+        };
+        self.0.replica.admin(command).await
+    }
+}
+
+#[tonic::async_trait]
+impl Forkwood for Service {
+    async fn describe(&self, _: Request<Empty>) -> Reply<proto::Description> {
+        let store = self.0.replica.store().map_err(to_status)?;
+        let server = |Member { id, address, role }| proto::Server {
+            id,
+            address,
+            voter: role == Role::Voter,
+        };
+        let tree = |tree: &forkwood_trees::TreeSpec| proto::Tree {
+            name: tree.name.clone(),
+            kind: i32::from(match tree.kind {
+                TreeKind::AppendOnly => proto::tree::Kind::AppendOnly,
+                TreeKind::IndexedSet => proto::tree::Kind::IndexedSet,
+                TreeKind::IndexedMap => proto::tree::Kind::IndexedMap,
+            }),
+            height: tree.height.into(),
+        };
+        Ok(Response::new(proto::Description {
+            cluster_id: self.0.config.cluster.clone(),
+            server_id: self.0.config.id,
+            servers: self.0.replica.members().into_iter().map(server).collect(),
+            trees: store.genesis().trees.iter().map(tree).collect(),
+            genesis_toml: store.genesis().to_toml(),
+        }))
+    }
+
+    async fn tip(&self, _: Request<Empty>) -> Reply<proto::Header> {
+        reply(async { Ok((&*self.0.replica.current().await?.tip()).into()) }).await
+    }
+
+    async fn get_header(&self, request: Request<proto::Block>) -> Reply<proto::Header> {
+        let block = BlockNumber(request.get_ref().number);
+        reply(async { Ok((&*self.0.replica.with_block(block).await?.header(block)?).into()) }).await
+    }
+
+    async fn canonical_at(&self, request: Request<proto::AtHeight>) -> Reply<proto::Header> {
+        let height = Height(request.get_ref().height);
+        let above_tip = || Code::BlockNotFound.because(format!("the tip is below height {height}"));
+        reply(async {
+            let header = self.0.replica.current().await?.canonical_at(height);
+            Ok((&*header.ok_or_else(above_tip)?).into())
+        })
+        .await
+    }
+
+    async fn watch_tip(&self, _: Request<Empty>) -> Reply<BoxStream<proto::Header>> {
+        reply(crate::tips::watch(self.0.replica.clone())).await
+    }
+
+    async fn rewind(&self, request: Request<proto::RewindRequest>) -> Reply<proto::Header> {
+        let proto::RewindRequest { attempt, from, to } = request.into_inner();
+        let attempt = AttemptId(id_from_bytes(&attempt).map_err(to_status)?);
+        let (from, to) = (BlockNumber(from), BlockNumber(to));
+        reply(self.submit(Command::Rewind { attempt, from, to })).await
+    }
+
+    async fn finalize(&self, request: Request<proto::Block>) -> Reply<Empty> {
+        let command = Command::Finalize { block: BlockNumber(request.get_ref().number) };
+        reply(async { self.submit(command).await.map(|_| Empty {}) }).await
+    }
+
+    async fn outcome(&self, request: Request<proto::Attempt>) -> Reply<proto::Header> {
+        let attempt = AttemptId(id_from_bytes(&request.get_ref().id).map_err(to_status)?);
+        // A verdict never changes, so a server that has it needs no majority.
+        match self.0.replica.store().ok().and_then(|store| store.verdict(attempt)) {
+            Some(verdict) => reply(async { Ok((&*verdict?).into()) }).await,
+            None => reply(self.submit(Command::Fence { attempt })).await,
+        }
+    }
+
+    async fn status(&self, _: Request<Empty>) -> Reply<proto::ServerStatus> {
+        Ok(Response::new(self.0.status()))
+    }
+
+    async fn list_forks(&self, _: Request<Empty>) -> Reply<proto::ForkList> {
+        Ok(Response::new(proto::ForkList { forks: self.0.forks.list() }))
+    }
+
+    async fn administer(&self, request: Request<proto::AdminRequest>) -> Reply<Empty> {
+        let command = request.into_inner().command;
+        reply(async { Self::administer(self, command).await.map(|()| Empty {}) }).await
+    }
+}

@@ -1,0 +1,239 @@
+//! The `Fork` call. Each fork has one task, which outlives its streams and runs its requests one at
+//! a time, so the fork's order needs no lock and a slow client holds up nothing else.
+
+mod commit;
+mod open;
+mod sent;
+
+pub(crate) use open::serve;
+
+use crate::{
+    batch::Batch,
+    budget::{Account, Permit, Share},
+    forks::Signal,
+    node::{Caller, Node},
+    stream::{self, MEMORY_PER_REQUEST_BYTE, Received, Stream},
+};
+use bytes::Bytes;
+use commit::Doubt;
+use forkwood_client::wire::{Broken, Request, RequestBody, Response, ResponseBody};
+use forkwood_store::Fork;
+use forkwood_trees::{Answer, Code, Error, Header, Result};
+use sent::Sent;
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+use tokio::{sync::mpsc, time::timeout};
+
+/// How long an idle fork keeps large responses that its client has not acknowledged.
+const LARGE_RESPONSE_LIFE: Duration = Duration::from_secs(10);
+
+struct Session {
+    node: Arc<Node>,
+    caller: Caller,
+    place: Arc<Permit>,
+    fork: Fork,
+    signals: mpsc::Receiver<Signal>,
+    /// The number of the last request that ran.
+    last_run: u64,
+    sent: Sent,
+    /// The client was told to send the next request again, so later ones are on their way.
+    awaits_resend: bool,
+    doubt: Option<Doubt>,
+}
+
+/// Why a session stopped serving a stream.
+enum Stop {
+    Closed,
+    Broken(Broken),
+    Signal(Signal),
+}
+
+impl From<Broken> for Stop {
+    fn from(broken: Broken) -> Self {
+        Self::Broken(broken)
+    }
+}
+
+/// Waits for something that depends on the client, unless the fork is resumed or lost first.
+async fn unless_signalled<T>(
+    signals: &mut mpsc::Receiver<Signal>,
+    wait: impl Future<Output = T>,
+) -> Result<T, Stop> {
+    tokio::select! {
+        biased;
+        Some(signal) = signals.recv() => Err(Stop::Signal(signal)),
+        done = wait => Ok(done),
+    }
+}
+
+impl Session {
+    async fn run(mut self, first: Stream) {
+        let (mut stream, mut acked) = (Some(first), 0);
+        let (why, is_orderly) = loop {
+            let Err(stop) = match &mut stream {
+                Some(stream) => self.serve_stream(stream, acked).await,
+                None => unless_signalled(&mut self.signals, std::future::pending()).await,
+            };
+            match stop {
+                Stop::Closed => break (self.fork.revoke("it was closed"), true),
+                Stop::Broken(Broken::Protocol(why)) => break (self.fork.revoke(&why), false),
+                Stop::Broken(Broken::Transport(_)) => stream = None,
+                Stop::Signal(Signal::Lost(why)) => break (why, false),
+                Stop::Signal(Signal::Resume { stream: new, acked: now_acked }) => {
+                    self.node.counters.forks_resumed.fetch_add(1, Relaxed);
+                    (stream, acked) = (Some(*new), now_acked);
+                }
+            }
+        };
+        if !is_orderly {
+            self.node.counters.forks_lost.fetch_add(1, Relaxed);
+            tracing::debug!(fork = %self.fork.id(), owner = self.caller.account.name, "{why}");
+        }
+        self.node.forks.remove(self.fork.id(), &self.caller.account, why.clone());
+        // The fork's place is free by the time that the client hears of the end.
+        drop(self);
+        if let Some(stream) = stream {
+            stream.finish(if is_orderly { Ok(()) } else { Err(why) });
+        }
+    }
+
+    async fn serve_stream(
+        &mut self,
+        stream: &mut Stream,
+        acked: u64,
+    ) -> Result<std::convert::Infallible, Stop> {
+        self.fork.touch().map_err(lost)?;
+        self.awaits_resend = false;
+        let forgotten = || lost(self.fork.revoke("responses that its client missed are forgotten"));
+        let missed = self.sent.after(acked, self.last_run).ok_or_else(forgotten)?;
+        let base = Header::clone(self.fork.base());
+        let opened = ResponseBody::Opened { fork: self.fork.id(), base };
+        self.tell(stream, self.last_run, opened).await?;
+        for response in missed {
+            self.send(stream, response).await?;
+        }
+        loop {
+            let (request, memory) = self.receive(stream).await?;
+            self.serve_request(stream, request, memory).await?;
+            // Requests that are already here would otherwise never let the thread go.
+            tokio::task::consume_budget().await;
+        }
+    }
+
+    async fn receive(&mut self, stream: &mut Stream) -> Result<Received, Stop> {
+        if self.sent.has_large() {
+            let idle = timeout(LARGE_RESPONSE_LIFE, stream.next_length());
+            if unless_signalled(&mut self.signals, idle).await?.is_err() {
+                self.sent.forget_large();
+            }
+        }
+        let length = unless_signalled(&mut self.signals, stream.next_length()).await??;
+        let length = length.ok_or(Stop::Closed)?;
+        let memory = self.reserve(|own| &own.requests, MEMORY_PER_REQUEST_BYTE * length).await?;
+        let request = stream.receive_into(&self.node, length, memory);
+        unless_signalled(&mut self.signals, request).await??.ok_or(Stop::Closed)
+    }
+
+    async fn serve_request(
+        &mut self,
+        stream: &mut Stream,
+        Request { seq, acked, body }: Request<Option<Batch>>,
+        request_memory: Permit,
+    ) -> Result<(), Stop> {
+        self.sent.acknowledge(acked);
+        let is_bare = matches!(&body, RequestBody::Ops(Some(batch)) if batch.is_empty());
+        let expected = self.last_run + 1;
+        if seq == 0 && !is_bare {
+            return Err(Broken::Protocol("a request after the first needs a `seq`".into()).into());
+        } else if seq < expected || (seq > expected && self.awaits_resend) {
+            return Ok(());
+        } else if seq > expected {
+            return Err(Broken::Protocol(format!("request {seq} came before {expected}")).into());
+        }
+        self.awaits_resend = matches!(body, RequestBody::Ops(None));
+
+        let (body, memory) = match body {
+            RequestBody::Ops(Some(batch)) => {
+                let memory = self.reserve(|own| &own.responses, batch.working_bytes()).await?;
+                let write_was_known = batch.write_was_known;
+                let answers = self.run_batch(batch).await;
+                (ResponseBody::Answers { answers, write_was_known }, memory)
+            }
+            RequestBody::Ops(None) => {
+                self.node.counters.digests_missed.fetch_add(1, Relaxed);
+                return self.tell(stream, seq, ResponseBody::Resend).await;
+            }
+            RequestBody::Commit { attempt, metadata } => {
+                (ResponseBody::Verdict(self.commit(attempt, metadata).await), Permit::default())
+            }
+            RequestBody::Open(_) | RequestBody::Resume(_) => {
+                return Err(Broken::Protocol("a stream holds one fork".into()).into());
+            }
+        };
+        drop(request_memory);
+        let has_won = matches!(body, ResponseBody::Verdict(Ok(_)));
+        let response = stream::encode(Response { seq, body }, memory, self.place.clone()).await;
+        self.last_run = seq;
+        self.sent.push(seq, response.clone());
+        let sent = self.send(stream, response).await;
+        self.sent.trim();
+        // A client that misses this verdict finds the fork gone, and asks for the outcome.
+        if has_won { Err(Stop::Closed) } else { sent }
+    }
+
+    async fn reserve(
+        &mut self,
+        share: fn(&Account) -> &Share,
+        bytes: usize,
+    ) -> Result<Permit, Stop> {
+        let mut reserved = std::pin::pin!(share(&self.caller.account).reserve(bytes));
+        if let std::task::Poll::Ready(memory) = futures::poll!(&mut reserved) {
+            return Ok(memory);
+        }
+        // To wait while keeping memory could close a circle of waits. Without it, all that is
+        // risked is the fork, should its connection break just now.
+        self.sent.forget_large();
+        unless_signalled(&mut self.signals, reserved).await
+    }
+
+    async fn run_batch(&mut self, batch: Batch) -> Vec<Result<Answer>> {
+        let reads = batch.reads();
+        let changes = batch.ops.len() - reads;
+        self.node.counters.count_ops(reads, changes);
+        if changes > 0 && self.caller.account.forks_are_too_large.load(Relaxed) {
+            self.fork.revoke("its client's forks passed their share of the server's memory");
+        }
+        let runnable = self.doubt.as_mut().map_or(batch.ops.len(), |d| d.runnable(&batch.ops));
+        let mut answers = self.fork.run(&batch.ops[..runnable]).await;
+        let frozen = "the fork is frozen until the outcome of its commit is known";
+        answers.resize_with(batch.ops.len(), || Err(Code::Unavailable.because(frozen)));
+        batch.with_refusals(answers)
+    }
+
+    /// Sends a response that answers no request for good, and so is not kept.
+    async fn tell(
+        &mut self,
+        stream: &mut Stream,
+        seq: u64,
+        body: ResponseBody,
+    ) -> Result<(), Stop> {
+        let response =
+            stream::encode(Response { seq, body }, Permit::default(), self.place.clone());
+        self.send(stream, response.await).await
+    }
+
+    async fn send(&mut self, stream: &mut Stream, response: Bytes) -> Result<(), Stop> {
+        // Sending comes first, so that the answers from before a loss still arrive.
+        tokio::select! {
+            biased;
+            sent = stream.send(response) => Ok(sent?),
+            Some(signal) = self.signals.recv() => Err(Stop::Signal(signal)),
+        }
+    }
+}
+
+fn lost(why: Error) -> Stop {
+    Stop::Signal(Signal::Lost(why))
+}

@@ -1,0 +1,89 @@
+//! A `Fork` call's first request, which opens a fork or hands the stream to one.
+
+use super::{Sent, Session};
+use crate::{
+    budget::Permit,
+    forks::{LiveFork, Signal},
+    node::{Caller, Node},
+    stream::{Stream, refusal},
+};
+use forkwood_client::wire::{Request, RequestBody};
+use forkwood_trees::{BlockNumber, Code, ForkId, Result};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+use tokio::{sync::mpsc, time::timeout};
+
+const FIRST_REQUEST_BYTES: usize = 256;
+const FIRST_REQUEST_PATIENCE: Duration = Duration::from_secs(10);
+
+enum Start {
+    Open(Box<Session>),
+    Resume { fork: ForkId, acked: u64 },
+}
+
+/// `call` covers the stream until a fork's place does.
+pub(crate) async fn serve(node: Arc<Node>, caller: Caller, mut stream: Stream, call: Permit) {
+    match start(&node, &caller, &mut stream).await {
+        Ok(Start::Open(session)) => {
+            drop(call);
+            session.run(stream).await;
+        }
+        Ok(Start::Resume { fork, acked }) => {
+            let live = match node.forks.find(fork, &caller.account) {
+                Ok(live) => live,
+                Err(why) => return stream.finish(Err(why)),
+            };
+            match live.signals.reserve().await {
+                Ok(turn) => turn.send(Signal::Resume { stream: Box::new(stream), acked }),
+                Err(_) => stream.finish(Err(node.forks.why_gone(fork, &caller.account))),
+            }
+        }
+        Err(error) => stream.finish(Err(error)),
+    }
+}
+
+async fn start(node: &Arc<Node>, caller: &Caller, stream: &mut Stream) -> Result<Start> {
+    let first = async {
+        match stream.next_length().await? {
+            Some(..=FIRST_REQUEST_BYTES) => stream.receive(node, &caller.account).await,
+            _ => Ok(None),
+        }
+    };
+    let first = timeout(FIRST_REQUEST_PATIENCE, first).await.unwrap_or(Ok(None));
+    match first.map_err(refusal)?.map(|(request, _)| request) {
+        Some(Request { body: RequestBody::Open(block), .. }) => {
+            Ok(Start::Open(Box::new(open(node, caller, block).await?)))
+        }
+        Some(Request { body: RequestBody::Resume(fork), acked, .. }) => {
+            Ok(Start::Resume { fork, acked })
+        }
+        _ => Err(Code::InvalidArgument.because("a fork's stream starts with `open` or `resume`")),
+    }
+}
+
+async fn open(node: &Arc<Node>, caller: &Caller, block: Option<BlockNumber>) -> Result<Session> {
+    node.check_takes_forks()?;
+    let place = Arc::new(caller.account.forks.admit()?);
+    let store = match block {
+        Some(block) => node.replica.with_block(block).await?,
+        None => node.replica.current().await?,
+    };
+    let fork = store.fork(block)?;
+    let (sender, signals) = mpsc::channel(1);
+    let (watcher, owner) = (fork.watcher(), caller.account.clone());
+    node.forks.add(LiveFork { watcher, owner, signals: sender, opened: Instant::now() });
+    node.counters.forks_opened.fetch_add(1, Relaxed);
+    Ok(Session {
+        node: node.clone(),
+        caller: caller.clone(),
+        place,
+        fork,
+        signals,
+        last_run: 0,
+        sent: Sent::default(),
+        awaits_resend: false,
+        doubt: None,
+    })
+}

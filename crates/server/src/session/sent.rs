@@ -1,0 +1,65 @@
+//! The responses that a client may have missed. A read cannot be run again once a later write has
+//! run, so a resumed fork needs its old answers.
+
+use crate::budget::LARGE_RESPONSE_BYTES;
+use bytes::Bytes;
+use forkwood_client::wire::{MAX_FRAME_BYTES, STREAM_WINDOW_BYTES};
+use std::collections::VecDeque;
+
+/// Flow control lets no more than this be sent and not yet taken in by the client.
+const IN_FLIGHT_BYTES: usize = (STREAM_WINDOW_BYTES + 2 * MAX_FRAME_BYTES) as usize;
+const IN_FLIGHT_RESPONSES: usize = 1024;
+
+/// The latest responses, with consecutive numbers.
+#[derive(Default)]
+pub(super) struct Sent {
+    responses: VecDeque<(u64, Bytes)>,
+    bytes: usize,
+    last_large: Option<u64>,
+}
+
+impl Sent {
+    pub fn push(&mut self, seq: u64, response: Bytes) {
+        self.bytes += response.len();
+        if response.len() > LARGE_RESPONSE_BYTES {
+            self.last_large = Some(seq);
+        }
+        self.responses.push_back((seq, response));
+    }
+
+    pub fn acknowledge(&mut self, acked: u64) {
+        self.forget_while(|_, seq, _| seq <= acked);
+    }
+
+    /// Forgets those that must have arrived, given how much was sent after them.
+    pub fn trim(&mut self) {
+        self.forget_while(|sent, _, bytes| {
+            sent.bytes - bytes >= IN_FLIGHT_BYTES || sent.responses.len() > IN_FLIGHT_RESPONSES
+        });
+    }
+
+    /// Whether any of them holds reserved memory.
+    pub fn has_large(&self) -> bool {
+        self.last_large.is_some_and(|seq| self.responses.front().is_some_and(|r| r.0 <= seq))
+    }
+
+    pub fn forget_large(&mut self) {
+        self.acknowledge(self.last_large.unwrap_or(0));
+    }
+
+    /// All responses after `acked` up to `last`, unless one of them is forgotten.
+    pub fn after(&self, acked: u64, last: u64) -> Option<Vec<Bytes>> {
+        let count = usize::try_from(last.checked_sub(acked)?).ok()?;
+        let first = self.responses.len().checked_sub(count)?;
+        Some(self.responses.range(first..).map(|(_, response)| response.clone()).collect())
+    }
+
+    fn forget_while(&mut self, is_done: impl Fn(&Self, u64, usize) -> bool) {
+        while let Some((seq, response)) = self.responses.front()
+            && is_done(self, *seq, response.len())
+        {
+            self.bytes -= response.len();
+            self.responses.pop_front();
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! What a server counts and reports about itself.
+
+use crate::node::Node;
+use forkwood_client::ServerStatus;
+use forkwood_replica::Phase;
+use rustix::time::{ClockId, clock_gettime};
+use std::{
+    collections::HashSet,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub reads: AtomicU64,
+    /// Every op that is not a read.
+    pub writes: AtomicU64,
+    pub digests_missed: AtomicU64,
+    pub forks_opened: AtomicU64,
+    pub forks_resumed: AtomicU64,
+    pub forks_lost: AtomicU64,
+}
+
+impl Counters {
+    pub fn count_ops(&self, reads: usize, writes: usize) {
+        self.reads.fetch_add(reads as u64, Relaxed);
+        self.writes.fetch_add(writes as u64, Relaxed);
+    }
+}
+
+/// The process's own memory. Mapped files are left out, as the kernel takes those back at will.
+pub(crate) struct Memory {
+    pub total_bytes: u64,
+    used_bytes: AtomicU64,
+    peak_bytes: AtomicU64,
+}
+
+impl Memory {
+    pub fn new() -> Self {
+        let (used_bytes, peak_bytes) = Default::default();
+        Self { total_bytes: forkwood_store::memory_bytes(), used_bytes, peak_bytes }
+    }
+
+    /// Stays at zero where there is no `/proc`.
+    pub fn sample(&self) {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:"));
+        let kib = line.and_then(|line| line.trim_end_matches("kB").trim().parse().ok());
+        let bytes = 1024 * kib.unwrap_or(0u64);
+        self.used_bytes.store(bytes, Relaxed);
+        self.peak_bytes.fetch_max(bytes, Relaxed);
+    }
+
+    pub fn is_short(&self) -> bool {
+        self.used_bytes.load(Relaxed) > self.total_bytes / 100 * 85
+    }
+}
+
+impl Node {
+    pub fn is_ready(&self) -> bool {
+        self.replica.status().phase == Phase::Serving && !self.draining.load(Relaxed)
+    }
+
+    pub fn status(&self) -> ServerStatus {
+        let (replica, forks) = (self.replica.status(), self.forks.all());
+        let pins: HashSet<_> = forks.iter().map(|fork| fork.watcher.base().number).collect();
+        let leads = replica.leader == Some(replica.id);
+        let cpu = clock_gettime(ClockId::ProcessCPUTime);
+        let mut counters = vec![
+            ("reads", self.counters.reads.load(Relaxed)),
+            ("writes", self.counters.writes.load(Relaxed)),
+            ("digests_missed", self.counters.digests_missed.load(Relaxed)),
+            ("forks_opened", self.counters.forks_opened.load(Relaxed)),
+            ("forks_resumed", self.counters.forks_resumed.load(Relaxed)),
+            ("forks_lost", self.counters.forks_lost.load(Relaxed)),
+            ("log_bytes", replica.log_bytes),
+            ("peer_bytes_sent", replica.peer_bytes_sent),
+            ("copied_bytes", replica.copied_bytes),
+        ];
+        let mut status = ServerStatus {
+            id: replica.id,
+            role: if leads { "leader".into() } else { replica.role.to_string() },
+            ready: self.is_ready(),
+            waiting_for: replica.reason,
+            leader: replica.leader,
+            term: replica.term,
+            applied_entries: replica.applied_entries,
+            relay: replica.relay,
+            forks: forks.len() as u64,
+            pins: pins.len() as u64,
+            cores: std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32),
+            cpu_s: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9,
+            memory_bytes: self.memory.used_bytes.load(Relaxed),
+            peak_memory_bytes: self.memory.peak_bytes.load(Relaxed),
+            bytes_sent: self.traffic.bytes_sent.load(Relaxed),
+            bytes_received: self.traffic.bytes_received.load(Relaxed),
+            draining: self.draining.load(Relaxed),
+            uptime_s: self.started.elapsed().as_secs_f64(),
+            version: env!("CARGO_PKG_VERSION").into(),
+            ..ServerStatus::default()
+        };
+        if let Ok(store) = self.replica.store() {
+            let (chain, stats) = (store.chain(), store.stats());
+            status.tip = chain.tip.number.0;
+            status.tip_height = chain.tip.height.0;
+            status.finalized = chain.finalized.number.0;
+            status.oldest_readable = chain.oldest.number.0;
+            status.history_blocks = chain.history_blocks;
+            status.fork_bytes = stats.fork_bytes;
+            status.base_bytes = stats.base_bytes;
+            status.disk_bytes = stats.base_bytes + stats.layer_bytes;
+            counters.extend([
+                ("layers", stats.layers),
+                ("folded_bytes", stats.folded_bytes),
+                ("pruned_pins", stats.pins),
+                ("blocks_adopted", stats.blocks_adopted),
+                ("blocks_pulled", stats.blocks_pulled),
+                ("blocks_rehashed", stats.blocks_rehashed),
+            ]);
+        }
+        status.counters = counters.into_iter().map(|(name, count)| (name.into(), count)).collect();
+        status
+    }
+}

@@ -1,0 +1,60 @@
+//! Commits, headers, reads at blocks and the tip's subscription, through any server.
+
+use crate::support::*;
+use forkwood_client::{Client, ClientConfig};
+use forkwood_server::credentials::Access;
+use forkwood_trees::*;
+use futures::future::join_all;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_address_finds_all_servers_and_one_of_their_racing_forks_wins() {
+    let cluster = Cluster::of(3).await;
+    let mut config: ClientConfig = cluster.client_config("a", Access::Committer);
+    config.servers.truncate(1);
+    let client = Client::connect(&config).await.unwrap();
+    let forks = join_all((0..6).map(|_| async { client.fork(None).await.unwrap() })).await;
+    let mut servers: Vec<_> = forks.iter().map(|fork| fork.server()).collect();
+    servers.sort();
+    assert_eq!(servers, [1, 1, 2, 2, 3, 3]);
+
+    let verdicts = join_all(forks.iter().map(|fork| fork.commit(vec![]))).await;
+    assert_eq!(verdicts.iter().flatten().count(), 1);
+    for (fork, verdict) in forks.iter().zip(verdicts) {
+        if let Err(error) = verdict {
+            assert_eq!(error.code, Code::StaleBase);
+            fork.write(notes(1..3)).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_block_reads_the_same_on_every_server_as_soon_as_it_is_acknowledged() {
+    let cluster = Cluster::of(3).await;
+    let client = cluster.admin().await;
+    let fork = client.fork(None).await.unwrap();
+    fork.write(notes(1..2000)).await.unwrap();
+    let path = |n| Read::Path { tree: TreeId::NOTES, index: LeafIndex(n) };
+    let expected = fork.submit((0..2500).map(|n| path(n).into()).collect()).await;
+    let block = fork.commit(b"meta".into()).await.unwrap();
+    for server in [1, 2, 3].map(|id| client.on(id)) {
+        assert!(server.read(block.number, (0..2500).map(path).collect()).await == expected);
+        assert_eq!(server.header(block.number).await.unwrap(), block);
+        assert_eq!(server.canonical_at(Height(1)).await.unwrap(), block);
+        assert_eq!(server.canonical_at(Height(2)).await.unwrap_err().code, Code::BlockNotFound);
+        let later = server.read(BlockNumber(2), vec![Read::Roots]).await.remove(0);
+        assert_eq!(later.unwrap_err().code, Code::BlockNotFound);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_subscription_follows_commits_and_rewinds_across_a_broken_connection() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.admin().await;
+    let mut tips = client.subscribe_tip();
+    let genesis = tips.next().await.unwrap();
+    let block = client.fork(None).await.unwrap().commit(vec![]).await.unwrap();
+    assert_eq!(tips.next().await.unwrap(), block);
+    cluster.proxy(1).cut();
+    client.rewind(block.number, genesis.number).await.unwrap();
+    assert_eq!(tips.next().await.unwrap(), genesis);
+}

@@ -1,0 +1,46 @@
+//! Naming a write by its digest saves uploads, and changes no answer.
+
+use crate::support::*;
+use forkwood_client::{Client, Fork};
+use forkwood_server::Limits;
+use forkwood_trees::*;
+
+fn write(n: u64) -> Write {
+    notes(n * 100 + 1..n * 100 + 101)
+}
+
+async fn replay(client: &Client, writes: impl Iterator<Item = u64>) -> (Fork, u64) {
+    let received = async || client.status_of(1).await.unwrap().bytes_received;
+    let (before, fork) = (received().await, client.fork(None).await.unwrap());
+    for n in writes {
+        fork.write(write(n)).await.unwrap();
+    }
+    (fork, received().await - before)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_uploads_little_and_a_builder_is_never_asked_twice() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.admin().await;
+    let (builder, built_bytes) = replay(&client, 0..100).await;
+    let (validator, validated_bytes) = replay(&client, 0..100).await;
+    assert_eq!(builder.roots().await, validator.roots().await);
+    assert!(validated_bytes * 10 < built_bytes, "{validated_bytes} against {built_bytes}");
+    assert_eq!(counter(&client, 1, "digests_missed").await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_unknown_digest_in_mid_pipeline_keeps_the_order() {
+    let limits = Limits { write_cache_bytes: Some(200_000), ..Limits::default() };
+    let cluster = Cluster::with_limits(1, limits).await;
+    let client = cluster.admin().await;
+    replay(&client, (0..40).step_by(2)).await;
+    let (fork, _) = replay(&client, 0..1).await;
+    let pending: Vec<_> =
+        (1..200).map(|n| fork.submit(vec![write(n).into(), Read::Sizes.into()])).collect();
+    for (answers, n) in pending.into_iter().zip(2..) {
+        assert!(matches!(&answers.await[..], [Ok(_), Ok(Answer::Sizes(s))] if s[0] == 100 * n));
+    }
+    assert!(counter(&client, 1, "digests_missed").await > 0);
+    assert_eq!(fork.roots().await, replay(&client, 0..200).await.0.roots().await);
+}

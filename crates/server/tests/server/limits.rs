@@ -1,0 +1,108 @@
+//! Limits refuse new work, push back on work in progress, and keep clients from each other.
+
+use crate::support::*;
+use forkwood_client::{proto, wire};
+use forkwood_server::{Limits, credentials::Access};
+use forkwood_trees::*;
+use futures::{StreamExt, future::join_all};
+use http_body::Frame;
+use http_body_util::{BodyExt, StreamBody};
+use tonic::codegen::Service;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_million_leaves_fit_in_one_write() {
+    let cluster = Cluster::of(1).await;
+    let fork = cluster.admin().await.fork(None).await.unwrap();
+    fork.write(notes(1..1_000_001)).await.unwrap();
+    assert_eq!(note_count(&fork).await, 1_000_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_op_past_the_limits_is_refused_and_the_fork_goes_on() {
+    let cluster = Cluster::of(1).await;
+    let fork = cluster.admin().await.fork(None).await.unwrap();
+    let items = vec![Item::EMPTY; wire::MAX_WITNESSED_ITEMS + 1];
+    let refused = fork.insert_sequential(TreeId::NULLIFIERS, items).await.unwrap_err();
+    assert_eq!(refused.code, Code::InvalidArgument);
+    assert_eq!(note_count(&fork).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_that_is_too_long_is_refused_on_its_first_five_bytes() {
+    let cluster = Cluster::of(1).await;
+    let mut channel = cluster.channel("a", Access::Reader).await;
+    let prefix = [&[0][..], &(wire::MAX_REQUEST_BYTES as u32 + 1).to_be_bytes()].concat();
+    let prefix = Ok::<_, tonic::Status>(Frame::data(bytes::Bytes::from(prefix)));
+    let body = StreamBody::new(futures::stream::iter([prefix]).chain(futures::stream::pending()));
+    let request = http::Request::post(wire::READ_PATH).body(tonic::body::Body::new(body)).unwrap();
+    std::future::poll_fn(|cx| channel.poll_ready(cx)).await.unwrap();
+    let mut response = channel.call(request).await.unwrap().into_body();
+    let trailers = response.frame().await.unwrap().unwrap().into_trailers().unwrap();
+    assert_eq!(trailers["forkwood-code"], "invalid_argument");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_client_cannot_take_all_the_forks() {
+    let limits = Limits { forks: Some(4), client_share_percent: Some(50), ..Limits::default() };
+    let cluster = Cluster::with_limits(1, limits).await;
+    let greedy = cluster.client("greedy", Access::Reader).await.on(1);
+    let (first, _second) = (greedy.fork(None).await.unwrap(), greedy.fork(None).await.unwrap());
+    assert_eq!(greedy.fork(None).await.err().unwrap().code, Code::Overloaded);
+    cluster.client("other", Access::Reader).await.on(1).fork(None).await.unwrap();
+    first.close().await;
+    greedy.fork(None).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_client_cannot_take_all_the_forks_memory() {
+    let limits = Limits {
+        forks_budget_bytes: Some(64 << 20),
+        client_share_percent: Some(10),
+        ..Limits::default()
+    };
+    let cluster = Cluster::with_limits(1, limits).await;
+    let other = cluster.client("other", Access::Reader).await.fork(None).await.unwrap();
+    other.write(notes(1..3)).await.unwrap();
+    let greedy = cluster.client("greedy", Access::Reader).await;
+    let (large, small) = (greedy.fork(None).await.unwrap(), greedy.fork(None).await.unwrap());
+    let keys = (1000..60_000).map(Field::from);
+    large.write(Write::default().with(TreeId::NULLIFIERS, keys)).await.unwrap();
+    large.roots().await.unwrap();
+    until(async || small.write(notes(1..2)).await.is_err_and(|e| e.message.contains("share")))
+        .await;
+    other.write(notes(3..5)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_messages_wait_for_memory_and_none_is_shed() {
+    let limits = Limits { message_budget_bytes: Some(1 << 20), ..Limits::default() };
+    let cluster = Cluster::with_limits(1, limits).await;
+    let client = cluster.admin().await;
+    let run = async |_| {
+        let fork = client.fork(None).await.unwrap();
+        let path = Op::from(Read::Path { tree: TreeId::NOTES, index: LeafIndex(0) });
+        let step = || [vec![notes(1..20_001).into()], vec![path.clone(); 500]].concat();
+        let answers = join_all((0..4).map(|_| fork.submit(step()))).await;
+        assert!(answers.iter().flatten().all(Result::is_ok));
+        note_count(&fork).await
+    };
+    assert_eq!(join_all((0..6).map(run)).await, [80_000; 6]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_does_not_read_stalls_only_that_fork() {
+    let cluster = Cluster::of(1).await;
+    let (mut slow, _) = RawFork::open(&cluster.channel("a", Access::Reader).await).await;
+    let paths = vec![proto::op::Op::Path(proto::Position::default()); 1000];
+    (1..=100).for_each(|seq| slow.send(seq, paths.clone()));
+
+    let client = cluster.client("a", Access::Committer).await;
+    until(async || counter(&client, 1, "reads").await > 0).await;
+    let fork = client.fork(None).await.unwrap();
+    fork.write(notes(1..20_001)).await.unwrap();
+    fork.commit(vec![]).await.unwrap();
+    assert!(counter(&client, 1, "reads").await < 10_000, "the server ran ahead of the reader");
+    for seq in 1..=100 {
+        assert_eq!(slow.next().await.unwrap().seq, seq);
+    }
+}

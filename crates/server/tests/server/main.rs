@@ -1,0 +1,14 @@
+//! Servers in this process, reached over loopback with TLS, as clients reach them.
+
+mod access;
+mod chain;
+mod commit_outcome;
+mod digests;
+mod draining;
+mod fork_order;
+mod limits;
+mod lost_forks;
+mod proxy;
+mod resume;
+mod standard_grpc;
+mod support;

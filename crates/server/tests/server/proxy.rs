@@ -1,0 +1,88 @@
+//! A loopback proxy that can cut connections, or hold back what they carry.
+
+use std::{net::SocketAddr, sync::Arc};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{
+        TcpListener, TcpStream,
+        tcp::{OwnedReadHalf, OwnedWriteHalf},
+    },
+    sync::watch,
+};
+
+#[derive(Clone, Copy, Default)]
+struct State {
+    accepted: u64,
+    /// These count connections in the order of their coming.
+    cut_below: u64,
+    requests_held_below: u64,
+    replies_held_below: u64,
+}
+
+pub struct Proxy {
+    address: SocketAddr,
+    state: Arc<watch::Sender<State>>,
+}
+
+impl Proxy {
+    pub async fn to(server: &str) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let proxy = Self { address: listener.local_addr().unwrap(), state: Arc::default() };
+        let (server, state) = (server.to_owned(), proxy.state.clone());
+        tokio::spawn(async move {
+            while let Ok((client, _)) = listener.accept().await {
+                let number = state.borrow().accepted;
+                state.send_modify(|state| state.accepted += 1);
+                tokio::spawn(relay(client, server.clone(), state.clone(), number));
+            }
+        });
+        proxy
+    }
+
+    pub fn address(&self) -> String {
+        self.address.to_string()
+    }
+
+    /// Breaks the open connections. New ones work.
+    pub fn cut(&self) {
+        self.state.send_modify(|state| state.cut_below = state.accepted);
+    }
+
+    /// Makes the open connections lose the server's replies. New ones work.
+    pub fn hold_replies(&self) {
+        self.state.send_modify(|state| state.replies_held_below = state.accepted);
+    }
+
+    /// Makes the open connections lose the client's requests. New ones work.
+    pub fn hold_requests(&self) {
+        self.state.send_modify(|state| state.requests_held_below = state.accepted);
+    }
+
+    /// From now on the server seems frozen, to new connections too.
+    pub fn freeze(&self) {
+        self.state.send_modify(|state| state.replies_held_below = u64::MAX);
+    }
+}
+
+async fn relay(client: TcpStream, server: String, state: Arc<watch::Sender<State>>, number: u64) {
+    let Ok(server) = TcpStream::connect(server).await else { return };
+    let [(from_client, to_client), (from_server, to_server)] = [client, server].map(|socket| {
+        socket.set_nodelay(true).unwrap();
+        socket.into_split()
+    });
+    let mut changes = state.subscribe();
+    tokio::select! {
+        _ = changes.wait_for(|state| number < state.cut_below) => {}
+        _ = copy(from_client, to_server, || number < state.borrow().requests_held_below) => {}
+        _ = copy(from_server, to_client, || number < state.borrow().replies_held_below) => {}
+    }
+}
+
+async fn copy(mut from: OwnedReadHalf, mut to: OwnedWriteHalf, is_held: impl Fn() -> bool) {
+    let mut buffer = vec![0; 16 << 10];
+    while let Ok(count @ 1..) = from.read(&mut buffer).await {
+        if !is_held() && to.write_all(&buffer[..count]).await.is_err() {
+            return;
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! A broken connection costs a fork nothing, and applies no write twice.
+
+use crate::support::*;
+use forkwood_client::{Client, ClientConfig, proto};
+use forkwood_server::credentials::Access;
+use forkwood_trees::*;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pipeline_that_is_cut_again_and_again_gives_the_answers_of_an_unbroken_one() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.admin().await;
+    let step = |n: u64| {
+        let items = (n * 40..n * 40 + 40).map(|key| Field::from(1000 + key).into()).collect();
+        let insert =
+            Op::Insert { tree: TreeId::NULLIFIERS, items, witness: WitnessKind::Sequential };
+        vec![notes(n * 200 + 1..n * 200 + 201).into(), Read::Roots.into(), insert]
+    };
+    let (unbroken, cut) = (client.fork(None).await.unwrap(), client.fork(None).await.unwrap());
+    let expected = unbroken.submit((0..200).flat_map(step).collect()).await;
+    assert!(expected.iter().all(Result::is_ok));
+
+    let mut random = StdRng::seed_from_u64(1);
+    let pending: Vec<_> = (0..200).map(|n| cut.submit(step(n))).collect();
+    for (answers, expected) in pending.into_iter().zip(expected.chunks(3)) {
+        if random.random_ratio(1, 8) {
+            cluster.proxy(1).cut();
+        }
+        assert!(answers.await == expected);
+    }
+    assert_eq!(cut.roots().await, unbroken.roots().await);
+    assert!(counter(&client, 1, "forks_resumed").await > 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_whose_reply_is_lost_applies_once() {
+    let cluster = Cluster::of(1).await;
+    let fork = cluster.admin().await.fork(None).await.unwrap();
+    cluster.proxy(1).hold_replies();
+    let answers = fork.submit(vec![Read::Sizes.into(), notes(1..4).into()]);
+    let observer = cluster.admin().await;
+    until(async || counter(&observer, 1, "writes").await == 1).await;
+    cluster.proxy(1).cut();
+    assert!(matches!(&answers.await[..], [Ok(Answer::Sizes(before)), Ok(_)] if before[0] == 0));
+    assert_eq!(note_count(&fork).await, 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_connection_that_goes_silent_is_replaced() {
+    let cluster = Cluster::of(1).await;
+    let config = ClientConfig { liveness_ms: 4000, ..cluster.client_config("a", Access::Reader) };
+    let fork = Client::connect(&config).await.unwrap().fork(None).await.unwrap();
+    cluster.proxy(1).hold_requests();
+    fork.write(notes(1..4)).await.unwrap();
+    assert_eq!(note_count(&fork).await, 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_that_is_sent_twice_runs_once() {
+    let cluster = Cluster::of(1).await;
+    let channel = cluster.channel("a", Access::Reader).await;
+    let (mut old, id) = RawFork::open(&channel).await;
+    old.send(1, [raw_notes(vec![1; 32])]);
+    let first = old.next().await.unwrap();
+
+    let mut new = RawFork::resume(&channel, &id, 0).await;
+    new.send(1, [raw_notes(vec![1; 32])]);
+    new.send(2, [proto::op::Op::Sizes(proto::Empty {})]);
+    assert_eq!(new.next().await.unwrap().seq, 1);
+    assert_eq!(new.next().await.unwrap(), first);
+    let answer = new.next().await.unwrap().answers.remove(0).answer;
+    assert!(matches!(answer, Some(proto::answer::Answer::Sizes(s)) if s.sizes[0] == 1));
+}

@@ -1,0 +1,183 @@
+//! A cluster for one test, with a proxy in front of each server that only clients go through.
+
+use crate::proxy::Proxy;
+use forkwood_client::{Client, ClientConfig, Fork, proto};
+use forkwood_server::{
+    Limits, Member, Role, ServerConfig,
+    credentials::{Access, Authority},
+};
+use forkwood_trees::{Field, Genesis, Result, TreeId, Write};
+use std::{fs, net::TcpListener, ops::Range, time::Duration};
+use tempfile::TempDir;
+use tokio::{
+    sync::{mpsc, oneshot},
+    task::JoinHandle,
+};
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Identity};
+
+type Running = (oneshot::Sender<()>, JoinHandle<Result<()>>);
+
+pub struct Cluster {
+    pub configs: Vec<ServerConfig>,
+    pub proxies: Vec<Proxy>,
+    running: Vec<Option<Running>>,
+    authority: Authority,
+    pub dir: TempDir,
+}
+
+impl Cluster {
+    pub async fn of(servers: u64) -> Self {
+        Self::with_limits(servers, Limits::default()).await
+    }
+
+    pub async fn with_limits(servers: u64, limits: Limits) -> Self {
+        let dir = TempDir::new().unwrap();
+        let authority = Authority::create(&dir.path().join("authority"), "test").unwrap();
+        // A loopback address of its own, so that nothing else takes a port between its two binds.
+        let [.., a, b] = std::process::id().to_be_bytes();
+        let host = format!("127.77.{a}.{}", b.clamp(1, 254));
+        let ports: Vec<_> = (0..servers).map(|_| TcpListener::bind((&*host, 0)).unwrap()).collect();
+        let member = |(port, id): (TcpListener, u64)| Member {
+            id,
+            address: port.local_addr().unwrap().to_string(),
+            role: Role::Voter,
+        };
+        let members: Vec<_> = ports.into_iter().zip(1..).map(member).collect();
+        let (configs, proxies, running) = Default::default();
+        let mut cluster = Self { configs, proxies, running, authority, dir };
+        for Member { id, address, .. } in &members {
+            let (home, name) = (cluster.dir.path(), format!("node-{id}"));
+            let mut config =
+                ServerConfig::new("test".into(), *id, home.join(&name), members.clone());
+            let hosts = std::slice::from_ref(&host);
+            let files = cluster.authority.issue(home, &name, Access::Peer, hosts, 1).unwrap();
+            config.tls = Some(files.beside(&home.join("server.toml")));
+            config.limits = limits.clone();
+            forkwood_server::found(&config, &Genesis::default(), 256, &|_| ()).unwrap();
+            cluster.configs.push(config);
+            cluster.proxies.push(Proxy::to(address).await);
+            cluster.running.push(None);
+        }
+        (1..=servers).for_each(|id| cluster.start(id));
+        let client = cluster.admin().await;
+        until(async || client.status().await.iter().all(|s| s.1.as_ref().is_ok_and(|s| s.ready)))
+            .await;
+        cluster
+    }
+
+    pub fn start(&mut self, id: u64) {
+        let (stop, stopped) = oneshot::channel();
+        let config = self.configs[id as usize - 1].clone();
+        let serving = forkwood_server::serve(config, async { stopped.await.unwrap_or_default() });
+        self.running[id as usize - 1] = Some((stop, tokio::spawn(serving)));
+    }
+
+    pub async fn stop(&mut self, id: u64) {
+        let (stop, serving) = self.running[id as usize - 1].take().unwrap();
+        drop(stop);
+        serving.await.unwrap().unwrap();
+    }
+
+    pub fn proxy(&self, id: u64) -> &Proxy {
+        &self.proxies[id as usize - 1]
+    }
+
+    /// Patient with a silent server, since tests share their machine.
+    pub fn client_config(&self, name: &str, role: Access) -> ClientConfig {
+        let dir = TempDir::new_in(self.dir.path()).unwrap().keep();
+        let files = self.authority.issue(&dir, name, role, &[], 1).unwrap();
+        let servers: Vec<_> = self.configs[0].members.iter().map(|m| m.address.clone()).collect();
+        ClientConfig {
+            via: servers.iter().cloned().zip(self.proxies.iter().map(Proxy::address)).collect(),
+            servers,
+            tls: Some(files.beside(&dir.join("client.toml"))),
+            liveness_ms: 10_000,
+            retry_ms: 30_000,
+            ..ClientConfig::default()
+        }
+    }
+
+    pub async fn client(&self, name: &str, role: Access) -> Client {
+        Client::connect(&self.client_config(name, role)).await.unwrap()
+    }
+
+    pub async fn admin(&self) -> Client {
+        self.client("admin", Access::Admin).await
+    }
+
+    /// An ordinary gRPC channel to server 1.
+    pub async fn channel(&self, name: &str, role: Access) -> Channel {
+        let ClientConfig { servers, tls, .. } = self.client_config(name, role);
+        let (files, read) = (tls.unwrap(), |path| fs::read(path).unwrap());
+        let tls = ClientTlsConfig::new()
+            .ca_certificate(Certificate::from_pem(read(files.ca)))
+            .identity(Identity::from_pem(read(files.cert), read(files.key)));
+        let endpoint = Channel::from_shared(format!("https://{}", servers[0])).unwrap();
+        endpoint.tls_config(tls).unwrap().connect().await.unwrap()
+    }
+}
+
+/// A fork's stream as generated code drives it.
+pub struct RawFork {
+    requests: mpsc::UnboundedSender<proto::ForkRequest>,
+    responses: tonic::Streaming<proto::ForkResponse>,
+}
+
+impl RawFork {
+    pub async fn start(channel: &Channel, first: proto::ForkRequest) -> Self {
+        let (requests, mut queue) = mpsc::unbounded_channel();
+        requests.send(first).unwrap();
+        let mut stub = proto::forkwood_client::ForkwoodClient::new(channel.clone());
+        let call = stub.fork(futures::stream::poll_fn(move |cx| queue.poll_recv(cx)));
+        Self { requests, responses: call.await.unwrap().into_inner() }
+    }
+
+    /// Also gives the fork's id.
+    pub async fn open(channel: &Channel) -> (Self, Vec<u8>) {
+        let open = proto::ForkRequest { open: Some(Default::default()), ..Default::default() };
+        let mut fork = Self::start(channel, open).await;
+        let id = fork.next().await.unwrap().opened.unwrap().fork;
+        (fork, id)
+    }
+
+    pub async fn resume(channel: &Channel, fork: &[u8], acked: u64) -> Self {
+        let resume = Some(proto::Resume { fork: fork.into() });
+        Self::start(channel, proto::ForkRequest { resume, acked, ..Default::default() }).await
+    }
+
+    pub fn send(&self, seq: u64, ops: impl IntoIterator<Item = proto::op::Op>) {
+        let ops = ops.into_iter().map(|op| proto::Op { op: Some(op) }).collect();
+        self.requests.send(proto::ForkRequest { seq, ops, ..Default::default() }).unwrap();
+    }
+
+    pub async fn next(&mut self) -> Result<proto::ForkResponse> {
+        let next = self.responses.message().await.map(Option::unwrap);
+        next.map_err(|status| forkwood_client::wire::from_status(&status).unwrap())
+    }
+}
+
+pub fn raw_notes(keys: Vec<u8>) -> proto::op::Op {
+    proto::op::Op::Write(proto::Write { trees: vec![proto::Items { keys, ..Default::default() }] })
+}
+
+pub fn notes(values: Range<u64>) -> Write {
+    Write::default().with(TreeId::NOTES, values.map(Field::from))
+}
+
+pub async fn note_count(fork: &Fork) -> u64 {
+    fork.sizes().await.unwrap()[TreeId::NOTES.at()]
+}
+
+pub async fn counter(client: &Client, id: u64, name: &str) -> u64 {
+    client.status_of(id).await.unwrap().counters[name]
+}
+
+/// The deadline only turns a hang into a failure.
+pub async fn until(mut condition: impl AsyncFnMut() -> bool) {
+    let wait = async {
+        while !condition().await {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), wait).await.expect("the condition never held");
+}
