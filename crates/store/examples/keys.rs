@@ -115,7 +115,7 @@ fn window(shape: Shape) -> Result<()> {
         index.add(new)?;
         add_ms.push(ms(start));
         let start = Instant::now();
-        index.remove(old.number);
+        index.remove_all(&[old.number]);
         remove_ms.push(ms(start));
     }
     let size = WINDOW_BLOCKS * BLOCK_KEYS;
@@ -125,13 +125,14 @@ fn window(shape: Shape) -> Result<()> {
 
     let (probes, mut times) = (probes(shape, size..2 * size), String::new());
     for probe in probes.iter().step_by(2) {
-        let found = index.low(probe, |_| true, BlockNumber(u64::MAX))?;
-        assert_eq!(found.map(|index| shape(index.0)), Some(*probe));
+        let found = index.low_candidates(probe, |_| true, BlockNumber(u64::MAX))?;
+        assert!(found.iter().any(|index| shape(index.0) == *probe), "{probe} is missing");
     }
     for (name, view) in [("tip", later[later.len() - 1].number), ("oldest", later[0].number)] {
         let visible = |block| block <= view;
-        let low = each_ns(&probes, 1, |key| index.low(&key[0], visible, view))?;
-        let find = each_ns(&probes, 1, |key| index.find(&key[0], LeafIndex(0), visible))?;
+        let low = each_ns(&probes, 1, |key| index.low_candidates(&key[0], visible, view))?;
+        let find =
+            each_ns(&probes, 1, |key| index.find_candidates(&key[0], LeafIndex(0), visible, view))?;
         times += &format!(" {name} view: {low}/{find};");
     }
     println!("    low/find ns:{times}");

@@ -7,8 +7,8 @@ use crate::layer::{Layer, links::Place};
 use crate::options::Options;
 use arc_swap::ArcSwap;
 use forkwood_trees::{BlockNumber, Code, Genesis, Result, TreeHasher, TreeId};
-use rayon::prelude::*;
 use rustc_hash::FxHashMap;
+use std::panic::resume_unwind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -73,7 +73,13 @@ impl Forest {
 
     /// Adds layers to every tree's window index, or after an error to none.
     pub fn index_keys(&self, layers: &[Arc<Layer>]) -> Result<()> {
-        let added: Vec<_> = self.window_keys.par_iter().map(|keys| keys.add_all(layers)).collect();
+        // Threads of its own, since a commit waits for this and a shared pool may be busy.
+        let added: Vec<_> = std::thread::scope(|scope| {
+            let adding = self.window_keys.iter().map(|keys| scope.spawn(|| keys.add_all(layers)));
+            let adding: Vec<_> = adding.collect();
+            let join = std::thread::ScopedJoinHandle::join;
+            adding.into_iter().map(|t| join(t).unwrap_or_else(|p| resume_unwind(p))).collect()
+        });
         added.into_iter().collect::<Result<()>>().inspect_err(|_| {
             let blocks: Vec<_> = layers.iter().map(|layer| layer.number()).collect();
             self.window_keys.iter().for_each(|keys| keys.remove_all(&blocks));

@@ -8,7 +8,7 @@ use rand::{Rng, seq::IndexedRandom};
 use shapes::{KeyShape, Keys};
 use std::{
     cell::Cell,
-    collections::BTreeSet,
+    collections::{BTreeSet, HashMap},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -56,16 +56,19 @@ fn check(index: &WindowKeys<Block>, window: &[Arc<Block>], view: &Block, source:
     let visible = |block| view.ancestors.contains(&block);
     let seen = window.iter().filter(|block| visible(block.number));
     let set: BTreeSet<_> = seen.flat_map(|block| block.keys.iter().copied()).collect();
+    let keys: HashMap<_, _> = set.iter().map(|&(key, index)| (index, key)).collect();
     for _ in 0..100 {
         let stored = window.choose(&mut source.rng).unwrap().keys.choose(&mut source.rng);
         let (key, at) = stored.copied().unwrap_or_default();
         for key in [key, source.near(key)] {
             let up_to = (key, LeafIndex(u64::MAX));
-            let low = set.range(..=up_to).next_back().map(|entry| entry.1);
-            assert_eq!(index.low(&key, visible, view.number).unwrap(), low, "{key}");
+            let found = index.low_candidates(&key, visible, view.number).unwrap();
+            let low = found.iter().map(|index| keys[index]).filter(|low| *low <= key).max();
+            assert_eq!(low, set.range(..=up_to).next_back().map(|entry| entry.0), "{key}");
             for from in [0, at.0, at.0 + 1, u64::MAX].map(LeafIndex) {
+                let found = index.find_candidates(&key, from, visible, view.number).unwrap();
                 let first = set.range((key, from)..=up_to).next().map(|entry| entry.1);
-                assert_eq!(index.find(&key, from, visible).unwrap(), first, "{key} from {from}");
+                assert_eq!(found.into_iter().find(|index| keys[index] == key), first, "{key}");
             }
         }
     }
@@ -77,7 +80,7 @@ fn every_view_finds_its_own_keys_through_rewinds_removals_and_rebuilds() {
         let mut source = shape.keys(seed);
         let mut index = WindowKeys::new(TreeId::NOTES);
         let mut window = vec![Arc::new(Block::default())];
-        for number in 1..=100 {
+        for number in 1..=200 {
             let back = if source.rng.random_bool(0.2) { source.rng.random_range(0..4) } else { 0 };
             let parent = &window[(window.len() - 1).saturating_sub(back)];
             let count = [0, 1, 30, 2000][source.rng.random_range(0..4)];
@@ -87,9 +90,9 @@ fn every_view_finds_its_own_keys_through_rewinds_removals_and_rebuilds() {
             window.push(Arc::new(block));
             index.add_all(&window[window.len() - 2..]).unwrap();
             if window.len() > 30 {
-                index.remove(window.remove(source.rng.random_range(0..3)).number);
+                index.remove_all(&[window.remove(source.rng.random_range(0..3)).number]);
             }
-            if number % 40 == 0 {
+            if number % 150 == 0 {
                 index = WindowKeys::new(TreeId::NOTES);
                 index.add_all(&window).unwrap();
             }
@@ -115,7 +118,10 @@ fn an_old_view_does_not_scan_the_ascending_keys_of_later_blocks() {
             asked.set(asked.get() + 1);
             block == BlockNumber(1)
         };
-        assert_eq!(index.low(&source.draw(), visible, newest).unwrap(), Some(LeafIndex(1999)));
+        assert_eq!(
+            index.low_candidates(&source.draw(), visible, newest).unwrap()[..],
+            [LeafIndex(1999)]
+        );
         assert!(asked.get() < 1000, "{} of 200,000 keys", asked.get());
     }
 }
@@ -146,7 +152,7 @@ fn a_reader_keeps_its_answers_while_other_blocks_come_and_go() {
         });
         for number in 2..300 {
             index.add(&Arc::new(view.child(number, (0..500).map(|_| source.draw())))).unwrap();
-            index.remove(BlockNumber(number.max(7) - 5));
+            index.remove_all(&[BlockNumber(number.max(7) - 5)]);
         }
         done.store(true, Relaxed);
     });

@@ -18,8 +18,8 @@ impl Block {
             let asked: Vec<Field> = open.iter().map(|&want| keys[want]).collect();
             let candidates = if in_window {
                 let (window, newest) = (self.forest.window_keys(tree), self.header.number);
-                let low = |key| window.low(key, |block| self.includes(block), newest);
-                asked.iter().map(|key| Ok(low(key)?.into_iter().collect())).collect()
+                let low = |key| window.low_candidates(key, |block| self.includes(block), newest);
+                asked.iter().map(low).collect()
             } else {
                 self.forest.base.low_candidates(tree, &asked).await
             };
@@ -56,11 +56,13 @@ impl Block {
         from: u64,
     ) -> Result<Vec<Option<u64>>> {
         // The window goes first, since a fold adds to the base before it takes from the window.
-        let window = self.forest.window_keys(tree);
-        let recent = |value| window.find(value, LeafIndex(from), |block| self.includes(block));
-        let recent = values.iter().map(|value| Ok(recent(value)?.map(|index| index.0)));
-        let mut found = recent.collect::<Result<Vec<_>>>()?;
-        let candidates = self.forest.base.find_candidates(tree, values, LeafIndex(from)).await?;
+        let (window, newest) = (self.forest.window_keys(tree), self.header.number);
+        let recent =
+            |value| window.find_candidates(value, LeafIndex(from), |b| self.includes(b), newest);
+        let mut candidates = values.iter().map(recent).collect::<Result<Vec<_>>>()?;
+        let folded = self.forest.base.find_candidates(tree, values, LeafIndex(from)).await?;
+        candidates.iter_mut().zip(folded).for_each(|(all, folded)| all.extend(folded));
+        let mut found: Vec<Option<u64>> = vec![None; values.len()];
         for (want, index, leaf) in self.read_candidates(tree, &candidates).await? {
             if leaf.key == values[want] && index >= from {
                 found[want] = Some(found[want].map_or(index, |other| other.min(index)));

@@ -6,7 +6,7 @@
 use super::entry::{Entry, KEY_BYTES, bytes, shared_bytes, splice, word_after, words};
 use crate::record::{self, CHECKSUM_BYTES};
 use forkwood_disk::PAGE_BYTES;
-use forkwood_trees::Result;
+use forkwood_trees::{Error, Result};
 
 pub const CELL_BYTES: usize = 128;
 const CELLS: usize = PAGE_BYTES / CELL_BYTES;
@@ -38,8 +38,10 @@ pub fn encode(entries: &[Entry], salt: u64, out: &mut Vec<u8>) -> usize {
     // The first cell needs no signpost, so its slot holds the number of cells in use.
     let slots = page.as_chunks_mut().0;
     slots[0] = (cells as u32).to_le_bytes();
-    for cell in 2..cells {
-        slots[cell - 1] = signpost(&entries[starts[cell]], shared).to_le_bytes();
+    for cell in 2..CELLS {
+        let signpost =
+            if cell < cells { signpost(&entries[starts[cell]], shared) } else { u32::MAX };
+        slots[cell - 1] = signpost.to_le_bytes();
     }
     for (cell, bytes) in page[..PAGE_BYTES].chunks_exact_mut(CELL_BYTES).enumerate() {
         record::seal(bytes, cell_salt(salt, cell));
@@ -94,9 +96,13 @@ impl<'a> Page<'a> {
     pub fn cell_for(&self, probe: &Entry) -> Result<usize> {
         let slots = self.directory()?;
         let wanted = signpost(probe, shared_bytes(&self.first.ceiling, &self.next.ceiling));
-        let signposts = || slots[1..cells_in_use(slots) - 1].iter().map(|s| u32::from_le_bytes(*s));
-        let mut low = 1 + signposts().filter(|&signpost| signpost < wanted).count();
-        let mut high = low + signposts().filter(|&signpost| signpost == wanted).count();
+        // Counting all of them, in use or not, takes a few vector instructions and no branch.
+        let (mut below, mut up_to) = (1_u32, 1_u32);
+        for signpost in slots[1..].iter().map(|slot| u32::from_le_bytes(*slot)) {
+            below += u32::from(signpost < wanted);
+            up_to += u32::from(signpost <= wanted);
+        }
+        let (mut low, mut high) = (below as usize, (up_to as usize).min(cells_in_use(slots) - 1));
         while low < high {
             let middle = (low + high).div_ceil(2);
             if self.cell(middle)?.next().is_some_and(|first| first < *probe) {
@@ -132,8 +138,8 @@ impl<'a> Page<'a> {
     }
 
     #[inline]
-    fn directory(&self) -> Result<&'a [[u8; 4]]> {
-        Ok(self.body(0)?.as_chunks().0)
+    fn directory(&self) -> Result<&'a [[u8; 4]; CELLS - 1]> {
+        Ok(self.body(0)?.as_chunks().0.try_into().expect("a cell's body has a slot for each other"))
     }
 
     #[inline]
@@ -146,10 +152,13 @@ impl<'a> Page<'a> {
     #[inline]
     fn body(&self, cell: usize) -> Result<&'a [u8]> {
         let sealed = &self.bytes[cell * CELL_BYTES..][..CELL_BYTES];
-        record::open(sealed, cell_salt(self.salt, cell)).ok_or_else(|| {
-            let (segment, page) = (self.salt >> PAGE_SALT_BITS, self.salt % (1 << PAGE_SALT_BITS));
-            record::damaged(format!("page {page} of key segment {segment}"))
-        })
+        record::open(sealed, cell_salt(self.salt, cell)).ok_or_else(|| self.damaged())
+    }
+
+    #[cold]
+    fn damaged(&self) -> Error {
+        let (segment, page) = (self.salt >> PAGE_SALT_BITS, self.salt % (1 << PAGE_SALT_BITS));
+        record::damaged(format!("page {page} of key segment {segment}"))
     }
 }
 

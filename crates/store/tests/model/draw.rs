@@ -39,7 +39,8 @@ impl Draw {
         let tree = |(number, kind): (usize, TreeKind)| {
             let height = self.pick(&[4, 5, 6, 8, 9, 10, 12, 20, 52]);
             let least = if kind.is_indexed() { 2 } else { 0 };
-            let prefill = self.pick(&[0_u64, 1, 7, 8, 9, 128]).clamp(least, 1 << height);
+            let prefill =
+                self.pick(&[0_u64, 1, 3, 4, 5, 15, 16, 17, 128]).clamp(least, 1 << height);
             let leaves = (1..=prefill.saturating_sub(1).min(self.pick(&[0, 3]))).map(|n| Item {
                 key: Field::from(500 * n),
                 value: Field::from(if kind == TreeKind::IndexedMap { n } else { 0 }),

@@ -1,22 +1,23 @@
 //! One ordered index, in memory, over the keys of every block that is not folded yet.
 //!
-//! It is a persistent tree of two levels, shelves of buckets, so a reader takes a snapshot and no
-//! lock. A view sees only its ancestors' keys, and skips whole shelves and buckets of other blocks.
+//! It is a list of immutable shelves, so a reader takes a snapshot and no lock. A view sees only
+//! its ancestors' keys, and skips whole shelves and stretches of other blocks.
 
-mod bucket;
+mod run;
+mod shelf;
 mod table;
 
-use super::{entry::Entry, fences::Fences, pieces};
+use super::{Candidates, entry::Entry, fences::Fences};
 use crate::layer::Layer;
 use arc_swap::ArcSwap;
-use bucket::{Arrival, Bucket, Slot};
 use forkwood_trees::{BlockNumber, Field, LeafIndex, MAX_TREE_SIZE, Result, TreeId};
 use parking_lot::Mutex;
 use rayon::slice::ParallelSliceMut;
+use run::Slot;
+use shelf::{Shelf, Sight};
 use std::sync::Arc;
 use table::{Span, Table};
 
-const MAX_BUCKETS: usize = 128;
 /// A span of more blocks than this is searched without asking about each of them first.
 const MAX_BLOCKS_ASKED: u64 = 16;
 
@@ -50,15 +51,8 @@ pub struct WindowKeys<L = Layer> {
 
 struct Version<L> {
     table: Table<L>,
-    shelves: Vec<Arc<Shelf>>,
+    shelves: Vec<Shelf>,
     fences: Fences,
-}
-
-/// Adjacent buckets. Never empty.
-struct Shelf {
-    buckets: Vec<Bucket>,
-    fences: Fences,
-    span: Span,
 }
 
 impl<L: SortedKeys> WindowKeys<L> {
@@ -74,162 +68,122 @@ impl<L: SortedKeys> WindowKeys<L> {
     pub fn add_all(&self, layers: &[Arc<L>]) -> Result<()> {
         let _writer = self.writer.lock();
         let old = self.current.load_full();
-        let mut table = old.table.without(&[]);
+        let mut table = old.table.clone();
         let mut arrivals = Vec::with_capacity(layers.iter().map(|l| table.key_count(l)).sum());
         layers.iter().try_for_each(|layer| table.admit(layer, &mut arrivals))?;
-        let span = layers.iter().map(|layer| Span::of(layer.number())).reduce(Span::join);
-        let Some(span) = span.filter(|_| !arrivals.is_empty()) else { return Ok(()) };
+        if arrivals.is_empty() {
+            return Ok(());
+        }
         if layers.len() > 1 {
             arrivals.par_sort_unstable_by(|a, b| a.0.cmp(&b.0));
         }
 
-        let (mut shelves, mut buckets) = (Vec::new(), Vec::new());
-        if old.shelves.is_empty() {
-            Bucket::build(&arrivals, &table, &mut buckets);
-            Shelf::build(&mut buckets, &mut shelves);
-        }
-        for (shelf, arrivals) in old.shelves.iter().zip(deal(&arrivals, &old.fences)) {
-            if arrivals.is_empty() {
-                shelves.push(shelf.clone());
-                continue;
+        let (mut shelves, mut rest) = (Vec::with_capacity(old.shelves.len()), &arrivals[..]);
+        for (at, shelf) in old.shelves.iter().enumerate() {
+            let before = |next| rest.iter().take_while(|(entry, _)| entry < next).count();
+            let share;
+            (share, rest) = rest.split_at(old.fences.get(at + 1).map_or(rest.len(), before));
+            match share {
+                [] => shelves.push(shelf.clone()),
+                _ => shelf.insert(share, &table, &mut shelves)?,
             }
-            for (bucket, arrivals) in shelf.buckets.iter().zip(deal(arrivals, &shelf.fences)) {
-                match arrivals {
-                    [] => buckets.push(bucket.clone()),
-                    _ => bucket.insert(arrivals, span, &table, &mut buckets)?,
-                }
-            }
-            Shelf::build(&mut buckets, &mut shelves);
         }
+        // Something is left only if there was no shelf.
+        Shelf::build(rest, &table, &mut shelves);
         self.current.store(Version::new(table, shelves));
         Ok(())
     }
 
-    pub fn remove(&self, block: BlockNumber) {
-        self.remove_all(&[block]);
-    }
-
-    /// Takes one pass over the index, however many blocks go.
+    /// No answer names these blocks' leaves afterwards, and their layers are let go.
     pub fn remove_all(&self, blocks: &[BlockNumber]) {
         let _writer = self.writer.lock();
         let old = self.current.load_full();
-        let held = blocks.iter().filter(|&&block| old.table.has(block));
-        let Some(gone) = held.map(|&block| Span::of(block)).reduce(Span::join) else { return };
-        let table = old.table.without(blocks);
-        let sweep = |b: &Bucket| if b.span.meets(gone) { b.sweep(&table) } else { Some(b.clone()) };
-        let mut shelves = Vec::new();
-        for shelf in &old.shelves {
+        let mut table = old.table.clone();
+        let Some(gone) = table.remove(blocks) else { return };
+        let age = |shelf: &Shelf| {
+            let mut shelf = shelf.clone();
             if shelf.span.meets(gone) {
-                Shelf::build(&mut shelf.buckets.iter().filter_map(sweep).collect(), &mut shelves);
-            } else {
-                shelves.push(shelf.clone());
+                shelf.stale_since.get_or_insert(old.table.removals);
             }
-        }
+            let overdue = shelf.stale_since.is_some_and(|since| table.is_overdue(since));
+            if overdue { shelf.swept(&table) } else { Some(shelf) }
+        };
+        let is_live = |shelf: &&Shelf| table.oldest.is_some_and(|b| shelf.span.newest >= b);
+        let shelves = old.shelves.iter().filter(is_live).filter_map(age).collect();
         self.current.store(Version::new(table, shelves));
     }
 
-    /// The leaf with the largest key that is not above `key`, among the `visible` blocks. None of
-    /// those is later than `newest`.
-    pub fn low(
+    /// Leaves of the `visible` blocks, among which is the one with the largest key that is not
+    /// above `key`. The likeliest is first. No visible block is later than `newest`.
+    pub fn low_candidates(
         &self,
         key: &Field,
         visible: impl Fn(BlockNumber) -> bool,
         newest: BlockNumber,
-    ) -> Result<Option<LeafIndex>> {
-        let version = self.current.load();
+    ) -> Result<Candidates> {
+        let (version, mut found) = (self.current.load(), Candidates::new());
         let (probe, table) = (Entry::whole(key, LeafIndex(MAX_TREE_SIZE)), &version.table);
-        let worth = |span: Span| span.oldest <= newest && may_be_visible(span, &visible);
-        let shelves = version.shelves[..version.fences.rank(&probe)].iter().rev();
-        for shelf in shelves.filter(|shelf| worth(shelf.span)) {
-            let buckets = shelf.buckets[..shelf.fences.rank(&probe)].iter().rev();
-            for bucket in buckets.filter(|bucket| worth(bucket.span)) {
-                let below = &bucket.slots[..bucket.rank(&probe, table)?];
-                if let Some(slot) = below.iter().rfind(|&&slot| visible(table.block_of(slot))) {
-                    return Ok(Some(slot.index()));
-                }
+        let view = View { table, visible, newest };
+        for shelf in version.shelves[..version.fences.rank(&probe)].iter().rev() {
+            if view.may_see(shelf.span) && shelf.low(&probe, table, &view, &mut found)? {
+                break;
             }
         }
-        Ok(None)
+        Ok(found)
     }
 
-    /// The lowest index from `from` on that holds `value`, among the `visible` blocks.
-    pub fn find(
+    /// Leaves of the `visible` blocks from `from` on, in ascending order, among which is the first
+    /// that holds `value`. No visible block is later than `newest`.
+    pub fn find_candidates(
         &self,
         value: &Field,
         from: LeafIndex,
         visible: impl Fn(BlockNumber) -> bool,
-    ) -> Result<Option<LeafIndex>> {
-        let version = self.current.load();
-        let [start, end] = [from, LeafIndex(MAX_TREE_SIZE)].map(|index| Entry::whole(value, index));
-        let table = &version.table;
-        let shelves = between(&version.shelves, &version.fences, &start, &end);
-        for shelf in shelves.filter(|shelf| may_be_visible(shelf.span, &visible)) {
-            let buckets = between(&shelf.buckets, &shelf.fences, &start, &end);
-            for bucket in buckets.filter(|bucket| may_be_visible(bucket.span, &visible)) {
-                let equal = &bucket.slots[bucket.rank(&start, table)?..bucket.rank(&end, table)?];
-                if let Some(slot) = equal.iter().find(|&&slot| visible(table.block_of(slot))) {
-                    return Ok(Some(slot.index()));
-                }
+        newest: BlockNumber,
+    ) -> Result<Candidates> {
+        let (version, mut found) = (self.current.load(), Candidates::new());
+        let probes = [from, LeafIndex(MAX_TREE_SIZE)].map(|index| Entry::whole(value, index));
+        let view = View { table: &version.table, visible, newest };
+        let first = version.fences.rank(&probes[0]).saturating_sub(1);
+        for shelf in version.shelves[first..].iter().take_while(|shelf| shelf.fence < probes[1]) {
+            if view.may_see(shelf.span) && shelf.find(&probes, view.table, &view, &mut found)? {
+                break;
             }
         }
-        Ok(None)
+        found.sort_unstable();
+        Ok(found)
     }
 
     /// Nearly all that the index takes in memory.
     pub fn bytes(&self) -> u64 {
-        let version = self.current.load();
-        let buckets = version.shelves.iter().flat_map(|shelf| &shelf.buckets);
-        let overhead = size_of::<Bucket>() + size_of::<Entry>() + 3 * size_of::<u64>();
-        buckets.map(|bucket| (overhead + bucket.slots.len() * size_of::<Slot>()) as u64).sum()
+        self.current.load().shelves.iter().map(|shelf| shelf.bytes() as u64).sum()
     }
 }
 
 impl<L> Version<L> {
-    fn new(table: Table<L>, shelves: Vec<Arc<Shelf>>) -> Arc<Self> {
-        let fences = Fences::new(shelves.iter().map(|shelf| shelf.fences[0]).collect());
+    fn new(table: Table<L>, shelves: Vec<Shelf>) -> Arc<Self> {
+        let fences = Fences::new(shelves.iter().map(|shelf| shelf.fence).collect());
         Arc::new(Self { table, shelves, fences })
     }
 }
 
-impl Shelf {
-    /// Moves all the `buckets` onto new shelves.
-    fn build(buckets: &mut Vec<Bucket>, out: &mut Vec<Arc<Self>>) {
-        let counts: Vec<usize> = pieces(buckets, MAX_BUCKETS).map(<[Bucket]>::len).collect();
-        let mut rest = buckets.drain(..);
-        for count in counts {
-            let buckets: Vec<Bucket> = rest.by_ref().take(count).collect();
-            let fences = Fences::new(buckets.iter().map(|bucket| bucket.fence).collect());
-            let span = buckets.iter().fold(buckets[0].span, |span, bucket| span.join(bucket.span));
-            out.push(Arc::new(Self { buckets, fences, span }));
-        }
+struct View<'a, L, F> {
+    table: &'a Table<L>,
+    visible: F,
+    newest: BlockNumber,
+}
+
+impl<L, F: Fn(BlockNumber) -> bool> Sight for View<'_, L, F> {
+    #[inline]
+    fn sees(&self, slot: Slot) -> bool {
+        self.table.block_of(slot).is_some_and(&self.visible)
     }
-}
 
-/// Cuts sorted arrivals into one share for each fence. The first also gets what lies before it.
-fn deal<'a>(mut rest: &'a [Arrival], fences: &'a Fences) -> impl Iterator<Item = &'a [Arrival]> {
-    (1..=fences.len()).map(move |next| {
-        let before = |next| rest.iter().take_while(|(entry, _)| entry < next).count();
-        let share;
-        (share, rest) = rest.split_at(fences.get(next).map_or(rest.len(), before));
-        share
-    })
-}
-
-/// The shelves or buckets that may hold something from `start` up to `end`.
-#[inline]
-fn between<'a, T>(
-    items: &'a [T],
-    fences: &'a Fences,
-    start: &Entry,
-    end: &'a Entry,
-) -> impl Iterator<Item = &'a T> + use<'a, T> {
-    let first = fences.rank(start).saturating_sub(1);
-    let reached = fences[first..].iter().take_while(move |fence| *fence < end);
-    items[first..].iter().zip(reached).map(|(item, _)| item)
-}
-
-#[inline]
-fn may_be_visible(span: Span, visible: impl Fn(BlockNumber) -> bool) -> bool {
-    let (oldest, newest) = (span.oldest.0, span.newest.0);
-    newest - oldest >= MAX_BLOCKS_ASKED || (oldest..=newest).map(BlockNumber).any(visible)
+    #[inline]
+    fn may_see(&self, span: Span) -> bool {
+        let oldest = span.oldest.max(self.table.oldest.unwrap_or_default()).0;
+        let newest = span.newest.min(self.newest).0;
+        newest.saturating_sub(oldest) >= MAX_BLOCKS_ASKED
+            || (oldest..=newest).map(BlockNumber).any(&self.visible)
+    }
 }
