@@ -2,12 +2,14 @@
 
 mod arguments;
 mod commands;
+mod leaves;
 mod logging;
 mod output;
 pub mod progress;
 mod script;
 mod signals;
 mod target;
+mod unfinished;
 
 use clap::Parser;
 use std::process::ExitCode;

@@ -9,6 +9,10 @@ pub fn bar(label: &str, total: u64) -> ProgressBar {
     styled(ProgressBar::new(total), label, "{msg} {wide_bar} {human_pos}/{human_len}, {eta} left")
 }
 
+pub fn bytes(label: &str, total: u64) -> ProgressBar {
+    styled(ProgressBar::new(total), label, "{msg} {wide_bar} {bytes}/{total_bytes}, {eta} left")
+}
+
 pub fn seeding(genesis: &Genesis) -> ProgressBar {
     let prefilled: u64 = genesis.trees.iter().map(|tree| tree.prefill).sum();
     bar("Seeding leaves", prefilled + genesis.seed.map_or(0, |seed| seed.leaves))

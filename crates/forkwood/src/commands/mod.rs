@@ -1,17 +1,29 @@
 //! The subcommands, a file for each or for a few that belong together.
 
+mod admin;
 mod block;
+mod cluster;
 mod completions;
+mod demo;
+mod export;
 mod forks;
 mod init;
 mod leaf;
 mod proof;
 mod rewind;
 mod run;
+mod serve;
 mod status;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Run slots on a temporary cluster of three servers, and show the result
+    Demo(demo::Args),
+    /// Start and stop a cluster on this machine
+    #[command(subcommand)]
+    Cluster(cluster::Command),
+    /// Run one server in the foreground
+    Serve(serve::Args),
     /// Run a script of JSON requests on a cluster or an embedded store
     Run(run::Args),
     /// Show each server's role, lag, forks, pins and disk
@@ -33,9 +45,18 @@ pub enum Command {
     Finalize(rewind::FinalizeArgs),
     /// Write the configs, genesis and certificates for a list of hosts
     Init(init::Args),
+    /// Create a founding server's state, once, before its first start
+    Found(serve::FoundArgs),
     /// Issue credentials to a client or to a new server
     #[command(subcommand)]
     Issue(init::Issue),
+    /// Change a running cluster's servers, leader or history
+    #[command(subcommand)]
+    Admin(admin::Command),
+    /// Write a block's leaves as CSV files
+    Export(export::Args),
+    /// Make a store from leaves in CSV files
+    Import(export::ImportArgs),
     /// Print a shell's completion script
     Completions(completions::Args),
 }
@@ -43,6 +64,9 @@ pub enum Command {
 impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Demo(args) => args.run().await,
+            Self::Cluster(command) => command.run().await,
+            Self::Serve(args) => args.run().await,
             Self::Run(args) => args.run().await,
             Self::Status(args) => args.run().await,
             Self::Tip(args) => args.run().await,
@@ -53,12 +77,19 @@ impl Command {
             Self::Rewind(args) => args.run().await,
             Self::Finalize(args) => args.run().await,
             Self::Init(args) => args.run(),
+            Self::Found(args) => args.run(),
             Self::Issue(command) => command.run(),
+            Self::Admin(command) => command.run().await,
+            Self::Export(args) => args.run().await,
+            Self::Import(args) => args.run(),
             Self::Completions(args) => args.run(),
         }
     }
 
     pub fn default_log_filter(&self) -> &'static str {
-        "warn"
+        match self {
+            Self::Serve(_) => "warn,forkwood=info,openraft=off",
+            _ => "warn",
+        }
     }
 }

@@ -52,10 +52,11 @@ impl Args {
             let history_blocks = self.history_blocks.unwrap_or(DEFAULT_HISTORY_BLOCKS);
             Store::create(dir, &self.genesis.or_default()?, history_blocks, &options, &|_| ())?;
         }
-        let store = Store::open(dir, options)?;
-        let kept = store.chain().history_blocks;
-        let as_asked = self.history_blocks.is_none_or(|asked| asked == kept);
-        ensure!(as_asked, "{} was created with --history-blocks {kept}", dir.display());
-        Ok(Target::Embedded { store, replicated: dir.join("raft").exists() })
+        let target = Target::embedded(dir)?;
+        if let (Target::Embedded { store, .. }, Some(asked)) = (&target, self.history_blocks) {
+            let kept = store.chain().history_blocks;
+            ensure!(asked == kept, "{} was created with --history-blocks {kept}", dir.display());
+        }
+        Ok(target)
     }
 }

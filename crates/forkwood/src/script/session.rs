@@ -114,7 +114,7 @@ impl Session {
             Fork { name, block } => {
                 self.forks.check_free(&name).await?;
                 let fork = self.target.fork(block).await?;
-                let base = fork.base();
+                let base = fork.base().number;
                 self.forks.insert(name, fork);
                 Ok(Reply::Forked { base })
             }

@@ -6,10 +6,27 @@
 use serde_json::Value;
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Output, Stdio};
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, Instant};
 use tempfile::TempDir;
 
 pub const FORKWOOD: &str = env!("CARGO_BIN_EXE_forkwood");
+/// Names the cluster of [`Shell::with_cluster`].
+pub const CLUSTER: &str = "--cluster c/client.toml";
+
+/// The limit only ends a test that would otherwise hang.
+#[track_caller]
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let limit = Instant::now() + Duration::from_secs(120);
+    while !holds() {
+        assert!(Instant::now() < limit, "it never came true that {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+pub fn free_addresses<const N: usize>() -> [String; N] {
+    [(); N].map(|()| forkwood_server::local::free_address().unwrap().to_string())
+}
 
 /// A scratch directory in which commands run. Dropping it stops the clusters that they started.
 pub struct Shell {
@@ -81,6 +98,31 @@ impl Shell {
         let error = String::from_utf8_lossy(&stderr);
         assert!(matches!(status.code(), Some(1 | 2)), "`{line}`: {status}: {error}");
         assert!(words.iter().all(|word| error.contains(word)), "`{line}` lacks {words:?}: {error}");
+    }
+
+    /// Starts the server of this directory by hand. It stops when the child is dropped.
+    pub fn serve(&self, dir: &str) -> Child {
+        let log = std::fs::File::create(self.path(dir).join("log")).unwrap();
+        let line = format!("serve --config {dir}/server.toml --stop-with-stdin");
+        self.command(&line).stderr(log).spawn().unwrap()
+    }
+
+    /// Does on each of three hosts what `init` says to, and waits until they serve.
+    pub fn found_and_serve(&self, dir: &str) -> [Child; 3] {
+        let servers = [1, 2, 3].map(|id| {
+            self.ok(&format!("found --config {dir}/node-{id}/server.toml"));
+            self.serve(&format!("{dir}/node-{id}"))
+        });
+        let status = || self.output(&format!("status --cluster {dir}/client.toml --json"), b"");
+        let ready =
+            || String::from_utf8(status().stdout).unwrap().matches("\"ready\":true").count();
+        eventually("all three serve", || ready() == 3);
+        servers
+    }
+
+    pub fn kill(&self, pid_file: &str) {
+        let kill = format!("kill -KILL {}", self.read(pid_file));
+        assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
     }
 
     /// The answers of `forkwood run OPTIONS`.

@@ -37,7 +37,7 @@ impl Store {
     }
 
     /// `load` makes the base in the directory that it is given, and returns block 0's trees.
-    pub(crate) fn create_with(
+    pub fn create_with(
         dir: &Path,
         genesis: &Genesis,
         history_blocks: u64,

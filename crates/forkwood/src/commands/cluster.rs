@@ -1,0 +1,147 @@
+//! `forkwood cluster`: a cluster of processes on this machine.
+
+use crate::arguments::{GenesisArgs, connect, history_blocks};
+use crate::{output, progress};
+use anyhow::{Result, ensure};
+use forkwood_client::{AdminCommand, Client, Server};
+use forkwood_server::Role;
+use forkwood_server::local::{LocalCluster, LocalOptions};
+use std::env::current_exe;
+use std::path::{Path, PathBuf};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Create or reopen a cluster on free loopback ports, and return when it serves
+    Up(Up),
+    /// Stop its servers, also those restarted by hand. The data stays
+    Down {
+        /// The cluster's directory
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Start one more server, and return when it has copied the state and joined
+    Add {
+        /// The cluster's directory
+        #[arg(long)]
+        dir: PathBuf,
+        /// Make it a voter, not a follower
+        #[arg(long)]
+        voter: bool,
+    },
+}
+
+/// A cluster that exists keeps its settings, and refuses options that differ from them.
+#[derive(clap::Args)]
+pub struct Up {
+    /// Where the configs, certificates, logs and data go
+    #[arg(long)]
+    dir: PathBuf,
+    /// Servers that hold the log and elect the leader [default: 3]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=9))]
+    voters: Option<u64>,
+    /// Servers that take forks without voting [default: 0]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..=1000))]
+    followers: Option<u64>,
+    /// Servers that share one copy of the base [default: 1]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    parts: Option<u64>,
+    #[command(flatten)]
+    genesis: GenesisArgs,
+    /// Seed block 0 with this many generated leaves
+    #[arg(long, value_name = "N")]
+    leaves: Option<u64>,
+    /// How many blocks stay readable [default: 256]
+    #[arg(long, value_name = "N", value_parser = history_blocks())]
+    history_blocks: Option<u64>,
+}
+
+impl Command {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::Up(up) => up.run().await,
+            Self::Down { dir } => LocalCluster::open(&dir, &current_exe()?)?.down().await,
+            Self::Add { dir, voter } => add(&dir, voter).await,
+        }
+    }
+}
+
+impl Up {
+    async fn run(self) -> Result<()> {
+        let reopened = LocalCluster::exists(&self.dir);
+        let mut cluster = match reopened {
+            true => self.reopen()?,
+            false => create(&self.dir, &self.options()?)?,
+        };
+        cluster.detach();
+        let starting = progress::spinner("Starting the servers");
+        cluster.up().await?;
+        drop(starting);
+        let config = cluster.client_config_path();
+        if reopened {
+            self.check_history(&connect(&config).await?).await?;
+        }
+        let servers = cluster.servers().len();
+        output::line(format_args!("{servers} server(s) are up. Use --cluster {}", config.display()))
+    }
+
+    fn options(&self) -> Result<LocalOptions> {
+        let default = LocalOptions::default();
+        Ok(LocalOptions {
+            voters: self.voters.unwrap_or(default.voters),
+            followers: self.followers.unwrap_or(default.followers),
+            parts: self.parts.unwrap_or(default.parts),
+            genesis: self.genesis.seeded(self.leaves)?,
+            history_blocks: self.history_blocks.unwrap_or(default.history_blocks),
+        })
+    }
+
+    fn reopen(&self) -> Result<LocalCluster> {
+        let cluster = LocalCluster::open(&self.dir, &current_exe()?)?;
+        let existing = cluster.options()?;
+        self.genesis.check(&existing.genesis)?;
+        let settings = [
+            ("--voters", self.voters, existing.voters),
+            ("--followers", self.followers, existing.followers),
+            ("--parts", self.parts, existing.parts),
+            ("--leaves", self.leaves, existing.genesis.seed.map_or(0, |seed| seed.leaves)),
+        ];
+        for (option, asked, has) in settings {
+            let dir = self.dir.display();
+            ensure!(asked.is_none_or(|n| n == has), "the cluster in {dir} has {option} {has}");
+        }
+        Ok(cluster)
+    }
+
+    /// The window is replicated state, so only a running cluster can tell it.
+    async fn check_history(&self, client: &Client) -> Result<()> {
+        let Some(asked) = self.history_blocks else { return Ok(()) };
+        let has = client.status_of(client.servers()[0].id).await?.history_blocks;
+        ensure!(
+            asked == has,
+            "the cluster is up, but with --history-blocks {has}; `forkwood admin history` changes it"
+        );
+        Ok(())
+    }
+}
+
+/// [`LocalCluster::create`] for this binary, with a progress bar.
+pub fn create(dir: &Path, options: &LocalOptions) -> Result<LocalCluster> {
+    let bar = progress::seeding(&options.genesis);
+    LocalCluster::create(dir, &current_exe()?, options, &|leaves| bar.set_position(leaves))
+}
+
+async fn add(dir: &Path, voter: bool) -> Result<()> {
+    let mut cluster = LocalCluster::open(dir, &current_exe()?)?;
+    cluster.detach();
+    let client = connect(&cluster.client_config_path()).await?;
+    let member = cluster.add(if voter { Role::Voter } else { Role::Follower })?;
+    let (id, role, joining) = (member.id, member.role, progress::spinner("Joining"));
+    cluster.start(id)?;
+    if voter {
+        let command = AdminCommand::AddVoter(Server { id, address: member.address, voter });
+        client.administer(command).await?;
+    }
+    cluster.serving(id).await?;
+    drop(joining);
+    output::line(format_args!("Server {id} has joined as a {role}."))
+}

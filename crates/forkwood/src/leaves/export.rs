@@ -1,0 +1,70 @@
+//! Writes out the leaves of one block.
+
+use super::{GENESIS_FILE, ROOTS_FILE, Roots, columns, tree_file};
+use crate::progress;
+use crate::target::Fork;
+use anyhow::{Context, Result, bail};
+use forkwood_trees::{Answer, Genesis, Header, LeafIndex, Read, TreeId, TreeKind};
+use futures::{StreamExt, stream};
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+
+const LEAVES_A_REQUEST: u64 = 4096;
+const REQUESTS_IN_FLIGHT: usize = 8;
+
+/// `snapshot` pins `block`, so the chain may move on meanwhile.
+pub async fn write(snapshot: &Fork, block: &Header, genesis: &Genesis, dir: &Path) -> Result<()> {
+    let bar = progress::bar("Exporting leaves", block.trees.iter().map(|tree| tree.size).sum());
+    for (tree, spec) in genesis.iter() {
+        let (size, path) = (block.trees[tree.at()].size, tree_file(dir, spec)?);
+        let failed = || format!("cannot write {}", path.display());
+        let mut file = File::create(&path).with_context(failed)?;
+        writeln!(file, "{}", columns(spec.kind).join(",")).with_context(failed)?;
+        let requests = (0..size).step_by(LEAVES_A_REQUEST as usize);
+        let requests = requests.map(|start| rows(snapshot, tree, spec.kind, start, size));
+        let mut requests = stream::iter(requests).buffered(REQUESTS_IN_FLIGHT);
+        while let Some(rows) = requests.next().await {
+            let (text, count) = rows?;
+            file.write_all(&text).with_context(failed)?;
+            bar.inc(count);
+        }
+        file.sync_all().with_context(failed)?;
+    }
+    let names = genesis.trees.iter().map(|tree| tree.name.clone());
+    let roots =
+        Roots { block: Some(block.number), trees: names.zip(block.trees.clone()).collect() };
+    // The seed described block 0 of the old chain, not these leaves.
+    let genesis = Genesis { seed: None, ..genesis.clone() };
+    for (name, text) in [(GENESIS_FILE, genesis.to_toml()), (ROOTS_FILE, toml::to_string(&roots)?)]
+    {
+        forkwood_disk::Disk::default().write_atomic(&dir.join(name), text.as_bytes())?;
+    }
+    Ok(())
+}
+
+async fn rows(
+    snapshot: &Fork,
+    tree: TreeId,
+    kind: TreeKind,
+    start: u64,
+    size: u64,
+) -> Result<(Vec<u8>, u64)> {
+    let indices = start..size.min(start + LEAVES_A_REQUEST);
+    let reads = indices.clone().map(|index| Read::Leaf { tree, index: LeafIndex(index) }.into());
+    let answers = snapshot.submit(reads.collect()).await.await;
+    let print = move || {
+        let mut text = Vec::new();
+        for answer in answers {
+            let Answer::Leaf(Some(leaf)) = answer? else {
+                bail!("a leaf below the size is missing")
+            };
+            match kind {
+                TreeKind::IndexedMap => writeln!(text, "{},{}", leaf.key, leaf.value)?,
+                _ => writeln!(text, "{}", leaf.key)?,
+            }
+        }
+        Ok((text, indices.end - indices.start))
+    };
+    tokio::task::spawn_blocking(print).await?
+}

@@ -1,0 +1,101 @@
+//! One tree's CSV file, checked, linked and in a form that the bulk loader can read in any order.
+
+use super::columns;
+use anyhow::{Context, Result, bail, ensure};
+use forkwood_disk::{Disk, Map};
+use forkwood_trees::{Field, Leaf, LeafIndex, TreeSpec};
+use indicatif::ProgressBar;
+use rayon::prelude::*;
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::Path;
+
+pub struct StagedTree {
+    /// 32 bytes a cell, row after row.
+    cells: Map,
+    row_cells: usize,
+    /// In an indexed tree, each leaf's `next_index`.
+    next: Vec<u64>,
+}
+
+impl StagedTree {
+    /// `scratch` is a file to create, which is about half the size of `csv`.
+    pub fn read(spec: &TreeSpec, csv: &Path, scratch: &Path, bar: &ProgressBar) -> Result<Self> {
+        convert(spec, csv, scratch, bar)?;
+        let cells = Disk::default().open(scratch)?.map()?;
+        let mut tree = Self { cells, row_cells: columns(spec.kind).len(), next: Vec::new() };
+        let (size, capacity) = (tree.size(), spec.capacity());
+        ensure!(size <= capacity, "it has {size} leaves, but the tree holds at most {capacity}");
+        if spec.kind.is_indexed() {
+            tree.next = tree.links()?;
+        }
+        Ok(tree)
+    }
+
+    pub fn size(&self) -> u64 {
+        (self.cells.len() / 32 / self.row_cells) as u64
+    }
+
+    pub fn leaf(&self, index: u64) -> Leaf {
+        let next = self.next.get(index as usize).copied().unwrap_or(0);
+        Leaf {
+            key: self.key(index),
+            value: self.value(index),
+            next_key: if next == 0 { Field::ZERO } else { self.key(next) },
+            next_index: LeafIndex(next),
+        }
+    }
+
+    /// Takes 24 bytes of memory a leaf, since only keys that start alike are looked up to sort.
+    fn links(&self) -> Result<Vec<u64>> {
+        ensure!(self.size() > 0 && self.key(0).is_zero(), "leaf 0 of an indexed tree has key 0x0");
+        let listed = |&i: &u64| i == 0 || !self.key(i).is_zero() || !self.value(i).is_zero();
+        let indices = (0..self.size()).into_par_iter().filter(listed);
+        let mut order: Vec<(u64, u64)> = indices.map(|i| (self.key(i).word(0), i)).collect();
+        ensure!(order.len() > 1, "an indexed tree needs a key besides 0x0");
+        let compare = |a: &(u64, u64), b: &(u64, u64)| {
+            a.0.cmp(&b.0).then_with(|| self.key(a.1).cmp(&self.key(b.1)))
+        };
+        order.par_sort_unstable_by(compare);
+        let mut next = vec![0; self.size() as usize];
+        for pair in order.windows(2) {
+            let (low, high) = (pair[0].1, pair[1].1);
+            if compare(&pair[0], &pair[1]).is_eq() {
+                let (first, second) = (low.min(high), low.max(high));
+                bail!("leaves {first} and {second} both have the key {}", self.key(low));
+            }
+            next[low as usize] = high;
+        }
+        Ok(next)
+    }
+
+    fn key(&self, index: u64) -> Field {
+        self.cell(index as usize * self.row_cells)
+    }
+
+    fn value(&self, index: u64) -> Field {
+        if self.row_cells == 2 { self.cell(index as usize * 2 + 1) } else { Field::ZERO }
+    }
+
+    fn cell(&self, at: usize) -> Field {
+        Field::from_trusted_bytes(self.cells.as_chunks().0[at])
+    }
+}
+
+fn convert(spec: &TreeSpec, csv: &Path, scratch: &Path, bar: &ProgressBar) -> Result<()> {
+    let (expected, file) = (columns(spec.kind), bar.wrap_read(File::open(csv)?));
+    let mut reader = csv::ReaderBuilder::new().buffer_capacity(1 << 20).from_reader(file);
+    let header = reader.headers()?.iter().map(|name| name.trim().to_lowercase());
+    ensure!(header.eq(expected.iter().copied()), "line 1 must be `{}`", expected.join(","));
+    let mut out = BufWriter::with_capacity(1 << 20, File::create(scratch)?);
+    let mut row = csv::StringRecord::new();
+    while reader.read_record(&mut row)? {
+        for (column, cell) in expected.iter().zip(&row) {
+            let line = || row.position().map_or(0, |position| position.line());
+            let field =
+                cell.trim().parse::<Field>().map_err(|error| anyhow::anyhow!(error.message));
+            out.write_all(field.with_context(|| format!("line {}: {column}", line()))?.as_bytes())?;
+        }
+    }
+    Ok(out.flush()?)
+}

@@ -1,0 +1,65 @@
+//! A fork of an embedded store, with the queue that a server would give it.
+
+use forkwood_store::{self as store, ForkWatcher, Store};
+use forkwood_trees::{Answer, Header, Op, Result};
+use futures::future::{BoxFuture, FutureExt};
+use std::sync::Arc;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinHandle;
+
+const QUEUED_JOBS: usize = 256;
+
+pub struct Fork {
+    pub base: Arc<Header>,
+    watcher: ForkWatcher,
+    jobs: mpsc::Sender<Job>,
+    worker: JoinHandle<()>,
+}
+
+enum Job {
+    Run(Vec<Op>, oneshot::Sender<Vec<Result<Answer>>>),
+    Commit(oneshot::Sender<Result<Arc<Header>>>),
+}
+
+impl Fork {
+    pub fn new(store: Store, mut fork: store::Fork) -> Self {
+        let (jobs, mut queue) = mpsc::channel(QUEUED_JOBS);
+        let (base, watcher) = (fork.base().clone(), fork.watcher());
+        let worker = tokio::spawn(async move {
+            while let Some(job) = queue.recv().await {
+                // A send fails only if nobody wants the answer any more.
+                match job {
+                    Job::Run(ops, answers) => drop(answers.send(fork.run(&ops).await)),
+                    Job::Commit(block) => drop(block.send(store.commit(&mut fork, vec![]).await)),
+                }
+            }
+        });
+        Self { base, watcher, jobs, worker }
+    }
+
+    pub async fn submit(&self, ops: Vec<Op>) -> BoxFuture<'static, Vec<Result<Answer>>> {
+        self.queue(|answers| Job::Run(ops, answers)).await
+    }
+
+    pub fn keep_alive(&self) {
+        let _ = self.watcher.touch();
+    }
+
+    pub async fn commit(&self) -> Result<Header> {
+        self.queue(Job::Commit).await.await.map(Arc::unwrap_or_clone)
+    }
+
+    pub async fn close(self) {
+        drop(self.jobs);
+        self.worker.await.expect("the worker is never aborted");
+    }
+
+    async fn queue<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(oneshot::Sender<T>) -> Job,
+    ) -> BoxFuture<'static, T> {
+        let (sender, result) = oneshot::channel();
+        assert!(self.jobs.send(job(sender)).await.is_ok(), "the worker outlives its queue");
+        result.map(|result| result.expect("the worker answers every job")).boxed()
+    }
+}

@@ -1,0 +1,125 @@
+//! What a script runs on: an embedded store or a cluster, behind one set of calls.
+
+mod embedded;
+
+use forkwood_client::Client;
+use forkwood_store::{Options, Store};
+use forkwood_trees::{Answer, BlockNumber, Code, Genesis, Header, Op, Read, Result};
+use futures::future::{BoxFuture, FutureExt};
+use std::{path::Path, sync::Arc};
+
+#[derive(Clone)]
+pub enum Target {
+    Embedded {
+        store: Store,
+        /// A server's store, whose chain only its cluster may change.
+        replicated: bool,
+    },
+    Cluster(Client),
+}
+
+pub enum Fork {
+    Embedded(embedded::Fork),
+    Cluster(forkwood_client::Fork),
+}
+
+impl Target {
+    pub fn embedded(dir: &Path) -> Result<Self> {
+        let store = Store::open(dir, Options::default())?;
+        Ok(Self::Embedded { replicated: dir.join("raft").exists(), store })
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        match self {
+            Self::Embedded { store, .. } => store.genesis(),
+            Self::Cluster(client) => client.genesis(),
+        }
+    }
+
+    pub async fn fork(&self, block: Option<BlockNumber>) -> Result<Fork> {
+        Ok(match self {
+            Self::Embedded { store, .. } => {
+                Fork::Embedded(embedded::Fork::new(store.clone(), store.fork(block)?))
+            }
+            Self::Cluster(client) => Fork::Cluster(client.fork(block).await?),
+        })
+    }
+
+    pub async fn read(&self, block: BlockNumber, reads: Vec<Read>) -> Vec<Result<Answer>> {
+        match self {
+            Self::Embedded { store, .. } => match store.snapshot(block) {
+                Ok(snapshot) => snapshot.read(&reads).await,
+                Err(error) => vec![Err(error); reads.len()],
+            },
+            Self::Cluster(client) => client.read(block, reads).await,
+        }
+    }
+
+    pub async fn tip(&self) -> Result<Header> {
+        match self {
+            Self::Embedded { store, .. } => Ok(Arc::unwrap_or_clone(store.tip())),
+            Self::Cluster(client) => client.tip().await,
+        }
+    }
+
+    pub async fn rewind(&self, from: BlockNumber, to: BlockNumber) -> Result<Header> {
+        match self {
+            Self::Embedded { store, .. } => store.rewind(from, to).await.map(Arc::unwrap_or_clone),
+            Self::Cluster(client) => client.rewind(from, to).await,
+        }
+    }
+
+    pub async fn finalize(&self, block: BlockNumber) -> Result<()> {
+        match self {
+            Self::Embedded { store, .. } => store.finalize(block).await,
+            Self::Cluster(client) => client.finalize(block).await,
+        }
+    }
+
+    pub fn check_chain_may_change(&self) -> Result<()> {
+        let fault = "this is a server's data, so its chain changes only through its cluster";
+        match self {
+            Self::Embedded { replicated: true, .. } => Err(Code::PermissionDenied.because(fault)),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Fork {
+    pub fn base(&self) -> &Header {
+        match self {
+            Self::Embedded(fork) => &fork.base,
+            Self::Cluster(fork) => fork.base(),
+        }
+    }
+
+    /// Returns once the ops have their place in the fork's order, with their answers to come.
+    pub async fn submit(&self, ops: Vec<Op>) -> BoxFuture<'static, Vec<Result<Answer>>> {
+        match self {
+            Self::Embedded(fork) => fork.submit(ops).await,
+            Self::Cluster(fork) => fork.submit(ops).boxed(),
+        }
+    }
+
+    /// Renews the lease without waiting. A fork that is lost says so at its next op.
+    pub fn keep_alive(&self) {
+        match self {
+            Self::Embedded(fork) => fork.keep_alive(),
+            Self::Cluster(fork) => drop(fork.keep_alive()),
+        }
+    }
+
+    pub async fn commit(&self) -> Result<Header> {
+        match self {
+            Self::Embedded(fork) => fork.commit().await,
+            Self::Cluster(fork) => fork.commit(Vec::new()).await,
+        }
+    }
+
+    pub async fn close(self) {
+        match self {
+            Self::Embedded(fork) => fork.close().await,
+            Self::Cluster(fork) => fork.close().await,
+        }
+    }
+}

@@ -1,0 +1,37 @@
+//! A directory that gets its name only once it is complete, so a part never passes for the whole.
+
+use anyhow::{Context, Result, ensure};
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use tempfile::TempDir;
+
+/// Dropping it deletes what was written.
+pub struct Unfinished {
+    draft: TempDir,
+    destination: PathBuf,
+}
+
+impl Unfinished {
+    pub fn new(destination: &Path) -> Result<Self> {
+        let destination = std::path::absolute(destination)?;
+        let (name, parent) = (destination.display(), destination.parent().context("bad path")?);
+        let is_empty = || fs::read_dir(&destination).is_ok_and(|mut dir| dir.next().is_none());
+        ensure!(!destination.exists() || is_empty(), "{name} exists and is not empty");
+        let draft = fs::create_dir_all(parent)
+            .and_then(|()| TempDir::with_prefix_in("unfinished-", parent))
+            .with_context(|| format!("cannot create {name}"))?;
+        Ok(Self { draft, destination })
+    }
+
+    pub fn path(&self) -> &Path {
+        self.draft.path()
+    }
+
+    /// The files must be durable already.
+    pub fn finish(self) -> Result<()> {
+        let failed = || format!("cannot create {}", self.destination.display());
+        fs::rename(self.path(), &self.destination).with_context(failed)?;
+        let parent = self.destination.parent().expect("`new` has checked");
+        File::open(parent).and_then(|dir| dir.sync_all()).with_context(failed)
+    }
+}

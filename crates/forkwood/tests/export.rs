@@ -1,0 +1,78 @@
+//! Leaves go out as CSV files and come back in with the same roots, or not at all.
+
+mod support;
+
+use serde_json::{Value, json};
+use support::Shell;
+
+fn exported() -> Shell {
+    let shell = Shell::new();
+    shell.commit_blocks("--data old", 1..=5);
+    let long = |last: &str| format!("0x1{}{last}", "0".repeat(61));
+    let leaves = json!({
+        "notes": ["0x0", "0x7", "0x7"],
+        "nullifiers": [long("2"), "0x0", long("1"), long("3")],
+        "public_data": [["0x0", "0x5"]],
+    });
+    let lines = [
+        json!({"op": "fork", "name": "f"}),
+        json!({"op": "write", "fork": "f", "leaves": leaves}),
+        json!({"op": "commit", "fork": "f"}),
+    ];
+    assert_eq!(shell.script("--data old", &lines)[2]["block"], 6);
+    shell.ok("export --data old --to out");
+    shell
+}
+
+/// Answers that rest on the links and the key index too, and not only on the roots.
+fn behaviour(shell: &Shell, data: &str) -> Vec<Value> {
+    let lines = [
+        json!({"op": "fork", "name": "f"}),
+        json!({"op": "roots", "fork": "f"}),
+        json!({"op": "find", "fork": "f", "tree": "notes", "values": ["0x7", "0x2003", "0x0"]}),
+        json!({"op": "write", "fork": "f", "leaves": {"nullifiers": ["0x3002"]}}),
+        json!({"op": "insert", "fork": "f", "tree": "public_data", "witness": "sequential",
+               "leaves": [["0x0", "0x6"], ["0x1800", "0x1"]]}),
+        json!({"op": "roots", "fork": "f"}),
+    ];
+    shell.script(&format!("--data {data}"), &lines).split_off(1)
+}
+
+#[test]
+fn an_imported_state_behaves_as_the_exported_one() {
+    let shell = exported();
+    shell.ok("import --from out --data new");
+    assert_eq!(behaviour(&shell, "new"), behaviour(&shell, "old"));
+    shell.fails("import --from out --data new", &["already holds a store"]);
+    shell.fails("export --data old --to out", &["not empty"]);
+}
+
+#[test]
+fn files_saved_by_other_tools_import_the_same() {
+    let shell = exported();
+    let slots = shell.read("out/public_data.csv").replace('\n', "\r\n\r\n").replace(',', " , ");
+    shell.write("out/public_data.csv", format!("\u{feff}{}", slots.replace("0x0000", "0x")));
+    for ours in ["out/roots.toml", "out/genesis.toml"] {
+        std::fs::remove_file(shell.path(ours)).unwrap();
+    }
+    assert!(shell.ok("import --from out --data new").contains("compare"));
+    assert_eq!(behaviour(&shell, "new"), behaviour(&shell, "old"));
+}
+
+#[test]
+fn wrong_leaves_are_located_and_leave_no_store() {
+    let shell = exported();
+    let good = shell.read("out/nullifiers.csv");
+    for (content, words) in [
+        (format!("{good}0x9999\n"), &["nullifiers", "233 leaves", "roots.toml"][..]),
+        (format!("{good}0x5\n"), &["nullifiers.csv", "leaves 5 and 232"]),
+        (format!("{good}12\n"), &["nullifiers.csv", "line 234", "key"]),
+        (format!("{good}0x1,0x2\n"), &["nullifiers.csv", "234"]),
+        (good.replace("key\n", ""), &["nullifiers.csv", "line 1"]),
+        ("key\n0x5\n0x6\n".into(), &["nullifiers.csv", "leaf 0"]),
+    ] {
+        shell.write("out/nullifiers.csv", content);
+        shell.fails("import --from out --data new", words);
+        assert!(!forkwood_store::Store::exists(&shell.path("new")));
+    }
+}

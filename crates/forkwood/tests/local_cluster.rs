@@ -1,0 +1,108 @@
+//! `cluster up`, `cluster down` and `serve` manage real processes and keep their data.
+
+mod support;
+
+use serde_json::json;
+use std::io::{BufRead, BufReader, Write};
+use support::{CLUSTER, Shell, eventually};
+
+#[test]
+fn a_reopened_cluster_has_its_blocks_and_its_settings() {
+    let shell = Shell::with_cluster("--leaves 5000 --history-blocks 8");
+    shell.commit_blocks(CLUSTER, 1..=12);
+    let tip = shell.json(&format!("tip {CLUSTER} --json"));
+    assert_eq!(tip["trees"]["notes"]["size"], 2000 + 12 * 20);
+
+    let pid = shell.read("c/node-2/pid");
+    shell.ok("cluster up --dir c");
+    assert_eq!(shell.read("c/node-2/pid"), pid, "a running server is left alone");
+    shell.ok("cluster down --dir c");
+    shell.ok("cluster down --dir c");
+    shell.fails("cluster up --dir c --voters 5", &["--voters 3"]);
+    shell.fails("cluster up --dir c --leaves 1", &["--leaves 5000"]);
+    shell.fails("cluster up --dir c --profile aztec", &["ledgerline"]);
+    shell.fails("cluster down --dir elsewhere", &["elsewhere"]);
+
+    shell.ok("cluster up --dir c --leaves 5000 --history-blocks 8");
+    assert_eq!(shell.json(&format!("tip {CLUSTER} --json")), tip);
+}
+
+#[test]
+fn down_stops_a_server_that_was_restarted_by_hand() {
+    let shell = Shell::with_cluster("");
+    shell.fails("serve --config c/node-2/server.toml", &["already running"]);
+    shell.kill("c/node-2/pid");
+    let reachable =
+        || shell.json(&format!("status {CLUSTER} --json"))["servers"][1]["reachable"] == true;
+    eventually("server 2 is seen to be dead", || !reachable());
+
+    let mut by_hand = shell.serve("c/node-2");
+    eventually("server 2 is back", reachable);
+    assert_eq!(shell.read("c/node-2/pid").trim(), by_hand.id().to_string());
+    shell.ok("cluster down --dir c");
+    eventually("server 2 has ended", || by_hand.try_wait().unwrap().is_some());
+    assert!(by_hand.wait().unwrap().success());
+}
+
+#[test]
+fn down_spares_a_process_that_has_a_dead_servers_pid() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.ok("cluster down --dir c");
+    let mut stranger = shell.command("run").spawn().unwrap();
+    shell.write("c/node-1/pid", stranger.id().to_string());
+    shell.ok("cluster down --dir c");
+    assert!(stranger.wait().unwrap().success());
+}
+
+#[test]
+fn a_server_that_cannot_start_is_reported_with_its_own_words() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.ok("cluster down --dir c");
+    std::fs::remove_file(shell.path("c/node-1/node-1.key")).unwrap();
+    shell.fails("cluster up --dir c", &["server 1 has stopped", "node-1.key"]);
+    let config = shell.read("c/node-1/server.toml");
+    shell.write("c/node-1/server.toml", format!("\nlisten_on = 1\n{config}"));
+    shell.fails("serve --config c/node-1/server.toml", &["server.toml", "line 2", "listen_on"]);
+}
+
+#[test]
+fn a_stopped_servers_chain_can_be_read_but_not_changed() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.commit_blocks(CLUSTER, 1..=2);
+    shell.fails("run --data c/node-1/data", &["in use"]);
+    shell.ok("cluster down --dir c");
+    let lines = [json!({"op": "fork", "name": "f"}), json!({"op": "commit", "fork": "f"})];
+    let answers = shell.script("--data c/node-1/data", &lines);
+    assert_eq!(
+        (&answers[0]["base"], &answers[1]["error"]),
+        (&json!(2), &json!("permission_denied"))
+    );
+}
+
+#[test]
+fn a_script_keeps_an_idle_fork_past_its_lease() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.ok("cluster down --dir c");
+    let config = shell.read("c/node-1/server.toml");
+    shell.write("c/node-1/server.toml", config.replace("[limits]", "[limits]\nlease_ms = 8000"));
+    shell.ok("cluster up --dir c");
+
+    let mut run = shell.command(&format!("run {CLUSTER}")).spawn().unwrap();
+    let mut answers = BufReader::new(run.stdout.take().unwrap()).lines();
+    let mut ask = |line: serde_json::Value| {
+        writeln!(run.stdin.as_ref().unwrap(), "{line}").unwrap();
+        answers.next().unwrap().unwrap()
+    };
+    assert_eq!(ask(json!({"op": "fork", "name": "f"})), r#"{"base":0}"#);
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    assert!(shell.ok(&format!("forks {CLUSTER} --pins")).contains("admin"));
+    assert_eq!(ask(json!({"op": "checkpoint", "fork": "f"})), r#"{"depth":1}"#);
+
+    // A lost fork says so, and gives its name back.
+    shell.ok("cluster down --dir c");
+    shell.ok("cluster up --dir c");
+    assert!(ask(json!({"op": "keep", "fork": "f"})).contains("fork_not_found"));
+    assert_eq!(ask(json!({"op": "fork", "name": "f"})), r#"{"base":0}"#);
+    assert!(run.wait().unwrap().success());
+    assert_eq!(shell.json(&format!("forks {CLUSTER} --json")), json!([]));
+}

@@ -1,0 +1,75 @@
+//! The commands that people type to look at a chain, prove things about it and rewind it.
+
+mod support;
+
+use support::{CLUSTER, Shell};
+
+fn three_blocks() -> Shell {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.commit_blocks(CLUSTER, 1..=3);
+    shell
+}
+
+#[test]
+fn a_leaf_is_found_by_index_or_key_at_any_block() {
+    let shell = three_blocks();
+    let slot = shell.json(&format!("leaf {CLUSTER} public_data --key 0x77 --block 2"));
+    assert!(slot["leaf"]["value"].as_str().unwrap().ends_with("02"), "{slot}");
+    let note = shell.json(&format!("leaf {CLUSTER} notes --key 0x1002"));
+    assert_eq!((&note["index"], &note["added_in"]), (&20.into(), &2.into()));
+    assert_eq!(shell.json(&format!("leaf {CLUSTER} notes 20")), note);
+    shell.fails(&format!("leaf {CLUSTER} notes 60"), &["only 60 leaves"]);
+    shell.fails(&format!("leaf {CLUSTER} nullifiers --key 0x1003 --block 2"), &["lacks"]);
+    shell.fails(&format!("leaf {CLUSTER} shrubs 0"), &["shrubs"]);
+    shell.fails(&format!("block {CLUSTER} 4"), &["block_not_found"]);
+}
+
+#[test]
+fn a_proof_holds_only_for_its_own_claim_and_root() {
+    let shell = three_blocks();
+    let root = |block: u64, tree: &str| {
+        let header = shell.json(&format!("block {CLUSTER} {block} --json"));
+        header["trees"][tree]["root"].as_str().unwrap().to_owned()
+    };
+    for (tree, which, claim, truth, lie) in [
+        ("notes", "20", "holds", "1002\"", "1004\""),
+        ("public_data", "--key 0x77", "holds", "0003\"", "0004\""),
+        ("nullifiers", "--key 0x1004", "lacks", "1004\"", "2001\""),
+    ] {
+        let proof = shell.ok(&format!("proof get {CLUSTER} {tree} {which}"));
+        shell.write("p.json", &proof);
+        let check = format!("proof check p.json --root {}", root(3, tree));
+        assert!(shell.ok(&check).contains(claim));
+        assert!(shell.ok(&format!("proof check p.json {CLUSTER}")).contains(claim));
+        shell.fails(&format!("proof check p.json --root {}", root(2, tree)), &["NOT"]);
+        shell.write("p.json", proof.replacen(truth, lie, 1));
+        shell.fails(&check, &["NOT"]);
+    }
+    shell.fails("proof check p.json", &["--root"]);
+}
+
+#[test]
+fn a_rewind_happens_only_once_it_is_confirmed() {
+    let shell = three_blocks();
+    let tip = || shell.json(&format!("tip {CLUSTER} --json"))["block"].clone();
+    let rewind = format!("rewind {CLUSTER} --to 2");
+    shell.fails(&rewind, &["drops 1 block", "not confirmed"]);
+    assert!(!shell.output(&rewind, b"y\n").status.success());
+    shell.fails(&format!("{rewind} --from 1 --yes"), &["the tip is now block 3"]);
+    assert_eq!(tip(), 3);
+
+    shell.ok_with(&rewind, b"rewind\n");
+    assert_eq!(tip(), 2);
+    assert!(shell.ok(&format!("block {CLUSTER} 3")).contains("dropped"));
+    shell.commit_blocks(CLUSTER, 4..=4);
+    assert_eq!(shell.json(&format!("block {CLUSTER} --height 3 --json"))["block"], 4);
+    shell.ok(&format!("finalize {CLUSTER} 4 --yes"));
+    shell.fails(&format!("{rewind} --yes"), &["finalized"]);
+}
+
+#[test]
+fn every_shell_gets_completions() {
+    for name in ["bash", "zsh", "fish"] {
+        assert!(Shell::new().ok(&format!("completions {name}")).contains("hand-over"));
+    }
+}

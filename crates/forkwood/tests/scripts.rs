@@ -1,0 +1,100 @@
+//! How `forkwood run` treats its input, its output and its store.
+
+mod support;
+
+use serde_json::{Value, json};
+use std::io::{BufRead, BufReader, Write};
+use support::Shell;
+
+const SCRIPT: &str = r#"{"op":"fork","name":"a"}
+{"op":"write","fork":"a","leaves":{"notes":["0xAb"]}}
+{"op":"leaf","fork":"a","tree":"notes","index":0}
+"#;
+
+#[test]
+fn line_ends_marks_spaces_and_blank_lines_change_no_answer() {
+    let shell = Shell::new();
+    let plain = shell.ok_with("run", SCRIPT.as_bytes());
+    assert!(plain.ends_with("00ab\"}}\n"), "{plain}");
+    for variant in [
+        SCRIPT.replace('\n', "\r\n"),
+        format!("\u{feff}{SCRIPT}"),
+        format!("\n \t\r\n{}", SCRIPT.replace('\n', "\n\n")),
+        SCRIPT.replace(':', " :\t").replace('\n', " \n  "),
+        SCRIPT.trim_end().to_owned(),
+    ] {
+        shell.write("script.jsonl", &variant);
+        assert_eq!(shell.ok("run script.jsonl"), plain, "{variant:?}");
+    }
+}
+
+#[test]
+fn a_refusal_names_the_file_the_line_and_the_key() {
+    let shell = Shell::new();
+    let mistakes: [(&[u8], &str); 8] = [
+        (br#"{"op":"leaf","block":0,"tree":"notes","index":1.5}"#, "\"index\""),
+        (br#"{"op":"roots","block":9007199254740992}"#, "\"block\""),
+        (br#"{"op":"roots","block":null}"#, "\"block\""),
+        (br#"{"op":"write","fork":"a","leaves":{"notes":["0xg"]}}"#, "\"notes\""),
+        (br#"{"op":"write","fork":"a","leaves":{"notes":[],"notes":[]}}"#, "twice"),
+        (br#"{"op":"tip"} {"op":"tip"}"#, "not a JSON object"),
+        (br#"["op","tip"]"#, "not a JSON object"),
+        (b"{\"op\":\"\xff\"}", "not a JSON object"),
+    ];
+    for (line, fault) in mistakes {
+        shell.write(
+            "s.jsonl",
+            [b"\n\n", line, b"\n{\"op\":\"tip\",\"index\":\"ignored\"}"].concat(),
+        );
+        let answers = shell.ok("run s.jsonl");
+        let (refusal, next) = answers.split_once('\n').unwrap();
+        let refusal: Value = serde_json::from_str(refusal).unwrap();
+        let message = refusal["message"].as_str().unwrap();
+        assert_eq!(refusal["error"], "invalid_argument");
+        assert!(message.starts_with("s.jsonl:3: ") && message.contains(fault), "{message}");
+        assert_eq!(next, "{\"block\":0,\"height\":0}\n");
+    }
+}
+
+#[test]
+fn each_answer_comes_before_the_next_line_is_complete() {
+    let shell = Shell::new();
+    let mut run = shell.command("run").spawn().unwrap();
+    let mut answers = BufReader::new(run.stdout.take().unwrap()).lines();
+    for (input, answer) in [
+        ("{\"op\":\"fork\",\"name\":\"a\"}\n\n{\"op\":", r#"{"base":0}"#),
+        ("\"checkpoint\",\"fork\":\"a\"}\n", r#"{"depth":1}"#),
+    ] {
+        run.stdin.as_ref().unwrap().write_all(input.as_bytes()).unwrap();
+        assert_eq!(answers.next().unwrap().unwrap(), answer);
+    }
+    assert!(run.wait().unwrap().success());
+}
+
+#[test]
+fn a_store_keeps_its_blocks_and_refuses_other_settings() {
+    let shell = Shell::new();
+    shell.commit_blocks("--data d --profile aztec --history-blocks 4", 1..=3);
+    let tip = shell.script("--data d", &[json!({"op": "tip"})]);
+    assert_eq!(tip, [json!({"block": 3, "height": 3})]);
+    shell.fails("run --data d --profile ledgerline", &["aztec", "ledgerline"]);
+    shell.fails("run --data d --history-blocks 5", &["--history-blocks 4"]);
+    shell.fails("run --data d missing.jsonl", &["missing.jsonl"]);
+}
+
+#[test]
+fn a_genesis_file_gives_the_trees_and_its_mistakes_are_located() {
+    let shell = Shell::new();
+    let genesis =
+        "name = \"tiny\"\n[[trees]]\nname = \"log\"\nkind = \"append_only\"\nheight = 3\n";
+    let write = |count| json!({"op": "write", "fork": "a", "leaves": {"log": vec!["0x1"; count]}});
+    shell.write("g.toml", format!("\u{feff}{}", genesis.replace('\n', " \r\n\r\n")));
+    let lines = [json!({"op": "fork", "name": "a"}), write(8), write(1)];
+    let answers = shell.script("--genesis g.toml", &lines);
+    assert_eq!((&answers[1], &answers[2]["error"]), (&json!({}), &json!("tree_full")));
+
+    shell.write("g.toml", genesis.replace("height", "hieght"));
+    shell.fails("run --genesis g.toml", &["g.toml", "line 5", "hieght"]);
+    shell.write("g.toml", genesis.replace('3', "99"));
+    shell.fails("run --genesis g.toml", &["g.toml", "\"log\"", "height"]);
+}

@@ -1,0 +1,113 @@
+//! Creates a local cluster's files: one seeded store, its copies, and the configs.
+
+use super::{LocalCluster, ports};
+use crate::layout::{GENESIS_FILE, Layout};
+use crate::{Member, Role, ServerConfig};
+use anyhow::{Context, Result, ensure};
+use forkwood_client::read_toml;
+use forkwood_store::{DEFAULT_HISTORY_BLOCKS, Options, Store};
+use forkwood_trees::Genesis;
+use rayon::prelude::*;
+use std::fs::{self, File};
+use std::path::Path;
+
+#[derive(Clone)]
+pub struct LocalOptions {
+    pub voters: u64,
+    pub followers: u64,
+    /// How many servers share one copy of the base.
+    pub parts: u64,
+    pub genesis: Genesis,
+    pub history_blocks: u64,
+}
+
+impl Default for LocalOptions {
+    fn default() -> Self {
+        Self {
+            voters: 3,
+            followers: 0,
+            parts: 1,
+            genesis: Genesis::default(),
+            history_blocks: DEFAULT_HISTORY_BLOCKS,
+        }
+    }
+}
+
+impl LocalCluster {
+    /// Blocks, and starts nothing. `progress` is [`Store::create`]'s.
+    pub fn create(
+        dir: &Path,
+        program: &Path,
+        options: &LocalOptions,
+        progress: &(dyn Fn(u64) + Sync),
+    ) -> Result<Self> {
+        let LocalOptions { voters, followers, parts, genesis, history_blocks } = options;
+        ensure!(*voters > 0, "a cluster needs a voter");
+        ensure!(
+            *parts == 1,
+            "this version keeps the whole base on each server, so parts must be 1"
+        );
+        let layout = Layout::new(dir)?;
+        layout.check_unused()?;
+        fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+
+        // The slow work comes first and aside, so a failure leaves no cluster half made.
+        let staging = tempfile::TempDir::with_prefix_in("unfinished-", dir)?;
+        let staged = |id: u64| staging.path().join(id.to_string());
+        let ids = 1..=voters + followers;
+        Store::create(&staged(1), genesis, *history_blocks, &Options::default(), progress)?;
+        (2..=*ids.end()).into_par_iter().try_for_each(|id| copy_tree(&staged(1), &staged(id)))?;
+
+        let member = |id: u64| {
+            let address = ports::free_address()?.to_string();
+            Ok(Member {
+                id,
+                address,
+                role: if id <= *voters { Role::Voter } else { Role::Follower },
+            })
+        };
+        let members = ids.clone().map(member).collect::<Result<Vec<_>>>()?;
+        layout.write_servers(&members, genesis, localize)?;
+        let cluster = Self::open(dir, program)?;
+        ids.into_par_iter().try_for_each(|id| -> Result<()> {
+            fs::rename(staged(id), cluster.data_dir(id))?;
+            File::open(layout.server_dir(id))?.sync_all()?;
+            Ok(crate::found(&cluster.config(id)?, genesis, *history_blocks, &|_| ())?)
+        })?;
+        layout.write_admin()?;
+        Ok(cluster)
+    }
+
+    /// What the cluster's files say. The history window is not among them, so it is the default.
+    pub fn options(&self) -> Result<LocalOptions> {
+        let genesis = read_toml(&self.layout.server_dir(1).join(GENESIS_FILE))?;
+        let mut options = LocalOptions { voters: 0, genesis, ..LocalOptions::default() };
+        for id in self.servers() {
+            match self.config(id)?.member()?.role {
+                Role::Voter => options.voters += 1,
+                Role::Follower => options.followers += 1,
+            }
+        }
+        Ok(options)
+    }
+}
+
+fn localize(config: &mut ServerConfig) -> Result<()> {
+    config.pid_file = Some("pid".into());
+    // Everything here runs under the one identity of `client.toml`.
+    config.limits.client_share_percent = Some(100);
+    Ok(())
+}
+
+/// Durable on return, as the store that it copies is.
+fn copy_tree(from: &Path, to: &Path) -> Result<()> {
+    let failed = || format!("cannot copy {} to {}", from.display(), to.display());
+    if from.is_dir() {
+        fs::create_dir(to).with_context(failed)?;
+        let entries = fs::read_dir(from)?.collect::<Result<Vec<_>, _>>()?;
+        entries.par_iter().try_for_each(|e| copy_tree(&e.path(), &to.join(e.file_name())))?;
+    } else {
+        fs::copy(from, to).with_context(failed)?;
+    }
+    File::open(to).and_then(|copy| copy.sync_all()).with_context(failed)
+}

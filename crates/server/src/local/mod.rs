@@ -1,0 +1,175 @@
+//! A cluster of `forkwood serve` processes on this machine's loopback interface, with real TLS.
+
+mod create;
+pub mod pid_file;
+mod ports;
+mod process;
+
+pub use create::LocalOptions;
+pub use ports::free_address;
+
+use crate::layout::{self, CLIENT_FILE, Layout};
+use crate::{Member, Role, ServerConfig, ServerId};
+use anyhow::{Result, bail, ensure};
+use forkwood_client::{Client, ClientConfig, read_toml};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use process::Process;
+use rustix::process::Signal;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+/// For how long a server may go on giving the same reason for not serving.
+const START_PATIENCE: Duration = Duration::from_secs(120);
+
+/// Dropping it kills the servers that it started, unless it was detached. The files stay.
+pub struct LocalCluster {
+    layout: Layout,
+    program: PathBuf,
+    processes: Mutex<BTreeMap<ServerId, Arc<Process>>>,
+    detached: bool,
+}
+
+impl LocalCluster {
+    pub fn exists(dir: &Path) -> bool {
+        dir.join(CLIENT_FILE).exists() && dir.join("node-1").exists()
+    }
+
+    /// `program` is the `forkwood` binary.
+    pub fn open(dir: &Path, program: &Path) -> Result<Self> {
+        let layout = Layout::new(dir)?;
+        layout.server_ids()?;
+        Ok(Self { layout, program: program.into(), processes: Mutex::default(), detached: false })
+    }
+
+    /// The servers that are started from now on outlive this value and this process.
+    pub fn detach(&mut self) {
+        self.detached = true;
+    }
+
+    /// 1, 2, ..., the founding voters first.
+    pub fn servers(&self) -> Vec<ServerId> {
+        self.layout.server_ids().unwrap_or_default()
+    }
+
+    pub fn client_config_path(&self) -> PathBuf {
+        self.layout.dir().join(CLIENT_FILE)
+    }
+
+    pub fn client_config(&self) -> Result<ClientConfig> {
+        Ok(ClientConfig::load(self.client_config_path())?)
+    }
+
+    pub fn config_path(&self, id: ServerId) -> PathBuf {
+        self.process(id).config.clone()
+    }
+
+    pub fn config(&self, id: ServerId) -> Result<ServerConfig> {
+        Ok(ServerConfig::load(self.config_path(id))?)
+    }
+
+    /// Takes effect at the server's next start.
+    pub fn edit_config(&self, id: ServerId, edit: impl FnOnce(&mut ServerConfig)) -> Result<()> {
+        let mut config = read_toml(&self.config_path(id))?;
+        edit(&mut config);
+        layout::write(&self.config_path(id), &config.to_toml()?)
+    }
+
+    pub fn data_dir(&self, id: ServerId) -> PathBuf {
+        self.layout.server_dir(id).join("data")
+    }
+
+    pub fn log_path(&self, id: ServerId) -> PathBuf {
+        self.process(id).log.clone()
+    }
+
+    /// Configures one more server, with no data, and does not start it. A voter then has to be
+    /// added to the cluster.
+    pub fn add(&self, role: Role) -> Result<Member> {
+        self.layout.add_server(ports::free_address()?.to_string(), role, |_| Ok(()))
+    }
+
+    /// Starts the servers that are not running, and returns when all of them serve.
+    pub async fn up(&self) -> Result<()> {
+        self.servers().into_iter().try_for_each(|id| self.start(id))?;
+        futures::future::try_join_all(self.servers().into_iter().map(|id| self.serving(id)))
+            .await?;
+        Ok(())
+    }
+
+    /// Stops every server, whoever started it.
+    pub async fn down(&self) -> Result<()> {
+        join_all(self.servers().into_iter().map(|id| self.stop(id))).await.into_iter().collect()
+    }
+
+    /// Does not wait for it to serve, and does nothing if it runs.
+    pub fn start(&self, id: ServerId) -> Result<()> {
+        self.process(id).start(&self.program, self.detached)
+    }
+
+    /// Waits until this server is caught up and can tell the tip.
+    pub async fn serving(&self, id: ServerId) -> Result<()> {
+        let own = self.config(id)?.member()?.address.clone();
+        let config = ClientConfig { servers: vec![own], retry_ms: 0, ..self.client_config()? };
+        let (mut last_reason, mut since) = (String::new(), Instant::now());
+        let mut pause = Duration::from_millis(10);
+        while let Err(reason) = probe(&config, id).await {
+            let (reason, process) = (reason.to_string(), self.process(id));
+            ensure!(process.pid()?.is_some(), "server {id} has stopped; {}", process.log_tail());
+            if reason != last_reason {
+                (last_reason, since) = (reason, Instant::now());
+            } else if since.elapsed() > START_PATIENCE {
+                bail!("server {id} does not serve: {reason}; {}", process.log_tail());
+            }
+            tokio::time::sleep(pause).await;
+            pause = (pause * 3 / 2).min(Duration::from_millis(200));
+        }
+        Ok(())
+    }
+
+    /// SIGTERM, and waits for the end.
+    pub async fn stop(&self, id: ServerId) -> Result<()> {
+        self.process(id).stop().await
+    }
+
+    /// SIGKILL, and waits for the end.
+    pub async fn kill(&self, id: ServerId) -> Result<()> {
+        self.process(id).kill().await
+    }
+
+    pub fn pause(&self, id: ServerId) -> Result<()> {
+        self.process(id).signal(Signal::STOP)
+    }
+
+    pub fn resume(&self, id: ServerId) -> Result<()> {
+        self.process(id).signal(Signal::CONT)
+    }
+
+    /// `None` unless the server runs.
+    pub fn pid(&self, id: ServerId) -> Option<u32> {
+        Some(self.process(id).pid().ok()??.as_raw_nonzero().get().unsigned_abs())
+    }
+
+    fn process(&self, id: ServerId) -> Arc<Process> {
+        let new = || Arc::new(Process::new(&self.layout.server_dir(id)));
+        self.processes.lock().entry(id).or_insert_with(new).clone()
+    }
+}
+
+async fn probe(config: &ClientConfig, id: ServerId) -> Result<()> {
+    let server = Client::connect(config).await?.on(id);
+    let status = server.status_of(id).await?;
+    ensure!(status.ready, "{}", status.waiting_for);
+    server.tip().await?;
+    Ok(())
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        if !self.detached {
+            self.processes.get_mut().values().for_each(|process| process.kill_child());
+        }
+    }
+}
