@@ -1,0 +1,48 @@
+# Sharing execution between forks: trails
+
+## Problem
+
+A slot has 430 executions, of which 31 differ. One unshared execution (296 writes, 2,960 reads, 100 million leaves) costs
+about 1.3 s of CPU in the embedded store, so 400 validators would cost 520 s a slot against a target of 45 s for everything.
+Validators do not all cut a block into the same writes, and each reads paths at its own cuts.
+
+## Options
+
+| Design | Where it fails |
+|---|---|
+| Cache by identical request | Shares nothing between different cuts |
+| A persistent map of leaves and keys for each write | On paper: 54 random keys copy about 100 KB of B-tree nodes, so 30 MB a block before any hash |
+| A tree copied on every step, hashed lazily | On paper: 2 million nodes a block, about 100 MB |
+| **One append-only log for each run of steps, read as of a cursor** | Kept |
+
+The log has an index of leaf versions and an ordered index of keys, both filtered by the cursor. The key index is chunked, and
+each chunk knows its oldest entry. Without that, a fork near the start of a trail of ascending keys would scan 16,000 entries
+that it cannot see.
+
+Every revert starts a new segment, and a look-up probes each segment on its way. From depth 4 a new branch copies the short
+segments behind it, which keeps the depth logarithmic.
+
+## Hashing at different cuts
+
+An overlay is built from the nearest hashed point before the cursor. Each node records the last change under it, so a subtree of
+the nearest hashed point *after* the cursor can be reused whenever that change is not past the cursor. A fork in the middle of
+another's write then hashes only the few top levels where the two differ.
+
+**Wrong guess:** that one computation for each point (a `OnceCell`) would be enough. With 80 forks in one process on 8 cores, the
+forks at the front were at neighbouring points, and each hashed its own way there from the same old point. Hashing was 47% of the
+profile. Now one fork at a time hashes past the front, up to the end of the segment if that is within 768 changes, and the others
+use its result as the point after. Hashing fell to 29%.
+
+| 80 validators, embedded, 8 cores of a busy machine, CPU seconds | Same cuts | Cuts of 14 to 40 transactions |
+|---|---|---|
+| Each point on its own (`4d64d19`, 6 million leaves) | 5.7 to 6.9 | 9.1 to 9.5 |
+| The front hashed once (`b3228e0`, 100 million leaves, and smaller groups) | 3.8 to 4.7 | 6.1 to 6.3 |
+
+The rows differ in more than this change, so the profile's shares are the better evidence. What is left is mostly the 237,000
+reads, which nothing can share: memory latency, spread flat over the walk, the checksums and the indexes.
+
+## Memory
+
+Hashed points are kept only on a segment that a second fork has followed. A builder alone keeps only its latest overlay, and
+frees the nodes that it replaces on its own thread while they are still in the cache. Sending them to the freeing thread had cost
+4% of a builder's profile in `drop_slow`, besides a wake-up each time.
