@@ -7,6 +7,8 @@ mod probe;
 mod run;
 mod state_machine;
 mod survey;
+#[cfg(test)]
+mod survey_model;
 mod upkeep;
 
 pub use admin::{administer, hand_over};
