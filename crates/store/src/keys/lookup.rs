@@ -11,6 +11,7 @@ use super::{
 use forkwood_disk::{PAGE_BYTES, Prefetch};
 use forkwood_trees::{Field, LeafIndex, Result};
 use smallvec::SmallVec;
+use std::hint::black_box;
 
 /// Keys whose cache misses are allowed to overlap.
 const OVERLAPPED_KEYS: usize = 16;
@@ -49,6 +50,12 @@ pub async fn search(
     let mut hints = Prefetch::new();
     let mut found = Vec::with_capacity(keys.len());
     for chunk in searches.chunks_mut(OVERLAPPED_KEYS) {
+        // In a loop that does nothing else, the cache misses on the fences overlap.
+        for search in chunk.iter().flat_map(|(_, searches)| searches) {
+            if let Search::Reading { segment, page, .. } = *search {
+                black_box([segment.fences[page].ceiling[0], segment.fences[page + 1].ceiling[0]]);
+            }
+        }
         for (probe, searches) in chunk.iter_mut() {
             for search in searches {
                 if let Search::Reading { segment, page, cell } = search {
