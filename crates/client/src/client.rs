@@ -1,10 +1,9 @@
 //! Finding a cluster's servers, and getting a call to one that can take it.
 
 use crate::{
-    ClientConfig, Fork, Server,
+    ClientConfig, Server,
     connection::{Dialer, Failure},
-    pipeline::{self, Pipeline},
-    proto,
+    pipeline, proto,
     servers::{self, Link, Purpose},
     wire::{self, Broken, Response, ResponseBody},
 };
@@ -13,7 +12,7 @@ use parking_lot::{Mutex, RwLock};
 use prost::Message;
 use std::{
     collections::BTreeMap,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
     time::{Duration, Instant},
 };
 
@@ -33,6 +32,8 @@ pub(crate) struct Cluster {
     genesis: Genesis,
     links: RwLock<Vec<Arc<Link>>>,
     listed_at: Mutex<Instant>,
+    /// Unless the servers knew most writes of its last fork, a client is taken for a builder.
+    pub builds: AtomicBool,
     /// By `from` and `to`, so that asking again learns the outcome and does not rewind again.
     pub rewinds_in_doubt: Mutex<BTreeMap<(BlockNumber, BlockNumber), AttemptId>>,
 }
@@ -62,6 +63,7 @@ impl Client {
             genesis: Genesis::from_toml(&described.genesis_toml)?,
             links: RwLock::default(),
             listed_at: Mutex::new(Instant::now()),
+            builds: AtomicBool::new(true),
             rewinds_in_doubt: Mutex::default(),
         };
         cluster.list(described.servers);
@@ -101,13 +103,6 @@ impl Client {
         Self { cluster: self.cluster.clone(), only: None }
     }
 
-    /// Forks a block, or the tip. An unwritten fork is also how to pin a snapshot.
-    pub async fn fork(&self, block: Option<BlockNumber>) -> Result<Fork> {
-        self.refresh_servers_if_due();
-        let open = |link| Pipeline::open(self.on_any(), link, block);
-        self.on_first(Purpose::Fork, open).await.map_err(|failed| failed.0)
-    }
-
     /// Reads at a block, and gives one result a read.
     pub async fn read(&self, block: BlockNumber, reads: Vec<Read>) -> Vec<Result<Answer>> {
         let mut answers = Vec::with_capacity(reads.len());
@@ -124,7 +119,7 @@ impl Client {
         answers
     }
 
-    fn refresh_servers_if_due(&self) {
+    pub(crate) fn refresh_servers_if_due(&self) {
         let mut listed_at = self.cluster.listed_at.lock();
         if listed_at.elapsed() > SERVER_LIST_LIFE {
             *listed_at = Instant::now();
@@ -157,10 +152,14 @@ impl Client {
         purpose: Purpose,
         call: impl Fn(Arc<Link>) -> F,
     ) -> Result<T, Failed> {
-        let allowed = |link: &&Arc<Link>| self.only.is_none_or(|id| id == link.server.id);
-        let links = || self.cluster.links.read().iter().filter(allowed).cloned().collect();
         let retry_ms = if self.only.is_some() { 0 } else { self.cluster.dialer.config.retry_ms };
-        first_answer(links, purpose, Duration::from_millis(retry_ms), call).await
+        first_answer(|| self.links(), purpose, Duration::from_millis(retry_ms), call).await
+    }
+
+    /// The servers that this handle may call.
+    pub(crate) fn links(&self) -> Vec<Arc<Link>> {
+        let allowed = |link: &&Arc<Link>| self.only.is_none_or(|id| id == link.server.id);
+        self.cluster.links.read().iter().filter(allowed).cloned().collect()
     }
 }
 

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -22,14 +22,15 @@ pub(crate) struct Link {
     shunned_until: Mutex<Option<Instant>>,
     /// This client's live forks there.
     pub forks: AtomicUsize,
-    /// This client's own random preference, so that the clients of a dead server scatter.
-    rank: u64,
+    /// This client's own random preference, so that the clients of a dead server scatter. Low is good.
+    rank: AtomicI64,
 }
 
 impl Link {
     pub fn new(server: Server, dialer: Arc<Dialer>) -> Arc<Self> {
         let (dialled, shunned_until, forks) = Default::default();
-        Arc::new(Self { server, dialer, dialled, shunned_until, forks, rank: rand::random() })
+        let rank = AtomicI64::new(rand::random_range(0..i64::MAX));
+        Arc::new(Self { server, dialer, dialled, shunned_until, forks, rank })
     }
 
     pub async fn connection(&self) -> Result<Connection, Failure> {
@@ -56,8 +57,14 @@ impl Link {
         *self.shunned_until.lock() = None;
     }
 
-    fn is_shunned(&self, now: Instant) -> bool {
-        self.shunned_until.lock().is_some_and(|until| until > now)
+    pub fn is_shunned(&self) -> bool {
+        self.shunned_until.lock().is_some_and(|until| until > Instant::now())
+    }
+
+    /// Prefers this server to all others from now on.
+    pub fn favour(&self) {
+        static FAVOURS: AtomicI64 = AtomicI64::new(-1);
+        self.rank.store(FAVOURS.fetch_sub(1, Relaxed), Relaxed);
     }
 }
 
@@ -71,10 +78,9 @@ pub(crate) enum Purpose {
 
 /// Sorts the servers into the order in which to try them.
 pub(crate) fn rank(links: &mut [Arc<Link>], purpose: Purpose) {
-    let now = Instant::now();
     links.sort_by_cached_key(|link| {
         let forks = if purpose == Purpose::Fork { link.forks.load(Relaxed) } else { 0 };
-        (link.is_shunned(now), forks, link.rank)
+        (link.is_shunned(), forks, link.rank.load(Relaxed))
     });
 }
 

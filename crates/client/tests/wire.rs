@@ -117,6 +117,7 @@ impl Draw {
             1 => ResponseBody::Verdict(Ok(header)),
             2 => ResponseBody::Verdict(Err(Code::StaleBase.because("late"))),
             3 => ResponseBody::Resend,
+            4 => ResponseBody::Busy { load_percent: 1 + self.number() },
             _ => ResponseBody::Answers {
                 answers: self.many(Self::answer),
                 write_was_known: self.0.random(),

@@ -1,6 +1,10 @@
 //! The server's live forks, and why recent ones ended.
 
-use crate::{budget::Account, stream::Stream};
+use crate::{
+    budget::Account,
+    load::{Busy, Load},
+    stream::Stream,
+};
 use forkwood_client::ForkInfo;
 use forkwood_store::ForkWatcher;
 use forkwood_trees::{Code, Error, ForkId, Result};
@@ -25,10 +29,12 @@ pub(crate) struct LiveFork {
     pub owner: Arc<Account>,
     pub signals: mpsc::Sender<Signal>,
     pub opened: Instant,
+    pub busy: Busy,
 }
 
 #[derive(Default)]
 pub(crate) struct Forks {
+    pub load: Load,
     live: Mutex<HashMap<ForkId, Arc<LiveFork>>>,
     /// Each with its owner's name.
     ended: Mutex<VecDeque<(ForkId, String, Error)>>,

@@ -11,6 +11,7 @@ pub mod credentials;
 mod forks;
 pub mod layout;
 mod listener;
+mod load;
 pub mod local;
 mod node;
 mod reads;

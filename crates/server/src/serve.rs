@@ -8,8 +8,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// On the way out, a fork that was used this recently is taken to be in mid-slot.
-const BUSY: Duration = Duration::from_secs(1);
 const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(6);
 
 /// Creates the data of one of a new cluster's servers. Without this, a server only ever joins.
@@ -55,9 +53,7 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
 async fn let_busy_forks_finish(node: &Node) {
     node.draining.store(true, Relaxed);
     let started = Instant::now();
-    while started.elapsed() < SHUTDOWN_PATIENCE
-        && node.forks.all().iter().any(|fork| fork.watcher.idle() < BUSY)
-    {
+    while started.elapsed() < SHUTDOWN_PATIENCE && !node.forks.load.is_idle() {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
 }

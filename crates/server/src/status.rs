@@ -87,7 +87,7 @@ impl Node {
             relay: replica.relay,
             forks: forks.len() as u64,
             pins: pins.len() as u64,
-            cores: std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32),
+            cores: self.forks.load.cores as u32,
             cpu_s: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9,
             memory_bytes: self.memory.used_bytes.load(Relaxed),
             peak_memory_bytes: self.memory.peak_bytes.load(Relaxed),

@@ -1,6 +1,6 @@
 //! The server's chores: ending lost forks, holding clients to their shares, reporting health.
 
-use crate::{forks::Signal, node::Node, service::Service};
+use crate::{forks::Signal, load::BUSY_SPAN, node::Node, service::Service};
 use forkwood_client::proto::forkwood_server::ForkwoodServer;
 use std::{
     collections::HashMap,
@@ -37,6 +37,7 @@ fn sweep_forks(node: &Node) {
         if store_is_gone {
             fork.watcher.revoke("its server has stopped, or must copy the state from a peer");
         }
+        fork.busy.set(fork.watcher.idle() < BUSY_SPAN);
         if let Some(why) = fork.watcher.lost() {
             // With its mailbox full, the session is told at the next sweep.
             let _ = fork.signals.try_send(Signal::Lost(why));

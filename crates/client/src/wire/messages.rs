@@ -59,7 +59,7 @@ pub struct Request<T> {
 
 #[derive(Debug)]
 pub enum RequestBody<T> {
-    Open(Option<BlockNumber>),
+    Open { block: Option<BlockNumber>, needs_idle_core: bool },
     Resume(ForkId),
     Ops(T),
     Commit { attempt: AttemptId, metadata: Vec<u8> },
@@ -73,7 +73,8 @@ impl<T> Request<T> {
             return Err(malformed("a request holds one of open, resume, ops and commit"));
         }
         let body = if open.is_present() {
-            RequestBody::Open(open.message::<proto::Open>()?.block.map(BlockNumber))
+            let proto::Open { block, needs_idle_core } = open.message()?;
+            RequestBody::Open { block: block.map(BlockNumber), needs_idle_core }
         } else if resume.is_present() {
             RequestBody::Resume(ForkId(id_from_bytes(&resume.message::<proto::Resume>()?.fork)?))
         } else if commit.is_present() {
@@ -99,6 +100,7 @@ pub enum ResponseBody {
     Answers { answers: Vec<Result<Answer>>, write_was_known: bool },
     Verdict(Result<Header>),
     Resend,
+    Busy { load_percent: u64 },
 }
 
 impl Response {
@@ -136,12 +138,13 @@ impl Response {
                 w.message(4, &proto::Verdict { verdict: Some(verdict) });
             }
             ResponseBody::Resend => w.uint(5, 1),
+            ResponseBody::Busy { load_percent } => w.uint(7, *load_percent),
         }
         encoder.finish()
     }
 
     pub fn decode(message: &[u8]) -> Result<Self> {
-        let [seq, opened, _, verdict, resend, write_was_known] = parse(message)?;
+        let [seq, opened, _, verdict, resend, write_was_known, busy] = parse(message)?;
         let body = if opened.is_present() {
             let proto::Opened { fork, base } = opened.message()?;
             let base = base.ok_or_else(|| malformed("a fork needs a base"))?.try_into()?;
@@ -152,6 +155,8 @@ impl Response {
                 Some(Verdict::Error(error)) => Err(error.into()),
                 None => return Err(malformed("empty verdict")),
             })
+        } else if busy.uint()? != 0 {
+            ResponseBody::Busy { load_percent: busy.uint()? }
         } else if resend.uint()? != 0 {
             ResponseBody::Resend
         } else {

@@ -168,7 +168,7 @@ impl Session {
             RequestBody::Commit { attempt, metadata } => {
                 (ResponseBody::Verdict(self.commit(attempt, metadata).await), Permit::default())
             }
-            RequestBody::Open(_) | RequestBody::Resume(_) => {
+            RequestBody::Open { .. } | RequestBody::Resume(_) => {
                 return Err(Broken::Protocol("a stream holds one fork".into()).into());
             }
         };

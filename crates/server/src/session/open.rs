@@ -4,10 +4,11 @@ use super::{Sent, Session};
 use crate::{
     budget::Permit,
     forks::{LiveFork, Signal},
+    load::Busy,
     node::{Caller, Node},
-    stream::{Stream, refusal},
+    stream::{Stream, holding, refusal},
 };
-use forkwood_client::wire::{Request, RequestBody};
+use forkwood_client::wire::{Request, RequestBody, Response, ResponseBody};
 use forkwood_trees::{BlockNumber, Code, ForkId, Result};
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -21,6 +22,7 @@ const FIRST_REQUEST_PATIENCE: Duration = Duration::from_secs(10);
 enum Start {
     Open(Box<Session>),
     Resume { fork: ForkId, acked: u64 },
+    Busy { load_percent: u64 },
 }
 
 /// `call` covers the stream until a fork's place does.
@@ -40,6 +42,11 @@ pub(crate) async fn serve(node: Arc<Node>, caller: Caller, mut stream: Stream, c
                 Err(_) => stream.finish(Err(node.forks.why_gone(fork, &caller.account))),
             }
         }
+        Ok(Start::Busy { load_percent }) => {
+            let busy = Response { seq: 0, body: ResponseBody::Busy { load_percent } };
+            let sent = stream.send(holding(busy.encode(), call)).await;
+            stream.finish(sent.map_err(refusal));
+        }
         Err(error) => stream.finish(Err(error)),
     }
 }
@@ -53,8 +60,12 @@ async fn start(node: &Arc<Node>, caller: &Caller, stream: &mut Stream) -> Result
     };
     let first = timeout(FIRST_REQUEST_PATIENCE, first).await.unwrap_or(Ok(None));
     match first.map_err(refusal)?.map(|(request, _)| request) {
-        Some(Request { body: RequestBody::Open(block), .. }) => {
-            Ok(Start::Open(Box::new(open(node, caller, block).await?)))
+        Some(Request { body: RequestBody::Open { block, needs_idle_core }, .. }) => {
+            node.check_takes_forks()?;
+            match node.forks.load.begin(needs_idle_core) {
+                Ok(busy) => Ok(Start::Open(Box::new(open(node, caller, block, busy).await?))),
+                Err(load_percent) => Ok(Start::Busy { load_percent }),
+            }
         }
         Some(Request { body: RequestBody::Resume(fork), acked, .. }) => {
             Ok(Start::Resume { fork, acked })
@@ -63,8 +74,12 @@ async fn start(node: &Arc<Node>, caller: &Caller, stream: &mut Stream) -> Result
     }
 }
 
-async fn open(node: &Arc<Node>, caller: &Caller, block: Option<BlockNumber>) -> Result<Session> {
-    node.check_takes_forks()?;
+async fn open(
+    node: &Arc<Node>,
+    caller: &Caller,
+    block: Option<BlockNumber>,
+    busy: Busy,
+) -> Result<Session> {
     let place = Arc::new(caller.account.forks.admit()?);
     let store = match block {
         Some(block) => node.replica.with_block(block).await?,
@@ -73,7 +88,7 @@ async fn open(node: &Arc<Node>, caller: &Caller, block: Option<BlockNumber>) -> 
     let fork = store.fork(block)?;
     let (sender, signals) = mpsc::channel(1);
     let (watcher, owner) = (fork.watcher(), caller.account.clone());
-    node.forks.add(LiveFork { watcher, owner, signals: sender, opened: Instant::now() });
+    node.forks.add(LiveFork { watcher, owner, signals: sender, opened: Instant::now(), busy });
     node.counters.forks_opened.fetch_add(1, Relaxed);
     Ok(Session {
         node: node.clone(),

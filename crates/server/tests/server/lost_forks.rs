@@ -36,6 +36,7 @@ async fn a_fork_does_not_come_back_after_a_restart() {
     let mut cluster = Cluster::of(1).await;
     let client = cluster.admin().await;
     let fork = client.fork(None).await.unwrap();
+    cluster.proxy(1).cut();
     cluster.stop(1).await;
     cluster.start(1);
     client.tip().await.unwrap();

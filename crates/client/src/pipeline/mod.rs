@@ -1,17 +1,21 @@
-//! The task behind a fork: numbers its requests, matches the responses, resumes a broken stream,
-//! and settles a commit whose reply is lost.
+//! The task behind a fork, which numbers its requests and matches the responses.
+
+mod recovery;
 
 use crate::{
     Client, Fork,
     connection::{Call, Failure},
     proto,
     servers::{Link, Seat},
-    wire::{self, Broken, Response, ResponseBody, Weight},
+    wire::{self, Response, ResponseBody, Weight},
 };
-use forkwood_trees::{Answer, AttemptId, BlockNumber, Code, Error, ForkId, Header, Op, Result};
+use forkwood_trees::{Answer, AttemptId, Code, Error, ForkId, Header, Op, Result};
 use parking_lot::Mutex;
 use smallvec::{SmallVec, smallvec};
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 use tokio::sync::{mpsc, oneshot};
 
 /// Unanswered requests, and their bytes, beyond which jobs wait in the queue.
@@ -19,7 +23,6 @@ const WINDOW_REQUESTS: usize = 256;
 const WINDOW_BYTES: usize = 4 << 20;
 /// Queued jobs share a request up to this size, so that no answer waits behind much work.
 const SHARED_REQUEST_BYTES: usize = 32 << 10;
-const RESUME_TRIES: u32 = 10;
 
 type Reply = oneshot::Sender<Vec<Result<Answer>>>;
 
@@ -85,6 +88,8 @@ pub(crate) struct Pipeline {
     attempt_in_doubt: bool,
     /// Whether the server knew the last write, as it will when this fork re-executes a block.
     by_digest: bool,
+    /// Writes that the server knew, less those that it did not.
+    known_lead: i64,
 }
 
 /// How a fork came to its end.
@@ -95,15 +100,9 @@ enum End {
 }
 
 impl Pipeline {
-    pub async fn open(
-        client: Client,
-        link: Arc<Link>,
-        block: Option<BlockNumber>,
-    ) -> Result<Fork, Failure> {
-        let seat = Seat::take(&link);
-        let open = Some(proto::Open { block: block.map(|block| block.0) });
-        let (call, id, base, _) =
-            attach(&link, proto::ForkRequest { open, ..<_>::default() }).await?;
+    /// Takes over the stream of a fork that has just opened.
+    pub fn spawn(client: Client, seat: Seat, call: Call, id: ForkId, base: Header) -> Fork {
+        let server_id = seat.0.server.id;
         let (sender, jobs) = mpsc::unbounded_channel();
         let attempt = Arc::new(Mutex::new(AttemptId(rand::random())));
         let pipeline = Self {
@@ -120,9 +119,10 @@ impl Pipeline {
             attempt: attempt.clone(),
             attempt_in_doubt: false,
             by_digest: false,
+            known_lead: 0,
         };
         tokio::spawn(pipeline.run());
-        Ok(Fork { id, base, server_id: link.server.id, attempt, jobs: sender })
+        Fork { id, base, server_id, attempt, jobs: sender }
     }
 
     async fn run(mut self) {
@@ -136,6 +136,9 @@ impl Pipeline {
                 break End::Lost(error);
             }
         };
+        if self.known_lead != 0 {
+            self.client.cluster.builds.store(self.known_lead < 0, Relaxed);
+        }
         self.answer_for_good(end).await;
     }
 
@@ -239,7 +242,6 @@ impl Pipeline {
         let bytes = message.len();
         let response = wire::off_thread_if_large(bytes, move || Response::decode(&message)).await;
         let Response { seq, body } = response.map_err(Failure::Refused)?;
-        let misfit = || Failure::Refused(Code::Unavailable.because("a response fits no request"));
         if seq != self.acked + 1 {
             return Err(misfit());
         }
@@ -253,6 +255,7 @@ impl Pipeline {
                 self.unanswered_bytes -= request.bytes;
                 if request.ops.iter().any(|op| matches!(op, Op::Write(_))) {
                     self.by_digest = write_was_known && self.client.cluster.dialer.config.digests;
+                    self.known_lead += if write_was_known { 1 } else { -1 };
                 }
                 for (count, reply) in request.replies {
                     let own = match count == answers.len() {
@@ -288,91 +291,19 @@ impl Pipeline {
         drop(reply.send(verdict.clone()));
         verdict.ok().map(End::Committed)
     }
-
-    /// Takes the fork up on a new stream, or says why it is lost.
-    async fn resume(&mut self, mut failure: Failure) -> Result<()> {
-        let pause = self.client.cluster.dialer.liveness() / (2 * RESUME_TRIES);
-        for tries in 0..RESUME_TRIES {
-            if !matches!(
-                failure,
-                Failure::NotSent { gone: false, .. } | Failure::Cut { gone: false, .. }
-            ) {
-                break;
-            }
-            tokio::time::sleep(if tries == 0 { Duration::ZERO } else { pause }).await;
-            let resume = Some(proto::Resume { fork: self.id.0.to_be_bytes().into() });
-            let request = proto::ForkRequest { acked: self.acked, resume, ..<_>::default() };
-            match attach(&self.seat.0, request).await {
-                Ok((call, _, _, last_run)) => {
-                    self.call = call;
-                    self.resend_after(last_run).await;
-                    return Ok(());
-                }
-                Err(again) => failure = again,
-            }
-        }
-        if !matches!(failure, Failure::Refused(_)) {
-            self.seat.0.shun();
-        }
-        Err(Code::ForkNotFound.because(Error::from(failure).message))
-    }
-
-    /// Answers what is left, and every later job, without the fork's server.
-    async fn answer_for_good(self, end: End) {
-        let Self { client, mut jobs, mut next_job, unanswered, commit, attempt, .. } = self;
-        drop((self.seat, self.call));
-        let (lost, mut won) = match end {
-            End::Closed => return,
-            End::Lost(error) => (error, None),
-            End::Committed(block) => (
-                Code::ForkNotFound.because(format!("it became block {}", block.number)),
-                Some(block),
-            ),
-        };
-        for (count, reply) in unanswered.into_iter().flat_map(|request| request.replies) {
-            drop(reply.send(vec![Err(lost.clone()); count]));
-        }
-        let attempt = *attempt.lock();
-        let mut in_doubt = self.attempt_in_doubt || commit.is_some();
-        let mut commit = commit.map(|(metadata, reply)| Job::Commit { metadata, reply });
-        loop {
-            let job = match commit.take().or_else(|| next_job.take()) {
-                Some(job) => Some(job),
-                None => jobs.recv().await,
-            };
-            match job {
-                Some(Job::Ops { ops, reply, .. }) => {
-                    drop(reply.send(vec![Err(lost.clone()); ops.len()]))
-                }
-                Some(Job::Commit { reply, .. }) => {
-                    let verdict = match &won {
-                        Some(block) => Ok(block.clone()),
-                        None if in_doubt => client.outcome(attempt).await,
-                        None => Err(lost.clone()),
-                    };
-                    won = verdict.as_ref().ok().cloned();
-                    let never =
-                        verdict.as_ref().is_err_and(|error| error.code == Code::NotCommitted);
-                    in_doubt &= !never;
-                    drop(reply.send(if never { Err(lost.clone()) } else { verdict }));
-                }
-                Some(Job::Close { .. }) | None => return,
-            }
-        }
-    }
 }
 
-/// Starts a fork's stream, and gives its id, its base and the last request that has run.
-async fn attach(
+fn misfit() -> Failure {
+    Failure::Refused(Code::Unavailable.because("a response fits no request"))
+}
+
+/// Starts a fork's stream, and gives its first response.
+pub(crate) async fn attach(
     link: &Link,
     first: proto::ForkRequest,
-) -> Result<(Call, ForkId, Header, u64), Failure> {
-    let mut call =
-        link.connection().await?.call(wire::FORK_PATH, wire::frame(&first), false).await?;
-    match Response::decode(&call.expect().await?) {
-        Ok(Response { seq, body: ResponseBody::Opened { fork, base } }) => {
-            Ok((call, fork, base, seq))
-        }
-        _ => Err(call.connection.cut(Broken::Protocol("the fork did not open".into()))),
-    }
+) -> Result<(Call, Response), Failure> {
+    let connection = link.connection().await?;
+    let mut call = connection.call(wire::FORK_PATH, wire::frame(&first), false).await?;
+    let response = Response::decode(&call.expect().await?).map_err(|_| misfit())?;
+    Ok((call, response))
 }

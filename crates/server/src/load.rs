@@ -1,0 +1,62 @@
+//! How many forks are at work, by which clients choose a server.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+/// A fork that was used this recently is taken to be in mid-slot.
+pub(crate) const BUSY_SPAN: Duration = Duration::from_secs(1);
+
+pub(crate) struct Load {
+    pub cores: u64,
+    busy_forks: Arc<AtomicU64>,
+}
+
+/// One fork's part in the count. It counts from before the fork opens, because all of a slot's
+/// builders ask in the same instant.
+pub(crate) struct Busy {
+    busy_forks: Arc<AtomicU64>,
+    is_counted: AtomicBool,
+}
+
+impl Default for Load {
+    fn default() -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
+        Self { cores, busy_forks: Arc::default() }
+    }
+}
+
+impl Load {
+    /// Counts a new fork, or turns it away with the busy forks for every 100 cores.
+    pub fn begin(&self, needs_idle_core: bool) -> Result<Busy, u64> {
+        let admit = |busy| (busy < self.cores || !needs_idle_core).then_some(busy + 1);
+        match self.busy_forks.fetch_update(Relaxed, Relaxed, admit) {
+            Ok(_) => Ok(Busy { busy_forks: self.busy_forks.clone(), is_counted: true.into() }),
+            Err(busy) => Err(100 * busy / self.cores),
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.busy_forks.load(Relaxed) == 0
+    }
+}
+
+impl Busy {
+    pub fn set(&self, is_busy: bool) {
+        match (self.is_counted.swap(is_busy, Relaxed), is_busy) {
+            (false, true) => drop(self.busy_forks.fetch_add(1, Relaxed)),
+            (true, false) => drop(self.busy_forks.fetch_sub(1, Relaxed)),
+            _ => {}
+        }
+    }
+}
+
+impl Drop for Busy {
+    fn drop(&mut self) {
+        self.set(false);
+    }
+}

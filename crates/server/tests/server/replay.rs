@@ -1,0 +1,46 @@
+//! A replayable fork reports its loss, and is then rebuilt with the same state elsewhere.
+
+use crate::support::*;
+use forkwood_client::ReplayableFork;
+use forkwood_trees::*;
+use futures::FutureExt;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_fork_is_rebuilt_with_its_checkpoints_and_without_its_failed_writes() {
+    let mut cluster = Cluster::of(3).await;
+    let mut fork = ReplayableFork::open(&cluster.admin().await, None).await.unwrap();
+    let spent = Write::default().with(TreeId::NULLIFIERS, [Field::from(1)]);
+    let ops = vec![
+        notes(1..9).into(),
+        Read::Roots.into(),
+        spent.into(),
+        Op::Checkpoint,
+        notes(9..20).into(),
+    ];
+    let answers = fork.submit(ops).await;
+    assert_eq!(answers[2].as_ref().unwrap_err().code, Code::DuplicateKey);
+
+    let first_server = fork.server();
+    cluster.stop(first_server).await;
+    let lost = fork.submit(vec![notes(20..30).into()]).await.remove(0);
+    assert_eq!(lost.unwrap_err().code, Code::ForkNotFound);
+    fork.rebuild().await.unwrap();
+    assert_ne!(fork.server(), first_server);
+
+    let after = fork.submit(vec![Read::Sizes.into(), Op::Revert, Read::Roots.into()]).await;
+    assert!(matches!(&after[0], Ok(Answer::Sizes(sizes)) if sizes[0] == 19));
+    assert_eq!(after[2], answers[1]);
+    assert_eq!(Ok(Answer::Roots(fork.commit(vec![]).await.unwrap().trees)), answers[1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_abandoned_submit_cannot_be_committed() {
+    let cluster = Cluster::of(1).await;
+    let mut fork = ReplayableFork::open(&cluster.admin().await, None).await.unwrap();
+    cluster.proxy(1).hold_replies();
+    assert!(fork.submit(vec![notes(1..9).into()]).now_or_never().is_none());
+    cluster.proxy(1).cut();
+    assert_eq!(fork.commit(vec![]).await.unwrap_err().code, Code::ForkNotFound);
+    fork.rebuild().await.unwrap();
+    assert_eq!(fork.commit(vec![]).await.unwrap().trees[0].size, 0);
+}
