@@ -1,6 +1,7 @@
 //! The subcommands, a file for each or for a few that belong together.
 
 mod admin;
+mod bench;
 mod block;
 mod cluster;
 mod completions;
@@ -26,6 +27,8 @@ pub enum Command {
     Serve(serve::Args),
     /// Run a script of JSON requests on a cluster or an embedded store
     Run(run::Args),
+    /// Run a rollup's slots as load, check the answers and report the times
+    Bench(bench::Args),
     /// Show each server's role, lag, forks, pins and disk
     Status(status::Args),
     /// Show the newest block of the chain
@@ -68,6 +71,7 @@ impl Command {
             Self::Cluster(command) => command.run().await,
             Self::Serve(args) => args.run().await,
             Self::Run(args) => args.run().await,
+            Self::Bench(args) => args.run().await,
             Self::Status(args) => args.run().await,
             Self::Tip(args) => args.run().await,
             Self::Block(args) => args.run().await,

@@ -1,0 +1,156 @@
+//! `forkwood bench`.
+
+use crate::{arguments::history_blocks, output, signals::until_stopped};
+use anyhow::{Context, Result, ensure};
+use forkwood_bench::{Options, Report, Tamper, Team, WARM_UP_SLOTS, Workload};
+use forkwood_client::{ClientConfig, read_toml};
+use forkwood_server::local::{LocalCluster, LocalOptions};
+use forkwood_store::DEFAULT_HISTORY_BLOCKS;
+use forkwood_trees::{Answer, Field, Genesis, Seed};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+/// Generous figures for one server's disk, which decide how large a temporary cluster may be.
+const BASE_BYTES_A_LEAF: u64 = 100;
+const LAYER_BYTES_A_LEAF: u64 = 1000;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The workload file [default: the peak of 400 validators and 30 builders]
+    #[arg(value_name = "WORKLOAD.TOML")]
+    workload: Option<PathBuf>,
+    /// Load this cluster: the run commits, rewinds and finalizes generated blocks on its chain
+    /// [default: a temporary cluster of three]
+    #[arg(long, value_name = "CLIENT.TOML")]
+    cluster: Option<PathBuf>,
+    /// Override one setting of the workload
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+    /// Print the report as one JSON object
+    #[arg(long)]
+    json: bool,
+    /// Also write the report as a page with plots
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
+    /// First commit full blocks until the history window is full, so that folding runs
+    #[arg(long)]
+    fill_window: bool,
+    /// The temporary cluster's history window
+    #[arg(long, value_name = "N", value_parser = history_blocks(), conflicts_with = "cluster")]
+    #[arg(default_value_t = DEFAULT_HISTORY_BLOCKS)]
+    history_blocks: u64,
+    /// Run as one of several processes, which meet at this address of process 0
+    #[arg(long, value_name = "HOST:PORT", requires_all = ["cluster", "processes", "process"])]
+    meet: Option<String>,
+    /// How many processes share the workload
+    #[arg(long, value_name = "N", requires = "meet")]
+    processes: Option<u32>,
+    /// Which of them this one is, from 0. Process 0 keeps the clock and prints the report
+    #[arg(long, value_name = "K", requires = "meet")]
+    process: Option<u32>,
+    /// Falsify each path that a fork returns, to see that the checks notice
+    #[arg(long)]
+    plant_wrong_answers: bool,
+}
+
+impl Args {
+    pub async fn run(self) -> Result<()> {
+        let (workload, options) = (self.workload()?, self.options());
+        if let (Some(config), Some(1..)) = (&self.cluster, self.process) {
+            let config = ClientConfig::load(config)?;
+            return forkwood_bench::assist(&workload, &config, &options).await;
+        }
+        // A path that cannot be written is better found before the run than after it.
+        self.write_html("")?;
+        let report = match &self.cluster {
+            Some(config) => {
+                forkwood_bench::run(&workload, &ClientConfig::load(config)?, &options).await?
+            }
+            None => until_stopped(self.run_on_temporary_cluster(workload, &options)).await?,
+        };
+        if self.json { output::json(&report) } else { output::line(&report) }?;
+        self.write_html(&report.to_html())?;
+        ensure!(report.wrong == 0, "{} wrong answers", report.wrong);
+        Ok(())
+    }
+
+    fn workload(&self) -> Result<Workload> {
+        let mut workload: Workload =
+            self.workload.as_deref().map(read_toml).transpose()?.unwrap_or_default();
+        for assignment in &self.set {
+            workload.set(assignment).with_context(|| format!("--set {assignment}"))?;
+        }
+        workload.validate()?;
+        Ok(workload)
+    }
+
+    fn options(&self) -> Options {
+        let team = self.meet.clone().zip(self.processes.zip(self.process));
+        let falsify: Tamper = Arc::new(|answer| {
+            if let Answer::Path(path) = answer {
+                path[0] = Field::from(1);
+            }
+        });
+        Options {
+            fill_window: self.fill_window,
+            team: team.map(|(meet, (processes, process))| Team { meet, processes, process }),
+            progress: Arc::new(|line| eprintln!("{line}")),
+            tamper: self.plant_wrong_answers.then_some(falsify),
+        }
+    }
+
+    async fn run_on_temporary_cluster(
+        &self,
+        mut workload: Workload,
+        options: &Options,
+    ) -> Result<Report> {
+        let dir = tempfile::TempDir::with_prefix("forkwood-")?;
+        let local = LocalOptions { history_blocks: self.history_blocks, ..LocalOptions::default() };
+        let asked = workload.initial_leaves;
+        workload.initial_leaves = asked.min(self.leaves_that_fit(dir.path(), &workload, &local)?);
+        let lowered = (workload.initial_leaves < asked).then(|| {
+            let leaves = workload.initial_leaves;
+            format!(
+                "initial_leaves was lowered from {asked} to {leaves}, to fit half of the free disk"
+            )
+        });
+        lowered.iter().for_each(|note| eprintln!("{note}"));
+        let seed = Seed { seed: workload.seed, leaves: workload.initial_leaves };
+        let cluster = start_seeded(dir.path(), seed, local).await?;
+        let mut report = forkwood_bench::run(&workload, &cluster.client_config()?, options).await?;
+        report.notes.extend(lowered);
+        Ok(report)
+    }
+
+    fn leaves_that_fit(
+        &self,
+        dir: &Path,
+        workload: &Workload,
+        local: &LocalOptions,
+    ) -> Result<u64> {
+        let disk = rustix::fs::statvfs(dir)?;
+        let bytes_a_server = disk.f_bavail * disk.f_frsize / 2 / local.voters;
+        let slots = u64::from(WARM_UP_SLOTS + workload.slots);
+        let layers =
+            if self.fill_window { self.history_blocks } else { slots.min(self.history_blocks) };
+        let block_leaves =
+            (workload.txs_per_block.ends()[1] as f64 * workload.leaves_per_tx()) as u64;
+        let layer_bytes = layers * block_leaves * LAYER_BYTES_A_LEAF;
+        Ok(bytes_a_server.saturating_sub(layer_bytes) / BASE_BYTES_A_LEAF)
+    }
+
+    fn write_html(&self, page: &str) -> Result<()> {
+        let Some(path) = &self.html else { return Ok(()) };
+        std::fs::write(path, page).with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+/// Creates a local cluster of the default trees with this seed, and returns when it serves.
+pub async fn start_seeded(dir: &Path, seed: Seed, local: LocalOptions) -> Result<LocalCluster> {
+    let local =
+        LocalOptions { genesis: Genesis { seed: Some(seed), ..Genesis::default() }, ..local };
+    eprintln!("seeding {} leaves", seed.leaves);
+    let cluster = tokio::task::block_in_place(|| super::cluster::create(dir, &local))?;
+    cluster.up().await?;
+    Ok(cluster)
+}

@@ -1,0 +1,111 @@
+//! `forkwood bench` runs every kind of load on a real cluster, and notices wrong answers.
+
+mod support;
+
+use serde_json::Value;
+use support::Shell;
+
+/// Flat out, with a deadline that no machine misses.
+const SMALL: &str = "initial_leaves = 20000\npace = 'flat'\nslot_period_ms = 600000\nslots = 4\n\
+    txs_per_block = 60\nvalidators = 6\nbuilders = 2\nhold_ms = 20\n";
+
+fn shell() -> Shell {
+    let shell = Shell::with_cluster("--leaves 20000 --history-blocks 12");
+    shell.write("w.toml", SMALL);
+    shell
+}
+
+#[track_caller]
+fn assert_clean(report: &Value) {
+    for key in ["wrong", "missed_slots", "late_validators"] {
+        assert_eq!(report[key], 0, "{key} in {report}");
+    }
+    assert!(report["audited"]["answers"].as_u64().unwrap() > 0, "{report}");
+}
+
+#[test]
+fn a_temporary_cluster_gives_the_whole_report() {
+    let shell = Shell::new();
+    shell.write("w.toml", SMALL);
+    let report = shell.json("bench w.toml --json --html r.html --fill-window --history-blocks 8");
+    assert_clean(&report);
+    for key in ["slot_ms", "build_ms", "validate_ms", "commit_ms", "read_ms"] {
+        let [p50, p99, max] = ["p50", "p99", "max"].map(|rank| report[key][rank].as_f64().unwrap());
+        assert!(0.0 < p50 && p50 <= p99 && p99 <= max, "{key} in {report}");
+    }
+    for key in ["reads_per_s", "writes_per_s", "disk_bytes_per_leaf", "server_bytes_sent_per_slot"]
+    {
+        assert!(report[key].as_f64().unwrap() > 0.0, "{key} in {report}");
+    }
+    // The prefill and the seed, then 16 blocks of filling, 3 of warm-up and 4 measured ones.
+    assert_eq!(report["leaves_stored"], 257 + 20_000 + 23 * (120 + 120 + 30 + 17));
+    assert_eq!(report["window_full"], true);
+    let page = shell.read("r.html");
+    assert!(page.matches("<svg").count() >= 3 && !page.contains("http"), "{page}");
+}
+
+#[test]
+fn every_setting_runs_without_a_wrong_answer_on_one_growing_chain() {
+    let shell = shell();
+    let run = |settings: &str| {
+        let sets: String = settings.split_whitespace().map(|s| format!(" --set {s}")).collect();
+        let report = shell.json(&format!("bench w.toml --cluster c/client.toml --json{sets}"));
+        assert_clean(&report);
+        report
+    };
+    run("");
+    run("");
+    run("key_shape=ascending key_skew=1.2 txs_per_write=[1,7,100] batch_jitter=0.5 pipeline=0");
+    run("key_shape=descending witness=batch revert_share=0.3 roots_every=2 pipeline=3");
+    run("key_shape=clustered divergent_share=0.5 start_spread_ms=5 notes_per_tx=0.3");
+    run("txs_per_block=[0,1] validators=0 reads_per_write=0 abandon_share=0.5");
+    let busy = run("witness=sequential replayers=2 history_readers=2 history_depth=3 \
+                    history_reads_per_s=1000 bulk_forks=1 bulk_leaves=[10,500] slots=8");
+    assert!(busy["replays"].as_u64().unwrap() > 0, "{busy}");
+    let raced = run("reorg_every=1 reorg_depth=[1,2] racers=3 finalize_lag=4");
+    assert!(raced["rewinds"].as_u64().unwrap() > 0, "{raced}");
+    assert!(raced["refusals"]["stale_base"].as_u64().unwrap() >= 2 * 4, "{raced}");
+}
+
+#[test]
+fn a_wrong_path_is_reported_and_fails_the_run() {
+    let line = "bench w.toml --cluster c/client.toml --json --plant-wrong-answers";
+    let output = shell().output(line, b"");
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(report["wrong"].as_u64().unwrap() > 0, "{report}");
+    assert!(report["wrong_examples"][0].as_str().unwrap().contains("Path"), "{report}");
+}
+
+#[test]
+fn several_processes_give_one_merged_report() {
+    let shell = shell();
+    let meet = forkwood_server::local::free_address().unwrap();
+    let line = |process, more: &str| {
+        let team = format!("--meet {meet} --processes 3 --process {process}");
+        format!("bench w.toml --cluster c/client.toml --json {team} --set racers=2 {more}")
+    };
+    let report = std::thread::scope(|scope| {
+        for process in [1, 2] {
+            let (shell, line) = (&shell, line(process, ""));
+            scope.spawn(move || assert_eq!(shell.ok(&line), ""));
+        }
+        shell.json(&line(0, ""))
+    });
+    assert_clean(&report);
+    assert_eq!(report["generator_processes"], 3);
+    assert_eq!(report["refusals"]["stale_base"], 4, "one loser a slot: {report}");
+
+    std::thread::scope(|scope| {
+        scope.spawn(|| shell.fails(&line(1, "--set seed=2"), &["another workload"]));
+        shell.fails(&line(0, ""), &["process 1", "another workload"]);
+    });
+}
+
+#[test]
+fn a_bad_workload_is_refused_with_its_file_line_and_key() {
+    let shell = Shell::new();
+    shell.write("w.toml", "\u{feff}slots = 2\r\nvalidatorz = 3\r\n");
+    shell.fails("bench w.toml", &["w.toml", "line 2", "validatorz"]);
+    shell.fails("bench --set hold_share=2", &["hold_share"]);
+}
