@@ -50,7 +50,7 @@ fn voters_are_added_replaced_and_removed_and_the_leader_moved() {
     shell.kill("c/node-3/pid");
     let [address] = free_addresses();
     shell.ok(&format!("issue server {address} --voter --dir c"));
-    let _new = shell.serve("c/node-4");
+    let mut new = shell.serve("c/node-4");
     shell.ok(&format!("admin replace-voter 3 4 {address} {CLUSTER}"));
     eventually("the servers are 1, 2 and 4", || ids() == [1, 2, 4]);
 
@@ -63,6 +63,7 @@ fn voters_are_added_replaced_and_removed_and_the_leader_moved() {
     shell.kill("c/node-1/pid");
     eventually("the servers are 2, 4 and 5", || ids() == [2, 4, 5]);
     shell.commit_blocks(CLUSTER, 3..=3);
+    assert!(new.wait().unwrap().success());
 }
 
 #[test]
