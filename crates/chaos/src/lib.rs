@@ -2,14 +2,20 @@
 //!
 //! The [`load`] and the [`audit`] call the cluster through a [`probe`], which writes the
 //! [`history`]. Afterwards [`check`] holds that history against the guarantees, with a [`model`]
-//! of the trees. None of those knows how the faults were made.
+//! of the trees. None of those knows how the faults were made. On one machine the [`nemesis`]
+//! makes them, in a [`testbed`] whose traffic crosses a [`network`] of proxies.
 
 pub mod audit;
 pub mod check;
+pub mod disks;
 pub mod history;
 pub mod load;
 pub mod model;
+pub mod nemesis;
 pub mod network;
 pub mod probe;
+mod runs;
+pub mod testbed;
 
-pub type ServerId = u64;
+pub use forkwood_server::ServerId;
+pub use runs::{Options, record, run};

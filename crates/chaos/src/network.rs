@@ -1,7 +1,16 @@
 //! Loopback proxies between the parties of a local cluster, which can be stalled, slowed or cut.
 
 use crate::ServerId;
-use std::{collections::BTreeMap, io, net::SocketAddr, time::Duration};
+use std::{
+    collections::BTreeMap,
+    io,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream, tcp},
@@ -34,6 +43,8 @@ struct Conditions {
 struct Link {
     address: SocketAddr,
     conditions: watch::Sender<Conditions>,
+    /// In both directions.
+    bytes: Arc<AtomicU64>,
 }
 
 pub struct Network {
@@ -49,8 +60,9 @@ impl Network {
             for to in (1..=servers).filter(|&to| from != Party::Server(to)) {
                 let listener = TcpListener::bind("127.0.0.1:0").await?;
                 let (conditions, watched) = watch::channel(Conditions::default());
-                links.insert((from, to), Link { address: listener.local_addr()?, conditions });
-                listeners.spawn(accept(listener, watched));
+                let (address, bytes) = (listener.local_addr()?, Arc::<AtomicU64>::default());
+                links.insert((from, to), Link { address, conditions, bytes: bytes.clone() });
+                listeners.spawn(accept(listener, watched, bytes));
             }
         }
         Ok(Self { links, _listeners: listeners })
@@ -66,6 +78,14 @@ impl Network {
         own.map(|(&(_, to), link)| (to, link.address.to_string())).collect()
     }
 
+    /// All that this server and its peers have sent each other.
+    pub fn peer_bytes(&self, server: ServerId) -> u64 {
+        let is_own =
+            |from, to| from == Party::Server(server) || from != Party::Clients && to == server;
+        let own = self.links.iter().filter(|&(&(from, to), _)| is_own(from, to));
+        own.map(|(_, link)| link.bytes.load(Relaxed)).sum()
+    }
+
     pub fn route(&self, server: ServerId, listens_at: SocketAddr) {
         self.change(|_, to| to == Party::Server(server), |link| link.target = Some(listens_at));
     }
@@ -73,7 +93,12 @@ impl Network {
     /// Stalls every byte that travels a way for which `is_stalled(sender, receiver)` holds.
     pub fn stall(&self, is_stalled: impl Fn(Party, Party) -> bool) {
         self.stall_calls(&is_stalled);
-        self.change(|from, to| is_stalled(to, from), |link| link.replies_stalled = true);
+        self.stall_replies(|caller, server| is_stalled(server, caller));
+    }
+
+    /// Stalls the replies to the calls that a party makes, until those connections are cut.
+    pub fn stall_replies(&self, between: impl Fn(Party, Party) -> bool) {
+        self.change(between, |link| link.replies_stalled = true);
     }
 
     /// Stalls the calls that a party makes, and not its replies to the calls of others.
@@ -90,9 +115,9 @@ impl Network {
         self.change(between, |link| link.bytes_per_s = Some(bytes_per_s));
     }
 
-    /// Ends connections, and loses what was stalled in them.
+    /// Ends connections, and loses what was stalled in them. New ones get their replies.
     pub fn cut(&self, between: impl Fn(Party, Party) -> bool) {
-        self.change(between, |link| link.cuts += 1);
+        self.change(between, |link| (link.cuts, link.replies_stalled) = (link.cuts + 1, false));
     }
 
     pub fn heal(&self) {
@@ -117,11 +142,17 @@ pub fn crosses(servers: &[ServerId], from: Party, to: Party) -> bool {
         if servers.contains(&from) && !servers.contains(&to))
 }
 
-async fn accept(listener: TcpListener, conditions: watch::Receiver<Conditions>) {
+async fn accept(
+    listener: TcpListener,
+    conditions: watch::Receiver<Conditions>,
+    bytes: Arc<AtomicU64>,
+) {
     let mut connections = JoinSet::new();
     loop {
         match listener.accept().await {
-            Ok((caller, _)) => drop(connections.spawn(relay(caller, conditions.clone()))),
+            Ok((caller, _)) => {
+                drop(connections.spawn(relay(caller, conditions.clone(), bytes.clone())))
+            }
             // Out of file descriptors, until some connection ends.
             Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,
         }
@@ -129,7 +160,11 @@ async fn accept(listener: TcpListener, conditions: watch::Receiver<Conditions>) 
     }
 }
 
-async fn relay(mut caller: TcpStream, conditions: watch::Receiver<Conditions>) -> io::Result<()> {
+async fn relay(
+    mut caller: TcpStream,
+    conditions: watch::Receiver<Conditions>,
+    bytes: Arc<AtomicU64>,
+) -> io::Result<()> {
     let Conditions { cuts, target: Some(target), .. } = *conditions.borrow() else { return Ok(()) };
     let mut server = TcpStream::connect(target).await?;
     caller.set_nodelay(true)?;
@@ -139,8 +174,8 @@ async fn relay(mut caller: TcpStream, conditions: watch::Receiver<Conditions>) -
     tokio::select! {
         biased;
         _ = watched.wait_for(|now| now.cuts != cuts) => Ok(()),
-        end = pump(from_caller, to_server, conditions.clone(), |now| now.requests_stalled) => end,
-        end = pump(from_server, to_caller, conditions, |now| now.replies_stalled) => end,
+        end = pump(from_caller, to_server, conditions.clone(), cuts, &bytes, |now| now.requests_stalled) => end,
+        end = pump(from_server, to_caller, conditions, cuts, &bytes, |now| now.replies_stalled) => end,
     }
 }
 
@@ -148,6 +183,8 @@ async fn pump(
     mut from: tcp::ReadHalf<'_>,
     mut to: tcp::WriteHalf<'_>,
     mut conditions: watch::Receiver<Conditions>,
+    cuts: u64,
+    bytes: &AtomicU64,
     is_stalled: fn(&Conditions) -> bool,
 ) -> io::Result<()> {
     let mut chunk = vec![0; CHUNK_BYTES];
@@ -155,12 +192,13 @@ async fn pump(
         // The end of a connection is stalled like its bytes.
         let length = from.read(&mut chunk).await.unwrap_or(0);
         let now = *conditions.wait_for(|now| !is_stalled(now)).await.map_err(io::Error::other)?;
-        if length == 0 {
+        if length == 0 || now.cuts != cuts {
             return Ok(());
         }
         if let Some(bytes_per_s) = now.bytes_per_s {
             tokio::time::sleep(Duration::from_secs_f64(length as f64 / bytes_per_s as f64)).await;
         }
         to.write_all(&chunk[..length]).await?;
+        bytes.fetch_add(length as u64, Relaxed);
     }
 }

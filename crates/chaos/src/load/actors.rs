@@ -58,7 +58,7 @@ pub async fn read_history(shared: Arc<Shared>) {
 /// Comes back to a held fork, whose base may have lost, been dropped or been pruned by now.
 pub async fn use_held_fork(shared: Arc<Shared>) {
     let mut traffic = shared.traffic();
-    let Some(mut fork) = shared.take_held(&mut traffic) else { return };
+    let Some(mut fork) = shared.held.lock().pop_front() else { return };
     let changes = traffic.block(2);
     let ops = traffic.with_reads(&changes, &fork.base().trees);
     if fork.submit(ops).await && fork.read_some(&mut traffic).await {

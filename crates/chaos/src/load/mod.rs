@@ -61,7 +61,7 @@ struct Shared {
     start: BlockNumber,
     history_blocks: u64,
     plans: AtomicU64,
-    held: Mutex<Vec<RecordedFork>>,
+    held: Mutex<VecDeque<RecordedFork>>,
     abandoned: Mutex<VecDeque<RecordedFork>>,
 }
 
@@ -151,16 +151,10 @@ impl Shared {
 
     fn keep(&self, traffic: &mut Traffic, fork: RecordedFork) {
         let mut held = self.held.lock();
-        held.push(fork);
+        held.push_back(fork);
         if held.len() > self.workload.held_forks {
             let at = traffic.rng.random_range(0..held.len());
-            held.swap_remove(at);
+            held.remove(at);
         }
-    }
-
-    fn take_held(&self, traffic: &mut Traffic) -> Option<RecordedFork> {
-        let mut held = self.held.lock();
-        let at = (!held.is_empty()).then(|| traffic.rng.random_range(0..held.len()))?;
-        Some(held.swap_remove(at))
     }
 }

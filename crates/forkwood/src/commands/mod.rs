@@ -3,6 +3,7 @@
 mod admin;
 mod bench;
 mod block;
+mod chaos;
 mod cluster;
 mod completions;
 mod demo;
@@ -29,6 +30,8 @@ pub enum Command {
     Run(run::Args),
     /// Run a rollup's slots as load, check the answers and report the times
     Bench(bench::Args),
+    /// Run load and faults, and check what clients saw against the guarantees
+    Chaos(chaos::Args),
     /// Show each server's role, lag, forks, pins and disk
     Status(status::Args),
     /// Show the newest block of the chain
@@ -72,6 +75,7 @@ impl Command {
             Self::Serve(args) => args.run().await,
             Self::Run(args) => args.run().await,
             Self::Bench(args) => args.run().await,
+            Self::Chaos(args) => args.run().await,
             Self::Status(args) => args.run().await,
             Self::Tip(args) => args.run().await,
             Self::Block(args) => args.run().await,

@@ -1,0 +1,116 @@
+//! Runs 5,000 blocks with 1,000 live forks, abandoned forks and history readers, and plots each
+//! server's memory and garbage. Fails if either still grows late in the run. Linux only.
+//!
+//!     cargo build --release
+//!     cargo run --release --example soak -- target/release/forkwood docs/soak.svg
+
+use anyhow::{Context, Result, bail, ensure};
+use forkwood_chaos::{ServerId, disks::files_under, load::Workload, testbed::Testbed};
+use forkwood_server::local::LocalOptions;
+use plotters::prelude::*;
+use std::{fs, path::Path, time::Duration};
+
+const BLOCKS: u64 = 5000;
+const BLOCKS_A_SAMPLE: u64 = 25;
+const LIVE_FORKS: usize = 1000;
+/// How much higher the last quarter's mean may be than the second quarter's.
+const FLAT: f64 = 1.15;
+const MIB: f64 = (1 << 20) as f64;
+const PANELS: [&str; 4] = [
+    "Live forks",
+    "Heap (MiB)",
+    "Garbage on disk: layers and log (MiB)",
+    "State: base and headers (MiB)",
+];
+
+/// A block number, and for each server a value for each of the panels.
+type Sample = (u64, Vec<[f64; 4]>);
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let [_, program, plot] = &std::env::args().collect::<Vec<_>>()[..] else {
+        bail!("usage: soak FORKWOOD_BINARY PLOT.svg");
+    };
+    let (dir, options) =
+        (tempfile::TempDir::with_prefix("forkwood-soak-")?, LocalOptions::default());
+    // Slots are 150 times shorter than Ledgerline's and far smaller, so these limits shrink too.
+    let testbed = Testbed::start(Path::new(program), dir.path(), &options, |config| {
+        (config.limits.lease_ms, config.limits.pin_deadline_ms) = (Some(10_000), Some(20_000));
+        config.log_keep_bytes = Some(2 << 20);
+    });
+    let testbed = testbed.await?;
+    let load = testbed.load(Workload {
+        slot_period: Duration::from_millis(40),
+        held_forks: LIVE_FORKS,
+        abandoned_forks: LIVE_FORKS,
+        slots_per_reorg: Some(20),
+        ..Workload::default()
+    });
+    let mut samples = Vec::new();
+    while testbed.probe.newest_seen().0 < BLOCKS {
+        testbed.more_blocks(BLOCKS_A_SAMPLE).await?;
+        let servers = testbed.members().voters.into_iter().map(|id| measure(&testbed, id));
+        samples
+            .push((testbed.probe.newest_seen().0, futures::future::try_join_all(servers).await?));
+    }
+    draw(plot, &samples)?;
+    let report = testbed.finish(load).await?;
+    println!("{report}");
+    let [forks, heap, garbage, _] = [0, 1, 2, 3].map(|panel| quarters(&samples, panel));
+    ensure!(report.passed(), "the history breaks the guarantees");
+    ensure!(forks[3] >= LIVE_FORKS as f64, "too few forks stayed alive");
+    ensure!(heap[3] <= FLAT * heap[1], "the heap is not flat");
+    ensure!(garbage[3] <= FLAT * garbage[1], "the garbage is not flat");
+    Ok(())
+}
+
+async fn measure(testbed: &Testbed, id: ServerId) -> Result<[f64; 4]> {
+    let pid = testbed.cluster.pid(id).context("a server has stopped")?;
+    let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
+    let heap = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.strip_suffix("kB"));
+    let heap_kib: f64 = heap.context("no RssAnon")?.trim().parse()?;
+    let mib = |places: [&str; 2]| {
+        let files =
+            places.map(|place| files_under(&testbed.cluster.data_dir(id).join(place))).concat();
+        files.iter().flat_map(fs::metadata).map(|file| file.len() as f64 / MIB).sum()
+    };
+    let forks = testbed.probe.client().status_of(id).await?.forks;
+    Ok([forks as f64, heap_kib / 1024.0, mib(["layers", "raft"]), mib(["base", "chain"])])
+}
+
+/// Prints and returns, for each quarter of the run, the mean of the servers' sum.
+fn quarters(samples: &[Sample], panel: usize) -> Vec<f64> {
+    let mean = |quarter: &[Sample]| {
+        let values = quarter.iter().flat_map(|(_, servers)| servers).map(|values| values[panel]);
+        values.sum::<f64>() / quarter.len() as f64
+    };
+    let means: Vec<_> = samples.chunks(samples.len().div_ceil(4)).map(mean).collect();
+    println!("{}, all servers, by quarter: {means:.1?}", PANELS[panel]);
+    means
+}
+
+fn draw(path: &str, samples: &[Sample]) -> Result<()> {
+    let page = SVGBackend::new(path, (960, 600)).into_drawing_area();
+    page.fill(&WHITE)?;
+    for (panel, area) in page.split_evenly((2, 2)).iter().enumerate() {
+        let line =
+            |server: usize| samples.iter().map(move |(block, all)| (*block, all[server][panel]));
+        let top = (0..3).flat_map(line).map(|(_, value)| value).fold(1.0, f64::max);
+        let mut chart = ChartBuilder::on(area)
+            .caption(PANELS[panel], ("sans-serif", 20))
+            .margin(16)
+            .x_label_area_size(36)
+            .y_label_area_size(44)
+            .build_cartesian_2d(0..BLOCKS, 0.0..top * 1.1)?;
+        let mut mesh = chart.configure_mesh();
+        mesh.max_light_lines(0)
+            .x_labels(6)
+            .y_labels(6)
+            .x_desc("block (one line a server)")
+            .draw()?;
+        for (server, color) in [BLUE, RED, BLACK].into_iter().enumerate() {
+            chart.draw_series(LineSeries::new(line(server), color))?;
+        }
+    }
+    Ok(page.present()?)
+}
