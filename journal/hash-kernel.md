@@ -1,0 +1,75 @@
+# The hash kernel
+
+## Problem
+
+One block takes about 440,000 Poseidon2 hashes. The three crates with this instance (`taceo-poseidon2` 0.3.1,
+`bn254_blackbox_solver` 1.0.0, `pso-poseidon` 0.5.0) take 10.9 to 12.3 µs a permutation, or 5 s a block, and none has a batch
+interface. The list came from a documentation search and may miss some.
+
+## Choice
+
+`crates/hash` is the project's own prototype kernel, adopted whole. Nanoseconds a two-input hash on one core of a Zen 5 virtual
+machine, from and to bytes, median of 100 samples (`cargo run --release -p forkwood-hash --example kernels`):
+
+| Kernel | Alone | 4 | 8 | 16 or more |
+|---|---|---|---|---|
+| Portable | 4,800 | 4,780 | 4,760 | 4,780 |
+| `mulx`/`adx` | 4,690 | 4,540 | 4,580 | 4,560 |
+| Scalar and IFMA together | 2,870 | 2,800 | 2,790 | 2,780 |
+| One IFMA vector | 6,390 | 1,550 | 780 | 780 |
+| Two IFMA vectors | 11,770 | 2,940 | 1,420 | 730 |
+
+A batch is four times cheaper a hash than a lone one, which is why the store hashes a level at a time. Nothing was measured on
+Intel or ARM. The rest of the figures here are the prototype's, and were not measured again.
+
+**How near the floor it is.** Eight hashes take 35,760 IFMA instructions, and a bare loop of those takes 620 to 650 ns a hash.
+Scalar code needs 12,500 multiplications, about 4,400 ns. With a busy sibling hyperthread both vector kernels take about 1,200 ns.
+
+## What the prototype tried
+
+Starred rows ran the right mix of instructions but were not checked for correct output. Differences under 3% are noise.
+
+| Vector idea | 1 vector | 2 vectors | Kept |
+|---|---|---|---|
+| Textbook rounds, general Montgomery products, lazy reduction * | 1,121 | 996 | |
+| + a dedicated squaring (30 IFMA, not 50) * | 1,024 | 918 | yes |
+| + constants as tables of shifted multiples (60 IFMA, not 100) * | 870 | 760 | yes |
+| + a scaled state, a shared last reduction step, software pipelining | 767 | 713 | yes |
+| + separate low and high accumulators in the reduction | 750 | 717 | yes |
+| The same split in the product too | 786 | 757 | no |
+| Four parallel reduction rows | 753 | 720 | no |
+| A linear recurrence for the partial rounds * | 810 | 728 | no |
+| An extra scalar hash interleaved * | 873 | 803 | no |
+| Letting LLVM hoist the table broadcasts | 758 | 753, at times 1,800 | no |
+| Three or four vectors | | 742, 770 | no |
+| No forced stack alignment (against 756 to 825 in the same runs) | | 806 to 888 | no |
+
+| Scalar idea | `adx` | Portable | Kept |
+|---|---|---|---|
+| Three independent rows | 4,440 | 4,712 | yes |
+| Word-by-word Montgomery | 4,962 | 6,251 | no |
+| General products for the constants * | 5,273 | 5,750 | no |
+| The linear recurrence * | 4,577 | 5,015 | no |
+
+For a lone hash, a scalar S-box with the linear layer in vector lanes gave 3,050 to 3,200 ns, an assembly square 2,850, and empty
+`asm!` statements that pin the order 2,650. Rejected on paper: Shoup or Barrett products (75 IFMA against 60), Karatsuba (52-bit
+limbs leave no spare bit) and Winograd's inner product (13% fewer IFMA, but some 200 more additions a round).
+
+## The review of its `unsafe`
+
+Done by reading, by a model that did not write the kernel. Nothing unsound was found.
+
+| Where | Why it holds |
+|---|---|
+| The dispatch in `Kernel::run` | It asserts the CPU's features first, and `Auto` picks only among supported kernels |
+| The IFMA functions | They need only those features. They take no raw pointer, and all indexing is checked |
+| Five `transmute`s | Each is between integer arrays of one size |
+| Three `adx` assembly blocks | Every register written is declared. Two read the 32 bytes behind a reference, and one reads no memory |
+
+The weak spot is that `Adx`'s methods are safe functions that need a CPU feature. The type is private, and is named only in two
+functions that enable the feature. The limb bounds are argued in comments and checked against the real tables by unit tests; they
+are not machine-proved.
+
+Every kernel is compared with `taceo-poseidon2` on 100,000 random states, on all 65,536 combinations of 16 edge values, and on
+sponges of 1 to 6 and 23 inputs at every batch length up to 50. The sponge of more than three inputs was added on adoption, hashes
+every public-data leaf, and had no reference test until this review. It passed.
