@@ -4,7 +4,7 @@
 //! from damage, the header holds a length that is known to be synced. It is written after each
 //! sync, so it may lag but never leads.
 
-use crate::{Disk, File, at, disk::parent};
+use crate::{Disk, File, Map, at, disk::parent};
 use std::{io, path::Path};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -54,6 +54,20 @@ impl Journal {
         version: u32,
     ) -> io::Result<Vec<Vec<u8>>> {
         Ok(at(path, parse(&disk.read(path)?, magic, version))?.0)
+    }
+
+    /// The file as it is now, for another disk: see [`Journal::adopt`].
+    pub fn snapshot(&mut self) -> io::Result<Map> {
+        self.trim()?;
+        self.file.map()
+    }
+
+    /// Makes a durable journal of a file that holds a copied [`Journal::snapshot`]. The header
+    /// in a snapshot moves on with the original, so it is written afresh.
+    pub fn adopt(disk: &Disk, path: &Path, magic: [u8; 8], version: u32) -> io::Result<()> {
+        let file = disk.open(path)?;
+        file.write_at(&header(magic, version, file.len()?), 0)?;
+        file.sync()
     }
 
     /// Durable after [`Journal::sync`]. After an error the journal may be appended to again.

@@ -149,6 +149,7 @@ impl ServerConfig {
             fork_budget_bytes: limits.fork_budget_bytes.unwrap_or(default.fork_budget_bytes),
             forks_budget_bytes: limits.forks_budget_bytes.unwrap_or(default.forks_budget_bytes),
             hash_cache_bytes: limits.hash_cache_bytes.unwrap_or(default.hash_cache_bytes),
+            ..Options::default()
         }
     }
 

@@ -1,5 +1,6 @@
 //! One store's own settings. The history window is not among them: it belongs to the chain.
 
+use crate::Spread;
 use forkwood_disk::Disk;
 use std::time::Duration;
 
@@ -18,6 +19,10 @@ pub struct Options {
     pub forks_budget_bytes: u64,
     /// Memory for the hashes below the lowest stored level.
     pub hash_cache_bytes: u64,
+    /// How fast the background scrub reads the disk. 0 turns it off.
+    pub scrub_bytes_per_s: u64,
+    /// This server's place in a spread base, or `None` if it holds a whole one.
+    pub spread: Option<Spread>,
 }
 
 /// The memory of the machine or the container, from which default budgets are cut.
@@ -37,6 +42,8 @@ impl Default for Options {
             pin_budget_bytes: 4 << 30,
             fork_budget_bytes: (memory / 4).min(2 << 30),
             forks_budget_bytes: memory / 2,
+            scrub_bytes_per_s: 8 << 20,
+            spread: None,
             hash_cache_bytes: (memory / 16).min(512 << 20),
         }
     }

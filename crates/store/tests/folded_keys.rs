@@ -189,7 +189,7 @@ fn a_flipped_bit_anywhere_is_reported_and_never_changes_an_answer() {
             let scrubbed = FoldedKeys::open(&disk, dir.path()).and_then(|index| {
                 let found = block_on(index.low_candidates(&leaves.keys));
                 assert!(found.map_or_else(|e| e.code == Code::Corrupt, |found| found == sound));
-                index.scrub(&mut |_| ())
+                index.scrub(&mut |_| Ok(()))
             });
             assert_eq!(scrubbed.unwrap_err().code, Code::Corrupt, "byte {at} of {name}");
         }

@@ -4,29 +4,75 @@
 //! and until then a fold may be repeated from the start.
 
 use super::column::Patch;
-use super::layout::Column;
+use super::layout::{Column, Layout, STRIPE_LEVEL};
 use super::part::Part;
+use super::query::{Query, Wanted};
 use super::{Base, PartId, Record};
 use crate::layer::Layer;
-use forkwood_trees::{Result, TreeId};
+use crate::record::{Group, group_level};
+use forkwood_trees::{BlockNumber, Field, LeafIndex, Result};
 use std::collections::BTreeMap;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-impl Base {
-    /// Folds consecutive canonical layers, oldest first, of which the first follows
-    /// [`Base::folded`] or is older. It blocks, is durable on return, and may be repeated.
-    pub fn fold(&self, layers: &[Arc<Layer>]) -> Result<()> {
-        let _writer = self.writer.lock();
-        let Some(last) = layers.last() else { return Ok(()) };
-        let behind = |part: &&Part| part.folding().folded < last.number();
-        let parts: Vec<&Part> = self.parts.iter().filter(behind).collect();
+/// Layers folded under one sync. More of them share more of the pages that they write.
+const LAYERS_A_FOLD: usize = 16;
 
-        for part in parts.iter().filter(|part| part.folding().started < last.number()) {
-            part.save(|manifest| manifest.folding.started = last.number())?;
+type Layers<'a> = &'a [Arc<Layer>];
+
+impl Base {
+    /// Takes one step of folding. `layers` are canonical, oldest first, and include all after
+    /// [`Base::folded`] up to the last; from now on every view must descend from the last.
+    /// It blocks, is durable on return, and may be repeated.
+    pub fn fold(&self, layers: Layers) -> Result<()> {
+        let Some(last) = layers.last() else { return Ok(()) };
+        let mut joining = self.writer.lock();
+        self.top.start(last.number())?;
+        self.admit(&mut joining);
+
+        let mut parts = self.held().split_off(1);
+        parts.extend(joining.parts.iter().cloned());
+        let least_folded = || parts.iter().map(|part| part.folding().folded).min();
+        self.fold_routes(layers)?;
+        self.fold_parts(&parts, step(layers, least_folded(), self.horizon()), layers)?;
+
+        let elsewhere = self.remote.as_ref().map(|r| r.folded_by_majority(&r.own_report(self)));
+        let needed = [least_folded(), joining.fetching_from, elsewhere].into_iter().flatten();
+        let top_step = step(layers, Some(self.folded()), needed.fold(last.number(), Ord::min));
+        self.fold_parts(std::slice::from_ref(&self.top), top_step, layers)
+    }
+
+    /// How far this server's parts may be folded without failing another server's reads.
+    fn horizon(&self) -> BlockNumber {
+        self.remote.as_ref().map_or(self.started(), |remote| remote.horizon(self.started()))
+    }
+
+    /// How many of the layers that were last given to [`Base::fold`], or will be next, wait for
+    /// this server's own disk and not for other servers.
+    pub fn backlog(&self, layers: Layers) -> usize {
+        if self.remote.is_none() {
+            return layers.len();
         }
-        for tree in last.trees() {
-            layers.iter().try_for_each(|layer| self.write_records(&parts, tree, layer))?;
-            parts.iter().try_for_each(|part| self.add_keys(part, tree, layers))?;
+        let folded = self.held().iter().skip(1).map(|part| part.folding().folded).min();
+        between(layers, folded, self.horizon()).len()
+    }
+
+    fn fold_routes(&self, layers: Layers) -> Result<()> {
+        for layer in layers {
+            self.layouts.iter().try_for_each(|layout| self.routes.fold(layout, layer))?;
+        }
+        self.routes.sync()
+    }
+
+    /// Folds `step`, which is a stretch of `layers`, into those of `parts` that lack it.
+    fn fold_parts(&self, parts: &[Arc<Part>], step: Layers, layers: Layers) -> Result<()> {
+        let Some(last) = step.last() else { return Ok(()) };
+        let behind = |part: &&Part| part.folding().folded < last.number();
+        let parts: Vec<&Part> = parts.iter().map(Arc::as_ref).filter(behind).collect();
+
+        parts.iter().try_for_each(|part| part.start(last.number()))?;
+        for layout in &self.layouts {
+            step.iter().try_for_each(|layer| self.write_records(&parts, layout, layer))?;
+            self.add_keys(&parts, layout, step, layers)?;
         }
         parts.iter().try_for_each(|part| part.sync())?;
         parts.iter().try_for_each(|part| {
@@ -37,35 +83,99 @@ impl Base {
         })
     }
 
-    fn write_records(&self, parts: &[&Part], tree: TreeId, layer: &Layer) -> Result<()> {
-        let groups = layer.groups(tree).map(|found| found.map(|(at, b)| (Record::Group(at), b)));
-        let nodes = layer.nodes(tree).map(|found| found.map(|(at, b)| (Record::Node(at), b)));
-        let mut files = BTreeMap::<(PartId, Column), Vec<Patch>>::new();
-        for found in groups.chain(nodes) {
+    fn write_records(&self, parts: &[&Part], layout: &Layout, layer: &Layer) -> Result<()> {
+        let lacking = parts.iter().filter(|part| part.folding().folded < layer.number());
+        let mut patches: BTreeMap<PartId, (&Part, [Vec<Patch>; 2])> =
+            lacking.map(|&part| (part.id, (part, Default::default()))).collect();
+        let only_top = patches.keys().all(|&id| id == PartId::TOP);
+        for found in layer.records(layout.tree, if only_top { STRIPE_LEVEL } else { 0 }) {
             let (record, bytes) = found?;
-            let spot = self.layouts[tree.at()].locate(record);
-            files.entry((spot.part, spot.column)).or_default().push((spot.bytes.start, bytes));
+            let spot = layout.locate(record);
+            if let Some((_, columns)) = patches.get_mut(&spot.part) {
+                columns[spot.column as usize].push((spot.bytes.start, bytes));
+            }
         }
-        for ((id, column), mut patches) in files {
-            let lacks = |part: &&&Part| part.id == id && part.folding().folded < layer.number();
-            if let Some(part) = parts.iter().find(lacks) {
-                // Each level ascends already, and the stable sort merges such runs.
-                patches.sort_by_key(|&(offset, _)| offset);
-                self.written_bytes.fetch_add(part.file(tree, column).patch(&patches)?, Relaxed);
+        for (part, columns) in patches.into_values() {
+            for (column, mut patches) in [Column::Leaves, Column::Nodes].into_iter().zip(columns) {
+                if !patches.is_empty() {
+                    // Each level ascends already, and the stable sort merges such runs.
+                    patches.sort_by_key(|&(offset, _)| offset);
+                    let written = part.file(layout.tree, column).patch(&patches)?;
+                    self.written_bytes.fetch_add(written, Relaxed);
+                }
             }
         }
         Ok(())
     }
 
-    fn add_keys(&self, part: &Part, tree: TreeId, layers: &[Arc<Layer>]) -> Result<()> {
-        let (Some(keys), Some(last)) = (part.keys.get(tree.at()), layers.last()) else {
-            return Ok(());
-        };
-        let mut entries = Vec::new();
-        for layer in layers.iter().filter(|layer| layer.number() > keys.block()) {
-            entries.extend(layer.keys(tree)?);
+    fn add_keys(
+        &self,
+        parts: &[&Part],
+        layout: &Layout,
+        step: Layers,
+        layers: Layers,
+    ) -> Result<()> {
+        let (tree, last) = (layout.tree, step[step.len() - 1].number());
+        let indexing = parts.iter().filter(|part| part.id != PartId::TOP);
+        let mut added: BTreeMap<_, _> = indexing.map(|p| (p.id, (p.keys(tree), vec![]))).collect();
+        for layer in step.iter().filter(|_| parts.iter().any(|part| part.id != PartId::TOP)) {
+            let ranges = self.routes.trees[tree.at()].read();
+            for (key, index) in layer.keys(tree)? {
+                if let Some((keys, entries)) = added.get_mut(&ranges.part_of(layout, &key))
+                    && keys.block() < layer.number()
+                {
+                    entries.push((key, index));
+                }
+            }
         }
-        entries.sort();
-        keys.add(last.number(), &entries, &|index| self.key_at(tree, index))
+        for (part, (keys, mut entries)) in added {
+            entries.sort();
+            keys.add(last, &entries, &|index| self.key_at(layout, index, layers))
+                .map_err(|error| self.damaged_keys(part, tree, error))?;
+        }
+        Ok(())
     }
+
+    /// A leaf's key, which never changes, so that any version of its group will do. It blocks.
+    pub(crate) fn key_at(
+        &self,
+        layout: &Layout,
+        index: LeafIndex,
+        layers: Layers,
+    ) -> Result<Field> {
+        let (tree, group) = (layout.tree, index.0 >> group_level(layout.kind));
+        let key = |bytes: &[u8]| Ok(Group::decode(layout.kind, group, bytes)?.leaf(index.0).key);
+        let (record, folded) = (Record::Group(group), self.folded());
+        let part = layout.locate(record).part;
+        let local = || {
+            let found = self.part(part)?.with_record(layout, record, key);
+            found.map_err(|error| self.damaged_record(tree, record, error))
+        };
+        let Some(remote) = self.remote.clone() else { return local() };
+
+        let unfolded = layers.iter().filter(|layer| layer.number() > folded);
+        if index.0 >= self.top.manifest().sizes[tree.at()]
+            && let Some(layer) = unfolded.into_iter().find(|layer| index.0 < layer.size(tree))
+        {
+            return key(layer.record_at(tree, record)?.unwrap_or_default());
+        }
+        local().or_else(|_| {
+            let (query, kind) =
+                (Query { part, tree, wanted: Wanted::Records(vec![record]) }, layout.kind);
+            let link = remote.link()?.clone();
+            let read =
+                async move { remote.read(query, |q, reply| reply.check(q, kind, folded)).await };
+            key(&link.wait(read)?.records)
+        })
+    }
+}
+
+/// The layers after `after`, if there is such a block, up to `to`.
+fn between(layers: Layers<'_>, after: Option<BlockNumber>, to: BlockNumber) -> Layers<'_> {
+    let past = |block| layers.partition_point(|layer| layer.number() <= block);
+    layers.get(after.map_or(layers.len(), past)..past(to)).unwrap_or_default()
+}
+
+fn step(layers: Layers<'_>, after: Option<BlockNumber>, to: BlockNumber) -> Layers<'_> {
+    between(layers, after, to).chunks(LAYERS_A_FOLD).next().unwrap_or_default()
 }

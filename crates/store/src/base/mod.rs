@@ -2,39 +2,59 @@
 //!
 //! It holds one version of each record and is changed only by folding. A reader must therefore
 //! check, after each read, that its view still descends from the newest block being folded.
+//! A whole base is the top and one part. A spread one reads the parts that it lacks remotely.
 
 mod column;
+pub(crate) mod damage;
 mod fold;
+mod holding;
 pub mod layout;
 pub(crate) mod manifest;
 pub(crate) mod part;
+pub(crate) mod query;
 mod read;
+pub(crate) mod routes;
 
 pub use layout::{PartId, Record};
 pub use manifest::Folding;
 
+use crate::Options;
 use crate::load::{self, Seeded};
+use crate::spread::Remote;
+use arc_swap::ArcSwap;
+use damage::Damage;
 use forkwood_disk::Disk;
-use forkwood_trees::{BlockNumber, Genesis, Result, TreeState};
+use forkwood_trees::{BlockNumber, Code, Genesis, Result, TreeId, TreeState};
+use holding::Joining;
 use layout::Layout;
 use parking_lot::Mutex;
 use part::Part;
-use std::path::Path;
+use routes::Routes;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 pub struct Base {
+    disk: Disk,
+    dir: PathBuf,
+    genesis: Genesis,
     /// By tree.
-    layouts: Vec<Layout>,
-    /// By id.
-    parts: Vec<Part>,
-    /// Held by whoever writes to a part. Readers never take it.
-    writer: Mutex<()>,
+    pub(crate) layouts: Vec<Layout>,
+    /// Its manifest speaks for the whole base: no part is folded less, or read if started further.
+    top: Arc<Part>,
+    /// By id, those that can be read here, the top included.
+    parts: ArcSwap<Vec<Option<Arc<Part>>>>,
+    pub(crate) routes: Routes,
+    /// Held by whoever writes to a part or changes `parts`. Readers never take it.
+    writer: Mutex<Joining>,
+    pub(crate) remote: Option<Arc<Remote>>,
+    pub(crate) damage: Mutex<Damage>,
     written_bytes: AtomicU64,
 }
 
 impl Base {
-    /// Makes the base of block 0 in `dir`, replacing whatever is there, and returns its roots.
-    /// `progress` is told the number of leaves loaded so far.
+    /// Makes the whole base of block 0 in `dir`, replacing whatever is there, and returns its
+    /// roots. `progress` is told the number of leaves loaded so far.
     pub fn create(
         disk: &Disk,
         dir: &Path,
@@ -44,36 +64,100 @@ impl Base {
         load::load(disk, dir, genesis, &Seeded::new(genesis)?, progress)
     }
 
+    /// Opens the parts that are in `dir`.
     pub fn open(disk: &Disk, dir: &Path, genesis: &Genesis) -> Result<Self> {
-        let open = |id: PartId| Part::open(disk, &dir.join(id.to_string()), id, genesis);
-        let parts = vec![open(PartId::TOP)?, open(PartId(1))?];
-        Ok(Self {
-            layouts: genesis
-                .iter()
-                .map(|(tree, spec)| Layout { tree, kind: spec.kind, parts: 1 })
-                .collect(),
-            parts,
+        let top_dir = dir.join(PartId::TOP.to_string());
+        let top = Arc::new(Part::open(disk, &top_dir, PartId::TOP, genesis)?);
+        let parts = top.manifest().parts;
+        let mut slots = vec![None; usize::from(parts) + 1];
+        slots[PartId::TOP.at()] = Some(top.clone());
+        let layout =
+            |(tree, spec): (_, &forkwood_trees::TreeSpec)| Layout { tree, kind: spec.kind, parts };
+        let base = Self {
+            disk: disk.clone(),
+            dir: dir.into(),
+            genesis: genesis.clone(),
+            layouts: genesis.iter().map(layout).collect(),
+            top,
+            parts: ArcSwap::from_pointee(slots),
+            routes: Routes::open(disk, &top_dir, genesis.trees.len())?,
             writer: Mutex::default(),
+            remote: None,
+            damage: Mutex::default(),
             written_bytes: AtomicU64::default(),
-        })
+        };
+        for id in (1..=parts).map(PartId).filter(|&id| parts == 1 || base.part_dir(id).exists()) {
+            base.take_in(id)?;
+        }
+        if parts == 1 && base.part(PartId(1)).is_err() {
+            return Err(Code::Corrupt.because("the base's part is newer than its top"));
+        }
+        Ok(base)
+    }
+
+    /// Makes the base read the parts that it lacks from other servers, if `options` spread it.
+    pub fn placed(mut self, options: &Options) -> Result<Self> {
+        Self::check_parts(self.top.manifest().parts, options)?;
+        if let Some(spread) = &options.spread {
+            spread.validate()?;
+            self.remote = Some(Arc::new(Remote::new(spread.clone(), options)));
+        }
+        Ok(self)
+    }
+
+    pub(crate) fn check_parts(parts: u16, options: &Options) -> Result<()> {
+        let fault = match (parts, options.spread.as_ref().map_or(1, |spread| spread.parts)) {
+            (parts, asked) if parts == asked => return Ok(()),
+            (1, _) => "the base is whole, but the settings spread it".into(),
+            (_, 1) => "the base is spread over several servers, but the settings say whole".into(),
+            (_, asked) => format!("the base has {parts} parts, but the settings say {asked}"),
+        };
+        Err(Code::InvalidArgument.because(fault))
     }
 
     /// The last durably folded block. Its layer and older ones are no longer needed.
     pub fn folded(&self) -> BlockNumber {
-        self.parts.iter().map(|part| part.folding().folded).min().unwrap_or_default()
+        self.top.folding().folded
     }
 
-    /// The newest block whose fold has begun. A view that does not descend from it is invalid.
+    /// The newest block whose fold may have begun. A view must descend from it.
     pub fn started(&self) -> BlockNumber {
-        self.parts.iter().map(|part| part.folding().started).max().unwrap_or_default()
+        self.top.folding().started
     }
 
     pub fn disk_bytes(&self) -> u64 {
-        self.parts.iter().map(Part::disk_bytes).sum()
+        self.held().iter().map(|part| part.disk_bytes()).sum()
     }
 
     /// The bytes of the pages of records that folds have touched since the base was opened.
     pub fn written_bytes(&self) -> u64 {
         self.written_bytes.load(Relaxed)
     }
+
+    /// The parts that can be read here, the top first.
+    pub(crate) fn held(&self) -> Vec<Arc<Part>> {
+        self.parts.load().iter().flatten().cloned().collect()
+    }
+
+    pub(crate) fn part(&self, id: PartId) -> Result<Arc<Part>> {
+        self.parts.load().get(id.at()).cloned().flatten().ok_or_else(|| not_held(id))
+    }
+
+    #[inline]
+    pub(crate) fn with_part<T>(&self, id: PartId, read: impl FnOnce(&Part) -> T) -> Option<T> {
+        self.parts.load()[id.at()].as_deref().map(read)
+    }
+
+    pub(crate) fn part_dir(&self, id: PartId) -> PathBuf {
+        self.dir.join(id.to_string())
+    }
+
+    pub(crate) fn layout(&self, tree: TreeId) -> Result<&Layout> {
+        self.genesis.tree(tree).map(|_| &self.layouts[tree.at()])
+    }
+}
+
+#[cold]
+fn not_held(id: PartId) -> forkwood_trees::Error {
+    Code::Unavailable.because(format!("this server does not hold the base's {id}"))
 }

@@ -1,13 +1,33 @@
-//! Batched reads of the base, which wait for cold pages without blocking their thread.
+//! Batched reads of the base, which wait for cold pages and other servers without blocking.
 
-use super::{Base, PartId, Record};
+use super::part::Part;
+use super::query::{QUERY_ITEMS, Query, Reply, Search, Wanted};
+use super::{Base, PartId, Record, not_held};
 use crate::keys::Candidates;
 use crate::record::{self, Group, NodeAt};
 use forkwood_disk::Prefetch;
-use forkwood_trees::{Error, Field, LeafIndex, Result, TreeId};
+use forkwood_trees::{Code, Field, LeafIndex, Result, TreeId};
+use futures::{StreamExt, stream};
+use std::collections::BTreeMap;
 
 /// Records read between two yields: tens of microseconds if warm, one wait for the disk if not.
 const SLICE_RECORDS: usize = 512;
+/// Queries that one read has under way at a time.
+const QUERIES_AT_ONCE: usize = 64;
+
+/// For each part, the places in a batch that belong to it.
+#[derive(Default)]
+struct ByPart(BTreeMap<PartId, Vec<usize>>);
+
+impl ByPart {
+    fn add(&mut self, part: PartId, place: usize) {
+        self.0.entry(part).or_default().push(place);
+    }
+
+    fn queries(&self) -> impl Iterator<Item = (PartId, &[usize])> {
+        self.0.iter().flat_map(|(&part, places)| places.chunks(QUERY_ITEMS).map(move |p| (part, p)))
+    }
+}
 
 impl Base {
     pub async fn nodes(&self, tree: TreeId, at: &[NodeAt]) -> Result<Vec<Field>> {
@@ -35,9 +55,9 @@ impl Base {
         self.records(tree, groups.len(), |place| Record::Group(groups[place]), decode).await
     }
 
-    /// For each key, a few indices, one of which holds the largest folded key that is at most it.
+    /// For each key, a few indices. If its low leaf is folded, that is one of them.
     pub async fn low_candidates(&self, tree: TreeId, keys: &[Field]) -> Result<Vec<Candidates>> {
-        self.parts[1].keys[tree.at()].low_candidates(keys).await
+        self.search(tree, Search::Low, keys).await
     }
 
     /// For each value, a few indices that include its lowest folded one from `from` on.
@@ -47,7 +67,7 @@ impl Base {
         values: &[Field],
         from: LeafIndex,
     ) -> Result<Vec<Candidates>> {
-        self.parts[1].keys[tree.at()].find_candidates(values, from).await
+        self.search(tree, Search::Find { from }, values).await
     }
 
     /// Hands each record's bytes to `decode`, which checks them.
@@ -58,41 +78,125 @@ impl Base {
         record: impl Fn(usize) -> Record,
         mut decode: impl FnMut(usize, &[u8]) -> Result<()>,
     ) -> Result<()> {
-        let layout = &self.layouts[tree.at()];
+        let (layout, parts) = (&self.layouts[tree.at()], self.parts.load());
+        let mut elsewhere = ByPart::default();
         for first in (0..count).step_by(SLICE_RECORDS) {
             if first > 0 {
                 tokio::task::yield_now().await;
             }
             let places = first..count.min(first + SLICE_RECORDS);
             let mut prefetch = Prefetch::new();
-            for place in places.clone() {
-                let spot = layout.locate(record(place));
-                prefetch
-                    .want(&self.parts[spot.part.at()].file(tree, spot.column).map(), spot.bytes);
+            for spot in places.clone().map(|place| layout.locate(record(place))) {
+                if let Some(part) = &parts[spot.part.at()] {
+                    prefetch.want(&part.file(tree, spot.column).map(), spot.bytes);
+                }
             }
             prefetch.wait().await?;
             for place in places {
                 let spot = layout.locate(record(place));
-                let map = self.parts[spot.part.at()].file(tree, spot.column).map();
-                decode(place, map.get(spot.bytes).unwrap_or_default())
-                    .map_err(|error| in_part(error, tree, spot.part))?;
+                let Some(part) = &parts[spot.part.at()] else {
+                    elsewhere.add(spot.part, place);
+                    continue;
+                };
+                let map = part.file(tree, spot.column).map();
+                if let Err(error) = decode(place, map.get(spot.bytes).unwrap_or_default()) {
+                    let error = self.damaged_record(tree, record(place), error);
+                    if self.remote.is_none() || part.id == PartId::TOP {
+                        return Err(error);
+                    }
+                    elsewhere.add(part.id, place);
+                }
+            }
+        }
+        if elsewhere.0.is_empty() {
+            return Ok(());
+        }
+        let ask = |(part, places): (PartId, &[usize])| {
+            let wanted = Wanted::Records(places.iter().map(|&place| record(place)).collect());
+            Box::pin(self.ask_holder(Query { part, tree, wanted }))
+        };
+        let asked: Vec<_> = elsewhere.queries().map(ask).collect();
+        let mut replies = stream::iter(asked).buffered(QUERIES_AT_ONCE);
+        for (_, places) in elsewhere.queries() {
+            let reply = replies.next().await.expect("there is one reply for each query")?;
+            let mut rest = &reply.records[..];
+            for &place in places {
+                decode(
+                    place,
+                    rest.split_off(..record(place).bytes(layout.kind)).unwrap_or_default(),
+                )?;
             }
         }
         Ok(())
     }
 
-    /// The key of a folded leaf. It blocks, and is for the writer, which no fold can race.
-    pub(super) fn key_at(&self, tree: TreeId, index: LeafIndex) -> Result<Field> {
+    async fn search(
+        &self,
+        tree: TreeId,
+        search: Search,
+        keys: &[Field],
+    ) -> Result<Vec<Candidates>> {
         let layout = &self.layouts[tree.at()];
-        let group = index.0 >> record::group_level(layout.kind);
-        let spot = layout.locate(Record::Group(group));
-        let map = self.parts[spot.part.at()].file(tree, spot.column).map();
-        let group = Group::decode(layout.kind, group, map.get(spot.bytes).unwrap_or_default());
-        Ok(group.map_err(|error| in_part(error, tree, spot.part))?.leaf(index.0).key)
+        if layout.parts == 1 {
+            return self.search_part(&*self.part(PartId(1))?, tree, search, keys).await;
+        }
+        let mut by_part = ByPart::default();
+        {
+            let ranges = self.routes.trees[tree.at()].read();
+            keys.iter()
+                .zip(0..)
+                .for_each(|(key, place)| by_part.add(ranges.part_of(layout, key), place));
+        }
+        let ask = |(part, places): (PartId, &[usize])| {
+            let keys: Vec<Field> = places.iter().map(|&place| keys[place]).collect();
+            Box::pin(async move {
+                if let Ok(held) = self.part(part)
+                    && let Ok(found) = self.search_part(&held, tree, search, &keys).await
+                {
+                    return Ok(found);
+                }
+                let query = Query { part, tree, wanted: Wanted::Candidates(search, keys) };
+                self.ask_holder(query).await.map(|reply| reply.candidates)
+            })
+        };
+        let asked: Vec<_> = by_part.queries().map(ask).collect();
+        let mut replies = stream::iter(asked).buffered(QUERIES_AT_ONCE);
+        let mut candidates = vec![Candidates::new(); keys.len()];
+        for (_, places) in by_part.queries() {
+            let found = replies.next().await.expect("there is one reply for each query")?;
+            places.iter().zip(found).for_each(|(&place, found)| candidates[place] = found);
+        }
+        Ok(candidates)
     }
-}
 
-#[cold]
-fn in_part(error: Error, tree: TreeId, part: PartId) -> Error {
-    error.code.because(format!("tree {tree} in the base's {part}: {}", error.message))
+    pub(super) async fn search_part(
+        &self,
+        part: &Part,
+        tree: TreeId,
+        search: Search,
+        keys: &[Field],
+    ) -> Result<Vec<Candidates>> {
+        let index = part.keys(tree);
+        let found = match search {
+            Search::Low => index.low_candidates(keys).await,
+            Search::Find { from } => index.find_candidates(keys, from).await,
+        };
+        found.map_err(|error| self.damaged_keys(part.id, tree, error))
+    }
+
+    async fn ask_holder(&self, query: Query) -> Result<Reply> {
+        let remote = self.remote.as_ref().ok_or_else(|| not_held(query.part))?;
+        let kind = self.layouts[query.tree.at()].kind;
+        // Sampled after each reply. The reader's layers reached at least this far back when it
+        // chose the base, and it checks its view against a block at least this new afterwards.
+        remote
+            .read(query, |query, reply| {
+                let own = self.top.folding();
+                if reply.folding.started > own.started {
+                    return Err(Code::BlockPruned.because("its holder has folded past this server"));
+                }
+                reply.check(query, kind, own.folded)
+            })
+            .await
+    }
 }

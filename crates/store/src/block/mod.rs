@@ -82,6 +82,9 @@ impl Block {
     #[inline]
     pub fn if_still_valid<T>(&self, read: Result<T>) -> Result<T> {
         fence(Ordering::Acquire);
-        self.revoked().map_or(read, |reason| Err(Code::BlockPruned.because(reason)))
+        match self.revoked() {
+            Some(reason) => Err(Code::BlockPruned.because(reason)),
+            None => read.map_err(|error| self.forest.base.noting(error)),
+        }
     }
 }

@@ -134,12 +134,12 @@ impl FoldedKeys {
 
     /// Checks every stored page's checksums, without reading a leaf. `pace` is called with the
     /// bytes just read, and may sleep.
-    pub fn scrub(&self, pace: &mut dyn FnMut(u64)) -> Result<()> {
+    pub fn scrub(&self, pace: &mut dyn FnMut(u64) -> Result<()>) -> Result<()> {
         let mut entries = Vec::new();
         for segment in self.current.load_full().segments() {
             entries.clear();
             segment.read_into(&mut entries)?;
-            pace(segment.map.len() as u64);
+            pace(segment.map.len() as u64)?;
         }
         Ok(())
     }

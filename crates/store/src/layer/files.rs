@@ -1,9 +1,9 @@
 //! The directory of layer files, each named by its block's number.
 
-use super::Layer;
+use super::{Layer, links};
 use bytes::Bytes;
-use forkwood_disk::{Disk, File, Map};
-use forkwood_trees::{BlockNumber, Code, Header, Result};
+use forkwood_disk::{Disk, File, Map, PAGE_BYTES};
+use forkwood_trees::{BlockNumber, Code, Header, Result, TreeId};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -50,6 +50,36 @@ impl LayerFiles {
         };
         // Half a layer would keep a full disk full.
         write().inspect_err(|_| drop(self.remove(header.number)))
+    }
+
+    /// Writes a sound body over a damaged one, touching only the pages that differ.
+    pub fn restore_body(&self, layer: &Layer, body: &[u8]) -> Result<()> {
+        if body.len() != layer.body_bytes {
+            return Err(layer.damaged("the length of a peer's body"));
+        }
+        let pages = body.chunks(PAGE_BYTES).zip(layer.bytes.chunks(PAGE_BYTES));
+        let pages =
+            (0..).step_by(PAGE_BYTES).zip(pages).filter(|(_, (new, old))| !old.starts_with(new));
+        self.overwrite(layer, pages.map(|(offset, (new, _))| (offset, new)))
+    }
+
+    /// Writes new links over the damaged ones. The sound ones stay, since readers are using them.
+    pub fn restore_links(&self, layer: &Layer, tree: TreeId, links: &[u8]) -> Result<()> {
+        let section = &layer.sections[tree.at()];
+        let offsets = (section.links..).step_by(links::RECORD_BYTES);
+        let records = (section.counts.groups..).zip(offsets.zip(links.chunks(links::RECORD_BYTES)));
+        let damaged = records.filter(|&(ordinal, _)| layer.children(tree, ordinal).is_err());
+        self.overwrite(layer, damaged.map(|(_, patch)| patch))
+    }
+
+    fn overwrite<'a>(
+        &self,
+        layer: &Layer,
+        mut patches: impl Iterator<Item = (usize, &'a [u8])>,
+    ) -> Result<()> {
+        let file = self.disk.open(&self.path(layer.number))?;
+        patches.try_for_each(|(offset, bytes)| file.write_at(bytes, offset as u64))?;
+        Ok(file.sync()?)
     }
 
     pub fn sync_dir(&self) -> Result<()> {

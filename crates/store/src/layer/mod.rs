@@ -7,6 +7,7 @@
 
 pub(crate) mod files;
 pub(crate) mod links;
+mod records;
 pub(crate) mod write;
 
 use crate::record::{self, CHECKSUM_BYTES, Group, NODE_BYTES, NodeAt, damaged, group_level};
@@ -163,13 +164,7 @@ impl Layer {
 
     /// Each changed node's place and checked record, level by level from the bottom.
     pub fn nodes(&self, tree: TreeId) -> impl Iterator<Item = Result<(NodeAt, &[u8])>> {
-        let kind = self.sections[tree.at()].counts.kind;
-        let places = self.positions(tree).map(|groups| {
-            levels(kind, groups, self.size(tree)).into_iter().zip(group_level(kind)..).flat_map(
-                |(row, level)| row.into_iter().map(move |position| NodeAt { level, position }),
-            )
-        });
-        flatten(places).enumerate().map(move |(ordinal, at)| {
+        flatten(self.places(tree)).enumerate().map(move |(ordinal, at)| {
             let at = at?;
             self.node(tree, ordinal as u32, at)?;
             Ok((at, self.node_record(tree, ordinal as u32)))

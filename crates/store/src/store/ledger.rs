@@ -2,6 +2,7 @@
 
 use crate::chain::{Chain, Event};
 use crate::layer::files::LayerFiles;
+use bytes::Bytes;
 use forkwood_disk::{Disk, File, Journal};
 use forkwood_trees::{Code, Result};
 use parking_lot::Mutex;
@@ -9,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::path::Path;
 
-pub(super) const FILE: &str = "chain";
 const MAGIC: [u8; 8] = *b"FKWDCHAN";
 const VERSION: u32 = 1;
 
@@ -47,6 +47,16 @@ impl Ledger {
         }
         let unsaved = Mutex::new(Unsaved { stamp, ..Unsaved::default() });
         Ok((Self { journal: Mutex::new(journal), unsaved, layers }, chain))
+    }
+
+    /// The file with every event added so far, for another server: see [`Ledger::adopt`].
+    pub fn snapshot(&self) -> Result<Bytes> {
+        self.sync()?;
+        Ok(Bytes::from_owner(self.journal.lock().snapshot()?))
+    }
+
+    pub fn adopt(disk: &Disk, path: &Path) -> Result<()> {
+        Ok(Journal::adopt(disk, path, MAGIC, VERSION)?)
     }
 
     pub fn stamp(&self) -> Vec<u8> {

@@ -4,24 +4,29 @@ mod apply;
 mod embedded;
 mod ledger;
 mod open;
+mod peering;
 mod pruning;
 mod upkeep;
+
+pub(crate) use ledger::Ledger;
+pub(crate) use open::{BASE, CHAIN, CHAIN_DRAFT, Stopped, lock, lock_store};
 
 use crate::block::Block;
 use crate::chain::{Chain, ChainSummary};
 use crate::command::Verdict;
+use crate::copy::Loans;
 use crate::forest::Forest;
 use crate::fork::{Fork, ForkWatcher};
 use crate::layer::files::LayerFiles;
 use crate::pace;
+use crate::peers::Link;
 use crate::view::{Snapshot, View};
 use bytes::Bytes;
 use forkwood_trees::{AttemptId, BlockNumber, Code, Error, Genesis, Header, Height, Result};
-use ledger::Ledger;
 use parking_lot::{Mutex, RwLock};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Instant;
 use tokio::sync::watch;
 
@@ -41,6 +46,8 @@ pub(crate) struct Inner {
     pub chain: Arc<RwLock<Chain>>,
     pub ledger: Ledger,
     pub layer_files: LayerFiles,
+    pub link: OnceLock<Link>,
+    pub loans: Loans,
     blocks: RwLock<Blocks>,
     tip: watch::Sender<Arc<Header>>,
     /// Held by the one command that is being applied, with the error that stopped all further ones.
@@ -50,6 +57,8 @@ pub(crate) struct Inner {
     /// Held for a whole round of pruning, outside every other lock.
     pruning: Mutex<()>,
     pruning_error: Mutex<Option<Error>>,
+    unrepaired: Mutex<Option<Error>>,
+    repairs: AtomicU64,
     blocks_adopted: AtomicU64,
     blocks_pulled: AtomicU64,
     blocks_rehashed: AtomicU64,
@@ -78,6 +87,10 @@ pub struct Stats {
     pub blocks_adopted: u64,
     pub blocks_pulled: u64,
     pub blocks_rehashed: u64,
+    /// Records, layers and indexes that were found damaged and replaced.
+    pub repairs: u64,
+    /// The parts of the base that this store serves. A whole base is one part.
+    pub parts: Vec<u16>,
 }
 
 impl Store {
@@ -166,6 +179,8 @@ impl Store {
             base_bytes: forest.base.disk_bytes(),
             folded_bytes: forest.base.written_bytes(),
             folded: shelf.folded,
+            repairs: inner.repairs.load(Relaxed),
+            parts: forest.base.held().iter().skip(1).map(|part| part.id.0).collect(),
             blocks_adopted: inner.blocks_adopted.load(Relaxed),
             blocks_pulled: inner.blocks_pulled.load(Relaxed),
             blocks_rehashed: inner.blocks_rehashed.load(Relaxed),

@@ -1,27 +1,60 @@
 //! Creating a data directory, and coming back up from one.
 
-use super::ledger::{self, Ledger};
+use super::ledger::Ledger;
 use super::upkeep::Upkeep;
 use super::{Blocks, Inner, Store};
 use crate::base::Base;
 use crate::block::Block;
 use crate::chain::{Chain, Event, check_history};
-use crate::forest::Forest;
+use crate::copy::Loans;
+use crate::forest::{Forest, Shelf};
 use crate::layer::files::LayerFiles;
 use crate::layer::{Layer, links::Place};
+use crate::load::{Seeded, load_spread};
 use crate::options::Options;
+use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Code, Genesis, Result, TreeState};
 use parking_lot::RwLock;
-use std::collections::BTreeMap;
+use rustc_hash::FxHashMap;
 use std::path::Path;
 use std::sync::Arc;
 
-const BASE: &str = "base";
+pub(crate) const BASE: &str = "base";
+pub(crate) const CHAIN: &str = "chain";
+/// The chain file's name until the store is complete.
+pub(crate) const CHAIN_DRAFT: &str = "chain.new";
+
+/// A store's files, opened without starting it.
+pub(crate) struct Stopped {
+    pub base: Base,
+    pub chain: RwLock<Chain>,
+    pub files: LayerFiles,
+    pub shelf: Shelf,
+}
+
+impl Stopped {
+    pub fn open(disk: &Disk, dir: &Path, chain_file: &str) -> Result<Self> {
+        Ok(Self::with_ledger(disk, dir, chain_file)?.0)
+    }
+
+    fn with_ledger(disk: &Disk, dir: &Path, chain_file: &str) -> Result<(Self, Ledger)> {
+        let files = LayerFiles::new(disk, dir);
+        let (ledger, chain) = Ledger::open(disk, &dir.join(chain_file), files.clone())?;
+        let base = Base::open(disk, &dir.join(BASE), chain.genesis()?)?;
+        if base.started() > chain.oldest().number {
+            let message = format!("the base in {} is newer than its chain file", dir.display());
+            return Err(Code::Corrupt.because(message));
+        }
+        let folded = base.folded();
+        let shelf = Shelf { folded, layers: open_layers(&files, &chain, folded)? };
+        Ok((Self { base, chain: RwLock::new(chain), files, shelf }, ledger))
+    }
+}
 
 impl Store {
     /// Whether `dir` holds a store. One whose creation was cut short does not count.
     pub fn exists(dir: &Path) -> bool {
-        dir.join(ledger::FILE).exists()
+        dir.join(CHAIN).exists()
     }
 
     /// Makes a store at block 0. `progress` is told the number of leaves loaded so far.
@@ -32,7 +65,10 @@ impl Store {
         options: &Options,
         progress: &(dyn Fn(u64) + Sync),
     ) -> Result<()> {
-        let load = |base: &Path| Base::create(&options.disk, base, genesis, progress);
+        let load = |base: &Path| {
+            let (source, spread) = (Seeded::new(genesis)?, options.spread.as_ref());
+            load_spread(&options.disk, base, genesis, &source, spread, progress)
+        };
         Self::create_with(dir, genesis, history_blocks, options, load)
     }
 
@@ -57,7 +93,7 @@ impl Store {
         layers.create_dir()?;
         let trees = load(&dir.join(BASE))?;
 
-        let draft = dir.join("chain.new");
+        let draft = dir.join(CHAIN_DRAFT);
         if draft.exists() {
             disk.remove(&draft)?;
         }
@@ -65,28 +101,20 @@ impl Store {
         let genesis = Box::new(genesis.clone());
         ledger.add(Event::Founded { genesis, trees, history_blocks }, Vec::new(), None);
         ledger.sync()?;
-        disk.rename(&draft, &dir.join(ledger::FILE))?;
+        disk.rename(&draft, &dir.join(CHAIN))?;
         Ok(disk.sync_dir(dir)?)
     }
 
     /// Opens a store for this process alone, at the last command that was synced.
     pub fn open(dir: &Path, options: Options) -> Result<Self> {
-        if !Self::exists(dir) {
-            return Err(Code::InvalidArgument.because(format!("{} holds no store", dir.display())));
-        }
-        let lock = lock(dir)?;
-        let layer_files = LayerFiles::new(&options.disk, dir);
-        let (ledger, chain) =
-            Ledger::open(&options.disk, &dir.join(ledger::FILE), layer_files.clone())?;
+        let lock = lock_store(dir)?;
+        let (Stopped { base, chain, files: layer_files, shelf }, ledger) =
+            Stopped::with_ledger(&options.disk, dir, CHAIN)?;
+        let (base, chain, layers) = (base.placed(&options)?, chain.into_inner(), shelf.layers);
         let genesis = chain.genesis()?.clone();
-        let base = Base::open(&options.disk, &dir.join(BASE), &genesis)?;
-        if base.started() > chain.oldest().number {
-            let message = format!("the base in {} is newer than its chain file", dir.display());
-            return Err(Code::Corrupt.because(message));
-        }
-        let layers = open_layers(&layer_files, &chain, base.folded())?;
         layer_files.retain(|block| layers.contains_key(&block))?;
-        let all_layers: Vec<_> = layers.values().cloned().collect();
+        let mut all_layers: Vec<_> = layers.values().cloned().collect();
+        all_layers.sort_by_key(|layer| layer.number());
         let forest = Arc::new(Forest::new(genesis, options, base, &all_layers)?);
 
         let mut blocks = Blocks::default();
@@ -97,6 +125,8 @@ impl Store {
             blocks.readable.insert(number, Arc::new(block));
         }
         let inner = Arc::new(Inner {
+            loans: Loans::new(shelf.folded),
+            link: Default::default(),
             forest,
             ledger,
             layer_files,
@@ -108,6 +138,8 @@ impl Store {
             forks: Default::default(),
             pruning: Default::default(),
             pruning_error: Default::default(),
+            unrepaired: Default::default(),
+            repairs: Default::default(),
             blocks_adopted: Default::default(),
             blocks_pulled: Default::default(),
             blocks_rehashed: Default::default(),
@@ -121,8 +153,8 @@ fn open_layers(
     files: &LayerFiles,
     chain: &Chain,
     folded: BlockNumber,
-) -> Result<BTreeMap<BlockNumber, Arc<Layer>>> {
-    let mut layers = BTreeMap::new();
+) -> Result<FxHashMap<BlockNumber, Arc<Layer>>> {
+    let mut layers = FxHashMap::default();
     for readable in chain.readable() {
         for header in chain.lineage(readable.number) {
             if header.number <= folded || layers.contains_key(&header.number) {
@@ -134,8 +166,15 @@ fn open_layers(
     Ok(layers)
 }
 
+pub(crate) fn lock_store(dir: &Path) -> Result<std::fs::File> {
+    if !Store::exists(dir) {
+        return Err(Code::InvalidArgument.because(format!("{} holds no store", dir.display())));
+    }
+    lock(dir)
+}
+
 /// Held for as long as the file is open.
-fn lock(dir: &Path) -> Result<std::fs::File> {
+pub(crate) fn lock(dir: &Path) -> Result<std::fs::File> {
     let file = std::fs::File::open(dir)?;
     file.try_lock().map_err(|error| {
         Code::Unavailable.because(format!("{} is in use by another store: {error}", dir.display()))

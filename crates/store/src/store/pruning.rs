@@ -7,10 +7,8 @@ use forkwood_trees::{BlockNumber, Result};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// Layers folded under one sync. More of them share more of the pages that they write.
-const LAYERS_A_FOLD: usize = 16;
 /// Commits wait while more layers than this are due to be folded and nothing pins them.
-const MAX_FOLDS_BEHIND: usize = 4 * LAYERS_A_FOLD;
+const MAX_FOLDS_BEHIND: usize = 64;
 
 /// What pruning can do at one moment.
 struct Plan {
@@ -34,22 +32,20 @@ impl Inner {
         pruned.map(drop)
     }
 
-    /// Returns whether anything was freed.
+    /// Returns whether another round may do more.
     fn prune_once(&self) -> Result<bool> {
-        let mut plan = self.plan();
+        let plan = self.plan();
         // What the plan rests on must outlive a crash before anything is destroyed.
         self.ledger.sync()?;
         self.remove_layers(&plan.delete)?;
-        plan.fold.truncate(LAYERS_A_FOLD);
-        if !plan.fold.is_empty() {
-            self.forest.base.fold(&plan.fold)?;
-        }
+        self.forest.base.fold(&plan.fold).map_err(|error| self.forest.base.noting(error))?;
         let folded = self.forest.base.folded();
-        let done = plan.fold.iter().map(|layer| layer.number()).filter(|&block| block <= folded);
-        let done: Vec<BlockNumber> = done.collect();
+        let done = plan.fold.iter().filter(|layer| layer.number() <= folded);
+        done.clone().for_each(|layer| self.loans.keep(layer, self.forest.options.pin_budget_bytes));
+        let done: Vec<BlockNumber> = done.map(|layer| layer.number()).collect();
         self.forest.change_shelf(|shelf| shelf.folded = folded);
         self.remove_layers(&done)?;
-        Ok(!done.is_empty())
+        Ok(!done.is_empty() || self.forest.base.backlog(&plan.fold[done.len()..]) > 0)
     }
 
     fn remove_layers(&self, blocks: &[BlockNumber]) -> Result<()> {
@@ -115,7 +111,7 @@ impl Inner {
 
     /// Keeps commits from outrunning the disk, which would let layers pile up without bound.
     pub(super) async fn wait_for_folding(&self) -> Result<()> {
-        while self.plan().fold.len() > MAX_FOLDS_BEHIND {
+        while self.forest.base.backlog(&self.plan().fold) > MAX_FOLDS_BEHIND {
             self.pruning_error.lock().clone().map_or(Ok(()), Err)?;
             tokio::time::sleep(Duration::from_millis(5)).await;
         }

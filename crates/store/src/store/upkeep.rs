@@ -1,4 +1,4 @@
-//! The store's two background threads, and closing it.
+//! The store's background threads, and closing it.
 
 use super::Inner;
 use forkwood_trees::Result;
@@ -30,6 +30,14 @@ impl Upkeep {
                 tracing::error!(%error, "pruning failed, and will be tried again");
             }
         })?;
+        upkeep.every_tick("repair", Inner::repair)?;
+        let options = upkeep.inner.forest.options.clone();
+        if options.scrub_bytes_per_s > 0 {
+            upkeep.every_tick("scrub", Inner::scrub)?;
+        }
+        if options.spread.is_some() {
+            upkeep.every_tick("parts", Inner::settle_parts)?;
+        }
         Ok(upkeep)
     }
 
@@ -48,6 +56,7 @@ impl Upkeep {
 impl Drop for Upkeep {
     fn drop(&mut self) {
         self.open.store(false, Relaxed);
+        self.inner.link.get().inspect(|link| link.close());
         for thread in self.threads.drain(..) {
             thread.thread().unpark();
             let _reported_by_the_panic_hook = thread.join();
@@ -67,6 +76,7 @@ impl Drop for Upkeep {
 impl Inner {
     fn sweep(&self) {
         self.end_overdue_pins();
+        self.loans.end_idle();
         let mut forks = self.forks.lock().clone();
         let swept = forks.len();
         forks.retain(|fork| fork.sweep(self.forest.options.lease));

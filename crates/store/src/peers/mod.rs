@@ -1,5 +1,11 @@
 //! How a store reaches the stores of other servers. The network belongs to whoever embeds it.
 
+mod link;
+mod request;
+
+pub(crate) use link::Link;
+pub(crate) use request::{Request, decode, encode};
+
 use bytes::Bytes;
 use forkwood_trees::Result;
 use futures::future::BoxFuture;

@@ -1,0 +1,73 @@
+//! Which parts this server holds: taking one in, and giving one up.
+
+use super::{Base, PartId, part::Part};
+use forkwood_trees::{BlockNumber, Result};
+use std::sync::Arc;
+
+/// Parts on their way in. The base keeps every layer that they still need.
+#[derive(Default)]
+pub struct Joining {
+    /// Folded like the others, but not read while they are ahead of this server's views.
+    pub parts: Vec<Arc<Part>>,
+    /// The block after which a part that is being fetched will need the layers.
+    pub fetching_from: Option<BlockNumber>,
+}
+
+impl Base {
+    /// Opens the part in its directory. It must be folded at least as far as the base.
+    pub(crate) fn take_in(&self, id: PartId) -> Result<()> {
+        let part = Part::open(&self.disk, &self.part_dir(id), id, &self.genesis)?;
+        let mut joining = self.writer.lock();
+        if part.folding().folded < self.folded() {
+            let message = format!("the base's {id} is older than its top");
+            return Err(forkwood_trees::Code::Corrupt.because(message));
+        }
+        joining.parts.push(Arc::new(part));
+        self.admit(&mut joining);
+        Ok(())
+    }
+
+    /// Whether the part is here, even if it cannot be read yet.
+    pub(crate) fn has(&self, id: PartId) -> bool {
+        let is_here = |joining: &Joining| {
+            joining.parts.iter().any(|part| part.id == id) || self.part(id).is_ok()
+        };
+        self.part(id).is_ok() || is_here(&self.writer.lock())
+    }
+
+    pub(super) fn admit(&self, joining: &mut Joining) {
+        for part in joining.parts.extract_if(.., |part| part.folding().started <= self.started()) {
+            self.set_part(part.id, Some(part));
+        }
+    }
+
+    /// Stops folding past the block that is returned, until the guard is dropped.
+    pub(crate) fn keep_layers(&self) -> (BlockNumber, impl Drop) {
+        struct Keeping<'a>(&'a Base);
+        impl Drop for Keeping<'_> {
+            fn drop(&mut self) {
+                self.0.writer.lock().fetching_from = None;
+            }
+        }
+        let mut joining = self.writer.lock();
+        (*joining.fetching_from.insert(self.folded()), Keeping(self))
+    }
+
+    /// Removes a part of a spread base from this server.
+    pub(crate) fn give_up(&self, id: PartId) -> Result<()> {
+        let _writer = self.writer.lock();
+        // A crash must not leave half a part under its own name.
+        let leaving = self.dir.join("leaving");
+        self.disk.remove_all(&leaving)?;
+        self.disk.rename(&self.part_dir(id), &leaving)?;
+        self.set_part(id, None);
+        self.disk.sync_dir(&self.dir)?;
+        Ok(self.disk.remove_all(&leaving)?)
+    }
+
+    fn set_part(&self, id: PartId, part: Option<Arc<Part>>) {
+        let mut parts = Vec::clone(&self.parts.load());
+        parts[id.at()] = part;
+        self.parts.store(Arc::new(parts));
+    }
+}

@@ -1,0 +1,59 @@
+//! Copying a state, or one part of the base, from a store that goes on working.
+//!
+//! The base is read while it is being folded, so the copy mixes versions and may have torn
+//! records. But it only differs from a true base where some layer since its start has a record,
+//! which is the state that a crash in a fold leaves. Folding those layers makes it whole.
+
+mod fetch;
+mod lend;
+mod state;
+
+pub(crate) use fetch::{Fetcher, PartProgress, read_progress};
+pub(crate) use lend::Loans;
+pub use state::copy_state;
+
+use crate::base::PartId;
+use crate::base::layout::Column;
+use forkwood_trees::{BlockNumber, TreeId};
+use serde::{Deserialize, Serialize};
+
+pub(crate) const CHUNK_BYTES: usize = 1 << 20;
+
+/// A random name for what one store keeps for another's copy.
+type LoanId = u128;
+
+/// Files by name, with their lengths.
+type Listing = Vec<(String, u64)>;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum CopyRequest {
+    /// The part's `Manifest`.
+    Manifest(PartId),
+    /// A chunk of a file of records, empty at its end: `(Folding, Bytes)`.
+    Column { part: PartId, tree: TreeId, column: Column, offset: u64 },
+    /// Lends one index, in place of whatever files the loan had: `Listing`.
+    Keys { loan: LoanId, part: PartId, tree: TreeId },
+    /// Lends each layer after `after` as it is folded, and lists those so far: `Listing`. With
+    /// none, it starts at the present. `BlockPruned` if such a layer is gone.
+    FoldedLayers { loan: LoanId, after: Option<BlockNumber> },
+    /// Lends the chain, the routes and all other layers, as of one moment: [`Rest`].
+    Rest { loan: LoanId },
+    /// A chunk of a lent file: `Bytes`.
+    File { loan: LoanId, name: String, offset: u64 },
+    /// Ends the loan: `()`.
+    Return(LoanId),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Rest {
+    folded: BlockNumber,
+    /// The oldest block that could be read.
+    oldest: BlockNumber,
+    files: Listing,
+}
+
+/// The chunk at `offset`, which is empty past the end.
+pub(crate) fn chunk(bytes: &[u8], offset: u64) -> bytes::Bytes {
+    let rest = bytes.get(offset as usize..).unwrap_or_default();
+    bytes::Bytes::copy_from_slice(&rest[..rest.len().min(CHUNK_BYTES)])
+}

@@ -1,0 +1,208 @@
+//! Copying a whole store: its base, then the layers and the chain, and then checking it.
+
+use super::lend::{layer_name, layer_named};
+use super::{CopyRequest, Fetcher, Listing, LoanId, PartProgress, Rest, read_progress};
+use crate::base::routes::Routes;
+use crate::base::{Base, PartId, manifest};
+use crate::layer::files::LayerFiles;
+use crate::peers::{Link, PeerId, Peers};
+use crate::repair::Repair;
+use crate::store::{BASE, CHAIN, CHAIN_DRAFT, Ledger, Stopped, lock};
+use crate::{Options, pace};
+use forkwood_trees::{BlockNumber, Code, Error, Result};
+use serde::{Deserialize, Serialize};
+use std::cell::RefCell;
+use std::path::Path;
+use std::sync::Arc;
+
+const PROGRESS: &str = "copying";
+
+#[derive(Serialize, Deserialize)]
+struct Progress {
+    loan: LoanId,
+    /// Every folded layer from the start of the copy up to this block is on disk.
+    layers_through: BlockNumber,
+    /// The top, and in a whole base its one part. A spread base fetches its parts once it runs.
+    parts: Vec<PartProgress>,
+    /// How far the links in the layers on disk take the base to be folded.
+    linked_to: BlockNumber,
+    /// Whether all is on disk.
+    fetched: bool,
+}
+
+/// Replaces any store in `dir` with a copy of the donor's, checked against its roots. Other files
+/// in `dir` stay. The copy has a stamp that the donor had after the last call began to fetch.
+///
+/// After an error, a crash or a dropped future, call it again, with any donor: it resumes if the
+/// layers since its start can still be had. Until it succeeds, `dir` holds no store. `fetched` is
+/// told the bytes of each chunk.
+pub async fn copy_state(
+    dir: &Path,
+    options: &Options,
+    peers: Arc<dyn Peers>,
+    donor: PeerId,
+    fetched: impl Fn(u64) + Send + 'static,
+) -> Result<()> {
+    struct CloseOnDrop(Link);
+    impl Drop for CloseOnDrop {
+        fn drop(&mut self) {
+            self.0.close();
+        }
+    }
+    let (dir, options, link) = (dir.to_owned(), options.clone(), Link::new(peers));
+    let _stops_the_thread = CloseOnDrop(link.clone());
+    pace::off_thread(move || {
+        options.disk.create_dir(&dir)?;
+        let _lock = lock(&dir)?;
+        let saved: Option<Progress> = read_progress(&options.disk, &dir.join(PROGRESS));
+        let saved = saved.filter(|_| !dir.join(CHAIN).exists());
+        let loan = saved.as_ref().map_or_else(rand::random, |saved| saved.loan);
+        let fetcher = Fetcher { link: &link, donor, disk: &options.disk, loan, fetched: &fetched };
+        let copied = Copy { dir: &dir, options: &options, fetcher }.run(saved);
+        if copied
+            .as_ref()
+            .is_err_and(|error| matches!(error.code, Code::BlockPruned | Code::Corrupt))
+        {
+            options.disk.remove_all(&dir.join(PROGRESS))?;
+        }
+        copied
+    })
+    .await
+}
+
+struct Copy<'a> {
+    dir: &'a Path,
+    options: &'a Options,
+    fetcher: Fetcher<'a>,
+}
+
+impl Copy<'_> {
+    fn run(&self, saved: Option<Progress>) -> Result<()> {
+        let (disk, dir) = (self.fetcher.disk, self.dir);
+        let can_resume = |saved: &Progress| {
+            let (loan, after) = (saved.loan, Some(saved.layers_through));
+            let lent = || self.fetcher.ask::<Listing>(CopyRequest::FoldedLayers { loan, after });
+            saved.fetched || !lent().is_err_and(|error| error.code == Code::BlockPruned)
+        };
+        let progress = RefCell::new(saved.filter(can_resume).map_or_else(|| self.start(), Ok)?);
+        if !progress.borrow().fetched {
+            self.fetch(&progress)?;
+        }
+        self.fold_through(progress.borrow().linked_to)?;
+        self.check()?;
+        disk.rename(&dir.join(CHAIN_DRAFT), &dir.join(CHAIN))?;
+        disk.sync_dir(dir)?;
+        Ok(disk.remove(&dir.join(PROGRESS))?)
+    }
+
+    /// The old store goes only once the donor has answered.
+    fn start(&self) -> Result<Progress> {
+        let Fetcher { disk, loan, .. } = self.fetcher;
+        self.fetcher.ask::<Listing>(CopyRequest::FoldedLayers { loan, after: None })?;
+        let mut parts = vec![self.fetcher.start_part(PartId::TOP)?];
+        Base::check_parts(parts[0].manifest.parts, self.options)?;
+        if self.options.spread.is_none() {
+            parts.push(self.fetcher.start_part(PartId(1))?);
+        }
+        for name in [PROGRESS, CHAIN, CHAIN_DRAFT, BASE, "layers"] {
+            disk.remove_all(&self.dir.join(name))?;
+            disk.sync_dir(self.dir)?;
+        }
+        LayerFiles::new(disk, self.dir).create_dir()?;
+        let layers_through = parts[0].manifest.folding.folded;
+        let progress =
+            Progress { loan, layers_through, parts, linked_to: layers_through, fetched: false };
+        self.save(&progress).map(|()| progress)
+    }
+
+    fn fetch(&self, progress: &RefCell<Progress>) -> Result<()> {
+        let (Fetcher { disk, loan, .. }, dir) = (&self.fetcher, self.dir);
+        let keep_up = || {
+            let after = Some(progress.borrow().layers_through);
+            let listing: Listing =
+                self.fetcher.ask(CopyRequest::FoldedLayers { loan: *loan, after })?;
+            let newest = listing.iter().filter_map(|(name, _)| layer_named(name)).max();
+            if let Some(newest) = newest {
+                self.new_files(listing)?;
+                progress.borrow_mut().layers_through = newest;
+            }
+            Ok::<_, Error>(())
+        };
+        let parts = progress.borrow().parts.clone();
+        for (at, part) in parts.into_iter().enumerate() {
+            self.fetcher.part(
+                &dir.join(BASE).join(part.manifest.part.to_string()),
+                part,
+                &|part| {
+                    progress.borrow_mut().parts[at] = part.clone();
+                    keep_up().and_then(|()| self.save(&progress.borrow()))
+                },
+            )?;
+        }
+
+        let Rest { folded, oldest, files: listing } =
+            self.fetcher.ask(CopyRequest::Rest { loan: *loan })?;
+        let mut top = progress.borrow().parts[0].manifest.clone();
+        let started =
+            progress.borrow().parts.iter().map(|part| part.manifest.folding.started).max();
+        top.folding.started = started.unwrap_or_default();
+        let needed = progress.borrow().linked_to.max(progress.borrow().layers_through);
+        if folded < needed || oldest < top.folding.started {
+            return Err(Code::Unavailable.because("the donor is behind an earlier one"));
+        }
+        progress.borrow_mut().linked_to = folded;
+        self.save(&progress.borrow())?;
+        for file in listing {
+            // This also keeps a later call able to resume, should this one break.
+            keep_up()?;
+            self.new_files(vec![file])?;
+        }
+        let top_dir = dir.join(BASE).join(PartId::TOP.to_string());
+        Ledger::adopt(disk, &dir.join(CHAIN_DRAFT))?;
+        Routes::adopt(disk, &top_dir)?;
+        disk.write_atomic(&top_dir.join(manifest::FILE_NAME), &top.encode())?;
+        disk.sync_dir(dir)?;
+        progress.borrow_mut().fetched = true;
+        self.save(&progress.borrow())?;
+        self.fetcher.end_loan();
+        Ok(())
+    }
+
+    /// Fetches the files, but for the layers that are here already.
+    fn new_files(&self, mut listing: Listing) -> Result<()> {
+        listing.retain(|(name, _)| layer_named(name).is_none() || !self.dir.join(name).exists());
+        self.fetcher.files(self.dir, listing, &|| Ok(()))?;
+        LayerFiles::new(self.fetcher.disk, self.dir).sync_dir()
+    }
+
+    fn fold_through(&self, folded: BlockNumber) -> Result<()> {
+        let Stopped { base, shelf, .. } = Stopped::open(self.fetcher.disk, self.dir, CHAIN_DRAFT)?;
+        let mut layers: Vec<_> =
+            shelf.layers.into_values().filter(|l| l.number() <= folded).collect();
+        layers.sort_by_key(|layer| layer.number());
+        while layers.last().is_some_and(|last| base.folded() < last.number()) {
+            self.fetcher.link.check_open()?;
+            base.fold(&layers)?;
+        }
+        let remove = |block| self.fetcher.disk.remove(&self.dir.join(layer_name(block)));
+        Ok(layers.iter().map(|layer| layer.number()).try_for_each(remove)?)
+    }
+
+    /// A flipped bit on the donor's disk costs one repair, not another copy.
+    fn check(&self) -> Result<()> {
+        let (stopped, link) =
+            (Stopped::open(self.fetcher.disk, self.dir, CHAIN_DRAFT)?, self.fetcher.link);
+        loop {
+            let Err(error) = stopped.verify(&|_, _| link.check_open()) else { return Ok(()) };
+            link.check_open()?;
+            stopped.base.damage.lock().layers = true;
+            if Repair::of_stopped(&stopped, link).all_noted().repaired == 0 {
+                return Err(error);
+            }
+        }
+    }
+
+    fn save(&self, progress: &Progress) -> Result<()> {
+        self.fetcher.save(&self.dir.join(PROGRESS), progress)
+    }
+}

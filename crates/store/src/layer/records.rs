@@ -1,0 +1,66 @@
+//! A layer as the records that it has in common with the base, for folding and repair.
+
+use super::{Layer, flatten, levels};
+use crate::base::Record;
+use crate::record::{NodeAt, group_level};
+use bytes::Bytes;
+use forkwood_trees::{Result, TreeId};
+
+impl Layer {
+    /// The checked records from `lowest_level` up, with the groups if that is level 0.
+    pub(crate) fn records(
+        &self,
+        tree: TreeId,
+        lowest_level: u8,
+    ) -> impl Iterator<Item = Result<(Record, &[u8])>> {
+        let groups = (lowest_level == 0).then(|| self.groups(tree)).into_iter().flatten();
+        let groups = groups.map(|found| found.map(|(at, bytes)| (Record::Group(at), bytes)));
+        let nodes = flatten(self.places(tree)).zip(0..).filter_map(move |(at, ordinal)| match at {
+            Ok(at) if at.level < lowest_level => None,
+            Ok(at) => {
+                let record = (Record::Node(at), self.node_record(tree, ordinal));
+                Some(self.node(tree, ordinal, at).map(|_| record))
+            }
+            Err(error) => Some(Err(error)),
+        });
+        groups.chain(nodes)
+    }
+
+    /// The unchecked bytes of one record, if the block changed it. Slow: readers follow links.
+    pub(crate) fn record_at(&self, tree: TreeId, record: Record) -> Result<Option<&[u8]>> {
+        Ok(match record {
+            Record::Group(group) => {
+                let ordinal = self.positions(tree)?.binary_search(&group).ok();
+                ordinal.map(|ordinal| self.group_record(tree, ordinal as u32))
+            }
+            Record::Node(at) => {
+                let ordinal = self.places(tree)?.position(|place| place == at);
+                ordinal.map(|ordinal| self.node_record(tree, ordinal as u32))
+            }
+        })
+    }
+
+    /// The changed nodes, in the order of their ordinals.
+    pub(crate) fn places(&self, tree: TreeId) -> Result<impl Iterator<Item = NodeAt> + use<>> {
+        let kind = self.sections[tree.at()].counts.kind;
+        let rows = levels(kind, self.positions(tree)?, self.size(tree));
+        let rows = rows.into_iter().zip(group_level(kind)..);
+        Ok(rows.flat_map(|(row, level)| {
+            row.into_iter().map(move |position| NodeAt { level, position })
+        }))
+    }
+
+    /// The body and the links.
+    pub(crate) fn file_bytes(&self) -> Bytes {
+        self.bytes.clone()
+    }
+
+    pub(crate) fn check_body(&self) -> Result<()> {
+        Self::parse(self.body())?;
+        self.trees().try_for_each(|tree| self.check_tree(tree))
+    }
+
+    pub(crate) fn check_all_links(&self) -> Result<()> {
+        self.trees().try_for_each(|tree| self.check_links(tree))
+    }
+}

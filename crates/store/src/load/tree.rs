@@ -1,0 +1,177 @@
+//! Loads one tree: its stripes, its top and its key indexes.
+
+use super::{LeafSource, subtree};
+use crate::base::layout::{self, Column, Layout};
+use crate::base::routes::{Cuts, Ranges, Routes};
+use crate::base::{PartId, Record, part};
+use crate::keys::KeysBuilder;
+use crate::record;
+use forkwood_disk::{Disk, File};
+use forkwood_trees::{
+    BlockNumber, Field, Leaf, LeafIndex, Result, TreeHasher, TreeSpec, TreeState,
+};
+use rayon::prelude::*;
+use std::{collections::BTreeMap, ops::Range, path::Path};
+
+/// Sorted keys handed to an index at a time.
+const SORTED_KEYS: u64 = 1 << 19;
+/// Keys drawn for each part, to cut the first ranges to within a few percent of even.
+const SAMPLES_A_PART: u64 = 1024;
+
+pub(super) struct TreeLoader<'a> {
+    layout: Layout,
+    hasher: TreeHasher,
+    source: &'a dyn LeafSource,
+    size: u64,
+    ranges: Ranges,
+    top: File,
+    /// The files are by column.
+    held: BTreeMap<PartId, ([File; 2], KeysBuilder)>,
+}
+
+impl<'a> TreeLoader<'a> {
+    pub fn new(
+        disk: &Disk,
+        dir: &Path,
+        spec: &TreeSpec,
+        layout: Layout,
+        held: &[PartId],
+        source: &'a dyn LeafSource,
+        routes: &Routes,
+    ) -> Result<Self> {
+        let tree = layout.tree;
+        let create =
+            |id: PartId, c| disk.create(&part::column_path(&dir.join(id.to_string()), tree, c));
+        let start = |&id: &PartId| {
+            let keys = KeysBuilder::new(disk, &part::keys_path(&dir.join(id.to_string()), tree))?;
+            Ok((id, ([create(id, Column::Leaves)?, create(id, Column::Nodes)?], keys)))
+        };
+        routes.add(&first_cuts(&layout, source)?)?;
+        Ok(Self {
+            layout,
+            hasher: TreeHasher::new(spec),
+            source,
+            size: source.size(tree),
+            ranges: routes.trees[tree.at()].read().clone(),
+            top: create(PartId::TOP, Column::Nodes)?,
+            held: held.iter().map(start).collect::<Result<_>>()?,
+        })
+    }
+
+    /// `advance` is told the leaves of each stripe.
+    pub fn run(self, advance: &(dyn Fn(u64) + Sync)) -> Result<TreeState> {
+        let tree = self.layout.tree;
+        let load = |stripe| {
+            let indices = layout::stripe_leaves(stripe, self.size);
+            let leaves = self.source.leaves(tree, indices.clone())?;
+            let root = self.write_stripe(stripe, &leaves)?;
+            let unsorted = (indices.start..self.source.sorted_from(tree)).zip(&leaves);
+            let listed = unsorted.filter(|(_, leaf)| !leaf.is_empty());
+            self.deal(
+                listed.map(|(at, leaf)| (leaf.key, LeafIndex(at))),
+                KeysBuilder::add_unsorted,
+            )?;
+            advance(leaves.len() as u64);
+            Ok(root)
+        };
+        let roots = layout::stripes(self.size).into_par_iter().map(load).collect::<Result<_>>()?;
+        let mut top = Vec::new();
+        let state = subtree::hash_top(&self.hasher, self.size, roots, |at, hash| {
+            let bytes = self.layout.locate(Record::Node(at)).bytes;
+            reach(&mut top, bytes).copy_from_slice(&record::encode_node(at, hash));
+        });
+        self.top.write_at(&top, 0)?;
+        self.top.sync()?;
+
+        self.add_sorted_keys()?;
+        for (files, keys) in self.held.into_values() {
+            keys.finish(&|index| self.source.key(tree, index))?;
+            files.iter().try_for_each(File::sync)?;
+        }
+        Ok(state)
+    }
+
+    /// Returns the stripe's root.
+    fn write_stripe(&self, stripe: u64, leaves: &[Leaf]) -> Result<Field> {
+        let Some((files, _)) = self.held.get(&self.layout.part_of(stripe)) else {
+            return Ok(subtree::hash_stripe(&self.hasher, self.size, stripe, leaves, |_, _| ()));
+        };
+        let starts = [Column::Leaves, Column::Nodes].map(|c| self.layout.stripe_offset(stripe, c));
+        let (kind, mut columns) = (self.layout.kind, [Vec::new(), Vec::new()]);
+        let mut put = |record: Record, fill: &dyn Fn(&mut [u8])| {
+            let spot = self.layout.locate(record);
+            let start = starts[spot.column as usize];
+            let bytes = spot.bytes.start - start..spot.bytes.end - start;
+            fill(reach(&mut columns[spot.column as usize], bytes));
+        };
+        let groups = layout::groups_of(kind, &layout::stripe_leaves(stripe, self.size));
+        for (group, leaves) in groups.zip(leaves.chunks(record::group_leaves(kind))) {
+            put(Record::Group(group), &|bytes| record::encode_group(kind, group, leaves, bytes));
+        }
+        let root = subtree::hash_stripe(&self.hasher, self.size, stripe, leaves, |at, hash| {
+            put(Record::Node(at), &|bytes| bytes.copy_from_slice(&record::encode_node(at, hash)));
+        });
+        for ((file, bytes), start) in files.iter().zip(columns).zip(starts) {
+            file.write_at(&bytes, start as u64)?;
+        }
+        Ok(root)
+    }
+
+    fn add_sorted_keys(&self) -> Result<()> {
+        let Layout { tree, kind, parts } = self.layout;
+        // Keys that are dealt by hash give each part only its share of a batch.
+        let pieces = if kind.is_indexed() { 1 } else { u64::from(parts) };
+        let places =
+            self.source.sorted_from(tree)..if self.held.is_empty() { 0 } else { self.size };
+        let batches: Vec<u64> = places.step_by((pieces * SORTED_KEYS) as usize).collect();
+        batches.into_par_iter().try_for_each(|first| {
+            let starts = (0..pieces).map(|piece| first + piece * SORTED_KEYS);
+            let sorted =
+                |start| self.source.sorted(tree, start..self.size.min(start + SORTED_KEYS));
+            self.deal(
+                starts.filter(|&start| start < self.size).flat_map(sorted),
+                KeysBuilder::add_sorted,
+            )
+        })
+    }
+
+    /// Gives each part that is held its share of the keys, in their order.
+    fn deal(
+        &self,
+        keys: impl Iterator<Item = (Field, LeafIndex)>,
+        add: impl Fn(&KeysBuilder, &[(Field, LeafIndex)]) -> Result<()>,
+    ) -> Result<()> {
+        let mut shares: BTreeMap<_, _> = self.held.keys().map(|&id| (id, Vec::new())).collect();
+        for entry in keys {
+            if let Some(share) = shares.get_mut(&self.ranges.part_of(&self.layout, &entry.0)) {
+                share.push(entry);
+            }
+        }
+        shares
+            .iter()
+            .filter(|(_, s)| !s.is_empty())
+            .try_for_each(|(id, s)| add(&self.held[id].1, s))
+    }
+}
+
+/// One range of keys for each part. Every server draws the same samples.
+fn first_cuts(layout: &Layout, source: &dyn LeafSource) -> Result<Cuts> {
+    let (tree, parts, size) = (layout.tree, u64::from(layout.parts), source.size(layout.tree));
+    let samples =
+        if parts > 1 && layout.kind.is_indexed() { size.min(parts * SAMPLES_A_PART) } else { 0 };
+    let draw = |sample: u64| source.key(tree, LeafIndex(sample * size / samples));
+    let mut keys: Vec<Field> = (0..samples).into_par_iter().map(draw).collect::<Result<_>>()?;
+    keys.sort_unstable();
+    // Padding reads as the key zero.
+    keys.dedup();
+    let start = |range: u64| {
+        Some((*keys.get((range * keys.len() as u64 / parts) as usize)?, layout.part_of(range)))
+    };
+    Ok(Cuts { tree, block: BlockNumber(0), starts: (0..parts).filter_map(start).collect() })
+}
+
+/// That range of `buffer`, which grows to hold it.
+fn reach(buffer: &mut Vec<u8>, range: Range<usize>) -> &mut [u8] {
+    buffer.resize(buffer.len().max(range.end), 0);
+    &mut buffer[range]
+}

@@ -1,0 +1,73 @@
+//! Typed requests with deadlines, for tasks and for the store's own threads.
+
+use super::{PeerId, Peers, Request, decode, encode};
+use forkwood_trees::{Code, Result};
+use serde::de::DeserializeOwned;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+use tokio::runtime::Handle;
+
+/// How soon a waiting thread notices that the link was closed.
+const CLOSE_CHECK: Duration = Duration::from_millis(20);
+
+#[derive(Clone)]
+pub(crate) struct Link {
+    pub peers: Arc<dyn Peers>,
+    pub runtime: Handle,
+    closed: Arc<AtomicBool>,
+}
+
+impl Link {
+    /// Requests will run on the calling thread's runtime.
+    pub fn new(peers: Arc<dyn Peers>) -> Self {
+        Self { peers, runtime: Handle::current(), closed: Arc::default() }
+    }
+
+    /// Fails every wait, now and later.
+    pub fn close(&self) {
+        self.closed.store(true, Relaxed);
+    }
+
+    pub fn check_open(&self) -> Result<()> {
+        if self.closed.load(Relaxed) { Err(Code::Unavailable.because("closed")) } else { Ok(()) }
+    }
+
+    pub fn ask<R: DeserializeOwned>(
+        &self,
+        peer: PeerId,
+        request: &Request,
+    ) -> impl Future<Output = Result<R>> + Send + use<R> {
+        let (peers, lane, deadline) = (self.peers.clone(), request.lane(), request.deadline());
+        let request = encode(request);
+        async move {
+            let late = |_| Code::Unavailable.because(format!("server {peer} did not answer"));
+            let reply = tokio::time::timeout(deadline, peers.ask(peer, lane, request)).await;
+            decode(&reply.map_err(late)??)
+        }
+    }
+
+    pub fn ask_blocking<R>(&self, peer: PeerId, request: &Request) -> Result<R>
+    where
+        R: DeserializeOwned + Send + 'static,
+    {
+        self.wait(self.ask(peer, request))
+    }
+
+    /// Blocks on `work` without needing the runtime to be free, as it is not while it drops a store.
+    pub fn wait<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let (done, result) = mpsc::sync_channel(1);
+        let task = self.runtime.spawn(async move { done.send(work.await).is_ok() });
+        loop {
+            self.check_open().inspect_err(|_| task.abort())?;
+            match result.recv_timeout(CLOSE_CHECK) {
+                Ok(result) => return result,
+                Err(mpsc::RecvTimeoutError::Timeout) => {}
+                Err(_) => return Err(Code::Unavailable.because("the runtime has stopped")),
+            }
+        }
+    }
+}

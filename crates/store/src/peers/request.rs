@@ -1,0 +1,54 @@
+//! What one store asks of another. Each request names the type of its reply.
+
+use super::Lane;
+use crate::base::Record;
+use crate::base::query::Query;
+use crate::copy::CopyRequest;
+use crate::spread::Report;
+use bytes::Bytes;
+use forkwood_trees::{BlockNumber, Code, Result, TreeId};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::{sync::Arc, time::Duration};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// The sender's report, for the receiver's: `Report`.
+    Report(Report),
+    /// `Vec<Result<Reply>>`, one for each query.
+    Read(Vec<Arc<Query>>),
+    /// A record to repair one with: `(BlockNumber, Bytes)`. It is as at the canonical block
+    /// `as_of`, unless a later block up to the one in the reply changes it.
+    Record {
+        tree: TreeId,
+        record: Record,
+        as_of: BlockNumber,
+    },
+    /// A chunk of a layer's body, empty at its end: `Bytes`.
+    Layer {
+        block: BlockNumber,
+        offset: u64,
+    },
+    Copy(CopyRequest),
+}
+
+impl Request {
+    pub(super) fn lane(&self) -> Lane {
+        match self {
+            Self::Report(_) | Self::Read(_) | Self::Record { .. } => Lane::Reads,
+            Self::Layer { .. } | Self::Copy(_) => Lane::Bulk,
+        }
+    }
+
+    pub(super) fn deadline(&self) -> Duration {
+        Duration::from_secs(if self.lane() == Lane::Reads { 3 } else { 60 })
+    }
+}
+
+pub(crate) fn encode(message: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(message).expect("a message is plain data").into()
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes)
+        .map_err(|error| Code::InvalidArgument.because(format!("a malformed message: {error}")))
+}

@@ -1,0 +1,68 @@
+//! The scrub: slowly checks every checksum of the layers and the base, and notes what fails.
+
+use crate::base::layout::{self, Layout};
+use crate::base::part::Part;
+use crate::base::{PartId, Record};
+use crate::forest::Forest;
+use forkwood_trees::{Code, Result};
+
+/// An index keeps its merged-away files while it is being read, so it is read this much faster.
+const KEYS_HASTE: u64 = 4;
+
+/// Told the bytes just read. It may sleep, and its error ends the pass.
+type Pace<'a> = &'a mut dyn FnMut(u64) -> Result<()>;
+
+impl Forest {
+    /// One pass. It blocks.
+    pub fn scrub(&self, pace: Pace) -> Result<()> {
+        let blocks: Vec<_> = self.shelf.load().layers.keys().copied().collect();
+        for block in blocks {
+            let Some(layer) = self.shelf.load().layers.get(&block).cloned() else { continue };
+            if layer.check_body().and_then(|()| layer.check_all_links()).is_err() {
+                self.base.damage.lock().layers = true;
+            }
+            let bytes = layer.disk_bytes();
+            drop(layer);
+            pace(bytes)?;
+        }
+        let ids: Vec<PartId> = self.base.held().iter().map(|part| part.id).collect();
+        for (id, layout) in
+            ids.iter().flat_map(|&id| self.base.layouts.iter().map(move |l| (id, l)))
+        {
+            if let Ok(part) = self.base.part(id) {
+                self.scrub_tree(&part, layout, pace)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn scrub_tree(&self, part: &Part, layout: &Layout, pace: Pace) -> Result<()> {
+        let (tree, size) = (layout.tree, part.manifest().sizes[layout.tree.at()]);
+        let check = |record: Record| {
+            let checked =
+                part.with_record(layout, record, |bytes| record.check(layout.kind, bytes));
+            drop(checked.map_err(|error| self.base.damaged_record(tree, record, error)));
+            record.bytes(layout.kind) as u64
+        };
+        if part.id == PartId::TOP {
+            return pace(layout::top_records(size).map(check).sum());
+        }
+        // From a random stripe, so that a server that restarts often still covers them all.
+        let stripes = layout::stripes(size).end;
+        let first = rand::random_range(0..=stripes);
+        for stripe in (first..stripes).chain(0..first).filter(|&at| layout.part_of(at) == part.id) {
+            if let Err(error) = part.warm_stripe(layout, stripe) {
+                tracing::error!(%error, %tree, stripe, "the disk cannot read a stripe of the base");
+                continue;
+            }
+            pace(layout::stripe_records(layout.kind, stripe, size).map(check).sum())?;
+        }
+        match part.keys(tree).scrub(&mut |bytes| pace(bytes / KEYS_HASTE)) {
+            Err(error) if error.code == Code::Corrupt => {
+                drop(self.base.damaged_keys(part.id, tree, error))
+            }
+            result => result?,
+        }
+        Ok(())
+    }
+}

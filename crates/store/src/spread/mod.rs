@@ -1,0 +1,64 @@
+//! A spread base: several servers hold one copy of the base between them.
+//!
+//! Servers tell each other how far they have folded and how far they *permit* folding: every view
+//! of a server descends from the block that it permits. Holders fold no further than all permit,
+//! and a server keeps each layer until a majority of every part's copies has folded it. That only
+//! keeps replies usable. Safety rests on the reader, which checks each reply's [`Folding`].
+//!
+//! [`Folding`]: crate::base::Folding
+
+mod courier;
+mod rebuild;
+mod remote;
+mod roster;
+
+pub(crate) use remote::Remote;
+pub(crate) use roster::Report;
+
+use crate::base::PartId;
+use forkwood_trees::{Code, Result};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+const MAX_PARTS: u16 = 1024;
+/// New servers take over whole parts, so a copy can grow to this many times its first holders.
+const PARTS_PER_HOLDER: u16 = 4;
+
+/// One server's place in a spread base.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Spread {
+    /// How many parts the base is cut into. The same on every server, and fixed for good.
+    pub parts: u16,
+    /// How many copies there are: one for each voter's failure zone.
+    pub copies: u16,
+    /// This server's zone, from 1. It holds parts of that copy, and reads that copy first.
+    pub copy: u16,
+    /// The parts, from 1, that this server holds. It fetches those that it lacks. If two servers
+    /// of one copy have a part, the one with the lower id gives it up.
+    #[serde(default)]
+    pub holds: BTreeSet<PartId>,
+}
+
+impl Spread {
+    /// The place of holder `holder` of copy `copy`, both from 1, in a new cluster. A number past
+    /// `holders` gives a server that holds nothing.
+    pub fn dealt(copies: u16, copy: u16, holders: u16, holder: u16) -> Self {
+        let parts = holders.saturating_mul(PARTS_PER_HOLDER);
+        let holds = (1..=parts).filter(|part| (part - 1) % holders + 1 == holder);
+        Self { parts, copies, copy, holds: holds.map(PartId).collect() }
+    }
+
+    pub fn validate(&self) -> Result<()> {
+        let fault = if !(2..=MAX_PARTS).contains(&self.parts) {
+            format!("parts is {}, and must be 2 to {MAX_PARTS}", self.parts)
+        } else if !(1..=self.copies).contains(&self.copy) {
+            format!("copy is {}, and must be 1 to copies, which is {}", self.copy, self.copies)
+        } else if self.holds.iter().any(|part| !(1..=self.parts).contains(&part.0)) {
+            format!("holds must list parts from 1 to {}", self.parts)
+        } else {
+            return Ok(());
+        };
+        Err(Code::InvalidArgument.because(format!("spread: {fault}")))
+    }
+}

@@ -1,0 +1,116 @@
+//! What a server has heard from the others, and how far that lets it fold. Pure.
+
+use crate::base::PartId;
+use crate::peers::PeerId;
+use forkwood_trees::BlockNumber;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
+
+/// What servers tell each other several times a second.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub server: PeerId,
+    pub copy: u16,
+    /// The parts that its settings give it.
+    pub holds: BTreeSet<PartId>,
+    /// Every view of this server descends from this block.
+    pub permits: BlockNumber,
+    /// The parts that it serves, each with its last finished fold.
+    pub folded: BTreeMap<PartId, BlockNumber>,
+}
+
+pub(super) struct Roster {
+    copies: u16,
+    /// A server that is silent for this long holds back no fold.
+    silence: Duration,
+    /// Nor does one that withholds its permit for this long after this server gave its own.
+    patience: Duration,
+    born: Instant,
+    pub reports: BTreeMap<PeerId, (Instant, Report)>,
+    /// This server's permits since the newest one that is older than `patience`.
+    own_permits: VecDeque<(Instant, BlockNumber)>,
+}
+
+impl Roster {
+    pub fn new(copies: u16, silence: Duration, patience: Duration, now: Instant) -> Self {
+        let (reports, own_permits) = Default::default();
+        Self { copies, silence, patience, born: now, reports, own_permits }
+    }
+
+    /// The reports of the servers that are not silent.
+    pub fn recent(&self, now: Instant) -> impl Iterator<Item = &Report> {
+        let heard = self.reports.values();
+        heard.filter(move |(at, _)| now - *at < self.silence).map(|(_, report)| report)
+    }
+
+    /// How far this server, which permits `own`, may fold its parts.
+    pub fn horizon(&mut self, own: BlockNumber, peers: &[PeerId], now: Instant) -> BlockNumber {
+        if self.own_permits.back().is_none_or(|&(_, last)| last < own) {
+            self.own_permits.push_back((now, own));
+        }
+        let old = self.own_permits.partition_point(|&(at, _)| now - at >= self.patience);
+        self.own_permits.drain(..old.saturating_sub(1));
+        let overdue = if old > 0 { self.own_permits[0].1 } else { BlockNumber(0) };
+
+        let unheard = peers.iter().any(|peer| !self.reports.contains_key(peer));
+        if unheard && now - self.born < self.silence {
+            return BlockNumber(0);
+        }
+        self.recent(now).map(|report| report.permits.max(overdue)).fold(own, Ord::min)
+    }
+
+    /// The newest block that a majority of the copies of `part` has folded.
+    pub fn folded_by_majority(&self, part: PartId, own: &Report) -> BlockNumber {
+        let mut by_copy = BTreeMap::<u16, BlockNumber>::new();
+        for report in self.reports.values().map(|(_, report)| report).chain([own]) {
+            if let Some(&folded) = report.folded.get(&part) {
+                by_copy
+                    .entry(report.copy)
+                    .and_modify(|best| *best = folded.max(*best))
+                    .or_insert(folded);
+            }
+        }
+        let mut folded: Vec<_> = by_copy.into_values().collect();
+        folded.sort_by(|a, b| b.cmp(a));
+        folded.get(usize::from(self.copies / 2)).copied().unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn report(server: PeerId, copy: u16, permits: u64, folded: u64) -> Report {
+        let folded = [(PartId(1), BlockNumber(folded))].into();
+        Report { server, copy, holds: BTreeSet::new(), permits: BlockNumber(permits), folded }
+    }
+
+    #[test]
+    fn a_pin_elsewhere_holds_folding_until_its_server_is_silent_or_overdue() {
+        let start = Instant::now();
+        let mut roster = Roster::new(3, 10 * SECOND, 60 * SECOND, start);
+        let mut horizon = |heard_s: Option<u32>, own, now_s: u32| {
+            if let Some(heard_s) = heard_s {
+                roster.reports.insert(2, (start + heard_s * SECOND, report(2, 2, 5, 0)));
+            }
+            roster.horizon(BlockNumber(own), &[2], start + now_s * SECOND).0
+        };
+        assert_eq!(horizon(None, 8, 0), 0, "not heard yet");
+        assert_eq!(horizon(Some(1), 9, 2), 5, "pinned");
+        assert_eq!(horizon(Some(1), 9, 12), 9, "silent");
+        assert_eq!(horizon(Some(61), 20, 61), 8, "overdue");
+    }
+
+    #[test]
+    fn two_holders_of_one_copy_count_once() {
+        let now = Instant::now();
+        let mut roster = Roster::new(3, SECOND, SECOND, now);
+        roster.reports.insert(2, (now, report(2, 1, 9, 9)));
+        assert_eq!(roster.folded_by_majority(PartId(1), &report(1, 1, 9, 9)).0, 0);
+        roster.reports.insert(3, (now, report(3, 2, 9, 4)));
+        assert_eq!(roster.folded_by_majority(PartId(1), &report(1, 1, 9, 9)).0, 4);
+    }
+}

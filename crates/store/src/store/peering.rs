@@ -1,0 +1,147 @@
+//! A store among others: answering their requests, and the background work that needs them.
+
+use super::{Inner, Store};
+use crate::copy::chunk;
+use crate::forest::Shelf;
+use crate::pace;
+use crate::peers::{Link, PeerId, Peers, Request, decode, encode};
+use crate::repair::Repair;
+use bytes::Bytes;
+use forkwood_trees::{BlockNumber, Code, Error, Result};
+use futures::future::join_all;
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+use tokio::task::JoinHandle;
+
+const REPORT_EVERY: Duration = Duration::from_millis(200);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// The first pause leaves a starting server's disk alone.
+const SCRUB_PAUSES: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(30)];
+/// A courier never puts this many in one request.
+const MAX_REQUEST_ITEMS: usize = 4096;
+
+impl Store {
+    /// Gives the store its peers, to repair damage from and to read a spread base from. Call it
+    /// once, inside the runtime that is to carry the requests. `me` is this server's id.
+    pub fn connect(&self, me: PeerId, peers: Arc<dyn Peers>) {
+        let link = self.inner.link.get_or_init(|| Link::new(peers));
+        if let Some(remote) = &self.inner.forest.base.remote {
+            remote.connect(me, link);
+            tokio::spawn(trade_reports(Arc::downgrade(&self.inner), link.clone()));
+        }
+    }
+
+    /// Answers what another store gave to its [`Peers::ask`]. Only trusted servers may be let in.
+    pub async fn answer(&self, request: Bytes) -> Result<Bytes> {
+        let inner = self.inner.clone();
+        let base = &self.inner.forest.base;
+        match decode(&request)? {
+            Request::Report(report) => {
+                let whole = || Code::InvalidArgument.because("this server's base is not spread");
+                let remote = base.remote.as_ref().ok_or_else(whole)?;
+                remote.hear(report).map(|()| encode(&remote.own_report(base)))
+            }
+            Request::Read(queries) => {
+                if queries.iter().map(|query| query.items().max(1)).sum::<usize>()
+                    > MAX_REQUEST_ITEMS
+                {
+                    return Err(Code::InvalidArgument.because("a request for too many records"));
+                }
+                Ok(encode(&join_all(queries.iter().map(|query| base.answer(query))).await))
+            }
+            Request::Record { tree, record, as_of } => {
+                pace::off_thread(move || {
+                    inner.record_for_repair(tree, record, as_of).map(|r| encode(&r))
+                })
+                .await
+            }
+            Request::Layer { block, offset } => {
+                let gone = || Code::BlockPruned.because(format!("layer {block} is not here"));
+                let body = self.layer_bytes(block).ok_or_else(gone)?;
+                Ok(pace::off_thread(move || encode(&chunk(&body, offset))).await)
+            }
+            Request::Copy(request) => pace::off_thread(move || inner.lend(request)).await,
+        }
+    }
+
+    /// Damage that has been found and could not be repaired so far. It is tried again each second.
+    pub fn damage(&self) -> Option<Error> {
+        self.inner.unrepaired.lock().clone()
+    }
+}
+
+async fn trade_reports(inner: Weak<Inner>, link: Link) {
+    let mut trades = HashMap::<PeerId, JoinHandle<Result<()>>>::new();
+    while link.check_open().is_ok() {
+        if let Some(inner) = inner.upgrade()
+            && let Some(remote) = &inner.forest.base.remote
+        {
+            trades.retain(|_, trade| !trade.is_finished());
+            for peer in link.peers.ids() {
+                let (remote, own) = (remote.clone(), remote.own_report(&inner.forest.base));
+                let trade = async move { remote.trade_reports(peer, own).await };
+                trades.entry(peer).or_insert_with(|| tokio::spawn(trade));
+            }
+        }
+        tokio::time::sleep(REPORT_EVERY).await;
+    }
+}
+
+impl Inner {
+    /// The chain file, the oldest readable block and the layers, as of one moment between two commands. It blocks.
+    pub(crate) fn at_rest(&self) -> Result<(Bytes, BlockNumber, Arc<Shelf>)> {
+        let _no_command = self.writer.blocking_lock();
+        let oldest = self.chain.read().oldest().number;
+        Ok((self.ledger.snapshot()?, oldest, self.forest.shelf.load_full()))
+    }
+
+    pub(super) fn repair(&self, open: &AtomicBool) {
+        let outcome = Repair::of_running(self).all_noted();
+        self.repairs.fetch_add(outcome.repaired, Relaxed);
+        let before = std::mem::replace(&mut *self.unrepaired.lock(), outcome.failure.clone());
+        if let Some(error) = outcome.failure {
+            if before.is_none() {
+                tracing::error!(%error, "damage could not be repaired, and will be tried again");
+            }
+            drop(rest(RETRY_PAUSE, open));
+        }
+    }
+
+    pub(super) fn settle_parts(&self, open: &AtomicBool) {
+        let (base, disk) = (&self.forest.base, &self.forest.options.disk);
+        if let Some(Err(error)) = base.remote.as_ref().map(|remote| remote.settle_parts(base, disk))
+        {
+            tracing::warn!(%error, "a part of the base could not be moved, and will be tried again");
+            drop(rest(RETRY_PAUSE, open));
+        }
+    }
+
+    /// Runs until the store closes.
+    pub(super) fn scrub(&self, open: &AtomicBool) {
+        let bytes_per_s = self.forest.options.scrub_bytes_per_s as f64;
+        let mut pace = |bytes| rest(Duration::from_secs_f64(bytes as f64 / bytes_per_s), open);
+        let mut pause = SCRUB_PAUSES[0];
+        while rest(pause, open).is_ok() {
+            if let Err(error) = self.forest.scrub(&mut pace)
+                && open.load(Relaxed)
+            {
+                tracing::warn!(%error, "a pass of the scrub failed");
+            }
+            pause = SCRUB_PAUSES[1];
+        }
+    }
+}
+
+/// Sleeps, and fails as soon as the store closes.
+fn rest(duration: Duration, open: &AtomicBool) -> Result<()> {
+    let end = Instant::now() + duration;
+    while open.load(Relaxed) {
+        match end.checked_duration_since(Instant::now()) {
+            Some(left) => std::thread::park_timeout(left),
+            None => return Ok(()),
+        }
+    }
+    Err(Code::Unavailable.because("the store was closed"))
+}

@@ -1,0 +1,83 @@
+//! Checks every hash, link and index entry of a stopped store against the roots in its chain.
+//!
+//! The base is checked as the newest block whose fold began, which is the oldest that can be read.
+//! Each later layer is then checked against its parent. Of a spread base, what needs a part that
+//! is not here is left out: each holder checks its own.
+
+mod base;
+mod layer;
+mod list;
+mod stored;
+
+use crate::base::PartId;
+use crate::store::{CHAIN, Stopped, Store, lock_store};
+use forkwood_disk::Disk;
+use forkwood_trees::{BlockNumber, Result};
+use rayon::prelude::*;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// What [`Store::verify`] found to be sound.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Verified {
+    pub tip: BlockNumber,
+    /// In the parts of the base that are here.
+    pub base_leaves: u64,
+    pub layers: u64,
+    pub parts_held: Vec<PartId>,
+    /// 1 if the base is whole.
+    pub parts: u16,
+}
+
+/// Told each amount of work done, in leaves. Its error ends the check.
+type Advance<'a> = &'a (dyn Fn(u64) -> Result<()> + Sync);
+
+impl Store {
+    /// Checks the store in `dir`, which must not be open, on every core. The first fault is the
+    /// error, as `Corrupt`. `progress` is told the work done so far and the work in all.
+    pub fn verify(dir: &Path, progress: &(dyn Fn(u64, u64) + Sync)) -> Result<Verified> {
+        let _lock = lock_store(dir)?;
+        Stopped::open(&Disk::default(), dir, CHAIN)?.verify(&|done, total| {
+            progress(done, total);
+            Ok(())
+        })
+    }
+}
+
+impl Stopped {
+    pub(crate) fn verify(
+        &self,
+        progress: &(dyn Fn(u64, u64) -> Result<()> + Sync),
+    ) -> Result<Verified> {
+        let oldest = self.chain.read().known(self.base.started()).clone();
+        let layer_work = |layer: &crate::layer::Layer| layer.disk_bytes() / 64;
+        let total = oldest.trees.iter().map(|tree| tree.size).sum::<u64>()
+            + self.shelf.layers.values().map(|layer| layer_work(layer)).sum::<u64>();
+        let done = AtomicU64::new(0);
+        let advance = |work| progress(done.fetch_add(work, Relaxed) + work, total);
+
+        let base_leaves = self
+            .base
+            .layouts
+            .par_iter()
+            .map(|layout| self.verify_base(&self.stored(layout, oldest.number)?, &advance));
+        let base_leaves = base_leaves.sum::<Result<u64>>()?;
+        self.shelf.layers.par_iter().try_for_each(|(&block, layer)| {
+            layer.check_body().and_then(|()| layer.check_all_links())?;
+            if block > oldest.number {
+                self.base
+                    .layouts
+                    .par_iter()
+                    .try_for_each(|layout| self.verify_layer(layer, layout))?;
+            }
+            advance(layer_work(layer))
+        })?;
+        Ok(Verified {
+            tip: self.chain.read().tip().number,
+            base_leaves,
+            layers: self.shelf.layers.len() as u64,
+            parts_held: self.base.held().iter().skip(1).map(|part| part.id).collect(),
+            parts: self.base.layouts[0].parts,
+        })
+    }
+}

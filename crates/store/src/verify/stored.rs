@@ -1,0 +1,114 @@
+//! One tree of one block, read record by record from the layers and the local parts.
+
+use crate::base::Record;
+use crate::base::layout::Layout;
+use crate::layer::{Layer, links::Place};
+use crate::record::{self, Group, NodeAt};
+use crate::store::Stopped;
+use forkwood_trees::{BlockNumber, Code, Error, Field, Leaf, Result, TreeHasher, TreeState};
+
+pub(super) struct Stored<'a> {
+    store: &'a Stopped,
+    pub layout: &'a Layout,
+    pub hasher: TreeHasher,
+    pub block: BlockNumber,
+    pub state: TreeState,
+    root: Place,
+}
+
+impl Stopped {
+    pub(super) fn stored<'a>(
+        &'a self,
+        layout: &'a Layout,
+        block: BlockNumber,
+    ) -> Result<Stored<'a>> {
+        let (chain, tree) = (self.chain.read(), layout.tree);
+        let layer = self.shelf.holder(Place { block, ordinal: 0 })?;
+        Ok(Stored {
+            store: self,
+            layout,
+            hasher: TreeHasher::new(chain.genesis()?.tree(tree)?),
+            block,
+            state: chain.known(block).trees[tree.at()],
+            root: layer.map_or(Ok(Place::BASE), |layer| layer.root(tree))?,
+        })
+    }
+}
+
+impl Stored<'_> {
+    /// `None` if it is in a part that is not here.
+    pub fn node(&self, at: NodeAt) -> Result<Option<Field>> {
+        if at.first_leaf() >= self.state.size {
+            return Ok(Some(self.hasher.zero(at.level)));
+        }
+        match self.in_layer(at)? {
+            Some((layer, ordinal)) => layer.node(self.layout.tree, ordinal, at).map(Some),
+            None => self.in_base(Record::Node(at), |bytes| record::decode_node(at, bytes)),
+        }
+    }
+
+    pub fn group(&self, position: u64) -> Result<Option<Vec<Leaf>>> {
+        let at = NodeAt { level: record::group_level(self.layout.kind), position };
+        if at.first_leaf() >= self.state.size {
+            return Ok(Some(vec![Leaf::EMPTY; 1 << at.level]));
+        }
+        let all = |group: Group| (0..1 << at.level).map(|offset| group.leaf(offset)).collect();
+        let leaves: Option<Vec<Leaf>> = match self.in_layer(at)? {
+            Some((layer, ordinal)) => {
+                Some(all(layer.group(self.layout.tree, ordinal, position)?))
+            }
+            None => self.in_base(Record::Group(position), |bytes| {
+                Group::decode(self.layout.kind, position, bytes).map(all)
+            })?,
+        };
+        let filled = (self.state.size - at.first_leaf()) as usize;
+        if leaves.iter().flatten().skip(filled).any(|leaf| !leaf.is_empty()) {
+            return Err(self.fault("a leaf lies past the size"));
+        }
+        Ok(leaves)
+    }
+
+    /// Checks that the stored node is `hash`.
+    pub fn expect(&self, at: NodeAt, hash: Field) -> Result<()> {
+        match self.node(at)? {
+            Some(stored) if stored != hash => {
+                Err(self.fault(format!("{at:?} is not its children's hash")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn expect_root(&self) -> Result<()> {
+        let level = record::top_level(self.state.size);
+        match self.node(NodeAt { level, position: 0 })? {
+            Some(top) if self.hasher.lift(top, level, self.hasher.height()) != self.state.root => {
+                Err(self.fault("the nodes do not give the root in the header"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn fault(&self, what: impl std::fmt::Display) -> Error {
+        Code::Corrupt.because(format!("tree {} at block {}: {what}", self.layout.tree, self.block))
+    }
+
+    fn in_layer(&self, at: NodeAt) -> Result<Option<(&Layer, u32)>> {
+        let (mut place, mut level) = (self.root, record::top_level(self.state.size));
+        while let Some(layer) = self.store.shelf.holder(place).map_err(|e| self.fault(e.message))? {
+            if level == at.level {
+                return Ok(Some((layer, place.ordinal)));
+            }
+            level -= 1;
+            place = layer.children(self.layout.tree, place.ordinal)?
+                [(at.first_leaf() >> level & 1) as usize];
+        }
+        Ok(None)
+    }
+
+    fn in_base<T>(&self, record: Record, decode: impl Fn(&[u8]) -> Result<T>) -> Result<Option<T>> {
+        let (base, layout) = (&self.store.base, self.layout);
+        let found = base
+            .with_part(layout.locate(record).part, |part| part.with_record(layout, record, decode));
+        found.transpose().map_err(|error| base.damaged_record(layout.tree, record, error))
+    }
+}

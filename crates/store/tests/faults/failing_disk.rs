@@ -1,0 +1,66 @@
+//! A refused write changes nothing and can be tried again. A failed sync stops the store.
+
+use crate::history::{History, applied, options, quick_options};
+use forkwood_disk::Simulator;
+use forkwood_store::Store;
+use forkwood_trees::{Code, Field};
+use tempfile::tempdir;
+
+#[tokio::test]
+async fn a_full_disk_refuses_commits_serves_reads_and_recovers() {
+    let (history, dir) =
+        (History::new(3, 400, 20, 20, Field::from_noise).await, tempdir().unwrap());
+    let simulator = Simulator::new(dir.path()).unwrap();
+    let store = history.create(dir.path(), &options(simulator.disk())).unwrap();
+    let mut refusals = 0;
+    while applied(&store) < history.commands.len() {
+        let before = (applied(&store), store.tip());
+        simulator.set_full(true);
+        if let Err(error) = history.step(&store).await {
+            assert_eq!((error.code, &before), (Code::Storage, &(applied(&store), store.tip())));
+            refusals += 1;
+        }
+        // It fails part of the way whenever a fold is due.
+        let _ = store.prune().await;
+        history.check(&store, 11).await;
+        simulator.set_full(false);
+        history.step(&store).await.unwrap();
+    }
+    assert!(refusals > 10);
+    store.prune().await.unwrap();
+    assert_eq!(store.stats().folded, store.chain().oldest.number);
+    history.check(&store, 1).await;
+    drop(store);
+    Store::verify(dir.path(), &|_, _| ()).unwrap();
+}
+
+#[tokio::test]
+async fn whichever_call_fails_nothing_synced_is_lost_and_nothing_wrong_is_read() {
+    let history = History::new(4, 400, 8, 20, Field::from_noise).await;
+    let mut latched = 0;
+    for call in (0..500).step_by(5) {
+        let (dir, image) = (tempdir().unwrap(), tempdir().unwrap());
+        let (simulator, mut synced) = (Simulator::new(dir.path()).unwrap(), 0);
+        let disk = simulator.disk();
+        let store = history.create(dir.path(), &options(disk.clone())).unwrap();
+        simulator.fail_after(call);
+        while history.step(&store).await != Ok(false) && disk.failure().is_none() {
+            if store.sync().await.is_ok() {
+                synced = applied(&store);
+            }
+            let _may_fail = store.prune().await;
+        }
+        if disk.failure().is_some() && synced < applied(&store) {
+            assert!(store.sync().await.is_err(), "a sync succeeded after one had failed");
+            latched += 1;
+        }
+        history.check(&store, 23).await;
+        simulator.crash_image(image.path(), call).unwrap();
+        let recovered = Store::open(image.path(), quick_options(image.path())).unwrap();
+        assert!(applied(&recovered) >= synced, "call {call}");
+        history.run_to(&recovered, usize::MAX).await;
+        drop(recovered);
+        Store::verify(image.path(), &|_, _| ()).unwrap_or_else(|e| panic!("call {call}: {e}"));
+    }
+    assert!(latched > 0);
+}

@@ -1,0 +1,164 @@
+//! A seeded list of commands, and a reference store that can still read every block of it.
+
+use forkwood_disk::{Disk, Simulator};
+use forkwood_store::{Command, NoPeers, Options, Store};
+use forkwood_trees::seed::mix;
+use forkwood_trees::{Answer, Seed, TreeId, Write};
+use forkwood_trees::{AttemptId, BlockNumber, Field, Genesis, Item, LeafIndex, Op, Read, Result};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use std::path::{Path, PathBuf};
+use tempfile::{TempDir, tempdir};
+
+pub const WINDOW: u64 = 3;
+const TREES: [TreeId; 3] = [TreeId::NOTES, TreeId::NULLIFIERS, TreeId::PUBLIC_DATA];
+
+pub struct History {
+    pub genesis: Genesis,
+    pub commands: Vec<Command>,
+    reference: Store,
+    _dir: TempDir,
+}
+
+/// How the `n`th new key of a history looks.
+pub type KeyShape = fn(u64) -> Field;
+
+pub fn ascending(n: u64) -> Field {
+    Field::from(1000 + n)
+}
+
+pub fn options(disk: Disk) -> Options {
+    Options { disk, hash_cache_bytes: 0, scrub_bytes_per_s: 0, ..Options::default() }
+}
+
+/// A simulated disk skips the waits for real syncs.
+pub fn quick_options(dir: &Path) -> Options {
+    options(Simulator::new(dir).unwrap().disk())
+}
+
+impl History {
+    /// Commits of up to `items` leaves a tree, some of them empty, and rewinds.
+    pub async fn new(seed: u64, leaves: u64, commands: usize, items: u64, shape: KeyShape) -> Self {
+        let genesis = Genesis { seed: Some(Seed { seed, leaves }), ..Genesis::default() };
+        let dir = tempdir().unwrap();
+        let options = quick_options(dir.path());
+        Store::create(dir.path(), &genesis, 8192, &options, &|_| ()).unwrap();
+        let reference = Store::open(dir.path(), options).unwrap();
+        let mut history = Self { genesis, commands: Vec::new(), reference, _dir: dir };
+        let (mut random, mut keys) = (StdRng::seed_from_u64(seed), (0..).map(shape));
+        for attempt in (0..commands as u128).map(AttemptId) {
+            let (tip, mut fork) = (history.reference.tip(), history.reference.fork(None).unwrap());
+            let after_commit = matches!(history.commands.last(), Some(Command::Commit(_)));
+            let command = if after_commit && random.random_bool(0.15) {
+                Command::Rewind { attempt, from: tip.number, to: tip.parent }
+            } else {
+                let count =
+                    if random.random_bool(0.1) { 0 } else { random.random_range(1..=items) };
+                let mut new = || (0..count).map(|_| Item::from(keys.next().unwrap())).collect();
+                let mut trees: Vec<(TreeId, Vec<Item>)> = TREES.map(|tree| (tree, new())).into();
+                let tree = TreeId::PUBLIC_DATA;
+                for _ in 0..count {
+                    let index = LeafIndex(random.random_range(1..tip.trees[tree.at()].size));
+                    let Ok(Answer::Leaf(Some(old))) =
+                        fork.run_one(Read::Leaf { tree, index }).await
+                    else {
+                        panic!("leaf {index} is below the size");
+                    };
+                    trees[2]
+                        .1
+                        .push(Item { key: old.key, value: Field::from_noise(random.random()) });
+                }
+                fork.run_one(Op::Write(Write { trees }.into())).await.unwrap();
+                Command::Commit(fork.propose(attempt, Vec::new()).await.unwrap())
+            };
+            history.commands.push(command);
+            history.step(&history.reference).await.unwrap();
+        }
+        history
+    }
+
+    pub fn create(&self, dir: &Path, options: &Options) -> Result<Store> {
+        Store::create(dir, &self.genesis, WINDOW, options, &|_| ())?;
+        Store::open(dir, options.clone())
+    }
+
+    /// Applies the command after the store's stamp. Returns false if there is none.
+    pub async fn step(&self, store: &Store) -> Result<bool> {
+        let at = applied(store);
+        let Some(command) = self.commands.get(at) else { return Ok(false) };
+        store.apply((at + 1).to_le_bytes().into(), command, &NoPeers).await?.unwrap();
+        Ok(true)
+    }
+
+    pub async fn run_to(&self, store: &Store, end: usize) {
+        while applied(store) < end && self.step(store).await.unwrap() {}
+        store.prune().await.unwrap();
+    }
+
+    /// Compares every readable block with the reference, at one leaf in `stride`.
+    pub async fn check(&self, store: &Store, stride: usize) {
+        assert_eq!(self.refusals(store, stride).await, []);
+    }
+
+    /// The same, but returns the reads that failed. A wrong answer panics.
+    pub async fn refusals(&self, store: &Store, stride: usize) -> Vec<forkwood_trees::Error> {
+        let mut refusals = Vec::new();
+        for block in (0..store.chain().next_number.0).map(BlockNumber) {
+            assert_eq!(store.header(block), self.reference.header(block));
+            if let Ok(snapshot) = store.snapshot(block) {
+                let (reads, expected) = self.expected(block, stride).await;
+                for ((read, answer), expected) in
+                    reads.iter().zip(snapshot.read(&reads).await).zip(expected)
+                {
+                    match answer {
+                        Ok(answer) => assert_eq!(Ok(answer), expected, "block {block}, {read:?}"),
+                        Err(error) => refusals.push(error),
+                    }
+                }
+            }
+        }
+        refusals
+    }
+
+    pub async fn expected(
+        &self,
+        block: BlockNumber,
+        stride: usize,
+    ) -> (Vec<Read>, Vec<Result<Answer>>) {
+        let (snapshot, mut reads) = (self.reference.snapshot(block).unwrap(), Vec::new());
+        for tree in TREES {
+            let size = snapshot.header().trees[tree.at()].size;
+            let indices = (block.0 % stride as u64..size).step_by(stride).map(LeafIndex);
+            let leaves: Vec<_> = indices.clone().map(|index| Read::Leaf { tree, index }).collect();
+            for (index, leaf) in indices.zip(snapshot.read(&leaves).await) {
+                let Ok(Answer::Leaf(Some(leaf))) = leaf else { panic!("{leaf:?}") };
+                let absent = Field::from_noise(mix(block.0, index.0));
+                reads.push(Read::Path { tree, index });
+                reads.push(Read::Find { tree, values: vec![leaf.key, absent], from: LeafIndex(0) });
+                reads
+                    .extend((tree != TreeId::NOTES).then_some(Read::LowLeaf { tree, key: absent }));
+            }
+            reads.extend(leaves);
+        }
+        let answers = snapshot.read(&reads).await;
+        (reads, answers)
+    }
+}
+
+/// How many commands of its history the store has applied.
+pub fn applied(store: &Store) -> usize {
+    store.stamp().try_into().map_or(0, usize::from_le_bytes)
+}
+
+/// Every file below `dir` that is not empty, in a fixed order.
+pub fn files(dir: &Path) -> Vec<PathBuf> {
+    let paths = Disk::default().list(dir).unwrap().into_iter().map(|name| dir.join(name));
+    let all = paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] });
+    all.filter(|path| path.metadata().unwrap().len() > 0).collect()
+}
+
+/// Flips a bit in place, so that a mapping of the file sees it.
+pub fn flip(path: &Path, offset: u64) {
+    let (file, mut byte) = (Disk::default().open(path).unwrap(), [0]);
+    file.read_at(&mut byte, offset).unwrap();
+    file.write_at(&[byte[0] ^ 0x10], offset).unwrap();
+}

@@ -1,0 +1,16 @@
+//! The store under power cuts, failing disks, damage and lost servers.
+//!
+//! Each test replays a seeded history, and compares leaves, paths and look-ups with a store that
+//! met no fault and never folded. That one is checked against a naive model in `tests/model`.
+
+mod history;
+#[path = "../net/mod.rs"]
+mod net;
+
+mod failing_disk;
+mod peer_requests;
+mod power_cuts;
+mod repair;
+mod spread;
+mod state_copy;
+mod verify;

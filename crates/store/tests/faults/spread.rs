@@ -1,0 +1,242 @@
+//! Three copies of a base, each spread over two servers, answer as a whole base does.
+
+use crate::history::{History, KeyShape, applied, ascending, files, flip, quick_options};
+use crate::net::{Net, eventually};
+use forkwood_store::base::PartId;
+use forkwood_store::{Options, Spread, Store, copy_state};
+use forkwood_trees::{Code, Field};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tempfile::{TempDir, tempdir};
+
+struct Cluster {
+    history: History,
+    net: Net,
+    up: BTreeMap<u64, Store>,
+    disks: BTreeMap<u64, (TempDir, Options)>,
+}
+
+/// Servers 1 to 3 are the first holders of the copies, 4 to 6 the second, and 7 holds nothing.
+fn place(id: u64) -> Spread {
+    Spread::dealt(3, (id as u16 - 1) % 3 + 1, 2, (id as u16 - 1) / 3 + 1)
+}
+
+impl Cluster {
+    /// A silent server holds back folding for half of `lease`.
+    async fn new(history: History, lease: Duration) -> Self {
+        let mut cluster =
+            Self { history, net: Net::default(), up: BTreeMap::new(), disks: BTreeMap::new() };
+        for id in 1..=7 {
+            let dir = tempdir().unwrap();
+            let options = Options { spread: Some(place(id)), lease, ..quick_options(dir.path()) };
+            drop(cluster.history.create(dir.path(), &options).unwrap());
+            cluster.disks.insert(id, (dir, options));
+        }
+        (1..=7).for_each(|id| cluster.start(id));
+        cluster
+    }
+
+    fn start(&mut self, id: u64) {
+        let (dir, options) = &self.disks[&id];
+        let store = Store::open(dir.path(), options.clone()).unwrap();
+        self.net.join(id, &store);
+        self.up.insert(id, store);
+    }
+
+    async fn stop(&mut self, id: u64) {
+        self.net.leave(id).await;
+        self.up.remove(&id);
+    }
+
+    /// Starts a server on an empty disk, from server 2's state.
+    async fn join(&mut self, id: u64, spread: Spread) {
+        let dir = tempdir().unwrap();
+        let options = Options {
+            spread: Some(spread),
+            lease: self.disks[&2].1.lease,
+            ..quick_options(dir.path())
+        };
+        copy_state(dir.path(), &options, self.net.peers_of(id), 2, |_| ()).await.unwrap();
+        self.disks.insert(id, (dir, options));
+        self.start(id);
+    }
+
+    /// Every server hashes each block itself, so it reads the other servers' parts.
+    async fn run_to(&self, end: usize) {
+        while let Some(store) =
+            self.up.values().filter(|s| applied(s) < end).min_by_key(|s| applied(s))
+        {
+            assert!(self.history.step(store).await.unwrap());
+        }
+    }
+
+    async fn folded(&self) {
+        let is_folded = |store: &Store| store.stats().folded == store.chain().oldest.number;
+        eventually("all is folded", async || self.up.values().all(is_folded)).await;
+    }
+
+    async fn check(&self) {
+        for store in self.up.values() {
+            self.history.check(store, 211).await;
+        }
+    }
+
+    async fn holds(&self, id: u64, parts: &[u16]) {
+        eventually("the parts are in place", async || self.up[&id].stats().parts == parts).await;
+    }
+
+    /// Returns the leaves that the servers of copy 1 hold.
+    async fn stop_and_verify(&mut self) -> u64 {
+        self.net.dissolve().await;
+        let (mut leaves, up) = (0, std::mem::take(&mut self.up));
+        for (id, store) in up {
+            drop(store);
+            let (dir, options) = &self.disks[&id];
+            let verified = Store::verify(dir.path(), &|_, _| ()).unwrap();
+            leaves += verified.base_leaves * u64::from(options.spread.as_ref().unwrap().copy == 1);
+        }
+        leaves
+    }
+}
+
+const PATIENT: Duration = Duration::from_secs(600);
+const HASTY: Duration = Duration::from_secs(2);
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_key_shape_reads_true_while_folding_and_is_spread_evenly() {
+    let descending: KeyShape = |n| Field::from(u64::MAX - n);
+    let clustered: KeyShape = |n| {
+        let mut bytes = Field::from_noise(n % 4).to_bytes();
+        bytes[24..].copy_from_slice(&Field::from_noise(n).as_bytes()[24..]);
+        Field::from_bytes(bytes).unwrap()
+    };
+    for shape in [Field::from_noise, ascending, descending, clustered] {
+        let mut cluster =
+            Cluster::new(History::new(20, 20_000, 16, 800, shape).await, PATIENT).await;
+        for end in [8, 16] {
+            cluster.run_to(end).await;
+            cluster.check().await;
+            cluster.folded().await;
+        }
+        cluster.check().await;
+        let leaves: u64 = cluster.up[&1].chain().oldest.trees.iter().map(|tree| tree.size).sum();
+        assert_eq!(cluster.stop_and_verify().await, leaves);
+
+        let entries = |part: u16| {
+            let dir = cluster.disks[&[4, 1][usize::from(part % 2)]].0.path();
+            let path = dir.join(format!("base/part-{part}/1.keys"));
+            forkwood_store::keys::FoldedKeys::open(&Default::default(), &path).unwrap().entries()
+        };
+        let entries: Vec<u64> = (1..=8).map(entries).collect();
+        assert!(entries.iter().all(|&part| part * 4 < entries.iter().sum()), "{entries:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_pin_on_one_server_holds_back_the_others() {
+    let mut cluster =
+        Cluster::new(History::new(21, 20_000, 20, 50, Field::from_noise).await, PATIENT).await;
+    cluster.run_to(4).await;
+    let pinned = cluster.up[&7].snapshot(cluster.up[&7].tip().number).unwrap();
+    let block = pinned.header().number;
+    cluster.run_to(20).await;
+    eventually("folding reaches the pin", async || {
+        cluster.up.values().all(|s| s.stats().folded == block)
+    })
+    .await;
+    let (reads, expected) = cluster.history.expected(block, 17).await;
+    assert!(pinned.read(&reads).await == expected);
+    drop(pinned);
+    cluster.folded().await;
+    cluster.stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_copy_stops_nothing_and_a_server_left_behind_gets_errors_not_wrong_answers() {
+    let mut cluster =
+        Cluster::new(History::new(22, 20_000, 24, 200, Field::from_noise).await, HASTY).await;
+    cluster.run_to(6).await;
+    cluster.stop(1).await;
+    cluster.stop(4).await;
+    cluster.run_to(24).await;
+    cluster.folded().await;
+    cluster.check().await;
+
+    // Its own parts are old, and every other holder has folded past its views.
+    cluster.start(1);
+    let stale = cluster.up[&1].clone();
+    let (reads, expected) = cluster.history.expected(stale.tip().number, 1500).await;
+    let snapshot = stale.snapshot(stale.tip().number).unwrap();
+    let answers =
+        futures::future::join_all(reads.chunks(1).map(|read| snapshot.read(read))).await.concat();
+    let refused = |answer: &forkwood_trees::Result<_>| {
+        answer.as_ref().is_err_and(|e| e.code == Code::BlockPruned)
+    };
+    assert!(answers.iter().any(refused));
+    assert!(
+        answers
+            .iter()
+            .zip(&expected)
+            .all(|(answer, expected)| answer == expected || refused(answer))
+    );
+    // Server 7 asks its own copy first, which is now the one that is behind.
+    cluster.history.check(&cluster.up[&7], 53).await;
+    drop((snapshot, stale));
+    cluster.stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_holder_that_hangs_is_outrun_by_another_copy() {
+    let mut cluster =
+        Cluster::new(History::new(23, 20_000, 4, 50, Field::from_noise).await, PATIENT).await;
+    cluster.run_to(4).await;
+    *cluster.net.hook.lock() = Some(Arc::new(|peer, _| {
+        Box::pin(async move { if peer == 4 { std::future::pending().await } else { Ok(()) } })
+    }));
+    cluster.check().await;
+    cluster.stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_holder_is_rebuilt_and_a_new_one_takes_over_parts_under_load() {
+    let mut cluster =
+        Cluster::new(History::new(24, 40_000, 40, 100, Field::from_noise).await, HASTY).await;
+    cluster.run_to(8).await;
+    cluster.stop(4).await;
+    cluster.run_to(14).await;
+    cluster.join(4, place(4)).await;
+    cluster.run_to(22).await;
+    cluster.holds(4, &[2, 4, 6, 8]).await;
+
+    cluster.join(8, Spread { holds: [PartId(1), PartId(2)].into(), ..place(1) }).await;
+    cluster.run_to(32).await;
+    cluster.holds(8, &[1, 2]).await;
+    cluster.holds(1, &[3, 5, 7]).await;
+    cluster.holds(4, &[4, 6, 8]).await;
+    cluster.stop(1).await;
+    cluster.start(1);
+    cluster.run_to(40).await;
+    cluster.folded().await;
+
+    // Copy 1 alone now answers.
+    for id in [2, 3, 5, 6] {
+        cluster.stop(id).await;
+    }
+    cluster.check().await;
+    let leaves: u64 = cluster.up[&1].chain().oldest.trees.iter().map(|tree| tree.size).sum();
+    assert_eq!(cluster.stop_and_verify().await, leaves);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn damage_on_one_holder_is_read_around_and_repaired() {
+    let mut cluster =
+        Cluster::new(History::new(25, 20_000, 0, 1, Field::from_noise).await, PATIENT).await;
+    let dir = cluster.disks[&1].0.path().join("base");
+    flip(&dir.join("part-1/0.leaves"), 0);
+    flip(&files(&dir.join("part-3/1.keys"))[0], 100);
+    cluster.history.check(&cluster.up[&1], 1).await;
+    eventually("both are repaired", async || cluster.up[&1].stats().repairs >= 2).await;
+    cluster.holds(1, &[1, 3, 5, 7]).await;
+    cluster.stop_and_verify().await;
+}

@@ -1,0 +1,94 @@
+//! `verify` finds damage in every file, and wrong content behind a good checksum.
+
+use crate::history::{History, files, flip, options, quick_options};
+use forkwood_disk::Disk;
+use forkwood_store::Store;
+use forkwood_store::base::{Record, layout::Layout};
+use forkwood_store::load::{LeafSource, Seeded, load};
+use forkwood_store::record::{NodeAt, encode_node};
+use forkwood_trees::{Code, Field, Leaf, LeafIndex, Result, TreeId, TreeKind};
+use std::{fs, ops::Range, path::Path};
+use tempfile::{TempDir, tempdir};
+
+fn verify(dir: &Path) -> Result<u64> {
+    Store::verify(dir, &|done, total| assert!(done <= total)).map(|verified| verified.base_leaves)
+}
+
+async fn stopped_store(commands: usize) -> (History, TempDir) {
+    let (history, dir) =
+        (History::new(5, 12_000, commands, 20, Field::from_noise).await, tempdir().unwrap());
+    let store = history.create(dir.path(), &quick_options(dir.path())).unwrap();
+    history.run_to(&store, usize::MAX).await;
+    assert_eq!(verify(dir.path()).unwrap_err().code, Code::Unavailable, "the store is open");
+    drop(store);
+    (history, dir)
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_any_file_is_found() {
+    let (_, dir) = stopped_store(8).await;
+    assert!(verify(dir.path()).unwrap() > 12_000);
+    for path in files(dir.path()) {
+        // The base's files have a few unused bytes, but begin and end with a record.
+        for offset in [0, path.metadata().unwrap().len() - 1] {
+            flip(&path, offset);
+            let found = verify(dir.path()).map_err(|error| error.code);
+            assert_eq!(found, Err(Code::Corrupt), "{} at {offset}", path.display());
+            flip(&path, offset);
+        }
+    }
+    verify(dir.path()).unwrap();
+}
+
+#[tokio::test]
+async fn a_wrong_hash_with_a_good_checksum_is_found_at_every_level() {
+    let (_, dir) = stopped_store(0).await;
+    let layout = Layout { tree: TreeId::NULLIFIERS, kind: TreeKind::IndexedSet, parts: 1 };
+    for at in (4..=13).map(|level| NodeAt { level, position: 4100 >> level }) {
+        let spot = layout.locate(Record::Node(at));
+        let name = format!("base/{}/1.{:?}", spot.part, spot.column).to_lowercase();
+        let path = dir.path().join(name);
+        let (sound, file) = (fs::read(&path).unwrap(), Disk::default().open(&path).unwrap());
+        file.write_at(&encode_node(at, Field::from(7)), spot.bytes.start as u64).unwrap();
+        assert!(verify(dir.path()).unwrap_err().message.contains("children's hash"), "{at:?}");
+        file.write_at(&sound, 0).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn an_index_of_other_keys_is_found() {
+    let ((_, dir), other) = (stopped_store(0).await, tempdir().unwrap());
+    let other_history = History::new(6, 12_000, 0, 1, Field::from_noise).await;
+    drop(other_history.create(other.path(), &quick_options(other.path())).unwrap());
+    let keys = Path::new("base/part-1/1.keys");
+    fs::remove_dir_all(dir.path().join(keys)).unwrap();
+    fs::rename(other.path().join(keys), dir.path().join(keys)).unwrap();
+    assert!(verify(dir.path()).unwrap_err().message.contains("key index"));
+}
+
+/// A seed in which one leaf links to the wrong index.
+struct Mislinked(Seeded);
+
+impl LeafSource for Mislinked {
+    fn size(&self, tree: TreeId) -> u64 {
+        self.0.size(tree)
+    }
+
+    fn leaves(&self, tree: TreeId, indices: Range<u64>) -> Result<Vec<Leaf>> {
+        let mut leaves = self.0.leaves(tree, indices.clone())?;
+        if tree == TreeId::NULLIFIERS && indices.contains(&50) {
+            leaves[50 - indices.start as usize].next_index = LeafIndex(52);
+        }
+        Ok(leaves)
+    }
+}
+
+#[tokio::test]
+async fn a_broken_list_is_found_though_every_hash_holds() {
+    let (genesis, dir, options) =
+        (Default::default(), tempdir().unwrap(), options(Disk::default()));
+    let source = Mislinked(Seeded::new(&genesis).unwrap());
+    let load = |base: &Path| load(&options.disk, base, &genesis, &source, &|_| ());
+    Store::create_with(dir.path(), &genesis, 3, &options, load).unwrap();
+    assert!(verify(dir.path()).unwrap_err().message.contains("linked in key order"));
+}

@@ -1,0 +1,80 @@
+//! Stores in one process as each other's peers, with a hook in front of every request.
+
+use bytes::Bytes;
+use forkwood_store::Store;
+use forkwood_store::peers::{Lane, PeerId, Peers};
+use forkwood_trees::{Code, Result};
+use futures::future::BoxFuture;
+use parking_lot::{Mutex, RwLock};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Runs before a request reaches that server. It may fail the request, delay it, or hang.
+pub type Hook = Arc<dyn Fn(PeerId, Lane) -> BoxFuture<'static, Result<()>> + Send + Sync>;
+
+#[derive(Clone, Default)]
+pub struct Net {
+    /// `None` for a server that is down.
+    stores: Arc<RwLock<BTreeMap<PeerId, Option<Store>>>>,
+    pub hook: Arc<Mutex<Option<Hook>>>,
+    /// Shared by the requests that are being answered.
+    answering: Arc<tokio::sync::RwLock<()>>,
+}
+
+struct Port(Net, PeerId);
+
+impl Net {
+    pub fn peers_of(&self, me: PeerId) -> Arc<dyn Peers> {
+        Arc::new(Port(self.clone(), me))
+    }
+
+    pub fn join(&self, id: PeerId, store: &Store) {
+        self.stores.write().insert(id, Some(store.clone()));
+        store.connect(id, self.peers_of(id));
+    }
+
+    /// On return the net holds no clone of that store.
+    pub async fn leave(&self, id: PeerId) {
+        let _none_answering = self.answering.write().await;
+        let store = self.stores.write().insert(id, None);
+        drop(store);
+    }
+
+    /// Each store holds the net, so this is what lets them close.
+    pub async fn dissolve(&self) {
+        let ids: Vec<_> = self.stores.read().keys().copied().collect();
+        self.hook.lock().take();
+        for id in ids {
+            self.leave(id).await;
+        }
+    }
+}
+
+impl Peers for Port {
+    fn ids(&self) -> Vec<PeerId> {
+        self.0.stores.read().keys().copied().filter(|&id| id != self.1).collect()
+    }
+
+    fn ask(&self, peer: PeerId, lane: Lane, request: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+        let (net, hook) = (self.0.clone(), self.0.hook.lock().clone());
+        Box::pin(async move {
+            if let Some(hook) = hook {
+                hook(peer, lane).await?;
+            }
+            let _answering = net.answering.read().await;
+            let store = net.stores.read().get(&peer).cloned().flatten();
+            store.ok_or_else(|| Code::Unavailable.because("it is down"))?.answer(request).await
+        })
+    }
+}
+
+/// Waits for background work. The limit only turns a hang into a failure.
+pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let wait = async {
+        while !holds().await {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    assert!(tokio::time::timeout(Duration::from_secs(120), wait).await.is_ok(), "never: {what}");
+}
