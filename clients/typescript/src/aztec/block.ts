@@ -1,0 +1,36 @@
+// The leaves of an Aztec block, padded as its circuits pad them.
+
+import {
+  MAX_NOTE_HASHES_PER_TX,
+  MAX_NULLIFIERS_PER_TX,
+  NUMBER_OF_L1_L2_MESSAGES_PER_ROLLUP,
+} from '@aztec/constants';
+import type { Fr } from '@aztec/foundation/curves/bn254';
+import type { L2Block } from '@aztec/stdlib/block';
+import { ForkwoodError } from '../errors.js';
+import { type Field, ZERO } from '../field.js';
+import type { Item, Leaves } from '../types.js';
+
+export function blockLeaves(block: L2Block, messages: Fr[], blockHash: Field): Leaves {
+  const txs = block.body.txEffects;
+  // Only the first block of a checkpoint has room for messages.
+  const messageRoom = block.indexWithinCheckpoint === 0 ? NUMBER_OF_L1_L2_MESSAGES_PER_ROLLUP : 0;
+  const writes = txs.flatMap((tx) => tx.publicDataWrites);
+  if (writes.some((write) => write.isEmpty())) {
+    throw new ForkwoodError('invalid_argument', 'Public data write must not be empty when syncing');
+  }
+  return {
+    notes: txs.flatMap((tx) => padded(tx.noteHashes, MAX_NOTE_HASHES_PER_TX, 'note hashes')),
+    nullifiers: txs.flatMap((tx) => padded(tx.nullifiers, MAX_NULLIFIERS_PER_TX, 'nullifiers')),
+    public_data: writes.map((write): Item => [write.leafSlot.toBuffer(), write.value.toBuffer()]),
+    messages: padded(messages, messageRoom, 'L1 to L2 messages'),
+    archive: [blockHash],
+  };
+}
+
+function padded(values: Fr[], room: number, what: string): Field[] {
+  if (values.length > room) {
+    throw new ForkwoodError('invalid_argument', `${values.length} ${what} where ${room} fit`);
+  }
+  return Array.from({ length: room }, (_, at) => values[at]?.toBuffer() ?? ZERO);
+}

@@ -1,0 +1,2 @@
+export { AztecFork } from './fork.js';
+export { ForkwoodWorldState } from './world-state.js';

@@ -1,0 +1,49 @@
+// Aztec's views of committed blocks.
+
+import { WorldStateRevision } from '@aztec/stdlib/world-state';
+import type { Header } from '../types.js';
+import type { View } from '../view.js';
+import type { Chain } from './chain.js';
+import { Reader } from './reader.js';
+
+export class BlockReader extends Reader {
+  private constructor(
+    chain: Chain,
+    revision: WorldStateRevision,
+    private readonly block: () => Promise<Header>,
+  ) {
+    super(chain, revision);
+  }
+
+  /** Each call reads whichever block is the tip by then. */
+  static ofTip(chain: Chain): BlockReader {
+    return new BlockReader(chain, WorldStateRevision.empty(), () => chain.tip());
+  }
+
+  /**
+   * Stays with the first block that it finds at this height, so that its answers never mix two
+   * branches of a reorg. Until there is such a block, every call looks again.
+   */
+  static ofHeight(chain: Chain, height: number): BlockReader {
+    let found: Promise<Header> | undefined;
+    const block = () => {
+      if (!found) {
+        found = chain.at(height);
+        found.catch(() => {
+          found = undefined;
+        });
+      }
+      return found;
+    };
+    void block();
+    return new BlockReader(chain, new WorldStateRevision(0, height, false), block);
+  }
+
+  protected async once<T>(request: (view: View) => Promise<T>): Promise<T> {
+    return request(this.chain.view(await this.block()));
+  }
+
+  protected atomically<T>(requests: (view: View) => Promise<T>): Promise<T> {
+    return this.once(requests);
+  }
+}

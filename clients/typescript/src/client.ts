@@ -1,0 +1,178 @@
+// The handle to a cluster: opens forks, and asks about and changes the chain.
+
+import { randomBytes } from 'node:crypto';
+import { type ClientConfig, loadConfig, withDefaults } from './config.js';
+import { ForkwoodError, hasCode } from './errors.js';
+import { Fork } from './fork.js';
+import * as proto from './generated/forkwood.js';
+import { Genesis } from './genesis.js';
+import { Pipeline } from './pipeline.js';
+import { Snapshot } from './snapshot.js';
+import { watchTip } from './tip-watch.js';
+import { Cluster, type Routing } from './transport/cluster.js';
+import type { Link } from './transport/link.js';
+import type { ChainSummary, Header } from './types.js';
+import { whole } from './view.js';
+
+export interface ForkOptions {
+  /** Default: the tip, linearizably. */
+  block?: number;
+  /** Default: the one where this client has the fewest forks. */
+  server?: number;
+  /** Renews the lease this often until the fork ends. Default: only its operations do. */
+  keepAliveMs?: number;
+}
+
+export class Client implements AsyncDisposable {
+  readonly genesis: Genesis;
+  readonly #cluster: Cluster;
+  readonly #pipelines = new Set<Pipeline>();
+  /** By `from` and `to`, so that asking again learns the outcome and does not rewind again. */
+  readonly #rewindsInDoubt = new Map<string, Buffer>();
+
+  private constructor(cluster: Cluster, genesis: Genesis) {
+    this.#cluster = cluster;
+    this.genesis = genesis;
+  }
+
+  /** Takes settings, or the path of a `client.toml`. */
+  static async connect(config: ClientConfig | string): Promise<Client> {
+    const settings = withDefaults(typeof config === 'string' ? await loadConfig(config) : config);
+    const cluster = new Cluster(settings);
+    try {
+      return new Client(cluster, new Genesis((await cluster.describe()).trees));
+    } catch (error) {
+      cluster.close();
+      throw error;
+    }
+  }
+
+  /** The servers as last heard of, in the order of their ids. */
+  get servers(): proto.Server[] {
+    return this.#cluster.servers;
+  }
+
+  /** An unwritten fork is also how to pin a snapshot. */
+  async fork({ block, server, keepAliveMs }: ForkOptions = {}): Promise<Fork> {
+    if (block !== undefined) whole('block', block);
+    const open = (link: Link) => Pipeline.open(link, block, (attempt) => this.#outcome(attempt));
+    const pipeline = await this.#cluster.onFirst(open, { forFork: true, server });
+    const fork = new Fork(this.genesis, pipeline);
+    const renew = () => void fork.sizes().catch(() => {});
+    const timer = keepAliveMs ? setInterval(renew, keepAliveMs).unref() : undefined;
+    this.#pipelines.add(pipeline);
+    void pipeline.ended.then(() => {
+      clearInterval(timer);
+      this.#pipelines.delete(pipeline);
+    });
+    return fork;
+  }
+
+  /** Reads at a block. Making the view costs nothing, and it need not be closed. */
+  at(block: number, { server }: { server?: number } = {}): Snapshot {
+    return new Snapshot(this.#cluster, this.genesis, whole('block', block), server);
+  }
+
+  /** The tip, linearizably. */
+  async tip(): Promise<Header> {
+    return this.genesis.header(await this.#askHeader('Tip', []));
+  }
+
+  /** The header of any block, pruned or dropped ones too. */
+  async header(block: number): Promise<Header> {
+    return this.genesis.header(await this.#askHeader('GetHeader', blockRequest(block)));
+  }
+
+  /** The canonical block at a height, linearizably, or `block_not_found` above the tip. */
+  async canonicalAt(height: number): Promise<Header> {
+    const request = proto.AtHeight.encode({ height: whole('height', height) }).finish();
+    return this.genesis.header(await this.#askHeader('CanonicalAt', [request]));
+  }
+
+  /** The ends of the chain, linearizably. */
+  async chain(): Promise<ChainSummary> {
+    const status = await this.#cluster.onFirst(async (link) => {
+      // A status is the server's own, and this makes the server catch up first.
+      await link.unary('Tip', [], proto.Header);
+      return link.unary('Status', [], proto.ServerStatus);
+    });
+    const [tip, finalized, oldestReadable] = await Promise.all([
+      this.header(status.tip),
+      this.header(status.finalized),
+      this.header(status.oldestReadable),
+    ]);
+    return { tip, finalized, oldestReadable };
+  }
+
+  /** The tip now, then each different one; a slow caller may miss some. */
+  async *watchTip(signal?: AbortSignal): AsyncGenerator<Header, void> {
+    for await (const tip of watchTip(this.#cluster, signal)) yield this.genesis.header(tip);
+  }
+
+  /**
+   * Moves the tip back, and gives the new tip. After `outcome_unknown`, the same call on this
+   * client gives the true outcome.
+   */
+  async rewind(from: number, to: number): Promise<Header> {
+    const key = [whole('from', from), whole('to', to)].join();
+    const earlier = this.#rewindsInDoubt.get(key);
+    this.#rewindsInDoubt.delete(key);
+    const attempt = earlier ?? randomBytes(16);
+    const request = proto.RewindRequest.encode({ attempt, from, to }).finish();
+    try {
+      const change = earlier ? 'in_doubt' : 'new';
+      return this.genesis.header(await this.#askHeader('Rewind', [request], { change }));
+    } catch (error) {
+      if (hasCode(error, 'outcome_unknown')) this.#rewindsInDoubt.set(key, attempt);
+      throw error;
+    }
+  }
+
+  /** Forbids rewinds to below this block. */
+  async finalize(block: number): Promise<void> {
+    const request = blockRequest(block);
+    const send = (link: Link) => link.unary('Finalize', request, proto.Empty);
+    await this.#cluster.onFirst(send, { change: 'new' });
+  }
+
+  /**
+   * The one verdict on a commit: its header, its refusal, or `not_committed` if it had not reached
+   * the log, which it now never will. `outcome_unknown` while there is no majority.
+   */
+  async outcome(attempt: string): Promise<Header> {
+    if (!/^[0-9a-f]{32}$/i.test(attempt)) {
+      throw new ForkwoodError('invalid_argument', 'an attempt id is 32 hex digits');
+    }
+    return this.genesis.header(await this.#outcome(Buffer.from(attempt, 'hex')));
+  }
+
+  /** One server's own state. */
+  status(server: number): Promise<proto.ServerStatus> {
+    const ask = (link: Link) => link.unary('Status', [], proto.ServerStatus);
+    return this.#cluster.onFirst(ask, { server });
+  }
+
+  /** Closes the forks that are still open, then the connections. */
+  async close(): Promise<void> {
+    await Promise.all([...this.#pipelines].map((pipeline) => pipeline.close()));
+    this.#cluster.close();
+  }
+
+  [Symbol.asyncDispose](): Promise<void> {
+    return this.close();
+  }
+
+  #outcome(id: Buffer): Promise<proto.Header> {
+    return this.#askHeader('Outcome', [proto.Attempt.encode({ id }).finish()], {
+      change: 'in_doubt',
+    });
+  }
+
+  #askHeader(method: string, request: Uint8Array[], routing?: Routing): Promise<proto.Header> {
+    return this.#cluster.onFirst((link) => link.unary(method, request, proto.Header), routing);
+  }
+}
+
+function blockRequest(block: number): Uint8Array[] {
+  return [proto.Block.encode({ number: whole('block', block) }).finish()];
+}

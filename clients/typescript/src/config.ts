@@ -1,0 +1,80 @@
+// The client's settings, and the `client.toml` that holds them.
+
+import { readFile } from 'node:fs/promises';
+import { dirname, resolve } from 'node:path';
+import { parse } from 'smol-toml';
+import { ForkwoodError } from './errors.js';
+
+export interface ClientConfig {
+  /** `host:port` of one or more servers. The client learns the others from them. */
+  servers: string[];
+  /** PEM contents. Without them, only loopback servers can be reached. */
+  tls?: { ca: Buffer | string; cert: Buffer | string; key: Buffer | string };
+  /** A server that is silent for this long, pings included, counts as dead. Default 900. */
+  livenessMs?: number;
+  /** For how long a call tries the servers again when none can take it. Default 5,000. */
+  retryMs?: number;
+  /** The address to dial in place of a server's own, for proxies and tunnels. */
+  via?: Record<string, string>;
+}
+
+export type Settings = ClientConfig & Required<Omit<ClientConfig, 'tls'>>;
+
+export function withDefaults(config: ClientConfig): Settings {
+  const { servers, tls, livenessMs = 900, retryMs = 5000, via = {} } = config;
+  if (!servers?.length || !(livenessMs > 0) || !(retryMs >= 0)) {
+    const needs = '`servers`, a liveness above 0 and a retry time of at least 0';
+    throw new ForkwoodError('invalid_argument', `the client's settings need ${needs}`);
+  }
+  return { servers, tls, livenessMs, retryMs, via };
+}
+
+const isString = (value: unknown) => typeof value === 'string';
+const isTableOfStrings = (value: unknown) =>
+  typeof value === 'object' && !Array.isArray(value) && Object.values(value ?? {}).every(isString);
+
+const KEYS = new Map<string, (value: unknown) => boolean>([
+  ['servers', (value) => Array.isArray(value) && value.every(isString)],
+  ['liveness_ms', Number.isSafeInteger],
+  ['retry_ms', Number.isSafeInteger],
+  // The Rust client's. This one always sends whole writes.
+  ['digests', (value) => typeof value === 'boolean'],
+  ['via', isTableOfStrings],
+  ['tls', (value) => isTableOfStrings(value) && keysOf(value) === 'ca,cert,key'],
+]);
+
+function keysOf(table: unknown): string {
+  return Object.keys(table ?? {})
+    .sort()
+    .join();
+}
+
+interface File {
+  servers: string[];
+  liveness_ms?: number;
+  retry_ms?: number;
+  via?: Record<string, string>;
+  tls?: { ca: string; cert: string; key: string };
+}
+
+/** Reads the same file as the Rust client. Paths in it are relative to it. */
+export async function loadConfig(path: string): Promise<ClientConfig> {
+  try {
+    const table = parse((await readFile(path, 'utf8')).replace(/^\ufeff/, ''));
+    for (const [key, value] of Object.entries(table)) {
+      const fits = KEYS.get(key);
+      if (!fits) throw new Error(`unknown key \`${key}\``);
+      if (!fits(value)) throw new Error(`\`${key}\` has the wrong form`);
+    }
+    const { servers, liveness_ms, retry_ms, via, tls } = table as unknown as File;
+    const read = (file: string) => readFile(resolve(dirname(path), file));
+    const pem = tls && {
+      ca: await read(tls.ca),
+      cert: await read(tls.cert),
+      key: await read(tls.key),
+    };
+    return { servers, livenessMs: liveness_ms, retryMs: retry_ms, via, tls: pem };
+  } catch (error) {
+    throw new ForkwoodError('invalid_argument', `${path}: ${(error as Error).message}`);
+  }
+}

@@ -1,0 +1,32 @@
+// The errors that every call reports.
+
+import * as proto from './generated/forkwood.js';
+
+/** Why a call failed. Except for `outcome_unknown`, the call changed nothing. */
+export type ErrorCode = Lowercase<Exclude<keyof typeof proto.ErrorCode, 'ERROR_CODE_UNSPECIFIED'>>;
+
+/** A code for programs and a message for people. */
+export class ForkwoodError extends Error {
+  override readonly name = 'ForkwoodError';
+
+  constructor(
+    readonly code: ErrorCode,
+    readonly reason: string,
+  ) {
+    super(`${code}: ${reason}`);
+  }
+}
+
+export function hasCode(error: unknown, ...codes: ErrorCode[]): error is ForkwoodError {
+  return error instanceof ForkwoodError && codes.includes(error.code);
+}
+
+/** A code from a newer server is `unavailable`, which promises the least. */
+export function errorNamed(name: string | undefined, reason: string): ForkwoodError {
+  const known = name !== undefined && name.toUpperCase() in proto.ErrorCode;
+  return new ForkwoodError(known ? (name.toLowerCase() as ErrorCode) : 'unavailable', reason);
+}
+
+export function errorFromWire({ code, message }: proto.Error): ForkwoodError {
+  return errorNamed(proto.ErrorCode[code], message);
+}

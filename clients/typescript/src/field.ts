@@ -1,0 +1,56 @@
+// Elements of the BN254 scalar field.
+
+import { ForkwoodError } from './errors.js';
+
+/** 32 big-endian bytes, below `MODULUS`. */
+export type Field = Buffer;
+
+export const FIELD_BYTES = 32;
+export const MODULUS = 0x30644e72e131a029b85045b68181585d2833e84879b9709143e1f593f0000001n;
+export const ZERO: Field = Buffer.alloc(FIELD_BYTES);
+
+/** Takes an integer, or `0x` and up to 64 hex digits. */
+export function field(value: bigint | number | string): Field {
+  const exact =
+    typeof value === 'string'
+      ? /^0x[0-9a-f]{1,64}$/i.test(value)
+      : typeof value === 'bigint' || Number.isSafeInteger(value);
+  const integer = exact ? BigInt(value) : -1n;
+  if (integer < 0n || integer >= MODULUS) {
+    throw new ForkwoodError('invalid_argument', `${value} is not a field`);
+  }
+  return Buffer.from(integer.toString(16).padStart(2 * FIELD_BYTES, '0'), 'hex');
+}
+
+export function toHex(value: Field): string {
+  return `0x${value.toString('hex')}`;
+}
+
+export function toBigInt(value: Field): bigint {
+  return BigInt(toHex(value));
+}
+
+/** Lays fields end to end. Only their length is checked: the server checks their range. */
+export function pack(fields: readonly Field[]): Buffer {
+  const packed = Buffer.allocUnsafe(fields.length * FIELD_BYTES);
+  for (const [at, one] of fields.entries()) {
+    if (!(one instanceof Uint8Array) || one.length !== FIELD_BYTES) {
+      throw new ForkwoodError('invalid_argument', `value ${at} is not a buffer of 32 bytes`);
+    }
+    packed.set(one, at * FIELD_BYTES);
+  }
+  return packed;
+}
+
+export function unpack(packed: Buffer): Field[] {
+  const fields: Field[] = [];
+  for (let at = 0; at < packed.length; at += FIELD_BYTES) {
+    fields.push(packed.subarray(at, at + FIELD_BYTES));
+  }
+  return fields;
+}
+
+/** The protocol leaves out a field that is zero. */
+export function orZero(bytes: Buffer | undefined): Field {
+  return bytes?.length ? bytes : Buffer.alloc(FIELD_BYTES);
+}

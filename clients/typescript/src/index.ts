@@ -1,0 +1,10 @@
+export { Client, type ForkOptions } from './client.js';
+export { type ClientConfig, loadConfig } from './config.js';
+export { type ErrorCode, ForkwoodError, hasCode } from './errors.js';
+export { type Field, field, MODULUS, toBigInt, toHex } from './field.js';
+export type { Fork } from './fork.js';
+export type { Server, ServerStatus } from './generated/forkwood.js';
+export type { Genesis } from './genesis.js';
+export type { Snapshot } from './snapshot.js';
+export type * from './types.js';
+export type { View } from './view.js';

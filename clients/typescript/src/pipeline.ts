@@ -1,0 +1,262 @@
+// The loop behind a fork: numbers its requests, matches the responses, resumes a broken stream,
+// and settles a commit whose reply is lost.
+
+import { randomBytes } from 'node:crypto';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { Deferred } from './batcher.js';
+import { errorFromWire, ForkwoodError, hasCode } from './errors.js';
+import * as proto from './generated/forkwood.js';
+import { enqueue, type PendingOp, Request } from './request.js';
+import type { Call } from './transport/call.js';
+import { Unreachable } from './transport/failure.js';
+import { decode, type Link } from './transport/link.js';
+
+/** Unanswered requests, and their bytes, beyond which jobs wait in the queue. */
+const WINDOW_REQUESTS = 256;
+const WINDOW_BYTES = 4 << 20;
+/** The server keeps a response until it hears of it, so a large one is acknowledged at once. */
+const LARGE_RESPONSE_BYTES = 256 << 10;
+const RESUME_TRIES = 10;
+
+class Commit extends Deferred<proto.Header> {
+  constructor(readonly metadata: Buffer) {
+    super();
+  }
+}
+
+/** Asks any server for an attempt's verdict. */
+export type AskOutcome = (attempt: Buffer) => Promise<proto.Header>;
+
+interface Attached extends Required<proto.Opened> {
+  call: Call;
+  base: proto.Header;
+  /** The last request that has run. */
+  lastRun: number;
+}
+
+export class Pipeline {
+  readonly id: Buffer;
+  readonly base: proto.Header;
+  /** Resolves when the server no longer has the fork, or cannot be reached. */
+  readonly ended: Promise<void>;
+  attempt = randomBytes(16);
+  inDoubt = false;
+
+  /** Unset while the stream is broken. */
+  #call: Call | undefined;
+  readonly #queue: (Request | Commit | 'close')[] = [];
+  /** The last request that was answered. `#unanswered` holds those after it. */
+  #acked = 0;
+  /** A commit is always the last: no job starts behind it until it is answered. */
+  readonly #unanswered: (Request | Commit)[] = [];
+  #unansweredBytes = 0;
+  #closing = false;
+  #fillIsDue = false;
+  #onJob = () => {};
+  /** Why there is no fork any more. */
+  #gone: ForkwoodError | undefined;
+  #won: proto.Header | undefined;
+
+  private constructor(
+    readonly link: Link,
+    private readonly askOutcome: AskOutcome,
+    attached: Attached,
+  ) {
+    ({ call: this.#call, fork: this.id, base: this.base } = attached);
+    this.ended = this.#run();
+  }
+
+  static async open(link: Link, block: number | undefined, ask: AskOutcome): Promise<Pipeline> {
+    // Counted before the wait, so that forks that are opened at once spread too.
+    link.forks += 1;
+    try {
+      return new Pipeline(link, ask, await attach(link, { open: { block } }));
+    } catch (error) {
+      link.forks -= 1;
+      throw error;
+    }
+  }
+
+  submit(op: PendingOp): void {
+    if (this.#gone) op.reject(this.#gone);
+    else enqueue(this.#queue, op);
+    this.#fillSoon();
+  }
+
+  commit(metadata: Buffer): Promise<proto.Header> {
+    if (this.#gone) return this.#verdictWithoutFork(this.#gone);
+    const commit = new Commit(metadata);
+    this.#queue.push(commit);
+    this.#fillSoon();
+    return commit.promise;
+  }
+
+  close(): Promise<void> {
+    if (!this.#gone) this.#queue.push('close');
+    this.#fillSoon();
+    return this.ended;
+  }
+
+  #fillSoon(): void {
+    if (this.#fillIsDue) return;
+    this.#fillIsDue = true;
+    process.nextTick(() => {
+      this.#fillIsDue = false;
+      this.#onJob();
+      this.#fill();
+    });
+  }
+
+  /** Starts as many jobs as the window has room for. */
+  #fill(): void {
+    if (!this.#call) return;
+    for (let job = this.#queue[0]; job && this.#hasRoomFor(job); job = this.#queue[0]) {
+      if (job === 'close') {
+        // It stays in the queue, to hold back what is behind it.
+        this.#closing = true;
+        this.#call.finishSending();
+        break;
+      }
+      this.#queue.shift();
+      if (job instanceof Request) this.#unansweredBytes += job.bytes;
+      this.#send(job, this.#acked + this.#unanswered.push(job));
+    }
+    this.#call.setWaiting(this.#unanswered.length > 0 || this.#closing);
+  }
+
+  #hasRoomFor(job: Request | Commit | 'close'): boolean {
+    if (job === 'close') return this.#unanswered.length === 0 && !this.#closing;
+    return (
+      !(this.#unanswered.at(-1) instanceof Commit) &&
+      this.#unanswered.length < WINDOW_REQUESTS &&
+      this.#unansweredBytes < WINDOW_BYTES
+    );
+  }
+
+  #send(job: Request | Commit, seq: number): void {
+    const head = { seq, acked: this.#acked };
+    if (job instanceof Request) this.#call?.send([encode(head), ...job.parts]);
+    else
+      this.#call?.send([
+        encode({ ...head, commit: { attempt: this.attempt, metadata: job.metadata } }),
+      ]);
+  }
+
+  async #run(): Promise<void> {
+    let reason: string | undefined;
+    while (reason === undefined) {
+      try {
+        reason = this.#take(await this.#call?.receive());
+      } catch (error) {
+        reason = await this.#resume(error as ForkwoodError);
+      }
+      if (reason === undefined) this.#fill();
+    }
+    this.#call?.cancel();
+    this.#call = undefined;
+    this.link.forks -= 1;
+    const gone = new ForkwoodError('fork_not_found', reason);
+    this.#gone = gone;
+    this.inDoubt ||= this.#unanswered.at(-1) instanceof Commit;
+    for (const job of [...this.#unanswered.splice(0), ...this.#queue.splice(0)]) {
+      if (job instanceof Request) job.reject(gone);
+      if (job instanceof Commit) this.#verdictWithoutFork(gone).then(job.resolve, job.reject);
+    }
+  }
+
+  /** Takes one response, and says why if the fork has ended with it. */
+  #take(message: Buffer | undefined): string | undefined {
+    if (!message && this.#closing) return 'it was closed';
+    if (!message) throw new Unreachable('the server ended the stream', true, false);
+    const { seq, answers, verdict: { verdict } = {} } = decode(proto.ForkResponse, message);
+    const [job] = this.#unanswered;
+    const misfit = () => new ForkwoodError('unavailable', 'a response fits no request');
+    if (!job || seq !== this.#acked + 1) throw misfit();
+    if (job instanceof Request) {
+      if (!job.settle(answers)) throw misfit();
+      this.#unansweredBytes -= job.bytes;
+    } else {
+      if (!verdict) throw misfit();
+      this.#takeVerdict(job, verdict);
+    }
+    this.#unanswered.shift();
+    this.#acked = seq;
+    if (message.length > LARGE_RESPONSE_BYTES) this.#call?.send([encode({ acked: seq })]);
+    return this.#won && `it became block ${this.#won.number}`;
+  }
+
+  #takeVerdict(commit: Commit, verdict: NonNullable<proto.Verdict['verdict']>): void {
+    if (verdict.$case === 'block') {
+      this.inDoubt = false;
+      this.#won = verdict.value;
+      commit.resolve(verdict.value);
+    } else {
+      const error = errorFromWire(verdict.value);
+      this.inDoubt = error.code === 'outcome_unknown';
+      if (!this.inDoubt) this.attempt = randomBytes(16);
+      commit.reject(error);
+    }
+  }
+
+  /** Takes the fork up on a new stream, or says why it is lost. */
+  async #resume(first: ForkwoodError): Promise<string | undefined> {
+    this.#call?.cancel();
+    this.#call = undefined;
+    this.#closing = false;
+    let failure = first;
+    for (let tries = 0; tries < RESUME_TRIES; tries++) {
+      if (!(failure instanceof Unreachable) || failure.gone) break;
+      // An idle fork waits for its next use, by when the network may well be back.
+      while (this.#unanswered.length + this.#queue.length === 0) {
+        await new Promise<void>((resolve) => {
+          this.#onJob = resolve;
+        });
+      }
+      if (tries > 0) await sleep(this.link.settings.livenessMs / (2 * RESUME_TRIES));
+      try {
+        const resume = { acked: this.#acked, resume: { fork: this.id } };
+        const { call, lastRun } = await attach(this.link, resume);
+        this.#call = call;
+        for (const [at, job] of this.#unanswered.entries()) {
+          if (this.#acked + 1 + at > lastRun) this.#send(job, this.#acked + 1 + at);
+        }
+        return undefined;
+      } catch (error) {
+        failure = error as ForkwoodError;
+      }
+    }
+    if (failure instanceof Unreachable) this.link.shun();
+    return failure.reason ?? String(failure);
+  }
+
+  async #verdictWithoutFork(gone: ForkwoodError): Promise<proto.Header> {
+    if (this.#won) return this.#won;
+    if (!this.inDoubt) throw gone;
+    try {
+      this.#won = await this.askOutcome(this.attempt);
+      this.inDoubt = false;
+      return this.#won;
+    } catch (error) {
+      if (hasCode(error, 'not_committed', 'stale_base')) this.inDoubt = false;
+      throw hasCode(error, 'not_committed') ? gone : error;
+    }
+  }
+}
+
+function encode(request: Partial<proto.ForkRequest>): Uint8Array {
+  return proto.ForkRequest.encode({ seq: 0, acked: 0, ops: [], ...request }).finish();
+}
+
+/** Starts a fork's stream. */
+async function attach(link: Link, first: Partial<proto.ForkRequest>): Promise<Attached> {
+  const call = await link.call('Fork');
+  call.send([encode(first)]);
+  try {
+    const { seq, opened } = decode(proto.ForkResponse, await call.expect());
+    if (!opened?.base) throw new Unreachable('the fork did not open', true, false);
+    return { call, fork: opened.fork, base: opened.base, lastRun: seq };
+  } catch (error) {
+    call.cancel();
+    throw error;
+  }
+}

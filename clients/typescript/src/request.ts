@@ -1,0 +1,88 @@
+// Operations on their way to a server, and how many of them one request may hold.
+
+import { Deferred } from './batcher.js';
+import { errorFromWire, ForkwoodError } from './errors.js';
+import * as proto from './generated/forkwood.js';
+
+export type Op = NonNullable<proto.Op['op']>;
+export type Answer = NonNullable<proto.Answer['answer']>;
+
+const MAX_OPS = 1024;
+/** The server's limit, less room for the request's other fields. */
+const MAX_OP_BYTES = (128 << 20) - 1024;
+const MAX_INSERTED_ITEMS = 1 << 16;
+const MAX_LOOKUPS = 1 << 21;
+/**
+ * Operations share a request up to this size, so that no answer waits behind much work. It also
+ * keeps a shared request far below the limits above.
+ */
+const SHARED_REQUEST_BYTES = 32 << 10;
+
+/** Encoded at once, so that the caller may reuse its buffers. */
+export class PendingOp extends Deferred<Answer> {
+  /** As a repeated field, which both kinds of request number alike: such parts can be joined. */
+  readonly bytes: Uint8Array;
+
+  constructor(op: Op) {
+    super();
+    if (op.$case === 'insert') {
+      limit('inserted items', (op.value.items?.keys.length ?? 0) / 32, MAX_INSERTED_ITEMS);
+    }
+    if (op.$case === 'find') limit('look-ups', op.value.values.length / 32, MAX_LOOKUPS);
+    if (op.$case === 'leafBlock') limit('look-ups', op.value.indices.length, MAX_LOOKUPS);
+    this.bytes = proto.ReadRequest.encode({ block: 0, ops: [{ op }] }).finish();
+    limit('bytes', this.bytes.length, MAX_OP_BYTES);
+  }
+
+  settle({ answer }: proto.Answer): void {
+    if (!answer) this.reject(new ForkwoodError('unavailable', 'an answer of an unknown kind'));
+    else if (answer.$case === 'error') this.reject(errorFromWire(answer.value));
+    else this.resolve(answer);
+  }
+}
+
+function limit(what: string, given: number, most: number): void {
+  if (given > most) {
+    const why = `a request holds at most ${most} ${what}, not ${given}`;
+    throw new ForkwoodError('invalid_argument', why);
+  }
+}
+
+/** Operations that travel in one message. */
+export class Request {
+  readonly ops: PendingOp[] = [];
+  bytes = 0;
+
+  /** False if the operation needs a request of its own. */
+  add(op: PendingOp): boolean {
+    const fits = this.ops.length < MAX_OPS && this.bytes + op.bytes.length <= SHARED_REQUEST_BYTES;
+    if (!fits && this.ops.length > 0) return false;
+    this.ops.push(op);
+    this.bytes += op.bytes.length;
+    return true;
+  }
+
+  get parts(): Uint8Array[] {
+    return this.ops.map((op) => op.bytes);
+  }
+
+  /** False if the answers do not fit the operations. */
+  settle(answers: proto.Answer[]): boolean {
+    if (answers.length !== this.ops.length) return false;
+    for (const [at, answer] of answers.entries()) this.ops[at]?.settle(answer);
+    return true;
+  }
+
+  reject(error: unknown): void {
+    for (const op of this.ops) op.reject(error);
+  }
+}
+
+/** Adds the operation to the last request of a queue, or else to a new one. */
+export function enqueue(queue: unknown[], op: PendingOp): void {
+  const last = queue.at(-1);
+  if (last instanceof Request && last.add(op)) return;
+  const request = new Request();
+  request.add(op);
+  queue.push(request);
+}

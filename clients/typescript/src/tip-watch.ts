@@ -1,0 +1,41 @@
+// Follows the tip, and moves to another server when its own fails.
+
+import { setTimeout as sleep } from 'node:timers/promises';
+import * as proto from './generated/forkwood.js';
+import type { Cluster } from './transport/cluster.js';
+import { decode } from './transport/link.js';
+
+/** Keeps a server that ends each watch at once from being asked in a tight loop. */
+const REWATCH_PAUSE_MS = 20;
+
+export async function* watchTip(
+  cluster: Cluster,
+  signal?: AbortSignal,
+): AsyncGenerator<proto.Header> {
+  let last: number | undefined;
+  while (!signal?.aborted) {
+    const { call, first } = await cluster.onFirst(async (link) => {
+      const call = await link.call('WatchTip');
+      call.send([], true);
+      return { call, first: await call.expect() };
+    });
+    const cancel = () => call.cancel();
+    signal?.addEventListener('abort', cancel);
+    try {
+      let message: Buffer | undefined = first;
+      while (message && !signal?.aborted) {
+        const tip = decode(proto.Header, message);
+        if (tip.number !== last) yield tip;
+        last = tip.number;
+        message = await call.expect().then(
+          (next) => call.newest() ?? next,
+          () => undefined,
+        );
+      }
+    } finally {
+      signal?.removeEventListener('abort', cancel);
+      cancel();
+    }
+    await sleep(REWATCH_PAUSE_MS);
+  }
+}

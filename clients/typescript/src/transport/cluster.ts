@@ -1,0 +1,116 @@
+// The servers that a client knows, and getting a call to one that can take it.
+
+import { setTimeout as sleep } from 'node:timers/promises';
+import type { Settings } from '../config.js';
+import { ForkwoodError, hasCode } from '../errors.js';
+import * as proto from '../generated/forkwood.js';
+import { Unreachable } from './failure.js';
+import { Link } from './link.js';
+
+/** How old the list of servers may be when a fork is placed. */
+const SERVER_LIST_LIFE_MS = 30_000;
+
+export interface Routing {
+  /** Goes where this client has the fewest forks. Other calls stay with one server. */
+  forFork?: boolean;
+  /** Tries only this server, and once. */
+  server?: number;
+  /** Whether the call changes the chain, and if so whether an earlier one may have done it. */
+  change?: 'new' | 'in_doubt';
+}
+
+export class Cluster {
+  #links: Link[];
+  #id: string | undefined;
+  #listedAtMs = 0;
+  #closed = false;
+  /** Servers that have left, but still hold forks of this client. */
+  #retired: Link[] = [];
+
+  constructor(private readonly settings: Settings) {
+    const seed = (address: string) => new Link({ id: 0, address, voter: false }, settings);
+    this.#links = settings.servers.map(seed);
+  }
+
+  get servers(): proto.Server[] {
+    return this.#links.map((link) => ({ ...link.server }));
+  }
+
+  /** Learns the servers from any one of them. */
+  async describe(): Promise<proto.Description> {
+    this.#listedAtMs = performance.now();
+    const described = await this.onFirst((link) => link.unary('Describe', [], proto.Description));
+    this.#id ??= described.clusterId;
+    if (this.#id !== described.clusterId) {
+      throw new ForkwoodError(
+        'unavailable',
+        `cluster ${this.#id} has become ${described.clusterId}`,
+      );
+    }
+    if (!this.#closed) this.#list(described.servers);
+    return described;
+  }
+
+  #list(servers: proto.Server[]): void {
+    const known = [...this.#links, ...this.#retired];
+    const same = (a: proto.Server, b: proto.Server) => a.id === b.id && a.address === b.address;
+    this.#links = servers
+      .toSorted((a, b) => a.id - b.id)
+      .map((to) => known.find((link) => same(link.server, to)) ?? new Link(to, this.settings));
+    const left = known.filter((link) => !this.#links.includes(link));
+    this.#retired = left.filter((link) => link.forks > 0);
+    for (const link of left) if (link.forks === 0) link.close();
+  }
+
+  /** Tries each server in turn, and goes round again until the retry time is over. */
+  async onFirst<T>(call: (link: Link) => Promise<T>, routing: Routing = {}): Promise<T> {
+    if (routing.forFork && performance.now() - this.#listedAtMs > SERVER_LIST_LIFE_MS) {
+      this.describe().catch(() => {});
+    }
+    const deadlineMs =
+      performance.now() + (routing.server === undefined ? this.settings.retryMs : 0);
+    let mayHaveHappened = routing.change === 'in_doubt';
+    let last = this.#closed
+      ? new ForkwoodError('unavailable', 'the client is closed')
+      : new ForkwoodError('invalid_argument', 'the cluster has no such server');
+    for (let pauseMs = 20; !this.#closed; pauseMs = Math.min(2 * pauseMs, 400)) {
+      let worthRepeating = false;
+      for (const link of this.#ranked(routing)) {
+        try {
+          const answer = await call(link);
+          link.forgive();
+          return answer;
+        } catch (error) {
+          const passing = hasCode(error, 'unavailable', 'overloaded', 'outcome_unknown');
+          if (!passing && !hasCode(error, 'corrupt', 'storage')) throw error;
+          last = error;
+          worthRepeating ||= passing;
+          mayHaveHappened ||=
+            last instanceof Unreachable ? last.sent : last.code === 'outcome_unknown';
+          link.shun();
+        }
+      }
+      if (!worthRepeating || performance.now() >= deadlineMs) break;
+      await sleep((pauseMs * (1 + Math.random())) / 2);
+    }
+    // Once a change may have reached a server, only a verdict can say that it did not happen.
+    throw routing.change && mayHaveHappened
+      ? new ForkwoodError('outcome_unknown', last.reason)
+      : last;
+  }
+
+  #ranked({ forFork, server }: Routing): Link[] {
+    const allowed = this.#links.filter((link) => server === undefined || link.server.id === server);
+    return allowed.sort(
+      (a, b) =>
+        Number(a.isShunned) - Number(b.isShunned) ||
+        (forFork ? a.forks - b.forks : 0) ||
+        a.rank - b.rank,
+    );
+  }
+
+  close(): void {
+    this.#closed = true;
+    for (const link of [...this.#links, ...this.#retired]) link.close();
+  }
+}

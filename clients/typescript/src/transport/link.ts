@@ -1,0 +1,70 @@
+// The way to one server. Its connection is opened when first needed.
+
+import { randomInt } from 'node:crypto';
+import type { Settings } from '../config.js';
+import type { ForkwoodError } from '../errors.js';
+import type * as proto from '../generated/forkwood.js';
+import type { Call } from './call.js';
+import { Connection } from './connection.js';
+import { Unreachable } from './failure.js';
+
+export class Link {
+  /** This client's live forks there. */
+  forks = 0;
+  /** This client's own random preference, so that the clients of a dead server scatter. */
+  readonly rank = Math.random();
+  #connection: Connection | undefined;
+  #shunnedUntilMs = 0;
+  #closed: ForkwoodError | undefined;
+
+  constructor(
+    readonly server: proto.Server,
+    readonly settings: Settings,
+  ) {}
+
+  async call(method: string): Promise<Call> {
+    if (this.#closed) throw this.#closed;
+    if (!this.#connection?.isOpen) {
+      this.#connection = new Connection(this.server.address, this.settings);
+    }
+    const connection = this.#connection;
+    await connection.greeted;
+    return connection.call(method);
+  }
+
+  async unary<T>(method: string, request: Uint8Array[], reply: Decoder<T>): Promise<T> {
+    const call = await this.call(method);
+    call.send(request, true);
+    return decode(reply, await call.expect());
+  }
+
+  /** Puts the server last for a while, which varies so that its clients return one by one. */
+  shun(): void {
+    this.#shunnedUntilMs = performance.now() + randomInt(5000, 15_000);
+  }
+
+  forgive(): void {
+    this.#shunnedUntilMs = 0;
+  }
+
+  get isShunned(): boolean {
+    return this.#shunnedUntilMs > performance.now();
+  }
+
+  close(): void {
+    this.#closed = new Unreachable('the client is closed', true, true);
+    this.#connection?.close(this.#closed);
+  }
+}
+
+export interface Decoder<T> {
+  decode(message: Uint8Array): T;
+}
+
+export function decode<T>(decoder: Decoder<T>, message: Buffer): T {
+  try {
+    return decoder.decode(message);
+  } catch (error) {
+    throw new Unreachable(`a malformed response: ${(error as Error).message}`, true, true);
+  }
+}

@@ -1,0 +1,72 @@
+// The values that calls take and give. Indices, sizes and block numbers are below 2^53.
+
+import type { Field } from './field.js';
+
+/** A leaf or key to write, or `[key, value]` for an indexed map. */
+export type Item = Field | readonly [key: Field, value: Field];
+
+/** Items by the name of their tree. */
+export type Leaves = Readonly<Record<string, readonly Item[]>>;
+
+export interface Tree {
+  readonly name: string;
+  readonly kind: 'append_only' | 'indexed_set' | 'indexed_map';
+  readonly height: number;
+}
+
+export interface TreeState {
+  root: Field;
+  /** Filled positions, padding included. */
+  size: number;
+}
+
+/** Every tree's state, by its name. */
+export type Roots = Record<string, TreeState>;
+
+export interface Header {
+  /** Never reused, not even after a rewind. */
+  number: number;
+  parent: number;
+  /** The distance from genesis. */
+  height: number;
+  trees: Roots;
+  metadata: Buffer;
+}
+
+/** The parts that the tree's kind lacks are zero. An append-only leaf is its `key`. */
+export interface Leaf {
+  key: Field;
+  value: Field;
+  nextKey: Field;
+  nextIndex: number;
+}
+
+export interface LowLeaf {
+  index: number;
+  /** Whether that leaf holds the key itself. */
+  present: boolean;
+}
+
+export interface Witness {
+  index: number;
+  leaf: Leaf;
+  path: Field[];
+}
+
+export interface SequentialWitness {
+  lowLeaves: Witness[];
+  insertions: Witness[];
+}
+
+export interface BatchWitness {
+  lowLeaves: Witness[];
+  sortedLeaves: Item[];
+  sortedIndices: number[];
+  subtreePath: Field[];
+}
+
+export interface ChainSummary {
+  tip: Header;
+  finalized: Header;
+  oldestReadable: Header;
+}

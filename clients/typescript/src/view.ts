@@ -1,0 +1,105 @@
+// The reads that forks and blocks both answer.
+
+import { ForkwoodError } from './errors.js';
+import { type Field, orZero, pack, unpack } from './field.js';
+import type * as proto from './generated/forkwood.js';
+import type { Genesis } from './genesis.js';
+import { type Answer, type Op, PendingOp } from './request.js';
+import type { Leaf, LowLeaf, Roots } from './types.js';
+
+type AnswerOf<Kind> = Extract<Answer, { $case: Kind }>['value'];
+
+/** Calls made in one turn of the event loop share a request. */
+export abstract class View {
+  /** @internal */
+  protected readonly genesis: Genesis;
+
+  /** @internal */
+  constructor(genesis: Genesis) {
+    this.genesis = genesis;
+  }
+
+  /** @internal */
+  protected abstract submit(op: PendingOp): void;
+
+  /**
+   * Submits before it returns, which is what orders a fork's operations by their calls.
+   * @internal
+   */
+  protected async run<Kind extends Answer['$case']>(
+    op: Op,
+    ...kinds: Kind[]
+  ): Promise<AnswerOf<Kind>> {
+    const pending = new PendingOp(op);
+    this.submit(pending);
+    const answer = await pending.promise;
+    if (!kinds.includes(answer.$case as Kind)) {
+      throw new ForkwoodError('unavailable', 'the server gave the wrong kind of answer');
+    }
+    return answer.value as AnswerOf<Kind>;
+  }
+
+  async roots(): Promise<Roots> {
+    return this.genesis.roots((await this.run({ $case: 'roots', value: {} }, 'roots')).trees);
+  }
+
+  /** The trees' sizes, which unlike their roots need no hashing. */
+  async sizes(): Promise<Record<string, number>> {
+    return this.genesis.byName((await this.run({ $case: 'sizes', value: {} }, 'sizes')).sizes);
+  }
+
+  /** `undefined` past the size. */
+  async leaf(tree: string, index: number): Promise<Leaf | undefined> {
+    const value = { tree: this.genesis.id(tree), index: whole('index', index) };
+    const leaf = await this.run({ $case: 'leaf', value }, 'leaf', 'noLeaf');
+    return 'key' in leaf ? leafFromWire(leaf) : undefined;
+  }
+
+  /** The siblings from the leaf level up, also past the size. */
+  async path(tree: string, index: number): Promise<Field[]> {
+    const value = { tree: this.genesis.id(tree), index: whole('index', index) };
+    return unpack(await this.run({ $case: 'path', value }, 'path'));
+  }
+
+  /** The leaf with the largest key that is at most `key`. Indexed trees only. */
+  async lowLeaf(tree: string, key: Field): Promise<LowLeaf> {
+    const value = { tree: this.genesis.id(tree), key: pack([key]) };
+    return this.run({ $case: 'lowLeaf', value }, 'lowLeaf');
+  }
+
+  /** For each value (in an indexed tree, key) the lowest index at or after `from` that holds it. */
+  async find(tree: string, values: readonly Field[], from = 0): Promise<(number | undefined)[]> {
+    const value = { tree: this.genesis.id(tree), values: pack(values), from: whole('from', from) };
+    return found(await this.run({ $case: 'find', value }, 'find'));
+  }
+
+  /** The block that added each leaf. A fork answers for its base. */
+  async leafBlocks(tree: string, indices: readonly number[]): Promise<(number | undefined)[]> {
+    const value = { tree: this.genesis.id(tree), indices: indices.map((n) => whole('index', n)) };
+    return found(await this.run({ $case: 'leafBlock', value }, 'leafBlock'));
+  }
+}
+
+function found({ numbers }: proto.Found): (number | undefined)[] {
+  return numbers.map((number) => (number < 0 ? undefined : number));
+}
+
+export function leafFromWire(leaf: proto.Leaf | undefined): Leaf {
+  return {
+    key: orZero(leaf?.key),
+    value: orZero(leaf?.value),
+    nextKey: orZero(leaf?.nextKey),
+    nextIndex: leaf?.nextIndex ?? 0,
+  };
+}
+
+/** Refuses what the encoding would round or wrap. */
+export function whole(what: string, value: number, most = Number.MAX_SAFE_INTEGER): number {
+  if (!Number.isInteger(value) || value < 0 || value > most) {
+    throw new ForkwoodError(
+      'invalid_argument',
+      `${what} ${value} is not an integer from 0 to ${most}`,
+    );
+  }
+  return value;
+}

@@ -1,0 +1,109 @@
+// What the adapter does beyond Aztec's own world state, because many nodes share one cluster.
+
+import assert from 'node:assert/strict';
+import { after, test } from 'node:test';
+import { BlockNumber } from '@aztec/foundation/branded-types';
+import { MerkleTreeId } from '@aztec/stdlib/trees';
+import { BlockHeader } from '@aztec/stdlib/tx';
+import { ServerWorldStateSynchronizer } from '@aztec/world-state';
+import { ForkwoodWorldState } from '../../src/aztec/index.js';
+import { BlockMaker, type Built, execute, stopHasher } from '../support/aztec.js';
+import { LocalCluster } from '../support/cluster.js';
+
+const cluster = await LocalCluster.start('--profile', 'aztec');
+const client = await cluster.connect();
+const node = await ForkwoodWorldState.open(client);
+const maker = new BlockMaker('shared cluster');
+after(async () => {
+  await Promise.all([node.close(), stopHasher()]);
+  await cluster[Symbol.asyncDispose]();
+});
+
+const draft = async () => maker.draft((await client.tip()).height + 1, { txs: 3 });
+const sync = (on: ForkwoodWorldState, { block, messages }: Built) =>
+  on.handleL2BlockAndMessages(block, messages);
+
+async function build(): Promise<Built> {
+  const built = await draft();
+  await using fork = await node.fork();
+  await execute(fork, built);
+  return built;
+}
+
+test('nodes that sync the same block at once make one block, and a rival is refused', async () => {
+  const other = await ForkwoodWorldState.open(await cluster.connect());
+  const [built, rival] = [await build(), await build()];
+  await Promise.all([sync(node, built), sync(other, built), sync(other, built)]);
+  await assert.rejects(sync(other, rival), { code: 'stale_base' });
+  assert.equal((await client.tip()).height, built.block.number);
+  await other.close();
+});
+
+test('the fork that built a block becomes that block', async () => {
+  const built = await draft();
+  await using fork = await node.fork();
+  await assert.rejects(fork.commit(), { code: 'invalid_argument', message: /holds 0 blocks/ });
+  await execute(fork, built);
+  const header = await fork.commit();
+  await sync(node, built);
+  assert.deepEqual(await client.tip(), header);
+  assert.ok((await node.getCommitted().getStateReference()).equals(built.block.header.state));
+});
+
+test('a snapshot and a fork stay with their block through a reorg', async () => {
+  const dropped = await build();
+  const snapshot = node.getSnapshot(dropped.block.number);
+  await assert.rejects(snapshot.getStateReference(), { code: 'block_not_found' });
+  await sync(node, dropped);
+  await snapshot.getStateReference();
+  await using fork = await node.fork();
+  await node.unwindBlocks(BlockNumber(dropped.block.number - 1));
+  await sync(node, await build());
+  for (const view of [snapshot, fork]) {
+    assert.ok((await view.getStateReference()).equals(dropped.block.header.state));
+  }
+});
+
+test('calls that take several round trips keep their place in the order', async () => {
+  await using fork = await node.fork();
+  const notes = maker.frs(1);
+  await fork.appendLeaves(MerkleTreeId.NOTE_HASH_TREE, notes);
+  const before = await fork.findSiblingPaths(MerkleTreeId.NOTE_HASH_TREE, notes);
+  const { size } = await fork.getTreeInfo(MerkleTreeId.ARCHIVE);
+  const state = await fork.getStateReference();
+  const [paths, , , archive] = await Promise.all([
+    fork.findSiblingPaths(MerkleTreeId.NOTE_HASH_TREE, notes),
+    fork.updateArchive(BlockHeader.empty({ state })),
+    fork.appendLeaves(MerkleTreeId.NOTE_HASH_TREE, maker.frs(1)),
+    fork.getTreeInfo(MerkleTreeId.ARCHIVE),
+  ]);
+  assert.deepEqual(paths, before);
+  assert.equal(archive.size, size + 1n);
+});
+
+test("Aztec's own synchronizer drives it", async () => {
+  const built = await build();
+  type Needs = ConstructorParameters<typeof ServerWorldStateSynchronizer>;
+  const source = { getL1ToL2Messages: async () => built.messages } as unknown as Needs[1];
+  const synchronizer = new ServerWorldStateSynchronizer(node, source, {
+    worldStateCheckpointHistory: 0,
+  } as Needs[2]);
+  const { number } = built.block;
+  const parent = { number: BlockNumber(number - 1), hash: '' };
+  type Event = Parameters<typeof synchronizer.handleBlockStreamEvent>[0];
+  await synchronizer.handleBlockStreamEvent({ type: 'blocks-added', blocks: [built.block] });
+  assert.equal((await client.tip()).height, number);
+  await synchronizer.handleBlockStreamEvent({ type: 'chain-pruned', block: parent } as Event);
+  await synchronizer.handleBlockStreamEvent({ type: 'chain-finalized', block: parent });
+  const { tip, finalized } = await client.chain();
+  assert.deepEqual([tip.height, finalized.height], [parent.number, parent.number]);
+});
+
+test('a cluster of another profile is refused', async () => {
+  await using other = await LocalCluster.start('--voters', '1');
+  await using stranger = await other.connect();
+  await assert.rejects(ForkwoodWorldState.open(stranger), {
+    code: 'invalid_argument',
+    message: /aztec profile/,
+  });
+});

@@ -1,0 +1,24 @@
+// The packed package works on its own, outside this repository.
+
+import assert from 'node:assert/strict';
+import { execFile } from 'node:child_process';
+import { copyFile, mkdir } from 'node:fs/promises';
+import { join } from 'node:path';
+import { test } from 'node:test';
+import { promisify } from 'node:util';
+import { LocalCluster, REPOSITORY } from './support/cluster.js';
+
+const PACKAGE = join(REPOSITORY, 'clients/typescript');
+
+test('the example runs on the installed package, without Aztec', async () => {
+  await using cluster = await LocalCluster.start('--voters', '1');
+  const cwd = join(cluster.dir, 'user');
+  const run = async (program: string, ...args: string[]) =>
+    (await promisify(execFile)(program, args, { cwd })).stdout.trim();
+  await mkdir(cwd);
+  // Other tests are running from the build that the `prepack` script would replace.
+  const packed = await run('npm', 'pack', '--silent', '--ignore-scripts', PACKAGE);
+  await run('npm', 'install', '--prefix', cwd, '--no-audit', `./${packed}`);
+  await copyFile(join(PACKAGE, 'dist/examples/builder.js'), join(cwd, 'builder.mjs'));
+  assert.match(await run('node', 'builder.mjs', cluster.configPath), /committed block 1$/);
+});

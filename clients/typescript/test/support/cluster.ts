@@ -1,0 +1,82 @@
+// A local cluster of real server processes, with mutual TLS, for one test file.
+
+import { execFile, spawn } from 'node:child_process';
+import { once } from 'node:events';
+import { mkdtemp, readFile, rm, writeFile } from 'node:fs/promises';
+import { tmpdir } from 'node:os';
+import { join } from 'node:path';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { fileURLToPath } from 'node:url';
+import { promisify } from 'node:util';
+import { parse, stringify } from 'smol-toml';
+import { Client, type ClientConfig, loadConfig } from '../../src/index.js';
+
+export const REPOSITORY = fileURLToPath(new URL('../../../../../', import.meta.url));
+export const FORKWOOD = process.env.FORKWOOD ?? join(REPOSITORY, 'target/debug/forkwood');
+
+export async function forkwood(...args: string[]): Promise<string> {
+  return (await promisify(execFile)(FORKWOOD, args)).stdout;
+}
+
+export class LocalCluster implements AsyncDisposable {
+  private constructor(readonly dir: string) {}
+
+  /** Takes more arguments for `forkwood cluster up`. */
+  static async start(...args: string[]): Promise<LocalCluster> {
+    const cluster = new LocalCluster(await mkdtemp(join(tmpdir(), 'forkwood-')));
+    await forkwood('cluster', 'up', '--dir', cluster.dir, ...args);
+    return cluster;
+  }
+
+  get configPath(): string {
+    return join(this.dir, 'client.toml');
+  }
+
+  async connect(changes: Partial<ClientConfig> = {}): Promise<Client> {
+    return Client.connect({ ...(await loadConfig(this.configPath)), ...changes });
+  }
+
+  async pid(server: number): Promise<number> {
+    return Number(await readFile(join(this.dir, `node-${server}/pid`), 'utf8'));
+  }
+
+  async signal(server: number, signal: NodeJS.Signals): Promise<void> {
+    process.kill(await this.pid(server), signal);
+  }
+
+  /** Starts the servers that are down, and waits until all serve. */
+  async up(): Promise<void> {
+    await forkwood('cluster', 'up', '--dir', this.dir);
+  }
+
+  async down(): Promise<void> {
+    await forkwood('cluster', 'down', '--dir', this.dir);
+  }
+
+  /** Restarts the servers with these limits. */
+  async limit(servers: number[], limits: Record<string, number>): Promise<void> {
+    await this.down();
+    for (const server of servers) {
+      const path = join(this.dir, `node-${server}/server.toml`);
+      await writeFile(path, stringify({ ...parse(await readFile(path, 'utf8')), limits }));
+    }
+    await this.up();
+  }
+
+  /** Runs `forkwood bench` against the cluster, and resolves with its exit code. */
+  async bench(...settings: string[]): Promise<number> {
+    const args = ['bench', '--cluster', this.configPath, ...settings.flatMap((s) => ['--set', s])];
+    const [code] = await once(spawn(FORKWOOD, args, { stdio: 'ignore' }), 'exit');
+    return code;
+  }
+
+  async [Symbol.asyncDispose](): Promise<void> {
+    await this.down();
+    await rm(this.dir, { recursive: true });
+  }
+}
+
+/** Polls for a condition. The test runner's timeout is the deadline. */
+export async function until(holds: () => Promise<boolean> | boolean): Promise<void> {
+  while (!(await holds())) await sleep(20);
+}

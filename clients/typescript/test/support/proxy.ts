@@ -1,0 +1,71 @@
+// Loopback proxies in front of a cluster's servers, which break connections on demand.
+
+import { once } from 'node:events';
+import { type AddressInfo, connect, createServer, type Server, type Socket } from 'node:net';
+import type { Client, ClientConfig } from '../../src/index.js';
+import type { LocalCluster } from './cluster.js';
+
+interface Pair {
+  client: Socket;
+  server: Socket;
+}
+
+export class Network implements AsyncDisposable {
+  client!: Client;
+  /** While set, new connections are hung up on. */
+  down = false;
+  readonly #listeners: Server[] = [];
+  readonly #pairs = new Set<Pair>();
+
+  static async before(cluster: LocalCluster, changes?: Partial<ClientConfig>): Promise<Network> {
+    const network = new Network();
+    await using direct = await cluster.connect();
+    const via: Record<string, string> = {};
+    for (const { address } of direct.servers) via[address] = await network.#listen(address);
+    network.client = await cluster.connect({ via, ...changes });
+    return network;
+  }
+
+  async #listen(address: string): Promise<string> {
+    const { hostname, port } = new URL(`tcp://${address}`);
+    const listener = createServer({ noDelay: true }, (client) => {
+      if (this.down) return void client.destroy();
+      const pair = { client, server: connect({ host: hostname, port: +port, noDelay: true }) };
+      this.#pairs.add(pair);
+      for (const socket of Object.values(pair)) {
+        socket.on('error', () => {}).on('close', () => this.#cut(pair));
+      }
+      client.pipe(pair.server).pipe(client);
+    });
+    this.#listeners.push(listener);
+    await once(listener.listen(0, '127.0.0.1'), 'listening');
+    return `127.0.0.1:${(listener.address() as AddressInfo).port}`;
+  }
+
+  #cut(pair: Pair): void {
+    this.#pairs.delete(pair);
+    pair.client.destroy();
+    pair.server.destroy();
+  }
+
+  /** Closes the open connections. */
+  cut(): void {
+    for (const pair of this.#pairs) this.#cut(pair);
+  }
+
+  /** The open connections stay open, but what the servers send on them is lost. */
+  loseReplies(): void {
+    for (const { client, server } of this.#pairs) server.unpipe(client).resume();
+  }
+
+  /** Likewise for what the client sends. */
+  loseRequests(): void {
+    for (const { client, server } of this.#pairs) client.unpipe(server).resume();
+  }
+
+  async [Symbol.asyncDispose](): Promise<void> {
+    await this.client.close();
+    this.cut();
+    for (const listener of this.#listeners) listener.close();
+  }
+}
