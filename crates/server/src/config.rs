@@ -24,6 +24,8 @@ pub struct ServerConfig {
     pub data_dir: PathBuf,
     /// The address to bind, if not this server's own in `members`.
     pub listen: Option<String>,
+    /// The address for metrics, readiness and the status page. Default: any free loopback port.
+    pub monitor: Option<String>,
     pub pid_file: Option<PathBuf>,
     /// A silent leader is replaced after 1.5 to 2 times this.
     pub leader_lease_ms: Option<u64>,
@@ -80,6 +82,7 @@ impl ServerConfig {
             id,
             data_dir,
             listen: None,
+            monitor: None,
             pid_file: None,
             leader_lease_ms: None,
             log_keep_bytes: None,

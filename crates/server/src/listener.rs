@@ -35,16 +35,8 @@ pub(crate) struct Listener {
 impl Listener {
     pub async fn bind(config: &ServerConfig) -> Result<Self> {
         let address = config.listen.as_ref().unwrap_or(&config.member()?.address);
-        let cannot =
-            |why| Code::InvalidArgument.because(format!("cannot listen on {address}: {why}"));
-        let resolved =
-            lookup_host(address).await.map_err(|error| cannot(error.to_string()))?.next();
-        let resolved = resolved.ok_or_else(|| cannot("it names no address".into()))?;
-        if config.tls.is_none() && !resolved.ip().is_loopback() {
-            return Err(cannot("beyond loopback, a server needs a [tls] section".into()));
-        }
+        let tcp = bind(address, config).await?;
         let tls = config.tls.as_ref().map(|files| files.for_server()).transpose()?;
-        let tcp = listen(resolved).map_err(|error| cannot(error.to_string()))?;
         Ok(Self { tcp, tls: tls.map(|tls| Arc::new(tls).into()) })
     }
 
@@ -52,15 +44,7 @@ impl Listener {
         let handshakes = Arc::new(Semaphore::new(HANDSHAKES));
         loop {
             let turn = handshakes.clone().acquire_owned().await.expect("it is never closed");
-            let (tcp, from) = match self.tcp.accept().await {
-                Ok(accepted) => accepted,
-                Err(error) => {
-                    // Such as having no file descriptor left, which time may cure.
-                    tracing::warn!("cannot accept a connection: {error}");
-                    sleep(Duration::from_millis(100)).await;
-                    continue;
-                }
-            };
+            let (tcp, from) = accept(&self.tcp).await;
             let (tls, shared) = (self.tls.clone(), router.clone());
             router.node.spawn(async move {
                 if let Err(error) = admit(shared, tls, tcp).await {
@@ -69,6 +53,27 @@ impl Listener {
                 drop(turn);
             });
         }
+    }
+}
+
+pub(crate) async fn bind(address: &str, config: &ServerConfig) -> Result<TcpListener> {
+    let cannot = |why| Code::InvalidArgument.because(format!("cannot listen on {address}: {why}"));
+    let resolved = lookup_host(address).await.map_err(|error| cannot(error.to_string()))?.next();
+    let resolved = resolved.ok_or_else(|| cannot("it names no address".into()))?;
+    if config.tls.is_none() && !resolved.ip().is_loopback() {
+        return Err(cannot("beyond loopback, a server needs a [tls] section".into()));
+    }
+    listen(resolved).map_err(|error| cannot(error.to_string()))
+}
+
+pub(crate) async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok(accepted) => return accepted,
+            // Such as having no file descriptor left, which time may cure.
+            Err(error) => tracing::warn!("cannot accept a connection: {error}"),
+        }
+        sleep(Duration::from_millis(100)).await;
     }
 }
 

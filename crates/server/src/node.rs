@@ -5,6 +5,7 @@ use crate::{
     budget::{Account, Budgets},
     credentials::Identity,
     forks::Forks,
+    monitor::Timings,
     status::{Counters, Memory},
     writes::RecentWrites,
 };
@@ -12,6 +13,7 @@ use forkwood_client::wire::Traffic;
 use forkwood_replica::Replica;
 use forkwood_trees::{Code, Result};
 use std::{
+    net::SocketAddr,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -32,6 +34,8 @@ pub(crate) struct Node {
     pub lease: Duration,
     pub forks_budget_bytes: u64,
     pub counters: Counters,
+    pub timings: Timings,
+    pub monitor_address: SocketAddr,
     pub traffic: Arc<Traffic>,
     pub memory: Memory,
     pub draining: AtomicBool,
@@ -49,7 +53,7 @@ pub(crate) struct Caller {
 }
 
 impl Node {
-    pub fn new(config: ServerConfig, replica: Replica) -> Arc<Self> {
+    pub fn new(config: ServerConfig, replica: Replica, monitor_address: SocketAddr) -> Arc<Self> {
         let (memory, options) = (Memory::new(), config.store_options());
         let write_cache_bytes = (memory.total_bytes / 32).min(256 << 20);
         let write_cache_bytes = config.limits.write_cache_bytes.unwrap_or(write_cache_bytes);
@@ -62,6 +66,8 @@ impl Node {
             lease: options.lease,
             forks_budget_bytes: options.forks_budget_bytes,
             counters: Counters::default(),
+            timings: Timings::default(),
+            monitor_address,
             traffic: Arc::default(),
             memory,
             draining: AtomicBool::new(false),

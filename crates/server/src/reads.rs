@@ -6,7 +6,7 @@ use crate::{
 };
 use forkwood_client::wire::{Request, RequestBody, Response, ResponseBody};
 use forkwood_trees::{BlockNumber, Code, Op, Result};
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 use tokio::time::timeout;
 
 pub(crate) async fn serve(node: Arc<Node>, caller: Caller, mut stream: Stream) {
@@ -29,9 +29,11 @@ async fn answer(node: &Arc<Node>, caller: &Caller, stream: &mut Stream) -> Resul
     let reads = batch.ops.drain(..).map(as_read).collect::<Result<Vec<_>>>()?;
 
     let block = BlockNumber(block);
+    let started = Instant::now();
     let store = node.replica.with_block(block).await?;
     let memory = caller.account.responses.reserve(batch.working_bytes()).await;
     let answers = store.snapshot(block)?.read(&reads).await;
+    node.timings.read.observe(started.elapsed());
     node.counters.count_ops(reads.len(), 0);
 
     let answers = batch.with_refusals(answers);

@@ -1,6 +1,6 @@
 //! A server's life: founding its data, starting, and stopping without cutting a slot short.
 
-use crate::{ServerConfig, calls::Router, listener::Listener, node::Node, upkeep};
+use crate::{ServerConfig, calls::Router, listener::Listener, monitor, node::Node, upkeep};
 use forkwood_replica::Replica;
 use forkwood_trees::{Genesis, Result};
 use std::{
@@ -26,14 +26,17 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     config.validate()?;
     raise_file_limit();
     let listener = Listener::bind(&config).await?;
+    let monitor = monitor::Listener::bind(&config).await?;
     let replica = Replica::start(config.replica_config()?).await?;
-    let node = Node::new(config, replica);
+    let node = Node::new(config, replica, monitor.address);
     let tasks = node.stop.clone().drop_guard();
     let (router, health) = Router::new(node.clone());
     health.set_service_status("", tonic_health::ServingStatus::NotServing).await;
     node.spawn(upkeep::run(node.clone(), health));
     node.spawn(listener.run(router));
-    tracing::info!(id = node.config.id, address = node.config.member()?.address, "listening");
+    node.spawn(monitor.run(node.clone()));
+    let (id, address) = (node.config.id, &node.config.member()?.address);
+    tracing::info!(id, address, monitor = %node.monitor_address, "listening");
 
     let result = tokio::select! {
         failure = node.replica.stopped() => Err(failure),

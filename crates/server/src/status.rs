@@ -95,6 +95,7 @@ impl Node {
             bytes_received: self.traffic.bytes_received.load(Relaxed),
             draining: self.draining.load(Relaxed),
             uptime_s: self.started.elapsed().as_secs_f64(),
+            monitor: self.monitor_address.to_string(),
             version: env!("CARGO_PKG_VERSION").into(),
             ..ServerStatus::default()
         };

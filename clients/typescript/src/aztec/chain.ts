@@ -1,14 +1,14 @@
 // What all of an adapter's views share. Aztec's block number is Forkwood's height: it is used
 // again after an unwind, while a Forkwood block number never is.
 
-import { MerkleTreeId } from '@aztec/stdlib/trees';
+import { getTreeHeight, MerkleTreeId, merkleTreeIds } from '@aztec/stdlib/trees';
 import { BlockHeader } from '@aztec/stdlib/tx';
 import { Batcher, Deferred } from '../batcher.js';
 import type { Client } from '../client.js';
 import { ForkwoodError } from '../errors.js';
 import type { Snapshot } from '../snapshot.js';
 import type { Header } from '../types.js';
-import { stateOf, TREES, toStateReference } from './convert.js';
+import { TREES, toStateReference } from './convert.js';
 
 export class Chain {
   readonly initialHeader: BlockHeader;
@@ -28,11 +28,15 @@ export class Chain {
 
   /** Refuses a cluster whose genesis is not one that Aztec could have made. */
   static async open(client: Client): Promise<Chain> {
+    const misfit = (why: string) =>
+      new ForkwoodError('invalid_argument', `${why}: use the aztec profile, unseeded`);
+    for (const treeId of merkleTreeIds()) {
+      const { name, height } = client.genesis.tree(TREES[treeId]);
+      if (height !== getTreeHeight(treeId)) throw misfit(`"${name}" has height ${height}`);
+    }
     const chain = new Chain(client, await client.header(0));
-    stateOf(chain.genesis.trees, MerkleTreeId.ARCHIVE);
     if (!(await chain.holds(chain.genesis, (await chain.initialHeader.hash()).toBuffer()))) {
-      const message = "the archive does not start with the hash of Aztec's initial header";
-      throw new ForkwoodError('invalid_argument', `${message}: use the aztec profile, unseeded`);
+      throw misfit("the archive does not start with the hash of Aztec's initial header");
     }
     return chain;
   }

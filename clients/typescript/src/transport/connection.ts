@@ -1,5 +1,6 @@
 // One HTTP/2 connection to a server, and the watch for that server's silence.
 
+import type { EventEmitter } from 'node:events';
 import { type ClientHttp2Session, connect as connectHttp2 } from 'node:http2';
 import { BlockList, connect as connectTcp, isIP, type Socket } from 'node:net';
 import { checkServerIdentity, connect as connectTls } from 'node:tls';
@@ -47,8 +48,11 @@ export class Connection {
     // Only the watch's timer keeps the process alive, so an idle client does not.
     this.#session.unref();
     this.#socket.unref();
-    this.#session.on('error', (error) => this.close(this.#explain(error)));
-    this.#session.on('close', () => this.close(this.#explain()));
+    // The session keeps quiet about a TLS alert that comes after the handshake.
+    for (const source of [this.#socket, this.#session] as EventEmitter[]) {
+      source.on('error', (error) => this.close(this.#explain(error)));
+      source.on('close', () => this.close(this.#explain()));
+    }
     this.greeted = new Promise((resolve, reject) => {
       this.#failGreeting = reject;
       this.#session.once('connect', () => {

@@ -35,18 +35,34 @@ after(async () => {
   await cluster[Symbol.asyncDispose]();
 });
 
-/** Aztec's classes cache conversions in their fields, so they are compared by their content. */
-function plain(value: unknown): unknown {
-  if (value instanceof Fr) return `Fr ${value}`;
-  if (Buffer.isBuffer(value)) return value.toString('hex');
-  if (typeof value !== 'object' || value === null) return value;
-  const fields = Object.entries(value).map(([name, inner]) => [name, plain(inner)]);
-  return { class: value.constructor.name, ...Object.fromEntries(fields) };
+/** One line for each value inside, so that a failure names the first that differs. */
+function* lines(value: unknown, at: string): Generator<string> {
+  if (value instanceof Fr) yield `${at} = Fr ${value}`;
+  else if (Buffer.isBuffer(value)) yield `${at} = ${value.toString('hex')}`;
+  else if (typeof value !== 'object' || value === null) yield `${at} = ${typeof value} ${value}`;
+  else {
+    yield `${at} is a ${value.constructor.name}`;
+    for (const [name, inner] of Object.entries(value).sort(([a], [b]) => a.localeCompare(b))) {
+      yield* lines(name === 'sortedNewLeaves' ? withoutSlip(inner) : inner, `${at}.${name}`);
+    }
+  }
+}
+
+/**
+ * Aztec 4.1.2 follows each sorted leaf with its position (4 bytes) and the whole list, by a slip
+ * in `.map(serializeToBuffer)`. The adapter gives just the leaves, as the interface says.
+ */
+function withoutSlip(leaves: Buffer[]): Buffer[] {
+  const bytes = ({ length }: Buffer) =>
+    length <= 64 ? length : (length - 4) / (leaves.length + 1);
+  return leaves.map((leaf) => leaf.subarray(0, bytes(leaf)));
 }
 
 async function same(run: (state: MerkleTreeAdminDatabase) => Promise<unknown>): Promise<void> {
-  const [got, expected] = [await run(ours), await run(theirs)];
-  assert.deepEqual(plain(got), plain(expected));
+  const got = lines(await run(ours), 'answer');
+  for (const expected of lines(await run(theirs), 'answer'))
+    assert.equal(got.next().value, expected);
+  assert.equal(got.next().value, undefined);
 }
 
 function sameOnFork(run: (fork: MerkleTreeWriteOperations) => Promise<unknown>, block?: number) {
@@ -159,6 +175,10 @@ test('an unwind frees its heights for other blocks', async () => {
 test('no unwind passes the finalized block', async () => {
   await same(async (state) => (await state.setFinalized(BlockNumber(3))).finalizedBlockNumber);
   await same((state) => refused(state.unwindBlocks(BlockNumber(2))));
+  // Aztec unwinds as far as it may before it refuses. Here a refusal changes nothing.
+  assert.equal((await ours.getStatusSummary()).unfinalizedBlockNumber, 4);
+  await ours.unwindBlocks(BlockNumber(3));
+  chain.length = 3;
   await same((state) => refused(state.unwindBlocks(BlockNumber(99))));
   await same((state) => refused(state.setFinalized(BlockNumber(99))));
   await same((state) => state.getCommitted().getStateReference());

@@ -1,7 +1,6 @@
 // A local cluster of real server processes, with mutual TLS, for one test file.
 
-import { execFile, spawn } from 'node:child_process';
-import { once } from 'node:events';
+import { execFile } from 'node:child_process';
 import { mkdtemp, readFile, rm, writeFile } from 'node:fs/promises';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
@@ -63,11 +62,10 @@ export class LocalCluster implements AsyncDisposable {
     await this.up();
   }
 
-  /** Runs `forkwood bench` against the cluster, and resolves with its exit code. */
-  async bench(...settings: string[]): Promise<number> {
-    const args = ['bench', '--cluster', this.configPath, ...settings.flatMap((s) => ['--set', s])];
-    const [code] = await once(spawn(FORKWOOD, args, { stdio: 'ignore' }), 'exit');
-    return code;
+  /** The URL of a server's status page, without the last slash. */
+  async monitor(server: number): Promise<string> {
+    await using client = await this.connect();
+    return `http://${(await client.status(server)).monitor}`;
   }
 
   async [Symbol.asyncDispose](): Promise<void> {

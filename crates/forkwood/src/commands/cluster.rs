@@ -81,6 +81,9 @@ impl Up {
             self.check_history(&connect(&config).await?).await?;
         }
         let servers = cluster.servers().len();
+        if let Some(monitor) = cluster.config(1)?.monitor {
+            output::line(format_args!("Status page: http://{monitor}/"))?;
+        }
         output::line(format_args!("{servers} server(s) are up. Use --cluster {}", config.display()))
     }
 

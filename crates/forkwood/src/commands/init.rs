@@ -10,6 +10,7 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 
 const DEFAULT_PORT: u16 = 7400;
+const MONITOR_PORT: u16 = 7480;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -128,9 +129,14 @@ impl Issue {
 /// On its own host a name often resolves to loopback, or to nothing that the host can bind.
 fn listen_where_reachable(config: &mut ServerConfig) -> Result<()> {
     let (host, port) = config.member()?.address.rsplit_once(':').expect("an `Address` has a port");
-    if host != "localhost" && host.trim_matches(['[', ']']).parse::<IpAddr>().is_err() {
+    let ip = host.trim_matches(['[', ']']).parse::<IpAddr>();
+    let loopback = if ip.as_ref().is_ok_and(IpAddr::is_loopback) { host } else { "127.0.0.1" };
+    // A server on another port may share its host, so its monitor takes any port that is free.
+    let monitor = (port.parse() == Ok(DEFAULT_PORT)).then(|| format!("{loopback}:{MONITOR_PORT}"));
+    if host != "localhost" && ip.is_err() {
         config.listen = Some(format!("0.0.0.0:{port}"));
     }
+    config.monitor = monitor;
     Ok(())
 }
 

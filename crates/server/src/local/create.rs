@@ -94,6 +94,7 @@ impl LocalCluster {
 
 fn localize(config: &mut ServerConfig) -> Result<()> {
     config.pid_file = Some("pid".into());
+    config.monitor = Some(ports::free_address()?.to_string());
     // Everything here runs under the one identity of `client.toml`.
     config.limits.client_share_percent = Some(100);
     Ok(())

@@ -22,7 +22,7 @@ use forkwood_trees::{Answer, Code, Error, Header, Result};
 use sent::Sent;
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tokio::{sync::mpsc, time::timeout};
 
@@ -166,7 +166,10 @@ impl Session {
                 return self.tell(stream, seq, ResponseBody::Resend).await;
             }
             RequestBody::Commit { attempt, metadata } => {
-                (ResponseBody::Verdict(self.commit(attempt, metadata).await), Permit::default())
+                let started = Instant::now();
+                let verdict = self.commit(attempt, metadata).await;
+                self.node.timings.commit.observe(started.elapsed());
+                (ResponseBody::Verdict(verdict), Permit::default())
             }
             RequestBody::Open { .. } | RequestBody::Resume(_) => {
                 return Err(Broken::Protocol("a stream holds one fork".into()).into());
@@ -206,7 +209,9 @@ impl Session {
             self.fork.revoke("its client's forks passed their share of the server's memory");
         }
         let runnable = self.doubt.as_mut().map_or(batch.ops.len(), |d| d.runnable(&batch.ops));
+        let started = Instant::now();
         let mut answers = self.fork.run(&batch.ops[..runnable]).await;
+        self.node.timings.ran_on_fork(self.fork.base().number, &batch.ops[..runnable], started);
         let frozen = "the fork is frozen until the outcome of its commit is known";
         answers.resize_with(batch.ops.len(), || Err(Code::Unavailable.because(frozen)));
         batch.with_refusals(answers)

@@ -81,6 +81,7 @@ async fn open(
     busy: Busy,
 ) -> Result<Session> {
     let place = Arc::new(caller.account.forks.admit()?);
+    let started = Instant::now();
     let store = match block {
         Some(block) => node.replica.with_block(block).await?,
         None => node.replica.current().await?,
@@ -89,6 +90,7 @@ async fn open(
     let (sender, signals) = mpsc::channel(1);
     let (watcher, owner) = (fork.watcher(), caller.account.clone());
     node.forks.add(LiveFork { watcher, owner, signals: sender, opened: Instant::now(), busy });
+    node.timings.open.observe(started.elapsed());
     node.counters.forks_opened.fetch_add(1, Relaxed);
     Ok(Session {
         node: node.clone(),

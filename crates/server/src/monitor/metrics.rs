@@ -1,0 +1,152 @@
+//! The Prometheus metrics. All but the histograms are worked out when they are asked for.
+
+use super::{
+    Monitor,
+    histogram::{Counts, Histogram},
+};
+use forkwood_client::{ServerStatus, TlsFiles};
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, NoLabelSet, text::encode},
+    metrics::MetricType::{self, Counter, Gauge},
+    registry::Registry,
+};
+use std::fmt;
+
+/// The status's counters that are exported: their key there, their name here, and their meaning.
+#[rustfmt::skip]
+const COUNTED: &[(&str, MetricType, &str, &str)] = &[
+    ("reads", Counter, "reads", "Reads, on forks and at blocks"),
+    ("writes", Counter, "writes", "Operations that change a fork"),
+    ("digests_missed", Counter, "digests_missed", "Writes named by a digest that was not known"),
+    ("forks_opened", Counter, "forks_opened", "Forks that were opened"),
+    ("forks_resumed", Counter, "forks_resumed", "Forks that were taken up on a new stream"),
+    ("forks_lost", Counter, "forks_lost", "Forks ended by a lease, a budget or a fault"),
+    ("blocks_adopted", Counter, "blocks_adopted", "Blocks whose hashes came from a fork here"),
+    ("blocks_pulled", Counter, "blocks_pulled", "Blocks whose hashes came from a peer"),
+    ("blocks_rehashed", Counter, "blocks_rehashed", "Blocks that had to be hashed again"),
+    ("folded_bytes", Counter, "folded_bytes", "Bytes written to the base"),
+    ("peer_bytes_sent", Counter, "peer_sent_bytes", "Payload sent to other servers"),
+    ("copied_bytes", Counter, "copied_bytes", "Payload received for copies of the state"),
+    ("pruned_pins", Gauge, "pruned_pins", "Pruned blocks that forks still keep"),
+    ("layers", Gauge, "layers", "Blocks that are not folded into the base"),
+    ("log_bytes", Gauge, "log_bytes", "The replicated log on disk"),
+];
+
+/// The values at one moment.
+#[derive(Debug, Default)]
+struct Scrape {
+    labels: Vec<(&'static str, String)>,
+    values: Vec<(MetricType, &'static str, &'static str, f64)>,
+    histograms: Vec<(&'static str, &'static str, f64, Counts)>,
+}
+
+impl Monitor {
+    pub(super) fn metrics(&self) -> String {
+        let status = self.node.status();
+        let mut scrape = Scrape::default();
+        scrape.add_status(&status);
+        self.add_limits(&mut scrape);
+        let timings = &self.node.timings;
+        scrape.time("read_seconds", "Requests that hold a read", &timings.read);
+        scrape.time("write_seconds", "Requests that hold a write", &timings.write);
+        scrape.time("roots_seconds", "Requests that ask a fork for its roots", &timings.roots);
+        scrape.time("open_seconds", "Opening a fork", &timings.open);
+        scrape.time("commit_seconds", "Commits, whatever their verdict", &timings.commit);
+        scrape.time("slot_seconds", "From the first write on a tip until its child", &timings.slot);
+        scrape.labels = vec![
+            ("server", status.id.to_string()),
+            ("role", status.role),
+            ("version", status.version),
+        ];
+
+        let mut registry = Registry::with_prefix("forkwood");
+        registry.register_collector(Box::new(scrape));
+        let mut text = String::new();
+        encode(&mut text, &registry).expect("writing to a string cannot fail");
+        text
+    }
+
+    fn add_limits(&self, scrape: &mut Scrape) {
+        let node = &self.node;
+        scrape.gauge("memory_limit_bytes", "Memory that it may use", node.memory.total_bytes);
+        scrape.gauge("fork_limit_bytes", "The budget for all forks", node.forks_budget_bytes);
+        if let Ok(disk) = rustix::fs::statvfs(&node.config.data_dir) {
+            let free_bytes = disk.f_bavail * disk.f_frsize;
+            scrape.gauge("disk_free_bytes", "Free space beside its data", free_bytes);
+        }
+        if let Some(unix_s) = self.certificate_expiry_unix_s {
+            let help = "When the first of its certificates expires";
+            scrape.gauge("certificate_expiry_timestamp_seconds", help, unix_s as u64);
+        }
+    }
+}
+
+impl Scrape {
+    fn add_status(&mut self, s: &ServerStatus) {
+        self.gauge("ready", "1 if it has caught up and takes forks", s.ready.into());
+        self.gauge("is_leader", "1 on the leader", (s.leader == Some(s.id)).into());
+        self.gauge("term", "Grows with each election", s.term);
+        self.gauge("applied_entries", "Its position in the log", s.applied_entries);
+        self.gauge("tip_block", "The number of its tip", s.tip);
+        self.gauge("tip_height", "The height of its tip", s.tip_height);
+        self.gauge("finalized_block", "The number of the last final block", s.finalized);
+        self.gauge("history_blocks", "How many blocks stay readable", s.history_blocks);
+        self.gauge("forks", "Live forks", s.forks);
+        self.gauge("pins", "Distinct blocks that its forks hold", s.pins);
+        self.gauge("fork_bytes", "Memory for forks' changes", s.fork_bytes);
+        self.gauge("memory_bytes", "Memory in use, without mapped files", s.memory_bytes);
+        self.gauge("disk_bytes", "The base and the layers on disk", s.disk_bytes);
+        self.gauge("base_bytes", "The base on disk", s.base_bytes);
+        self.gauge("cores", "Cores that it may use", s.cores.into());
+        self.values.extend([
+            (Gauge, "uptime_seconds", "Time since it started", s.uptime_s),
+            (Counter, "cpu_seconds", "CPU time", s.cpu_s),
+            (Counter, "sent_bytes", "Bytes sent on its port", s.bytes_sent as f64),
+            (Counter, "received_bytes", "Bytes received on its port", s.bytes_received as f64),
+        ]);
+        for (key, kind, name, help) in COUNTED {
+            self.values
+                .extend(s.counters.get(*key).map(|&count| (*kind, *name, *help, count as f64)));
+        }
+    }
+
+    fn gauge(&mut self, name: &'static str, help: &'static str, value: u64) {
+        self.values.push((Gauge, name, help, value as f64));
+    }
+
+    fn time(&mut self, name: &'static str, help: &'static str, histogram: &Histogram) {
+        self.histograms.push((name, help, histogram.sum_s(), histogram.counts()));
+    }
+}
+
+impl Collector for Scrape {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let mut info = encoder.encode_descriptor("server", "Who it is", None, MetricType::Info)?;
+        info.encode_info(&self.labels)?;
+        for (kind, name, help, value) in &self.values {
+            let mut metric = encoder.encode_descriptor(name, help, None, *kind)?;
+            match kind {
+                Counter => metric.encode_counter::<NoLabelSet, _, f64>(value, None)?,
+                _ => metric.encode_gauge(value)?,
+            }
+        }
+        for (name, help, sum_s, counts) in &self.histograms {
+            let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
+            metric.encode_histogram::<NoLabelSet>(
+                *sum_s,
+                counts.total(),
+                &counts.buckets(),
+                None,
+            )?;
+        }
+        Ok(())
+    }
+}
+
+/// Of the server's own chain. Read at the start, like the certificates that are in use.
+pub(super) fn expiry_unix_s(files: &TlsFiles) -> Option<i64> {
+    let pem = std::fs::read(&files.cert).ok()?;
+    let blocks = x509_parser::pem::Pem::iter_from_buffer(&pem).map_while(Result::ok);
+    blocks.filter_map(|block| Some(block.parse_x509().ok()?.validity().not_after.timestamp())).min()
+}

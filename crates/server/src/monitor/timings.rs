@@ -1,0 +1,63 @@
+//! How long requests and slots take, as this server sees them.
+
+use super::histogram::Histogram;
+use forkwood_trees::{BlockNumber, Header, Op, Read};
+use parking_lot::Mutex;
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+/// Stands in `unwritten_tip` once the tip's slot has started.
+const NO_BLOCK: u64 = u64::MAX;
+
+#[derive(Default)]
+pub(crate) struct Timings {
+    /// An answer waits for its whole request, so a request counts under each kind that it holds.
+    pub read: Histogram,
+    pub write: Histogram,
+    pub roots: Histogram,
+    pub open: Histogram,
+    pub commit: Histogram,
+    /// From the first write to a fork of the tip, until a child of that tip is applied.
+    pub slot: Histogram,
+    /// Spares every later write the lock below.
+    unwritten_tip: AtomicU64,
+    first_write: Mutex<Option<(BlockNumber, Instant)>>,
+}
+
+impl Timings {
+    /// Call it when these ops on a fork of `base` have run.
+    pub fn ran_on_fork(&self, base: BlockNumber, ops: &[Op], started: Instant) {
+        let (mut reads, mut roots, mut writes) = (false, false, false);
+        for op in ops {
+            match op {
+                Op::Read(Read::Roots) => roots = true,
+                Op::Read(_) => reads = true,
+                _ => writes = true,
+            }
+        }
+        let time = started.elapsed();
+        for (has, histogram) in [(reads, &self.read), (roots, &self.roots), (writes, &self.write)] {
+            if has {
+                histogram.observe(time);
+            }
+        }
+        if writes && self.unwritten_tip.load(Relaxed) == base.0 {
+            let mut first_write = self.first_write.lock();
+            if self.unwritten_tip.compare_exchange(base.0, NO_BLOCK, Relaxed, Relaxed).is_ok() {
+                *first_write = Some((base, started));
+            }
+        }
+    }
+
+    /// Gives the time of the slot that this tip ends, if this server had a part in it.
+    pub(super) fn tip_changed(&self, tip: &Header) -> Option<Duration> {
+        let mut first_write = self.first_write.lock();
+        self.unwritten_tip.store(tip.number.0, Relaxed);
+        let ends_it = |(base, _): &(BlockNumber, _)| *base == tip.parent && *base != tip.number;
+        let time = first_write.take().filter(ends_it)?.1.elapsed();
+        self.slot.observe(time);
+        Some(time)
+    }
+}

@@ -1,0 +1,66 @@
+# Run with: promtool test rules alerts.test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a healthy cluster raises nothing
+    interval: 1m
+    input_series:
+      - { series: 'up{job="forkwood",instance="a"}', values: 1x60 }
+      - { series: 'up{job="other",instance="z"}', values: 0+0x60 }
+      - { series: 'forkwood_is_leader{job="forkwood",instance="a"}', values: 1x60 }
+      - { series: 'forkwood_ready{job="forkwood",instance="a"}', values: 1x60 }
+      - { series: 'forkwood_applied_entries{job="forkwood",instance="a"}', values: 5+20x60 }
+      - { series: 'forkwood_applied_entries{job="forkwood",instance="b"}', values: 0+20x60 }
+      - { series: 'forkwood_tip_block{job="forkwood",instance="a"}', values: 0+10x60 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 45m, exp_samples: [] }
+
+  - name: a cluster that is wholly down has no leader
+    interval: 1m
+    input_series:
+      - { series: 'up{job="forkwood",instance="a"}', values: 0+0x10 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="ForkwoodServerDown"}', value: 1 }
+          - { labels: '{alertname="ForkwoodNoLeader"}', value: 1 }
+
+  - name: each other rule fires on its own symptom
+    interval: 1m
+    input_series:
+      - { series: 'forkwood_tip_block{job="forkwood",instance="a"}', values: 0+10x40 400x20 }
+      - { series: 'forkwood_ready{job="forkwood",instance="b"}', values: 0+0x60 }
+      - { series: 'forkwood_applied_entries{job="forkwood",instance="a"}', values: 0+20x60 }
+      - { series: 'forkwood_applied_entries{job="forkwood",instance="b"}', values: 0+0x60 }
+      - { series: 'forkwood_term{job="forkwood",instance="a"}', values: 0+1x60 }
+      - { series: 'forkwood_slot_seconds_bucket{job="forkwood",le="4.0"}', values: 0+5x60 }
+      - { series: 'forkwood_slot_seconds_bucket{job="forkwood",le="6.0"}', values: 0+10x60 }
+      - { series: 'forkwood_slot_seconds_bucket{job="forkwood",le="+Inf"}', values: 0+10x60 }
+      - { series: 'forkwood_read_seconds_bucket{le="0.5"}', values: 0+10x60 }
+      - { series: 'forkwood_read_seconds_bucket{le="+Inf"}', values: 0+10x60 }
+      - { series: forkwood_forks_opened_total, values: 0+100x60 }
+      - { series: forkwood_forks_lost_total, values: 0+10x60 }
+      - { series: forkwood_blocks_rehashed_total, values: 0+10x60 }
+      - { series: forkwood_uptime_seconds, values: 0+60x60 }
+      - { series: forkwood_layers, values: 1000x60 }
+      - { series: forkwood_history_blocks, values: 256x60 }
+      - { series: forkwood_fork_bytes, values: 90x60 }
+      - { series: forkwood_fork_limit_bytes, values: 100x60 }
+      - { series: forkwood_disk_free_bytes, values: 1000x60 }
+      - { series: forkwood_certificate_expiry_timestamp_seconds, values: 86400x60 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 50m
+        exp_samples:
+          - { labels: '{alertname="ForkwoodChainStalled"}', value: 1 }
+          - { labels: '{alertname="ForkwoodServerNotReady"}', value: 1 }
+          - { labels: '{alertname="ForkwoodServerLagging"}', value: 1 }
+          - { labels: '{alertname="ForkwoodLeaderUnstable"}', value: 1 }
+          - { labels: '{alertname="ForkwoodSlotsSlow"}', value: 1 }
+          - { labels: '{alertname="ForkwoodReadsSlow"}', value: 1 }
+          - { labels: '{alertname="ForkwoodForksLost"}', value: 1 }
+          - { labels: '{alertname="ForkwoodBlocksRehashed"}', value: 1 }
+          - { labels: '{alertname="ForkwoodFoldingBehind"}', value: 1 }
+          - { labels: '{alertname="ForkwoodMemoryShort"}', value: 1 }
+          - { labels: '{alertname="ForkwoodDiskFilling"}', value: 1 }
+          - { labels: '{alertname="ForkwoodCertificateExpiring"}', value: 1 }

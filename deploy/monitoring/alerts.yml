@@ -1,0 +1,114 @@
+# Prometheus alert rules. They take one scrape job to be one cluster, and a slot to be 6 s.
+groups:
+  - name: forkwood
+    rules:
+      - alert: ForkwoodServerDown
+        expr: up{job=~"forkwood.*"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          action: Start it. With three voters, a second one that restarts must wait for it.
+      - alert: ForkwoodNoLeader
+        expr: >
+          count by (job) (up{job=~"forkwood.*"})
+          unless max by (job) (forkwood_is_leader) == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.job }} has no leader, so nothing can be committed"
+          action: Bring back a majority of the voters. `forkwood status` says what each waits for.
+      - alert: ForkwoodChainStalled
+        # A cluster that had few blocks in the last half hour is idle, not stalled.
+        expr: >
+          max by (job) (changes(forkwood_tip_block[1m])) == 0
+          and max by (job) (changes(forkwood_tip_block[30m])) > 10
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.job }} has stopped getting blocks"
+          action: Check the builders, the leader and the voters' disks.
+      - alert: ForkwoodServerNotReady
+        expr: forkwood_ready == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} takes no forks"
+          action: Its /ready says why. Copying a large state can take longer than this.
+      - alert: ForkwoodServerLagging
+        # Servers are scraped at different moments, so a few entries mean nothing.
+        expr: >
+          max by (job) (forkwood_applied_entries)
+          - on (job) group_right forkwood_applied_entries > 30
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value }} log entries behind"
+          action: Check its disk, its CPU and its link to the other servers.
+      - alert: ForkwoodLeaderUnstable
+        expr: max by (job) (changes(forkwood_term[15m])) > 5
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.job }} keeps electing leaders"
+          action: Check the voters' network and disks, or raise leader_lease_ms.
+      - alert: ForkwoodSlotsSlow
+        expr: >
+          histogram_quantile(0.99, sum by (job, le) (rate(forkwood_slot_seconds_bucket[10m]))) > 4
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.job }} needs most of its 6 s for some slots"
+          action: Compare CPU use with the cores, and add followers if it is near.
+      - alert: ForkwoodReadsSlow
+        expr: histogram_quantile(0.99, rate(forkwood_read_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} takes over 100 ms for one read in a hundred"
+          action: Check its CPU, and how much of the base its page cache holds.
+      - alert: ForkwoodForksLost
+        expr: rate(forkwood_forks_lost_total[5m]) > 0.05 * rate(forkwood_forks_opened_total[5m])
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} ends forks that their clients have not closed"
+          action: Clients abandon forks or pass a budget. `forkwood forks` lists the owners.
+      - alert: ForkwoodBlocksRehashed
+        expr: increase(forkwood_blocks_rehashed_total[10m]) > 5 and forkwood_uptime_seconds > 900
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} hashes blocks again, as no peer gives it their layers"
+          action: Check its link to the other servers.
+      - alert: ForkwoodFoldingBehind
+        # Dropped blocks and pins may each keep about as many layers again as the window.
+        expr: forkwood_layers > 3 * forkwood_history_blocks + 128
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps {{ $value }} layers"
+          action: Its disk is too slow for folding, or folding fails. See its log.
+      - alert: ForkwoodMemoryShort
+        expr: >
+          forkwood_memory_bytes / forkwood_memory_limit_bytes > 0.75
+          or forkwood_fork_bytes / forkwood_fork_limit_bytes > 0.8
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is close to refusing or ending forks"
+          action: Add followers or memory. `forkwood forks` lists the largest forks' owners.
+      - alert: ForkwoodDiskFilling
+        expr: >
+          forkwood_disk_free_bytes < 2e9
+          or predict_linear(forkwood_disk_free_bytes[6h], 24 * 3600) < 0
+          and forkwood_uptime_seconds > 6 * 3600
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} will soon have a full disk"
+          action: The state only grows. Enlarge the disk before commits are refused.
+      - alert: ForkwoodCertificateExpiring
+        expr: forkwood_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days"
+          action: Issue a new one, and restart the server.
