@@ -13,5 +13,5 @@ plugins:
       - importSuffix=.js
       - outputServices=none
       - outputJsonMethods=false
-      - outputPartialMethods=false
+      - useExactTypes=false
       - unrecognizedEnum=false

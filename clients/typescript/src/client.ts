@@ -10,6 +10,7 @@ import { Pipeline } from './pipeline.js';
 import { Snapshot } from './snapshot.js';
 import { watchTip } from './tip-watch.js';
 import { Cluster, type Routing } from './transport/cluster.js';
+import { encode } from './transport/codec.js';
 import type { Link } from './transport/link.js';
 import type { ChainSummary, Header } from './types.js';
 import { whole } from './view.js';
@@ -85,7 +86,7 @@ export class Client implements AsyncDisposable {
 
   /** The canonical block at a height, linearizably, or `block_not_found` above the tip. */
   async canonicalAt(height: number): Promise<Header> {
-    const request = proto.AtHeight.encode({ height: whole('height', height) }).finish();
+    const request = encode(proto.AtHeight, { height: whole('height', height) });
     return this.genesis.header(await this.#askHeader('CanonicalAt', [request]));
   }
 
@@ -118,7 +119,7 @@ export class Client implements AsyncDisposable {
     const earlier = this.#rewindsInDoubt.get(key);
     this.#rewindsInDoubt.delete(key);
     const attempt = earlier ?? randomBytes(16);
-    const request = proto.RewindRequest.encode({ attempt, from, to }).finish();
+    const request = encode(proto.RewindRequest, { attempt, from, to });
     try {
       const change = earlier ? 'in_doubt' : 'new';
       return this.genesis.header(await this.#askHeader('Rewind', [request], { change }));
@@ -163,7 +164,7 @@ export class Client implements AsyncDisposable {
   }
 
   #outcome(id: Buffer): Promise<proto.Header> {
-    return this.#askHeader('Outcome', [proto.Attempt.encode({ id }).finish()], {
+    return this.#askHeader('Outcome', [encode(proto.Attempt, { id })], {
       change: 'in_doubt',
     });
   }
@@ -174,5 +175,5 @@ export class Client implements AsyncDisposable {
 }
 
 function blockRequest(block: number): Uint8Array[] {
-  return [proto.Block.encode({ number: whole('block', block) }).finish()];
+  return [encode(proto.Block, { number: whole('block', block) })];
 }

@@ -8,8 +8,9 @@ import { errorFromWire, ForkwoodError, hasCode } from './errors.js';
 import * as proto from './generated/forkwood.js';
 import { enqueue, type PendingOp, Request } from './request.js';
 import type { Call } from './transport/call.js';
+import { decode, encode } from './transport/codec.js';
 import { Unreachable } from './transport/failure.js';
-import { decode, type Link } from './transport/link.js';
+import type { Link } from './transport/link.js';
 
 /** Unanswered requests, and their bytes, beyond which jobs wait in the queue. */
 const WINDOW_REQUESTS = 256;
@@ -135,10 +136,13 @@ export class Pipeline {
 
   #send(job: Request | Commit, seq: number): void {
     const head = { seq, acked: this.#acked };
-    if (job instanceof Request) this.#call?.send([encode(head), ...job.parts]);
+    if (job instanceof Request) this.#call?.send([encode(proto.ForkRequest, head), ...job.parts]);
     else
       this.#call?.send([
-        encode({ ...head, commit: { attempt: this.attempt, metadata: job.metadata } }),
+        encode(proto.ForkRequest, {
+          ...head,
+          commit: { attempt: this.attempt, metadata: job.metadata },
+        }),
       ]);
   }
 
@@ -181,7 +185,8 @@ export class Pipeline {
     }
     this.#unanswered.shift();
     this.#acked = seq;
-    if (message.length > LARGE_RESPONSE_BYTES) this.#call?.send([encode({ acked: seq })]);
+    if (message.length > LARGE_RESPONSE_BYTES)
+      this.#call?.send([encode(proto.ForkRequest, { acked: seq })]);
     return this.#won && `it became block ${this.#won.number}`;
   }
 
@@ -243,14 +248,10 @@ export class Pipeline {
   }
 }
 
-function encode(request: Partial<proto.ForkRequest>): Uint8Array {
-  return proto.ForkRequest.encode({ seq: 0, acked: 0, ops: [], ...request }).finish();
-}
-
 /** Starts a fork's stream. */
-async function attach(link: Link, first: Partial<proto.ForkRequest>): Promise<Attached> {
+async function attach(link: Link, first: proto.DeepPartial<proto.ForkRequest>): Promise<Attached> {
   const call = await link.call('Fork');
-  call.send([encode(first)]);
+  call.send([encode(proto.ForkRequest, first)]);
   try {
     const { seq, opened } = decode(proto.ForkResponse, await call.expect());
     if (!opened?.base) throw new Unreachable('the fork did not open', true, false);

@@ -2,9 +2,11 @@
 
 import { Deferred } from './batcher.js';
 import { errorFromWire, ForkwoodError } from './errors.js';
+import { FIELD_BYTES } from './field.js';
 import * as proto from './generated/forkwood.js';
+import { encode } from './transport/codec.js';
 
-export type Op = NonNullable<proto.Op['op']>;
+export type Op = NonNullable<proto.DeepPartial<proto.Op>['op']>;
 export type Answer = NonNullable<proto.Answer['answer']>;
 
 const MAX_OPS = 1024;
@@ -25,12 +27,11 @@ export class PendingOp extends Deferred<Answer> {
 
   constructor(op: Op) {
     super();
-    if (op.$case === 'insert') {
-      limit('inserted items', (op.value.items?.keys.length ?? 0) / 32, MAX_INSERTED_ITEMS);
-    }
-    if (op.$case === 'find') limit('look-ups', op.value.values.length / 32, MAX_LOOKUPS);
-    if (op.$case === 'leafBlock') limit('look-ups', op.value.indices.length, MAX_LOOKUPS);
-    this.bytes = proto.ReadRequest.encode({ block: 0, ops: [{ op }] }).finish();
+    if (op.$case === 'insert')
+      limit('inserted items', fields(op.value?.items?.keys), MAX_INSERTED_ITEMS);
+    if (op.$case === 'find') limit('look-ups', fields(op.value?.values), MAX_LOOKUPS);
+    if (op.$case === 'leafBlock') limit('look-ups', op.value?.indices?.length ?? 0, MAX_LOOKUPS);
+    this.bytes = encode(proto.ReadRequest, { ops: [{ op }] });
     limit('bytes', this.bytes.length, MAX_OP_BYTES);
   }
 
@@ -39,6 +40,10 @@ export class PendingOp extends Deferred<Answer> {
     else if (answer.$case === 'error') this.reject(errorFromWire(answer.value));
     else this.resolve(answer);
   }
+}
+
+function fields(packed: Buffer | undefined): number {
+  return (packed?.length ?? 0) / FIELD_BYTES;
 }
 
 function limit(what: string, given: number, most: number): void {

@@ -5,6 +5,7 @@ import * as proto from './generated/forkwood.js';
 import type { Genesis } from './genesis.js';
 import { enqueue, type PendingOp, type Request } from './request.js';
 import type { Cluster } from './transport/cluster.js';
+import { encode } from './transport/codec.js';
 import { Unreachable } from './transport/failure.js';
 import { View } from './view.js';
 
@@ -17,7 +18,7 @@ export class Snapshot extends View {
   constructor(cluster: Cluster, genesis: Genesis, block: number, server: number | undefined) {
     super(genesis);
     this.block = block;
-    const head = proto.ReadRequest.encode({ block, ops: [] }).finish();
+    const head = encode(proto.ReadRequest, { block });
     const send = (request: Request) =>
       cluster.onFirst(
         async (link) => {

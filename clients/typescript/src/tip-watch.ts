@@ -3,7 +3,7 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import * as proto from './generated/forkwood.js';
 import type { Cluster } from './transport/cluster.js';
-import { decode } from './transport/link.js';
+import { decode } from './transport/codec.js';
 
 /** Keeps a server that ends each watch at once from being asked in a tight loop. */
 const REWATCH_PAUSE_MS = 20;

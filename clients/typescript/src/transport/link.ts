@@ -5,6 +5,7 @@ import type { Settings } from '../config.js';
 import type { ForkwoodError } from '../errors.js';
 import type * as proto from '../generated/forkwood.js';
 import type { Call } from './call.js';
+import { decode } from './codec.js';
 import { Connection } from './connection.js';
 import { Unreachable } from './failure.js';
 
@@ -32,7 +33,7 @@ export class Link {
     return connection.call(method);
   }
 
-  async unary<T>(method: string, request: Uint8Array[], reply: Decoder<T>): Promise<T> {
+  async unary<T>(method: string, request: Uint8Array[], reply: proto.MessageFns<T>): Promise<T> {
     const call = await this.call(method);
     call.send(request, true);
     return decode(reply, await call.expect());
@@ -54,17 +55,5 @@ export class Link {
   close(): void {
     this.#closed = new Unreachable('the client is closed', true, true);
     this.#connection?.close(this.#closed);
-  }
-}
-
-export interface Decoder<T> {
-  decode(message: Uint8Array): T;
-}
-
-export function decode<T>(decoder: Decoder<T>, message: Buffer): T {
-  try {
-    return decoder.decode(message);
-  } catch (error) {
-    throw new Unreachable(`a malformed response: ${(error as Error).message}`, true, true);
   }
 }
