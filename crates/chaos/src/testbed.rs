@@ -59,7 +59,8 @@ impl Testbed {
     ) -> Result<Self> {
         let cluster = LocalCluster::create(dir, program, options, &|_| ())?;
         let (voters, others) = cluster.servers().iter().partition(|&&id| id <= options.voters);
-        let members = Members { voters, others, spare: cluster.add(Role::Voter)?.id };
+        let members =
+            Members { voters, others, spare: cluster.add(Role::Voter, &Default::default())?.id };
         let network = Network::new(members.spare).await?;
         let mut client = cluster.client_config()?;
         for id in cluster.servers() {

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use forkwood_client::{Client, ClientConfig, read_toml};
+use forkwood_server::layout::Holding;
 use forkwood_store::MAX_HISTORY_BLOCKS;
 use forkwood_trees::{Genesis, Seed};
 use std::path::{Path, PathBuf};
@@ -97,5 +98,22 @@ impl Confirmation {
             bail!("not confirmed, so nothing has changed (--yes confirms in a script)");
         }
         Ok(())
+    }
+}
+
+/// What a server that joins is to hold of a spread base.
+#[derive(clap::Args)]
+pub struct HoldingArgs {
+    /// Its failure zone, which is the copy of a spread base that it belongs to, from 1
+    #[arg(long, value_name = "N")]
+    copy: Option<u16>,
+    /// The parts of that copy that it fetches, and takes over from whoever holds them
+    #[arg(long, value_name = "PART", value_delimiter = ',', requires = "copy")]
+    holds: Vec<u16>,
+}
+
+impl From<HoldingArgs> for Holding {
+    fn from(HoldingArgs { copy, holds }: HoldingArgs) -> Self {
+        Self { copy, parts: holds }
     }
 }

@@ -33,6 +33,13 @@ macro_rules! cases {
                 let (case, options) = in_smallest_window(&load($file));
                 check(&case, &Shell::with_cluster(&options), "--cluster c/client.toml");
             }
+
+            #[test]
+            fn on_a_spread_base_with_a_tiny_window() {
+                let (case, options) = in_smallest_window(&load($file));
+                let shell = Shell::with_cluster(&format!("{options} --parts 2"));
+                check(&case, &shell, "--cluster c/client.toml");
+            }
         }
     )*};
 }

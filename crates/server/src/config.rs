@@ -3,7 +3,7 @@
 use forkwood_client::{TlsFiles, read_toml};
 use forkwood_disk::Disk;
 use forkwood_replica::{Member, ReplicaConfig, ServerId};
-use forkwood_store::Options;
+use forkwood_store::{Options, Spread};
 use forkwood_trees::{Code, Result};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -38,6 +38,8 @@ pub struct ServerConfig {
     pub dial: BTreeMap<ServerId, String>,
     /// Without it the server listens on loopback only, and every caller has every role.
     pub tls: Option<TlsFiles>,
+    /// Without it the server holds the whole base.
+    pub spread: Option<Spread>,
     #[serde(default)]
     pub limits: Limits,
     /// For tests that run a server on a simulated disk.
@@ -61,6 +63,8 @@ pub struct Limits {
     pub forks_budget_bytes: Option<u64>,
     /// Memory for the hashes below the lowest stored level.
     pub hash_cache_bytes: Option<u64>,
+    /// How fast the background scrub reads the disk. 0 turns it off.
+    pub scrub_bytes_per_s: Option<u64>,
     /// Live forks, with reads at blocks counting as forks while they last.
     pub forks: Option<u64>,
     /// Other calls in progress, subscriptions included.
@@ -89,6 +93,7 @@ impl ServerConfig {
             members,
             dial: BTreeMap::new(),
             tls: None,
+            spread: None,
             limits: Limits::default(),
             disk: Disk::default(),
         }
@@ -130,7 +135,7 @@ impl ServerConfig {
         } else if let Some(member) = self.members.iter().find(|member| is_twice(member.id)) {
             format!("`members` has id {} twice", member.id)
         } else {
-            return self.member().map(drop);
+            return self.member().and(self.spread.as_ref().map_or(Ok(()), Spread::validate));
         };
         Err(Code::InvalidArgument.because(fault))
     }
@@ -152,7 +157,8 @@ impl ServerConfig {
             fork_budget_bytes: limits.fork_budget_bytes.unwrap_or(default.fork_budget_bytes),
             forks_budget_bytes: limits.forks_budget_bytes.unwrap_or(default.forks_budget_bytes),
             hash_cache_bytes: limits.hash_cache_bytes.unwrap_or(default.hash_cache_bytes),
-            ..Options::default()
+            scrub_bytes_per_s: limits.scrub_bytes_per_s.unwrap_or(default.scrub_bytes_per_s),
+            spread: self.spread.clone(),
         }
     }
 

@@ -11,6 +11,7 @@ use crate::{Member, Role, ServerConfig, ServerId};
 use anyhow::{Context, Result, ensure};
 use forkwood_client::{ClientConfig, read_toml};
 use forkwood_disk::Disk;
+use forkwood_store::{Spread, base::PartId};
 use forkwood_trees::Genesis;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -18,6 +19,13 @@ use std::path::{Path, PathBuf};
 pub const CLIENT_FILE: &str = "client.toml";
 pub const SERVER_FILE: &str = "server.toml";
 pub const GENESIS_FILE: &str = "genesis.toml";
+
+/// What a server that joins is to hold of a spread base. By default, nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Holding {
+    pub copy: Option<u16>,
+    pub parts: Vec<u16>,
+}
 
 pub struct Layout {
     dir: PathBuf,
@@ -59,19 +67,25 @@ impl Layout {
     }
 
     /// Writes a new cluster's authority and server directories. `adjust` sees each config first.
+    /// With `parts` above 1, each voter shares its copy of the base with `parts - 1` followers.
     pub fn write_servers(
         &self,
         members: &[Member],
+        parts: u64,
         genesis: &Genesis,
         mut adjust: impl FnMut(&mut ServerConfig) -> Result<()>,
     ) -> Result<()> {
         self.check_unused()?;
+        let voters = members.iter().filter(|member| member.role == Role::Voter).count() as u64;
+        let (needed, followers) = (voters * (parts - 1), members.len() as u64 - voters);
+        ensure!(followers >= needed, "{parts} parts need {needed} followers, not {followers}");
         let cluster = format!("{}-{:016x}", genesis.name, rand::random::<u64>());
         let authority = Authority::create(&self.dir.join("authority"), &cluster)?;
         for own in members {
             let known = members.iter().filter(|m| m.role == Role::Voter || m.id == own.id);
             let mut config =
                 ServerConfig::new(cluster.clone(), own.id, "data".into(), known.cloned().collect());
+            config.spread = first_place(own.id, voters, parts)?;
             adjust(&mut config)?;
             self.write_server(&authority, config)?;
             write(&self.server_dir(own.id).join(GENESIS_FILE), &genesis.to_toml())?;
@@ -85,6 +99,7 @@ impl Layout {
         &self,
         address: String,
         role: Role,
+        holding: &Holding,
         adjust: impl FnOnce(&mut ServerConfig) -> Result<()>,
     ) -> Result<Member> {
         let newest = self.server_ids()?.pop().expect("the list is never empty");
@@ -94,7 +109,16 @@ impl Layout {
         config.members.push(member.clone());
         (config.id, config.listen) = (member.id, None);
         config.dial.clear();
+        match &mut config.spread {
+            Some(spread) => {
+                let by_id = Spread::dealt(member.id, spread.copies, 1).copy;
+                spread.copy = holding.copy.unwrap_or(by_id);
+                spread.holds = holding.parts.iter().copied().map(PartId).collect();
+            }
+            None => ensure!(*holding == Holding::default(), "this cluster's base is not spread"),
+        }
         adjust(&mut config)?;
+        config.validate()?;
         self.write_server(&self.authority()?, config)?;
         Ok(member)
     }
@@ -131,6 +155,13 @@ impl Layout {
             Some(authority.issue(&dir, &name, Access::Peer, &[host.into()], DEFAULT_DAYS)?);
         write(&dir.join(SERVER_FILE), &config.to_toml()?)
     }
+}
+
+/// Server `id`'s place in a new cluster in which `parts` servers share each copy of the base.
+pub(crate) fn first_place(id: ServerId, voters: u64, parts: u64) -> Result<Option<Spread>> {
+    let spread = Spread::dealt(id, voters.try_into()?, parts.try_into()?);
+    spread.validate()?;
+    Ok((parts > 1).then_some(spread))
 }
 
 pub(crate) fn write(path: &Path, text: &str) -> Result<()> {

@@ -1,6 +1,6 @@
 //! `forkwood cluster`: a cluster of processes on this machine.
 
-use crate::arguments::{GenesisArgs, connect, history_blocks};
+use crate::arguments::{GenesisArgs, HoldingArgs, connect, history_blocks};
 use crate::{output, progress};
 use anyhow::{Result, ensure};
 use forkwood_client::{AdminCommand, Client, Server};
@@ -27,6 +27,8 @@ pub enum Command {
         /// Make it a voter, not a follower
         #[arg(long)]
         voter: bool,
+        #[command(flatten)]
+        holding: HoldingArgs,
     },
 }
 
@@ -43,7 +45,7 @@ pub struct Up {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..=1000))]
     followers: Option<u64>,
     /// Servers that share one copy of the base [default: 1]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=256))]
     parts: Option<u64>,
     #[command(flatten)]
     genesis: GenesisArgs,
@@ -60,7 +62,7 @@ impl Command {
         match self {
             Self::Up(up) => up.run().await,
             Self::Down { dir } => LocalCluster::open(&dir, &current_exe()?)?.down().await,
-            Self::Add { dir, voter } => add(&dir, voter).await,
+            Self::Add { dir, voter, holding } => add(&dir, voter, holding).await,
         }
     }
 }
@@ -133,11 +135,11 @@ pub fn create(dir: &Path, options: &LocalOptions) -> Result<LocalCluster> {
     LocalCluster::create(dir, &current_exe()?, options, &|leaves| bar.set_position(leaves))
 }
 
-async fn add(dir: &Path, voter: bool) -> Result<()> {
+async fn add(dir: &Path, voter: bool, holding: HoldingArgs) -> Result<()> {
     let mut cluster = LocalCluster::open(dir, &current_exe()?)?;
     cluster.detach();
     let client = connect(&cluster.client_config_path()).await?;
-    let member = cluster.add(if voter { Role::Voter } else { Role::Follower })?;
+    let member = cluster.add(if voter { Role::Voter } else { Role::Follower }, &holding.into())?;
     let (id, role, joining) = (member.id, member.role, progress::spinner("Joining"));
     cluster.start(id)?;
     if voter {

@@ -1,6 +1,6 @@
 //! `forkwood init` and `forkwood issue`: configs and certificates for real hosts.
 
-use crate::arguments::GenesisArgs;
+use crate::arguments::{GenesisArgs, HoldingArgs};
 use crate::output;
 use anyhow::{Context, Result, ensure};
 use forkwood_server::credentials::{Access, DEFAULT_DAYS};
@@ -23,6 +23,10 @@ pub struct Args {
     /// Servers that take forks without voting
     #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "HOST")]
     followers: Vec<Address>,
+    /// Servers that share one copy of the base: a voter and N - 1 followers. The followers join
+    /// the voters' copies in turn, so list them zone by zone as the voters are: a, b, c, a, b, c
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=256))]
+    parts: u64,
     #[command(flatten)]
     genesis: GenesisArgs,
     /// Seed block 0 with this many generated leaves, for load tests
@@ -59,6 +63,8 @@ pub enum Issue {
         /// Make it a voter, not a follower
         #[arg(long)]
         voter: bool,
+        #[command(flatten)]
+        holding: HoldingArgs,
         /// The directory that `init` wrote
         #[arg(long)]
         dir: PathBuf,
@@ -80,10 +86,15 @@ impl Args {
             ensure!(seen.insert(address), "{address} is given twice");
         }
         let layout = Layout::new(&self.dir)?;
-        layout.write_servers(&members, &self.genesis.seeded(self.leaves)?, |config| {
-            config.data_dir = self.data_dir.clone();
-            listen_where_reachable(config)
-        })?;
+        layout.write_servers(
+            &members,
+            self.parts,
+            &self.genesis.seeded(self.leaves)?,
+            |config| {
+                config.data_dir = self.data_dir.clone();
+                listen_where_reachable(config)
+            },
+        )?;
         let client = layout.write_admin()?;
         let rows = members.into_iter().map(|Member { id, address, role }| {
             vec![address, role.to_string(), layout.server_dir(id).display().to_string()]
@@ -108,11 +119,11 @@ impl Issue {
                 let config = config.display();
                 output::line(format_args!("Wrote {config}. Give {name} its whole directory."))
             }
-            Self::Server { address: Address(address), voter, dir } => {
+            Self::Server { address: Address(address), voter, holding, dir } => {
                 let role = if voter { Role::Voter } else { Role::Follower };
                 let layout = Layout::new(&dir)?;
                 let Member { id, address, .. } =
-                    layout.add_server(address, role, listen_where_reachable)?;
+                    layout.add_server(address, role, &holding.into(), listen_where_reachable)?;
                 output::line(format_args!(
                     "Copy {} to {address}, and run there: forkwood serve --config server.toml",
                     layout.server_dir(id).display()

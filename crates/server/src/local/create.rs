@@ -1,7 +1,7 @@
 //! Creates a local cluster's files: one seeded store, its copies, and the configs.
 
 use super::{LocalCluster, ports};
-use crate::layout::{GENESIS_FILE, Layout};
+use crate::layout::{GENESIS_FILE, Layout, first_place};
 use crate::{Member, Role, ServerConfig};
 use anyhow::{Context, Result, ensure};
 use forkwood_client::read_toml;
@@ -14,6 +14,7 @@ use std::path::Path;
 #[derive(Clone)]
 pub struct LocalOptions {
     pub voters: u64,
+    /// Besides those that hold parts of the base.
     pub followers: u64,
     /// How many servers share one copy of the base.
     pub parts: u64,
@@ -43,10 +44,7 @@ impl LocalCluster {
     ) -> Result<Self> {
         let LocalOptions { voters, followers, parts, genesis, history_blocks } = options;
         ensure!(*voters > 0, "a cluster needs a voter");
-        ensure!(
-            *parts == 1,
-            "this version keeps the whole base on each server, so parts must be 1"
-        );
+        ensure!(*parts > 0, "a copy of the base needs a server");
         let layout = Layout::new(dir)?;
         layout.check_unused()?;
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
@@ -54,9 +52,22 @@ impl LocalCluster {
         // The slow work comes first and aside, so a failure leaves no cluster half made.
         let staging = tempfile::TempDir::with_prefix_in("unfinished-", dir)?;
         let staged = |id: u64| staging.path().join(id.to_string());
-        let ids = 1..=voters + followers;
-        Store::create(&staged(1), genesis, *history_blocks, &Options::default(), progress)?;
-        (2..=*ids.end()).into_par_iter().try_for_each(|id| copy_tree(&staged(1), &staged(id)))?;
+        let (holders, ids) = (voters * parts, 1..=voters * parts + followers);
+        // The first server with each share of the base seeds it, and the others copy its files.
+        let seeder = |id: u64| match id {
+            _ if *parts == 1 => 1,
+            id if id > holders => holders + 1,
+            id => id - (id - 1) % voters,
+        };
+        let seeders: Vec<u64> = ids.clone().filter(|&id| seeder(id) == id).collect();
+        seeders.par_iter().try_for_each(|&id| -> Result<()> {
+            let options =
+                Options { spread: first_place(id, *voters, *parts)?, ..Options::default() };
+            let progress = if id == 1 { progress } else { &|_| () };
+            Ok(Store::create(&staged(id), genesis, *history_blocks, &options, progress)?)
+        })?;
+        let copiers = ids.clone().into_par_iter().filter(|id| !seeders.contains(id));
+        copiers.try_for_each(|id| copy_tree(&staged(seeder(id)), &staged(id)))?;
 
         let member = |id: u64| {
             let address = ports::free_address()?.to_string();
@@ -67,7 +78,7 @@ impl LocalCluster {
             })
         };
         let members = ids.clone().map(member).collect::<Result<Vec<_>>>()?;
-        layout.write_servers(&members, genesis, localize)?;
+        layout.write_servers(&members, *parts, genesis, localize)?;
         let cluster = Self::open(dir, program)?;
         ids.into_par_iter().try_for_each(|id| -> Result<()> {
             fs::rename(staged(id), cluster.data_dir(id))?;
@@ -87,6 +98,11 @@ impl LocalCluster {
                 Role::Voter => options.voters += 1,
                 Role::Follower => options.followers += 1,
             }
+        }
+        if let Some(spread) = self.config(1)?.spread {
+            options.parts = spread.first_holders().into();
+            let holders = u64::from(spread.copies) * (options.parts - 1);
+            options.followers = options.followers.saturating_sub(holders);
         }
         Ok(options)
     }

@@ -8,7 +8,7 @@ mod process;
 pub use create::LocalOptions;
 pub use ports::free_address;
 
-use crate::layout::{self, CLIENT_FILE, Layout};
+use crate::layout::{self, CLIENT_FILE, Holding, Layout};
 use crate::{Member, Role, ServerConfig, ServerId};
 use anyhow::{Result, bail, ensure};
 use forkwood_client::{Client, ClientConfig, read_toml};
@@ -87,8 +87,8 @@ impl LocalCluster {
 
     /// Configures one more server, with no data, and does not start it. A voter then has to be
     /// added to the cluster.
-    pub fn add(&self, role: Role) -> Result<Member> {
-        self.layout.add_server(ports::free_address()?.to_string(), role, |_| Ok(()))
+    pub fn add(&self, role: Role, holding: &Holding) -> Result<Member> {
+        self.layout.add_server(ports::free_address()?.to_string(), role, holding, |_| Ok(()))
     }
 
     /// Starts the servers that are not running, and returns when all of them serve.

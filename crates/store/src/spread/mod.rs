@@ -16,6 +16,7 @@ pub(crate) use remote::Remote;
 pub(crate) use roster::Report;
 
 use crate::base::PartId;
+use crate::peers::PeerId;
 use forkwood_trees::{Code, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -41,12 +42,20 @@ pub struct Spread {
 }
 
 impl Spread {
-    /// The place of holder `holder` of copy `copy`, both from 1, in a new cluster. A number past
-    /// `holders` gives a server that holds nothing.
-    pub fn dealt(copies: u16, copy: u16, holders: u16, holder: u16) -> Self {
+    /// The place of server `id` in a new cluster that has `holders` servers for each copy. From
+    /// id 1 on, servers join the copies in turn, and those that are left over hold nothing.
+    pub fn dealt(id: PeerId, copies: u16, holders: u16) -> Self {
+        let (turn, copies_wide) = (id.saturating_sub(1), u64::from(copies.max(1)));
         let parts = holders.saturating_mul(PARTS_PER_HOLDER);
-        let holds = (1..=parts).filter(|part| (part - 1) % holders + 1 == holder);
+        let holds =
+            (1..=parts).filter(|part| u64::from((part - 1) % holders) == turn / copies_wide);
+        let copy = (turn % copies_wide) as u16 + 1;
         Self { parts, copies, copy, holds: holds.map(PartId).collect() }
+    }
+
+    /// The `holders` that [`Spread::dealt`] was given.
+    pub fn first_holders(&self) -> u16 {
+        self.parts.div_ceil(PARTS_PER_HOLDER)
     }
 
     pub fn validate(&self) -> Result<()> {

@@ -12,7 +12,7 @@ use tempfile::tempdir;
 async fn random_requests_are_answered_or_refused() {
     let (history, dir, net) =
         (History::new(14, 500, 3, 5, Field::from_noise).await, tempdir().unwrap(), Net::default());
-    let options = Options { spread: Some(Spread::dealt(1, 1, 1, 1)), ..quick_options(dir.path()) };
+    let options = Options { spread: Some(Spread::dealt(1, 1, 1)), ..quick_options(dir.path()) };
     let store = history.create(dir.path(), &options).unwrap();
     // Reports are trusted, so a well-formed one could take parts from a server with a lower id.
     net.join(u64::MAX, &store);

@@ -19,7 +19,7 @@ struct Cluster {
 
 /// Servers 1 to 3 are the first holders of the copies, 4 to 6 the second, and 7 holds nothing.
 fn place(id: u64) -> Spread {
-    Spread::dealt(3, (id as u16 - 1) % 3 + 1, 2, (id as u16 - 1) / 3 + 1)
+    Spread::dealt(id, 3, 2)
 }
 
 impl Cluster {
