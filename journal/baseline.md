@@ -1,0 +1,8 @@
+# The baseline
+
+The commit whose subject starts with `baseline:` is the first version that ran the default workload on three server processes and
+100 million leaves. Later versions are measured against it.
+
+The first run, of the code at `0b94458`, shared its 32 cores with other work at a load average of 80. It gave no wrong answer
+(2,489 checked), and missed all 10 slots: p50 11.3 s, p99 23.3 s, 71 s of server CPU a slot. The leader was then killed, and then
+the cluster restarted, in 1.2 s. All 9,608 sampled roots, leaves and paths of the 8 blocks read the same at each stage.
