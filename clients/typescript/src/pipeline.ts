@@ -127,6 +127,9 @@ export class Pipeline {
 
   #hasRoomFor(job: Request | Commit | 'close'): boolean {
     if (job === 'close') return this.#unanswered.length === 0 && !this.#closing;
+    // Were a commit to win while the answers before it are lost with the fork, writes that the
+    // block holds would have to be reported as failed.
+    if (job instanceof Commit) return this.#unanswered.length === 0;
     return (
       !(this.#unanswered.at(-1) instanceof Commit) &&
       this.#unanswered.length < WINDOW_REQUESTS &&

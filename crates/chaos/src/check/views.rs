@@ -188,8 +188,7 @@ impl Replay<'_> {
         if let Err(error) = got
             && !error.code.is_about_content()
         {
-            // A frozen fork turns work away without ending; its commit's verdict decides that.
-            if !matches!(op, Op::Read(_)) && error.code != Code::OutcomeUnknown {
+            if !matches!(op, Op::Read(_)) {
                 self.ended.get_or_insert((Promise::ForkOrder, "a write that failed"));
             } else if error.code == Code::ForkNotFound {
                 self.ended.get_or_insert((Promise::ForkIsolation, "fork_not_found"));

@@ -145,7 +145,11 @@ impl Pipeline {
     /// Starts one job or takes one response.
     async fn step(&mut self) -> Result<Option<End>, Failure> {
         let waiting = !self.unanswered.is_empty() || self.commit.is_some();
+        // Were a commit to win while the answers before it are lost with the fork, writes that the
+        // block holds would have to be reported as failed.
+        let commit_waits = waiting && matches!(self.next_job, Some(Job::Commit { .. }));
         let has_room = self.commit.is_none()
+            && !commit_waits
             && self.unanswered.len() < WINDOW_REQUESTS
             && self.unanswered_bytes < WINDOW_BYTES;
         let job = match self.next_job.take_if(|_| has_room) {
@@ -158,6 +162,7 @@ impl Pipeline {
         };
         match job {
             Some(Job::Ops { ops, weight, reply }) => self.start(ops, weight, reply).await,
+            Some(Job::Commit { .. }) if waiting => self.next_job = job,
             Some(Job::Commit { metadata, reply }) => {
                 self.commit = Some((metadata, reply));
                 self.send_commit();
@@ -219,7 +224,7 @@ impl Pipeline {
         let Some((metadata, _)) = &self.commit else { return };
         let attempt = self.attempt.lock().0.to_be_bytes().into();
         self.call.send(wire::frame(&proto::ForkRequest {
-            seq: self.acked + self.unanswered.len() as u64 + 1,
+            seq: self.acked + 1,
             acked: self.acked,
             commit: Some(proto::Commit { attempt, metadata: metadata.clone() }),
             ..<_>::default()
