@@ -116,7 +116,7 @@ impl Authority {
         let mut params = params(&format!("Forkwood {cluster}"), &[], DEFAULT_DAYS)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        let key = KeyPair::generate().map_err(failed(dir))?;
+        let key = new_key().map_err(failed(dir))?;
         let certificate_pem = params.self_signed(&key).map_err(failed(dir))?.pem();
         fs::create_dir_all(dir).map_err(failed(dir))?;
         write_private(&dir.join("ca.key"), &key.serialize_pem())?;
@@ -158,7 +158,7 @@ impl Authority {
         if role == Access::Peer {
             params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
         }
-        let key = KeyPair::generate().map_err(failed(dir))?;
+        let key = new_key().map_err(failed(dir))?;
         let certificate = params.signed_by(&key, &self.issuer).map_err(failed(dir))?;
 
         let (cert, key_file) = (format!("{name}.pem").into(), format!("{name}.key").into());
@@ -175,6 +175,11 @@ impl Authority {
         }
         Ok(files)
     }
+}
+
+/// P-256, because handshakes with the default, P-384, showed in the time of a slot.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn params(name: &str, hosts: &[String], days: u32) -> Result<CertificateParams> {

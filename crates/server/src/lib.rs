@@ -21,6 +21,7 @@ mod service;
 mod session;
 mod status;
 mod stream;
+mod tasks;
 mod tips;
 mod upkeep;
 mod writes;

@@ -7,6 +7,7 @@ use crate::{
     forks::Forks,
     monitor::Timings,
     status::{Counters, Memory},
+    tasks::Tasks,
     writes::RecentWrites,
 };
 use forkwood_client::wire::Traffic;
@@ -21,7 +22,6 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::runtime::Handle;
-use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 pub(crate) struct Node {
     pub config: ServerConfig,
@@ -40,9 +40,7 @@ pub(crate) struct Node {
     pub memory: Memory,
     pub draining: AtomicBool,
     pub started: Instant,
-    /// Ends every task of this server.
-    pub stop: CancellationToken,
-    pub tasks: TaskTracker,
+    tasks: Tasks,
 }
 
 /// Who makes a call.
@@ -53,7 +51,12 @@ pub(crate) struct Caller {
 }
 
 impl Node {
-    pub fn new(config: ServerConfig, replica: Replica, monitor_address: SocketAddr) -> Arc<Self> {
+    pub fn new(
+        config: ServerConfig,
+        replica: Replica,
+        tasks: Tasks,
+        monitor_address: SocketAddr,
+    ) -> Arc<Self> {
         let (memory, options) = (Memory::new(), config.store_options());
         let write_cache_bytes = (memory.total_bytes / 32).min(256 << 20);
         let write_cache_bytes = config.limits.write_cache_bytes.unwrap_or(write_cache_bytes);
@@ -72,8 +75,7 @@ impl Node {
             memory,
             draining: AtomicBool::new(false),
             started: Instant::now(),
-            stop: CancellationToken::new(),
-            tasks: TaskTracker::new(),
+            tasks,
             config,
         })
     }
@@ -83,8 +85,7 @@ impl Node {
     }
 
     pub fn spawn_on(&self, runtime: &Handle, task: impl Future<Output = ()> + Send + 'static) {
-        // A token of its own, since every poll of the task takes the token's lock.
-        self.tasks.spawn_on(self.stop.child_token().run_until_cancelled_owned(task), runtime);
+        self.tasks.spawn_on(runtime, task);
     }
 
     pub fn check_takes_forks(&self) -> Result<()> {

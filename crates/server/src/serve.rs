@@ -1,6 +1,8 @@
 //! A server's life: founding its data, starting, and stopping without cutting a slot short.
 
-use crate::{ServerConfig, calls::Router, listener::Listener, monitor, node::Node, upkeep};
+use crate::{
+    ServerConfig, calls::Router, listener::Listener, monitor, node::Node, tasks::Tasks, upkeep,
+};
 use forkwood_replica::Replica;
 use forkwood_trees::{Genesis, Result};
 use std::{
@@ -28,8 +30,8 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     let listener = Listener::bind(&config).await?;
     let monitor = monitor::Listener::bind(&config).await?;
     let replica = Replica::start(config.replica_config()?).await?;
-    let node = Node::new(config, replica, monitor.address);
-    let tasks = node.stop.clone().drop_guard();
+    let (tasks, owner) = Tasks::new();
+    let node = Node::new(config, replica, tasks, monitor.address);
     let (router, health) = Router::new(node.clone());
     health.set_service_status("", tonic_health::ServingStatus::NotServing).await;
     node.spawn(upkeep::run(node.clone(), health));
@@ -47,9 +49,7 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     };
     // Peers must still be heard while the leadership is handed over.
     node.replica.shutdown().await;
-    drop(tasks);
-    node.tasks.close();
-    node.tasks.wait().await;
+    owner.end().await;
     result
 }
 

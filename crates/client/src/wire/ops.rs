@@ -20,7 +20,7 @@ pub enum WireOp<'a> {
 /// Whether servers remember an encoded write of this size. A smaller one saves next to nothing,
 /// and a larger one would push out many.
 pub fn is_worth_a_digest(write_bytes: usize) -> bool {
-    (512..=2 << 20).contains(&write_bytes)
+    (512..=512 << 10).contains(&write_bytes)
 }
 
 pub fn decode_op(message: &[u8]) -> Result<WireOp<'_>> {

@@ -57,14 +57,15 @@ impl From<Broken> for Stop {
 }
 
 /// Waits for something that depends on the client, unless the fork is resumed or lost first.
+/// What is ready wins, so the answers from before a loss still arrive.
 async fn unless_signalled<T>(
     signals: &mut mpsc::Receiver<Signal>,
     wait: impl Future<Output = T>,
 ) -> Result<T, Stop> {
     tokio::select! {
         biased;
-        Some(signal) = signals.recv() => Err(Stop::Signal(signal)),
         done = wait => Ok(done),
+        Some(signal) = signals.recv() => Err(Stop::Signal(signal)),
     }
 }
 
@@ -230,12 +231,7 @@ impl Session {
     }
 
     async fn send(&mut self, stream: &mut Stream, response: Bytes) -> Result<(), Stop> {
-        // Sending comes first, so that the answers from before a loss still arrive.
-        tokio::select! {
-            biased;
-            sent = stream.send(response) => Ok(sent?),
-            Some(signal) = self.signals.recv() => Err(Stop::Signal(signal)),
-        }
+        Ok(unless_signalled(&mut self.signals, stream.send(response)).await??)
     }
 }
 

@@ -1,0 +1,43 @@
+//! A server's tasks, which all end with it.
+
+use parking_lot::Mutex;
+use std::sync::Arc;
+use tokio::{runtime::Handle, task::JoinSet};
+
+/// `None` once they have been ended.
+#[derive(Clone)]
+pub(crate) struct Tasks(Arc<Mutex<Option<JoinSet<()>>>>);
+
+/// Ends the tasks when it is dropped.
+pub(crate) struct Owner(Tasks);
+
+impl Tasks {
+    pub fn new() -> (Self, Owner) {
+        let tasks = Self(Arc::new(Mutex::new(Some(JoinSet::new()))));
+        (tasks.clone(), Owner(tasks))
+    }
+
+    pub fn spawn_on(&self, runtime: &Handle, task: impl Future<Output = ()> + Send + 'static) {
+        if let Some(running) = &mut *self.0.lock() {
+            while running.try_join_next().is_some() {}
+            running.spawn_on(task, runtime);
+        }
+    }
+}
+
+impl Owner {
+    /// Returns when every task has let go of what it held, such as the listening socket.
+    pub async fn end(self) {
+        self.take().unwrap_or_default().shutdown().await;
+    }
+
+    fn take(&self) -> Option<JoinSet<()>> {
+        self.0.0.lock().take()
+    }
+}
+
+impl Drop for Owner {
+    fn drop(&mut self) {
+        self.take();
+    }
+}
