@@ -3,7 +3,7 @@
 use super::cluster;
 use crate::{output, signals};
 use anyhow::{Context, Result, ensure};
-use forkwood_bench::{Options, Span, Workload};
+use forkwood_bench::{Options, Pace, Span, Workload};
 use forkwood_client::Client;
 use forkwood_server::local::{LocalCluster, LocalOptions};
 use forkwood_trees::{Answer, Genesis, Read, Seed};
@@ -43,13 +43,14 @@ impl Args {
     }
 }
 
-/// The servers and all their clients share these cores.
+/// The servers and all their clients share these cores. Each slot starts when the last has ended,
+/// so a busy machine shows slower slots and not a pile-up.
 fn sized_workload(cores: u32, slots: u32) -> Workload {
     let peak = Workload::default();
     Workload {
         slots,
-        slot_period_ms: 2000,
-        hold_ms: Span::Exactly(4000),
+        pace: Pace::Flat,
+        hold_ms: Span::Exactly(2000),
         initial_leaves: 100_000 * u64::from(cores),
         txs_per_block: Span::Exactly((500 * u64::from(cores)).min(8000)),
         validators: peak.validators * cores / 32,
