@@ -24,7 +24,7 @@ services:
   init:
     <<: *forkwood
     profiles: [tools]
-    command: init --dir /var/lib/forkwood --voters node-1,node-2,node-3 --data-dir /var/lib/forkwood
+    command: init --dir /var/lib/forkwood --voters node-1,node-2,node-3 --data-dir /var/lib/forkwood/data
     volumes: ["configs:/var/lib/forkwood"]
   admin:
     <<: *forkwood

@@ -1,6 +1,7 @@
 //! The client's calls for operators.
 
 use crate::{AdminCommand, Client, ForkInfo, Server, ServerStatus, chain::settle, proto};
+use bytes::Bytes;
 use forkwood_trees::Result;
 use futures::future::join_all;
 
@@ -27,6 +28,13 @@ impl Client {
     pub async fn forks_on(&self, server_id: u64) -> Result<Vec<ForkInfo>> {
         let list: proto::ForkList = self.on(server_id).ask("ListForks", &proto::Empty {}).await?;
         Ok(list.forks)
+    }
+
+    /// Carries one request of the store's `copy_state` to a server, and brings back its reply.
+    pub async fn back_up_from(&self, server_id: u64, request: Bytes) -> Result<Bytes> {
+        let request = proto::BackupMessage { body: request.into() };
+        let reply: proto::BackupMessage = self.on(server_id).ask("BackUp", &request).await?;
+        Ok(reply.body.into())
     }
 
     /// `Drain` and `SkipCatchUp` act on the server that is asked, so send them with [`Client::on`].

@@ -1,6 +1,6 @@
 //! A directory that gets its name only once it is complete, so a part never passes for the whole.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use tempfile::TempDir;
@@ -15,8 +15,10 @@ impl Unfinished {
     pub fn new(destination: &Path) -> Result<Self> {
         let destination = std::path::absolute(destination)?;
         let (name, parent) = (destination.display(), destination.parent().context("bad path")?);
-        let is_empty = || fs::read_dir(&destination).is_ok_and(|mut dir| dir.next().is_none());
-        ensure!(!destination.exists() || is_empty(), "{name} exists and is not empty");
+        // What could not be replaced at the end, such as a mount point, fails now.
+        if destination.exists() {
+            fs::remove_dir(&destination).with_context(|| format!("cannot replace {name}"))?;
+        }
         let draft = fs::create_dir_all(parent)
             .and_then(|()| TempDir::with_prefix_in("unfinished-", parent))
             .with_context(|| format!("cannot create {name}"))?;

@@ -127,6 +127,15 @@ impl Forkwood for Service {
         Ok(Response::new(self.0.status()))
     }
 
+    async fn back_up(&self, request: Request<proto::BackupMessage>) -> Reply<proto::BackupMessage> {
+        reply(async {
+            let store = self.0.replica.store()?;
+            let body = store.answer_backup(request.into_inner().body.into()).await?;
+            Ok(proto::BackupMessage { body: body.into() })
+        })
+        .await
+    }
+
     async fn list_forks(&self, _: Request<Empty>) -> Reply<proto::ForkList> {
         Ok(Response::new(proto::ForkList { forks: self.0.forks.list() }))
     }

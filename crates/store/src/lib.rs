@@ -32,7 +32,7 @@ mod view;
 
 pub use chain::{ChainSummary, DEFAULT_HISTORY_BLOCKS, MAX_HISTORY_BLOCKS};
 pub use command::{Command, LayerSource, NoPeers, Proposal, Verdict};
-pub use copy::copy_state;
+pub use copy::{copy_state, is_being_copied};
 pub use fork::{Fork, ForkWatcher};
 pub use options::{Options, memory_bytes};
 pub use spread::Spread;

@@ -1,6 +1,7 @@
 //! The subcommands, a file for each or for a few that belong together.
 
 mod admin;
+mod backup;
 mod bench;
 mod block;
 mod chaos;
@@ -16,6 +17,7 @@ mod rewind;
 mod run;
 mod serve;
 mod status;
+mod verify;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -59,6 +61,12 @@ pub enum Command {
     /// Change a running cluster's servers, leader or history
     #[command(subcommand)]
     Admin(admin::Command),
+    /// Check every hash, link and index entry of a stopped server against its roots
+    Verify(verify::Args),
+    /// Copy a running cluster's state into a directory, and verify it
+    Backup(backup::Args),
+    /// Make a verified data directory from a backup
+    Restore(backup::RestoreArgs),
     /// Write a block's leaves as CSV files
     Export(export::Args),
     /// Make a store from leaves in CSV files
@@ -88,6 +96,9 @@ impl Command {
             Self::Found(args) => args.run(),
             Self::Issue(command) => command.run(),
             Self::Admin(command) => command.run().await,
+            Self::Verify(args) => args.run(),
+            Self::Backup(args) => args.run().await,
+            Self::Restore(args) => args.run(),
             Self::Export(args) => args.run().await,
             Self::Import(args) => args.run(),
             Self::Completions(args) => args.run(),

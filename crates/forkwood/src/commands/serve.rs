@@ -2,10 +2,10 @@
 
 use crate::arguments::{history_blocks, read_genesis};
 use crate::{output, progress, signals};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use forkwood_server::local::pid_file::PidFile;
 use forkwood_server::{ServerConfig, layout};
-use forkwood_store::DEFAULT_HISTORY_BLOCKS;
+use forkwood_store::{DEFAULT_HISTORY_BLOCKS, Store};
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -26,10 +26,9 @@ pub struct FoundArgs {
     /// The same on every founding server [default: genesis.toml beside the config]
     #[arg(long, value_name = "GENESIS.TOML")]
     genesis: Option<PathBuf>,
-    /// How many blocks stay readable; the same on every founding server
+    /// How many blocks stay readable; the same on every founding server [default: 256]
     #[arg(long, value_name = "N", value_parser = history_blocks())]
-    #[arg(default_value_t = DEFAULT_HISTORY_BLOCKS)]
-    history_blocks: u64,
+    history_blocks: Option<u64>,
 }
 
 impl Args {
@@ -57,13 +56,23 @@ impl FoundArgs {
     pub fn run(self) -> Result<()> {
         let config = ServerConfig::load(&self.config)?;
         let beside_config = || self.config.with_file_name(layout::GENESIS_FILE);
-        let genesis = read_genesis(&self.genesis.unwrap_or_else(beside_config))?;
+        let mut genesis = read_genesis(&self.genesis.unwrap_or_else(beside_config))?;
+        let (id, dir) = (config.id, config.data_dir.display());
+        // A restored or imported store is founded as it is.
+        if Store::exists(&config.data_dir) {
+            let store = Store::open(&config.data_dir, config.store_options())?;
+            let (held, kept) = (store.genesis(), store.chain().history_blocks);
+            ensure!(held.trees == genesis.trees, "{dir} has other trees, those of {:?}", held.name);
+            let as_asked = self.history_blocks.is_none_or(|asked| asked == kept);
+            ensure!(as_asked, "{dir} has --history-blocks {kept}");
+            genesis = held.clone();
+        }
+        let history_blocks = self.history_blocks.unwrap_or(DEFAULT_HISTORY_BLOCKS);
         let bar = progress::seeding(&genesis);
-        forkwood_server::found(&config, &genesis, self.history_blocks, &|leaves| {
+        forkwood_server::found(&config, &genesis, history_blocks, &|leaves| {
             bar.set_position(leaves)
         })?;
         drop(bar);
-        let (id, dir) = (config.id, config.data_dir.display());
         output::line(format_args!(
             "Server {id} is founded in {dir}. Start it with `forkwood serve`."
         ))

@@ -12,7 +12,7 @@ use std::{path::Path, sync::Arc};
 pub enum Target {
     Embedded {
         store: Store,
-        /// A server's store, whose chain only its cluster may change.
+        /// A server's store or a backup of one, whose chain only its cluster may change.
         replicated: bool,
     },
     Cluster(Client),
@@ -26,7 +26,7 @@ pub enum Fork {
 impl Target {
     pub fn embedded(dir: &Path) -> Result<Self> {
         let store = Store::open(dir, Options::default())?;
-        Ok(Self::Embedded { replicated: dir.join("raft").exists(), store })
+        Ok(Self::Embedded { replicated: !store.stamp().is_empty(), store })
     }
 
     pub fn genesis(&self) -> &Genesis {
@@ -77,7 +77,7 @@ impl Target {
     }
 
     pub fn check_chain_may_change(&self) -> Result<()> {
-        let fault = "this is a server's data, so its chain changes only through its cluster";
+        let fault = "this is a cluster's data, so its chain changes only through a cluster";
         match self {
             Self::Embedded { replicated: true, .. } => Err(Code::PermissionDenied.because(fault)),
             _ => Ok(()),

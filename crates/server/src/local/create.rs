@@ -117,10 +117,10 @@ fn localize(config: &mut ServerConfig) -> Result<()> {
 }
 
 /// Durable on return, as the store that it copies is.
-fn copy_tree(from: &Path, to: &Path) -> Result<()> {
+pub fn copy_tree(from: &Path, to: &Path) -> Result<()> {
     let failed = || format!("cannot copy {} to {}", from.display(), to.display());
     if from.is_dir() {
-        fs::create_dir(to).with_context(failed)?;
+        fs::create_dir_all(to).with_context(failed)?;
         let entries = fs::read_dir(from)?.collect::<Result<Vec<_>, _>>()?;
         entries.par_iter().try_for_each(|e| copy_tree(&e.path(), &to.join(e.file_name())))?;
     } else {

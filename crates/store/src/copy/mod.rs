@@ -10,7 +10,7 @@ mod state;
 
 pub(crate) use fetch::{Fetcher, PartProgress, read_progress};
 pub(crate) use lend::Loans;
-pub use state::copy_state;
+pub use state::{copy_state, is_being_copied};
 
 use crate::base::PartId;
 use crate::base::layout::Column;

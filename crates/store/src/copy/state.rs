@@ -70,6 +70,11 @@ pub async fn copy_state(
     .await
 }
 
+/// Whether `dir` holds a copy that was begun and not finished.
+pub fn is_being_copied(dir: &Path) -> bool {
+    dir.join(PROGRESS).exists() && !dir.join(CHAIN).exists()
+}
+
 struct Copy<'a> {
     dir: &'a Path,
     options: &'a Options,

@@ -66,6 +66,16 @@ impl Store {
         }
     }
 
+    /// [`Store::answer`] for one who may copy this store, but is no server and has no say in it.
+    pub async fn answer_backup(&self, request: Bytes) -> Result<Bytes> {
+        match decode(&request)? {
+            Request::Copy(_) | Request::Record { .. } | Request::Layer { .. } => {
+                self.answer(request).await
+            }
+            _ => Err(Code::PermissionDenied.because("that request is no part of a backup")),
+        }
+    }
+
     /// Damage that has been found and could not be repaired so far. It is tried again each second.
     pub fn damage(&self) -> Option<Error> {
         self.inner.unrepaired.lock().clone()
