@@ -20,7 +20,14 @@ pub async fn run(node: Arc<Node>) {
     loop {
         let behind = wanted.wait_for(|wanted| *wanted > node.machine.applied()).await.map(drop);
         behind.expect("the sender is part of this node");
-        if !step(&node).await {
+        node.machine.reach(1).await;
+        // A store that replaces this one may be at another position.
+        let mut stores = node.machine.store.subscribe();
+        let stalled = tokio::select! {
+            moving = step(&node), if node.machine.applied() > 0 => !moving,
+            _ = stores.changed() => false,
+        };
+        if stalled {
             tokio::time::sleep(RETRY_PAUSE).await;
         }
     }
@@ -29,10 +36,10 @@ pub async fn run(node: Arc<Node>) {
 /// Gets the next entries from the best peer that has them. False if there is none.
 async fn step(node: &Arc<Node>) -> bool {
     let position = node.machine.position();
-    let mut too_far_behind = position.last.is_none();
-    for relay in relay::upstream(node).into_iter().filter(|_| position.last.is_some()) {
+    let mut too_far_behind = false;
+    for relay in relay::upstream(node) {
         match ask(node, relay, position.applied()).await {
-            Ok(Feed { entries: None, .. }) => too_far_behind |= position.is_voter(relay),
+            Ok(Feed { entries: None, .. }) => too_far_behind |= !position.followers.contains_key(&relay),
             Ok(feed) => return take(node, relay, feed).await,
             Err(error) => {
                 node.links.suspect(relay, &error);
@@ -43,9 +50,7 @@ async fn step(node: &Arc<Node>) -> bool {
             }
         }
     }
-    if too_far_behind {
-        node.progress.lock().waiting = Some("no peer has the entries that it needs".into());
-    }
+    node.progress.lock().too_far_behind = too_far_behind;
     false
 }
 

@@ -6,6 +6,7 @@ mod barrier;
 mod codec;
 mod config;
 mod consensus;
+mod copy;
 mod feed;
 mod founding;
 mod layers;

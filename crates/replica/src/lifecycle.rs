@@ -3,7 +3,8 @@
 use crate::{
     Role, barrier,
     consensus::Action,
-    feed,
+    copy, feed,
+    peer::StorePeers,
     node::{Node, blocking},
     position::Position,
     relay,
@@ -22,7 +23,12 @@ const LAST_ENTRY_PATIENCE: Duration = Duration::from_secs(2);
 
 pub async fn start(node: Arc<Node>) -> Result<()> {
     if Store::exists(&node.config.data_dir) {
-        open_store(&node).await?;
+        match open_store(&node).await {
+            Err(error) if error.code == Code::Corrupt && node.config.members.len() > 1 => {
+                tracing::error!(%error, "the store is damaged; copying it from a peer");
+            }
+            opened => opened?,
+        }
     }
     match node.me.role {
         Role::Voter => {
@@ -35,6 +41,7 @@ pub async fn start(node: Arc<Node>) -> Result<()> {
             node.spawn(sync_store(node.clone()));
         }
     }
+    node.spawn(copy::run(node.clone()));
     node.spawn(feed::run(node.clone()));
     node.spawn(barrier::run(node.clone()));
     node.spawn(become_current(node.clone()));
@@ -42,10 +49,11 @@ pub async fn start(node: Arc<Node>) -> Result<()> {
     Ok(())
 }
 
-pub async fn open_store(node: &Node) -> Result<()> {
+pub async fn open_store(node: &Arc<Node>) -> Result<()> {
     let config = node.config.clone();
     let store = blocking(move || Store::open(&config.data_dir, config.store.clone())).await??;
     let position = Position::of(&store, &node.config)?;
+    store.connect(node.me.id, StorePeers::new(node));
     node.machine.install(store, position);
     Ok(())
 }

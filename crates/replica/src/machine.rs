@@ -76,6 +76,7 @@ impl Machine {
     /// Takes a store that has just been opened, so that all of it is durable.
     pub fn install(&self, store: Store, position: Position) {
         self.durable.store(position.applied(), Ordering::SeqCst);
+        *self.trouble.lock() = None;
         self.recent.send_replace(Recent::after(position.applied()));
         self.store.send_replace(Some(store));
         self.position.send_replace(Arc::new(position));
@@ -85,6 +86,7 @@ impl Machine {
     pub fn discard(&self) -> Option<Store> {
         self.want(self.applied());
         self.durable.store(0, Ordering::SeqCst);
+        *self.trouble.lock() = None;
         self.position.send_modify(|position| Arc::make_mut(position).last = None);
         self.store.send_replace(None)
     }

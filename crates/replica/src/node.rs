@@ -2,7 +2,7 @@
 
 use crate::{
     Member, Phase, ReplicaConfig, ReplicaStatus, Role, ServerId, barrier::Barrier,
-    consensus::Leadership, machine::Machine, peer::Links, submit::Unsettled, voter::Run,
+    consensus::Leadership, machine::Machine, peer::{Health, Links}, submit::Unsettled, voter::Run,
 };
 use forkwood_trees::{Code, Error, Result};
 use parking_lot::Mutex;
@@ -38,6 +38,8 @@ pub struct Progress {
     /// How a state copy is going.
     pub copying: Option<String>,
     pub copied_bytes: u64,
+    /// No voter has the next entry any more.
+    pub too_far_behind: bool,
     /// The store has been current once.
     pub current: bool,
     /// The server is about to shut down, and must not be handed the leadership.
@@ -101,6 +103,17 @@ impl Node {
         of_log.or_else(|| self.machine.trouble().map(|error| error.message))
     }
 
+    /// Damage to the store that is not repaired yet.
+    pub fn damage(&self) -> Option<Error> {
+        let met_in_applying = self.machine.trouble().filter(|error| error.code == Code::Corrupt);
+        met_in_applying.or_else(|| self.machine.store().ok()?.damage())
+    }
+
+    pub fn health(&self) -> Health {
+        let (in_touch, applied) = (self.in_touch(), self.machine.applied());
+        Health { in_touch, applied, damaged: self.damage().is_some() }
+    }
+
     /// Runs `task` on the replica's runtime until the replica stops.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.tasks.spawn_on(self.stop.clone().run_until_cancelled_owned(task), &self.runtime);
@@ -161,6 +174,7 @@ impl Node {
         let is_voter = self.me.role == Role::Voter;
         let stranger = is_voter && !position.is_voter(self.me.id);
         let problem = (self.trouble())
+            .or_else(|| self.damage().map(|error| error.message))
             .or_else(|| stranger.then(|| "it is not one of the cluster's voters".into()))
             .or_else(|| (!self.in_touch()).then(|| self.out_of_touch()));
         let may_vote = run.is_some_and(Run::is_caught_up);

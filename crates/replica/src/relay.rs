@@ -7,7 +7,7 @@
 use crate::{
     ServerId,
     node::Node,
-    peer::{Lane, Request},
+    peer::{Health, Lane, Request},
 };
 use forkwood_trees::{Code, Result};
 use futures::future::join_all;
@@ -70,8 +70,8 @@ pub async fn recheck_suspects(node: Arc<Node>) {
         tokio::time::sleep(RECHECK_EVERY).await;
         let (links, upstream) = (&node.links, upstream(&node));
         let recheck = async |id| {
-            let ping = links.call(id, Lane::Control, &Request::Ping, PING_PATIENCE);
-            if !upstream.contains(&id) || ping.await == Ok(true) {
+            let ping = links.call::<Health>(id, Lane::Control, &Request::Ping, PING_PATIENCE);
+            if !upstream.contains(&id) || ping.await.is_ok_and(|health| health.in_touch) {
                 links.trust(id);
             }
         };

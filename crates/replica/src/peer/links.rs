@@ -30,6 +30,8 @@ pub enum Lane {
     Control,
     Log,
     Layers,
+    Reads,
+    Copies,
 }
 
 #[derive(Default)]
@@ -101,9 +103,19 @@ impl Links {
         request: &Request,
         patience: Duration,
     ) -> Result<R> {
+        codec::decode("a peer's reply", &self.call_raw(to, lane, request, patience).await?)
+    }
+
+    pub async fn call_raw(
+        &self,
+        to: ServerId,
+        lane: Lane,
+        request: &Request,
+        patience: Duration,
+    ) -> Result<Bytes> {
         let (mut client, cut) = self.client(to, lane)?;
         let reply = within(to, patience, &cut, client.call(self.envelope(to, request))).await?;
-        codec::decode("a peer's reply", &reply.into_inner().data)
+        Ok(reply.into_inner().data)
     }
 
     /// Returns once the reply has begun.

@@ -26,8 +26,12 @@ pub enum Request {
     SkipTo { vote: Vote, meta: SnapshotMetaOf<Types> },
     /// `Standing`. A voter that is catching up names its run in `surveyor`.
     Probe { surveyor: Option<u64> },
-    /// Whether the receiver is in touch with the leader: `bool`.
+    /// [`Health`].
     Ping,
+    /// Keep the log for now, as the sender is copying a state and will need it: `()`.
+    HoldLog,
+    /// From the sender's store to the receiver's: whatever that answers.
+    Store(bytes::Bytes),
     /// Logs a submission under that leadership or not at all: `true` once it is committed,
     /// `false` if it was not logged.
     Submit { leader: Leadership, submission: Submission },
@@ -46,6 +50,14 @@ pub struct Ballot {
     /// `None` if the voter abstains.
     pub response: Option<VoteResponse<Types>>,
     pub ticket: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Health {
+    pub in_touch: bool,
+    /// 0 without a state.
+    pub applied: u64,
+    pub damaged: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -3,10 +3,12 @@
 mod links;
 mod message;
 mod service;
+mod store_peers;
 
 pub use links::{Incoming, Lane, Links};
-pub use message::{Ballot, Feed, Request};
+pub use message::{Ballot, Feed, Health, Request};
 pub use service::routes;
+pub use store_peers::StorePeers;
 
 #[allow(clippy::all)]
 mod proto {

@@ -90,7 +90,9 @@ async fn answer(node: &Arc<Node>, from: crate::ServerId, request: Request) -> Re
         Request::HandOver(request) => encode(&node.run()?.take_over(request).await?),
         Request::SkipTo { vote, meta } => encode(&node.run()?.skip_to(node, vote, meta).await?),
         Request::Probe { surveyor } => encode(&node.run()?.probed(node, from, surveyor).await),
-        Request::Ping => encode(&node.in_touch()),
+        Request::Ping => encode(&node.health()),
+        Request::HoldLog => encode(&node.run().map(|run| run.hold_log())?),
+        Request::Store(request) => return node.machine.store()?.answer(request).await,
         Request::Submit { leader, submission } => {
             encode(&node.run()?.propose(node, leader, submission).await?)
         }

@@ -29,7 +29,7 @@ use std::{
         OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tokio::sync::RwLock;
 
@@ -45,6 +45,8 @@ pub struct Run {
     pub skip_catch_up: AtomicBool,
     /// The log's first this many entries are known to be committed.
     pub committed: AtomicU64,
+    /// Until then, the log is kept for a peer that is copying a state.
+    pub held_until: Mutex<Instant>,
     raft: OnceLock<Raft>,
     floor: OnceLock<Floor>,
     intact: bool,
@@ -79,6 +81,7 @@ impl Run {
             answers: Mutex::default(),
             skip_catch_up: AtomicBool::new(false),
             committed: AtomicU64::new(0),
+            held_until: Mutex::new(Instant::now()),
             raft: OnceLock::new(),
             floor: OnceLock::new(),
             caught_up: AtomicBool::new(false),
@@ -263,6 +266,10 @@ impl Run {
         let confirmed = self.raft()?.get_read_linearizer(ReadPolicy::ReadIndex).await;
         let unconfirmed = |error| Code::Unavailable.because(format!("no leader confirms: {error}"));
         Ok(confirmed.map_err(unconfirmed)?.read_log_id().index() + 1)
+    }
+
+    pub fn hold_log(&self) {
+        *self.held_until.lock() = Instant::now() + crate::copy::HOLD;
     }
 
     /// `None` if the log no longer reaches back to `from`.

@@ -10,6 +10,8 @@ use tokio::time::sleep;
 
 const CATCH_UP_CHECK_EVERY: Duration = Duration::from_millis(10);
 const CHORES_EVERY: Duration = Duration::from_millis(500);
+/// The most that peers can make a voter keep besides its usual log.
+const HELD_BYTES: u64 = 2 << 30;
 
 /// Returns only why Raft must start again.
 pub async fn run(node: &Node, run: &Run, raft: &Raft) -> Result<Infallible> {
@@ -83,9 +85,11 @@ async fn trim(node: &Node, run: &Run, raft: &Raft) -> Result<()> {
     if applied > snapshot {
         raft.trigger().snapshot().await.map_err(stopped)?;
     }
+    let held = *run.held_until.lock() > std::time::Instant::now();
+    let keep_bytes = node.config.log_keep_bytes.saturating_add(if held { HELD_BYTES } else { 0 });
     let (first_kept, purged) = {
         let index = run.log.index();
-        (index.tail_within(node.config.log_keep_bytes), index.purged)
+        (index.tail_within(keep_bytes), index.purged)
     };
     // Raft itself stops at the snapshot, which is what the store has synced.
     if first_kept > purged.next_index() {

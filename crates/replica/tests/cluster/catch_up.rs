@@ -40,6 +40,26 @@ async fn an_old_disk_does_not_help_to_lose_a_block() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_empty_disk_does_not_help_to_lose_a_block() {
+    two_of_three_do_not_go_on_without_the_block(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_majority_of_disks_is_lost_only_an_operator_can_go_on() {
+    let cluster = Cluster::of(3).await;
+    let header = cluster.commit(1).await;
+    for id in [2, 3] {
+        cluster.wipe(id).await;
+    }
+    for id in [2, 3] {
+        cluster.start(id).await;
+    }
+    cluster.until_says(2, "no majority of the voters has its log").await;
+    cluster.replica(2).admin(AdminCommand::SkipCatchUp).await.unwrap();
+    cluster.assert_all_at(&header).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn one_of_five_restarts_while_another_is_dead() {
     let cluster = Cluster::of(5).await;
     let (leader, others) = cluster.leader().await;

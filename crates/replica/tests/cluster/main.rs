@@ -2,7 +2,11 @@
 
 mod catch_up;
 mod commits;
+mod copies;
+mod disks;
 mod failover;
+mod followers;
 mod handover;
 mod harness;
+mod membership;
 mod strangers;

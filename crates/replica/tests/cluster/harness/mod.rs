@@ -277,3 +277,15 @@ pub fn copy_dir(from: &Path, to: &Path) {
         std::process::Command::new("cp").arg("-r").args([from, to]).status().unwrap().success()
     );
 }
+
+/// The files at or under `path`, each with its length first.
+pub fn files_in(path: &Path) -> Vec<(u64, PathBuf)> {
+    match std::fs::read_dir(path) {
+        Ok(entries) => entries.flat_map(|entry| files_in(&entry.unwrap().path())).collect(),
+        Err(_) => path.metadata().iter().map(|file| (file.len(), path.to_owned())).collect(),
+    }
+}
+
+pub fn dir_bytes(path: &Path) -> u64 {
+    files_in(path).iter().map(|(bytes, _)| bytes).sum()
+}

@@ -1,0 +1,48 @@
+//! Lends the links to the store, for its copies, its repairs and a spread base.
+
+use super::{Lane, Request};
+use crate::{ServerId, node::Node, relay};
+use bytes::Bytes;
+use forkwood_store::peers::{self, Peers};
+use forkwood_trees::{Code, Result};
+use futures::future::BoxFuture;
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+/// The store sets its own, shorter deadlines.
+const PATIENCE: Duration = Duration::from_secs(600);
+
+/// Weak, because the node owns the store that owns this.
+pub struct StorePeers(Weak<Node>);
+
+impl StorePeers {
+    pub fn new(node: &Arc<Node>) -> Arc<Self> {
+        Arc::new(Self(Arc::downgrade(node)))
+    }
+}
+
+impl Peers for StorePeers {
+    /// The nearest come first.
+    fn ids(&self) -> Vec<ServerId> {
+        let Some(node) = self.0.upgrade() else { return Vec::new() };
+        let mut ids = relay::upstream(&node);
+        let followers = node.machine.position().followers.clone().into_keys();
+        let rest: Vec<_> = followers.filter(|id| *id != node.me.id && !ids.contains(id)).collect();
+        ids.extend(rest);
+        ids
+    }
+
+    fn ask(&self, to: ServerId, lane: peers::Lane, body: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+        let node = self.0.upgrade();
+        let lane = match lane {
+            peers::Lane::Reads => Lane::Reads,
+            peers::Lane::Bulk => Lane::Copies,
+        };
+        Box::pin(async move {
+            let node = node.ok_or_else(|| Code::Unavailable.because("this server has stopped"))?;
+            node.unless_stopped(node.links.call_raw(to, lane, &Request::Store(body), PATIENCE)).await
+        })
+    }
+}

@@ -1,0 +1,65 @@
+//! A server that is empty, or further behind than the log reaches, copies the state once.
+
+use crate::harness::{Cluster, dir_bytes};
+use forkwood_replica::Phase;
+
+async fn with_a_short_log() -> Cluster {
+    let cluster = Cluster::founded(3, 0, |config| config.log_keep_bytes = 16 << 10).await;
+    cluster.start_all(1..=3).await;
+    cluster
+}
+
+/// Commits well past the log and the history window, on the servers that are up.
+async fn run_ahead(cluster: &Cluster, via: u64, leaves: u64) {
+    for _ in 0..12 {
+        cluster.commit_leaves(via, leaves).await;
+    }
+    for id in cluster.ids() {
+        cluster.until("the log is trimmed", || cluster.status(id).log_bytes <= 16 << 10).await;
+        cluster.current(id).await.prune().await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_that_the_log_has_left_behind_copies_and_then_counts() {
+    let cluster = with_a_short_log().await;
+    let (leader, others) = cluster.leader().await;
+    cluster.wire.cut(&[others[0]], &[leader, others[1]]);
+    let mut header = cluster.commit(leader).await;
+    for _ in 0..60 {
+        header = cluster.commit_leaves(leader, 10_000).await;
+    }
+    for id in [leader, others[1]] {
+        cluster.until("the log is trimmed", || cluster.status(id).log_bytes <= 16 << 10).await;
+    }
+    cluster.wire.heal();
+    cluster.assert_all_at(&header).await;
+    assert!(cluster.status(others[0]).copied_bytes > 0);
+    cluster.kill(others[1]).await;
+    let header = cluster.commit(leader).await;
+    cluster.assert_all_at(&header).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_is_slow_and_killed_fetches_the_state_about_once() {
+    let cluster = with_a_short_log().await;
+    cluster.wipe(3).await;
+    run_ahead(&cluster, 1, 8000).await;
+    let state_bytes = dir_bytes(&cluster.data_dir(1));
+    cluster.wire.throttle(4_000_000);
+
+    let mut fetched = 0;
+    let join = async {
+        cluster.start(3).await;
+        cluster.until("half is copied", || cluster.status(3).copied_bytes > state_bytes / 2).await;
+        assert_eq!(cluster.status(3).phase, Phase::Copying);
+        fetched += cluster.status(3).copied_bytes;
+        cluster.kill(3).await;
+        cluster.start_all([3]).await;
+        fetched += cluster.status(3).copied_bytes;
+    };
+    let header = cluster.under_load(1, join).await;
+    cluster.wire.heal();
+    cluster.assert_all_at(&header).await;
+    assert!(fetched < state_bytes * 3 / 2, "{fetched} bytes for a state of {state_bytes}");
+}

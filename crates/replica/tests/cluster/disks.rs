@@ -1,0 +1,123 @@
+//! A disk that fails, fills, loses power or flips a bit costs nothing that was acknowledged.
+
+use crate::harness::{Cluster, files_in};
+use forkwood_disk::{Disk, Simulator};
+use forkwood_replica::{Phase, ServerId};
+use forkwood_trees::Code;
+use std::path::Path;
+
+/// Three voters, each on a simulated disk.
+async fn simulated() -> (Cluster, Vec<Simulator>) {
+    let cluster = Cluster::founded(3, 0, |config| config.log_keep_bytes = 64 << 10).await;
+    let simulators = (1..=3).map(|id| simulate(&cluster, id)).collect();
+    cluster.start_all(1..=3).await;
+    (cluster, simulators)
+}
+
+fn simulate(cluster: &Cluster, id: ServerId) -> Simulator {
+    let simulator = Simulator::new(&cluster.data_dir(id)).unwrap();
+    cluster.edit(id, |config| config.store.disk = simulator.disk());
+    simulator
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_failed_sync_a_voter_stops_and_acknowledges_nothing() {
+    let (cluster, disks) = simulated().await;
+    let (leader, others) = cluster.leader().await;
+    cluster.wire.cut(&[others[0]], &[leader, others[1]]);
+    let (_fork, commit) = cluster.propose(leader, 5).await;
+    disks[others[1] as usize - 1].fail_next_sync();
+    let verdict = cluster.replica(leader).submit(commit.clone()).await;
+    assert_eq!(verdict.unwrap_err().code, Code::OutcomeUnknown);
+    assert_eq!(cluster.replica(others[1]).stopped().await.code, Code::Storage);
+    assert_eq!(cluster.status(others[1]).phase, Phase::Stopped);
+
+    cluster.kill(others[1]).await;
+    cluster.edit(others[1], |config| config.store.disk = Disk::default());
+    cluster.wire.heal();
+    cluster.start_all([others[1]]).await;
+    let header = cluster.settle(leader, commit).await.unwrap();
+    cluster.assert_all_at(&header).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn full_disks_refuse_commits_until_there_is_room() {
+    let (cluster, disks) = simulated().await;
+    let (leader, _) = cluster.leader().await;
+    let before = cluster.commit(leader).await;
+    let [(_a, caught), (_b, refused)] = [cluster.propose(leader, 5).await, cluster.propose(leader, 5).await];
+    disks.iter().for_each(|disk| disk.set_full(true));
+    let meanwhile = async {
+        cluster.until_says(leader, "the log cannot be written").await;
+        let replica = cluster.replica(leader);
+        assert_eq!(replica.submit(refused).await.unwrap_err().code, Code::Storage);
+        assert_eq!(replica.submit(caught.clone()).await.unwrap_err().code, Code::OutcomeUnknown);
+        assert_eq!(cluster.current(leader).await.tip(), before);
+        disks.iter().for_each(|disk| disk.set_full(false));
+    };
+    let (verdict, ()) = tokio::join!(cluster.settle(leader, caught.clone()), meanwhile);
+    cluster.assert_all_at(&verdict.unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_with_a_full_disk_makes_way() {
+    let (cluster, disks) = simulated().await;
+    let (leader, others) = cluster.leader().await;
+    disks[leader as usize - 1].set_full(true);
+    cluster.commit(others[0]).await;
+    cluster.until("another leads", || others.iter().any(|id| cluster.status(*id).leader == Some(*id))).await;
+    let header = cluster.commit(others[1]).await;
+    disks[leader as usize - 1].set_full(false);
+    cluster.assert_all_at(&header).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn power_loss_on_all_servers_at_once_tears_no_acknowledged_block() {
+    let (cluster, mut disks) = simulated().await;
+    for seed in 0..6 {
+        let mut acknowledged = None;
+        for _ in 0..3 + 4 * seed {
+            acknowledged = Some(cluster.commit_leaves(1 + seed % 3, 300).await);
+        }
+        disks.iter().for_each(|disk| disk.cut_power_after(0));
+        for (id, disk) in (1..).zip(&mut disks) {
+            cluster.kill(id).await;
+            let image = cluster.dir.path().join(format!("{id}-after-{seed}"));
+            disk.crash_image(&image, seed).unwrap();
+            cluster.edit(id, |config| config.data_dir = image);
+            *disk = simulate(&cluster, id);
+        }
+        cluster.start_all(1..=3).await;
+        cluster.assert_all_at(&acknowledged.unwrap()).await;
+    }
+}
+
+fn flip_a_bit_in_the_largest_file(path: &Path) {
+    let (_, file) = files_in(path).into_iter().max().unwrap();
+    let mut bytes = std::fs::read(&file).unwrap();
+    let middle = bytes.len() / 3;
+    bytes[middle] ^= 4;
+    std::fs::write(&file, bytes).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flipped_bit_anywhere_is_repaired_from_a_peer() {
+    let cluster = Cluster::of(3).await;
+    for _ in 0..8 {
+        cluster.commit_leaves(1, 500).await;
+    }
+    for place in ["raft/log", "chain", "layers", "base"] {
+        cluster.current(3).await.prune().await.unwrap();
+        cluster.shut_down(3).await;
+        flip_a_bit_in_the_largest_file(&cluster.data_dir(3).join(place));
+        cluster.start_all([3]).await;
+        let noticed = || {
+            let set_aside = place == "raft/log" && cluster.data_dir(3).join("raft/damaged-log").exists();
+            let repaired = cluster.replica(3).store().is_ok_and(|store| store.stats().repairs > 0);
+            set_aside || repaired || cluster.status(3).copied_bytes > 0
+        };
+        cluster.until(place, noticed).await;
+        let header = cluster.commit(1).await;
+        cluster.assert_all_at(&header).await;
+    }
+}
