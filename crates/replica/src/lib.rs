@@ -9,6 +9,8 @@ mod consensus;
 mod copy;
 mod feed;
 mod founding;
+#[cfg(test)]
+mod fuzz;
 mod layers;
 mod lifecycle;
 mod log;

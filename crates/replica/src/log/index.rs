@@ -53,7 +53,7 @@ impl Index {
             }
             Record::TruncateAfter(last) => self.truncate(last.next_index()),
             Record::PurgeThrough(last) => {
-                let gone = self.slots.drain(..self.place_of(last.index.saturating_add(1)));
+                let gone = self.slots.drain(..self.place_of(last.index + 1));
                 self.bytes -= gone.map(|slot| slot.bytes).sum::<u64>();
                 self.voters.retain(|voters| voters.log_id().index() > Some(last.index));
                 self.purged = self.purged.max(Some(last));

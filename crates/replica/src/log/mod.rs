@@ -3,7 +3,7 @@
 mod index;
 mod segments;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 mod writer;
 
 use crate::consensus::{self, Entry, LogId, Types, Vote};

@@ -13,8 +13,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-const MAGIC: [u8; 8] = *b"FWRAFLOG";
-const VERSION: u32 = 1;
+pub const MAGIC: [u8; 8] = *b"FWRAFLOG";
+pub const VERSION: u32 = 1;
 
 struct Segment {
     number: u64,
@@ -124,7 +124,17 @@ fn replay(index: &mut Index, number: u64, records: Vec<Vec<u8>>) -> io::Result<S
 }
 
 fn decode(bytes: &[u8]) -> io::Result<Record> {
-    codec::decode("a log record", bytes).map_err(|error| damaged(error.message))
+    let record = codec::decode("a log record", bytes).map_err(|error| damaged(error.message))?;
+    let id = match &record {
+        Record::Entry(Entry { log_id: id, .. }) | Record::PurgeThrough(id) => Some(*id),
+        Record::TruncateAfter(id) => *id,
+        Record::Vote(_) => None,
+    };
+    // Everything that follows adds to indices without checking.
+    if id.is_some_and(|id| id.index > i64::MAX as u64) {
+        return Err(damaged("a log record has an impossible index".into()));
+    }
+    Ok(record)
 }
 
 pub fn damaged(message: String) -> io::Error {

@@ -81,7 +81,7 @@ async fn passes_the_openraft_suite() {
     Suite::test_all(Builder).await.unwrap();
 }
 
-fn entry(term: u64, index: u64) -> Entry {
+pub fn entry(term: u64, index: u64) -> Entry {
     let steps = vec![(term + index) as u8; 100 + 37 * (index as usize % 20)].into();
     let (attempt, base, trees, metadata) = Default::default();
     let action = Action::Chain(Command::Commit(Proposal { attempt, base, trees, metadata, steps }));
@@ -89,6 +89,22 @@ fn entry(term: u64, index: u64) -> Entry {
         log_id: LogId::new(Leadership { term, node_id: 1 }, index),
         payload: EntryPayload::Normal(Submission { origin: 1, nonce: index.into(), action }),
     }
+}
+
+/// The entries, and one record of each other kind, encoded.
+pub fn records(entries: Vec<Entry>) -> Vec<Vec<u8>> {
+    let (first, last) = (entries[0].log_id, entries.last().map(|entry| entry.log_id));
+    let others = [Record::Vote(Vote::new(1, 1)), Record::TruncateAfter(last), Record::PurgeThrough(first)];
+    let records = entries.into_iter().map(Record::Entry).chain(others);
+    records.map(|record| crate::codec::encode(&record)).collect()
+}
+
+pub fn write_segment(disk: &Disk, dir: &Path, records: &[Vec<u8>]) {
+    disk.create_dir(dir).unwrap();
+    let path = dir.join("000000000000");
+    let opened = forkwood_disk::Journal::open(disk, &path, segments::MAGIC, segments::VERSION);
+    let mut journal = opened.unwrap().0;
+    records.iter().for_each(|record| journal.append(record).unwrap());
 }
 
 /// The vote, the purged id and the entries, encoded.

@@ -105,3 +105,30 @@ async fn answer(node: &Arc<Node>, from: crate::ServerId, request: Request) -> Re
     };
     Ok(reply.into())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Member, ReplicaConfig, Role};
+
+    #[tokio::test]
+    async fn another_version_or_addressee_is_refused_before_the_body_is_read() {
+        let members = vec![Member { id: 1, address: "a:1".into(), role: Role::Voter }];
+        let config = ReplicaConfig::new("test".into(), 1, "unused".into(), members);
+        let node = Node::new(config, tokio::runtime::Handle::current()).unwrap();
+        let service = Service(Arc::new(node));
+        let body = codec::encode(&Request::Ping).into();
+        let good = Envelope { version: VERSION, cluster: "test".into(), to: 1, body, ..Default::default() };
+        assert!(service.reply(good.clone()).await.is_ok());
+
+        let garbled = Envelope { body: Bytes::from_static(b"\xff\xff"), ..good };
+        let refusals = [
+            (Envelope { version: VERSION + 1, ..garbled.clone() }, "speaks peer protocol"),
+            (Envelope { to: 2, ..garbled.clone() }, "was dialled as server 2"),
+            (garbled, "cannot be decoded"),
+        ];
+        for (envelope, why) in refusals {
+            assert!(service.reply(envelope).await.unwrap_err().message().contains(why));
+        }
+    }
+}
