@@ -31,6 +31,8 @@ pub async fn run(node: Arc<Node>) {
         let needed = match node.machine.store() {
             Err(_) => *node.machine.wanted.borrow() > 0,
             Ok(_) if damaged_since.is_some_and(|since| since.elapsed() > REPAIR_PATIENCE) => true,
+            // With a spread base: no peer has the layer, and the parts have folded past it.
+            Ok(_) if node.machine.trouble().is_some_and(|e| e.code == Code::BlockPruned) => true,
             Ok(_) => std::mem::take(&mut node.progress.lock().too_far_behind),
         };
         if !needed {
@@ -96,7 +98,8 @@ async fn choose_donor(node: &Node) -> Result<ServerId> {
 async fn hold_logs<T>(node: &Node) -> T {
     loop {
         let position = node.machine.position();
-        let is_voter = |id: &ServerId| position.is_voter(*id) || node.config.voter_ids().any(|v| v == *id);
+        let is_voter =
+            |id: &ServerId| position.is_voter(*id) || node.config.voter_ids().any(|v| v == *id);
         // A voter that does not answer is not one to get entries from.
         let hold = |id| node.links.call::<()>(id, Lane::Control, &Request::HoldLog, PING_PATIENCE);
         join_all(relay::upstream(node).into_iter().filter(is_voter).map(hold)).await;

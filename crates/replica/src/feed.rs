@@ -39,7 +39,9 @@ async fn step(node: &Arc<Node>) -> bool {
     let mut too_far_behind = false;
     for relay in relay::upstream(node) {
         match ask(node, relay, position.applied()).await {
-            Ok(Feed { entries: None, .. }) => too_far_behind |= !position.followers.contains_key(&relay),
+            Ok(Feed { entries: None, .. }) => {
+                too_far_behind |= !position.followers.contains_key(&relay)
+            }
             Ok(feed) => return take(node, relay, feed).await,
             Err(error) => {
                 node.links.suspect(relay, &error);

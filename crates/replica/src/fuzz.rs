@@ -39,7 +39,8 @@ fn entries() -> Vec<Entry> {
 #[test]
 fn messages_and_stamps() {
     let (vote, last) = (Vote::new(1, 1), Some(LogId::new(Leadership { term: 1, node_id: 1 }, 9)));
-    let append = AppendEntriesRequest { vote, prev_log_id: last, entries: entries(), leader_commit: last };
+    let append =
+        AppendEntriesRequest { vote, prev_log_id: last, entries: entries(), leader_commit: last };
     let new = Member { id: 4, address: "b:2".into(), role: Role::Voter };
     let position = entries().iter().fold(Position::default(), |at, entry| at.after(entry));
     let samples = [

@@ -1,8 +1,13 @@
 //! What the tasks of one replica share.
 
 use crate::{
-    Member, Phase, ReplicaConfig, ReplicaStatus, Role, ServerId, barrier::Barrier,
-    consensus::Leadership, machine::Machine, peer::{Health, Links}, submit::Unsettled, voter::Run,
+    Member, Phase, ReplicaConfig, ReplicaStatus, Role, ServerId,
+    barrier::Barrier,
+    consensus::Leadership,
+    machine::Machine,
+    peer::{Health, Links},
+    submit::Unsettled,
+    voter::Run,
 };
 use forkwood_trees::{Code, Error, Result};
 use parking_lot::Mutex;

@@ -94,7 +94,8 @@ pub fn entry(term: u64, index: u64) -> Entry {
 /// The entries, and one record of each other kind, encoded.
 pub fn records(entries: Vec<Entry>) -> Vec<Vec<u8>> {
     let (first, last) = (entries[0].log_id, entries.last().map(|entry| entry.log_id));
-    let others = [Record::Vote(Vote::new(1, 1)), Record::TruncateAfter(last), Record::PurgeThrough(first)];
+    let others =
+        [Record::Vote(Vote::new(1, 1)), Record::TruncateAfter(last), Record::PurgeThrough(first)];
     let records = entries.into_iter().map(Record::Entry).chain(others);
     records.map(|record| crate::codec::encode(&record)).collect()
 }

@@ -118,7 +118,13 @@ mod tests {
         let node = Node::new(config, tokio::runtime::Handle::current()).unwrap();
         let service = Service(Arc::new(node));
         let body = codec::encode(&Request::Ping).into();
-        let good = Envelope { version: VERSION, cluster: "test".into(), to: 1, body, ..Default::default() };
+        let good = Envelope {
+            version: VERSION,
+            cluster: "test".into(),
+            to: 1,
+            body,
+            ..Default::default()
+        };
         assert!(service.reply(good.clone()).await.is_ok());
 
         let garbled = Envelope { body: Bytes::from_static(b"\xff\xff"), ..good };

@@ -7,6 +7,7 @@ use forkwood_store::peers::{self, Peers};
 use forkwood_trees::{Code, Result};
 use futures::future::BoxFuture;
 use std::{
+    collections::BTreeSet,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -28,13 +29,20 @@ impl Peers for StorePeers {
     fn ids(&self) -> Vec<ServerId> {
         let Some(node) = self.0.upgrade() else { return Vec::new() };
         let mut ids = relay::upstream(&node);
-        let followers = node.machine.position().followers.clone().into_keys();
-        let rest: Vec<_> = followers.filter(|id| *id != node.me.id && !ids.contains(id)).collect();
+        let configured = node.config.members.iter().map(|member| member.id);
+        let mut rest: BTreeSet<_> = node.machine.position().followers.keys().copied().collect();
+        rest.extend(configured);
+        rest.retain(|id| *id != node.me.id && !ids.contains(id));
         ids.extend(rest);
         ids
     }
 
-    fn ask(&self, to: ServerId, lane: peers::Lane, body: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+    fn ask(
+        &self,
+        to: ServerId,
+        lane: peers::Lane,
+        body: Bytes,
+    ) -> BoxFuture<'static, Result<Bytes>> {
         let node = self.0.upgrade();
         let lane = match lane {
             peers::Lane::Reads => Lane::Reads,
@@ -42,7 +50,8 @@ impl Peers for StorePeers {
         };
         Box::pin(async move {
             let node = node.ok_or_else(|| Code::Unavailable.because("this server has stopped"))?;
-            node.unless_stopped(node.links.call_raw(to, lane, &Request::Store(body), PATIENCE)).await
+            node.unless_stopped(node.links.call_raw(to, lane, &Request::Store(body), PATIENCE))
+                .await
         })
     }
 }

@@ -45,7 +45,8 @@ async fn full_disks_refuse_commits_until_there_is_room() {
     let (cluster, disks) = simulated().await;
     let (leader, _) = cluster.leader().await;
     let before = cluster.commit(leader).await;
-    let [(_a, caught), (_b, refused)] = [cluster.propose(leader, 5).await, cluster.propose(leader, 5).await];
+    let [(_a, caught), (_b, refused)] =
+        [cluster.propose(leader, 5).await, cluster.propose(leader, 5).await];
     disks.iter().for_each(|disk| disk.set_full(true));
     let meanwhile = async {
         cluster.until_says(leader, "the log cannot be written").await;
@@ -65,7 +66,9 @@ async fn a_leader_with_a_full_disk_makes_way() {
     let (leader, others) = cluster.leader().await;
     disks[leader as usize - 1].set_full(true);
     cluster.commit(others[0]).await;
-    cluster.until("another leads", || others.iter().any(|id| cluster.status(*id).leader == Some(*id))).await;
+    cluster
+        .until("another leads", || others.iter().any(|id| cluster.status(*id).leader == Some(*id)))
+        .await;
     let header = cluster.commit(others[1]).await;
     disks[leader as usize - 1].set_full(false);
     cluster.assert_all_at(&header).await;
@@ -112,7 +115,8 @@ async fn a_flipped_bit_anywhere_is_repaired_from_a_peer() {
         flip_a_bit_in_the_largest_file(&cluster.data_dir(3).join(place));
         cluster.start_all([3]).await;
         let noticed = || {
-            let set_aside = place == "raft/log" && cluster.data_dir(3).join("raft/damaged-log").exists();
+            let set_aside =
+                place == "raft/log" && cluster.data_dir(3).join("raft/damaged-log").exists();
             let repaired = cluster.replica(3).store().is_ok_and(|store| store.stats().repairs > 0);
             set_aside || repaired || cluster.status(3).copied_bytes > 0
         };
