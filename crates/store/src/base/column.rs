@@ -6,7 +6,9 @@ use std::{io, sync::Arc};
 
 /// Patches whose pages are fetched together.
 const PATCHES_AT_ONCE: usize = 4096;
-const MAX_WRITE_BYTES: usize = 256 << 10;
+/// Linux caches a write in one piece of memory, and each later patch to that piece costs time in
+/// proportion to its size. So no write is larger than this.
+const MAX_WRITE_BYTES: usize = 32 << 10;
 
 /// Bytes for an offset.
 pub type Patch<'a> = (usize, &'a [u8]);
@@ -14,6 +16,15 @@ pub type Patch<'a> = (usize, &'a [u8]);
 pub struct ColumnFile {
     pub file: File,
     map: ArcSwap<Map>,
+}
+
+/// Writes a long stretch of a file of records that is being loaded or copied.
+pub fn write_stretch(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+    let to_boundary = (offset.next_multiple_of(MAX_WRITE_BYTES as u64) - offset) as usize;
+    let (first, rest) = bytes.split_at(to_boundary.min(bytes.len()));
+    let pieces = [first].into_iter().chain(rest.chunks(MAX_WRITE_BYTES));
+    let write = |at, piece: &[u8]| file.write_at(piece, at).map(|()| at + piece.len() as u64);
+    pieces.filter(|piece| !piece.is_empty()).try_fold(offset, write).map(drop)
 }
 
 impl ColumnFile {

@@ -4,7 +4,7 @@
 //! check, after each read, that its view still descends from the newest block being folded.
 //! A whole base is the top and one part. A spread one reads the parts that it lacks remotely.
 
-mod column;
+pub(crate) mod column;
 pub(crate) mod damage;
 mod fold;
 mod holding;

@@ -1,6 +1,7 @@
 //! The borrower's side of a copy: fetching one part's files, and noting how far it has got.
 
 use super::{CopyRequest, Listing, LoanId};
+use crate::base::column::write_stretch;
 use crate::base::manifest::{self, Manifest};
 use crate::base::{Folding, PartId, part};
 use crate::peers::{Link, PeerId, Request, decode, encode};
@@ -87,7 +88,7 @@ impl Fetcher<'_> {
                     if bytes.is_empty() {
                         break;
                     }
-                    file.write_at(&bytes, progress.offset)?;
+                    write_stretch(&file, &bytes, progress.offset)?;
                     progress.offset += bytes.len() as u64;
                     (self.fetched)(bytes.len() as u64);
                     save_if_due(&progress, &|| file.sync())?;

@@ -1,6 +1,7 @@
 //! Loads one tree: its stripes, its top and its key indexes.
 
 use super::{LeafSource, subtree};
+use crate::base::column::write_stretch;
 use crate::base::layout::{self, Column, Layout};
 use crate::base::routes::{Cuts, Ranges, Routes};
 use crate::base::{PartId, Record, part};
@@ -112,7 +113,7 @@ impl<'a> TreeLoader<'a> {
             put(Record::Node(at), &|bytes| bytes.copy_from_slice(&record::encode_node(at, hash)));
         });
         for ((file, bytes), start) in files.iter().zip(columns).zip(starts) {
-            file.write_at(&bytes, start as u64)?;
+            write_stretch(file, &bytes, start as u64)?;
         }
         Ok(root)
     }
