@@ -9,6 +9,7 @@ pub mod progress;
 mod script;
 mod signals;
 mod target;
+mod timings;
 mod unfinished;
 
 use clap::Parser;

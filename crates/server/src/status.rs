@@ -108,6 +108,8 @@ impl Node {
             status.history_blocks = chain.history_blocks;
             status.fork_bytes = stats.fork_bytes;
             status.base_bytes = stats.base_bytes;
+            status.folded = stats.folded.0;
+            status.parts = stats.parts.iter().copied().map(u32::from).collect();
             status.disk_bytes = stats.base_bytes + stats.layer_bytes;
             counters.extend([
                 ("layers", stats.layers),

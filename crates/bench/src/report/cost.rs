@@ -1,7 +1,7 @@
 //! What the servers spent, from their own status at the edges of the slots.
 
 use forkwood_client::{Client, ServerStatus};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The status of each server that answered, by id.
 #[derive(Clone, Debug, Default)]
@@ -15,6 +15,15 @@ impl Reading {
 
     pub fn sum(&self, of: impl Fn(&ServerStatus) -> u64) -> u64 {
         self.0.values().map(of).sum()
+    }
+
+    /// The size of one copy of the base, which may be spread over several servers.
+    pub fn bytes_of_one_base(&self) -> f64 {
+        let holders = || self.0.values().filter(|status| !status.parts.is_empty());
+        let held: Vec<_> = holders().flat_map(|status| &status.parts).collect();
+        let parts = held.iter().collect::<BTreeSet<_>>().len();
+        let bytes: u64 = holders().map(|status| status.base_bytes).sum();
+        bytes as f64 * parts as f64 / held.len().max(1) as f64
     }
 
     pub fn max(&self, of: impl Fn(&ServerStatus) -> u64) -> u64 {

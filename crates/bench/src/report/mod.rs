@@ -123,8 +123,8 @@ impl Report {
             (name.clone(), growth(&run.readings, count).iter().sum::<f64>() as u64)
         };
         let tip = client.tip().await.unwrap_or(run.first_tip.clone());
-        // The base holds the leaves up to the oldest readable block; later ones are in layers.
-        let based = client.header(BlockNumber(last.max(|status| status.oldest_readable))).await;
+        // The base holds the leaves up to the folded block; later ones are in layers.
+        let based = client.header(BlockNumber(last.max(|status| status.folded))).await;
         let based_leaves = leaves_of(based.as_ref().unwrap_or(&tip));
         let history_blocks = last.max(|status| status.history_blocks);
 
@@ -173,9 +173,7 @@ impl Report {
             generator_processes: run.processes,
             generator_cpu_s_per_slot: rounded(total.generator_cpu.as_secs_f64() / slots),
             leaves_stored: leaves_of(&tip),
-            disk_bytes_per_leaf: rounded(
-                last.max(|status| status.base_bytes) as f64 / based_leaves as f64,
-            ),
+            disk_bytes_per_leaf: rounded(last.bytes_of_one_base() / based_leaves as f64),
             history_blocks,
             window_full: run.first_tip.height.0 + u64::from(WARM_UP_SLOTS) >= history_blocks,
             filled_blocks: results.filled_blocks,

@@ -11,7 +11,7 @@ const COLOURS: [&str; 4] = ["#0072b2", "#e69f00", "#009e73", "#cc79a7"];
 /// With more slots than this, dots would hide the line.
 const MOST_DOTS: usize = 120;
 
-/// Each series has one value a slot. One that is all zero was not measured, and is left out.
+/// Each series has one value a slot. A zero was not measured, and is left out.
 pub fn figure(title: &str, series: &[(&str, Vec<f64>)]) -> String {
     let series: Vec<_> = series.iter().filter(|(_, ys)| ys.iter().any(|y| *y > 0.0)).collect();
     let Some(slots) = series.iter().map(|(_, ys)| ys.len()).max() else { return String::new() };
@@ -39,7 +39,8 @@ pub fn figure(title: &str, series: &[(&str, Vec<f64>)]) -> String {
 
     let mut legend = String::new();
     for ((name, ys), colour) in series.iter().zip(COLOURS) {
-        let points = || ys.iter().zip(1..).map(|(y, slot)| (slot, y, x_of(slot), y_of(*y)));
+        let measured = || ys.iter().zip(1..).filter(|(y, _)| **y > 0.0);
+        let points = || measured().map(|(y, slot)| (slot, y, x_of(slot), y_of(*y)));
         let line: String = points().map(|(_, _, x, y)| format!("{x:.1},{y:.1} ")).collect();
         svg += &format!("<polyline points='{line}' stroke='{colour}'/>");
         for (slot, value, x, y) in points().filter(|_| slots <= MOST_DOTS) {

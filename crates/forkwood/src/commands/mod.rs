@@ -17,7 +17,10 @@ mod rewind;
 mod run;
 mod serve;
 mod status;
+mod timings;
 mod verify;
+
+pub use bench::start_seeded;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -34,6 +37,8 @@ pub enum Command {
     Bench(bench::Args),
     /// Run load and faults, and check what clients saw against the guarantees
     Chaos(chaos::Args),
+    /// Time single operations on a temporary state
+    Timings(timings::Args),
     /// Show each server's role, lag, forks, pins and disk
     Status(status::Args),
     /// Show the newest block of the chain
@@ -84,6 +89,7 @@ impl Command {
             Self::Run(args) => args.run().await,
             Self::Bench(args) => args.run().await,
             Self::Chaos(args) => args.run().await,
+            Self::Timings(args) => args.run().await,
             Self::Status(args) => args.run().await,
             Self::Tip(args) => args.run().await,
             Self::Block(args) => args.run().await,

@@ -1,0 +1,94 @@
+//! `forkwood timings`.
+
+use crate::timings::{Figure, Setup, lifecycle, operations, peer, three_digits};
+use crate::{arguments::history_blocks, output, signals::until_stopped};
+use anyhow::Result;
+use std::time::Duration;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    suite: Suite,
+    /// The size of the temporary state
+    #[arg(long, global = true, default_value_t = 6_000_000)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1000..))]
+    leaves: u64,
+    /// Transactions in a block, and in a large write
+    #[arg(long, global = true, default_value_t = 8000)]
+    #[arg(value_parser = clap::value_parser!(u64).range(100..=200_000))]
+    txs: u64,
+    /// Runs that each median is taken from
+    #[arg(long, global = true, default_value_t = 5)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=100))]
+    repeats: u32,
+    /// Print the figures as one JSON list
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Suite {
+    /// The work on which Aztec's world state was measured, over the client
+    Aztec {
+        /// How long each throughput and latency measurement lasts
+        #[arg(long, default_value_t = 5000, value_parser = clap::value_parser!(u64).range(1..=60_000))]
+        duration_ms: u64,
+    },
+    /// Every operation through the library, the client and `run`, with every key shape
+    Operations,
+    /// Seeding, restarts, catching up and `verify`
+    Lifecycle {
+        /// The history window, which is filled first
+        #[arg(long, default_value_t = 32, value_parser = history_blocks())]
+        history_blocks: u64,
+    },
+}
+
+impl Args {
+    pub async fn run(self) -> Result<()> {
+        let Self { leaves, txs, repeats, .. } = self;
+        let (setup, dir) =
+            (Setup { leaves, txs, repeats }, tempfile::TempDir::with_prefix("forkwood-")?);
+        let dir = dir.path();
+        match self.suite {
+            Suite::Aztec { duration_ms } => {
+                let duration = Duration::from_millis(duration_ms);
+                self.print_figures(until_stopped(peer::run(&setup, dir, duration)).await?)
+            }
+            Suite::Operations => {
+                self.print_rows(until_stopped(operations::run(&setup, dir)).await?)
+            }
+            Suite::Lifecycle { history_blocks } => self
+                .print_figures(until_stopped(lifecycle::run(&setup, dir, history_blocks)).await?),
+        }
+    }
+
+    fn print_figures(&self, figures: Vec<Figure>) -> Result<()> {
+        if self.json {
+            return output::json(&figures);
+        }
+        let row =
+            |Figure { what, value, unit }| vec![what, format!("{} {unit}", three_digits(value))];
+        output::table(&["WHAT", "MEASURED"], figures.into_iter().map(row))
+    }
+
+    fn print_rows(&self, rows: Vec<operations::Row>) -> Result<()> {
+        if self.json {
+            return output::json(&rows);
+        }
+        let named =
+            |door| ["random", "asc", "desc", "clustered"].map(|shape| format!("{door}\n{shape}"));
+        let names = operations::DOORS.map(named);
+        let columns: Vec<_> = ["\nmedian ms"]
+            .into_iter()
+            .chain(names.as_flattened().iter().map(String::as_str))
+            .collect();
+        let row = |row: operations::Row| {
+            [row.what]
+                .into_iter()
+                .chain(row.ms.as_flattened().iter().copied().map(three_digits))
+                .collect()
+        };
+        output::table(&columns, rows.into_iter().map(row))
+    }
+}

@@ -1,0 +1,227 @@
+//! Every operation through the library, the client and `run`, small and large, by key shape.
+//!
+//! For each shape the chain first grows by more blocks than its window holds, so that the base,
+//! the layers and the fork all hold keys of that shape.
+
+use super::{Blocks, Setup, door::Door, script_pipe::ScriptPipe};
+use crate::target::Target;
+use anyhow::Result;
+use forkwood_bench::data::Recipe;
+use forkwood_bench::{KeyShape, Percentiles, Workload};
+use forkwood_client::Client;
+use forkwood_store::{Options, Store};
+use forkwood_trees::{BlockNumber, Field, LeafIndex, Op, Read, TreeId, WitnessKind};
+use serde::Serialize;
+use std::{path::Path, time::Duration};
+
+pub const DOORS: [&str; 3] = ["library", "client", "run"];
+pub const SHAPES: [KeyShape; 4] =
+    [KeyShape::Random, KeyShape::Ascending, KeyShape::Descending, KeyShape::Clustered];
+const HISTORY_BLOCKS: u64 = 8;
+const BLOCKS_A_SHAPE: usize = 12;
+const HISTORY_DEPTH: usize = 6;
+const SMALL_TXS: u64 = 27;
+
+/// The median milliseconds of one operation, by door and then by shape.
+#[derive(Serialize)]
+pub struct Row {
+    pub what: String,
+    pub ms: [[f64; SHAPES.len()]; DOORS.len()],
+}
+
+pub async fn run(setup: &Setup, dir: &Path) -> Result<Vec<Row>> {
+    let mut rows: Vec<Row> = Vec::new();
+    for (place, name) in DOORS.into_iter().enumerate() {
+        let dir = tempfile::TempDir::new_in(dir)?;
+        let (mut cluster, data) = (None, dir.path().join("data"));
+        if name != "client" {
+            let create = || {
+                Store::create(&data, &setup.genesis(), HISTORY_BLOCKS, &Options::default(), &|_| ())
+            };
+            tokio::task::block_in_place(create)?;
+        }
+        let mut door = match name {
+            "library" => {
+                let store = Store::open(&data, Options::default())?;
+                Door::Direct(Target::Embedded { store, replicated: false }, None)
+            }
+            "client" => {
+                let cluster = cluster.insert(setup.cluster(dir.path(), HISTORY_BLOCKS).await?);
+                Door::Direct(
+                    Target::Cluster(Client::connect(&cluster.client_config()?).await?),
+                    None,
+                )
+            }
+            _ => Door::Script(Box::new(ScriptPipe::start(&data, setup.genesis())?)),
+        };
+        let mut tip = BlockNumber(0);
+        for (column, key_shape) in SHAPES.into_iter().enumerate() {
+            eprintln!("timing the {name} with {key_shape:?} keys");
+            let blocks = Blocks::new(setup, Workload { key_shape, ..Workload::default() }, "ops")?;
+            let mut pass =
+                Pass { setup, door: &mut door, blocks, chain: Vec::new(), tip, times: Vec::new() };
+            pass.run().await?;
+            tip = pass.tip;
+            for (at, (what, times)) in pass.times.into_iter().enumerate() {
+                if at == rows.len() {
+                    rows.push(Row { what, ms: Default::default() });
+                }
+                rows[at].ms[place][column] = Percentiles::of(times).p50;
+            }
+        }
+    }
+    Ok(rows)
+}
+
+/// All timings for one door and one shape.
+struct Pass<'a> {
+    setup: &'a Setup,
+    door: &'a mut Door,
+    blocks: Blocks,
+    /// The blocks that this pass committed, oldest first.
+    chain: Vec<(BlockNumber, Recipe)>,
+    tip: BlockNumber,
+    times: Vec<(String, Vec<Duration>)>,
+}
+
+impl Pass<'_> {
+    async fn run(&mut self) -> Result<()> {
+        for _ in 0..BLOCKS_A_SHAPE {
+            self.grow().await?;
+        }
+        for _ in 0..self.setup.repeats {
+            for txs in [SMALL_TXS, self.setup.txs] {
+                self.writes(txs).await?;
+            }
+            self.inserts().await?;
+        }
+        self.reads().await?;
+        for _ in 0..self.setup.repeats {
+            self.chain_changes().await?;
+        }
+        Ok(())
+    }
+
+    async fn grow(&mut self) -> Result<()> {
+        let recipe = self.blocks.next(self.tip, self.setup.txs);
+        self.door.fork().await?;
+        self.door
+            .submit(vec![
+                recipe.write(&self.blocks.origin, 0..recipe.txs).into(),
+                Read::Roots.into(),
+            ])
+            .await?;
+        let (time, block) = self.door.commit().await?;
+        self.record(format!("commit {} txs", recipe.txs), time);
+        self.chain.push((block, recipe));
+        self.tip = block;
+        Ok(())
+    }
+
+    async fn writes(&mut self, txs: u64) -> Result<()> {
+        let time = self.door.fork().await?;
+        self.record("fork", time);
+        let [first, second, third] = [(); 3].map(|()| self.blocks.next_write(self.tip, txs));
+        for (what, op) in [
+            ("write", first),
+            ("roots after", Read::Roots.into()),
+            ("checkpoint after", Op::Checkpoint),
+            ("", second),
+            ("revert", Op::Revert),
+            ("", Op::Checkpoint),
+            ("", third),
+            ("keep", Op::Keep),
+        ] {
+            let time = self.door.submit(vec![op]).await?;
+            if !what.is_empty() {
+                self.record(format!("{what} {txs} txs"), time);
+            }
+        }
+        let time = self.door.close().await?;
+        self.record(format!("close after {txs} txs"), time);
+        Ok(())
+    }
+
+    async fn inserts(&mut self) -> Result<()> {
+        for count in [1, self.setup.txs.next_power_of_two().div_ceil(8)] {
+            let batch = WitnessKind::Batch { subtree_height: count.ilog2() as u8 };
+            for (name, tree, witness) in [
+                ("sequential insert, nullifiers", TreeId::NULLIFIERS, WitnessKind::Sequential),
+                ("sequential insert, slots", TreeId::PUBLIC_DATA, WitnessKind::Sequential),
+                ("batch insert, nullifiers", TreeId::NULLIFIERS, batch),
+            ] {
+                let write = self.blocks.next(self.tip, count).write(&self.blocks.origin, 0..count);
+                let items = write.trees.into_iter().filter(|(to, _)| *to == tree);
+                let items = items.flat_map(|(_, items)| items).take(count as usize).collect();
+                self.door.fork().await?;
+                let time = self.door.submit(vec![Op::Insert { tree, items, witness }]).await?;
+                self.record(format!("{name} x{count}"), time);
+                self.door.close().await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// On a fork that holds a block, and at a past block.
+    async fn reads(&mut self) -> Result<()> {
+        self.door.fork().await?;
+        let block = self.blocks.next_write(self.tip, self.setup.txs);
+        self.door.submit(vec![block, Read::Roots.into()]).await?;
+        let past = self.chain[BLOCKS_A_SHAPE - 1 - HISTORY_DEPTH].0;
+        for kind in ["low_leaf", "leaf", "path", "find note", "find nullifier", "leaf_block"] {
+            for (count, repeats) in [(1, 20 * self.setup.repeats), (1000, self.setup.repeats)] {
+                for _ in 0..repeats {
+                    if kind != "leaf_block" {
+                        let reads = (0..count).map(|_| self.read(kind).into()).collect();
+                        let time = self.door.submit(reads).await?;
+                        self.record(format!("{kind} x{count}, fork"), time);
+                    }
+                    let reads = (0..count).map(|_| self.read(kind)).collect();
+                    let time = self.door.read(past, reads).await?;
+                    self.record(format!("{kind} x{count}, past block"), time);
+                }
+            }
+        }
+        self.door.close().await.map(drop)
+    }
+
+    /// Keys are those of this pass's blocks, or half of the time absent ones of the same shape.
+    fn read(&mut self, kind: &str) -> Read {
+        let Blocks { origin, dice, .. } = &mut self.blocks;
+        let tree = if kind == "find note" { TreeId::NOTES } else { TreeId::NULLIFIERS };
+        let (_, mut recipe) = self.chain[dice.below(self.chain.len() as u64) as usize];
+        recipe.id ^= dice.below(2);
+        let key: Field = recipe.new_key(tree, dice.below(recipe.leaves_before(tree, recipe.txs)));
+        let index = LeafIndex(dice.below(origin.seeded(tree).size()));
+        match kind {
+            "low_leaf" => Read::LowLeaf { tree, key },
+            "leaf" => Read::Leaf { tree, index },
+            "path" => Read::Path { tree, index },
+            "leaf_block" => Read::LeafBlock { tree, indices: vec![index] },
+            _ => Read::Find { tree, values: vec![key], from: LeafIndex(0) },
+        }
+    }
+
+    async fn chain_changes(&mut self) -> Result<()> {
+        let mut commit_empty = async || {
+            self.door.fork().await?;
+            self.door.commit().await
+        };
+        let ((_, kept), (commit, dropped)) = (commit_empty().await?, commit_empty().await?);
+        self.record("commit 0 txs", commit);
+        let time = self.door.rewind(dropped, kept).await?;
+        self.record("rewind", time);
+        let time = self.door.finalize(kept).await?;
+        self.record("finalize", time);
+        self.tip = kept;
+        Ok(())
+    }
+
+    fn record(&mut self, what: impl Into<String>, time: Duration) {
+        let what = what.into();
+        match self.times.iter_mut().find(|(known, _)| *known == what) {
+            Some((_, times)) => times.push(time),
+            None => self.times.push((what, vec![time])),
+        }
+    }
+}
