@@ -2,7 +2,11 @@
 
 mod support;
 
+use forkwood_bench::{Options, Workload};
+use forkwood_client::ClientConfig;
+use forkwood_trees::{Answer, Field};
 use serde_json::Value;
+use std::sync::Arc;
 use support::Shell;
 
 /// Flat out, with a deadline that no machine misses.
@@ -75,6 +79,28 @@ fn a_wrong_path_is_reported_and_fails_the_run() {
     assert_eq!(output.status.code(), Some(1));
     assert!(report["wrong"].as_u64().unwrap() > 0, "{report}");
     assert!(report["wrong_examples"][0].as_str().unwrap().contains("Path"), "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_kind_of_plausible_lie_is_caught() {
+    let shell = shell();
+    let config = ClientConfig::load(shell.path("c/client.toml")).unwrap();
+    let workload: Workload = toml::from_str(SMALL).unwrap();
+    let workload = Workload { slots: 1, witness: forkwood_bench::WitnessMode::Batch, ..workload };
+    let lie = |kind: &str, answer: &mut Answer| match (kind, answer) {
+        ("link", Answer::Leaf(Some(leaf))) => leaf.next_index.0 += 1,
+        ("low leaf", Answer::LowLeaf(low)) if !low.present => low.index.0 += 1,
+        ("find", Answer::Find(found)) => found[0] = None,
+        ("witness", Answer::Batch(batch)) => batch.low_leaves[0].path[3] = Field::ZERO,
+        ("roots, alike on every fork", Answer::Roots(trees)) => trees[1].root = Field::from(1),
+        _ => {}
+    };
+    for kind in ["no lie", "link", "low leaf", "find", "witness", "roots, alike on every fork"] {
+        let tamper = Arc::new(move |answer: &mut Answer| lie(kind, answer));
+        let options = Options { tamper: Some(tamper), ..Options::default() };
+        let report = forkwood_bench::run(&workload, &config, &options).await.unwrap();
+        assert_eq!(report.wrong > 0, kind != "no lie", "{kind}: {report}");
+    }
 }
 
 #[test]
