@@ -2,12 +2,12 @@
 
 import type { EventEmitter } from 'node:events';
 import { type ClientHttp2Session, connect as connectHttp2 } from 'node:http2';
-import { BlockList, connect as connectTcp, isIP, type Socket } from 'node:net';
-import { checkServerIdentity, connect as connectTls } from 'node:tls';
+import type { Socket } from 'node:net';
 import type { Settings } from '../config.js';
 import { ForkwoodError } from '../errors.js';
 import { Call } from './call.js';
 import { Unreachable } from './failure.js';
+import { isLoopback, openSocket, shielded } from './socket.js';
 
 /**
  * Silence is counted in ticks of this client's own timer, not by the clock, so that a blocked event
@@ -17,10 +17,6 @@ const TICKS = 8;
 /** A server keeps this much of a fork's responses for a resume, so no more may be on its way. */
 const STREAM_WINDOW_BYTES = 256 << 10;
 const CONNECTION_WINDOW_BYTES = 1 << 30;
-
-const LOOPBACK = new BlockList();
-LOOPBACK.addSubnet('127.0.0.0', 8);
-LOOPBACK.addAddress('::1', 'ipv6');
 
 export class Connection {
   /** Resolves once the server has answered a ping: a frozen server's kernel still accepts. */
@@ -40,22 +36,20 @@ export class Connection {
   ) {
     this.#socket = openSocket(address, settings);
     this.#session = connectHttp2(`http://${address}`, {
-      createConnection: () => this.#socket,
+      createConnection: () => shielded(this.#socket),
       settings: { enablePush: false, initialWindowSize: STREAM_WINDOW_BYTES },
       // In megabytes. Node refuses streams beyond it, and each fork bounds its own bytes.
       maxSessionMemory: 1 << 20,
     });
     // Only the watch's timer keeps the process alive, so an idle client does not.
-    this.#session.unref();
     this.#socket.unref();
-    // The session keeps quiet about a TLS alert that comes after the handshake.
     for (const source of [this.#socket, this.#session] as EventEmitter[]) {
       source.on('error', (error) => this.close(this.#explain(error)));
       source.on('close', () => this.close(this.#explain()));
     }
     this.greeted = new Promise((resolve, reject) => {
       this.#failGreeting = reject;
-      this.#session.once('connect', () => {
+      this.#socket.once(settings.tls ? 'secureConnect' : 'connect', () => {
         if (this.#session.destroyed) return;
         if (!settings.tls && !isLoopback(this.#socket)) {
           const why = "a server beyond loopback needs `tls` in the client's settings";
@@ -158,35 +152,4 @@ export class Connection {
       void fresh.greeted.then(() => stillSilent() && giveUp(false)).then(done, done);
     }
   }
-}
-
-function openSocket(address: string, { tls, via }: Settings): Socket {
-  const dialled = { ...hostAndPort(via[address] ?? address), noDelay: true };
-  if (!tls) return connectTcp(dialled);
-  const name = hostAndPort(address).host;
-  try {
-    return connectTls({
-      ...dialled,
-      ...tls,
-      minVersion: 'TLSv1.3',
-      ALPNProtocols: ['h2'],
-      // Stated, so that no environment variable can switch it off.
-      rejectUnauthorized: true,
-      servername: isIP(name) ? '' : name,
-      checkServerIdentity: (_, certificate) => checkServerIdentity(name, certificate),
-    });
-  } catch (error) {
-    throw new ForkwoodError('invalid_argument', `unusable \`tls\`: ${(error as Error).message}`);
-  }
-}
-
-function hostAndPort(address: string): { host: string; port: number } {
-  const url = URL.canParse(`grpc://${address}`) ? new URL(`grpc://${address}`) : undefined;
-  if (!url?.port) throw new ForkwoodError('invalid_argument', `"${address}" is not host:port`);
-  return { host: url.hostname.replace(/^\[|\]$/g, ''), port: Number(url.port) };
-}
-
-function isLoopback({ remoteAddress = '' }: Socket): boolean {
-  const family = isIP(remoteAddress);
-  return family !== 0 && LOOPBACK.check(remoteAddress, family === 6 ? 'ipv6' : 'ipv4');
 }

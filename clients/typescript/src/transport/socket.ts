@@ -1,0 +1,57 @@
+// The socket under a connection: mutual TLS, or plain TCP.
+
+import { BlockList, connect as connectTcp, isIP, type Socket } from 'node:net';
+import { Duplex } from 'node:stream';
+import { checkServerIdentity, connect as connectTls } from 'node:tls';
+import type { Settings } from '../config.js';
+import { ForkwoodError } from '../errors.js';
+
+const LOOPBACK = new BlockList();
+LOOPBACK.addSubnet('127.0.0.0', 8);
+LOOPBACK.addAddress('::1', 'ipv6');
+
+export function openSocket(address: string, { tls, via }: Settings): Socket {
+  const dialled = { ...hostAndPort(via[address] ?? address), noDelay: true };
+  if (!tls) return connectTcp(dialled);
+  const name = hostAndPort(address).host;
+  try {
+    return connectTls({
+      ...dialled,
+      ...tls,
+      minVersion: 'TLSv1.3',
+      ALPNProtocols: ['h2'],
+      // Stated, so that no environment variable can switch it off.
+      rejectUnauthorized: true,
+      servername: isIP(name) ? '' : name,
+      checkServerIdentity: (_, certificate) => checkServerIdentity(name, certificate),
+    });
+  } catch (error) {
+    throw new ForkwoodError('invalid_argument', `unusable \`tls\`: ${(error as Error).message}`);
+  }
+}
+
+function hostAndPort(address: string): { host: string; port: number } {
+  const url = URL.canParse(`grpc://${address}`) ? new URL(`grpc://${address}`) : undefined;
+  if (!url?.port) throw new ForkwoodError('invalid_argument', `"${address}" is not host:port`);
+  return { host: url.hostname.replace(/^\[|\]$/g, ''), port: Number(url.port) };
+}
+
+export function isLoopback({ remoteAddress = '' }: Socket): boolean {
+  const family = isIP(remoteAddress);
+  return family !== 0 && LOOPBACK.check(remoteAddress, family === 6 ? 'ipv6' : 'ipv4');
+}
+
+/**
+ * Hides a socket's native handle from `node:http2`. With the handle, a connection that breaks
+ * while data flows both ways can make Node.js 20 deliver a frame twice, or crash the process.
+ * The socket's errors and end are not passed on: its owner watches for those.
+ */
+export function shielded(socket: Socket): Duplex {
+  const shield = new Duplex({
+    read: () => socket.resume(),
+    writev: (chunks, done) =>
+      socket.write(Buffer.concat(chunks.map(({ chunk }) => chunk)), () => done()),
+  });
+  socket.on('data', (chunk) => shield.push(chunk) || socket.pause());
+  return shield;
+}
