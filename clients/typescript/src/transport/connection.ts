@@ -34,7 +34,7 @@ export class Connection {
     private readonly address: string,
     private readonly settings: Settings,
   ) {
-    this.#socket = openSocket(address, settings);
+    this.#socket = openSocket(address, settings).setNoDelay();
     this.#session = connectHttp2(`http://${address}`, {
       createConnection: () => shielded(this.#socket),
       settings: { enablePush: false, initialWindowSize: STREAM_WINDOW_BYTES },

@@ -11,7 +11,7 @@ LOOPBACK.addSubnet('127.0.0.0', 8);
 LOOPBACK.addAddress('::1', 'ipv6');
 
 export function openSocket(address: string, { tls, via }: Settings): Socket {
-  const dialled = { ...hostAndPort(via[address] ?? address), noDelay: true };
+  const dialled = hostAndPort(via[address] ?? address);
   if (!tls) return connectTcp(dialled);
   const name = hostAndPort(address).host;
   try {
