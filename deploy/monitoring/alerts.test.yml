@@ -42,6 +42,7 @@ tests:
       - { series: forkwood_forks_lost_total, values: 0+10x60 }
       - { series: forkwood_blocks_rehashed_total, values: 0+10x60 }
       - { series: forkwood_uptime_seconds, values: 0+60x60 }
+      - { series: forkwood_repairs_total, values: 0+0x30 1+0x30 }
       - { series: forkwood_layers, values: 1000x60 }
       - { series: forkwood_history_blocks, values: 256x60 }
       - { series: forkwood_fork_bytes, values: 90x60 }
@@ -60,6 +61,7 @@ tests:
           - { labels: '{alertname="ForkwoodReadsSlow"}', value: 1 }
           - { labels: '{alertname="ForkwoodForksLost"}', value: 1 }
           - { labels: '{alertname="ForkwoodBlocksRehashed"}', value: 1 }
+          - { labels: '{alertname="ForkwoodDiskDamaged"}', value: 1 }
           - { labels: '{alertname="ForkwoodFoldingBehind"}', value: 1 }
           - { labels: '{alertname="ForkwoodMemoryShort"}', value: 1 }
           - { labels: '{alertname="ForkwoodDiskFilling"}', value: 1 }

@@ -79,6 +79,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} hashes blocks again, as no peer gives it their layers"
           action: Check its link to the other servers.
+      - alert: ForkwoodDiskDamaged
+        expr: increase(forkwood_repairs_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} found damaged data, and repaired it from a peer"
+          action: Check its disk and memory, and replace the server if it happens again.
       - alert: ForkwoodFoldingBehind
         # Dropped blocks and pins may each keep about as many layers again as the window.
         expr: forkwood_layers > 3 * forkwood_history_blocks + 128

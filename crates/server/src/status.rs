@@ -113,6 +113,7 @@ impl Node {
             status.disk_bytes = stats.base_bytes + stats.layer_bytes;
             counters.extend([
                 ("layers", stats.layers),
+                ("repairs", stats.repairs),
                 ("folded_bytes", stats.folded_bytes),
                 ("pruned_pins", stats.pins),
                 ("blocks_adopted", stats.blocks_adopted),
