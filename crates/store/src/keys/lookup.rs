@@ -3,7 +3,6 @@
 use super::{
     Candidates,
     entry::Entry,
-    level::Level,
     merge::{LEVELS, Levels},
     page::{Bracket, CELL_BYTES},
     segment::Segment,
@@ -16,86 +15,119 @@ use std::hint::black_box;
 /// Keys whose cache misses are allowed to overlap.
 const OVERLAPPED_KEYS: usize = 16;
 
-/// How far the search for one key has got in one level.
-#[derive(Clone, Copy)]
-enum Search<'a> {
-    /// Memory settled it: the key lies between segments.
-    Done {
-        below: Option<&'a Entry>,
-        above: Option<&'a Entry>,
-    },
-    Reading {
-        segment: &'a Segment,
-        page: usize,
-        cell: usize,
-    },
+/// The search for one key in every level.
+struct Search<'a> {
+    probe: Entry,
+    levels: [Progress<'a>; LEVELS],
+}
+
+#[derive(Clone, Copy, Default)]
+struct Progress<'a> {
+    /// The last segment that starts below the probe, unless the probe is past its end.
+    segment: Option<&'a Segment>,
+    page: usize,
+    cell: usize,
+    /// The answer if there is no such segment.
+    below: Option<&'a Entry>,
+    above: Option<&'a Entry>,
 }
 
 /// Brackets `(key, index)` in every level for each key, and has `choose` name the candidates.
+///
+/// In a large index each step of a search misses the cache. So a step is taken for several keys
+/// and all levels in one short loop, where the processor can wait for the misses together.
 pub async fn search(
     levels: &Levels,
     keys: &[Field],
     index: LeafIndex,
     choose: impl Fn(&Entry, &[Bracket; LEVELS]) -> Candidates,
 ) -> Result<Vec<Candidates>> {
+    let begin = |key| Search::begin(levels, Entry::whole(key, index));
+    let mut searches: Vec<Search> = keys.iter().map(begin).collect();
     let mut prefetch = Prefetch::new();
-    let begin = |key| {
-        let probe = Entry::whole(key, index);
-        (probe, levels.each_ref().map(|level| begin(level, &probe, &mut prefetch)))
-    };
-    let mut searches: Vec<_> = keys.iter().map(begin).collect();
+    for searches in searches.chunks_mut(OVERLAPPED_KEYS) {
+        step(searches, |probe, segment, _| {
+            segment.fences.touch(probe);
+            black_box(segment.map.len());
+        });
+        step(searches, |probe, segment, progress| {
+            progress.page = segment.fences.rank(probe) - 1;
+            if progress.page == segment.listing.pages {
+                (progress.segment, progress.below) = (None, Some(segment.last()));
+            }
+        });
+        step(searches, |_, segment, progress| progress.want(segment, &mut prefetch));
+    }
     prefetch.wait().await?;
 
     // The pages are in memory by now, so this one only warms the processor's cache.
     let mut hints = Prefetch::new();
     let mut found = Vec::with_capacity(keys.len());
-    for chunk in searches.chunks_mut(OVERLAPPED_KEYS) {
-        // In a loop that does nothing else, the cache misses on the fences overlap.
-        for search in chunk.iter().flat_map(|(_, searches)| searches) {
-            if let Search::Reading { segment, page, .. } = *search {
-                black_box([segment.fences[page].ceiling[0], segment.fences[page + 1].ceiling[0]]);
+    for searches in searches.chunks_mut(OVERLAPPED_KEYS) {
+        step(searches, |_, segment, &mut Progress { page, .. }| {
+            black_box([segment.fences[page].ceiling[0], segment.fences[page + 1].ceiling[0]]);
+        });
+        let mut sound = Ok(());
+        step(searches, |probe, segment, progress| {
+            match segment.page(progress.page).cell_for(probe) {
+                Ok(cell) => progress.cell = cell,
+                Err(damage) => sound = Err(damage),
             }
-        }
-        for (probe, searches) in chunk.iter_mut() {
-            for search in searches {
-                if let Search::Reading { segment, page, cell } = search {
-                    *cell = segment.page(*page).cell_for(probe)?;
-                    let at = *page * PAGE_BYTES + *cell * CELL_BYTES;
-                    hints.want(&segment.map, at..at + CELL_BYTES);
-                }
-            }
-        }
-        for (probe, searches) in chunk.iter() {
-            let mut brackets = [Bracket::default(); LEVELS];
-            for (bracket, search) in brackets.iter_mut().zip(searches) {
-                *bracket = match *search {
-                    Search::Done { below, above } => {
-                        Bracket { below: below.copied(), above: above.copied() }
-                    }
-                    Search::Reading { segment, page, cell } => {
-                        segment.page(page).bracket(cell, probe)?
-                    }
-                };
-            }
-            found.push(choose(probe, &brackets));
+        });
+        sound?;
+        step(searches, |_, segment, progress| progress.want(segment, &mut hints));
+        for search in searches {
+            found.push(choose(&search.probe, &search.finish()?));
         }
     }
     Ok(found)
 }
 
-#[inline]
-fn begin<'a>(level: &'a Level, probe: &Entry, prefetch: &mut Prefetch) -> Search<'a> {
-    let next = level.firsts.rank(probe);
-    let above = level.firsts.get(next);
-    let Some(segment) = next.checked_sub(1).map(|at| &*level.segments[at]) else {
-        return Search::Done { below: None, above };
-    };
-    let page = segment.fences.rank(probe) - 1;
-    if page == segment.listing.pages {
-        return Search::Done { below: Some(segment.last()), above };
+/// Takes one step of every search that has a segment to read.
+#[inline(always)]
+fn step<'a>(
+    searches: &mut [Search<'a>],
+    mut take: impl FnMut(&Entry, &'a Segment, &mut Progress<'a>),
+) {
+    for Search { probe, levels } in searches {
+        for progress in levels {
+            if let Some(segment) = progress.segment {
+                take(probe, segment, progress);
+            }
+        }
     }
-    prefetch.want(&segment.map, page * PAGE_BYTES..page * PAGE_BYTES + CELL_BYTES);
-    Search::Reading { segment, page, cell: 0 }
+}
+
+impl<'a> Search<'a> {
+    #[inline]
+    fn begin(levels: &'a Levels, probe: Entry) -> Self {
+        let levels = levels.each_ref().map(|level| {
+            let next = level.firsts.rank(&probe);
+            let segment = next.checked_sub(1).map(|at| &*level.segments[at]);
+            Progress { segment, above: level.firsts.get(next), ..Progress::default() }
+        });
+        Self { probe, levels }
+    }
+
+    #[inline]
+    fn finish(&self) -> Result<[Bracket; LEVELS]> {
+        let mut brackets = [Bracket::default(); LEVELS];
+        for (bracket, progress) in brackets.iter_mut().zip(&self.levels) {
+            *bracket = match progress.segment {
+                Some(segment) => segment.page(progress.page).bracket(progress.cell, &self.probe)?,
+                None => Bracket { below: progress.below.copied(), above: progress.above.copied() },
+            };
+        }
+        Ok(brackets)
+    }
+}
+
+impl Progress<'_> {
+    #[inline]
+    fn want(&self, segment: &Segment, prefetch: &mut Prefetch) {
+        let at = self.page * PAGE_BYTES + self.cell * CELL_BYTES;
+        prefetch.want(&segment.map, at..at + CELL_BYTES);
+    }
 }
 
 /// The entries that may be the largest at or below the probe's key, the largest first.
