@@ -50,7 +50,9 @@ fn an_imported_state_behaves_as_the_exported_one() {
 #[test]
 fn files_saved_by_other_tools_import_the_same() {
     let shell = exported();
-    let slots = shell.read("out/public_data.csv").replace('\n', "\r\n\r\n").replace(',', " , ");
+    let reordered = |(key, value)| format!("{value} , remark, {key}\r\n \r\n\r\n");
+    let slots = shell.read("out/public_data.csv");
+    let slots: String = slots.lines().map(|row| reordered(row.split_once(',').unwrap())).collect();
     shell.write("out/public_data.csv", format!("\u{feff}{}", slots.replace("0x0000", "0x")));
     for ours in ["out/roots.toml", "out/genesis.toml"] {
         std::fs::remove_file(shell.path(ours)).unwrap();

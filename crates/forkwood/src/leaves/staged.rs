@@ -48,7 +48,7 @@ impl StagedTree {
 
     /// Takes 24 bytes of memory a leaf, since only keys that start alike are looked up to sort.
     fn links(&self) -> Result<Vec<u64>> {
-        ensure!(self.size() > 0 && self.key(0).is_zero(), "leaf 0 of an indexed tree has key 0x0");
+        ensure!(self.size() > 0 && self.key(0).is_zero(), "leaf 0 must have the key 0x0");
         let listed = |&i: &u64| i == 0 || !self.key(i).is_zero() || !self.value(i).is_zero();
         let indices = (0..self.size()).into_par_iter().filter(listed);
         let mut order: Vec<(u64, u64)> = indices.map(|i| (self.key(i).word(0), i)).collect();
@@ -83,18 +83,27 @@ impl StagedTree {
 }
 
 fn convert(spec: &TreeSpec, csv: &Path, scratch: &Path, bar: &ProgressBar) -> Result<()> {
-    let (expected, file) = (columns(spec.kind), bar.wrap_read(File::open(csv)?));
-    let mut reader = csv::ReaderBuilder::new().buffer_capacity(1 << 20).from_reader(file);
-    let header = reader.headers()?.iter().map(|name| name.trim().to_lowercase());
-    ensure!(header.eq(expected.iter().copied()), "line 1 must be `{}`", expected.join(","));
+    let (wanted, file) = (columns(spec.kind), bar.wrap_read(File::open(csv)?));
+    let mut reader =
+        csv::ReaderBuilder::new().flexible(true).buffer_capacity(1 << 20).from_reader(file);
+    let header = reader.headers()?.clone();
+    let place = |name: &&str| header.iter().position(|cell| cell.trim().eq_ignore_ascii_case(name));
+    let places: Option<Vec<_>> = wanted.iter().map(place).collect();
+    let places = places.with_context(|| format!("line 1 must be `{}`", wanted.join(",")))?;
     let mut out = BufWriter::with_capacity(1 << 20, File::create(scratch)?);
     let mut row = csv::StringRecord::new();
     while reader.read_record(&mut row)? {
-        for (column, cell) in expected.iter().zip(&row) {
-            let line = || row.position().map_or(0, |position| position.line());
-            let field =
-                cell.trim().parse::<Field>().map_err(|error| anyhow::anyhow!(error.message));
-            out.write_all(field.with_context(|| format!("line {}: {column}", line()))?.as_bytes())?;
+        if row.len() == 1 && row[0].trim().is_empty() {
+            continue;
+        }
+        let line = row.position().map_or(0, |position| position.line());
+        let (cells, expected) = (row.len(), header.len());
+        ensure!(cells == expected, "line {line} has {cells} cells, but line 1 has {expected}");
+        for (column, &place) in wanted.iter().zip(&places) {
+            match row[place].trim().parse::<Field>() {
+                Ok(field) => out.write_all(field.as_bytes())?,
+                Err(error) => bail!("line {line}: {column}: {}", error.message),
+            }
         }
     }
     Ok(out.flush()?)
