@@ -1,8 +1,9 @@
 //! Choosing a server for a new fork.
 //!
 //! A fork that re-executes a block shares its work with all the others on its server, so it stays
-//! with its client's random favourite. A fork that builds needs a core of its own, so it first asks
-//! a few servers for an idle one, and the server that takes it becomes the favourite.
+//! with its client's random favourite. A fork that builds wants a core of its own, so it goes round a
+//! few servers with a limit on how busy they may be, which it raises until one takes it. The server
+//! checks the limit as it counts the fork, which holds even when all builders ask at once.
 
 use crate::{
     Client, Fork,
@@ -15,8 +16,11 @@ use crate::{
 use forkwood_trees::{BlockNumber, Code, Result};
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-/// Servers that are asked for an idle core. Each costs a round trip.
-const CANDIDATES: usize = 3;
+/// Servers that are asked, and how often in all. Each time costs a round trip.
+const CANDIDATES: usize = 4;
+const OFFERS: usize = 7;
+/// The first offers hold out for an idle core.
+const OFFERS_FOR_AN_IDLE_CORE: usize = 3;
 
 enum Offer {
     Taken(Fork),
@@ -32,7 +36,7 @@ impl Client {
         {
             return Ok(fork);
         }
-        let open = async |link: Arc<Link>| match self.offer(&link, block, false).await? {
+        let open = async |link: Arc<Link>| match self.offer(&link, block, None).await? {
             Offer::Taken(fork) => Ok(fork),
             Offer::Busy { .. } => Err(Failure::Refused(Code::Overloaded.because("it is busy"))),
         };
@@ -45,17 +49,20 @@ impl Client {
             return None;
         }
         servers::rank(&mut links, Purpose::Fork);
-        let mut least_busy: Option<(u64, &Arc<Link>)> = None;
-        for link in links.iter().filter(|link| !link.is_shunned()).take(CANDIDATES) {
-            match self.offer(link, block, true).await {
+        links.truncate(CANDIDATES);
+        let mut too_busy_percent = 100;
+        for (offers, link) in (1..=OFFERS).zip(links.iter().cycle()) {
+            if link.is_shunned() {
+                continue;
+            }
+            match self.offer(link, block, Some(too_busy_percent)).await {
                 Ok(Offer::Taken(fork)) => {
                     link.favour();
                     return Some(fork);
                 }
                 Ok(Offer::Busy { load_percent }) => {
-                    // Only a clear gap is worth a move, or all would herd to the same server.
-                    if least_busy.is_none_or(|(least, _)| load_percent * 5 < least * 4) {
-                        least_busy = Some((load_percent, link));
+                    if offers >= OFFERS_FOR_AN_IDLE_CORE {
+                        too_busy_percent = load_percent.saturating_add(load_percent / 4 + 1);
                     }
                 }
                 Err(Failure::Refused(error))
@@ -66,7 +73,6 @@ impl Client {
                 Err(_) => link.shun(),
             }
         }
-        least_busy?.1.favour();
         None
     }
 
@@ -74,10 +80,10 @@ impl Client {
         &self,
         link: &Arc<Link>,
         block: Option<BlockNumber>,
-        needs_idle_core: bool,
+        too_busy_percent: Option<u64>,
     ) -> Result<Offer, Failure> {
         let seat = Seat::take(link);
-        let open = Some(proto::Open { block: block.map(|block| block.0), needs_idle_core });
+        let open = Some(proto::Open { block: block.map(|block| block.0), too_busy_percent });
         let (call, response) = attach(link, proto::ForkRequest { open, ..<_>::default() }).await?;
         Ok(match response.body {
             ResponseBody::Opened { fork, base } => {

@@ -32,11 +32,13 @@ impl Default for Load {
 
 impl Load {
     /// Counts a new fork, or turns it away with the busy forks for every 100 cores.
-    pub fn begin(&self, needs_idle_core: bool) -> Result<Busy, u64> {
-        let admit = |busy| (busy < self.cores || !needs_idle_core).then_some(busy + 1);
+    pub fn begin(&self, too_busy_percent: Option<u64>) -> Result<Busy, u64> {
+        let percent = |busy| 100 * busy / self.cores;
+        let has_room = |busy| too_busy_percent.is_none_or(|limit| percent(busy) < limit.max(1));
+        let admit = |busy| has_room(busy).then_some(busy + 1);
         match self.busy_forks.fetch_update(Relaxed, Relaxed, admit) {
             Ok(_) => Ok(Busy { busy_forks: self.busy_forks.clone(), is_counted: true.into() }),
-            Err(busy) => Err(100 * busy / self.cores),
+            Err(busy) => Err(percent(busy)),
         }
     }
 

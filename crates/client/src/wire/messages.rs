@@ -59,7 +59,7 @@ pub struct Request<T> {
 
 #[derive(Debug)]
 pub enum RequestBody<T> {
-    Open { block: Option<BlockNumber>, needs_idle_core: bool },
+    Open { block: Option<BlockNumber>, too_busy_percent: Option<u64> },
     Resume(ForkId),
     Ops(T),
     Commit { attempt: AttemptId, metadata: Vec<u8> },
@@ -73,8 +73,8 @@ impl<T> Request<T> {
             return Err(malformed("a request holds one of open, resume, ops and commit"));
         }
         let body = if open.is_present() {
-            let proto::Open { block, needs_idle_core } = open.message()?;
-            RequestBody::Open { block: block.map(BlockNumber), needs_idle_core }
+            let proto::Open { block, too_busy_percent } = open.message()?;
+            RequestBody::Open { block: block.map(BlockNumber), too_busy_percent }
         } else if resume.is_present() {
             RequestBody::Resume(ForkId(id_from_bytes(&resume.message::<proto::Resume>()?.fork)?))
         } else if commit.is_present() {

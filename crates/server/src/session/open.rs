@@ -60,9 +60,9 @@ async fn start(node: &Arc<Node>, caller: &Caller, stream: &mut Stream) -> Result
     };
     let first = timeout(FIRST_REQUEST_PATIENCE, first).await.unwrap_or(Ok(None));
     match first.map_err(refusal)?.map(|(request, _)| request) {
-        Some(Request { body: RequestBody::Open { block, needs_idle_core }, .. }) => {
+        Some(Request { body: RequestBody::Open { block, too_busy_percent }, .. }) => {
             node.check_takes_forks()?;
-            match node.forks.load.begin(needs_idle_core) {
+            match node.forks.load.begin(too_busy_percent) {
                 Ok(busy) => Ok(Start::Open(Box::new(open(node, caller, block, busy).await?))),
                 Err(load_percent) => Ok(Start::Busy { load_percent }),
             }
