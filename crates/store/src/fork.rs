@@ -2,6 +2,7 @@
 
 use crate::command::Proposal;
 use crate::forest::Forest;
+use crate::pace::{Busy, Pace};
 use crate::trail::Cursor;
 use crate::view::{MAX_CHANGES, View};
 use forkwood_trees::{Answer, AttemptId, Code, Error, ForkId, Header, MAX_METADATA_BYTES};
@@ -69,7 +70,9 @@ impl Fork {
         let mut answers = Vec::with_capacity(ops.len());
         let ran = async {
             let mut state = self.watcher.take()?;
+            let _busy = Busy::new();
             state.run(ops, &mut answers).await?;
+            state.view.cursors.iter().for_each(|cursor| cursor.hash_early(&state.view.block));
             self.watcher.put_back(state);
             Ok(())
         };
@@ -117,7 +120,7 @@ impl Drop for Fork {
 impl State {
     /// An error ends the fork. The operations that have no answer by then did not run.
     async fn run(&mut self, ops: &[Op], answers: &mut Vec<Result<Answer>>) -> Result<()> {
-        let mut pace = crate::pace::Pace::new();
+        let mut pace = Pace::new();
         while let Some(op) = ops.get(answers.len()) {
             pace.breathe().await;
             let done = answers.len();

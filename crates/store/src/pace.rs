@@ -1,6 +1,7 @@
 //! Sharing the runtime's threads: long work runs in slices, and bulk work gives way to the rest.
 
 use futures::{StreamExt, TryStreamExt, stream};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{LazyLock, mpsc};
 use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
@@ -19,6 +20,28 @@ static TURNSTILE: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(*CORES))
 
 tokio::task_local! {
     static IN_BULK_TASK: ();
+}
+
+static BUSY: AtomicUsize = AtomicUsize::new(0);
+
+/// Counts one piece of work as under way, so that optional work can stay out of its way.
+pub(crate) struct Busy(());
+
+impl Busy {
+    pub fn new() -> Self {
+        BUSY.fetch_add(1, Relaxed);
+        Self(())
+    }
+
+    pub fn if_a_core_is_idle() -> Option<Self> {
+        (BUSY.load(Relaxed) < *CORES).then(Self::new)
+    }
+}
+
+impl Drop for Busy {
+    fn drop(&mut self) {
+        BUSY.fetch_sub(1, Relaxed);
+    }
 }
 
 /// The clock of one piece of work.

@@ -12,6 +12,7 @@ mod extend;
 mod keys;
 mod log;
 mod overlay;
+mod points;
 mod rehash;
 mod segment;
 
@@ -21,8 +22,8 @@ use crate::block::Block;
 use crate::pace::{self, Pace};
 use crate::record::top_level;
 use forkwood_trees::{TreeId, TreeState};
-use overlay::Hashed;
 use parking_lot::Mutex;
+use points::Hashed;
 use segment::Segment;
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicU64;

@@ -1,7 +1,7 @@
 //! One unbranched run of a trail.
 
 use super::log::Log;
-use super::overlay::Hashes;
+use super::points::Hashes;
 use crate::pace;
 use forkwood_trees::Item;
 use parking_lot::{Mutex, RwLock};

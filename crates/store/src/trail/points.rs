@@ -1,0 +1,181 @@
+//! Where and when a trail is hashed: at the points where a root or a path is asked for, once for
+//! all the forks there.
+
+use super::Cursor;
+use super::overlay::{NODE_BYTES, Overlay};
+use super::rehash::{Subtree, rehash};
+use crate::block::Block;
+use crate::pace::Busy;
+use crate::record::{NodeAt, top_level};
+use forkwood_trees::{Result, TreeState};
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use tokio::sync::OnceCell;
+
+/// Changes that take a few milliseconds to hash.
+const NEAR: u32 = 768;
+/// Enough changes to fill the vector lanes.
+const WORTH_HASHING_EARLY: u32 = 96;
+
+/// A point that some fork has hashed or is hashing. Others there wait for that work, which needs
+/// nothing from its client; if it is abandoned, one of them takes it over.
+pub(super) struct Hashed {
+    pub count: u32,
+    overlay: OnceCell<Overlay>,
+}
+
+/// The hashed points of one segment.
+#[derive(Default)]
+pub(super) struct Hashes {
+    points: BTreeMap<u32, Weak<Hashed>>,
+    /// Points are kept for forks further back, but only on a segment that is being followed.
+    kept: Vec<Arc<Hashed>>,
+    /// The last point that was hashed before any fork asked for it.
+    early: Option<Arc<Hashed>>,
+}
+
+impl Hashes {
+    fn point(&mut self, count: u32) -> Arc<Hashed> {
+        while let Some((&freed, point)) = self.points.range(..count).rev().nth(1)
+            && point.strong_count() == 0
+        {
+            self.points.remove(&freed);
+        }
+        let slot = self.points.entry(count).or_default();
+        slot.upgrade().unwrap_or_else(|| {
+            let point = Arc::new(Hashed { count, overlay: OnceCell::new() });
+            *slot = Arc::downgrade(&point);
+            point
+        })
+    }
+}
+
+fn first_ready<'a>(
+    points: impl Iterator<Item = (&'a u32, &'a Weak<Hashed>)>,
+) -> Option<Arc<Hashed>> {
+    points.filter_map(|(_, point)| point.upgrade()).find(|point| point.overlay.initialized())
+}
+
+impl Cursor {
+    /// The hashes here, if [`Cursor::hash`] has made them and anything has changed.
+    pub fn overlay(&self) -> Option<&Overlay> {
+        self.hashed.as_ref().filter(|point| point.count == self.count)?.overlay.get()
+    }
+
+    pub fn is_hashed(&self) -> bool {
+        self.count == 0 || self.overlay().is_some()
+    }
+
+    pub async fn hash(&mut self, block: &Arc<Block>) -> Result<()> {
+        if self.is_hashed() {
+            return Ok(());
+        }
+        let _donor =
+            if self.is_at_front() { Box::pin(self.hash_ahead(block)).await? } else { None };
+        self.hash_here(block).await
+    }
+
+    /// Starts to hash up to here on an idle core, if the fork has asked for hashes before. It will
+    /// likely ask again, and meanwhile its client is a round trip away.
+    pub fn hash_early(&self, block: &Arc<Block>) {
+        let is_behind = |point: &Arc<Hashed>| self.count - point.count >= WORTH_HASHING_EARLY;
+        if self.hashed.as_ref().is_some_and(is_behind)
+            && self.segment.advancing.try_lock().is_ok()
+            && self.hashed_before().as_ref().is_some_and(is_behind)
+            && let Some(busy) = Busy::if_a_core_is_idle()
+        {
+            let (cursor, block) = (self.clone(), block.clone());
+            tokio::spawn(async move {
+                // The fork meets any error again when it asks.
+                if let Ok(Some(ahead)) = cursor.hash_ahead(&block).await {
+                    let _freed_unlocked =
+                        std::mem::replace(&mut cursor.segment.hashes.lock().early, ahead.hashed);
+                }
+                drop(busy);
+            });
+        }
+    }
+
+    /// Whether nothing on this segment has been hashed this far.
+    fn is_at_front(&self) -> bool {
+        first_ready(self.segment.hashes.lock().points.range(self.count..)).is_none()
+    }
+
+    /// Forks that each hashed their own way past the last hashed point would hash the same leaves,
+    /// in narrow batches. So one at a time does it, as far as the segment goes if that is near.
+    async fn hash_ahead(&self, block: &Arc<Block>) -> Result<Option<Self>> {
+        let segment = &self.segment;
+        let _turn = match segment.advancing.try_lock() {
+            Ok(turn) => turn,
+            // Waiting for much more than its own work would let a bulk write stall this fork.
+            Err(_) if segment.advancing_to.load(Relaxed) > self.count + NEAR => return Ok(None),
+            Err(_) => segment.advancing.lock().await,
+        };
+        if !self.is_at_front() {
+            return Ok(None);
+        }
+        let mut ahead = self.clone();
+        ahead.skip_to_end_within(NEAR);
+        segment.advancing_to.store(ahead.count, Relaxed);
+        ahead.hash_here(block).await?;
+        Ok(Some(ahead))
+    }
+
+    async fn hash_here(&mut self, block: &Arc<Block>) -> Result<()> {
+        let point = self.segment.hashes.lock().point(self.count);
+        point.overlay.get_or_try_init(|| Box::pin(self.make_overlay(block, &point))).await?;
+        self.hashed = Some(point);
+        Ok(())
+    }
+
+    pub async fn state(&mut self, block: &Arc<Block>) -> Result<TreeState> {
+        self.hash(block).await?;
+        let (Some(overlay), Some(point)) = (self.overlay(), &self.hashed) else {
+            return Ok(block.header.trees[self.tree.at()]);
+        };
+        let state = TreeState { root: overlay.root(block.hasher(self.tree)), size: self.size };
+        block.trails[self.tree.at()].note_root(self, point, state);
+        Ok(state)
+    }
+
+    /// Hashes what changed since the nearest hashed point before this one. Subtrees that are the
+    /// same at the nearest one after it are taken from there, so forks that stop at different
+    /// points of one trail still hash each version of a node about once.
+    async fn make_overlay(&self, block: &Arc<Block>, point: &Arc<Hashed>) -> Result<Overlay> {
+        let before = self.hashed_before();
+        let after = first_ready(self.segment.hashes.lock().points.range(self.count + 1..));
+        let from = before.as_ref().map_or(0, |point| point.count);
+        let changes = self.net_changes(from).await;
+
+        let at = NodeAt { level: top_level(self.size), position: 0 };
+        let [before, after] = [&before, &after].map(|point| point.as_ref()?.overlay.get());
+        let whole = Subtree {
+            at,
+            before: before.map(|overlay| (overlay.top().clone(), overlay.level)),
+            after: after.and_then(|overlay| overlay.descend(at).cloned()),
+        };
+        let (top, made) = rehash(block, self.tree, self.count, whole, changes).await?;
+        if self.segment.is_followed() && block.forest.has_room_for_forks(0.5) {
+            self.segment.hashes.lock().kept.push(point.clone());
+            self.segment.charge(made * NODE_BYTES);
+        }
+        if let Some(before) = before.filter(|_| self.count - from <= NEAR) {
+            before.heir.get_or_init(|| Arc::downgrade(point));
+        }
+        Ok(Overlay::new(top, at.level, self.count))
+    }
+
+    fn hashed_before(&self) -> Option<Arc<Hashed>> {
+        let floor = self.hashed.as_ref().map_or(0, |point| point.count);
+        let (mut next, mut count) = (Some(&self.segment), self.count);
+        while let Some(segment) = next.filter(|_| count > floor) {
+            let found = first_ready(segment.hashes.lock().points.range(floor + 1..=count).rev());
+            if found.is_some() {
+                return found;
+            }
+            (next, count) = (segment.parent.as_ref(), segment.first);
+        }
+        self.hashed.clone()
+    }
+}
