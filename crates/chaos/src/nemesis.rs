@@ -123,7 +123,11 @@ impl Nemesis<'_> {
             victims.sort_by_key(|&id| Some(id) != leader);
         }
         victims.truncate(count);
-        victims.extend(members.others.into_iter().filter(|_| rng.random_ratio(1, 3)));
+        // Of a spread base, the guarantees cover the loss of a minority of the copies.
+        let copy = |id| self.testbed.cluster.config(id).ok()?.spread.map(|spread| spread.copy);
+        let copies: Vec<_> = victims.iter().map(|&id| copy(id)).collect();
+        let others = members.others.into_iter().filter(|_| rng.random_ratio(1, 3));
+        victims.extend(others.filter(|&id| copies.contains(&copy(id))));
         victims
     }
 
@@ -201,6 +205,8 @@ impl Testbed {
         let new = self.members().spare;
         ensure!(self.members().voters.contains(&old), "server {old} is not a voter");
         self.empty_disk(new).await?;
+        let spread = self.cluster.config(old)?.spread;
+        self.cluster.edit_config(new, |config| config.spread = spread)?;
         self.cluster.start(new)?;
         let address = self.cluster.config(new)?.member()?.address.clone();
         let administer = async |command: AdminCommand| {

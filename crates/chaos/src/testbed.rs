@@ -139,7 +139,7 @@ impl Testbed {
     /// Waits until every member has caught up.
     pub async fn settle(&self) -> Result<()> {
         let caught_up = async |id| {
-            self.status_when(id, |status| status.ready).await?;
+            self.status_when(id, |status| status.ready && status.missing_parts.is_empty()).await?;
             let server = self.probe.on(id);
             eventually(|| server.tip()).await.with_context(|| format!("asking server {id}"))
         };

@@ -111,6 +111,10 @@ impl Node {
             status.folded = stats.folded.0;
             status.parts = stats.parts.iter().copied().map(u32::from).collect();
             status.disk_bytes = stats.base_bytes + stats.layer_bytes;
+            status.missing_parts = stats.missing_parts.into_iter().map(u32::from).collect();
+            if status.waiting_for.is_empty() && !status.missing_parts.is_empty() {
+                status.waiting_for = format!("it is fetching parts {:?}", status.missing_parts);
+            }
             counters.extend([
                 ("layers", stats.layers),
                 ("repairs", stats.repairs),

@@ -108,7 +108,7 @@ impl LocalCluster {
     }
 }
 
-fn localize(config: &mut ServerConfig) -> Result<()> {
+pub(super) fn localize(config: &mut ServerConfig) -> Result<()> {
     config.pid_file = Some("pid".into());
     config.monitor = Some(ports::free_address()?.to_string());
     // Everything here runs under the one identity of `client.toml`.

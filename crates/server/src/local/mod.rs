@@ -88,7 +88,7 @@ impl LocalCluster {
     /// Configures one more server, with no data, and does not start it. A voter then has to be
     /// added to the cluster.
     pub fn add(&self, role: Role, holding: &Holding) -> Result<Member> {
-        self.layout.add_server(ports::free_address()?.to_string(), role, holding, |_| Ok(()))
+        self.layout.add_server(ports::free_address()?.to_string(), role, holding, create::localize)
     }
 
     /// Starts the servers that are not running, and returns when all of them serve.

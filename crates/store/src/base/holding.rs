@@ -2,7 +2,7 @@
 
 use super::{Base, PartId, part::Part};
 use forkwood_trees::{BlockNumber, Result};
-use std::sync::Arc;
+use std::{path::PathBuf, sync::Arc};
 
 /// Parts on their way in. The base keeps every layer that they still need.
 #[derive(Default)]
@@ -25,6 +25,18 @@ impl Base {
         joining.parts.push(Arc::new(part));
         self.admit(&mut joining);
         Ok(())
+    }
+
+    /// The parts that the settings give this server, that it has not handed over, and cannot read.
+    pub(crate) fn missing(&self) -> impl Iterator<Item = PartId> {
+        let wanted = self.remote.iter().flat_map(|remote| remote.spread.holds.iter().copied());
+        wanted.filter(|&id| self.part(id).is_err() && !self.handed_over_path(id).exists())
+    }
+
+    /// This file names the server that took the part over. It outlasts a restart, at which
+    /// the settings may still list the part.
+    pub(crate) fn handed_over_path(&self, id: PartId) -> PathBuf {
+        self.part_dir(id).with_extension("handed-over")
     }
 
     /// Whether the part is here, even if it cannot be read yet.

@@ -3,6 +3,7 @@
 use super::{Remote, Report};
 use crate::base::{Base, PartId};
 use crate::copy::{Fetcher, PartProgress, read_progress};
+use crate::peers::{PeerId, decode, encode};
 use forkwood_disk::Disk;
 use forkwood_trees::Result;
 use rand::seq::IndexedRandom;
@@ -11,26 +12,40 @@ impl Remote {
     /// Gives up each part that another server of this copy has taken over, and fetches each
     /// that is missing. It blocks.
     pub fn settle_parts(&self, base: &Base, disk: &Disk) -> Result<()> {
-        let own = self.own_report(base);
+        let Ok(link) = self.link() else { return Ok(()) };
+        let (own, peers) = (self.own_report(base), link.peers.ids());
         let mut settled = Ok(());
         for part in (1..=self.spread.parts).map(PartId) {
             let wanted = own.holds.contains(&part);
-            // It outlasts a restart, at which the settings still list the part.
-            let given_up = base.part_dir(part).with_extension("given-up");
+            let handed_over = base.handed_over_path(part);
             let holders = self.reports_of(part);
             let takes_over = |other: &Report| {
                 let is_current = other.folded[&part] >= base.folded();
                 let has_the_claim =
                     other.holds.contains(&part) && (!wanted || other.server > own.server);
-                other.copy == own.copy && is_current && has_the_claim
+                other.copy == own.copy
+                    && is_current
+                    && has_the_claim
+                    && peers.contains(&other.server)
             };
-            if own.folded.contains_key(&part) && holders.iter().any(takes_over) {
-                disk.write_atomic(&given_up, &[])?;
-                base.give_up(part)?;
-                tracing::info!(%part, "another server of this copy has taken over a part");
-            } else if !wanted {
-                disk.remove_all(&given_up)?;
-            } else if !base.has(part) && !given_up.exists() && !holders.iter().any(takes_over) {
+            let taker = holders.iter().find(|other| takes_over(other)).map(|other| other.server);
+            let noted = disk.read(&handed_over).ok().map(|id| decode::<PeerId>(&id));
+            // A silent taker may yet come back or be rebuilt. One that left the cluster will not.
+            if noted
+                .as_ref()
+                .is_some_and(|id| !wanted || !id.as_ref().is_ok_and(|id| peers.contains(id)))
+            {
+                disk.remove(&handed_over)?;
+            }
+            if let Some(taker) = taker {
+                if wanted && noted != Some(Ok(taker)) {
+                    disk.write_atomic(&handed_over, &encode(&taker))?;
+                }
+                if own.folded.contains_key(&part) {
+                    base.give_up(part)?;
+                    tracing::info!(%part, "another server of this copy has taken over a part");
+                }
+            } else if wanted && !base.has(part) && !handed_over.exists() {
                 settled = settled.and(self.fetch(base, disk, part));
             }
         }

@@ -91,6 +91,8 @@ pub struct Stats {
     pub repairs: u64,
     /// The parts of the base that this store serves. A whole base is one part.
     pub parts: Vec<u16>,
+    /// The parts of a spread base that it should hold, and has yet to fetch.
+    pub missing_parts: Vec<u16>,
 }
 
 impl Store {
@@ -179,6 +181,7 @@ impl Store {
             base_bytes: forest.base.disk_bytes(),
             folded_bytes: forest.base.written_bytes(),
             folded: shelf.folded,
+            missing_parts: forest.base.missing().map(|part| part.0).collect(),
             repairs: inner.repairs.load(Relaxed),
             parts: forest.base.held().iter().skip(1).map(|part| part.id.0).collect(),
             blocks_adopted: inner.blocks_adopted.load(Relaxed),

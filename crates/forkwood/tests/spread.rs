@@ -1,0 +1,74 @@
+//! A cluster with a spread base loses a zone, rebuilds a holder and takes on a new one.
+
+mod support;
+
+use serde_json::{Value, json};
+use support::{CLUSTER, Shell, eventually};
+
+const GENESIS: &str = "--leaves 60000 --history-blocks 2";
+
+/// Paths and low leaves from every part, at the tip.
+fn answers(shell: &Shell, options: &str) -> Vec<Value> {
+    let reads = (0..24_u64).flat_map(|n| {
+        let (tree, key) = ("nullifiers", format!("0x{:02x}{}", 2 * n, "0".repeat(62)));
+        [
+            json!({"op": "path", "fork": "f", "tree": tree, "index": 1000 * n}),
+            json!({"op": "low_leaf", "fork": "f", "tree": tree, "key": key}),
+        ]
+    });
+    let lines: Vec<_> = [json!({"op": "fork", "name": "f"})].into_iter().chain(reads).collect();
+    let answers = shell.script(options, &lines);
+    assert!(answers.iter().all(|answer| answer.get("error").is_none()), "{answers:?}");
+    answers
+}
+
+fn await_parts(shell: &Shell, id: u64, parts: &[u64]) {
+    eventually(&format!("server {id} holds {parts:?}"), || {
+        let status = shell.json(&format!("status {CLUSTER} --json"));
+        let is_it = |server: &Value| server["id"] == id && server["parts"] == json!(parts);
+        status["servers"].as_array().unwrap().iter().any(is_it)
+    });
+}
+
+#[test]
+fn it_answers_as_a_whole_base_does_throughout() {
+    let (shell, whole) =
+        (Shell::with_cluster(&format!("{GENESIS} --parts 2")), "--cluster w/client.toml");
+    shell.ok(&format!("cluster up --dir w --voters 1 {GENESIS}"));
+    let commit_and_compare = |blocks: std::ops::RangeInclusive<u64>| {
+        shell.commit_blocks(CLUSTER, blocks.clone());
+        shell.commit_blocks(whole, blocks);
+        assert_eq!(answers(&shell, CLUSTER), answers(&shell, whole));
+    };
+    commit_and_compare(1..=5);
+
+    for id in [2, 5] {
+        shell.kill(&format!("c/node-{id}/pid"));
+    }
+    commit_and_compare(6..=10);
+    std::fs::remove_dir_all(shell.path("c/node-5/data")).unwrap();
+    shell.ok("cluster up --dir c --parts 2 --followers 0");
+    await_parts(&shell, 5, &[2, 4, 6, 8]);
+
+    shell.fails("cluster add --dir c --copy 1 --holds 9", &["parts from 1 to 8"]);
+    shell.ok("cluster add --dir c --copy 1 --holds 1,2");
+    commit_and_compare(11..=15);
+    await_parts(&shell, 7, &[1, 2]);
+    await_parts(&shell, 1, &[3, 5, 7]);
+    await_parts(&shell, 4, &[4, 6, 8]);
+    commit_and_compare(16..=20);
+
+    shell.ok("cluster down --dir c");
+    (1..=7).for_each(|id| drop(shell.ok(&format!("verify --data c/node-{id}/data"))));
+    shell.fails("run --data c/node-1/data", &["spread"]);
+}
+
+#[test]
+fn init_needs_a_holder_for_each_part_of_each_copy() {
+    let shell = Shell::new();
+    shell.fails("init --dir c --voters a,b,c --followers d,e --parts 2", &["3 followers"]);
+    shell.ok("init --dir c --voters a,b,c --followers d,e,f,g --parts 2");
+    let config = shell.read("c/node-5/server.toml");
+    assert!(config.contains("copy = 2") && config.contains("holds = [2, 4, 6, 8]"), "{config}");
+    assert!(shell.read("c/node-7/server.toml").contains("holds = []"));
+}
