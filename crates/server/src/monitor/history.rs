@@ -1,5 +1,6 @@
 //! The recent past that the status page draws: a sample each second, and each block's slot time.
 
+use super::histogram::Counts;
 use crate::node::Node;
 use forkwood_trees::BlockNumber;
 use parking_lot::Mutex;
@@ -22,7 +23,9 @@ pub(super) struct Sample {
     writes_per_s: f64,
     read_p50_ms: Option<f64>,
     read_p99_ms: Option<f64>,
-    forks: usize,
+    /// The read histogram when this sample's second began.
+    #[serde(skip)]
+    reads_before: Counts,
 }
 
 #[derive(Default)]
@@ -35,6 +38,12 @@ impl History {
     /// Oldest first.
     pub fn samples(&self) -> Vec<Sample> {
         self.samples.lock().iter().cloned().collect()
+    }
+
+    /// Over all the samples. Load comes in bursts, so the last second alone would mislead.
+    pub fn read_ms(&self, node: &Node, share: f64) -> Option<f64> {
+        let before = self.samples.lock().front()?.reads_before;
+        node.timings.read.counts().since(&before).quantile_ms(share)
     }
 
     pub fn slot(&self, block: BlockNumber) -> Option<Duration> {
@@ -58,7 +67,7 @@ impl History {
                 writes_per_s: per_s(1),
                 read_p50_ms: reads.quantile_ms(0.5),
                 read_p99_ms: reads.quantile_ms(0.99),
-                forks: node.forks.all().len(),
+                reads_before: earlier.2,
             };
             let mut samples = self.samples.lock();
             if samples.len() == SAMPLES {

@@ -19,6 +19,8 @@ struct Report {
     server: u64,
     members: usize,
     servers: Vec<ServerRow>,
+    read_p50_ms: Option<f64>,
+    read_p99_ms: Option<f64>,
     /// Oldest first, as are the next three.
     samples: Vec<Sample>,
     blocks: Vec<Block>,
@@ -77,6 +79,8 @@ impl Monitor {
             server: self.node.config.id,
             members: self.node.replica.members().len(),
             servers: self.peers.rows(&self.node).await,
+            read_p50_ms: self.history.read_ms(&self.node, 0.5),
+            read_p99_ms: self.history.read_ms(&self.node, 0.99),
             samples: self.history.samples(),
             ..Report::default()
         };

@@ -101,7 +101,7 @@ function showChart(selector, figures, series, options) {
   find(`${selector} div`).replaceChildren(drawChart(series, options));
 }
 
-function showCharts({ blocks, samples }) {
+function showCharts({ blocks, samples, read_p50_ms: p50, read_p99_ms: p99 }) {
   const slots = blocks.map((block) => block.slot_ms);
   const last = slots.findLast((ms) => ms !== null);
   const slotFigures =
@@ -115,10 +115,7 @@ function showCharts({ blocks, samples }) {
 
   const column = (name) => samples.map((sample) => sample[name]);
   const axis = { places: 90, ends: ['90 s ago', 'now'] };
-  const read = samples.findLast((sample) => sample.read_p50_ms !== null);
-  const readFigures = read
-    ? [`p50 ${time(read.read_p50_ms)}`, `p99 ${time(read.read_p99_ms)}`]
-    : [];
+  const readFigures = p50 === null ? [] : [`p50 ${time(p50)}`, `p99 ${time(p99)}`];
   showChart('#latency', readFigures, [column('read_p50_ms'), column('read_p99_ms')], {
     ...axis,
     format: time,
