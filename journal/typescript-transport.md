@@ -16,8 +16,8 @@ is counted in ticks of the client's own timer, as in the Rust client.
 - I guessed that a wide stream window (4 MiB) was harmless, since every stream is read at once.
   Reading the server showed that it forgets responses once 256 KiB more have been sent, so a resume
   could have failed. The window is now 256 KiB.
-- The test that cuts the connection 30 times during pipelined writes failed in 6 of 31 runs on a
-  loaded machine: three times with a segmentation fault in Node.js 20.20, three times with a response
+- The test that cuts the connection 30 times during pipelined writes failed in 5 of 22 repeats on a
+  loaded machine: twice with a segmentation fault in Node.js 20.20, three times with a response
   that fitted no request. In the one that I printed, it was the last response again, which the
   sequence numbers caught. A core dump showed `Http2Session::ConsumeHTTP2Data`, called from a TLS
   write's completion, handing a stream a buffer that was gone. My reading is that the parser is

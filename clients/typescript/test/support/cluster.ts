@@ -40,7 +40,11 @@ export class LocalCluster implements AsyncDisposable {
   }
 
   async signal(server: number, signal: NodeJS.Signals): Promise<void> {
-    process.kill(await this.pid(server), signal);
+    const pid = await this.pid(server);
+    process.kill(pid, signal);
+    // A process runs on until one of its threads has been scheduled to take this signal.
+    const state = () => promisify(execFile)('ps', ['-o', 'state=', '-p', String(pid)]);
+    if (signal === 'SIGSTOP') await until(async () => (await state()).stdout.startsWith('T'));
   }
 
   /** Starts the servers that are down, and waits until all serve. */
