@@ -98,7 +98,7 @@ impl Nemesis<'_> {
         let second = second.copied().filter(|_| rng.random_ratio(1, 3));
         let (lasts, settles) = (millis(rng, 200..2200), rng.random_ratio(2, 3));
         for fault in [Some(fault), second].into_iter().flatten() {
-            let victims = self.victims(rng).await;
+            let victims = self.victims(fault, rng).await?;
             (self.log)(&format!("block {}: {fault} {victims:?}", testbed.probe.newest_seen()));
             testbed.probe.fault(fault, format!("{victims:?}"));
             self.inflict(fault, &victims, &mut StdRng::from_rng(rng)).await?;
@@ -113,7 +113,7 @@ impl Nemesis<'_> {
     }
 
     /// A minority of the voters, half the time led by the leader, and some of the other servers.
-    async fn victims(&self, rng: &mut StdRng) -> Vec<ServerId> {
+    async fn victims(&self, fault: Fault, rng: &mut StdRng) -> Result<Vec<ServerId>> {
         let members = self.testbed.members();
         let mut victims = members.voters;
         victims.shuffle(rng);
@@ -123,12 +123,19 @@ impl Nemesis<'_> {
             victims.sort_by_key(|&id| Some(id) != leader);
         }
         victims.truncate(count);
-        // Of a spread base, the guarantees cover the loss of a minority of the copies.
-        let copy = |id| self.testbed.cluster.config(id).ok()?.spread.map(|spread| spread.copy);
-        let copies: Vec<_> = victims.iter().map(|&id| copy(id)).collect();
-        let others = members.others.into_iter().filter(|_| rng.random_ratio(1, 3));
-        victims.extend(others.filter(|&id| copies.contains(&copy(id))));
-        victims
+        let copy_held = |id| -> Result<_> {
+            let spread = self.testbed.cluster.config(id)?.spread;
+            Ok(spread.filter(|spread| !spread.holds.is_empty()).map(|spread| spread.copy))
+        };
+        let copies = victims.iter().map(|&id| copy_held(id)).collect::<Result<Vec<_>>>()?;
+        for id in members.others.into_iter().filter(|_| rng.random_ratio(1, 3)) {
+            // Of a spread base too, only a minority of the copies may be lost.
+            let copy = copy_held(id)?;
+            if !fault.needs_a_whole_cluster() || copy.is_none() || copies.contains(&copy) {
+                victims.push(id);
+            }
+        }
+        Ok(victims)
     }
 
     async fn inflict(&self, fault: Fault, victims: &[ServerId], rng: &mut StdRng) -> Result<()> {

@@ -13,7 +13,7 @@ use std::{
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::{TcpListener, TcpStream, tcp},
+    net::{TcpListener, TcpSocket, TcpStream, tcp},
     sync::watch,
     task::JoinSet,
 };
@@ -50,6 +50,7 @@ struct Link {
 pub struct Network {
     links: BTreeMap<(Party, ServerId), Link>,
     _listeners: JoinSet<()>,
+    held_ports: Vec<TcpSocket>,
 }
 
 impl Network {
@@ -65,7 +66,7 @@ impl Network {
                 listeners.spawn(accept(listener, watched, bytes));
             }
         }
-        Ok(Self { links, _listeners: listeners })
+        Ok(Self { links, _listeners: listeners, held_ports: Vec::new() })
     }
 
     /// What `from` dials to reach `to`.
@@ -86,8 +87,14 @@ impl Network {
         own.map(|(_, link)| link.bytes.load(Relaxed)).sum()
     }
 
-    pub fn route(&self, server: ServerId, listens_at: SocketAddr) {
+    /// Also holds the port without listening, so that no stranger takes it while the server is down.
+    pub fn route(&mut self, server: ServerId, listens_at: SocketAddr) -> io::Result<()> {
+        let holder = TcpSocket::new_v4()?;
+        holder.set_reuseaddr(true)?;
+        holder.bind(listens_at)?;
+        self.held_ports.push(holder);
         self.change(|_, to| to == Party::Server(server), |link| link.target = Some(listens_at));
+        Ok(())
     }
 
     /// Stalls every byte that travels a way for which `is_stalled(sender, receiver)` holds.

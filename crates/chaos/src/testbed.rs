@@ -31,6 +31,7 @@ pub struct Testbed {
     pub probe: Probe,
     pub start: Start,
     pub members: Mutex<Members>,
+    program: PathBuf,
     dir: PathBuf,
 }
 
@@ -61,14 +62,14 @@ impl Testbed {
         let (voters, others) = cluster.servers().iter().partition(|&&id| id <= options.voters);
         let members =
             Members { voters, others, spare: cluster.add(Role::Voter, &Default::default())?.id };
-        let network = Network::new(members.spare).await?;
+        let mut network = Network::new(members.spare).await?;
         let mut client = cluster.client_config()?;
         for id in cluster.servers() {
             let address = cluster.config(id)?.member()?.address.clone();
-            network.route(id, address.parse()?);
+            network.route(id, address.parse()?)?;
             client.via.insert(address, network.address(Party::Clients, id).to_string());
             cluster.edit_config(id, |config| {
-                config.dial = network.dial_table(id);
+                (config.dial, config.monitor) = (network.dial_table(id), None);
                 configure(config);
             })?;
         }
@@ -78,8 +79,8 @@ impl Testbed {
         let recorder = Recorder::create(&dir.join(HISTORY_FILE), 0)?;
         let probe = Probe::new(Client::connect(&client).await?, recorder);
         let start = audit::start(&probe).await?;
-        let (members, dir) = (Mutex::new(members), dir.into());
-        Ok(Self { cluster, network, probe, start, members, dir })
+        let (members, program, dir) = (Mutex::new(members), program.into(), dir.into());
+        Ok(Self { cluster, network, probe, start, members, program, dir })
     }
 
     pub fn load(&self, workload: Workload) -> Load {
@@ -146,7 +147,7 @@ impl Testbed {
         try_join_all(self.members().all().into_iter().map(caught_up)).await.map(drop)
     }
 
-    /// Heals, audits every server, stops them and checks the history.
+    /// Heals, audits every server, stops them, verifies their disks and checks the history.
     pub async fn finish(self, load: impl Into<Option<Load>>) -> Result<Report> {
         self.heal()?;
         let settled = self.settle().await;
@@ -174,6 +175,12 @@ impl Testbed {
         let panic: Vec<_> =
             log.lines().skip_while(|line| !line.contains("panicked")).take(2).collect();
         ensure!(panic.is_empty(), "{}", panic.join(" "));
+        if self.members().all().contains(&id) {
+            let mut verify = tokio::process::Command::new(&self.program);
+            let output =
+                verify.args(["verify", "--data"]).arg(self.cluster.data_dir(id)).output().await?;
+            ensure!(output.status.success(), "verify: {}", String::from_utf8_lossy(&output.stderr));
+        }
         Ok(())
     }
 }

@@ -52,7 +52,7 @@ struct Local {
     #[arg(long, default_value_t = 8)]
     history_blocks: u64,
     /// Seed the state with this many leaves
-    #[arg(long, default_value_t = 5000)]
+    #[arg(long, default_value_t = 20_000)]
     leaves: u64,
     /// The kinds of fault to draw from
     #[arg(long, value_delimiter = ',', num_args = 0.., default_values_t = Fault::ALL.to_vec())]

@@ -1,0 +1,50 @@
+//! A flipped bit is never served, and is repaired from a peer.
+
+use crate::rig::{Rig, WINDOW, commit, seeded, small_block};
+use anyhow::Result;
+use rand::{SeedableRng, rngs::StdRng};
+
+/// The audit needs every leaf from the damaged server, and `verify` a whole disk afterwards.
+async fn flip(place: &str, while_running: bool) -> Result<()> {
+    let rig = Rig::new(seeded(2000)).await?;
+    let rng = &mut StdRng::seed_from_u64(1);
+    for (round, id) in (0..).zip([1, 2]) {
+        for number in 0..3 * WINDOW {
+            commit(&rig.probe, small_block(100 * round + number)).await?;
+        }
+        if !while_running {
+            rig.cluster.stop(id).await?;
+        }
+        for _ in 0..3 {
+            rig.probe.fault("flipped-bit", rig.flip_bit(id, place, rng)?);
+        }
+        rig.cluster.start(id)?;
+        let load = rig.usual_load();
+        rig.more_blocks(3 * WINDOW).await?;
+        load.stop().await;
+        rig.settle().await?;
+    }
+    rig.finish(None).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn in_the_log() -> Result<()> {
+    flip("raft", false).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn in_the_chain_file() -> Result<()> {
+    flip("chain", false).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn in_a_layer() -> Result<()> {
+    flip("layers", false).await?;
+    flip("layers", true).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn in_the_base() -> Result<()> {
+    flip("base", false).await?;
+    flip("base", true).await
+}

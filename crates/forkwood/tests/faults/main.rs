@@ -1,0 +1,19 @@
+//! Real clusters under faults. Besides its own assertions, each test ends by auditing every server
+//! and checking all that its clients saw against the guarantees.
+
+mod disk_faults;
+mod flipped_bits;
+mod forgetful_voter;
+mod joining;
+mod lagging_follower;
+mod large_blocks;
+mod losing_fork;
+mod lost_replies;
+mod paused_leader;
+mod pins;
+mod power_cuts;
+mod pruning;
+mod racing_commits;
+mod random_faults;
+mod rig;
+mod simulated;

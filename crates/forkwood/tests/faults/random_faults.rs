@@ -1,0 +1,75 @@
+//! `forkwood chaos` itself, briefly.
+
+use crate::rig::{PROGRAM, Rig, seeded, three_voters};
+use anyhow::{Result, ensure};
+use forkwood_chaos::nemesis::Fault;
+use forkwood_server::local::LocalOptions;
+use serde_json::Value;
+use tokio::process::Command;
+
+async fn chaos(args: &[&str]) -> Result<Vec<u8>> {
+    let output = Command::new(PROGRAM).arg("chaos").args(args).output().await?;
+    let [out, log] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
+    ensure!(output.status.success(), "{log}{out}");
+    Ok(output.stdout)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_short_run_of_the_command_breaks_no_promise() -> Result<()> {
+    let _turn = crate::rig::CLUSTERS.acquire().await?;
+    let report: Value = serde_json::from_slice(&chaos(&["--seconds", "15", "--json"]).await?)?;
+    assert_eq!(report["violations"], serde_json::json!([]));
+    assert!(report["blocks"].as_u64() > Some(3) && report["faults"] != serde_json::json!({}));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn five_voters_and_two_followers_break_no_promise() -> Result<()> {
+    let rig = Rig::new(LocalOptions { voters: 5, followers: 2, ..seeded(2000) }).await?;
+    let load = rig.usual_load();
+    rig.inflict(Fault::ALL, 15).await?;
+    rig.finish(load).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_spread_base_with_a_tiny_window_breaks_no_promise() -> Result<()> {
+    let options = LocalOptions { parts: 2, followers: 1, history_blocks: 3, ..seeded(20_000) };
+    let rig = Rig::new(options).await?;
+    let load = rig.usual_load();
+    rig.inflict(Fault::ALL, 15).await?;
+    rig.finish(load).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn voters_are_replaced_and_the_leadership_handed_over_under_load() -> Result<()> {
+    let rig = Rig::new(three_voters()).await?;
+    let load = rig.usual_load();
+    for kill_first in [false, true] {
+        let leader = rig.voters_by_rank().await?[0];
+        rig.replace_voter(leader, kill_first).await?;
+        rig.inflict(&[Fault::HandOver], 1).await?;
+    }
+    assert_eq!(rig.probe.client().refresh_servers().await?.len(), 3);
+    rig.finish(load).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn histories_of_several_hosts_pass_together_and_fail_apart() -> Result<()> {
+    let rig = Rig::new(three_voters()).await?;
+    let config = rig.cluster.client_config_path().display().to_string();
+    let histories = ["1", "2"].map(|host| format!("{config}.{host}.jsonl"));
+    let record = async |host, history| {
+        chaos(&["--cluster", &config, "--seconds", "3", "--host", host, "--record", history]).await
+    };
+    let restart = async {
+        rig.status_when(1, |status| status.tip > 4).await?;
+        rig.cluster.kill(1).await?;
+        rig.cluster.start(1)
+    };
+    tokio::try_join!(record("1", &histories[0]), record("2", &histories[1]), restart)?;
+    chaos(&["--check", &histories[0], &histories[1]]).await?;
+    let apart = chaos(&["--check", &histories[0]]).await.expect_err("blocks lack their commits");
+    assert!(apart.to_string().contains("is a history missing?"), "{apart}");
+    rig.discard();
+    Ok(())
+}

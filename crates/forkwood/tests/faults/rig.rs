@@ -1,0 +1,119 @@
+//! A testbed in a directory that is kept if the test fails.
+
+use anyhow::{Result, ensure};
+use forkwood_chaos::{
+    ServerId,
+    check::Report,
+    disks::files_under,
+    load::{Load, Traffic, Workload},
+    nemesis::{Fault, Nemesis},
+    probe::{Probe, eventually},
+    testbed::Testbed,
+};
+use forkwood_server::{ServerConfig, local::LocalOptions};
+use forkwood_trees::{Code, Genesis, Header, Op, Seed};
+use std::{path::Path, sync::LazyLock, thread::available_parallelism, time::Duration};
+use tempfile::TempDir;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_forkwood");
+pub const WINDOW: u64 = 6;
+
+/// A cluster under load keeps about two cores busy.
+pub static CLUSTERS: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new(available_parallelism().map_or(1, |n| n.get().div_ceil(2))));
+
+pub struct Rig {
+    testbed: Testbed,
+    dir: TempDir,
+    _turn: SemaphorePermit<'static>,
+}
+
+impl std::ops::Deref for Rig {
+    type Target = Testbed;
+
+    fn deref(&self) -> &Testbed {
+        &self.testbed
+    }
+}
+
+pub fn three_voters() -> LocalOptions {
+    LocalOptions { history_blocks: WINDOW, ..LocalOptions::default() }
+}
+
+pub fn seeded(leaves: u64) -> LocalOptions {
+    let genesis = Genesis { seed: Some(Seed { seed: 1, leaves }), ..Genesis::default() };
+    LocalOptions { genesis, ..three_voters() }
+}
+
+impl Rig {
+    pub async fn new(options: LocalOptions) -> Result<Self> {
+        Self::configured(options, |_| ()).await
+    }
+
+    pub async fn configured(
+        options: LocalOptions,
+        edit: impl Fn(&mut ServerConfig),
+    ) -> Result<Self> {
+        let _turn = CLUSTERS.acquire().await?;
+        let mut dir = TempDir::with_prefix("forkwood-faults-")?;
+        dir.disable_cleanup(true);
+        println!("the logs and the history are in {}", dir.path().display());
+        let testbed = Testbed::start(Path::new(PROGRAM), dir.path(), &options, edit).await?;
+        Ok(Self { testbed, dir, _turn })
+    }
+
+    pub fn usual_load(&self) -> Load {
+        self.load(Workload::default())
+    }
+
+    pub async fn inflict(&self, faults: &[Fault], seconds: u64) -> Result<()> {
+        let nemesis = Nemesis { testbed: self, seed: 1, faults, log: &|line| println!("{line}") };
+        nemesis.run(Duration::from_secs(seconds)).await
+    }
+
+    /// The leader, then the other voters.
+    pub async fn voters_by_rank(&self) -> Result<Vec<ServerId>> {
+        let nobody = || Code::Unavailable.because("no server leads");
+        let leader = eventually(async || self.leader().await.ok_or_else(nobody)).await?;
+        let mut voters = self.members().voters;
+        voters.sort_by_key(|&id| id != leader);
+        Ok(voters)
+    }
+
+    /// Waits until the server keeps no more layers than the window and its dropped blocks need.
+    pub async fn garbage_is_collected(&self, id: ServerId) -> Result<()> {
+        let collected = async || match files_under(&self.cluster.data_dir(id).join("layers")).len()
+        {
+            count if (1..=4 * WINDOW as usize).contains(&count) => Ok(()),
+            count => Err(Code::Storage.because(format!("server {id} keeps {count} layers"))),
+        };
+        Ok(eventually(collected).await?)
+    }
+
+    /// For a test whose clients are not the rig's own.
+    pub fn discard(mut self) {
+        self.dir.disable_cleanup(false);
+    }
+
+    pub async fn finish(mut self, load: impl Into<Option<Load>>) -> Result<Report> {
+        let report = self.testbed.finish(load).await?;
+        ensure!(report.passed(), "{report}");
+        self.dir.disable_cleanup(false);
+        Ok(report)
+    }
+}
+
+/// Commits a block of these changes on the tip, however many tries that takes.
+pub async fn commit(probe: &Probe, changes: Vec<Op>) -> Result<Header> {
+    let attempt = async || {
+        let mut fork = probe.fork(None).await?;
+        fork.submit(changes.clone()).await;
+        fork.commit().await
+    };
+    Ok(eventually(attempt).await?)
+}
+
+pub fn small_block(number: u64) -> Vec<Op> {
+    Traffic::new(99, number).block(8)
+}

@@ -1,0 +1,52 @@
+//! One of a rig's servers, run inside the test on a simulated disk.
+
+use crate::rig::Rig;
+use anyhow::Result;
+use forkwood_chaos::{ServerId, disks::remove_tree};
+use forkwood_disk::Simulator;
+use std::{path::PathBuf, thread::JoinHandle};
+use tokio::sync::oneshot;
+
+pub struct Simulated {
+    pub disk: Simulator,
+    data_dir: PathBuf,
+    stop: oneshot::Sender<()>,
+    thread: JoinHandle<()>,
+}
+
+impl Simulated {
+    /// `prepare` arms the disk before the server opens it.
+    pub async fn start(rig: &Rig, id: ServerId, prepare: impl FnOnce(&Simulator)) -> Result<Self> {
+        rig.cluster.stop(id).await?;
+        let mut config = rig.cluster.config(id)?;
+        let (data_dir, disk) = (config.data_dir.clone(), Simulator::new(&config.data_dir)?);
+        prepare(&disk);
+        (config.disk, config.pid_file) = (disk.disk(), None);
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        let (stop, stopped) = oneshot::channel();
+        let thread = std::thread::spawn(move || {
+            let end =
+                runtime.block_on(forkwood_server::serve(config, async { drop(stopped.await) }));
+            println!("server {id} ended with {end:?}");
+        });
+        Ok(Self { disk, data_dir, stop, thread })
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.thread.is_finished()
+    }
+
+    /// Leaves in the data directory only what a power cut now could: unsynced writes, lengths and
+    /// names are lost, kept or torn by `seed`.
+    pub async fn lose_power(self, seed: u64) -> Result<()> {
+        self.disk.cut_power_after(0);
+        drop(self.stop);
+        let ended = tokio::task::spawn_blocking(|| self.thread.join()).await?;
+        anyhow::ensure!(ended.is_ok(), "the server panicked");
+        let image = self.data_dir.with_file_name("image");
+        self.disk.crash_image(&image, seed)?;
+        remove_tree(&self.data_dir)?;
+        Ok(std::fs::rename(image, self.data_dir)?)
+    }
+}
