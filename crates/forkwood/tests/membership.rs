@@ -1,0 +1,47 @@
+//! An operator adds, replaces, drains and removes the servers of a running cluster.
+
+mod support;
+
+use support::{CLUSTER, Shell, eventually, free_addresses};
+
+#[test]
+fn voters_are_added_replaced_and_removed_and_the_leader_moved() {
+    let shell = Shell::with_cluster("");
+    shell.commit_blocks(CLUSTER, 1..=2);
+    let status = || shell.json(&format!("status {CLUSTER} --json"));
+    let ids = || {
+        status()["servers"].as_array().unwrap().iter().map(|s| s["id"].clone()).collect::<Vec<_>>()
+    };
+
+    shell.kill("c/node-3/pid");
+    let [address] = free_addresses();
+    shell.ok(&format!("issue server {address} --voter --dir c"));
+    let mut new = shell.serve("c/node-4");
+    shell.ok(&format!("admin replace-voter 3 4 {address} {CLUSTER}"));
+    eventually("the servers are 1, 2 and 4", || ids() == [1, 2, 4]);
+
+    shell.ok("cluster add --dir c --voter");
+    shell.ok(&format!("admin hand-over 5 {CLUSTER}"));
+    eventually("server 5 leads", || status()["leader"] == 5);
+    shell.ok(&format!("admin drain 1 {CLUSTER}"));
+    assert!(shell.ok(&format!("status {CLUSTER}")).contains("draining"));
+    shell.ok(&format!("admin remove 1 {CLUSTER}"));
+    shell.kill("c/node-1/pid");
+    eventually("the servers are 2, 4 and 5", || ids() == [2, 4, 5]);
+    shell.commit_blocks(CLUSTER, 3..=3);
+    assert!(new.wait().unwrap().success());
+}
+
+#[test]
+fn a_follower_joins_and_leaves() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1");
+    shell.commit_blocks(CLUSTER, 1..=2);
+    shell.ok("cluster add --dir c");
+    let servers = || shell.json(&format!("status {CLUSTER} --json"))["servers"].clone();
+    eventually("the follower has the tip", || servers()[2]["tip"] == 2);
+    assert_eq!(servers()[2]["role"], "follower");
+    shell.ok(&format!("admin drain 3 {CLUSTER}"));
+    shell.kill("c/node-3/pid");
+    shell.ok(&format!("admin remove 3 {CLUSTER}"));
+    eventually("two servers are left", || servers().as_array().unwrap().len() == 2);
+}
