@@ -7,7 +7,7 @@ use bytes::Bytes;
 use forkwood_client::Client;
 use forkwood_server::local::copy_tree;
 use forkwood_store::peers::{Lane, PeerId, Peers};
-use forkwood_store::{Options, Store, copy_state};
+use forkwood_store::{Options, Store, copy_state, is_being_copied};
 use futures::future::{BoxFuture, FutureExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -58,7 +58,7 @@ impl Args {
         // A copy replaces whatever store it finds, and a backup must never do that.
         let (to, name) = (&self.to, self.to.display());
         let is_new = std::fs::read_dir(to).map_or(true, |mut entries| entries.next().is_none());
-        let is_cut_short = forkwood_store::is_being_copied(to) && !is_a_servers(to);
+        let is_cut_short = is_being_copied(to) && !is_a_servers(to);
         ensure!(is_new || is_cut_short, "{name} exists and is not empty");
 
         let client = self.cluster.connect().await?;
@@ -72,8 +72,9 @@ impl Args {
         let fetched = move |bytes| bar.inc(bytes);
         let copied =
             copy_state(to, &Options::default(), Arc::new(Donors(client)), donor, fetched).await;
-        copied.with_context(|| {
-            format!("the backup in {name} is not complete; the same command resumes it")
+        copied.with_context(|| match is_being_copied(to) {
+            true => format!("the backup in {name} is not complete; the same command resumes it"),
+            false => format!("cannot copy from server {donor}"),
         })?;
 
         let store = Store::open(to, Options::default())?;
