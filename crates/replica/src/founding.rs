@@ -18,11 +18,13 @@ pub fn found(
     if !Store::exists(dir) {
         Store::create(dir, genesis, history_blocks, &config.store, progress)?;
     }
+    // Opening uses the rayon pool, which the caller may be part of. On the thread below it could
+    // wait for ever for the very workers that wait for it.
+    let store = Store::open(dir, config.store.clone())?;
+    if store.genesis() != genesis {
+        return refuse("holds a store with another genesis");
+    }
     let stamp = async {
-        let store = Store::open(dir, config.store.clone())?;
-        if store.genesis() != genesis {
-            return refuse("holds a store with another genesis");
-        }
         let stamp = codec::encode(&Position::founding(config, &store));
         store.apply(stamp, &Command::Nothing, &NoPeers).await??;
         store.sync().await
