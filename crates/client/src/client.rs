@@ -16,7 +16,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// How old the list of servers may be when a fork is placed.
+/// A call that finds the list of servers older than this has it fetched again, without waiting.
 const SERVER_LIST_LIFE: Duration = Duration::from_secs(30);
 
 /// A handle to a cluster. Clones share their connections, which are opened when first needed.
@@ -46,17 +46,7 @@ impl Client {
             return Err(Code::InvalidArgument.because(why));
         }
         let dialer = Dialer::new(config)?;
-        let seed = |address: &String| {
-            Link::new(Server { address: address.clone(), ..Server::default() }, dialer.clone())
-        };
-        let seeds: Vec<_> = config.servers.iter().map(seed).collect();
-        let patience = Duration::from_millis(config.retry_ms);
-        let describe =
-            |link: Arc<Link>| async move { unary(&link, "Describe", &proto::Empty {}).await };
-        let described: proto::Description =
-            first_answer(|| seeds.clone(), Purpose::Call, patience, describe)
-                .await
-                .map_err(|e| e.0)?;
+        let described = describe_by_settings(&dialer).await?;
         let cluster = Cluster {
             dialer,
             id: described.cluster_id,
@@ -79,9 +69,13 @@ impl Client {
         self.cluster.links.read().iter().map(|link| link.server.clone()).collect()
     }
 
-    /// Learns of servers that have joined or left. Opening forks does this now and then.
+    /// Learns of servers that have joined or left. A client in use does this now and then.
     pub async fn refresh_servers(&self) -> Result<Vec<Server>> {
-        let described: proto::Description = self.ask("Describe", &proto::Empty {}).await?;
+        let described = match self.ask::<proto::Description>("Describe", &proto::Empty {}).await {
+            // Every server may have been replaced, and a configured name lead to a new one.
+            Err(_) if self.only.is_none() => describe_by_settings(&self.cluster.dialer).await?,
+            described => described?,
+        };
         if described.cluster_id != self.cluster.id {
             let why = format!("cluster {} has become {}", self.cluster.id, described.cluster_id);
             return Err(Code::Unavailable.because(why));
@@ -119,7 +113,7 @@ impl Client {
         answers
     }
 
-    pub(crate) fn refresh_servers_if_due(&self) {
+    fn refresh_servers_if_due(&self) {
         let mut listed_at = self.cluster.listed_at.lock();
         if listed_at.elapsed() > SERVER_LIST_LIFE {
             *listed_at = Instant::now();
@@ -158,6 +152,7 @@ impl Client {
 
     /// The servers that this handle may call.
     pub(crate) fn links(&self) -> Vec<Arc<Link>> {
+        self.refresh_servers_if_due();
         let allowed = |link: &&Arc<Link>| self.only.is_none_or(|id| id == link.server.id);
         self.cluster.links.read().iter().filter(allowed).cloned().collect()
     }
@@ -173,6 +168,18 @@ impl Cluster {
         };
         *links = servers.into_iter().map(link).collect();
     }
+}
+
+async fn describe_by_settings(dialer: &Arc<Dialer>) -> Result<proto::Description> {
+    let link = |address: &String| {
+        Link::new(Server { address: address.clone(), ..Server::default() }, dialer.clone())
+    };
+    let links: Vec<_> = dialer.config.servers.iter().map(link).collect();
+    let patience = Duration::from_millis(dialer.config.retry_ms);
+    let describe = async |link: Arc<Link>| unary(&link, "Describe", &proto::Empty {}).await;
+    first_answer(|| links.clone(), Purpose::Call, patience, describe)
+        .await
+        .map_err(|failed| failed.0)
 }
 
 /// A call's error, and whether some server may have acted on the call all the same.

@@ -30,7 +30,6 @@ enum Offer {
 impl Client {
     /// Forks a block, or the tip. An unwritten fork is also how to pin a snapshot.
     pub async fn fork(&self, block: Option<BlockNumber>) -> Result<Fork> {
-        self.refresh_servers_if_due();
         if self.cluster.builds.load(Relaxed)
             && let Some(fork) = self.fork_where_there_is_room(block).await
         {

@@ -18,6 +18,19 @@ pub struct ColumnFile {
     map: ArcSwap<Map>,
 }
 
+/// The mapping of the file that a batch read last in one column. Under load, taking it anew for each record has
+/// all cores fight over one reference count.
+#[derive(Default)]
+pub struct LastMap<'a>(Option<(&'a ColumnFile, Guard<Arc<Map>>)>);
+
+impl<'a> LastMap<'a> {
+    #[inline]
+    pub fn of(&mut self, file: &'a ColumnFile) -> &Map {
+        self.0.take_if(|(last, _)| !std::ptr::eq(*last, file));
+        &self.0.get_or_insert_with(|| (file, file.map())).1
+    }
+}
+
 /// Writes a long stretch of a file of records that is being loaded or copied.
 pub fn write_stretch(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
     let to_boundary = (offset.next_multiple_of(MAX_WRITE_BYTES as u64) - offset) as usize;

@@ -1,5 +1,6 @@
 //! Batched reads of the base, which wait for cold pages and other servers without blocking.
 
+use super::column::LastMap;
 use super::part::Part;
 use super::query::{QUERY_ITEMS, Query, Reply, Search, Wanted};
 use super::{Base, PartId, Record, not_held};
@@ -85,10 +86,13 @@ impl Base {
                 tokio::task::yield_now().await;
             }
             let places = first..count.min(first + SLICE_RECORDS);
-            let mut prefetch = Prefetch::new();
+            let (mut prefetch, mut last) = (Prefetch::new(), <[LastMap; 2]>::default());
             for spot in places.clone().map(|place| layout.locate(record(place))) {
                 if let Some(part) = &parts[spot.part.at()] {
-                    prefetch.want(&part.file(tree, spot.column).map(), spot.bytes);
+                    prefetch.want(
+                        last[spot.column as usize].of(part.file(tree, spot.column)),
+                        spot.bytes,
+                    );
                 }
             }
             prefetch.wait().await?;
@@ -98,7 +102,7 @@ impl Base {
                     elsewhere.add(spot.part, place);
                     continue;
                 };
-                let map = part.file(tree, spot.column).map();
+                let map = last[spot.column as usize].of(part.file(tree, spot.column));
                 if let Err(error) = decode(place, map.get(spot.bytes).unwrap_or_default()) {
                     let error = self.damaged_record(tree, record(place), error);
                     if self.remote.is_none() || part.id == PartId::TOP {
