@@ -64,11 +64,21 @@ fn it_answers_as_a_whole_base_does_throughout() {
 }
 
 #[test]
-fn init_needs_a_holder_for_each_part_of_each_copy() {
+fn init_deals_the_parts_and_each_host_seeds_its_own() {
     let shell = Shell::new();
     shell.fails("init --dir c --voters a,b,c --followers d,e --parts 2", &["3 followers"]);
-    shell.ok("init --dir c --voters a,b,c --followers d,e,f,g --parts 2");
+    shell.ok("init --dir c --voters a,b,c --followers d,e,f,g --parts 2 --leaves 60000");
     let config = shell.read("c/node-5/server.toml");
     assert!(config.contains("copy = 2") && config.contains("holds = [2, 4, 6, 8]"), "{config}");
     assert!(shell.read("c/node-7/server.toml").contains("holds = []"));
+
+    // Each takes the roots of the stripes that it lacks from the file that `init` wrote.
+    for id in [2, 5, 7] {
+        shell.ok(&format!("found --config c/node-{id}/server.toml"));
+        shell.ok(&format!("verify --data c/node-{id}/data"));
+    }
+    shell.ok("init --dir other --voters a --followers b --parts 2 --leaves 70000");
+    std::fs::copy(shell.path("other/node-1/seed-roots"), shell.path("c/node-1/seed-roots"))
+        .unwrap();
+    shell.fails("found --config c/node-1/server.toml", &["seed-roots", "another genesis"]);
 }

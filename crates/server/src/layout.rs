@@ -11,7 +11,7 @@ use crate::{Member, Role, ServerConfig, ServerId};
 use anyhow::{Context, Result, ensure};
 use forkwood_client::{ClientConfig, read_toml};
 use forkwood_disk::Disk;
-use forkwood_store::{Spread, base::PartId};
+use forkwood_store::{Spread, base::PartId, load::StripeRoots};
 use forkwood_trees::Genesis;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -19,6 +19,8 @@ use std::path::{Path, PathBuf};
 pub const CLIENT_FILE: &str = "client.toml";
 pub const SERVER_FILE: &str = "server.toml";
 pub const GENESIS_FILE: &str = "genesis.toml";
+/// Beside the genesis of a seeded, spread base: it spares a server hashing the others' parts.
+pub const ROOTS_FILE: &str = "seed-roots";
 
 /// What a server that joins is to hold of a spread base. By default, nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -91,6 +93,18 @@ impl Layout {
             write(&self.server_dir(own.id).join(GENESIS_FILE), &genesis.to_toml())?;
         }
         Ok(())
+    }
+
+    /// Hashes the seed, once for all the servers. `progress` is told the leaves so far.
+    pub fn write_seed_roots(
+        &self,
+        genesis: &Genesis,
+        progress: &(dyn Fn(u64) + Sync),
+    ) -> Result<()> {
+        let roots = StripeRoots::of_seed(genesis, progress)?.to_bytes();
+        let write =
+            |id| Disk::default().write_atomic(&self.server_dir(id).join(ROOTS_FILE), &roots);
+        Ok(self.server_ids()?.into_iter().try_for_each(write)?)
     }
 
     /// Writes the directory of one more server, with the newest server's settings. It gets no

@@ -131,6 +131,11 @@ pub fn seal(record: &mut [u8], salt: u64) {
     sum.copy_from_slice(&checksum(body, salt));
 }
 
+/// `body`, then its checksum: a file that is one record.
+pub fn sealed(body: &[u8]) -> Vec<u8> {
+    [body, &checksum(body, 0)].concat()
+}
+
 /// The body of a sealed record, if its checksum holds.
 #[inline]
 pub fn open(record: &[u8], salt: u64) -> Option<&[u8]> {

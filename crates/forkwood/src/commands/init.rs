@@ -1,7 +1,7 @@
 //! `forkwood init` and `forkwood issue`: configs and certificates for real hosts.
 
 use crate::arguments::{GenesisArgs, HoldingArgs};
-use crate::output;
+use crate::{output, progress};
 use anyhow::{Context, Result, ensure};
 use forkwood_server::credentials::{Access, DEFAULT_DAYS};
 use forkwood_server::{Member, Role, ServerConfig, layout::Layout};
@@ -85,16 +85,15 @@ impl Args {
         for Member { address, .. } in &members {
             ensure!(seen.insert(address), "{address} is given twice");
         }
-        let layout = Layout::new(&self.dir)?;
-        layout.write_servers(
-            &members,
-            self.parts,
-            &self.genesis.seeded(self.leaves)?,
-            |config| {
-                config.data_dir = self.data_dir.clone();
-                listen_where_reachable(config)
-            },
-        )?;
+        let (layout, genesis) = (Layout::new(&self.dir)?, self.genesis.seeded(self.leaves)?);
+        layout.write_servers(&members, self.parts, &genesis, |config| {
+            config.data_dir = self.data_dir.clone();
+            listen_where_reachable(config)
+        })?;
+        if self.parts > 1 && genesis.seed.is_some() {
+            let bar = progress::seeding(&genesis);
+            layout.write_seed_roots(&genesis, &|leaves| bar.set_position(leaves))?;
+        }
         let client = layout.write_admin()?;
         let rows = members.into_iter().map(|Member { id, address, role }| {
             vec![address, role.to_string(), layout.server_dir(id).display().to_string()]

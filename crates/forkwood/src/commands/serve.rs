@@ -2,9 +2,10 @@
 
 use crate::arguments::{history_blocks, read_genesis};
 use crate::{output, progress, signals};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use forkwood_server::local::pid_file::PidFile;
 use forkwood_server::{ServerConfig, layout};
+use forkwood_store::load::{Seeded, StripeRoots, load_spread};
 use forkwood_store::{DEFAULT_HISTORY_BLOCKS, Store};
 use std::path::PathBuf;
 
@@ -69,9 +70,18 @@ impl FoundArgs {
         }
         let history_blocks = self.history_blocks.unwrap_or(DEFAULT_HISTORY_BLOCKS);
         let bar = progress::seeding(&genesis);
-        forkwood_server::found(&config, &genesis, history_blocks, &|leaves| {
-            bar.set_position(leaves)
-        })?;
+        let progress = |leaves| bar.set_position(leaves);
+        let roots = self.config.with_file_name(layout::ROOTS_FILE);
+        if roots.exists() && !Store::exists(&config.data_dir) {
+            let known = StripeRoots::from_bytes(&std::fs::read(&roots)?, &genesis);
+            let source =
+                Seeded::new(&genesis)?.knowing(known.with_context(|| roots.display().to_string())?);
+            let (options, spread) = (config.store_options(), config.spread.as_ref());
+            Store::create_with(&config.data_dir, &genesis, history_blocks, &options, |base| {
+                load_spread(&options.disk, base, &genesis, &source, spread, &progress)
+            })?;
+        }
+        forkwood_server::found(&config, &genesis, history_blocks, &progress)?;
         drop(bar);
         output::line(format_args!(
             "Server {id} is founded in {dir}. Start it with `forkwood serve`."

@@ -5,7 +5,7 @@ use crate::base::column::write_stretch;
 use crate::base::manifest::{self, Manifest};
 use crate::base::{Folding, PartId, part};
 use crate::peers::{Link, PeerId, Request, decode, encode};
-use crate::record::{self, CHECKSUM_BYTES};
+use crate::record;
 use bytes::Bytes;
 use forkwood_disk::Disk;
 use forkwood_trees::{Code, Result, TreeId};
@@ -147,9 +147,7 @@ impl Fetcher<'_> {
     }
 
     pub fn save(&self, path: &Path, progress: &impl Serialize) -> Result<()> {
-        let mut sealed = [&encode(progress)[..], &[0; CHECKSUM_BYTES]].concat();
-        record::seal(&mut sealed, 0);
-        Ok(self.disk.write_atomic(path, &sealed)?)
+        Ok(self.disk.write_atomic(path, &record::sealed(&encode(progress)))?)
     }
 
     pub fn end_loan(&self) {

@@ -1,12 +1,14 @@
 //! The bulk loader: writes a base from its leaves, a stripe at a time on every core.
 //!
 //! It keeps one stripe a thread in memory, and one hash a stripe. A server of a spread base
-//! hashes every stripe, to get the top, and writes only its own parts.
+//! writes only its own parts. For the top it hashes the others too, unless it is told their roots.
 
+mod roots;
 mod source;
 pub(crate) mod subtree;
 mod tree;
 
+pub use roots::StripeRoots;
 pub use source::{LeafSource, Seeded};
 
 use crate::base::manifest::{self, Manifest};

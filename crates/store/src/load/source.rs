@@ -1,5 +1,6 @@
 //! Where the bulk loader gets its leaves.
 
+use super::StripeRoots;
 use forkwood_trees::{Field, Genesis, Leaf, LeafIndex, Result, TreeId, seed::SeededTree};
 use std::ops::Range;
 
@@ -20,39 +21,55 @@ pub trait LeafSource: Sync {
         Vec::new()
     }
 
+    /// A stripe's root, if it is known without hashing.
+    fn stripe_root(&self, _tree: TreeId, _stripe: u64) -> Option<Field> {
+        None
+    }
+
     fn key(&self, tree: TreeId, index: LeafIndex) -> Result<Field> {
         Ok(self.leaves(tree, index.0..index.0 + 1)?[0].key)
     }
 }
 
 /// Block 0 of a genesis: its prefill, then its seed.
-pub struct Seeded(Vec<SeededTree>);
+pub struct Seeded {
+    trees: Vec<SeededTree>,
+    roots: Option<StripeRoots>,
+}
 
 impl Seeded {
     pub fn new(genesis: &Genesis) -> Result<Self> {
         let trees = genesis.iter().map(|(tree, _)| SeededTree::new(genesis, tree));
-        trees.collect::<Result<_>>().map(Self)
+        Ok(Self { trees: trees.collect::<Result<_>>()?, roots: None })
+    }
+
+    pub fn knowing(self, roots: StripeRoots) -> Self {
+        Self { roots: Some(roots), ..self }
     }
 }
 
 impl LeafSource for Seeded {
+    fn stripe_root(&self, tree: TreeId, stripe: u64) -> Option<Field> {
+        self.roots.as_ref()?.roots.get(tree.at())?.get(stripe as usize).copied()
+    }
+
     fn size(&self, tree: TreeId) -> u64 {
-        self.0[tree.at()].size()
+        self.trees[tree.at()].size()
     }
 
     fn leaves(&self, tree: TreeId, indices: Range<u64>) -> Result<Vec<Leaf>> {
-        Ok(self.0[tree.at()].leaves(indices).collect())
+        Ok(self.trees[tree.at()].leaves(indices).collect())
     }
 
     fn sorted_from(&self, tree: TreeId) -> u64 {
-        self.0[tree.at()].prefill()
+        self.trees[tree.at()].prefill()
     }
 
     fn sorted(&self, tree: TreeId, places: Range<u64>) -> Vec<(Field, LeafIndex)> {
-        self.0[tree.at()].sorted(places).collect()
+        self.trees[tree.at()].sorted(places).collect()
     }
 
     fn key(&self, tree: TreeId, index: LeafIndex) -> Result<Field> {
-        Ok(self.0[tree.at()].key(index))
+        Ok(self.trees[tree.at()].key(index))
     }
 }

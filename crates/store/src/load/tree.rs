@@ -9,7 +9,7 @@ use crate::keys::KeysBuilder;
 use crate::record;
 use forkwood_disk::{Disk, File};
 use forkwood_trees::{
-    BlockNumber, Field, Leaf, LeafIndex, Result, TreeHasher, TreeSpec, TreeState,
+    BlockNumber, Code, Field, Leaf, LeafIndex, Result, TreeHasher, TreeSpec, TreeState,
 };
 use rayon::prelude::*;
 use std::{collections::BTreeMap, ops::Range, path::Path};
@@ -64,15 +64,26 @@ impl<'a> TreeLoader<'a> {
         let tree = self.layout.tree;
         let load = |stripe| {
             let indices = layout::stripe_leaves(stripe, self.size);
+            advance(indices.end - indices.start);
+            let known = self.source.stripe_root(tree, stripe);
+            let needs_leaves = self.held.contains_key(&self.layout.part_of(stripe))
+                || indices.start < self.source.sorted_from(tree);
+            if let Some(root) = known.filter(|_| !needs_leaves) {
+                return Ok(root);
+            }
             let leaves = self.source.leaves(tree, indices.clone())?;
             let root = self.write_stripe(stripe, &leaves)?;
+            if known.is_some_and(|known| known != root) {
+                return Err(Code::Corrupt.because(format!(
+                    "the root given for stripe {stripe} of tree {tree} is wrong"
+                )));
+            }
             let unsorted = (indices.start..self.source.sorted_from(tree)).zip(&leaves);
             let listed = unsorted.filter(|(_, leaf)| !leaf.is_empty());
             self.deal(
                 listed.map(|(at, leaf)| (leaf.key, LeafIndex(at))),
                 KeysBuilder::add_unsorted,
             )?;
-            advance(leaves.len() as u64);
             Ok(root)
         };
         let roots = layout::stripes(self.size).into_par_iter().map(load).collect::<Result<_>>()?;

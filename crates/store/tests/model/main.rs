@@ -4,6 +4,8 @@
 
 mod draw;
 mod naive;
+#[path = "../net/mod.rs"]
+mod net;
 #[path = "../shapes/mod.rs"]
 mod shapes;
 mod world;
@@ -13,6 +15,7 @@ mod limits;
 mod random_histories;
 mod replicas;
 mod shared_work;
+mod spread_base;
 
 use std::ops::Range;
 

@@ -1,0 +1,50 @@
+//! The root of every stripe of a seeded genesis, hashed once for all the holders of a spread base.
+//! With them, each holder hashes only its own stripes.
+
+use super::{LeafSource, Seeded, subtree};
+use crate::base::layout;
+use crate::peers::{decode, encode};
+use crate::record;
+use forkwood_trees::{Code, Field, Genesis, Result, TreeHasher, TreeSpec};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+#[derive(Serialize, Deserialize)]
+pub struct StripeRoots {
+    genesis: Genesis,
+    /// By tree, then by stripe.
+    pub(super) roots: Vec<Vec<Field>>,
+}
+
+impl StripeRoots {
+    /// Hashes the whole seed on every core. `progress` is told the number of leaves so far.
+    pub fn of_seed(genesis: &Genesis, progress: &(dyn Fn(u64) + Sync)) -> Result<Self> {
+        let (source, hashed) = (Seeded::new(genesis)?, AtomicU64::new(0));
+        let of_tree = |(tree, spec): (_, &TreeSpec)| {
+            let (hasher, size) = (TreeHasher::new(spec), source.size(tree));
+            let of_stripe = |stripe| {
+                let leaves = source.leaves(tree, layout::stripe_leaves(stripe, size))?;
+                progress(hashed.fetch_add(leaves.len() as u64, Relaxed));
+                Ok(subtree::hash_stripe(&hasher, size, stripe, &leaves, |_, _| ()))
+            };
+            layout::stripes(size).into_par_iter().map(of_stripe).collect()
+        };
+        Ok(Self {
+            genesis: genesis.clone(),
+            roots: genesis.iter().map(of_tree).collect::<Result<_>>()?,
+        })
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        record::sealed(&encode(self))
+    }
+
+    /// Refuses the roots of another genesis.
+    pub fn from_bytes(bytes: &[u8], genesis: &Genesis) -> Result<Self> {
+        let body =
+            record::open(bytes, 0).ok_or_else(|| record::damaged("the file of roots".into()))?;
+        let found = Some(decode::<Self>(body)?).filter(|roots| roots.genesis == *genesis);
+        found.ok_or_else(|| Code::InvalidArgument.because("the roots are those of another genesis"))
+    }
+}
