@@ -59,3 +59,14 @@ test('a lease ends an idle fork, but not one that is kept alive', async () => {
   await assert.rejects(idle.roots(), { ...LOST, message: /lease/ });
   assert.deepEqual(await kept.roots(), kept.base.trees);
 });
+
+test('a commit without a majority is unknown, and its outcome is learned once there is one', async () => {
+  await using client = await cluster.connect();
+  const fork = await client.fork({ server: 2 });
+  for (const server of [1, 3]) await cluster.signal(server, 'SIGKILL');
+  await assert.rejects(fork.commit(), { code: 'outcome_unknown' });
+  await cluster.up();
+  const block = await fork.commit();
+  assert.equal(block.parent, fork.base.number);
+  assert.deepEqual(await client.tip(), block);
+});

@@ -180,3 +180,12 @@ test('a rewind keeps the dropped block readable, and the watcher follows', async
   assert.deepEqual((await client.chain()).finalized, kept);
   await assert.rejects(client.rewind(kept.number, kept.parent), { code: 'finalized' });
 });
+
+test('an abort ends a watcher that is waiting', async () => {
+  const abort = new AbortController();
+  const tips = client.watchTip(abort.signal);
+  await tips.next();
+  const waiting = tips.next();
+  abort.abort();
+  assert.equal((await waiting).done, true);
+});

@@ -10,7 +10,7 @@ import { LocalCluster, REPOSITORY } from './support/cluster.js';
 
 const PACKAGE = join(REPOSITORY, 'clients/typescript');
 
-test('the example runs on the installed package, without Aztec', async () => {
+test('the example compiles and runs on the installed package, without Aztec', async () => {
   await using cluster = await LocalCluster.start('--voters', '1');
   const cwd = join(cluster.dir, 'user');
   const run = async (program: string, ...args: string[]) =>
@@ -19,6 +19,15 @@ test('the example runs on the installed package, without Aztec', async () => {
   // Other tests are running from the build that the `prepack` script would replace.
   const packed = await run('npm', 'pack', '--silent', '--ignore-scripts', PACKAGE);
   await run('npm', 'install', '--prefix', cwd, '--no-audit', `./${packed}`);
-  await copyFile(join(PACKAGE, 'dist/examples/builder.js'), join(cwd, 'builder.mjs'));
+  await copyFile(join(PACKAGE, 'examples/builder.ts'), join(cwd, 'builder.mts'));
+  const types = ['--types', 'node', '--typeRoots', join(PACKAGE, 'node_modules/@types')];
+  const options = ['--strict', '--module', 'nodenext', '--target', 'es2022', '--lib', 'esnext'];
+  await run(join(PACKAGE, 'node_modules/.bin/tsc'), ...types, ...options, 'builder.mts');
   assert.match(await run('node', 'builder.mjs', cluster.configPath), /committed block 1$/);
+
+  const forgetful = `import { Client } from 'forkwood';
+    const client = await Client.connect(process.argv[1]);
+    console.log((await client.fork({ keepAliveMs: 100 })).base.number);`;
+  // It never closes anything, and still it exits.
+  assert.equal(await run('node', '--input-type=module', '-e', forgetful, cluster.configPath), '1');
 });

@@ -1,6 +1,8 @@
 // Through one interface, the adapter and Aztec's own world state give the same answers.
 
 import assert from 'node:assert/strict';
+import { readFile, writeFile } from 'node:fs/promises';
+import { join } from 'node:path';
 import { after, test } from 'node:test';
 import { BlockNumber } from '@aztec/foundation/branded-types';
 import { Fr } from '@aztec/foundation/curves/bn254';
@@ -12,6 +14,7 @@ import { MerkleTreeId, PublicDataTreeLeaf } from '@aztec/stdlib/trees';
 import { BlockHeader } from '@aztec/stdlib/tx';
 import type { MerkleTreeAdminDatabase } from '@aztec/world-state';
 import { ForkCheckpoint } from '@aztec/world-state/native';
+import { parse, stringify } from 'smol-toml';
 import { ForkwoodWorldState } from '../../src/aztec/index.js';
 import {
   BlockMaker,
@@ -21,7 +24,7 @@ import {
   type Shape,
   stopHasher,
 } from '../support/aztec.js';
-import { LocalCluster } from '../support/cluster.js';
+import { LocalCluster, REPOSITORY } from '../support/cluster.js';
 
 const { NULLIFIER_TREE, NOTE_HASH_TREE, PUBLIC_DATA_TREE, L1_TO_L2_MESSAGE_TREE, ARCHIVE } =
   MerkleTreeId;
@@ -236,3 +239,26 @@ test('nested checkpoints', () =>
     }
     return seen;
   }));
+
+test('a genesis with prefilled public data', async (context) => {
+  const prefilled = [1000, 2000].map((slot) => new PublicDataTreeLeaf(new Fr(slot), new Fr(7)));
+  const native = await openNative(prefilled);
+  context.after(() => native.close());
+  const profile = await readFile(join(REPOSITORY, 'crates/trees/profiles/aztec.toml'), 'utf8');
+  const genesis = parse(profile) as { trees: { name: string; leaves?: object[] }[] };
+  const leaves: Record<string, object[]> = {
+    public_data: prefilled.map(({ slot, value }) => ({ key: `${slot}`, value: `${value}` })),
+    archive: [{ key: `${await native.getInitialHeader().hash()}` }],
+  };
+  for (const tree of genesis.trees) tree.leaves = leaves[tree.name];
+  const path = join(cluster.dir, 'prefilled.toml');
+  await writeFile(path, stringify(genesis));
+
+  await using other = await LocalCluster.start('--voters', '1', '--genesis', path);
+  await using client = await other.connect();
+  const adapter = await ForkwoodWorldState.open(client);
+  const answers = async (state: MerkleTreeAdminDatabase) => [
+    ...lines(await survey(state.getCommitted(), []), ''),
+  ];
+  assert.deepEqual(await answers(adapter), await answers(native));
+});

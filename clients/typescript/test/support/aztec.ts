@@ -13,7 +13,7 @@ import { Fr } from '@aztec/foundation/curves/bn254';
 import { PublicDataWrite } from '@aztec/stdlib/avm';
 import { L2Block } from '@aztec/stdlib/block';
 import type { MerkleTreeWriteOperations } from '@aztec/stdlib/interfaces/server';
-import { MerkleTreeId } from '@aztec/stdlib/trees';
+import { MerkleTreeId, type PublicDataTreeLeaf } from '@aztec/stdlib/trees';
 import { BlockHeader, TxEffect } from '@aztec/stdlib/tx';
 import { NativeWorldStateService } from '@aztec/world-state/native';
 import { Random } from './random.js';
@@ -26,7 +26,8 @@ await Barretenberg.initSingleton({
 });
 
 export const stopHasher = () => Barretenberg.destroySingleton();
-export const openNative = () => NativeWorldStateService.tmp();
+export const openNative = (prefilled: PublicDataTreeLeaf[] = []) =>
+  NativeWorldStateService.tmp(undefined, true, prefilled);
 
 export interface Shape {
   txs: number;
