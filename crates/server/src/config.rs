@@ -51,6 +51,8 @@ pub struct ServerConfig {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Limits {
+    /// The memory that this server may count on, if not the whole machine's.
+    pub memory_bytes: Option<u64>,
     /// How long a fork lives after its last use.
     pub lease_ms: Option<u64>,
     /// How long a fork may keep its base after the base has been pruned.
@@ -121,6 +123,7 @@ impl ServerConfig {
         let positive = [
             ("id", Some(self.id)),
             ("leader_lease_ms", self.leader_lease_ms),
+            ("limits.memory_bytes", self.limits.memory_bytes),
             ("limits.lease_ms", lease_ms),
             ("limits.forks", self.limits.forks),
             ("limits.calls", calls),
@@ -147,8 +150,12 @@ impl ServerConfig {
         own.ok_or_else(|| Code::InvalidArgument.because(missing()))
     }
 
+    pub fn memory_bytes(&self) -> u64 {
+        self.limits.memory_bytes.unwrap_or_else(forkwood_store::memory_bytes)
+    }
+
     pub fn store_options(&self) -> Options {
-        let (limits, default) = (&self.limits, Options::default());
+        let (limits, default) = (&self.limits, Options::for_memory(self.memory_bytes()));
         Options {
             disk: self.disk.clone(),
             lease: duration(limits.lease_ms, default.lease),

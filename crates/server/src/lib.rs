@@ -13,6 +13,7 @@ pub mod layout;
 mod listener;
 mod load;
 pub mod local;
+mod memory;
 mod monitor;
 mod node;
 mod reads;

@@ -5,8 +5,9 @@ use crate::{
     budget::{Account, Budgets},
     credentials::Identity,
     forks::Forks,
+    memory::Memory,
     monitor::Timings,
-    status::{Counters, Memory},
+    status::Counters,
     tasks::Tasks,
     writes::RecentWrites,
 };
@@ -57,7 +58,7 @@ impl Node {
         tasks: Tasks,
         monitor_address: SocketAddr,
     ) -> Arc<Self> {
-        let (memory, options) = (Memory::new(), config.store_options());
+        let (memory, options) = (Memory::new(config.memory_bytes()), config.store_options());
         let write_cache_bytes = (memory.total_bytes / 32).min(256 << 20);
         let write_cache_bytes = config.limits.write_cache_bytes.unwrap_or(write_cache_bytes);
         Arc::new(Self {

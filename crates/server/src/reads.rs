@@ -11,7 +11,8 @@ use tokio::time::timeout;
 
 pub(crate) async fn serve(node: Arc<Node>, caller: Caller, mut stream: Stream) {
     // A caller that stalls gets as long as a fork would.
-    if let Ok(result) = timeout(node.lease, answer(&node, &caller, &mut stream)).await {
+    let answered = timeout(node.lease, answer(&node, &caller, &mut stream));
+    if let Ok(Ok(result)) = node.memory.unless_short(answered).await {
         stream.finish(result);
     }
 }

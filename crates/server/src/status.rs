@@ -27,34 +27,6 @@ impl Counters {
     }
 }
 
-/// The process's own memory. Mapped files are left out, as the kernel takes those back at will.
-pub(crate) struct Memory {
-    pub total_bytes: u64,
-    used_bytes: AtomicU64,
-    peak_bytes: AtomicU64,
-}
-
-impl Memory {
-    pub fn new() -> Self {
-        let (used_bytes, peak_bytes) = Default::default();
-        Self { total_bytes: forkwood_store::memory_bytes(), used_bytes, peak_bytes }
-    }
-
-    /// Stays at zero where there is no `/proc`.
-    pub fn sample(&self) {
-        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-        let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:"));
-        let kib = line.and_then(|line| line.trim_end_matches("kB").trim().parse().ok());
-        let bytes = 1024 * kib.unwrap_or(0u64);
-        self.used_bytes.store(bytes, Relaxed);
-        self.peak_bytes.fetch_max(bytes, Relaxed);
-    }
-
-    pub fn is_short(&self) -> bool {
-        self.used_bytes.load(Relaxed) > self.total_bytes / 100 * 85
-    }
-}
-
 impl Node {
     pub fn is_ready(&self) -> bool {
         self.replica.status().phase == Phase::Serving && !self.draining.load(Relaxed)

@@ -34,7 +34,13 @@ pub fn memory_bytes() -> u64 {
 
 impl Default for Options {
     fn default() -> Self {
-        let memory = memory_bytes();
+        Self::for_memory(memory_bytes())
+    }
+}
+
+impl Options {
+    /// The defaults for a machine with this many bytes of memory.
+    pub fn for_memory(memory: u64) -> Self {
         Self {
             disk: Disk::default(),
             lease: Duration::from_secs(60),

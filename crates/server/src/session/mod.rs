@@ -21,10 +21,14 @@ use forkwood_store::Fork;
 use forkwood_trees::{Answer, Code, Error, Header, Result};
 use sent::Sent;
 use std::{
+    convert::Infallible,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
-use tokio::{sync::mpsc, time::timeout};
+use tokio::{
+    sync::mpsc,
+    time::{sleep, timeout},
+};
 
 /// How long an idle fork keeps large responses that its client has not acknowledged.
 const LARGE_RESPONSE_LIFE: Duration = Duration::from_secs(10);
@@ -75,7 +79,7 @@ impl Session {
         let (why, is_orderly) = loop {
             let Err(stop) = match &mut stream {
                 Some(stream) => self.serve_stream(stream, acked).await,
-                None => unless_signalled(&mut self.signals, std::future::pending()).await,
+                None => self.await_resume().await,
             };
             match stop {
                 Stop::Closed => break (self.fork.revoke("it was closed"), true),
@@ -100,11 +104,13 @@ impl Session {
         }
     }
 
-    async fn serve_stream(
-        &mut self,
-        stream: &mut Stream,
-        acked: u64,
-    ) -> Result<std::convert::Infallible, Stop> {
+    async fn await_resume(&mut self) -> Result<Infallible, Stop> {
+        unless_signalled(&mut self.signals, sleep(LARGE_RESPONSE_LIFE)).await?;
+        self.sent.forget_large();
+        unless_signalled(&mut self.signals, std::future::pending()).await
+    }
+
+    async fn serve_stream(&mut self, stream: &mut Stream, acked: u64) -> Result<Infallible, Stop> {
         self.fork.touch().map_err(lost)?;
         self.awaits_resend = false;
         let forgotten = || lost(self.fork.revoke("responses that its client missed are forgotten"));
@@ -199,7 +205,7 @@ impl Session {
         // To wait while keeping memory could close a circle of waits. Without it, all that is
         // risked is the fork, should its connection break just now.
         self.sent.forget_large();
-        unless_signalled(&mut self.signals, reserved).await
+        Ok(unless_signalled(&mut self.signals, self.node.memory.unless_short(reserved)).await??)
     }
 
     async fn run_batch(&mut self, batch: Batch) -> Vec<Result<Answer>> {
@@ -231,7 +237,8 @@ impl Session {
     }
 
     async fn send(&mut self, stream: &mut Stream, response: Bytes) -> Result<(), Stop> {
-        Ok(unless_signalled(&mut self.signals, stream.send(response)).await??)
+        let sent = self.node.memory.unless_short(stream.send(response));
+        Ok(unless_signalled(&mut self.signals, sent).await???)
     }
 }
 

@@ -9,6 +9,17 @@ use http_body::Frame;
 use http_body_util::{BodyExt, StreamBody};
 use tonic::codegen::Service;
 
+/// Announces a request of this length, and sends none of it.
+async fn stalled_read(cluster: &Cluster, length: u32) -> tonic::body::Body {
+    let mut channel = cluster.channel("a", Access::Reader).await;
+    let prefix = [&[0][..], &length.to_be_bytes()].concat();
+    let prefix = Ok::<_, tonic::Status>(Frame::data(bytes::Bytes::from(prefix)));
+    let body = StreamBody::new(futures::stream::iter([prefix]).chain(futures::stream::pending()));
+    let request = http::Request::post(wire::READ_PATH).body(tonic::body::Body::new(body)).unwrap();
+    std::future::poll_fn(|cx| channel.poll_ready(cx)).await.unwrap();
+    channel.call(request).await.unwrap().into_body()
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_million_leaves_fit_in_one_write() {
     let cluster = Cluster::of(1).await;
@@ -30,15 +41,22 @@ async fn an_op_past_the_limits_is_refused_and_the_fork_goes_on() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_request_that_is_too_long_is_refused_on_its_first_five_bytes() {
     let cluster = Cluster::of(1).await;
-    let mut channel = cluster.channel("a", Access::Reader).await;
-    let prefix = [&[0][..], &(wire::MAX_REQUEST_BYTES as u32 + 1).to_be_bytes()].concat();
-    let prefix = Ok::<_, tonic::Status>(Frame::data(bytes::Bytes::from(prefix)));
-    let body = StreamBody::new(futures::stream::iter([prefix]).chain(futures::stream::pending()));
-    let request = http::Request::post(wire::READ_PATH).body(tonic::body::Body::new(body)).unwrap();
-    std::future::poll_fn(|cx| channel.poll_ready(cx)).await.unwrap();
-    let mut response = channel.call(request).await.unwrap().into_body();
+    let mut response = stalled_read(&cluster, wire::MAX_REQUEST_BYTES as u32 + 1).await;
     let trailers = response.frame().await.unwrap().unwrap().into_trailers().unwrap();
     assert_eq!(trailers["forkwood-code"], "invalid_argument");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn short_of_memory_a_server_takes_no_forks_and_drops_a_call_that_stalls() {
+    let limits = Limits { memory_bytes: Some(1 << 20), ..Limits::default() };
+    let cluster = Cluster::with_limits(1, limits).await;
+    let client = cluster.admin().await.on(1);
+    assert_eq!(client.fork(None).await.err().unwrap().code, Code::Overloaded);
+    client.tip().await.unwrap();
+
+    let mut stalled = stalled_read(&cluster, 100).await;
+    let reset = stalled.frame().await.unwrap();
+    assert!(reset.is_err(), "{reset:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
