@@ -2,7 +2,7 @@
 //! server's memory and garbage. Fails if either still grows late in the run. Linux only.
 //!
 //!     cargo build --release
-//!     cargo run --release --example soak -- target/release/forkwood docs/soak.svg
+//!     cargo run --release --example soak -- target/release/forkwood docs/images/soak.svg
 
 use anyhow::{Context, Result, bail, ensure};
 use forkwood_chaos::{ServerId, disks::files_under, load::Workload, testbed::Testbed};
@@ -53,10 +53,10 @@ async fn main() -> Result<()> {
         samples
             .push((testbed.probe.newest_seen().0, futures::future::try_join_all(servers).await?));
     }
-    draw(plot, &samples)?;
     let report = testbed.finish(load).await?;
     println!("{report}");
     let [forks, heap, garbage, _] = [0, 1, 2, 3].map(|panel| quarters(&samples, panel));
+    draw(plot, &samples)?;
     ensure!(report.passed(), "the history breaks the guarantees");
     ensure!(forks[3] >= LIVE_FORKS as f64, "too few forks stayed alive");
     ensure!(heap[3] <= FLAT * heap[1], "the heap is not flat");
@@ -78,7 +78,7 @@ async fn measure(testbed: &Testbed, id: ServerId) -> Result<[f64; 4]> {
     Ok([forks as f64, heap_kib / 1024.0, mib(["layers", "raft"]), mib(["base", "chain"])])
 }
 
-/// Prints and returns, for each quarter of the run, the mean of the servers' sum.
+/// Prints and returns, for each quarter of the run, the mean of the sum over the servers.
 fn quarters(samples: &[Sample], panel: usize) -> Vec<f64> {
     let mean = |quarter: &[Sample]| {
         let values = quarter.iter().flat_map(|(_, servers)| servers).map(|values| values[panel]);
@@ -103,7 +103,7 @@ fn draw(path: &str, samples: &[Sample]) -> Result<()> {
             .y_label_area_size(44)
             .build_cartesian_2d(0..BLOCKS, 0.0..top * 1.1)?;
         let mut mesh = chart.configure_mesh();
-        mesh.max_light_lines(0)
+        mesh.max_light_lines(1)
             .x_labels(6)
             .y_labels(6)
             .x_desc("block (one line a server)")

@@ -45,6 +45,8 @@ pub enum Fault {
     DropReplies,
     EmptyDisk,
     RollBackDisk,
+    /// In the log, the chain file, a layer or the base, shortly before a restart.
+    FlipBit,
     HandOver,
     ReplaceVoter,
 }
@@ -55,7 +57,7 @@ impl Fault {
     /// The guarantees cover the loss of a minority of disks, so none is lost while another
     /// server is still catching up.
     fn needs_a_whole_cluster(self) -> bool {
-        matches!(self, Self::EmptyDisk | Self::RollBackDisk | Self::ReplaceVoter)
+        matches!(self, Self::EmptyDisk | Self::RollBackDisk | Self::FlipBit | Self::ReplaceVoter)
     }
 }
 
@@ -92,7 +94,7 @@ impl Nemesis<'_> {
     async fn round(&self, fault: Fault, rng: &mut StdRng) -> Result<()> {
         let testbed = self.testbed;
         if fault.needs_a_whole_cluster() {
-            testbed.settle().await?;
+            testbed.become_whole().await?;
         }
         let second = self.faults.choose(rng).filter(|second| !second.needs_a_whole_cluster());
         let second = second.copied().filter(|_| rng.random_ratio(1, 3));
@@ -194,6 +196,15 @@ impl Nemesis<'_> {
                     testbed.more_blocks(4).await?;
                 }
                 testbed.roll_back_disk(id).await?;
+            }
+            Fault::FlipBit => {
+                let place = ["raft/log", "chain", "layers", "base"][rng.random_range(0..4)];
+                // The server may have no such file, or have just removed the one that was drawn.
+                (self.log)(
+                    &testbed.flip_bit(id, place, rng).unwrap_or_else(|e| format!("no flip: {e}")),
+                );
+                sleep(millis(rng, 0..500)).await;
+                cluster.kill(id).await?;
             }
             _ => cluster.kill(id).await?,
         }

@@ -19,6 +19,7 @@ use forkwood_trees::Code;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use std::{
+    collections::BTreeSet,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -31,7 +32,9 @@ pub struct Testbed {
     pub probe: Probe,
     pub start: Start,
     pub members: Mutex<Members>,
-    program: PathBuf,
+    /// Servers whose disks may still hold a flipped bit.
+    pub(crate) flipped: Mutex<BTreeSet<ServerId>>,
+    pub(crate) program: PathBuf,
     dir: PathBuf,
 }
 
@@ -80,7 +83,16 @@ impl Testbed {
         let probe = Probe::new(Client::connect(&client).await?, recorder);
         let start = audit::start(&probe).await?;
         let (members, program, dir) = (Mutex::new(members), program.into(), dir.into());
-        Ok(Self { cluster, network, probe, start, members, program, dir })
+        Ok(Self {
+            cluster,
+            network,
+            probe,
+            start,
+            members,
+            flipped: Mutex::default(),
+            program,
+            dir,
+        })
     }
 
     pub fn load(&self, workload: Workload) -> Load {
@@ -147,10 +159,16 @@ impl Testbed {
         try_join_all(self.members().all().into_iter().map(caught_up)).await.map(drop)
     }
 
+    /// Waits until every member has caught up and has a sound disk.
+    pub async fn become_whole(&self) -> Result<()> {
+        self.flips_are_repaired().await?;
+        self.settle().await
+    }
+
     /// Heals, audits every server, stops them, verifies their disks and checks the history.
     pub async fn finish(self, load: impl Into<Option<Load>>) -> Result<Report> {
         self.heal()?;
-        let settled = self.settle().await;
+        let settled = self.become_whole().await;
         if let Some(load) = load.into() {
             load.stop().await;
         }
@@ -176,10 +194,7 @@ impl Testbed {
             log.lines().skip_while(|line| !line.contains("panicked")).take(2).collect();
         ensure!(panic.is_empty(), "{}", panic.join(" "));
         if self.members().all().contains(&id) {
-            let mut verify = tokio::process::Command::new(&self.program);
-            let output =
-                verify.args(["verify", "--data"]).arg(self.cluster.data_dir(id)).output().await?;
-            ensure!(output.status.success(), "verify: {}", String::from_utf8_lossy(&output.stderr));
+            self.verify(&self.cluster.data_dir(id)).await?;
         }
         Ok(())
     }

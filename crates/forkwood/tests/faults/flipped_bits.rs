@@ -22,7 +22,7 @@ async fn flip(place: &str, while_running: bool) -> Result<()> {
         let load = rig.usual_load();
         rig.more_blocks(3 * WINDOW).await?;
         load.stop().await;
-        rig.settle().await?;
+        rig.become_whole().await?;
     }
     rig.finish(None).await.map(drop)
 }
@@ -38,13 +38,32 @@ async fn in_the_chain_file() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn in_a_layer() -> Result<()> {
-    flip("layers", false).await?;
+async fn in_a_layer_of_a_running_server() -> Result<()> {
     flip("layers", true).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn in_the_base() -> Result<()> {
-    flip("base", false).await?;
+async fn in_a_layer_that_every_peer_has_folded_since() -> Result<()> {
+    let rig = Rig::new(seeded(2000)).await?;
+    commit(&rig.probe.on(1), small_block(0)).await?;
+    rig.cluster.stop(1).await?;
+    rig.probe.fault("flipped-bit", rig.flip_bit(1, "layers", &mut StdRng::seed_from_u64(1))?);
+    let load = rig.usual_load();
+    rig.more_blocks(8 * WINDOW).await?;
+    load.stop().await;
+    rig.garbage_is_collected(2).await?;
+    rig.cluster.start(1)?;
+    rig.become_whole().await?;
+    rig.garbage_is_collected(1).await?;
+    rig.finish(None).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn in_the_base_of_a_stopped_server() -> Result<()> {
+    flip("base", false).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn in_the_base_of_a_running_server() -> Result<()> {
     flip("base", true).await
 }
