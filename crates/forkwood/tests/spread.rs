@@ -58,6 +58,10 @@ fn it_answers_as_a_whole_base_does_throughout() {
     await_parts(&shell, 4, &[4, 6, 8]);
     commit_and_compare(16..=20);
 
+    shell.ok(&format!("backup {CLUSTER} --to backup"));
+    assert_eq!(answers(&shell, "--data backup"), answers(&shell, whole));
+    shell.ok("verify --data backup");
+
     shell.ok("cluster down --dir c");
     (1..=7).for_each(|id| drop(shell.ok(&format!("verify --data c/node-{id}/data"))));
     shell.fails("run --data c/node-1/data", &["spread"]);

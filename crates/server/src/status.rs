@@ -90,6 +90,7 @@ impl Node {
             counters.extend([
                 ("layers", stats.layers),
                 ("repairs", stats.repairs),
+                ("scrubs", stats.scrubs),
                 ("folded_bytes", stats.folded_bytes),
                 ("pruned_pins", stats.pins),
                 ("blocks_adopted", stats.blocks_adopted),

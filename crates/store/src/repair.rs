@@ -92,7 +92,14 @@ impl<'a> Repair<'a> {
         match &self.base.remote {
             Some(remote) if remote.reports_of(id).is_empty() => return Err(error),
             Some(_) => self.base.give_up(id)?,
-            None => self.base.rebuild_keys(self.base.layout(tree)?)?,
+            None => {
+                // Commits use the shared pool, and would wait there until this was over.
+                let pool = rayon::ThreadPoolBuilder::new()
+                    .num_threads(rayon::current_num_threads().div_ceil(2));
+                let pool =
+                    pool.build().map_err(|error| Code::Overloaded.because(error.to_string()))?;
+                pool.install(|| self.base.rebuild_keys(id, self.base.layout(tree)?))?;
+            }
         }
         Ok(true)
     }

@@ -4,6 +4,7 @@ use crate::base::layout::{self, Layout};
 use crate::base::part::Part;
 use crate::base::{PartId, Record};
 use crate::forest::Forest;
+use crate::layer::Layer;
 use forkwood_trees::{Code, Result};
 
 /// An index keeps its merged-away files while it is being read, so it is read this much faster.
@@ -18,9 +19,7 @@ impl Forest {
         let blocks: Vec<_> = self.shelf.load().layers.keys().copied().collect();
         for block in blocks {
             let Some(layer) = self.shelf.load().layers.get(&block).cloned() else { continue };
-            if layer.check_body().and_then(|()| layer.check_all_links()).is_err() {
-                self.base.damage.lock().layers = true;
-            }
+            self.scrub_layer(&layer);
             let bytes = layer.disk_bytes();
             drop(layer);
             pace(bytes)?;
@@ -34,6 +33,12 @@ impl Forest {
             }
         }
         Ok(())
+    }
+
+    pub fn scrub_layer(&self, layer: &Layer) {
+        if layer.check_body().and_then(|()| layer.check_all_links()).is_err() {
+            self.base.damage.lock().layers = true;
+        }
     }
 
     fn scrub_tree(&self, part: &Part, layout: &Layout, pace: Pace) -> Result<()> {

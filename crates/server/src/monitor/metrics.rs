@@ -26,6 +26,7 @@ const COUNTED: &[(&str, MetricType, &str, &str)] = &[
     ("blocks_pulled", Counter, "blocks_pulled", "Blocks whose hashes came from a peer"),
     ("blocks_rehashed", Counter, "blocks_rehashed", "Blocks that had to be hashed again"),
     ("folded_bytes", Counter, "folded_bytes", "Bytes written to the base"),
+    ("scrubs", Counter, "scrubs", "Finished passes of the scrub over the disk"),
     ("repairs", Counter, "repairs", "Repairs of damaged data from a peer"),
     ("peer_bytes_sent", Counter, "peer_sent_bytes", "Payload sent to other servers"),
     ("copied_bytes", Counter, "copied_bytes", "Payload received for copies of the state"),

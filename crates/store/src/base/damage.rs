@@ -65,15 +65,16 @@ impl Base {
         Ok(())
     }
 
-    /// Builds the key index of a whole base again from its leaves. Folding waits meanwhile.
-    pub(crate) fn rebuild_keys(&self, layout: &Layout) -> Result<()> {
-        let (_writer, tree, part) = (self.writer.lock(), layout.tree, self.part(PartId(1))?);
+    /// Builds a part's key index again, from leaves that must all be here. Folding waits meanwhile.
+    pub(crate) fn rebuild_keys(&self, id: PartId, layout: &Layout) -> Result<()> {
+        let (_writer, tree, part) = (self.writer.lock(), layout.tree, self.part(id)?);
         let (manifest, dir) = (part.manifest(), self.part_dir(part.id));
         let (size, draft) = (manifest.sizes[tree.at()], dir.join("keys.draft"));
         self.disk.remove_all(&draft)?;
         let builder = KeysBuilder::new(&self.disk, &draft)?;
         layout::stripes(size).into_par_iter().try_for_each(|stripe| {
             let (indices, mut keys) = (layout::stripe_leaves(stripe, size), Vec::new());
+            let part = self.part(layout.part_of(stripe))?;
             part.warm_stripe(layout, stripe)?;
             for group in layout::groups_of(layout.kind, &indices) {
                 let record = Record::Group(group);
@@ -89,6 +90,8 @@ impl Base {
                 let listed = part.with_record(layout, record, list);
                 listed.map_err(|error| self.damaged_record(tree, record, error))?;
             }
+            let ranges = self.routes.trees[tree.at()].read();
+            keys.retain(|(key, _)| ranges.part_of(layout, key) == id);
             builder.add_unsorted(&keys)
         })?;
         let key_at = |index| self.key_at(layout, index, &[]);

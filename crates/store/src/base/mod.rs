@@ -97,22 +97,23 @@ impl Base {
 
     /// Makes the base read the parts that it lacks from other servers, if `options` spread it.
     pub fn placed(mut self, options: &Options) -> Result<Self> {
-        Self::check_parts(self.top.manifest().parts, options)?;
-        if let Some(spread) = &options.spread {
-            spread.validate()?;
-            self.remote = Some(Arc::new(Remote::new(spread.clone(), options)));
+        match &options.spread {
+            Some(spread) => {
+                spread.check_fits(self.top.manifest().parts)?;
+                self.remote = Some(Arc::new(Remote::new(spread.clone(), options)));
+            }
+            None if self.is_complete() => {}
+            None => {
+                let message = format!("{} is only one share of a spread base", self.dir.display());
+                return Err(Code::InvalidArgument.because(message));
+            }
         }
         Ok(self)
     }
 
-    pub(crate) fn check_parts(parts: u16, options: &Options) -> Result<()> {
-        let fault = match (parts, options.spread.as_ref().map_or(1, |spread| spread.parts)) {
-            (parts, asked) if parts == asked => return Ok(()),
-            (1, _) => "the base is whole, but the settings spread it".into(),
-            (_, 1) => "the base is spread over several servers, but the settings say whole".into(),
-            (_, asked) => format!("the base has {parts} parts, but the settings say {asked}"),
-        };
-        Err(Code::InvalidArgument.because(fault))
+    /// Whether every part can be read here.
+    pub(crate) fn is_complete(&self) -> bool {
+        self.parts.load().iter().all(Option::is_some)
     }
 
     /// The last durably folded block. Its layer and older ones are no longer needed.

@@ -33,7 +33,7 @@ pub struct Cuts {
 
 #[derive(Clone, Default)]
 pub struct Ranges {
-    /// The last block that started any.
+    /// The last block that is known to be cut.
     block: BlockNumber,
     starts: BTreeMap<Field, PartId>,
 }
@@ -115,8 +115,8 @@ impl Routes {
     pub fn add(&self, cuts: &Cuts) -> Result<()> {
         if !cuts.starts.is_empty() {
             self.journal.lock().append(&crate::peers::encode(cuts))?;
-            self.trees[cuts.tree.at()].write().add(cuts);
         }
+        self.trees[cuts.tree.at()].write().add(cuts);
         Ok(())
     }
 

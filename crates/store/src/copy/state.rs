@@ -3,7 +3,7 @@
 use super::lend::{layer_name, layer_named};
 use super::{CopyRequest, Fetcher, Listing, LoanId, PartProgress, Rest, read_progress};
 use crate::base::routes::Routes;
-use crate::base::{Base, PartId, manifest};
+use crate::base::{PartId, manifest};
 use crate::layer::files::LayerFiles;
 use crate::peers::{Link, PeerId, Peers};
 use crate::repair::Repair;
@@ -22,7 +22,7 @@ struct Progress {
     loan: LoanId,
     /// Every folded layer from the start of the copy up to this block is on disk.
     layers_through: BlockNumber,
-    /// The top, and in a whole base its one part. A spread base fetches its parts once it runs.
+    /// The top, then every part, unless this store is to be spread: then it fetches its own later.
     parts: Vec<PartProgress>,
     /// How far the links in the layers on disk take the base to be folded.
     linked_to: BlockNumber,
@@ -105,9 +105,14 @@ impl Copy<'_> {
         let Fetcher { disk, loan, .. } = self.fetcher;
         self.fetcher.ask::<Listing>(CopyRequest::FoldedLayers { loan, after: None })?;
         let mut parts = vec![self.fetcher.start_part(PartId::TOP)?];
-        Base::check_parts(parts[0].manifest.parts, self.options)?;
-        if self.options.spread.is_none() {
-            parts.push(self.fetcher.start_part(PartId(1))?);
+        let top = parts[0].manifest.clone();
+        match &self.options.spread {
+            Some(spread) => spread.check_fits(top.parts)?,
+            None => {
+                for part in 1..=top.parts {
+                    parts.push(self.holder_of(PartId(part), top.folding.folded)?.1);
+                }
+            }
         }
         for name in [PROGRESS, CHAIN, CHAIN_DRAFT, BASE, "layers"] {
             disk.remove_all(&self.dir.join(name))?;
@@ -135,14 +140,15 @@ impl Copy<'_> {
         };
         let parts = progress.borrow().parts.clone();
         for (at, part) in parts.into_iter().enumerate() {
-            self.fetcher.part(
-                &dir.join(BASE).join(part.manifest.part.to_string()),
-                part,
-                &|part| {
-                    progress.borrow_mut().parts[at] = part.clone();
-                    keep_up().and_then(|()| self.save(&progress.borrow()))
-                },
-            )?;
+            let id = part.manifest.part;
+            let (holder, _) = self.holder_of(id, part.manifest.folding.folded)?;
+            holder.part(&dir.join(BASE).join(id.to_string()), part, &|part| {
+                progress.borrow_mut().parts[at] = part.clone();
+                keep_up().and_then(|()| self.save(&progress.borrow()))
+            })?;
+            if holder.donor != self.fetcher.donor {
+                holder.end_loan();
+            }
         }
 
         let Rest { folded, oldest, files: listing } =
@@ -171,6 +177,20 @@ impl Copy<'_> {
         self.save(&progress.borrow())?;
         self.fetcher.end_loan();
         Ok(())
+    }
+
+    /// The donor, or of a spread base any server, that has the part folded at least this far.
+    fn holder_of(&self, part: PartId, folded: BlockNumber) -> Result<(Fetcher<'_>, PartProgress)> {
+        let mut failure = Code::Unavailable.because(format!("no server is far enough with {part}"));
+        for donor in [self.fetcher.donor].into_iter().chain(self.fetcher.link.peers.ids()) {
+            let holder = Fetcher { donor, ..self.fetcher };
+            match holder.start_part(part) {
+                Ok(start) if start.manifest.folding.folded >= folded => return Ok((holder, start)),
+                Ok(_) => {}
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
     }
 
     /// Fetches the files, but for the layers that are here already.

@@ -58,6 +58,16 @@ impl Spread {
         self.parts.div_ceil(PARTS_PER_HOLDER)
     }
 
+    /// Checks these settings against a stored base with that many parts.
+    pub(crate) fn check_fits(&self, parts: u16) -> Result<()> {
+        self.validate()?;
+        Err(Code::InvalidArgument.because(match parts {
+            _ if parts == self.parts => return Ok(()),
+            1 => "the base is whole, but the settings spread it".into(),
+            _ => format!("the base has {parts} parts, but the settings say {}", self.parts),
+        }))
+    }
+
     pub fn validate(&self) -> Result<()> {
         let fault = if !(2..=MAX_PARTS).contains(&self.parts) {
             format!("parts is {}, and must be 2 to {MAX_PARTS}", self.parts)

@@ -59,6 +59,7 @@ pub(crate) struct Inner {
     pruning_error: Mutex<Option<Error>>,
     unrepaired: Mutex<Option<Error>>,
     repairs: AtomicU64,
+    scrubs: AtomicU64,
     blocks_adopted: AtomicU64,
     blocks_pulled: AtomicU64,
     blocks_rehashed: AtomicU64,
@@ -89,6 +90,8 @@ pub struct Stats {
     pub blocks_rehashed: u64,
     /// Records, layers and indexes that were found damaged and replaced.
     pub repairs: u64,
+    /// Finished passes of the scrub.
+    pub scrubs: u64,
     /// The parts of the base that this store serves. A whole base is one part.
     pub parts: Vec<u16>,
     /// The parts of a spread base that it should hold, and has yet to fetch.
@@ -182,6 +185,7 @@ impl Store {
             folded_bytes: forest.base.written_bytes(),
             folded: shelf.folded,
             missing_parts: forest.base.missing().map(|part| part.0).collect(),
+            scrubs: inner.scrubs.load(Relaxed),
             repairs: inner.repairs.load(Relaxed),
             parts: forest.base.held().iter().skip(1).map(|part| part.id.0).collect(),
             blocks_adopted: inner.blocks_adopted.load(Relaxed),

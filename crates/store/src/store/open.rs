@@ -139,6 +139,7 @@ impl Store {
             pruning: Default::default(),
             pruning_error: Default::default(),
             unrepaired: Default::default(),
+            scrubs: Default::default(),
             repairs: Default::default(),
             blocks_adopted: Default::default(),
             blocks_pulled: Default::default(),

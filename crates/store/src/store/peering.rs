@@ -7,7 +7,7 @@ use crate::pace;
 use crate::peers::{Link, PeerId, Peers, Request, decode, encode};
 use crate::repair::Repair;
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Code, Error, Result};
+use forkwood_trees::{BlockNumber, Code, Error, Height, Result};
 use futures::future::join_all;
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -17,8 +17,8 @@ use tokio::task::JoinHandle;
 
 const REPORT_EVERY: Duration = Duration::from_millis(200);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-/// The first pause leaves a starting server's disk alone.
-const SCRUB_PAUSES: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(30)];
+const BLOCKS_BEFORE_DUE: u64 = 8;
+const SCRUB_PAUSE: Duration = Duration::from_secs(1);
 /// A courier never puts this many in one request.
 const MAX_REQUEST_ITEMS: usize = 4096;
 
@@ -131,16 +131,34 @@ impl Inner {
     /// Runs until the store closes.
     pub(super) fn scrub(&self, open: &AtomicBool) {
         let bytes_per_s = self.forest.options.scrub_bytes_per_s as f64;
-        let mut pace = |bytes| rest(Duration::from_secs_f64(bytes as f64 / bytes_per_s), open);
-        let mut pause = SCRUB_PAUSES[0];
-        while rest(pause, open).is_ok() {
-            if let Err(error) = self.forest.scrub(&mut pace)
-                && open.load(Relaxed)
-            {
-                tracing::warn!(%error, "a pass of the scrub failed");
+        let mut checked = BlockNumber(0);
+        let mut pace = |bytes| {
+            self.scrub_next_to_fold(&mut checked);
+            rest(Duration::from_secs_f64(bytes as f64 / bytes_per_s), open)
+        };
+        while rest(SCRUB_PAUSE, open).is_ok() {
+            match self.forest.scrub(&mut pace) {
+                Ok(()) => drop(self.scrubs.fetch_add(1, Relaxed)),
+                Err(error) if open.load(Relaxed) => tracing::warn!(%error, "a scrub failed"),
+                Err(_) => {}
             }
-            pause = SCRUB_PAUSES[1];
         }
+    }
+
+    /// A layer can be repaired only until the peers fold it, and one pass over a large base
+    /// outlasts many layers. So each is also checked a little before it is due.
+    fn scrub_next_to_fold(&self, checked: &mut BlockNumber) {
+        let near_due = {
+            let chain = self.chain.read();
+            let history = chain.summary().history_blocks;
+            let height = (chain.tip().height.0 + BLOCKS_BEFORE_DUE).saturating_sub(history);
+            chain.canonical_at(Height(height)).unwrap_or(chain.tip()).number
+        };
+        let after = std::mem::replace(checked, near_due);
+        let shelf = self.forest.shelf.load_full();
+        let newly_near =
+            shelf.layers.values().filter(|l| after < l.number() && l.number() <= near_due);
+        newly_near.for_each(|layer| self.forest.scrub_layer(layer));
     }
 }
 

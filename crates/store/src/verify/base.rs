@@ -47,10 +47,11 @@ impl Stopped {
                 stripes.iter().map(|s| s.list_balance).fold(0, u128::wrapping_add),
             )?;
         }
+        let mut entries = 0;
         for part in self.base.held().iter().skip(1) {
             let (keys, noted) =
                 (part.keys(tree), |error| self.base.damaged_keys(part.id, tree, error));
-            if stored.layout.parts > 1 {
+            if !self.base.is_complete() {
                 keys.scrub(&mut |_| Ok(())).map_err(noted)?;
                 continue;
             }
@@ -58,11 +59,10 @@ impl Stopped {
                 let group = stored.group(index.0 >> record::group_level(stored.layout.kind))?;
                 Ok(group.map_or(Field::ZERO, |leaves| leaves[index.0 as usize % leaves.len()].key))
             };
-            if keys.verify(&key_at).map_err(noted)?
-                != stripes.iter().map(|s| s.indexed).sum::<u64>()
-            {
-                return Err(stored.fault("the key index has more entries than there are keys"));
-            }
+            entries += keys.verify(&key_at).map_err(noted)?;
+        }
+        if entries > stripes.iter().map(|stripe| stripe.indexed).sum() {
+            return Err(stored.fault("the key index has more entries than there are keys"));
         }
         Ok(leaves)
     }
