@@ -15,6 +15,7 @@ mod scalar;
 mod schedule;
 
 use field::U256;
+use std::sync::LazyLock;
 
 pub type Bytes = [u8; 32];
 
@@ -127,7 +128,18 @@ impl Kernel {
         }
     }
 
+    /// What [`Kernel::Auto`] uses for large batches here.
+    pub fn in_use() -> Self {
+        Self::best(usize::MAX)
+    }
+
     fn best(left: usize) -> Self {
+        /// Shows on any machine how one without the vector instructions would do.
+        static PORTABLE_ONLY: LazyLock<bool> =
+            LazyLock::new(|| std::env::var_os("FORKWOOD_PORTABLE_HASH").is_some_and(|v| v == "1"));
+        if *PORTABLE_ONLY {
+            return Self::Portable;
+        }
         let vector = match left {
             ..3 => Self::Hybrid,
             3..11 => Self::Ifma8,

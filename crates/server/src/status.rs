@@ -68,6 +68,7 @@ impl Node {
             draining: self.draining.load(Relaxed),
             uptime_s: self.started.elapsed().as_secs_f64(),
             monitor: self.monitor_address.to_string(),
+            hash_kernel: format!("{:?}", forkwood_trees::HashKernel::in_use()),
             version: env!("CARGO_PKG_VERSION").into(),
             ..ServerStatus::default()
         };

@@ -17,6 +17,7 @@ pub mod seed;
 pub use block::{Header, MAX_METADATA_BYTES, TreeState};
 pub use error::{Code, Error, Result};
 pub use field::Field;
+pub use forkwood_hash::Kernel as HashKernel;
 pub use genesis::{Genesis, MAX_TREE_SIZE, Seed, TreeKind, TreeSpec};
 pub use hasher::TreeHasher;
 pub use ids::{AttemptId, BlockNumber, ForkId, Height, LeafIndex, TreeId};

@@ -12,7 +12,8 @@ use cost::{Reading, growth};
 use forkwood_client::Client;
 use forkwood_trees::{BlockNumber, Code, Header};
 use serde::Serialize;
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
@@ -47,6 +48,8 @@ pub struct Report {
     pub servers: u64,
     /// The sum of what each server may use, so cores that they share count more than once.
     pub server_cores: u64,
+    /// Their hash kernels, which decide most of their speed.
+    pub hash_kernels: BTreeSet<String>,
     pub server_cpu_s_per_slot: f64,
     pub server_bytes_sent_per_slot: f64,
     pub server_bytes_received_per_slot: f64,
@@ -155,6 +158,7 @@ impl Report {
             refusal_examples: total.refusal_examples,
             servers: client.servers().len() as u64,
             server_cores: most(|reading| reading.sum(|status| status.cores.into())),
+            hash_kernels: last.0.values().map(|status| status.hash_kernel.clone()).collect(),
             server_cpu_s_per_slot: mean(growth(&run.readings, |status| status.cpu_s)),
             server_bytes_sent_per_slot: mean(growth(&run.readings, |s| s.bytes_sent as f64)),
             server_bytes_received_per_slot: mean(growth(&run.readings, |s| {

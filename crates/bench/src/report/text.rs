@@ -52,9 +52,10 @@ impl Report {
             (
                 "servers",
                 format!(
-                    "{} with {} cores; {} of disk; the largest used {} of memory",
+                    "{} with {} cores ({}); {} of disk; the largest used {} of memory",
                     self.servers,
                     self.server_cores,
+                    Vec::from_iter(self.hash_kernels.iter().cloned()).join(", "),
                     mb(self.server_disk_bytes as f64),
                     mb(self.server_peak_memory_bytes as f64)
                 ),

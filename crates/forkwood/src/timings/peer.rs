@@ -9,7 +9,7 @@ use forkwood_bench::data::{Dice, Origin, process_cpu};
 use forkwood_bench::{Percentiles, Workload};
 use forkwood_client::{Client, Fork};
 use forkwood_server::local::LocalCluster;
-use forkwood_trees::{BlockNumber, Field, LeafIndex, Op, Read, TreeId};
+use forkwood_trees::{BlockNumber, Field, HashKernel, LeafIndex, Op, Read, TreeId};
 use futures::future::try_join_all;
 use std::{path::Path, sync::Arc, time::Duration};
 use tokio::task::JoinSet;
@@ -37,10 +37,11 @@ pub async fn run(setup: &Setup, dir: &Path, duration: Duration) -> Result<Vec<Fi
     let cluster = setup.cluster(dir, 256).await?;
     let client = Client::connect(&cluster.client_config()?).await?;
     let blocks = Blocks::new(setup, workload(), "peer")?;
-    let mut peer = Peer { setup, duration, cluster, client, blocks, figures: Vec::new() };
-    peer.restart_on(16, None).await?;
-    // First, since memory that the allocator kept from other parts would hide the growth.
+    let mut peer = Peer { setup, duration, cluster, client, blocks, figures: vec![one_hash()] };
+    // In a fresh process and with no cache, so that all growth is the forks' and none is hidden.
+    peer.restart_on(16, Some(0)).await?;
     peer.fork_memory().await?;
+    peer.restart_on(16, None).await?;
     peer.execution().await?;
     peer.path_reads("").await?;
     peer.paths_beside_writers("").await?;
@@ -55,6 +56,18 @@ pub async fn run(setup: &Setup, dir: &Path, duration: Duration) -> Result<Vec<Fi
 
 fn workload() -> Workload {
     Workload { update_share: 0.7, key_skew: 1.0, ..Workload::default() }
+}
+
+fn one_hash() -> Figure {
+    let (kernel, pairs) = (HashKernel::in_use(), vec![[[1; 32]; 2]; 1024]);
+    let mut hashes = vec![[0; 32]; pairs.len()];
+    let mut time_batch = || {
+        let started = Instant::now();
+        kernel.hash_batch(&pairs, std::hint::black_box(&mut hashes));
+        started.elapsed()
+    };
+    let batch_ms = Percentiles::of((0..50).map(|_| time_batch())).p50;
+    Figure::new(format!("a hash in a batch, {kernel:?} kernel"), batch_ms * 1e6 / 1024.0, "ns")
 }
 
 impl Peer<'_> {
