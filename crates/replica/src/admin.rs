@@ -74,6 +74,6 @@ fn skip_catch_up(node: &Node) -> Result<()> {
         return Err(Code::InvalidArgument.because("this voter has caught up already"));
     }
     tracing::warn!("an operator lets this voter go on with only the peers that it hears");
-    run.skip_catch_up.store(true, Ordering::SeqCst);
+    node.skip_catch_up.store(true, Ordering::SeqCst);
     Ok(())
 }

@@ -3,11 +3,12 @@
 use crate::{
     Role, ServerId,
     consensus::{self, Entry},
-    node::Node,
+    node::{Node, blocking},
     peer::{Incoming, Lane, Request},
     relay,
 };
 use bytes::Bytes;
+use forkwood_disk::PAGE_BYTES;
 use forkwood_store::LayerSource;
 use forkwood_trees::{BlockNumber, Code, Result};
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
@@ -82,5 +83,11 @@ pub async fn answer(node: &Node, block: BlockNumber, wait: Duration) -> Result<B
     let store = node.machine.store()?;
     let _ = tokio::time::timeout(wait, node.machine.until(|_| store.header(block).is_ok())).await;
     let lacks = || format!("server {} has no layer of block {block}", node.me.id);
-    store.layer_bytes(block).ok_or_else(|| Code::Unavailable.because(lacks()))
+    let layer = store.layer_bytes(block).ok_or_else(|| Code::Unavailable.because(lacks()))?;
+    // The bytes are mapped, and a cold page must not stall a thread that sends heartbeats.
+    blocking(move || {
+        std::hint::black_box(layer.iter().step_by(PAGE_BYTES).max());
+        layer
+    })
+    .await
 }

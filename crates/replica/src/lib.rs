@@ -7,6 +7,7 @@ mod codec;
 mod config;
 mod consensus;
 mod copy;
+mod era;
 mod feed;
 mod founding;
 #[cfg(test)]

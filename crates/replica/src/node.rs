@@ -12,7 +12,10 @@ use crate::{
 use forkwood_trees::{Code, Error, Result};
 use parking_lot::Mutex;
 use std::{
-    sync::{Arc, OnceLock, atomic::Ordering},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
     time::{Duration, Instant},
 };
 use tokio::{runtime::Handle, sync::watch};
@@ -30,6 +33,8 @@ pub struct Node {
     pub run: Mutex<Option<Arc<Run>>>,
     pub progress: Mutex<Progress>,
     pub unsettled: Unsettled,
+    /// An operator's override, until a survey has used it.
+    pub skip_catch_up: AtomicBool,
     pub runtime: Handle,
     pub tasks: TaskTracker,
     pub stop: CancellationToken,
@@ -67,6 +72,7 @@ impl Node {
             run: Mutex::default(),
             progress: Mutex::default(),
             unsettled: Unsettled::default(),
+            skip_catch_up: AtomicBool::new(false),
             runtime,
             tasks: TaskTracker::new(),
             stop: CancellationToken::new(),

@@ -3,6 +3,7 @@
 use crate::{
     Member, ReplicaConfig, Role, ServerId, codec,
     consensus::{self, Action, Entry, Leadership, LogId, Voters},
+    era::Eras,
 };
 use forkwood_store::Store;
 use forkwood_trees::{Code, Result};
@@ -18,6 +19,7 @@ pub struct Position {
     pub cluster: String,
     /// A digest of the state that the cluster was founded on. Empty without a state.
     pub founding: Vec<u8>,
+    pub eras: Eras,
     pub voters: Voters,
     pub followers: BTreeMap<ServerId, String>,
 }
@@ -39,6 +41,7 @@ impl Position {
             last,
             cluster: config.cluster.clone(),
             founding: blake3::hash(&codec::encode(&agreed)).as_bytes()[..16].to_vec(),
+            eras: Eras::default(),
             voters: Voters::new(last, voters.into()),
             followers: BTreeMap::new(),
         }
@@ -67,6 +70,7 @@ impl Position {
 
     pub fn after(&self, entry: &Entry) -> Self {
         let mut next = Self { last: Some(entry.log_id), ..self.clone() };
+        next.eras.note(entry.log_id);
         if let Some(voters) = consensus::voters(entry) {
             next.voters = voters;
         }

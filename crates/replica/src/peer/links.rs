@@ -134,9 +134,17 @@ impl Links {
     fn envelope(&self, to: ServerId, request: &Request) -> Envelope {
         let body = Bytes::from(codec::encode(request));
         self.sent_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
-        let founding = Bytes::copy_from_slice(&self.position.borrow().founding);
-        let cluster = self.config.cluster.clone();
-        Envelope { version: VERSION, cluster, founding, from: self.config.id, to, body }
+        let position = self.position.borrow();
+        Envelope {
+            version: VERSION,
+            cluster: self.config.cluster.clone(),
+            founding: Bytes::copy_from_slice(&position.founding),
+            from: self.config.id,
+            to,
+            body,
+            applied: position.applied(),
+            eras: codec::encode(&position.eras).into(),
+        }
     }
 
     fn address(&self, id: ServerId) -> Option<String> {

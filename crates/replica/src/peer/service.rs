@@ -7,7 +7,7 @@ use super::{
         peer_server::{Peer, PeerServer},
     },
 };
-use crate::{barrier, codec, feed, layers, node::Node, voter};
+use crate::{barrier, codec, era::Eras, feed, layers, node::Node, voter};
 use bytes::Bytes;
 use forkwood_trees::{Code, Result};
 use futures::stream::{self, BoxStream, StreamExt};
@@ -76,9 +76,25 @@ fn admit(node: &Node, envelope: &Envelope) -> Result<()> {
     } else if *to != config.id {
         format!("was dialled as server {to}")
     } else {
-        return Ok(());
+        return check_eras(node, envelope);
     };
     Err(Code::PermissionDenied.because(format!("server {} {mismatch}", config.id)))
+}
+
+fn check_eras(node: &Node, envelope: &Envelope) -> Result<()> {
+    let (own, theirs): (_, Eras) =
+        (node.machine.position(), codec::decode("eras", &envelope.eras)?);
+    let overruled = if theirs.is_overruled_by(envelope.applied, &own.eras) {
+        envelope.from
+    } else if own.eras.is_overruled_by(own.applied(), &theirs) {
+        node.me.id
+    } else {
+        return Ok(());
+    };
+    Err(Code::PermissionDenied.because(format!(
+        "server {overruled} has entries that were dropped when an operator skipped a catch-up; \
+         empty its data directory"
+    )))
 }
 
 async fn answer(node: &Arc<Node>, from: crate::ServerId, request: Request) -> Result<Bytes> {
@@ -123,6 +139,7 @@ mod tests {
             cluster: "test".into(),
             to: 1,
             body,
+            eras: codec::encode(&Eras::default()).into(),
             ..Default::default()
         };
         assert!(service.reply(good.clone()).await.is_ok());

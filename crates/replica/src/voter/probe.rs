@@ -6,7 +6,7 @@ use super::{
     survey::{self, Floor, Heard, Standing},
 };
 use crate::{
-    ServerId,
+    ServerId, era,
     node::Node,
     peer::{Lane, Request},
 };
@@ -94,16 +94,22 @@ pub async fn probe(node: &Node, run: &Run, id: ServerId, patience: Duration) -> 
 
 /// Waits until the answers are enough, or an operator says that they must do.
 pub async fn survey(node: &Node, run: &Run) -> Floor {
+    let start = Instant::now();
     loop {
         let mut heard = alive_together(&run.answers.lock());
         heard.insert(node.me.id, run.standing(node, 0));
-        let overruled = run.skip_catch_up.load(Ordering::SeqCst);
+        // Every peer that is up has had the time to answer twice by then.
+        let overruled = start.elapsed() > PATIENCE && node.skip_catch_up.load(Ordering::SeqCst);
         match survey::decide(&heard) {
             Err(why) if !overruled => report(node, why),
             decided => {
-                let floor = decided.unwrap_or_else(|_| survey::floor(&heard));
+                let floor = decided.unwrap_or_else(|_| {
+                    let Floor { vote, last } = survey::floor(&heard);
+                    Floor { vote: Some(era::next(vote, node.me.id)), last }
+                });
                 tracing::info!(heard = ?heard.keys(), overruled, "heard enough to start Raft");
                 node.progress.lock().waiting = None;
+                node.skip_catch_up.store(false, Ordering::SeqCst);
                 run.set_floor(floor);
                 return floor;
             }

@@ -35,6 +35,8 @@ use tokio::sync::RwLock;
 
 /// A voter that is further behind than this is no use as a relay, or as the next leader.
 pub const CLOSE_BEHIND_ENTRIES: u64 = 32;
+/// Raft reads all that is committed and not applied into memory at once.
+const MOST_BACKLOG_BYTES: u64 = 256 << 20;
 pub const SKIP_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Run {
@@ -42,7 +44,6 @@ pub struct Run {
     pub files: Files,
     pub log: Log,
     pub answers: Mutex<probe::Answers>,
-    pub skip_catch_up: AtomicBool,
     /// The log's first this many entries are known to be committed.
     pub committed: AtomicU64,
     /// Until then, the log is kept for a peer that is copying a state.
@@ -79,7 +80,6 @@ impl Run {
             intact: files.is_intact(),
             files,
             answers: Mutex::default(),
-            skip_catch_up: AtomicBool::new(false),
             committed: AtomicU64::new(0),
             held_until: Mutex::new(Instant::now()),
             raft: OnceLock::new(),
@@ -209,12 +209,19 @@ impl Run {
         request: AppendEntriesRequest<Types>,
     ) -> Result<StreamAppendResult<Types>> {
         let raft = self.raft()?;
+        let (applied, committed) = (node.machine.applied(), request.leader_commit.next_index());
+        // A voter that is copying a state must go on counting towards the majority.
+        if applied > 0 && !request.entries.is_empty() {
+            let backlog: u64 = self.log.index().slots(applied..committed).map(|s| s.bytes).sum();
+            if backlog > MOST_BACKLOG_BYTES && committed > applied + 1 {
+                return Err(Code::Overloaded.because("it must apply what it has first"));
+            }
+        }
         for submission in request.entries.iter().filter_map(consensus::submission) {
             node.machine.prepare(submission.action.proposal());
         }
-        let committed = request.leader_commit.next_index();
         let result = raft.append_entries(request).await.map_err(stopped)?;
-        if result.is_ok() && committed <= node.machine.applied() + CLOSE_BEHIND_ENTRIES {
+        if result.is_ok() && committed <= applied + CLOSE_BEHIND_ENTRIES {
             node.touch();
         }
         Ok(result.map_err(Into::into))

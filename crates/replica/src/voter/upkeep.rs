@@ -15,7 +15,7 @@ const HELD_BYTES: u64 = 2 << 30;
 
 /// Returns only why Raft must start again.
 pub async fn run(node: &Node, run: &Run, raft: &Raft) -> Result<Infallible> {
-    tokio::try_join!(follow(node, raft), catch_up(run, raft), chores(node, run, raft))
+    tokio::try_join!(follow(node, raft), catch_up(node, run, raft), chores(node, run, raft))
         .map(|(never, (), ())| never)
 }
 
@@ -43,11 +43,13 @@ async fn follow(node: &Node, raft: &Raft) -> Result<Infallible> {
 }
 
 /// Lets the voter campaign, and vouch for others, once its log is durable up to the floor.
-async fn catch_up(run: &Run, raft: &Raft) -> Result<()> {
+async fn catch_up(node: &Node, run: &Run, raft: &Raft) -> Result<()> {
     let floor = run.floor().unwrap_or_default();
-    // An override that ended the survey does not waive the floor too. A second one does.
-    run.skip_catch_up.store(false, Ordering::SeqCst);
-    while run.log.index().last() < floor.last && !run.skip_catch_up.load(Ordering::SeqCst) {
+    while run.log.index().last() < floor.last {
+        // Whoever had the longest log may be gone for good, so hear again who is left.
+        if node.skip_catch_up.load(Ordering::SeqCst) {
+            return Err(Code::Unavailable.because("an operator told it to skip its catch-up"));
+        }
         sleep(CATCH_UP_CHECK_EVERY).await;
     }
     run.log.flush().await?;
@@ -56,6 +58,7 @@ async fn catch_up(run: &Run, raft: &Raft) -> Result<()> {
         blocking(move || files.mark_intact()).await??;
     }
     run.set_caught_up();
+    node.skip_catch_up.store(false, Ordering::SeqCst);
     raft.runtime_config().elect(true);
     tracing::info!("caught up; voting");
     Ok(())

@@ -88,6 +88,45 @@ async fn an_operator_can_end_the_wait_for_a_voter_that_is_gone() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn servers_with_blocks_that_an_override_dropped_are_shut_out() {
+    let cluster = Cluster::founded(3, 1, |_| {}).await;
+    cluster.start_all(1..=4).await;
+    let kept = cluster.commit(1).await;
+    cluster.assert_all_at(&kept).await;
+    cluster.shut_down(3).await;
+    for id in [1, 4, 1] {
+        cluster.commit(id).await;
+    }
+    cluster.current(4).await;
+    for id in [4, 1] {
+        cluster.shut_down(id).await;
+    }
+    cluster.wipe(2).await;
+    for id in [2, 3] {
+        cluster.start(id).await;
+    }
+    for id in [2, 3] {
+        cluster.until_says(id, "[1] have not answered").await;
+        cluster.replica(id).admin(AdminCommand::SkipCatchUp).await.unwrap();
+    }
+    assert_eq!(cluster.commit(3).await.parent, kept.number);
+
+    for id in [1, 4] {
+        cluster.start(id).await;
+        cluster.until_says(id, "empty its data directory").await;
+    }
+    let (voter, follower) = (cluster.replica(1), cluster.replica(4));
+    let tips = tokio::join!(voter.current(), follower.current());
+    assert!(tips.0.is_err() && tips.1.is_err());
+    drop((voter, follower));
+    for id in [1, 4] {
+        cluster.wipe(id).await;
+    }
+    cluster.start_all([1, 4]).await;
+    cluster.assert_all_at(&*cluster.commit(4).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn empty_servers_found_nothing() {
     let cluster = Cluster::founded(3, 0, |_| {}).await;
     for id in 1..=3 {
