@@ -23,8 +23,6 @@ pub struct Submission {
     /// Random, so that the origin knows its entry again.
     pub nonce: u128,
     pub action: Action,
-    /// With `FORKWOOD_DELIVERY=log`.
-    pub layer: Option<bytes::Bytes>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -89,9 +87,7 @@ pub fn advance(applied: &mut alias::SnapshotMetaOf<Types>, entry: &Entry) {
 /// Roughly what an entry takes. Small ones count for more, which bounds their number too.
 pub fn weight_bytes(entry: &Entry) -> u64 {
     let proposal = submission(entry).and_then(|submission| submission.action.proposal());
-    let layer = submission(entry).and_then(|submission| submission.layer.as_ref());
-    2048 + layer.map_or(0, |layer| layer.len() as u64)
-        + proposal.map_or(0, |proposal| proposal.steps.len() + proposal.metadata.len()) as u64
+    2048 + proposal.map_or(0, |proposal| proposal.steps.len() + proposal.metadata.len()) as u64
 }
 
 /// Collects entries until they fill one message. Takes at least one, however large.

@@ -31,7 +31,7 @@ fn mutate(bytes: &[u8], rng: &mut StdRng) -> Vec<u8> {
 fn entries() -> Vec<Entry> {
     let voters: Membership<_, _> = BTreeMap::from([(1, BasicNode::new("a:1"))]).into();
     let action = Action::AddFollower { id: 4, address: "b:2".into() };
-    let joins = EntryPayload::Normal(Submission { origin: 4, nonce: 7, action, layer: None });
+    let joins = EntryPayload::Normal(Submission { origin: 4, nonce: 7, action });
     let with = |index, payload| Entry { payload, ..log::entry(1, index) };
     vec![log::entry(1, 0), with(1, EntryPayload::Membership(voters)), with(2, joins)]
 }

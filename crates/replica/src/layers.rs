@@ -29,12 +29,6 @@ pub struct Peers<'a> {
     /// The relay that brought the entry, or else the server whose fork became the block.
     first: Option<ServerId>,
     wait: Duration,
-    logged: Option<Bytes>,
-}
-
-/// Picks one of the designs under comparison: `log`, `rehash`, or by default pulling.
-pub fn delivery_is(name: &str) -> bool {
-    std::env::var("FORKWOOD_DELIVERY").is_ok_and(|value| value == name)
 }
 
 impl<'a> Peers<'a> {
@@ -46,7 +40,6 @@ impl<'a> Peers<'a> {
         let per_mib = Duration::from_millis(100 * (consensus::weight_bytes(entry) >> 20));
         Self {
             node,
-            logged: consensus::submission(entry).and_then(|submission| submission.layer.clone()),
             first: first.filter(|id| !node.links.is_suspect(*id)),
             wait: (WAIT + per_mib) * hops,
         }
@@ -59,9 +52,6 @@ impl<'a> Peers<'a> {
     }
 
     async fn download(&self, block: BlockNumber) -> Option<Bytes> {
-        if self.logged.is_some() || delivery_is("rehash") {
-            return self.logged.clone();
-        }
         let others = relay::upstream(self.node).into_iter();
         let others =
             others.filter(|id| Some(*id) != self.first && !self.node.links.is_suspect(*id));

@@ -37,11 +37,7 @@ pub async fn submit(node: &Node, action: Action) -> Verdict {
     }
     attempt.into_iter().for_each(|attempt| node.unsettled.add(attempt));
     node.machine.prepare(action.proposal());
-    let layer = match action.proposal().filter(|_| crate::layers::delivery_is("log")) {
-        Some(proposal) => node.machine.store()?.proposed_layer(proposal).await,
-        None => None,
-    };
-    let submission = Submission { origin: node.me.id, nonce: rand::random(), action, layer };
+    let submission = Submission { origin: node.me.id, nonce: rand::random(), action };
     let verdict = node.machine.expect_verdict(submission.nonce);
     let settled = async {
         tokio::select! {

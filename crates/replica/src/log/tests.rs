@@ -87,12 +87,7 @@ pub fn entry(term: u64, index: u64) -> Entry {
     let action = Action::Chain(Command::Commit(Proposal { attempt, base, trees, metadata, steps }));
     Entry {
         log_id: LogId::new(Leadership { term, node_id: 1 }, index),
-        payload: EntryPayload::Normal(Submission {
-            origin: 1,
-            nonce: index.into(),
-            action,
-            layer: None,
-        }),
+        payload: EntryPayload::Normal(Submission { origin: 1, nonce: index.into(), action }),
     }
 }
 

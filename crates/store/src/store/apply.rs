@@ -56,13 +56,6 @@ impl Store {
         self.inner.apply(stamp, command, peers, Durability::InCallersLog).await
     }
 
-    /// The layer that a proposal would have if it were applied next.
-    pub async fn proposed_layer(&self, proposal: &Proposal) -> Option<Bytes> {
-        let prepared = self.inner.prepared_for(proposal)?;
-        let header = self.inner.chain.read().decide(&Command::Commit(proposal.clone())).1.ok()?;
-        Some(write::body(&header, prepared.bodies().await.ok()?).concat().into())
-    }
-
     /// Starts to build a proposal's layer before its verdict, if no other proposal came first.
     pub fn prepare(&self, proposal: &Proposal) {
         let is_first = self.inner.prepared.lock().as_ref().is_none_or(|p| p.base != proposal.base);
