@@ -34,7 +34,6 @@ pub use chain::{ChainSummary, DEFAULT_HISTORY_BLOCKS, MAX_HISTORY_BLOCKS};
 pub use command::{Command, LayerSource, NoPeers, Proposal, Verdict};
 pub use copy::{copy_state, is_being_copied};
 pub use fork::{Fork, ForkWatcher};
-pub use options::Sharing;
 pub use options::{Options, memory_bytes};
 pub use spread::Spread;
 pub use store::{Stats, Store};

@@ -4,19 +4,8 @@ use crate::Spread;
 use forkwood_disk::Disk;
 use std::time::Duration;
 
-/// Which forks do their work once between them.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Sharing {
-    None,
-    /// Those that have sent the very same writes.
-    ByRequest,
-    /// Those that have taken the same steps, however they cut them.
-    ByContent,
-}
-
 #[derive(Clone)]
 pub struct Options {
-    pub sharing: Sharing,
     pub disk: Disk,
     /// How long a fork lives after its last use.
     pub lease: Duration,
@@ -53,7 +42,6 @@ impl Options {
     /// The defaults for a machine with this many bytes of memory.
     pub fn for_memory(memory: u64) -> Self {
         Self {
-            sharing: Sharing::ByContent,
             disk: Disk::default(),
             lease: Duration::from_secs(60),
             pin_deadline: Duration::from_secs(600),

@@ -3,7 +3,6 @@
 use super::log::{Change, Effect, Log, Logs};
 use super::segment::Segment;
 use super::{CHANGES_A_STEP, Cursor};
-use crate::Sharing;
 use crate::block::Block;
 use crate::pace::{self, Pace};
 use forkwood_trees::{Code, Field, Item, Leaf, LeafIndex, Result, TreeKind, TreeSpec};
@@ -19,11 +18,6 @@ const FREE_DEPTH: u32 = 4;
 impl Cursor {
     /// Moves over `steps`. After an error the cursor is part of the way, and must be thrown away.
     pub async fn extend(&mut self, block: &Arc<Block>, mut steps: &[Item]) -> Result<()> {
-        match block.forest.options.sharing {
-            Sharing::None => return self.extend_alone(block, steps).await,
-            Sharing::ByRequest => return self.extend_by_request(block, steps).await,
-            Sharing::ByContent => {}
-        }
         let mut pace = Pace::new();
         while let Some(&step) = steps.first() {
             pace.breathe().await;
@@ -36,34 +30,6 @@ impl Cursor {
                 followed => followed,
             };
             steps = &steps[taken..];
-        }
-        Ok(())
-    }
-
-    async fn extend_alone(&mut self, block: &Arc<Block>, steps: &[Item]) -> Result<()> {
-        let segment = self.segment.clone();
-        let turn = segment.extending.try_lock().ok().filter(|_| segment.ends_at(self.count));
-        if turn.is_none() {
-            self.segment = Arc::new(segment.child(self.count));
-        }
-        self.resolve(block, steps).await.map(drop)
-    }
-
-    async fn extend_by_request(&mut self, block: &Arc<Block>, steps: &[Item]) -> Result<()> {
-        let name = (self.count, steps.to_vec());
-        let result = self.segment.requests.lock().entry(name).or_default().clone();
-        let (mut alone, from) = (self.clone(), self.segment.clone());
-        let run = || async move {
-            alone.extend_alone(block, steps).await?;
-            let branch = (!Arc::ptr_eq(&alone.segment, &from)).then_some(alone.segment);
-            Ok::<_, forkwood_trees::Error>((branch, alone.count, alone.size))
-        };
-        let is_hit = result.initialized();
-        let (branch, count, size) = result.get_or_try_init(run).await?.clone();
-        (self.count, self.size) = (count, size);
-        self.segment = branch.unwrap_or_else(|| self.segment.clone());
-        if is_hit {
-            self.segment.note_follower();
         }
         Ok(())
     }

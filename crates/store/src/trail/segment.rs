@@ -12,9 +12,6 @@ use std::sync::{Arc, Weak};
 /// Freeing more changes than this takes longer than a slice.
 pub(super) const MANY_CHANGES: u32 = 512;
 
-/// The branch, count and size that a write led to. The branch is never freed.
-pub(super) type Reached = Arc<tokio::sync::OnceCell<(Option<Arc<Segment>>, u32, u64)>>;
-
 /// Lock order: `extending` or `advancing`, then `log` before its parent's. The other locks are held alone.
 pub(super) struct Segment {
     /// Holds the changes before `first`. Only a trail's start has none.
@@ -32,7 +29,6 @@ pub(super) struct Segment {
     /// Held by the one fork that is hashing past every hashed point, and the count that it aims at.
     pub advancing: tokio::sync::Mutex<()>,
     pub advancing_to: AtomicU32,
-    pub requests: Mutex<HashMap<(u32, Vec<Item>), Reached>>,
     followed: AtomicBool,
     meter: Arc<AtomicU64>,
     charged_bytes: AtomicU64,
@@ -51,7 +47,6 @@ impl Segment {
             hashes: Mutex::default(),
             advancing: tokio::sync::Mutex::default(),
             advancing_to: AtomicU32::new(0),
-            requests: Mutex::default(),
             followed: AtomicBool::new(false),
             meter: meter.clone(),
             charged_bytes: AtomicU64::new(0),
