@@ -46,3 +46,21 @@ reads, which nothing can share: memory latency, spread flat over the walk, the c
 Hashed points are kept only on a segment that a second fork has followed. A builder alone keeps only its latest overlay, and
 frees the nodes that it replaces on its own thread while they are still in the cache. Sending them to the freeing thread had cost
 4% of a builder's profile in `drop_slow`, besides a wake-up each time.
+
+## The three designs side by side
+
+The commit "Build sharing by request, and no sharing, to compare with trails" has all three behind an option, and the next one
+removes it. 80 validators in the embedded store, 6 million leaves, CPU seconds of two runs each, on a machine at load 120:
+
+| Sharing | Same cuts | Four batch sizes (10, 27, 64, 200) | Each write 14 to 40 transactions |
+|---|---|---|---|
+| None | 69, 82 | not run | not run |
+| By request | 3.8, 3.9 | 7.0, 7.6 | 74, 78 |
+| **By content** | 4.4, 5.7 | 9.3, 9.6 | 6.3, 6.4 |
+
+Sharing by request is no worse, and here a little better, while many validators use each batch size. It falls to no sharing at
+all once each cuts its own way, which is what a client that batches by time does.
+
+With four sizes the validators travel in four packs, and only the first is at the front. A rule that made forks wait for any
+hashing under way within 768 changes, anywhere on the trail, was meant to help the other packs. It made things worse, at 11.8 to
+13.2 s against 8.3 to 11.3 s in alternating runs, and was not committed. The cause was not found.
