@@ -33,9 +33,12 @@ async fn main() -> Result<()> {
     };
     let (dir, options) =
         (tempfile::TempDir::with_prefix("forkwood-soak-")?, LocalOptions::default());
-    // Slots are 150 times shorter than Ledgerline's and far smaller, so these limits shrink too.
+    // Slots are 150 times shorter than Ledgerline's and 600 times smaller. The limits shrink with
+    // them, or the caches would still be filling at the end, which would hide a leak.
     let testbed = Testbed::start(Path::new(program), dir.path(), &options, |config| {
-        (config.limits.lease_ms, config.limits.pin_deadline_ms) = (Some(10_000), Some(20_000));
+        let limits = &mut config.limits;
+        (limits.lease_ms, limits.pin_budget_bytes) = (Some(10_000), Some(8 << 20));
+        (limits.write_cache_bytes, limits.hash_cache_bytes) = (Some(1 << 20), Some(2 << 20));
         config.log_keep_bytes = Some(2 << 20);
     });
     let testbed = testbed.await?;

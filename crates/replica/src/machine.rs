@@ -30,6 +30,8 @@ pub struct Machine {
     pub store: watch::Sender<Option<Store>>,
     pub position: watch::Sender<Arc<Position>>,
     pub recent: watch::Sender<Recent>,
+    /// No more is kept in memory than of the log on disk.
+    log_keep_bytes: u64,
     /// The feed runs until this many entries are applied.
     pub wanted: watch::Sender<u64>,
     /// Held while the store changes or is replaced.
@@ -43,6 +45,10 @@ pub struct Machine {
 }
 
 impl Machine {
+    pub fn new(log_keep_bytes: u64) -> Self {
+        Self { log_keep_bytes, ..Self::default() }
+    }
+
     pub fn position(&self) -> Arc<Position> {
         self.position.borrow().clone()
     }
@@ -144,7 +150,7 @@ impl Machine {
         self.busy_since.lock().get_or_insert_with(Instant::now);
         // Followers further out start on the entry while this server is still applying it.
         if self.recent.borrow().committed() != entry.log_id.index + 1 {
-            self.recent.send_modify(|recent| recent.push(entry));
+            self.recent.send_modify(|recent| recent.push(entry, self.log_keep_bytes));
         }
         let next = position.after(entry);
         let submission = consensus::submission(entry);

@@ -61,7 +61,8 @@ pub struct Progress {
 
 impl Node {
     pub fn new(config: ReplicaConfig, runtime: Handle) -> Result<Self> {
-        let (me, config, machine) = (config.me()?.clone(), Arc::new(config), Machine::default());
+        let machine = Machine::new(config.log_keep_bytes);
+        let (me, config) = (config.me()?.clone(), Arc::new(config));
         Ok(Self {
             links: Links::new(config.clone(), machine.position.subscribe(), runtime.clone()),
             config,

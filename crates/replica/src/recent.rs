@@ -3,7 +3,7 @@
 use crate::consensus::{self, Entry};
 use std::collections::VecDeque;
 
-const KEEP_BYTES: u64 = 32 << 20;
+const MOST_BYTES: u64 = 32 << 20;
 
 #[derive(Default)]
 pub struct Recent {
@@ -23,14 +23,14 @@ impl Recent {
         self.committed
     }
 
-    pub fn push(&mut self, entry: &Entry) {
+    pub fn push(&mut self, entry: &Entry, keep_bytes: u64) {
         if entry.log_id.index != self.committed {
             *self = Self::after(entry.log_id.index);
         }
         self.committed += 1;
         self.bytes += consensus::weight_bytes(entry);
         self.entries.push_back(entry.clone());
-        while self.bytes > KEEP_BYTES && self.entries.len() > 1 {
+        while self.bytes > keep_bytes.min(MOST_BYTES) && self.entries.len() > 1 {
             self.bytes -= self.entries.pop_front().as_ref().map_or(0, consensus::weight_bytes);
         }
     }
