@@ -3,7 +3,7 @@
 use crate::{Disk, Map, at, sim::Change};
 use std::{
     fs, io,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
 };
 
@@ -42,6 +42,11 @@ impl File {
 
     pub fn len(&self) -> io::Result<u64> {
         Ok(at(&self.path, self.file.metadata())?.len())
+    }
+
+    /// The disk that the file takes, which is less than its length if it has holes.
+    pub fn allocated_bytes(&self) -> io::Result<u64> {
+        Ok(at(&self.path, self.file.metadata())?.blocks() * 512)
     }
 
     pub fn is_empty(&self) -> io::Result<bool> {

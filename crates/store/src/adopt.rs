@@ -51,7 +51,7 @@ async fn tree_body(block: &Arc<Block>, cursor: Cursor, state: TreeState) -> Resu
         let added = changes.iter().filter(|c| c.index >= old_size && !c.leaf.is_empty());
         let keys = added.map(|change| (change.leaf.key, LeafIndex(change.index))).collect();
         let hashes = |rows: &[Vec<u64>]| cursor.overlay().map(|o| o.rows(rows)).unwrap_or_default();
-        TreeBody::new(kind, state, positions.concat(), groups, hashes, keys)
+        TreeBody::new(kind, old_size, state, positions.concat(), groups, hashes, keys)
     });
     Ok(body.await)
 }

@@ -32,8 +32,8 @@ pub(crate) struct Shelf {
 }
 
 impl Shelf {
-    /// The layer that holds a place, or `None` for the base. Every valid view descends from the
-    /// folded block, so the smaller numbers that it meets are folded too.
+    /// The layer that holds a place, or `None` for the base or for padding. Every valid view descends
+    /// from the folded block, so the smaller numbers that it meets are folded too.
     #[inline]
     pub fn holder(&self, place: Place) -> Result<Option<&Layer>> {
         if place.block <= self.folded {
@@ -45,7 +45,8 @@ impl Shelf {
 
     pub fn children(&self, tree: TreeId, place: Place) -> Result<[Place; 2]> {
         let holder = self.holder(place)?;
-        holder.map_or(Ok([Place::BASE; 2]), |layer| layer.children(tree, place.ordinal))
+        let outside = if place == Place::EMPTY { place } else { Place::BASE };
+        holder.map_or(Ok([outside; 2]), |layer| layer.children(tree, place.ordinal))
     }
 }
 

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 const MIN_TOP_LEVEL: u8 = group_level(TreeKind::AppendOnly);
 pub const CHECKSUM_BYTES: usize = 4;
 pub const NODE_BYTES: usize = 32 + CHECKSUM_BYTES;
+pub const MAX_GROUP_BYTES: usize = group_bytes(TreeKind::AppendOnly);
 const INDEX_BYTES: usize = 5;
 
 /// A node's place in its tree. Leaves are level 0.
@@ -95,6 +96,11 @@ impl<'a> Group<'a> {
     pub fn decode(kind: TreeKind, group: u64, record: &'a [u8]) -> Result<Self> {
         let bytes = open(record, NodeAt { level: 0, position: group }.salt());
         Ok(Self { kind, bytes: bytes.ok_or_else(|| damaged(format!("leaf group {group}")))? })
+    }
+
+    /// A group that is all padding.
+    pub fn empty(kind: TreeKind) -> Self {
+        Self { kind, bytes: &[0; MAX_GROUP_BYTES] }
     }
 
     /// The leaf with this index in the tree.

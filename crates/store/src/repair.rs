@@ -182,6 +182,12 @@ impl Inner {
         {
             return Ok((as_of, Bytes::copy_from_slice(bytes)));
         }
+        if !record
+            .is_stored(layout.kind, self.chain.read().known(shelf.folded).trees[tree.at()].size)
+        {
+            // It is newer than the base, and a layer leaves out only padding.
+            return Ok((as_of, base.part(PartId::TOP)?.padding(layout, record).into()));
+        }
         let part = base.part(layout.locate(record).part)?;
         let bytes = part.with_record(layout, record, Bytes::copy_from_slice);
         record

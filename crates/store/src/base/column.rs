@@ -2,6 +2,7 @@
 
 use arc_swap::{ArcSwap, Guard};
 use forkwood_disk::{File, Map, PAGE_BYTES, Prefetch};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{io, sync::Arc};
 
 /// Patches whose pages are fetched together.
@@ -16,6 +17,8 @@ pub type Patch<'a> = (usize, &'a [u8]);
 pub struct ColumnFile {
     pub file: File,
     map: ArcSwap<Map>,
+    /// Of `map`, and cheaper to ask.
+    is_empty: AtomicBool,
 }
 
 /// The mapping of the file that a batch read last in one column. Under load, taking it anew for each record has
@@ -31,18 +34,41 @@ impl<'a> LastMap<'a> {
     }
 }
 
-/// Writes a long stretch of a file of records that is being loaded or copied.
+/// Writes a long stretch of a file of records that is being loaded or copied, where nothing has
+/// been written yet. Pages of zeros stay holes.
 pub fn write_stretch(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
-    let to_boundary = (offset.next_multiple_of(MAX_WRITE_BYTES as u64) - offset) as usize;
-    let (first, rest) = bytes.split_at(to_boundary.min(bytes.len()));
-    let pieces = [first].into_iter().chain(rest.chunks(MAX_WRITE_BYTES));
-    let write = |at, piece: &[u8]| file.write_at(piece, at).map(|()| at + piece.len() as u64);
-    pieces.filter(|piece| !piece.is_empty()).try_fold(offset, write).map(drop)
+    let (offset, mut start, mut end) = (offset as usize, 0, 0);
+    while end < bytes.len() {
+        let page = end..bytes.len().min((offset + end + 1).next_multiple_of(PAGE_BYTES) - offset);
+        end = page.end;
+        // The last page is written in any case, since it sets the file's length.
+        let is_last = end == bytes.len();
+        let is_hole = !is_last && bytes[page.clone()] == [0; PAGE_BYTES][..page.len()];
+        if is_hole || is_last || (offset + end).is_multiple_of(MAX_WRITE_BYTES) {
+            let piece = &bytes[start..if is_hole { page.start } else { end }];
+            if !piece.is_empty() {
+                file.write_at(piece, (offset + start) as u64)?;
+            }
+            start = end;
+        }
+    }
+    Ok(())
 }
 
 impl ColumnFile {
     pub fn new(file: File) -> io::Result<Self> {
-        Ok(Self { map: ArcSwap::from_pointee(file.map_growing(None)?), file })
+        let map = file.map_growing(None)?;
+        Ok(Self { is_empty: map.is_empty().into(), map: ArcSwap::from_pointee(map), file })
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.is_empty.load(Ordering::Acquire)
+    }
+
+    /// Without the holes, if the file system can tell.
+    pub fn disk_bytes(&self) -> u64 {
+        (self.map().len() as u64).min(self.file.allocated_bytes().unwrap_or(u64::MAX))
     }
 
     #[inline]
@@ -53,6 +79,7 @@ impl ColumnFile {
     /// Shows readers what was written past the old end.
     pub fn remap(&self) -> io::Result<()> {
         self.map.store(Arc::new(self.file.map_growing(Some(&self.map()))?));
+        self.is_empty.store(self.map().is_empty(), Ordering::Release);
         Ok(())
     }
 
@@ -61,6 +88,9 @@ impl ColumnFile {
     /// Patches that share a page go in one write, with the old bytes between them. Those stay the
     /// same for a reader and in a torn write, provided that no one else is writing.
     pub fn patch(&self, patches: &[Patch]) -> io::Result<u64> {
+        if patches.is_empty() {
+            return Ok(0);
+        }
         let (old, mut buffer, mut pages) = (self.map.load_full(), Vec::new(), 0);
         for patches in patches.chunks(PATCHES_AT_ONCE) {
             // Left to itself, the kernel would read each cold page only when it is written.

@@ -58,9 +58,8 @@ impl Base {
         let (_writer, spot) = (self.writer.lock(), layout.locate(record));
         let part = self.part(spot.part)?;
         if fails(&part, layout, record) {
-            let column = part.file(layout.tree, spot.column);
-            column.patch(&[(spot.bytes.start, bytes)])?;
-            column.file.sync()?;
+            part.write(layout, &[(record, bytes)])?;
+            part.sync()?;
         }
         Ok(())
     }

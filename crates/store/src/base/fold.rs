@@ -3,10 +3,10 @@
 //! The layers are the journal. They are deleted only once the manifests say that they are folded,
 //! and until then a fold may be repeated from the start.
 
-use super::column::Patch;
-use super::layout::{Column, Layout, STRIPE_LEVEL};
+use super::layout::{Layout, STRIPE_LEVEL, STRIPE_TILES};
 use super::part::Part;
 use super::query::{Query, Wanted};
+use super::short::Padding;
 use super::{Base, PartId, Record};
 use crate::layer::Layer;
 use crate::record::{Group, group_level};
@@ -85,25 +85,30 @@ impl Base {
 
     fn write_records(&self, parts: &[&Part], layout: &Layout, layer: &Layer) -> Result<()> {
         let lacking = parts.iter().filter(|part| part.folding().folded < layer.number());
-        let mut patches: BTreeMap<PartId, (&Part, [Vec<Patch>; 2])> =
-            lacking.map(|&part| (part.id, (part, Default::default()))).collect();
-        let only_top = patches.keys().all(|&id| id == PartId::TOP);
-        for found in layer.records(layout.tree, if only_top { STRIPE_LEVEL } else { 0 }) {
+        let mut shares: BTreeMap<PartId, (&Part, Vec<_>)> =
+            lacking.map(|&part| (part.id, (part, Vec::new()))).collect();
+        let only_top = shares.keys().all(|&id| id == PartId::TOP);
+        let (tree, lowest) = (layout.tree, if only_top { STRIPE_LEVEL } else { 0 });
+
+        let Padding { short_tiles, records } =
+            Padding::of(layout.kind, layer.added(tree), &layer.positions(tree)?);
+        let records = records.into_iter().filter(|r| r.subtree(layout.kind).level >= lowest);
+        let padding: Vec<_> = records.map(|r| (r, self.top.padding(layout, r))).collect();
+        let padding = padding.iter().map(|(record, bytes)| Ok((*record, &bytes[..])));
+        for found in layer.records(tree, lowest).chain(padding) {
             let (record, bytes) = found?;
-            let spot = layout.locate(record);
-            if let Some((_, columns)) = patches.get_mut(&spot.part) {
-                columns[spot.column as usize].push((spot.bytes.start, bytes));
+            if let Some((_, share)) = shares.get_mut(&layout.locate(record).part) {
+                share.push((record, bytes));
             }
         }
-        for (part, columns) in patches.into_values() {
-            for (column, mut patches) in [Column::Leaves, Column::Nodes].into_iter().zip(columns) {
-                if !patches.is_empty() {
-                    // Each level ascends already, and the stable sort merges such runs.
-                    patches.sort_by_key(|&(offset, _)| offset);
-                    let written = part.file(layout.tree, column).patch(&patches)?;
-                    self.written_bytes.fetch_add(written, Relaxed);
-                }
+        for (part, share) in shares.into_values() {
+            let is_here = |tile: &u64| layout.part_of(tile / STRIPE_TILES) == part.id;
+            let mut written = 0;
+            if part.id != PartId::TOP {
+                written += part.shorten(layout, short_tiles.iter().copied().filter(is_here))?;
             }
+            written += part.write(layout, &share)?;
+            self.written_bytes.fetch_add(written, Relaxed);
         }
         Ok(())
     }

@@ -4,7 +4,11 @@
 //! from a stripe's root upwards are the *top*, which is small. Within a file, records lie in the
 //! order of a walk from left to right, each pair of siblings where its parent would be, so that
 //! the records of one path are close together.
+//!
+//! A *tile* is 64 leaves and the nodes below their root. One that is padding after its first few
+//! leaves is *short*: see [`super::short`].
 
+use super::short;
 use crate::record::{self, NODE_BYTES, NodeAt, group_level};
 use forkwood_trees::{TreeId, TreeKind};
 use serde::{Deserialize, Serialize};
@@ -14,8 +18,8 @@ pub const STRIPE_LEVEL: u8 = 12;
 pub const STRIPE_LEAVES: u64 = 1 << STRIPE_LEVEL;
 /// Nodes below this level lie among their leaves, so that one cold read mostly gets both. Those
 /// above are far fewer, and are kept together so that they stay in memory.
-const TILE_LEVEL: u8 = 6;
-const STRIPE_TILES: u64 = 1 << (STRIPE_LEVEL - TILE_LEVEL);
+pub const TILE_LEVEL: u8 = 6;
+pub const STRIPE_TILES: u64 = 1 << (STRIPE_LEVEL - TILE_LEVEL);
 const PAIR_BYTES: u64 = 2 * NODE_BYTES as u64;
 
 /// One share of the base, held and folded as a whole.
@@ -46,12 +50,18 @@ pub enum Record {
 }
 
 impl Record {
-    /// Whether a tree of this size has the record.
-    pub fn is_stored(self, kind: TreeKind, size: u64) -> bool {
-        let at = match self {
+    /// The node that stands for the same leaves.
+    #[inline]
+    pub fn subtree(self, kind: TreeKind) -> NodeAt {
+        match self {
             Self::Group(position) => NodeAt { level: group_level(kind), position },
             Self::Node(at) => at,
-        };
+        }
+    }
+
+    /// Whether a tree of this size has the record.
+    pub fn is_stored(self, kind: TreeKind, size: u64) -> bool {
+        let at = self.subtree(kind);
         (group_level(kind)..=record::top_level(size)).contains(&at.level)
             && at.position < size.div_ceil(1 << at.level)
     }
@@ -71,11 +81,19 @@ impl Record {
     }
 }
 
-/// The two files that a part has for each tree. The top has only the second.
+/// The files that a part has for each tree. The top has only the second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Column {
     Leaves,
     Nodes,
+    /// What short tiles have instead of their place in `Leaves`.
+    Short,
+    /// Which tiles are short.
+    Marks,
+}
+
+impl Column {
+    pub const ALL: [Self; 4] = [Self::Leaves, Self::Nodes, Self::Short, Self::Marks];
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -95,6 +113,7 @@ pub struct Layout {
 }
 
 impl Layout {
+    /// Where the record lies unless its tile is short.
     #[inline]
     pub fn locate(&self, record: Record) -> Spot {
         let unit = record::group_bytes(self.kind) as u64 + PAIR_BYTES;
@@ -133,11 +152,26 @@ impl Layout {
 
     #[inline]
     pub fn stripe_offset(&self, stripe: u64, column: Column) -> usize {
-        let stripe_bytes = match column {
-            Column::Leaves => STRIPE_TILES * self.tile_bytes(),
-            Column::Nodes => STRIPE_TILES * PAIR_BYTES,
-        };
-        (stripe / u64::from(self.parts) * stripe_bytes) as usize
+        (stripe / u64::from(self.parts) * STRIPE_TILES * self.share_bytes(column)) as usize
+    }
+
+    /// A tile's share of a column.
+    #[inline]
+    pub fn tile_range(&self, tile: u64, column: Column) -> Range<usize> {
+        let bytes = self.share_bytes(column) as usize;
+        let start = self.stripe_offset(tile / STRIPE_TILES, column)
+            + (tile % STRIPE_TILES) as usize * bytes;
+        start..start + bytes
+    }
+
+    #[inline]
+    fn share_bytes(&self, column: Column) -> u64 {
+        match column {
+            Column::Leaves => self.tile_bytes(),
+            Column::Nodes => PAIR_BYTES,
+            Column::Short => short::tile_bytes(self.kind) as u64,
+            Column::Marks => short::MARK_BYTES as u64,
+        }
     }
 
     #[inline]

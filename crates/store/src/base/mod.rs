@@ -13,7 +13,9 @@ pub(crate) mod manifest;
 pub(crate) mod part;
 pub(crate) mod query;
 mod read;
+mod records;
 pub(crate) mod routes;
+pub(crate) mod short;
 
 pub use layout::{PartId, Record};
 pub use manifest::Folding;

@@ -3,10 +3,11 @@
 use super::column::ColumnFile;
 use super::layout::{Column, Layout, PartId, Record};
 use super::manifest::{self, Folding, Manifest};
+use super::short;
 use crate::keys::FoldedKeys;
 use arc_swap::ArcSwap;
-use forkwood_disk::{Disk, File, Prefetch};
-use forkwood_trees::{BlockNumber, Code, Genesis, Result, TreeId};
+use forkwood_disk::{Disk, File};
+use forkwood_trees::{BlockNumber, Code, Field, Genesis, Result, TreeHasher, TreeId, TreeSpec};
 use parking_lot::Mutex;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -20,6 +21,8 @@ pub struct Part {
     files: Vec<ColumnFile>,
     /// By tree. The top has none.
     keys: Vec<ArcSwap<FoldedKeys>>,
+    /// By tree, the hashes of empty subtrees.
+    zeros: Vec<Vec<Field>>,
 }
 
 impl Part {
@@ -39,39 +42,35 @@ impl Part {
                 keys.push(ArcSwap::from_pointee(open_keys(disk, dir, tree)?));
             }
         }
+        let zeros = |spec: &TreeSpec| {
+            let hasher = TreeHasher::new(spec);
+            (0..=spec.height).map(|level| hasher.zero(level)).collect()
+        };
+        let zeros = genesis.trees.iter().map(zeros).collect();
         let manifest_file = disk.open(&manifest_path)?;
         // A process may have died between writing the manifest and syncing it.
         manifest_file.sync()?;
-        Ok(Self { id, manifest: Mutex::new(manifest), manifest_file, files, keys })
+        Ok(Self { id, manifest: Mutex::new(manifest), manifest_file, files, keys, zeros })
     }
 
     #[inline]
     pub fn file(&self, tree: TreeId, column: Column) -> &ColumnFile {
-        &self.files
-            [if self.id == PartId::TOP { tree.at() } else { 2 * tree.at() + column as usize }]
+        &self.files[if self.id == PartId::TOP {
+            tree.at()
+        } else {
+            Column::ALL.len() * tree.at() + column as usize
+        }]
     }
 
-    /// Shows `read` the unchecked bytes of a record of this part; none if its file is too short.
-    #[inline]
-    pub fn with_record<T>(
-        &self,
-        layout: &Layout,
-        record: Record,
-        read: impl FnOnce(&[u8]) -> T,
-    ) -> T {
-        let spot = layout.locate(record);
-        read(self.file(layout.tree, spot.column).map().get(spot.bytes).unwrap_or_default())
+    pub fn zeros(&self, tree: TreeId) -> &[Field] {
+        &self.zeros[tree.at()]
     }
 
-    /// Reads a stripe's pages into memory, in a few large reads.
-    pub fn warm_stripe(&self, layout: &Layout, stripe: u64) -> Result<()> {
-        let mut prefetch = Prefetch::new();
-        for &column in columns(self.id) {
-            let [start, end] =
-                [0, layout.parts].map(|n| layout.stripe_offset(stripe + u64::from(n), column));
-            prefetch.want(&self.file(layout.tree, column).map(), start..end);
-        }
-        Ok(prefetch.wait_blocking()?)
+    /// A record as it is over padding.
+    pub fn padding(&self, layout: &Layout, record: Record) -> Vec<u8> {
+        let mut bytes = vec![0; record.bytes(layout.kind)];
+        short::encode_padding(layout.kind, record, self.zeros(layout.tree), &mut bytes);
+        bytes
     }
 
     pub fn keys(&self, tree: TreeId) -> Arc<FoldedKeys> {
@@ -111,22 +110,22 @@ impl Part {
     }
 
     pub fn sync(&self) -> Result<()> {
-        self.files.iter().try_for_each(|column| column.file.sync())?;
+        self.files.iter().filter(|c| !c.is_empty()).try_for_each(|column| column.file.sync())?;
         self.keys.iter().try_for_each(|keys| keys.load().sync())
     }
 
     pub fn disk_bytes(&self) -> u64 {
-        let records: usize = self.files.iter().map(|file| file.map().len()).sum();
-        records as u64 + self.keys.iter().map(|keys| keys.load().disk_bytes()).sum::<u64>()
+        let records: u64 = self.files.iter().map(ColumnFile::disk_bytes).sum();
+        records + self.keys.iter().map(|keys| keys.load().disk_bytes()).sum::<u64>()
     }
 }
 
 pub fn columns(part: PartId) -> &'static [Column] {
-    if part == PartId::TOP { &[Column::Nodes] } else { &[Column::Leaves, Column::Nodes] }
+    if part == PartId::TOP { &[Column::Nodes] } else { &Column::ALL }
 }
 
 pub fn column_path(dir: &Path, tree: TreeId, column: Column) -> PathBuf {
-    dir.join(format!("{tree}.{}", if column == Column::Leaves { "leaves" } else { "nodes" }))
+    dir.join(format!("{tree}.{column:?}").to_lowercase())
 }
 
 pub fn keys_path(dir: &Path, tree: TreeId) -> PathBuf {

@@ -1,5 +1,6 @@
 //! A read of one part on behalf of another server.
 
+use super::records::Maps;
 use super::{Base, Folding, PartId, Record};
 use crate::keys::Candidates;
 use bytes::Bytes;
@@ -82,15 +83,22 @@ impl Base {
             Wanted::Records(records) => {
                 let mut prefetch = Prefetch::new();
                 for &record in records {
-                    match record
-                        .is_stored(layout.kind, MAX_TREE_SIZE)
-                        .then(|| layout.locate(record))
+                    if !record.is_stored(layout.kind, MAX_TREE_SIZE)
+                        || layout.locate(record).part != part.id
                     {
-                        Some(spot) if spot.part == part.id => {
-                            prefetch.want(&part.file(query.tree, spot.column).map(), spot.bytes);
-                        }
-                        _ => return invalid(),
+                        return invalid();
                     }
+                    part.want_mark(&mut prefetch, layout, record);
+                }
+                std::mem::take(&mut prefetch).wait().await?;
+                for &record in records {
+                    part.want(
+                        &mut prefetch,
+                        &mut Maps::default(),
+                        layout,
+                        record,
+                        layout.locate(record),
+                    );
                 }
                 prefetch.wait().await?;
                 let mut bytes = Vec::new();

@@ -1,8 +1,8 @@
 //! Batched reads of the base, which wait for cold pages and other servers without blocking.
 
-use super::column::LastMap;
 use super::part::Part;
 use super::query::{QUERY_ITEMS, Query, Reply, Search, Wanted};
+use super::records::Maps;
 use super::{Base, PartId, Record, not_held};
 use crate::keys::Candidates;
 use crate::record::{self, Group, NodeAt};
@@ -80,19 +80,26 @@ impl Base {
         mut decode: impl FnMut(usize, &[u8]) -> Result<()>,
     ) -> Result<()> {
         let (layout, parts) = (&self.layouts[tree.at()], self.parts.load());
+        let has_short_tiles = parts.iter().flatten().any(|part| part.has_short_tiles(layout));
         let mut elsewhere = ByPart::default();
         for first in (0..count).step_by(SLICE_RECORDS) {
             if first > 0 {
                 tokio::task::yield_now().await;
             }
             let places = first..count.min(first + SLICE_RECORDS);
-            let (mut prefetch, mut last) = (Prefetch::new(), <[LastMap; 2]>::default());
-            for spot in places.clone().map(|place| layout.locate(record(place))) {
+            let (mut prefetch, mut maps) = (Prefetch::new(), Maps::default());
+            if has_short_tiles {
+                for record in places.clone().map(&record) {
+                    if let Some(part) = &parts[layout.locate(record).part.at()] {
+                        part.want_mark(&mut prefetch, layout, record);
+                    }
+                }
+                std::mem::take(&mut prefetch).wait().await?;
+            }
+            for record in places.clone().map(&record) {
+                let spot = layout.locate(record);
                 if let Some(part) = &parts[spot.part.at()] {
-                    prefetch.want(
-                        last[spot.column as usize].of(part.file(tree, spot.column)),
-                        spot.bytes,
-                    );
+                    part.want(&mut prefetch, &mut maps, layout, record, spot);
                 }
             }
             prefetch.wait().await?;
@@ -102,8 +109,10 @@ impl Base {
                     elsewhere.add(spot.part, place);
                     continue;
                 };
-                let map = last[spot.column as usize].of(part.file(tree, spot.column));
-                if let Err(error) = decode(place, map.get(spot.bytes).unwrap_or_default()) {
+                let read = |bytes: &[u8]| decode(place, bytes);
+                if let Err(error) =
+                    part.with_record_at(&mut maps, layout, record(place), spot, read)
+                {
                     let error = self.damaged_record(tree, record(place), error);
                     if self.remote.is_none() || part.id == PartId::TOP {
                         return Err(error);

@@ -2,7 +2,7 @@
 
 use super::Block;
 use crate::forest::Shelf;
-use crate::layer::Layer;
+use crate::layer::{Layer, links::Place};
 use crate::record::{Group, NodeAt, top_level};
 use forkwood_disk::Prefetch;
 use forkwood_trees::{Field, Leaf, Result, TreeId};
@@ -14,6 +14,7 @@ use std::ops::Range;
 struct Located<'a> {
     in_layers: Vec<(usize, &'a Layer, u32)>,
     in_base: Vec<usize>,
+    empty: Vec<usize>,
 }
 
 impl Block {
@@ -79,8 +80,9 @@ impl Block {
         let shelf = self.forest.shelf.load();
         let at = |&position| NodeAt { level: self.group_level(tree), position };
         let wants: Vec<NodeAt> = groups.iter().map(at).collect();
-        let Located { in_layers, in_base } =
+        let Located { in_layers, in_base, empty } =
             self.locate(&shelf, tree, &wants, Layer::want_group).await?;
+        empty.into_iter().for_each(|want| visit(want, Group::empty(self.hasher(tree).kind())));
         if !in_base.is_empty() {
             let from_base: Vec<u64> = in_base.iter().map(|&want| groups[want]).collect();
             self.forest
@@ -100,8 +102,9 @@ impl Block {
             return Ok(hashes);
         }
         let shelf = self.forest.shelf.load();
-        let Located { in_layers, in_base } =
+        let Located { in_layers, in_base, empty } =
             self.locate(&shelf, tree, wants, Layer::want_node).await?;
+        empty.into_iter().for_each(|want| hashes[want] = self.hasher(tree).zero(wants[want].level));
         if !in_base.is_empty() {
             let from_base: Vec<NodeAt> = in_base.iter().map(|&want| wants[want]).collect();
             for (want, hash) in
@@ -166,6 +169,7 @@ impl Block {
                     let stays = child.block == layer.number();
                     match if stays { Some(layer) } else { shelf.holder(child)? } {
                         Some(holder) => below.push((holder, child.ordinal, span)),
+                        None if child == Place::EMPTY => located.empty.extend(&order[span]),
                         None => located.in_base.extend(&order[span]),
                     }
                 }

@@ -79,6 +79,8 @@ impl Fetcher<'_> {
                 } else {
                     self.disk.open(&path)
                 }?;
+                // Zeros are not written, so nothing of an earlier try may lie ahead.
+                file.set_len(progress.offset)?;
                 self.disk.sync_dir(dir)?;
                 loop {
                     let request =

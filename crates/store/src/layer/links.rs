@@ -21,6 +21,8 @@ pub(crate) struct Place {
 impl Place {
     /// Genesis has no layer: it is folded from the start.
     pub const BASE: Self = Self { block: BlockNumber(0), ordinal: 0 };
+    /// Nowhere: the subtree is all padding, or past the size.
+    pub const EMPTY: Self = Self { block: BlockNumber(0), ordinal: 1 };
 }
 
 impl Layer {
@@ -42,7 +44,7 @@ impl Layer {
             self.record(section.links, ordinal.wrapping_sub(section.counts.groups), RECORD_BYTES);
         let body = record::open(record, ordinal.into()).ok_or_else(|| self.damaged("a link"))?;
         Ok([0, 8].map(|at| match word(&body[at..]) {
-            u32::MAX => Place::BASE,
+            u32::MAX => Place { ordinal: word(&body[at + 4..]), ..Place::BASE },
             back => Place {
                 block: BlockNumber(self.number.0.wrapping_sub(back.into())),
                 ordinal: word(&body[at + 4..]),
@@ -94,6 +96,14 @@ pub(crate) fn link(
         let old = |&place| if grown { Ok([place, Place::BASE]) } else { (parent.children)(place) };
         let mut children = replaced.iter().take(row.len()).map(old).collect::<Result<Vec<_>>>()?;
 
+        for (children, position) in children.iter_mut().zip(row) {
+            for (child, side) in children.iter_mut().zip(0..) {
+                if (2 * position + side) << (level - 1) >= parent.size {
+                    *child = Place::EMPTY;
+                }
+            }
+        }
+
         replaced.clear();
         let mut ordinal = first_ordinal - below.len() as u32;
         for (children, changed) in children.iter_mut().zip(below.chunk_by(|a, b| a >> 1 == b >> 1))
@@ -115,7 +125,7 @@ fn encode(block: BlockNumber, first_ordinal: u32, row: &[[Place; 2]]) -> Vec<u8>
     for (children, ordinal) in row.iter().zip(first_ordinal..) {
         let start = bytes.len();
         for child in children {
-            let back = if *child == Place::BASE {
+            let back = if child.block == Place::BASE.block {
                 u32::MAX
             } else {
                 u32::try_from(block.0 - child.block.0).expect("a window spans under 2^32 numbers")

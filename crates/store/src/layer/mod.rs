@@ -4,6 +4,9 @@
 //! every server. It is a head and then, for each tree: the changed groups' positions, those
 //! groups, their ancestors level by level from the bottom, and the new keys in order. The *links*
 //! follow it, and are this server's own: see [`links`].
+//!
+//! New groups that are all padding are left out, and so are the nodes above only such groups. The
+//! group of the first new position is always there.
 
 pub(crate) mod files;
 pub(crate) mod links;
@@ -34,6 +37,7 @@ struct Head {
 struct Counts {
     kind: TreeKind,
     state: TreeState,
+    parent_size: u64,
     groups: u32,
     nodes: u32,
     keys: u32,
@@ -110,6 +114,11 @@ impl Layer {
 
     pub fn size(&self, tree: TreeId) -> u64 {
         self.sections[tree.at()].counts.state.size
+    }
+
+    /// The positions that the block filled, with leaves or with padding.
+    pub fn added(&self, tree: TreeId) -> std::ops::Range<u64> {
+        self.sections[tree.at()].counts.parent_size..self.size(tree)
     }
 
     /// The part that is the same on every server.

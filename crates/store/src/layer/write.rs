@@ -17,6 +17,7 @@ impl TreeBody {
     /// positions for each stored level, lowest first, and returns the nodes in the same shape.
     pub fn new(
         kind: TreeKind,
+        parent_size: u64,
         state: TreeState,
         positions: Vec<u64>,
         groups: Vec<Bytes>,
@@ -48,8 +49,14 @@ impl TreeBody {
         let positions = rows.swap_remove(0);
         let count = |n: usize| u32::try_from(n).expect("a fork's changes are limited");
         let (nodes_in, keys_in) = (count(node_count), count(keys.len()));
-        let counts =
-            Counts { kind, state, groups: count(positions.len()), nodes: nodes_in, keys: keys_in };
+        let counts = Counts {
+            kind,
+            state,
+            parent_size,
+            groups: count(positions.len()),
+            nodes: nodes_in,
+            keys: keys_in,
+        };
         let pieces = [list.into()].into_iter().chain(groups).chain([nodes.into(), sorted.into()]);
         Self { counts, positions, pieces: pieces.collect() }
     }

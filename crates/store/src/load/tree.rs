@@ -2,9 +2,9 @@
 
 use super::{LeafSource, subtree};
 use crate::base::column::write_stretch;
-use crate::base::layout::{self, Column, Layout};
+use crate::base::layout::{self, Column, Layout, STRIPE_TILES};
 use crate::base::routes::{Cuts, Ranges, Routes};
-use crate::base::{PartId, Record, part};
+use crate::base::{PartId, Record, part, short};
 use crate::keys::KeysBuilder;
 use crate::record;
 use forkwood_disk::{Disk, File};
@@ -27,7 +27,7 @@ pub(super) struct TreeLoader<'a> {
     ranges: Ranges,
     top: File,
     /// The files are by column.
-    held: BTreeMap<PartId, ([File; 2], KeysBuilder)>,
+    held: BTreeMap<PartId, (Vec<File>, KeysBuilder)>,
 }
 
 impl<'a> TreeLoader<'a> {
@@ -45,7 +45,8 @@ impl<'a> TreeLoader<'a> {
             |id: PartId, c| disk.create(&part::column_path(&dir.join(id.to_string()), tree, c));
         let start = |&id: &PartId| {
             let keys = KeysBuilder::new(disk, &part::keys_path(&dir.join(id.to_string()), tree))?;
-            Ok((id, ([create(id, Column::Leaves)?, create(id, Column::Nodes)?], keys)))
+            let files = Column::ALL.iter().map(|&column| create(id, column));
+            Ok((id, (files.collect::<std::io::Result<_>>()?, keys)))
         };
         routes.add(&first_cuts(&layout, source)?)?;
         Ok(Self {
@@ -108,13 +109,28 @@ impl<'a> TreeLoader<'a> {
         let Some((files, _)) = self.held.get(&self.layout.part_of(stripe)) else {
             return Ok(subtree::hash_stripe(&self.hasher, self.size, stripe, leaves, |_, _| ()));
         };
-        let starts = [Column::Leaves, Column::Nodes].map(|c| self.layout.stripe_offset(stripe, c));
-        let (kind, mut columns) = (self.layout.kind, [Vec::new(), Vec::new()]);
+        let starts = Column::ALL.map(|column| self.layout.stripe_offset(stripe, column));
+        let (kind, mut columns) = (self.layout.kind, Column::ALL.map(|_| Vec::new()));
+        let mut put_at = |column: Column, bytes: Range<usize>, fill: &dyn Fn(&mut [u8])| {
+            let start = starts[column as usize];
+            fill(reach(&mut columns[column as usize], bytes.start - start..bytes.end - start));
+        };
+        let mut is_short = [false; STRIPE_TILES as usize];
+        for (at, leaves) in leaves.chunks_exact(short::TILE_LEAVES as usize).enumerate() {
+            is_short[at] = leaves[short::kept_leaves(kind) as usize..].iter().all(Leaf::is_empty);
+            if is_short[at] {
+                let tile = stripe * STRIPE_TILES + at as u64;
+                let bytes = self.layout.tile_range(tile, Column::Marks);
+                put_at(Column::Marks, bytes, &|bytes| bytes.copy_from_slice(&short::mark(tile)));
+            }
+        }
         let mut put = |record: Record, fill: &dyn Fn(&mut [u8])| {
-            let spot = self.layout.locate(record);
-            let start = starts[spot.column as usize];
-            let bytes = spot.bytes.start - start..spot.bytes.end - start;
-            fill(reach(&mut columns[spot.column as usize], bytes));
+            let (spot, tile) = (self.layout.locate(record), short::tile_of(kind, record));
+            if spot.column != Column::Leaves || !is_short[(tile % STRIPE_TILES) as usize] {
+                put_at(spot.column, spot.bytes, fill);
+            } else if let Some(bytes) = short::locate(&self.layout, record) {
+                put_at(Column::Short, bytes, fill);
+            }
         };
         let groups = layout::groups_of(kind, &layout::stripe_leaves(stripe, self.size));
         for (group, leaves) in groups.zip(leaves.chunks(record::group_leaves(kind))) {

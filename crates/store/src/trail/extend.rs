@@ -1,6 +1,6 @@
 //! Taking steps: following a trail where it matches, and resolving the steps where it does not.
 
-use super::log::{Change, Effect, Log, Logs};
+use super::log::{Change, Effect, Log, Logs, added};
 use super::segment::Segment;
 use super::{CHANGES_A_STEP, Cursor};
 use crate::block::Block;
@@ -37,16 +37,26 @@ impl Cursor {
     /// Moves over the first steps that this segment already has next, and counts them.
     fn follow(&mut self, steps: &[Item]) -> usize {
         let log = self.segment.log.read();
-        let ahead = &log.changes[(self.count - self.segment.first) as usize..];
-        let ahead = ahead.iter().filter(|change| change.effect != Effect::Link);
+        let mut ahead = log.changes[log.place(self.count)..].iter().peekable();
         let mut followed = 0;
-        for (change, step) in ahead.zip(steps).take(CHANGES_A_STEP as usize) {
-            if change.leaf.key != step.key || change.leaf.value != step.value {
-                break;
+        for step in steps.iter().take(CHANGES_A_STEP as usize) {
+            let next = match ahead.next_if(|change| change.number == self.count) {
+                Some(change) if change.effect == Effect::Link => ahead.next(),
+                next => next,
+            };
+            match next {
+                Some(change) if change.leaf.key == step.key && change.leaf.value == step.value => {
+                    self.count = change.number + 1;
+                    self.size += u64::from(change.effect == Effect::Add);
+                }
+                None if step.is_empty() && self.count < log.end() => {
+                    self.count += 1;
+                    self.padding += 1;
+                    self.size += 1;
+                }
+                _ => break,
             }
             followed += 1;
-            self.count = change.number + 1;
-            self.size += u64::from(change.effect == Effect::Add);
         }
         if followed > 0 {
             self.segment.note_follower();
@@ -57,10 +67,13 @@ impl Cursor {
     /// Moves to the end of the segment, if that is at most `changes` away.
     pub(super) fn skip_to_end_within(&mut self, changes: u32) {
         let log = self.segment.log.read();
-        let ahead = &log.changes[(self.count - self.segment.first) as usize..];
-        if ahead.len() <= changes as usize {
-            self.count += ahead.len() as u32;
-            self.size += ahead.iter().filter(|change| change.effect == Effect::Add).count() as u64;
+        let numbers = log.end() - self.count;
+        if numbers <= changes {
+            let ahead = &log.changes[log.place(self.count)..];
+            let padding = numbers - ahead.len() as u32;
+            self.count += numbers;
+            self.padding += padding;
+            self.size += u64::from(padding) + added(ahead);
         }
     }
 
@@ -87,7 +100,7 @@ impl Cursor {
             return Ok(0);
         }
         *segment.coming.lock() = steps[0];
-        self.resolve(block, &steps[..steps.len().min(STEPS_A_RUN)]).await
+        self.resolve(block, first_run(steps)).await
     }
 
     /// Returns the steps taken, which is none if another fork made the same branch meanwhile.
@@ -108,15 +121,18 @@ impl Cursor {
             let mut log = branch.segment.log.write();
             changes.iter().for_each(|change| log.push(*change));
         }
+        branch.segment.log.write().pad_to(self.count);
         branch.segment.charge(merged.len() as u64 * super::log::CHANGE_BYTES);
 
         let taken = branch.resolve(block, &steps[..steps.len().min(STEPS_A_SLICE)]).await?;
         if !self.segment.offer(self.count, steps[0], &branch.segment, false) {
             return Ok(0);
         }
-        if let Some(step) = merged.iter().find_map(Change::step) {
+        if first < self.count {
+            let is_change = merged.first().is_some_and(|change| change.number == first);
+            let step = merged.iter().find_map(Change::step).filter(|_| is_change);
             // The merged segments may now be freed, so later forks are sent to their copy.
-            parent.offer(first, step, &branch.segment, true);
+            parent.offer(first, step.unwrap_or(Item::EMPTY), &branch.segment, true);
         }
         *self = branch;
         Ok(taken)
@@ -131,9 +147,9 @@ impl Cursor {
         for steps in steps.chunks(STEPS_A_SLICE) {
             pace.breathe().await;
             let bytes_before = self.bytes(base_size);
-            let mut end = End::new(&segment, self.count, self.size);
+            let mut end = End::new(&segment, self);
             let taken = steps.iter().try_for_each(|step| end.take(spec, *step, &mut block_lows));
-            (self.count, self.size) = (end.count, end.size);
+            (self.count, self.padding, self.size) = (end.count, end.padding, end.size);
             segment.charge(self.bytes(base_size).saturating_sub(bytes_before));
             taken?;
         }
@@ -150,13 +166,20 @@ impl Cursor {
         if !spec.kind.is_indexed() {
             return Ok(Vec::new());
         }
-        let job = |steps: &[Item]| {
-            let keys: Vec<Field> = steps.iter().filter(|s| !s.is_empty()).map(|s| s.key).collect();
-            let (block, tree) = (block.clone(), self.tree);
+        let keys: Vec<Field> = steps.iter().filter(|s| !s.is_empty()).map(|s| s.key).collect();
+        let job = |keys: &[Field]| {
+            let (block, tree, keys) = (block.clone(), self.tree, keys.to_vec());
             async move { block.low_leaves(tree, &keys).await }
         };
-        pace::in_parallel(steps.chunks(STEPS_A_SLICE).map(job).collect()).await
+        pace::in_parallel(keys.chunks(STEPS_A_SLICE).map(job).collect()).await
     }
+}
+
+/// The steps to resolve together. Padding is nearly free, so it hardly counts.
+fn first_run(steps: &[Item]) -> &[Item] {
+    let steps = &steps[..steps.len().min(16 * STEPS_A_RUN)];
+    let mut real = steps.iter().enumerate().filter(|(_, step)| !step.is_empty());
+    real.nth(STEPS_A_RUN).map_or(steps, |(end, _)| &steps[..end])
 }
 
 /// The end of a segment, locked for appending.
@@ -164,13 +187,15 @@ struct End<'a> {
     log: parking_lot::RwLockWriteGuard<'a, Log>,
     earlier: Logs<'a>,
     count: u32,
+    padding: u32,
     size: u64,
 }
 
 impl<'a> End<'a> {
-    fn new(segment: &'a Segment, count: u32, size: u64) -> Self {
+    fn new(segment: &'a Segment, &Cursor { count, padding, size, .. }: &Cursor) -> Self {
         let log = segment.log.write();
-        Self { log, earlier: Logs::new(segment.parent.as_deref(), segment.first), count, size }
+        let earlier = Logs::new(segment.parent.as_deref(), segment.first);
+        Self { log, earlier, count, padding, size }
     }
 
     /// The one implementation of appending, linking, updating and padding.
@@ -180,7 +205,15 @@ impl<'a> End<'a> {
         step: Item,
         block_lows: &mut impl Iterator<Item = (u64, Leaf)>,
     ) -> Result<()> {
-        if step.is_empty() || !spec.kind.is_indexed() {
+        if step.is_empty() {
+            self.check_room(spec)?;
+            self.count += 1;
+            self.padding += 1;
+            self.size += 1;
+            self.log.pad_to(self.count);
+            return Ok(());
+        }
+        if !spec.kind.is_indexed() {
             self.check_room(spec)?;
             self.push(Effect::Add, self.size, step.into());
             return Ok(());

@@ -13,7 +13,7 @@ pub(super) const CHANGE_BYTES: u64 = 220;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Effect {
-    /// Fills the next position, perhaps with padding.
+    /// Fills the next position.
     Add,
     /// Replaces a present slot's value.
     Update,
@@ -26,7 +26,7 @@ pub(crate) struct Change {
     pub index: u64,
     /// The leaf afterwards.
     pub leaf: Leaf,
-    /// The changes before this one, from the base.
+    /// The changes and positions of padding before this one, from the base.
     pub number: u32,
     pub effect: Effect,
 }
@@ -39,9 +39,17 @@ impl Change {
     }
 }
 
+/// The positions that `changes` fill.
+pub(super) fn added(changes: &[Change]) -> u64 {
+    changes.iter().filter(|change| change.effect == Effect::Add).count() as u64
+}
+
 /// One segment's changes. They are only ever appended, so any prefix can be read.
+///
+/// A position of padding takes a number and nothing else, so it is a gap between two changes.
 #[derive(Default)]
 pub(super) struct Log {
+    numbers: Range<u32>,
     pub changes: Vec<Change>,
     /// For each leaf, the places in `changes` that wrote it.
     versions: FxHashMap<u64, SmallVec<[u32; 4]>>,
@@ -49,9 +57,21 @@ pub(super) struct Log {
 }
 
 impl Log {
+    pub fn new(first: u32) -> Self {
+        Self { numbers: first..first, ..Self::default() }
+    }
+
+    pub fn end(&self) -> u32 {
+        self.numbers.end
+    }
+
+    pub fn pad_to(&mut self, end: u32) {
+        self.numbers.end = end;
+    }
+
     pub fn push(&mut self, change: Change) {
         self.versions.entry(change.index).or_default().push(self.changes.len() as u32);
-        if change.effect == Effect::Add && !change.leaf.is_empty() {
+        if change.effect == Effect::Add {
             self.keys.add(Entry {
                 key: change.leaf.key,
                 index: change.index,
@@ -59,11 +79,24 @@ impl Log {
             });
         }
         self.changes.push(change);
+        self.numbers.end = change.number + 1;
+    }
+
+    /// How many of `changes` come before `number`.
+    #[inline]
+    pub fn place(&self, number: u32) -> usize {
+        if number >= self.numbers.end {
+            self.changes.len()
+        } else if self.numbers.len() == self.changes.len() {
+            number.saturating_sub(self.numbers.start) as usize
+        } else {
+            self.changes.partition_point(|change| change.number < number)
+        }
     }
 
     pub fn leaf(&self, index: u64, count: u32) -> Option<Leaf> {
         let versions = self.versions.get(&index)?;
-        let seen = count - self.changes[0].number;
+        let seen = self.place(count) as u32;
         let last = versions[..versions.partition_point(|&at| at < seen)].last()?;
         Some(self.changes[*last as usize].leaf)
     }
@@ -87,7 +120,7 @@ impl<'a> Logs<'a> {
         Self(logs)
     }
 
-    /// The leaf, if these changes wrote it.
+    /// The leaf, if these changes wrote it and it is not padding.
     pub fn leaf(&self, index: u64) -> Option<Leaf> {
         self.0.iter().find_map(|(log, count)| log.leaf(index, *count))
     }
@@ -109,9 +142,8 @@ impl<'a> Logs<'a> {
 
     pub(super) fn copy(&self, numbers: Range<u32>, into: &mut Vec<Change>) {
         for (log, count) in self.0.iter().rev() {
-            let first = log.changes[0].number;
-            let [start, end] = [numbers.start, numbers.end].map(|n| n.clamp(first, *count) - first);
-            into.extend_from_slice(&log.changes[start as usize..end as usize]);
+            let [start, end] = [numbers.start, numbers.end].map(|n| log.place(n.min(*count)));
+            into.extend_from_slice(&log.changes[start..end]);
         }
     }
 }

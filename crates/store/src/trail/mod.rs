@@ -21,7 +21,7 @@ pub(crate) use log::{Change, Effect, Logs};
 use crate::block::Block;
 use crate::pace::{self, Pace};
 use crate::record::top_level;
-use forkwood_trees::{TreeId, TreeState};
+use forkwood_trees::{Leaf, TreeId, TreeState};
 use parking_lot::Mutex;
 use points::Hashed;
 use segment::Segment;
@@ -46,8 +46,8 @@ pub(crate) struct Trail {
     lingering: Mutex<VecDeque<(Instant, Cursor)>>,
 }
 
-/// A cursor that does not keep its trail alive, and its tree's state.
-type Rooted = (TreeState, Weak<Segment>, Weak<Hashed>);
+/// A cursor that does not keep its trail alive, with its tree's state and its padding.
+type Rooted = (TreeState, Weak<Segment>, Weak<Hashed>, u32);
 
 /// One tree of one fork.
 #[derive(Clone)]
@@ -55,8 +55,10 @@ pub(crate) struct Cursor {
     pub tree: TreeId,
     /// The tree's size here.
     pub size: u64,
-    /// The changes from the base to here.
+    /// The changes and positions of padding from the base to here.
     pub count: u32,
+    /// The part of `count` that is padding.
+    padding: u32,
     segment: Arc<Segment>,
     /// The nearest point at or before this one that the fork has hashed.
     hashed: Option<Arc<Hashed>>,
@@ -71,10 +73,10 @@ impl Trail {
     /// A hashed cursor with this root and size, if some fork here has or lately had one.
     pub fn with_state(&self, tree: TreeId, state: TreeState) -> Option<Cursor> {
         let rooted = self.rooted.lock();
-        rooted.iter().filter(|entry| entry.0 == state).find_map(|(_, segment, hashed)| {
+        rooted.iter().filter(|entry| entry.0 == state).find_map(|(_, segment, hashed, padding)| {
             let (segment, hashed) = (segment.upgrade()?, hashed.upgrade()?);
             let (size, count) = (state.size, hashed.count);
-            Some(Cursor { tree, size, count, segment, hashed: Some(hashed) })
+            Some(Cursor { tree, size, count, padding: *padding, segment, hashed: Some(hashed) })
         })
     }
 
@@ -85,7 +87,7 @@ impl Trail {
         if rooted.len() == MAX_ROOTED {
             rooted.pop_front();
         }
-        rooted.push_back((state, segment, hashed));
+        rooted.push_back((state, segment, hashed, cursor.padding));
         drop(rooted);
 
         if cursor.segment.is_followed() {
@@ -106,7 +108,7 @@ impl Trail {
 impl Cursor {
     pub fn start(block: &Block, tree: TreeId) -> Self {
         let segment = block.trails[tree.at()].start.clone();
-        Self { tree, size: block.size(tree), count: 0, segment, hashed: None }
+        Self { tree, size: block.size(tree), count: 0, padding: 0, segment, hashed: None }
     }
 
     fn is_at(&self, other: &Self) -> bool {
@@ -120,17 +122,20 @@ impl Cursor {
 
     /// About what this cursor would hold if it shared nothing.
     pub fn bytes(&self, base_size: u64) -> u64 {
-        let added = self.size - base_size;
-        let scattered = u64::from(self.count) - added;
+        let (changes, padding) = (u64::from(self.count - self.padding), u64::from(self.padding));
+        let added = self.size - base_size - padding;
+        let scattered = changes - added;
         // Scattered leaves share the top levels of their paths, and added ones nearly all.
         let unshared = u32::from(top_level(self.size)).saturating_sub(scattered.max(1).ilog2());
-        let nodes = 2 * added + scattered * u64::from(unshared + 2);
-        u64::from(self.count) * log::CHANGE_BYTES + nodes * overlay::NODE_BYTES
+        // Padding makes no nodes, but it keeps added leaves from sharing theirs.
+        let apart = added * u64::from((1 + padding / added.max(1)).ilog2());
+        let nodes = 2 * added + apart + scattered * u64::from(unshared + 2);
+        changes * log::CHANGE_BYTES + nodes * overlay::NODE_BYTES
     }
 
-    /// The changes from number `from` up to here, in order.
+    /// The changes from number `from` up to here, in order. Padding is left out.
     pub async fn changes(&self, from: u32) -> Vec<Change> {
-        let mut changes = Vec::with_capacity((self.count - from) as usize);
+        let mut changes = Vec::with_capacity((self.count - from.max(self.padding)) as usize);
         let mut pace = Pace::new();
         for start in (from..self.count).step_by(CHANGES_A_STEP as usize) {
             pace.breathe().await;
@@ -140,9 +145,24 @@ impl Cursor {
     }
 
     /// The last change to each leaf from number `from` up to here, by index.
+    ///
+    /// Padding changes no hash and is left out, except in the first new position. The path of
+    /// that one has every node that the old end cut short, and the levels by which the tree grew.
     pub async fn net_changes(&self, from: u32) -> Vec<Change> {
-        let changes = self.changes(from).await;
+        let mut changes = self.changes(from).await;
+        let (padding, size) = (u64::from(self.count - from) - changes.len() as u64, self.size);
         pace::sized(changes.len(), move || {
+            if padding > 0 {
+                let index = size - padding - log::added(&changes);
+                if changes.iter().all(|change| change.index != index) {
+                    changes.push(Change {
+                        index,
+                        leaf: Leaf::EMPTY,
+                        number: from,
+                        effect: Effect::Add,
+                    });
+                }
+            }
             let mut order: Vec<(u64, u32)> = changes.iter().map(|c| c.index).zip(0..).collect();
             order.sort_unstable();
             let last = order.chunk_by(|a, b| a.0 == b.0).map(|same| same[same.len() - 1].1);

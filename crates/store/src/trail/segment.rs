@@ -40,7 +40,7 @@ impl Segment {
             depth: parent.as_ref().map_or(0, |parent| parent.depth + 1),
             parent,
             first,
-            log: RwLock::default(),
+            log: RwLock::new(Log::new(first)),
             branches: Mutex::default(),
             extending: tokio::sync::Mutex::default(),
             coming: Mutex::default(),
@@ -59,7 +59,7 @@ impl Segment {
 
     /// Whether another step could be appended by a cursor at `count`.
     pub fn ends_at(&self, count: u32) -> bool {
-        self.parent.is_some() && self.first + self.log.read().changes.len() as u32 == count
+        self.parent.is_some() && self.log.read().end() == count
     }
 
     pub fn branch(&self, count: u32, step: Item) -> Option<Arc<Self>> {

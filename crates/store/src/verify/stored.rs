@@ -16,6 +16,12 @@ pub(super) struct Stored<'a> {
     root: Place,
 }
 
+enum Holder<'a> {
+    Layer(&'a Layer, u32),
+    Base,
+    Empty,
+}
+
 impl Stopped {
     pub(super) fn stored<'a>(
         &'a self,
@@ -41,9 +47,10 @@ impl Stored<'_> {
         if at.first_leaf() >= self.state.size {
             return Ok(Some(self.hasher.zero(at.level)));
         }
-        match self.in_layer(at)? {
-            Some((layer, ordinal)) => layer.node(self.layout.tree, ordinal, at).map(Some),
-            None => self.in_base(Record::Node(at), |bytes| record::decode_node(at, bytes)),
+        match self.holder(at)? {
+            Holder::Layer(layer, ordinal) => layer.node(self.layout.tree, ordinal, at).map(Some),
+            Holder::Empty => Ok(Some(self.hasher.zero(at.level))),
+            Holder::Base => self.in_base(Record::Node(at), |bytes| record::decode_node(at, bytes)),
         }
     }
 
@@ -53,11 +60,12 @@ impl Stored<'_> {
             return Ok(Some(vec![Leaf::EMPTY; 1 << at.level]));
         }
         let all = |group: Group| (0..1 << at.level).map(|offset| group.leaf(offset)).collect();
-        let leaves: Option<Vec<Leaf>> = match self.in_layer(at)? {
-            Some((layer, ordinal)) => {
+        let leaves: Option<Vec<Leaf>> = match self.holder(at)? {
+            Holder::Empty => Some(all(Group::empty(self.layout.kind))),
+            Holder::Layer(layer, ordinal) => {
                 Some(all(layer.group(self.layout.tree, ordinal, position)?))
             }
-            None => self.in_base(Record::Group(position), |bytes| {
+            Holder::Base => self.in_base(Record::Group(position), |bytes| {
                 Group::decode(self.layout.kind, position, bytes).map(all)
             })?,
         };
@@ -92,17 +100,17 @@ impl Stored<'_> {
         Code::Corrupt.because(format!("tree {} at block {}: {what}", self.layout.tree, self.block))
     }
 
-    fn in_layer(&self, at: NodeAt) -> Result<Option<(&Layer, u32)>> {
+    fn holder(&self, at: NodeAt) -> Result<Holder<'_>> {
         let (mut place, mut level) = (self.root, record::top_level(self.state.size));
         while let Some(layer) = self.store.shelf.holder(place).map_err(|e| self.fault(e.message))? {
             if level == at.level {
-                return Ok(Some((layer, place.ordinal)));
+                return Ok(Holder::Layer(layer, place.ordinal));
             }
             level -= 1;
             place = layer.children(self.layout.tree, place.ordinal)?
                 [(at.first_leaf() >> level & 1) as usize];
         }
-        Ok(None)
+        Ok(if place == Place::EMPTY { Holder::Empty } else { Holder::Base })
     }
 
     fn in_base<T>(&self, record: Record, decode: impl Fn(&[u8]) -> Result<T>) -> Result<Option<T>> {

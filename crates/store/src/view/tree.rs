@@ -18,8 +18,13 @@ impl Tree<'_> {
             return Ok(Vec::new());
         }
         let mut leaves = self.changed(indices, |logs, &index| logs.leaf(index));
-        let unchanged = |at: usize| leaves[at].is_none() && indices[at] < self.cursor.size;
-        let (places, asked) = select(indices, unchanged);
+        let old_size = self.block.size(self.cursor.tree);
+        for (leaf, index) in leaves.iter_mut().zip(indices) {
+            if (old_size..self.cursor.size).contains(index) {
+                leaf.get_or_insert(Leaf::EMPTY);
+            }
+        }
+        let (places, asked) = select(indices, |at| leaves[at].is_none() && indices[at] < old_size);
         for (at, leaf) in places.into_iter().zip(self.block.leaves(self.cursor.tree, &asked).await?)
         {
             leaves[at] = Some(leaf);

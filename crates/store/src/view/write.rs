@@ -53,22 +53,33 @@ impl View {
         self.block.if_still_valid(extended)
     }
 
-    /// For each tree a count, then each step's key, and in a map its value.
+    /// For each tree a count of runs. A run is a count of steps, each step's key and in a map its
+    /// value, and a count of the padding that follows. The first run may have no steps.
     pub async fn encode_steps(&self) -> Bytes {
         let mut trees = Vec::new();
         for cursor in &self.cursors {
-            trees.push((self.block.hasher(cursor.tree).kind(), cursor.changes(0).await));
+            let kind = self.block.hasher(cursor.tree).kind();
+            trees.push((kind, cursor.count, cursor.changes(0).await));
         }
-        let changes = trees.iter().map(|(_, changes)| changes.len()).sum();
+        let changes = trees.iter().map(|(_, _, changes)| changes.len()).sum();
         pace::sized(changes, move || {
             let mut bytes = Vec::with_capacity(changes * 32);
-            for (kind, changes) in trees {
-                bytes.put_u32_le(changes.iter().filter_map(Change::step).count() as u32);
-                for step in changes.iter().filter_map(Change::step) {
-                    bytes.put_slice(step.key.as_bytes());
-                    if kind == TreeKind::IndexedMap {
-                        bytes.put_slice(step.value.as_bytes());
+            for (kind, count, changes) in trees {
+                let mut runs: Vec<_> = changes.chunk_by(|a, b| a.number + 1 == b.number).collect();
+                if changes.first().map_or(count, |change| change.number) > 0 {
+                    runs.insert(0, &[]);
+                }
+                bytes.put_u32_le(runs.len() as u32);
+                for (at, run) in runs.iter().enumerate() {
+                    bytes.put_u32_le(run.iter().filter_map(Change::step).count() as u32);
+                    for step in run.iter().filter_map(Change::step) {
+                        bytes.put_slice(step.key.as_bytes());
+                        if kind == TreeKind::IndexedMap {
+                            bytes.put_slice(step.value.as_bytes());
+                        }
                     }
+                    let next = runs.get(at + 1).map_or(count, |next| next[0].number);
+                    bytes.put_u32_le(next - run.last().map_or(0, |last| last.number + 1));
                 }
             }
             bytes.into()
@@ -98,11 +109,20 @@ pub(crate) fn decode_steps(genesis: &Genesis, mut bytes: &[u8]) -> Result<Vec<Ve
     let mut trees = Vec::new();
     for spec in &genesis.trees {
         let has_values = spec.kind == TreeKind::IndexedMap;
-        let steps = (0..bytes.try_get_u32_le().map_err(cut_short)?).map(|_| {
-            let key = field(&mut bytes)?;
-            Ok(Item { key, value: if has_values { field(&mut bytes)? } else { Field::ZERO } })
-        });
-        trees.push(steps.collect::<Result<_>>()?);
+        let mut steps = Vec::new();
+        for _ in 0..bytes.try_get_u32_le().map_err(cut_short)? {
+            for _ in 0..bytes.try_get_u32_le().map_err(cut_short)? {
+                let key = field(&mut bytes)?;
+                let value = if has_values { field(&mut bytes)? } else { Field::ZERO };
+                steps.push(Item { key, value });
+            }
+            let end = steps.len() + bytes.try_get_u32_le().map_err(cut_short)? as usize;
+            if end > MAX_CHANGES as usize {
+                return Err(Code::Corrupt.because("a proposal has more steps than a fork can"));
+            }
+            steps.resize(end, Item::EMPTY);
+        }
+        trees.push(steps);
     }
     Ok(trees)
 }

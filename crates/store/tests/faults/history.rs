@@ -38,6 +38,22 @@ pub fn quick_options(dir: &Path) -> Options {
 impl History {
     /// Commits of up to `items` leaves a tree, some of them empty, and rewinds.
     pub async fn new(seed: u64, leaves: u64, commands: usize, items: u64, shape: KeyShape) -> Self {
+        Self::drawn(seed, leaves, commands, items, shape, false).await
+    }
+
+    /// The same, with a few notes and nullifiers at a time padded to 64, as Aztec does.
+    pub async fn padded(seed: u64, leaves: u64, commands: usize, items: u64) -> Self {
+        Self::drawn(seed, leaves, commands, items, Field::from_noise, true).await
+    }
+
+    async fn drawn(
+        seed: u64,
+        leaves: u64,
+        commands: usize,
+        items: u64,
+        shape: KeyShape,
+        padded: bool,
+    ) -> Self {
         let genesis = Genesis { seed: Some(Seed { seed, leaves }), ..Genesis::default() };
         let dir = tempdir().unwrap();
         let options = quick_options(dir.path());
@@ -55,6 +71,9 @@ impl History {
                     if random.random_bool(0.1) { 0 } else { random.random_range(1..=items) };
                 let mut new = || (0..count).map(|_| Item::from(keys.next().unwrap())).collect();
                 let mut trees: Vec<(TreeId, Vec<Item>)> = TREES.map(|tree| (tree, new())).into();
+                for (tree, items) in trees[..2].iter_mut().filter(|_| padded) {
+                    *items = pad(items, tip.trees[tree.at()].size, &mut random);
+                }
                 let tree = TreeId::PUBLIC_DATA;
                 for _ in 0..count {
                     let index = LeafIndex(random.random_range(1..tip.trees[tree.at()].size));
@@ -142,6 +161,19 @@ impl History {
         let answers = snapshot.read(&reads).await;
         (reads, answers)
     }
+}
+
+/// Mostly as many items as a short tile keeps, and now and then more, none, or a ragged end.
+fn pad(mut items: &[Item], size: u64, random: &mut StdRng) -> Vec<Item> {
+    let mut padded = Vec::new();
+    while !items.is_empty() {
+        let most = if random.random_bool(0.02) { 20 } else { 4 };
+        let count = random.random_range(0..=most).min(items.len());
+        padded.extend(items.split_off(..count).unwrap());
+        padded.resize(padded.len() + 64 - (size as usize + padded.len()) % 64, Item::EMPTY);
+    }
+    padded.truncate(padded.len().saturating_sub(if random.random_bool(0.3) { 30 } else { 0 }));
+    padded
 }
 
 /// How many commands of its history the store has applied.

@@ -8,6 +8,7 @@ mod history;
 mod net;
 
 mod failing_disk;
+mod padding;
 mod peer_requests;
 mod power_cuts;
 mod repair;

@@ -31,8 +31,11 @@ async fn run(
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_replica_survives_repeated_cuts_in_commits_rewinds_folds_and_recovery() {
     let mut cuts = 0;
-    for seed in 0..8 {
-        let history = History::new(seed, 400, 24, 20, Field::from_noise).await;
+    for seed in 0..11 {
+        let history = match seed {
+            0..8 => History::new(seed, 400, 24, 20, Field::from_noise).await,
+            _ => History::padded(seed, 400, 24, 8).await,
+        };
         assert!(history.commands.iter().any(|command| matches!(command, Command::Rewind { .. })));
         let (mut dir, mut random, mut synced) =
             (tempdir().unwrap(), StdRng::seed_from_u64(seed), 0);

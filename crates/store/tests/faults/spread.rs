@@ -240,3 +240,12 @@ async fn damage_on_one_holder_is_read_around_and_repaired() {
     cluster.holds(1, &[1, 3, 5, 7]).await;
     cluster.stop_and_verify().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn padding_reads_true_from_other_servers() {
+    let mut cluster = Cluster::new(History::padded(26, 3000, 12, 150).await, PATIENT).await;
+    cluster.run_to(12).await;
+    cluster.folded().await;
+    cluster.check().await;
+    cluster.stop_and_verify().await;
+}

@@ -11,13 +11,15 @@ pub struct Draw {
     keys: Keys,
     /// Every key so far, whichever view it went to.
     seen: Vec<Field>,
+    /// Whether writes are mostly padding.
+    pub padded: bool,
 }
 
 impl Draw {
     /// Consecutive seeds go through every key shape.
     pub fn new(seed: u64) -> Self {
         let shape = KeyShape::ALL[seed as usize % KeyShape::ALL.len()];
-        Self { keys: shape.keys(seed), seen: vec![Field::ZERO] }
+        Self { keys: shape.keys(seed), seen: vec![Field::ZERO], padded: false }
     }
 
     pub fn below(&mut self, bound: usize) -> usize {
@@ -38,6 +40,7 @@ impl Draw {
         let kinds = kinds.into_iter().chain([self.pick(&kinds)]);
         let tree = |(number, kind): (usize, TreeKind)| {
             let height = self.pick(&[4, 5, 6, 8, 9, 10, 12, 20, 52]);
+            let height = if self.padded { height.max(11) } else { height };
             let least = if kind.is_indexed() { 2 } else { 0 };
             let prefill =
                 self.pick(&[0_u64, 1, 3, 4, 5, 15, 16, 17, 128]).clamp(least, 1 << height);
@@ -89,6 +92,9 @@ impl Draw {
 
     /// Mostly acceptable, but one list in twenty may have any fault.
     fn items(&mut self, tree: &Tree, count: usize) -> Vec<Item> {
+        if self.padded && self.chance(70) {
+            return self.padded_items(tree, count.div_ceil(4));
+        }
         if self.chance(95) {
             return self.sound_items(tree, count, true);
         }
@@ -97,6 +103,23 @@ impl Draw {
             Item { key: draw.any_key(tree), value: Field::from(u64::from(has_value)) }
         };
         (0..count).map(|_| item(self)).collect()
+    }
+
+    /// Short lists of items, each padded to a boundary as Aztec pads a transaction, or far past one.
+    pub fn padded_items(&mut self, tree: &Tree, lists: usize) -> Vec<Item> {
+        let mut real = self.sound_items(tree, 24 * lists, false).into_iter();
+        let mut items = Vec::new();
+        for _ in 0..lists {
+            items.extend(real.by_ref().take(self.pick(&[0, 0, 1, 2, 2, 4, 5, 8, 9, 16, 17, 24])));
+            let end = tree.leaves.len() + items.len();
+            let padding = match self.below(40) {
+                0 => self.below(700),
+                1..4 => self.below(70),
+                _ => 64 - end % 64,
+            };
+            items.resize(items.len() + padding, Item::EMPTY);
+        }
+        items
     }
 
     /// New keys, padding and, where the tree allows them, updates and repeats.

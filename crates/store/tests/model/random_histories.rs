@@ -84,3 +84,13 @@ async fn both_profiles_on_one_thread() {
         live(&mut draw, &genesis, 2 + seed as usize % 8, 300).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn writes_that_are_mostly_padding() {
+    for seed in seeds(24..32) {
+        let mut draw = Draw::new(seed);
+        draw.padded = true;
+        let (genesis, history) = (draw.genesis(), draw.pick(&[1, 2, 3, 5]));
+        live(&mut draw, &genesis, history, 150).await;
+    }
+}

@@ -18,8 +18,9 @@ impl LayerSource for Offer {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_way_to_get_a_block_gives_the_same_layer() {
-    for seed in seeds(0..6) {
+    for seed in seeds(0..9) {
         let mut draw = Draw::new(seed);
+        draw.padded = seed % 9 >= 6;
         let genesis = draw.genesis();
         let mut worlds: Vec<_> = (0..4).map(|_| World::new(&genesis, 3)).collect();
         for attempt in (0..40).map(AttemptId) {

@@ -78,15 +78,20 @@ fn next_cut(
     write.into()
 }
 
-async fn slots(seed: u64) {
+async fn slots(seed: u64, padded: bool) {
     let (mut draw, mut genesis) = (Draw::new(seed), Genesis::default());
+    draw.padded = padded;
     genesis.trees.truncate(3);
     genesis.trees.swap(0, seed as usize % 3);
     genesis.trees.iter_mut().for_each(|tree| tree.height = 12);
     let mut world = World::new(&genesis, 1);
     for _ in 0..3 {
         let base = &world.block(world.tip()).state;
-        let content: Content = base.trees.iter().map(|t| draw.sound_items(t, 120, true)).collect();
+        let items = |tree| match draw.padded {
+            true => draw.padded_items(tree, 4),
+            false => draw.sound_items(tree, 120, true),
+        };
+        let content: Content = base.trees.iter().map(items).collect();
         let detours: Vec<Write> = (0..3).map(|_| draw.write(base, 8)).collect();
         let scripts: Vec<_> =
             (0..FORKS).map(|_| Script::new(&mut draw, base, &content, &detours)).collect();
@@ -126,13 +131,20 @@ async fn slots(seed: u64) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn forks_that_race_through_the_same_content_each_get_their_own_answers() {
     for seed in seeds(0..6) {
-        slots(seed).await;
+        slots(seed, false).await;
     }
 }
 
 #[tokio::test]
 async fn so_do_forks_that_take_turns_on_one_thread() {
     for seed in seeds(6..9) {
-        slots(seed).await;
+        slots(seed, false).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn so_do_forks_that_cut_and_leave_each_other_in_the_middle_of_padding() {
+    for seed in seeds(9..12) {
+        slots(seed, true).await;
     }
 }
