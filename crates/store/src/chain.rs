@@ -4,9 +4,8 @@
 //! nothing but the events so far, so every replica and every restart arrives at the same one.
 
 use crate::command::{Command, Verdict};
-use forkwood_trees::{
-    AttemptId, BlockNumber, Code, Error, Genesis, Header, Height, Result, TreeState,
-};
+use crate::refusal::Refusal;
+use forkwood_trees::{AttemptId, BlockNumber, Code, Genesis, Header, Height, Result, TreeState};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -20,7 +19,7 @@ pub(crate) enum Event {
     Founded { genesis: Box<Genesis>, trees: Vec<TreeState>, history_blocks: u64 },
     Committed { attempt: AttemptId, header: Arc<Header> },
     Rewound { attempt: AttemptId, to: BlockNumber },
-    Refused { attempt: AttemptId, error: Error },
+    Refused { attempt: AttemptId, refusal: Refusal },
     Finalized { block: BlockNumber },
     HistorySet { blocks: u64 },
     Nothing,
@@ -50,15 +49,13 @@ pub(crate) struct Chain {
     finalized: Height,
     oldest: Height,
     history_blocks: u64,
-    verdicts: HashMap<AttemptId, Result<BlockNumber>>,
+    verdicts: HashMap<AttemptId, Accepted<BlockNumber>>,
 }
 
-pub(crate) fn check_history(blocks: u64) -> Result<()> {
-    if (1..=MAX_HISTORY_BLOCKS).contains(&blocks) {
-        return Ok(());
-    }
-    let message = format!("history_blocks is {blocks}, and must be 1 to {MAX_HISTORY_BLOCKS}");
-    Err(Code::InvalidArgument.because(message))
+type Accepted<T> = std::result::Result<T, Refusal>;
+
+pub(crate) fn check_history(blocks: u64) -> Accepted<()> {
+    (1..=MAX_HISTORY_BLOCKS).contains(&blocks).then_some(()).ok_or(Refusal::BadHistory { blocks })
 }
 
 impl Chain {
@@ -70,14 +67,14 @@ impl Chain {
         }
         match (self.accept(command), attempt) {
             (Ok((event, tip)), _) => (event, Ok(tip)),
-            (Err(error), Some(attempt)) => {
-                (Event::Refused { attempt, error: error.clone() }, Err(error))
+            (Err(refusal), Some(attempt)) => {
+                (Event::Refused { attempt, refusal }, Err(refusal.into()))
             }
-            (Err(error), None) => (Event::Nothing, Err(error)),
+            (Err(refusal), None) => (Event::Nothing, Err(refusal.into())),
         }
     }
 
-    fn accept(&self, command: &Command) -> Result<(Event, Arc<Header>)> {
+    fn accept(&self, command: &Command) -> Accepted<(Event, Arc<Header>)> {
         let tip = self.tip().clone();
         match *command {
             Command::Commit(ref proposal) => {
@@ -92,23 +89,20 @@ impl Chain {
                 Ok((Event::Committed { attempt: proposal.attempt, header: header.clone() }, header))
             }
             Command::Rewind { attempt, from, to } => {
-                let target = self.header(to)?;
+                let target = self.find(to)?;
                 self.check_is_tip(from)?;
                 self.check_is_canonical(target)?;
                 if target.height < self.finalized {
-                    let last = self.at(self.finalized).number;
-                    let message = format!("block {to} is below the finalized block {last}");
-                    return Err(Code::Finalized.because(message));
+                    let finalized = self.at(self.finalized).number;
+                    return Err(Refusal::BelowFinalized { to, finalized });
                 }
                 Ok((Event::Rewound { attempt, to }, target.clone()))
             }
             Command::Finalize { block } => {
-                self.check_is_canonical(self.header(block)?)?;
+                self.check_is_canonical(self.find(block)?)?;
                 Ok((Event::Finalized { block }, tip))
             }
-            Command::Fence { attempt } => {
-                Err(Code::NotCommitted.because(format!("attempt {attempt} did not happen")))
-            }
+            Command::Fence { .. } => Err(Refusal::Fenced),
             Command::SetHistory { blocks } => {
                 check_history(blocks)?;
                 Ok((Event::HistorySet { blocks }, tip))
@@ -117,20 +111,17 @@ impl Chain {
         }
     }
 
-    fn check_is_tip(&self, block: BlockNumber) -> Result<()> {
+    fn check_is_tip(&self, base: BlockNumber) -> Accepted<()> {
         let tip = self.tip().number;
-        if block == tip {
-            return Ok(());
-        }
-        Err(Code::StaleBase.because(format!("the tip is block {tip}, not block {block}")))
+        (base == tip).then_some(()).ok_or(Refusal::StaleBase { tip, base })
     }
 
-    fn check_is_canonical(&self, header: &Header) -> Result<()> {
-        if self.is_canonical(header) {
-            return Ok(());
-        }
-        let message = format!("block {} was dropped by a rewind", header.number);
-        Err(Code::InvalidArgument.because(message))
+    fn check_is_canonical(&self, header: &Header) -> Accepted<()> {
+        self.is_canonical(header).then_some(()).ok_or(Refusal::Dropped(header.number))
+    }
+
+    fn find(&self, block: BlockNumber) -> Accepted<&Arc<Header>> {
+        self.headers.get(block.0 as usize).ok_or(Refusal::NoBlock(block))
     }
 
     pub fn record(&mut self, event: Event) {
@@ -158,7 +149,7 @@ impl Chain {
                 let dropped = self.canonical.drain(height.0 as usize + 1..);
                 self.dropped.extend(dropped.map(|block| (block, height)));
             }
-            Event::Refused { attempt, error } => drop(self.verdicts.insert(attempt, Err(error))),
+            Event::Refused { attempt, refusal } => _ = self.verdicts.insert(attempt, Err(refusal)),
             Event::Finalized { block } => {
                 self.finalized = self.finalized.max(self.known(block).height);
             }
@@ -200,8 +191,7 @@ impl Chain {
     }
 
     pub fn header(&self, block: BlockNumber) -> Result<&Arc<Header>> {
-        let missing = || Code::BlockNotFound.because(format!("there is no block {block}"));
-        self.headers.get(block.0 as usize).ok_or_else(missing)
+        Ok(self.find(block)?)
     }
 
     /// The header of a block that the chain itself has named.
@@ -262,8 +252,8 @@ impl Chain {
     }
 
     pub fn verdict(&self, attempt: AttemptId) -> Option<Verdict> {
-        let verdict = self.verdicts.get(&attempt)?.clone();
-        Some(verdict.map(|block| self.known(block).clone()))
+        let verdict = *self.verdicts.get(&attempt)?;
+        Some(verdict.map(|block| self.known(block).clone()).map_err(Into::into))
     }
 
     pub fn summary(&self) -> ChainSummary {

@@ -22,6 +22,7 @@ mod options;
 mod pace;
 pub mod peers;
 pub mod record;
+mod refusal;
 mod repair;
 mod scrub;
 mod spread;

@@ -9,6 +9,8 @@ use tokio::sync::Semaphore;
 const SLICE: Duration = Duration::from_micros(200);
 /// Work that has had this many slices is bulk work.
 const SHORT_SLICES: u32 = 24;
+/// Things waiting to be freed. No budget counts them any more.
+const MAX_DISCARDED: usize = 256;
 
 static CORES: LazyLock<usize> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
@@ -121,14 +123,14 @@ async fn joined<T>(task: tokio::task::JoinHandle<T>) -> T {
     }
 }
 
-/// Frees something large on another thread.
+/// Frees something large on another thread, or here if that one has fallen behind.
 pub(crate) fn discard(garbage: impl Send + 'static) {
-    static BIN: LazyLock<mpsc::Sender<Box<dyn Send>>> = LazyLock::new(|| {
-        let (bin, garbage) = mpsc::channel();
+    static BIN: LazyLock<mpsc::SyncSender<Box<dyn Send>>> = LazyLock::new(|| {
+        let (bin, garbage) = mpsc::sync_channel(MAX_DISCARDED);
         let thread = std::thread::Builder::new().name("discard".into());
         thread.spawn(|| garbage.into_iter().for_each(drop)).expect("a thread can be started");
         bin
     });
-    // If the thread is gone, the garbage is freed here.
-    let _ = BIN.send(Box::new(garbage));
+    // Never waiting also lets that thread discard what it finds inside the garbage.
+    let _freed_here_if_refused = BIN.try_send(Box::new(garbage));
 }
