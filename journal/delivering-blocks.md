@@ -1,0 +1,46 @@
+# Getting a block's hashes to the replicas
+
+## Problem
+
+A default block is 1.5 MB of steps and an 18 MB layer. Every server needs the layer before it can fork the block, and the slot
+ends only then. A commit should take well under 90 ms.
+
+## Options
+
+All three are in commit 2713545, chosen by `FORKWOOD_DELIVERY`. The measured binary was the same change on the tree of half an hour
+earlier. Three voters on one 32-core machine, TLS, 6 million leaves, one builder and no validators, so that two servers in three have no
+fork to adopt. Three runs of 12 slots each; the cells give each run's median. Other work kept the machine at a load of 60 to 120, so
+the times are high and noisy, and the bytes are not.
+
+| Design | Commit, ms | Forkable everywhere, ms | Server CPU a slot, s | Between servers, MB | Log, MB a block |
+|---|---|---|---|---|---|
+| Hashes in the log | 174, 208, 121 | 179, 329, 122 | 0.95, 1.33, 1.34 | 38 to 57 | 19 |
+| Steps in the log, hashed again | 70, 86, 59 | 323, 350, 328 | 2.10, 2.29, 3.00 | 3.1 to 4.6 | 1.5 |
+| **Steps in the log, layer adopted or pulled** | 41, 92, 70 | 79, 269, 138 | 0.92, 1.19, 0.97 | 38 to 40 | 1.5 |
+
+With nine validators spread over the servers (one run), nothing was pulled: 4.6 MB passed between servers against 57 MB with the hashes
+in the log, and the commit took 93 ms against 277. The run of hashing again with validators is left out: only one server in three
+adopted, where all should have, and we did not find out why.
+
+## Choice
+
+Adopt or pull. When a server has validators, which is the usual case, it moves a twelfth of the bytes. When it has none, it is about as
+quick to be forkable as hashes in the log, and the commit does not wait for the transfer. Hashing again stays as the last resort.
+
+Hashes in the log did better than expected on the time until forkable, and won one run of three. A pull cannot start until the origin
+has applied the block, while a logged layer arrives with the entry. Serving the layer before its verdict would close that gap, and was not built.
+
+## Followers
+
+The leader must not feed every follower, as it would with Raft's learners. Followers form a tree under the other voters instead.
+Five voters and the rest followers, as processes on the same loaded machine, with 200 transactions a block, the leader drained of forks,
+and one run of 10 blocks for each figure. With one builder every other server pulls every layer.
+
+| Servers | Leader sends, kB a block | Leader's CPU, ms/s (with 400 validators) | Busiest server sends, MB a block | Forkable everywhere, median ms |
+|---|---|---|---|---|
+| 5 | 162 | 46 (68) | 1.5 | 18 |
+| 40 | 163 | 44 (48) | 3.5 | 31 |
+| 200 | 164 | 44 (55) | 3.6 | 268 |
+
+No block was hashed again. The last column at 200 servers includes 200 processes competing for 32 busy cores, and three levels of relays
+that each apply a block before they pass its layer on. Learners, and fan-outs other than four, were not measured.
