@@ -5,8 +5,16 @@
 //! so `x` and `x + p` hash alike: reject untrusted values with [`is_canonical`].
 //! The code indexes tables by data and is not meant for secrets.
 
+/// Repeats a block for each listed index, so that arrays of vectors stay in registers.
+#[cfg(target_arch = "x86_64")]
+macro_rules! each {
+    ($i:ident in [$($n:expr),*] $body:block) => { $({ let $i: usize = $n; $body })* };
+}
+
 #[cfg(target_arch = "x86_64")]
 mod adx;
+#[cfg(target_arch = "x86_64")]
+mod avx2;
 mod constants;
 mod field;
 #[cfg(target_arch = "x86_64")]
@@ -41,6 +49,8 @@ pub fn hash_batch<const K: usize>(inputs: &[[Bytes; K]], out: &mut [Bytes]) {
 pub enum Kernel {
     Portable,
     Adx,
+    /// Four states at a time, without IFMA.
+    Avx2,
     /// One state at a time, on the scalar and IFMA units together.
     Hybrid,
     Ifma8,
@@ -51,8 +61,15 @@ pub enum Kernel {
 }
 
 impl Kernel {
-    pub const ALL: [Self; 6] =
-        [Self::Portable, Self::Adx, Self::Hybrid, Self::Ifma8, Self::Ifma16, Self::Auto];
+    pub const ALL: [Self; 7] = [
+        Self::Portable,
+        Self::Adx,
+        Self::Avx2,
+        Self::Hybrid,
+        Self::Ifma8,
+        Self::Ifma16,
+        Self::Auto,
+    ];
 
     pub fn is_supported(self) -> bool {
         #[cfg(target_arch = "x86_64")]
@@ -61,6 +78,8 @@ impl Kernel {
             Self::Portable | Self::Auto => true,
             #[cfg(target_arch = "x86_64")]
             Self::Adx => has!("bmi2") && has!("adx"),
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx2 => has!("avx2"),
             #[cfg(target_arch = "x86_64")]
             _ => Self::Adx.is_supported() && has!("avx512f") && has!("avx512ifma"),
             #[cfg(not(target_arch = "x86_64"))]
@@ -119,6 +138,7 @@ impl Kernel {
                     Self::Ifma16 => ifma::batch::permute::<2>(now, k, out, m),
                     Self::Ifma8 => ifma::batch::permute::<1>(now, k, out, m),
                     Self::Hybrid => ifma::hybrid::permute(now, out),
+                    Self::Avx2 => avx2::permute(now, k, out, m),
                     Self::Adx => adx::permute(now, out),
                     _ => scalar::permute::<scalar::Portable>(now, out),
                 }
@@ -145,13 +165,15 @@ impl Kernel {
             3..11 => Self::Ifma8,
             _ => Self::Ifma16,
         };
-        [vector, Self::Adx].into_iter().find(|k| k.is_supported()).unwrap_or(Self::Portable)
+        let older = if left < 3 { Self::Adx } else { Self::Avx2 };
+        [vector, older, Self::Adx].into_iter().find(|k| k.is_supported()).unwrap_or(Self::Portable)
     }
 
     fn width(self) -> usize {
         match self {
             Self::Ifma16 => 16,
             Self::Ifma8 => 8,
+            Self::Avx2 => 4,
             _ => 1,
         }
     }
