@@ -90,7 +90,25 @@ impl Drop for Overlay {
         // While the heir lives, only the few nodes that it replaced are freed, and they are cached.
         let has_heir = self.heir.get().is_some_and(|heir| heir.strong_count() > 0);
         if self.count > MANY_CHANGES && !has_heir {
-            pace::discard(self.top.take());
+            pace::discard(Felled(self.top.take().into_iter().collect()));
+        }
+    }
+}
+
+/// Subtrees to free. Their nodes have left the cache, and dropping them depth first would wait for
+/// one miss at a time.
+struct Felled(Vec<NodeRef>);
+
+impl Drop for Felled {
+    fn drop(&mut self) {
+        const MISSES_AT_ONCE: usize = 32;
+        let mut batch = Vec::with_capacity(MISSES_AT_ONCE);
+        while !self.0.is_empty() {
+            batch.extend(self.0.drain(self.0.len().saturating_sub(MISSES_AT_ONCE)..));
+            std::hint::black_box(batch.iter().fold(0, |any, node| any | node.last_change));
+            for unshared in batch.drain(..).flat_map(NodeRef::try_unwrap) {
+                self.0.extend(unshared.children.into_iter().flatten());
+            }
         }
     }
 }

@@ -54,6 +54,21 @@ impl<'a> Spot<'a> {
         })
     }
 
+    /// Loads the old nodes on and beside the changed paths, a level at a time so that their cache
+    /// misses overlap. The plan then takes them depth first, and would wait for each in turn.
+    fn warm(self, changes: &[Change]) {
+        let Some((top, top_level)) = self.before else { return };
+        let mut paths: Vec<(&Node, u64)> = changes.iter().map(|c| (&**top, c.index)).collect();
+        for level in (0..top_level).rev() {
+            let children = paths.iter().flat_map(|(node, _)| node.children.iter().flatten());
+            std::hint::black_box(children.fold(0, |any, child| any | child.last_change));
+            paths.retain_mut(|(node, index)| {
+                let child = node.children[(*index >> level & 1) as usize].as_deref();
+                child.map(|child| *node = child).is_some()
+            });
+        }
+    }
+
     /// Cuts the work into subtrees of at most one job each, in order.
     fn jobs(self, changes: &[Change], jobs: &mut Vec<(Subtree, Vec<Change>)>) {
         if changes.len() > LEAVES_A_JOB {
@@ -162,6 +177,9 @@ impl Plan {
     ) -> Result<(NodeRef, u64)> {
         let mut pace = Pace::new();
         self.rows.resize_with(subtree.at.level.into(), Vec::new);
+        if self.ready.is_empty() {
+            subtree.spot().warm(changes);
+        }
         if let Child::Known(node) = self.add(subtree.spot(), changes) {
             return Ok((node, 0));
         }

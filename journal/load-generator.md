@@ -1,0 +1,59 @@
+# The load generator
+
+## Checking answers without a copy of the state
+
+The generator must check answers on two billion leaves, and on a cluster that already has blocks it knows nothing of.
+
+| Design | Verdict |
+|---|---|
+| A model of the whole state | Not built. It would be as large as the state, and cannot start from foreign blocks |
+| Checking each answer's proof against the fork's own root | Not built. A server that is wrong in the same way everywhere would pass |
+| **A stateless client:** fetch what a block touches in its base, prove it against the base's roots, execute the block on that | Kept |
+
+The reference hashes at 11 µs, so it can afford about five full blocks a run: 1,300 to 2,500 answers out of many millions. That
+alone would miss a rare fault, so every read is also held to what needs no tree. Blocks are closed-form functions of a few numbers
+(updates are spread evenly, not drawn), which gives each key's index and each index's key in constant time. A test plants a wrong
+link, low leaf, `find`, witness, path and root, and each is caught.
+
+What it cannot prove is that a value is absent from an append-only tree. That rests on the generator's own knowledge alone.
+
+## Seeded keys
+
+Uniformly random keys would have to be sorted before any leaf could be linked. Cutting the key space into equal strata with one
+random key in each makes rank order the key order, and a Feistel permutation scatters ranks over indices. The price is that seeded
+keys are spread more evenly than real ones, which favours an index that guesses a key's place. Keys that blocks add are not.
+
+## Its own cost
+
+The plan was to generate each block once in a process and share it. A leaf takes a few multiplications, so each validator
+generates its own, and a profile showed no reason to change that. With 400 validators, on a busy machine, the generator used 7 s
+of CPU a slot: 41% in the kernel, 8% in the generator's own code, and the rest in the client, TLS, HTTP/2, the runtime and the
+allocator.
+
+## Choices that the workload leaves open
+
+- **Overload.** Slots start on time, so when one takes longer than the period they pile up on one base, and only one can win. The
+  others start again on the new tip, or count as missed with the time that they had run. Leaving them out would have made an
+  overloaded cluster's percentiles look better than a slow one's.
+- **Batch witnesses.** A batch insert pads each update of a slot, and a validator's `write` cannot reproduce that. So public data is
+  inserted sequentially in both witness modes.
+- **Updates** pick only among the genesis's slots. Picking among later ones would make a block depend on which ancestors the
+  process happens to know.
+
+## Wrong guess: that two machines of one name are alike
+
+The first timings on an idle machine were four to six times slower than those on the busy one. Both report "AMD EPYC", but the idle
+one is a Zen 3 without AVX-512 IFMA. Reports now name the hash kernel.
+
+## What the timings led to
+
+An unshared block is the largest cost of a slot, and its profile is flat: 44% hashing, and no other function above 8%. Shares of the
+server's profile, with 8 builders and 20 million leaves on a busy machine:
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Free an overlay 32 nodes at a time, so that the cache misses overlap | 6.1 to 7.5% | 2.7% | yes |
+| Touch the old paths a level at a time before planning a rehash | 4.6% | 2.6% | yes |
+| Scan a chunk of a trail's keys in place of a binary search | 2.4% | 2.1% | no |
+
+The machine's noise (13.1 to 15.8 s for the same work) was larger than their sum, so the gain in total CPU is not established.
