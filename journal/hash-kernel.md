@@ -73,3 +73,21 @@ are not machine-proved.
 Every kernel is compared with `taceo-poseidon2` on 100,000 random states, on all 65,536 combinations of 16 edge values, and on
 sponges of 1 to 6 and 23 inputs at every batch length up to 50. The sponge of more than three inputs was added on adoption, hashes
 every public-data leaf, and had no reference test until this review. It passed.
+
+## A kernel for processors without IFMA
+
+On a Zen 3, which has no AVX-512, the default slot took 238 CPU seconds with the scalar kernel. The AVX2 kernel
+holds four states in nine 29-bit limbs. Best nanoseconds a hash in batches of 64:
+
+| Version | Zen 5 (busy) | Zen 3 (quiet, three runs) |
+|---|---|---|
+| Scalar, `mulx` and `adx` | 4,660 | 6,870 |
+| Products by column | 5,300 | |
+| Products by row, with an empty `asm!` so that sums are not regrouped into one chain | 4,890 | |
+| **The first seven reduction steps by `2^-29 mod p`, which halves their latency** (`761d5cc`) | 4,280 | 5,310 to 5,360 |
+
+**Wrong guess:** 2.5 times faster, from counting 15,000 vector multiplications a hash at two a cycle. Each also needs an addition
+and, with 16 registers, usually a load, so a hash is about 46,000 instructions. The gain is 1.29 times.
+
+The first version passed 100,000 random states and failed the edge values: the inputs went through the matrix without being
+normalized, which overflows a limb only when nearly all their bits are set.

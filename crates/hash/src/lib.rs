@@ -165,7 +165,7 @@ impl Kernel {
             3..11 => Self::Ifma8,
             _ => Self::Ifma16,
         };
-        let older = if left < 3 { Self::Adx } else { Self::Avx2 };
+        let older = if left < 4 { Self::Adx } else { Self::Avx2 };
         [vector, older, Self::Adx].into_iter().find(|k| k.is_supported()).unwrap_or(Self::Portable)
     }
 
