@@ -86,15 +86,15 @@ fn a_store_keeps_its_blocks_and_refuses_other_settings() {
 fn a_genesis_file_gives_the_trees_and_its_mistakes_are_located() {
     let shell = Shell::new();
     let genesis =
-        "name = \"tiny\"\n[[trees]]\nname = \"log\"\nkind = \"append_only\"\nheight = 3\n";
+        "name = \"tiny\"\n[[trees]]\nname = \"log\"\nkind = \"append_only\"\nheight = 4\n";
     let write = |count| json!({"op": "write", "fork": "a", "leaves": {"log": vec!["0x1"; count]}});
     shell.write("g.toml", format!("\u{feff}{}", genesis.replace('\n', " \r\n\r\n")));
-    let lines = [json!({"op": "fork", "name": "a"}), write(8), write(1)];
+    let lines = [json!({"op": "fork", "name": "a"}), write(16), write(1)];
     let answers = shell.script("--genesis g.toml", &lines);
     assert_eq!((&answers[1], &answers[2]["error"]), (&json!({}), &json!("tree_full")));
 
     shell.write("g.toml", genesis.replace("height", "hieght"));
     shell.fails("run --genesis g.toml", &["g.toml", "line 5", "hieght"]);
-    shell.write("g.toml", genesis.replace('3', "99"));
+    shell.write("g.toml", genesis.replace('4', "99"));
     shell.fails("run --genesis g.toml", &["g.toml", "\"log\"", "height"]);
 }

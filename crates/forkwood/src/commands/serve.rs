@@ -35,6 +35,7 @@ pub struct FoundArgs {
 impl Args {
     pub async fn run(self) -> Result<()> {
         let config = ServerConfig::load(&self.config)?;
+        abort_on_panic();
         let signalled = signals::stop_request()?;
         let _pid_file = config.pid_file.as_deref().map(PidFile::claim).transpose()?;
         let orphaned = async {
@@ -51,6 +52,16 @@ impl Args {
         };
         Ok(forkwood_server::serve(config, stop).await?)
     }
+}
+
+/// A panic means a broken invariant, so the server stops instead of serving on. The workspace's
+/// release profile says so too, but a packaged crate is built without it.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
 }
 
 impl FoundArgs {
