@@ -165,8 +165,10 @@ impl Base {
             return key(layer.record_at(tree, record)?.unwrap_or_default());
         }
         local().or_else(|_| {
-            let (query, kind) =
-                (Query { part, tree, wanted: Wanted::Records(vec![record]) }, layout.kind);
+            let (query, kind) = (
+                Query { part, tree, wanted: Wanted::Records { records: vec![record], needed: 1 } },
+                layout.kind,
+            );
             let link = remote.link()?.clone();
             let read =
                 async move { remote.read(query, |q, reply| reply.check(q, kind, folded)).await };

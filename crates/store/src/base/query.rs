@@ -22,7 +22,11 @@ pub struct Query {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Wanted {
-    Records(Vec<Record>),
+    /// The reader needs the first `needed`. The others may be missing or torn.
+    Records {
+        records: Vec<Record>,
+        needed: usize,
+    },
     Candidates(Search, Vec<Field>),
 }
 
@@ -44,7 +48,7 @@ pub struct Reply {
 impl Query {
     pub fn items(&self) -> usize {
         match &self.wanted {
-            Wanted::Records(records) => records.len(),
+            Wanted::Records { records, .. } => records.len(),
             Wanted::Candidates(_, keys) => keys.len(),
         }
     }
@@ -57,9 +61,9 @@ impl Reply {
             _ if self.folding.folded < folded => {
                 Err(Code::Unavailable.because("its holder is behind"))
             }
-            Wanted::Records(records) => {
+            Wanted::Records { records, needed } => {
                 let mut rest = &self.records[..];
-                records.iter().try_for_each(|record| {
+                records[..*needed].iter().try_for_each(|record| {
                     record.check(kind, rest.split_off(..record.bytes(kind)).unwrap_or_default())
                 })
             }
@@ -80,7 +84,7 @@ impl Base {
             Wanted::Candidates(search, keys) => {
                 reply.candidates = self.search_part(&part, query.tree, *search, keys).await?;
             }
-            Wanted::Records(records) => {
+            Wanted::Records { records, .. } => {
                 let mut prefetch = Prefetch::new();
                 for &record in records {
                     if !record.is_stored(layout.kind, MAX_TREE_SIZE)

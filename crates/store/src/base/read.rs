@@ -1,11 +1,13 @@
 //! Batched reads of the base, which wait for cold pages and other servers without blocking.
 
+use super::layout::STRIPE_LEVEL;
 use super::part::Part;
 use super::query::{QUERY_ITEMS, Query, Reply, Search, Wanted};
 use super::records::Maps;
-use super::{Base, PartId, Record, not_held};
+use super::{Base, PartId, Record};
 use crate::keys::Candidates;
 use crate::record::{self, Group, NodeAt};
+use crate::spread::{Remote, ahead};
 use forkwood_disk::Prefetch;
 use forkwood_trees::{Code, Field, LeafIndex, Result, TreeId};
 use futures::{StreamExt, stream};
@@ -25,8 +27,8 @@ impl ByPart {
         self.0.entry(part).or_default().push(place);
     }
 
-    fn queries(&self) -> impl Iterator<Item = (PartId, &[usize])> {
-        self.0.iter().flat_map(|(&part, places)| places.chunks(QUERY_ITEMS).map(move |p| (part, p)))
+    fn queries(&self, width: usize) -> impl Iterator<Item = (PartId, &[usize])> {
+        self.0.iter().flat_map(move |(&part, places)| places.chunks(width).map(move |p| (part, p)))
     }
 }
 
@@ -124,20 +126,52 @@ impl Base {
         if elsewhere.0.is_empty() {
             return Ok(());
         }
+        Box::pin(self.remote_records(tree, elsewhere, record, decode)).await
+    }
+
+    async fn remote_records(
+        &self,
+        tree: TreeId,
+        mut wanted: ByPart,
+        record: impl Fn(usize) -> Record,
+        mut decode: impl FnMut(usize, &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let (kind, reads_ahead) = (self.layouts[tree.at()].kind, ahead::is_wanted());
+        let remote = self.remote()?;
+        {
+            let (kept, folded) = (remote.read_ahead.read(), self.folded());
+            let mut is_kept = |place| {
+                kept.get(tree, record(place), folded)
+                    .is_some_and(|bytes| decode(place, bytes).is_ok())
+            };
+            wanted.0.values_mut().for_each(|places| places.retain(|&place| !is_kept(place)));
+        }
+        let records_for = |places: &[usize]| {
+            let needed = places.iter().map(|&place| record(place));
+            let ahead =
+                needed.clone().filter(|_| reads_ahead).flat_map(|r| ahead::beside_path(kind, r));
+            needed.chain(ahead).collect::<Vec<_>>()
+        };
+        let width =
+            if reads_ahead { QUERY_ITEMS / usize::from(STRIPE_LEVEL + 2) } else { QUERY_ITEMS };
         let ask = |(part, places): (PartId, &[usize])| {
-            let wanted = Wanted::Records(places.iter().map(|&place| record(place)).collect());
+            let wanted = Wanted::Records { records: records_for(places), needed: places.len() };
             Box::pin(self.ask_holder(Query { part, tree, wanted }))
         };
-        let asked: Vec<_> = elsewhere.queries().map(ask).collect();
+        let asked: Vec<_> = wanted.queries(width).map(ask).collect();
         let mut replies = stream::iter(asked).buffered(QUERIES_AT_ONCE);
-        for (_, places) in elsewhere.queries() {
+        for (_, places) in wanted.queries(width) {
             let reply = replies.next().await.expect("there is one reply for each query")?;
             let mut rest = &reply.records[..];
             for &place in places {
-                decode(
-                    place,
-                    rest.split_off(..record(place).bytes(layout.kind)).unwrap_or_default(),
-                )?;
+                decode(place, rest.split_off(..record(place).bytes(kind)).unwrap_or_default())?;
+            }
+            if reads_ahead {
+                let (mut kept, mut rest) = (remote.read_ahead.write(), reply.records.clone());
+                for record in records_for(places) {
+                    let bytes = rest.split_to(record.bytes(kind).min(rest.len()));
+                    kept.keep(tree, record, reply.folding.folded, bytes);
+                }
             }
         }
         Ok(())
@@ -172,10 +206,10 @@ impl Base {
                 self.ask_holder(query).await.map(|reply| reply.candidates)
             })
         };
-        let asked: Vec<_> = by_part.queries().map(ask).collect();
+        let asked: Vec<_> = by_part.queries(QUERY_ITEMS).map(ask).collect();
         let mut replies = stream::iter(asked).buffered(QUERIES_AT_ONCE);
         let mut candidates = vec![Candidates::new(); keys.len()];
-        for (_, places) in by_part.queries() {
+        for (_, places) in by_part.queries(QUERY_ITEMS) {
             let found = replies.next().await.expect("there is one reply for each query")?;
             places.iter().zip(found).for_each(|(&place, found)| candidates[place] = found);
         }
@@ -197,8 +231,14 @@ impl Base {
         found.map_err(|error| self.damaged_keys(part.id, tree, error))
     }
 
+    fn remote(&self) -> Result<&Remote> {
+        self.remote
+            .as_deref()
+            .ok_or_else(|| Code::Unavailable.because("a part of the base is not here"))
+    }
+
     async fn ask_holder(&self, query: Query) -> Result<Reply> {
-        let remote = self.remote.as_ref().ok_or_else(|| not_held(query.part))?;
+        let remote = self.remote()?;
         let kind = self.layouts[query.tree.at()].kind;
         // Sampled after each reply. The reader's layers reached at least this far back when it
         // chose the base, and it checks its view against a block at least this new afterwards.

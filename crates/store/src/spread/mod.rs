@@ -7,6 +7,7 @@
 //!
 //! [`Folding`]: crate::base::Folding
 
+pub(crate) mod ahead;
 mod courier;
 mod rebuild;
 mod remote;

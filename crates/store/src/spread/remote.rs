@@ -1,6 +1,6 @@
 //! Reads a part from whichever of its holders answers first with a reply that can be used.
 
-use super::{Report, Spread, courier::Courier, roster::Roster};
+use super::{Report, Spread, ahead::ReadAhead, courier::Courier, roster::Roster};
 use crate::Options;
 use crate::base::query::{Query, Reply};
 use crate::base::{Base, PartId};
@@ -22,6 +22,7 @@ const LATE_REPORT: Duration = Duration::from_secs(1);
 /// This server's picture of the other servers of a spread base.
 pub(crate) struct Remote {
     pub spread: Spread,
+    pub read_ahead: RwLock<ReadAhead>,
     link: OnceLock<(PeerId, Link)>,
     known: RwLock<Known>,
 }
@@ -37,7 +38,7 @@ impl Remote {
         let (silence, patience) = (options.lease / 2, options.pin_deadline + options.lease);
         let roster = Roster::new(spread.copies, silence, patience, Instant::now());
         let known = RwLock::new(Known { roster, couriers: BTreeMap::new() });
-        Self { spread, link: OnceLock::new(), known }
+        Self { spread, read_ahead: RwLock::default(), link: OnceLock::new(), known }
     }
 
     pub fn connect(&self, me: PeerId, link: &Link) {

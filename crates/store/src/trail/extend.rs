@@ -5,6 +5,7 @@ use super::segment::Segment;
 use super::{CHANGES_A_STEP, Cursor};
 use crate::block::Block;
 use crate::pace::{self, Pace};
+use crate::spread::ahead::for_a_write;
 use forkwood_trees::{Code, Field, Item, Leaf, LeafIndex, Result, TreeKind, TreeSpec};
 use std::sync::Arc;
 
@@ -167,9 +168,10 @@ impl Cursor {
             return Ok(Vec::new());
         }
         let keys: Vec<Field> = steps.iter().filter(|s| !s.is_empty()).map(|s| s.key).collect();
+        let all_keys = keys.len();
         let job = |keys: &[Field]| {
             let (block, tree, keys) = (block.clone(), self.tree, keys.to_vec());
-            async move { block.low_leaves(tree, &keys).await }
+            for_a_write(all_keys, async move { block.low_leaves(tree, &keys).await })
         };
         pace::in_parallel(keys.chunks(STEPS_A_SLICE).map(job).collect()).await
     }
