@@ -1,7 +1,7 @@
 //! A seeded list of commands, and a reference store that can still read every block of it.
 
 use forkwood_disk::{Disk, Simulator};
-use forkwood_store::{Command, NoPeers, Options, Store};
+use forkwood_store::{Command, LayerSource, NoPeers, Options, Store};
 use forkwood_trees::seed::mix;
 use forkwood_trees::{Answer, Seed, TreeId, Write};
 use forkwood_trees::{AttemptId, BlockNumber, Field, Genesis, Item, LeafIndex, Op, Read, Result};
@@ -102,9 +102,13 @@ impl History {
 
     /// Applies the command after the store's stamp. Returns false if there is none.
     pub async fn step(&self, store: &Store) -> Result<bool> {
+        self.step_with(store, &NoPeers).await
+    }
+
+    pub async fn step_with(&self, store: &Store, layers: &dyn LayerSource) -> Result<bool> {
         let at = applied(store);
         let Some(command) = self.commands.get(at) else { return Ok(false) };
-        store.apply((at + 1).to_le_bytes().into(), command, &NoPeers).await?.unwrap();
+        store.apply((at + 1).to_le_bytes().into(), command, layers).await?.unwrap();
         Ok(true)
     }
 

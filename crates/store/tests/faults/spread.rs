@@ -2,9 +2,11 @@
 
 use crate::history::{History, KeyShape, applied, ascending, files, flip, quick_options};
 use crate::net::{Net, eventually};
+use bytes::Bytes;
 use forkwood_store::base::PartId;
-use forkwood_store::{Options, Spread, Store, copy_state};
-use forkwood_trees::{Code, Field};
+use forkwood_store::{LayerSource, Options, Spread, Store, copy_state};
+use forkwood_trees::{BlockNumber, Code, Field};
+use futures::future::BoxFuture;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -62,12 +64,11 @@ impl Cluster {
         self.start(id);
     }
 
-    /// Every server hashes each block itself, so it reads the other servers' parts.
     async fn run_to(&self, end: usize) {
         while let Some(store) =
             self.up.values().filter(|s| applied(s) < end).min_by_key(|s| applied(s))
         {
-            assert!(self.history.step(store).await.unwrap());
+            assert!(self.history.step_with(store, self).await.unwrap());
         }
     }
 
@@ -97,6 +98,16 @@ impl Cluster {
             leaves += verified.base_leaves * u64::from(options.spread.as_ref().unwrap().copy == 1);
         }
         leaves
+    }
+}
+
+/// A server hashes each block itself, and so reads the other servers' parts. But where a moment's
+/// silence can get it passed over, it pulls the layer if it can, as a real server always does.
+impl LayerSource for Cluster {
+    fn pull(&self, block: BlockNumber) -> BoxFuture<'_, Option<Bytes>> {
+        let pulls = self.disks[&1].1.lease == HASTY;
+        let layer = self.up.values().filter(|_| pulls).find_map(|store| store.layer_bytes(block));
+        Box::pin(async { layer })
     }
 }
 
