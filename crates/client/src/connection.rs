@@ -6,7 +6,7 @@ use crate::{
 };
 use bytes::Bytes;
 use forkwood_trees::{Code, Error, Result};
-use h2::{Ping, PingPong, SendStream, client::SendRequest};
+use h2::{Ping, PingPong, RecvStream, SendStream, client::SendRequest};
 use http::{HeaderMap, uri::Authority};
 use std::{
     io,
@@ -276,7 +276,7 @@ impl Connection {
 pub(crate) struct Call {
     pub connection: Connection,
     outbox: SendStream<Bytes>,
-    inbox: Inbox,
+    inbox: Inbox<RecvStream>,
 }
 
 impl Call {

@@ -37,9 +37,13 @@ impl Disk {
         self.sync_dir(parent(path))
     }
 
-    /// Creates an empty file, or empties one. A new name is durable after [`Disk::sync_dir`].
+    /// Creates an empty file, in place of any other. Its name is durable after [`Disk::sync_dir`].
     pub fn create(&self, path: &Path) -> io::Result<File> {
-        let create = || read_write().create(true).truncate(true).open(path);
+        // To truncate the old one would end the process at the next touch of a mapping of it.
+        if path.is_file() {
+            self.remove(path)?;
+        }
+        let create = || read_write().create_new(true).open(path);
         let file = self.change(path, Change::Create, create)?;
         Ok(File::new(self, path, file))
     }

@@ -41,7 +41,14 @@ fn main() -> ExitCode {
 
 fn run(line: CommandLine) -> anyhow::Result<()> {
     line.logging.start(line.command.default_log_filter())?;
-    let runtime = tokio::runtime::Runtime::new()?;
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    if let commands::Command::Serve(serve) = &line.command
+        && let Some(most) = serve.most_threads()
+        && most < std::thread::available_parallelism()?.get()
+    {
+        runtime.worker_threads(most);
+    }
+    let runtime = runtime.enable_all().build()?;
     let result = runtime.block_on(line.command.run());
     // A thread that waits for standard input must not hold the process open.
     runtime.shutdown_background();

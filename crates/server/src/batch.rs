@@ -11,7 +11,7 @@ pub(crate) struct Batch {
     /// The others, each with its place in the request.
     refusals: Vec<(usize, Error)>,
     weight: Weight,
-    /// Of writes that were named by digest, which the request's own size does not cover.
+    /// Of the largest write that was named by digest, which the request's own size does not cover.
     known_write_bytes: usize,
     pub write_was_known: bool,
 }
@@ -30,7 +30,8 @@ impl Batch {
                 Ok(WireOp::KnownWrite(digest)) => {
                     let write = writes.get(&digest)?;
                     batch.write_was_known = true;
-                    batch.known_write_bytes += writes::memory_bytes(&write);
+                    batch.known_write_bytes =
+                        batch.known_write_bytes.max(writes::memory_bytes(&write));
                     Ok(Op::Write(write))
                 }
                 Err(error) => Err(error),
@@ -52,9 +53,16 @@ impl Batch {
         Ok(())
     }
 
+    /// The memory that the ops themselves hold, beyond the few that a place covers. One of four
+    /// bytes may decode to 64, or be refused with a sentence.
+    pub fn waiting_bytes(&self) -> usize {
+        192 * (self.ops.len() + self.refusals.len()).saturating_sub(64)
+    }
+
     /// The memory that running and answering takes: the answers exist twice while being encoded.
     pub fn working_bytes(&self) -> usize {
-        2 * self.weight.response_bytes() + 16 * self.weight.lookups + self.known_write_bytes
+        let answers = 2 * self.weight.response_bytes() + 16 * self.weight.lookups;
+        answers + 1024 * (1 + self.refusals.len()) + self.known_write_bytes
     }
 
     pub fn is_empty(&self) -> bool {

@@ -1,6 +1,7 @@
 //! What each identity, and all of them together, may hold of a server's memory.
 
-use crate::Limits;
+use crate::sizes::{FORK_MESSAGES_BYTES, Sizes};
+use forkwood_client::wire::Broken;
 use forkwood_trees::{Code, Result};
 use parking_lot::Mutex;
 use std::{
@@ -9,19 +10,18 @@ use std::{
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// A message up to this size is covered by its fork's place, and never waits for memory. So large
-/// messages can hold up only each other.
+/// A message up to this size has memory apart from large ones, so that they cannot hold it up.
 const SMALL_MESSAGE_BYTES: usize = 256 << 10;
-/// An encoded response above this size keeps its memory reserved.
-pub(crate) const LARGE_RESPONSE_BYTES: usize = SMALL_MESSAGE_BYTES / 2;
 
 pub(crate) struct Budgets {
+    pub sizes: Sizes,
     connections: Pool,
     calls: Pool,
     forks: Pool,
+    queues: Pool,
+    small_messages: Pool,
     requests: Pool,
     responses: Pool,
-    pub share_percent: u64,
     accounts: Mutex<HashMap<String, Weak<Account>>>,
 }
 
@@ -30,28 +30,29 @@ pub(crate) struct Account {
     pub name: String,
     pub connections: Share,
     pub calls: Share,
-    pub forks: Share,
+    forks: Share,
+    pub queues: Share,
+    small_messages: Share,
     /// A request takes from this and then from `responses`, never the other way round.
     pub requests: Share,
     pub responses: Share,
+    largest_message_bytes: usize,
     /// Its forks hold more than its share of the forks' memory, so they may not grow.
     pub forks_are_too_large: AtomicBool,
 }
 
 impl Budgets {
-    pub fn new(limits: &Limits, memory_bytes: u64) -> Self {
-        let message_kib = limits.message_budget_bytes.unwrap_or(memory_bytes / 12).div_ceil(1024);
-        let count = |limit: Option<u64>, each_kib: u64| {
-            limit.unwrap_or((memory_bytes / 1024 / each_kib).clamp(256, 1 << 16))
-        };
+    pub fn new(sizes: Sizes) -> Self {
         Self {
-            connections: Pool::new("connections", count(limits.connections, 512)),
-            calls: Pool::new("calls", count(limits.calls, 512)),
-            forks: Pool::new("forks", count(limits.forks, 2048)),
-            requests: Pool::new("KiB of requests", message_kib),
-            responses: Pool::new("KiB of responses", message_kib),
-            share_percent: limits.client_share_percent.unwrap_or(75),
+            connections: Pool::new("connections", sizes.connections),
+            calls: Pool::new("calls", sizes.calls),
+            forks: Pool::new("forks", sizes.forks),
+            queues: Pool::new("KiB of waiting requests", sizes.queues_bytes >> 10),
+            small_messages: Pool::new("KiB of small messages", sizes.small_messages_bytes >> 10),
+            requests: Pool::new("KiB of requests", sizes.large_messages_bytes >> 10),
+            responses: Pool::new("KiB of responses", sizes.large_messages_bytes >> 10),
             accounts: Mutex::default(),
+            sizes,
         }
     }
 
@@ -61,7 +62,7 @@ impl Budgets {
             return account;
         }
         let share = |pool: &Pool| Share {
-            own: Pool::new(pool.what, u64::from(pool.size) * self.share_percent / 100),
+            own: Pool::new(pool.what, u64::from(pool.size) * self.sizes.share_percent / 100),
             all: pool.clone(),
         };
         let account = Arc::new(Account {
@@ -69,8 +70,11 @@ impl Budgets {
             connections: share(&self.connections),
             calls: share(&self.calls),
             forks: share(&self.forks),
+            queues: share(&self.queues),
+            small_messages: share(&self.small_messages),
             requests: share(&self.requests),
             responses: share(&self.responses),
+            largest_message_bytes: self.sizes.largest_message_bytes as usize,
             forks_are_too_large: AtomicBool::new(false),
         });
         accounts.retain(|_, account| account.strong_count() > 0);
@@ -92,12 +96,18 @@ impl Pool {
         Self { what, size, free: Arc::new(Semaphore::new(size as usize)) }
     }
 
-    fn try_take(&self, whose: &str) -> Result<OwnedSemaphorePermit> {
-        let full = |_| format!("{whose} is at its limit of {} {}", self.size, self.what);
-        self.free.clone().try_acquire_owned().map_err(|e| Code::Overloaded.because(full(e)))
+    fn try_take(&self, count: usize, whose: &str) -> Result<OwnedSemaphorePermit> {
+        let full = || format!("{whose} is at its limit of {} {}", self.size, self.what);
+        self.take_now(count).ok_or_else(|| Code::Overloaded.because(full()))
     }
 
-    async fn take(&self, count: u32) -> OwnedSemaphorePermit {
+    fn take_now(&self, count: usize) -> Option<OwnedSemaphorePermit> {
+        self.free.clone().try_acquire_many_owned(count.try_into().ok()?).ok()
+    }
+
+    /// More than the whole pool takes all of it.
+    async fn take(&self, count: usize) -> OwnedSemaphorePermit {
+        let count = count.min(self.size as usize) as u32;
         self.free.clone().acquire_many_owned(count).await.expect("a pool is never closed")
     }
 }
@@ -107,36 +117,98 @@ pub(crate) struct Share {
     all: Pool,
 }
 
-/// Given back when dropped.
-#[derive(Default)]
-pub(crate) struct Permit(Option<[OwnedSemaphorePermit; 2]>);
-
 impl Share {
     /// For new work, which is refused when there is no room.
     pub fn admit(&self) -> Result<Permit> {
-        Ok(Permit(Some([self.own.try_take("this client")?, self.all.try_take("the server")?])))
+        self.try_take(1)
     }
 
-    /// For work in mid-pipeline, which waits for room. More than the whole share takes all of it.
-    pub async fn reserve(&self, bytes: usize) -> Permit {
-        if bytes <= SMALL_MESSAGE_BYTES {
-            return Permit(None);
+    /// Grows or shrinks `memory`, which is empty or from this share, to `bytes`.
+    pub fn resize(&self, memory: &mut Permit, bytes: usize) -> Result<()> {
+        let held_kib = memory.parts[0].as_ref().map_or(0, OwnedSemaphorePermit::num_permits);
+        match bytes.div_ceil(1024).saturating_sub(held_kib) {
+            0 => memory.shrink_to(bytes),
+            more_kib => memory.merge(self.try_take(more_kib)?),
         }
-        let kib = bytes.div_ceil(1024).min(self.own.size as usize) as u32;
-        Permit(Some([self.own.take(kib).await, self.all.take(kib).await]))
+        Ok(())
+    }
+
+    fn try_take(&self, count: usize) -> Result<Permit> {
+        let own = self.own.try_take(count, "this client")?;
+        let all = self.all.try_take(count, "the server")?;
+        Ok(Permit { parts: [Some(own), Some(all)], is_large: false })
     }
 }
 
+/// Given back when dropped.
+#[derive(Default)]
+pub(crate) struct Permit {
+    parts: [Option<OwnedSemaphorePermit>; 2],
+    /// Whether it is memory for large messages, which others may be waiting for.
+    pub is_large: bool,
+}
+
 impl Permit {
-    pub fn is_held(&self) -> bool {
-        self.0.is_some()
+    fn merge(&mut self, more: Self) {
+        for (part, more) in self.parts.iter_mut().zip(more.parts.into_iter().flatten()) {
+            match part {
+                Some(part) => part.merge(more),
+                None => *part = Some(more),
+            }
+        }
     }
 
-    /// Gives back what was reserved beyond this.
-    pub fn shrink_to(&mut self, bytes: usize) {
-        self.0.take_if(|_| bytes <= LARGE_RESPONSE_BYTES);
-        for permit in self.0.iter_mut().flatten() {
-            drop(permit.split(permit.num_permits().saturating_sub(bytes.div_ceil(1024))));
+    fn shrink_to(&mut self, bytes: usize) {
+        for part in self.parts.iter_mut().flatten() {
+            drop(part.split(part.num_permits().saturating_sub(bytes.div_ceil(1024))));
+        }
+    }
+}
+
+/// The place of a fork, or of a read at a block. It comes with memory for ordinary messages,
+/// which nobody else can use up.
+pub(crate) struct Place {
+    pub account: Arc<Account>,
+    own: Pool,
+    _counted: Permit,
+}
+
+impl Place {
+    pub fn take(account: &Arc<Account>) -> Result<Arc<Self>> {
+        let own = Pool::new("KiB of messages", FORK_MESSAGES_BYTES >> 10);
+        Ok(Arc::new(Self { _counted: account.forks.admit()?, account: account.clone(), own }))
+    }
+
+    /// Memory for a message in mid-pipeline, which waits for room in `large` if it must.
+    pub async fn reserve(&self, large: &Share, bytes: usize) -> Result<Permit, Broken> {
+        if let Some(memory) = self.small(bytes) {
+            return Ok(memory);
+        }
+        let most = self.account.largest_message_bytes.max(SMALL_MESSAGE_BYTES);
+        if bytes > most {
+            return Err(Broken::Protocol(format!(
+                "a request needs {bytes} bytes of memory and this server gives one {most}; split it"
+            )));
+        }
+        let kib = bytes.div_ceil(1024);
+        let parts = [Some(large.own.take(kib).await), Some(large.all.take(kib).await)];
+        Ok(Permit { parts, is_large: true })
+    }
+
+    /// Of the memory in which a response was made, keeps what its encoding takes.
+    pub fn keep(&self, mut memory: Permit, bytes: usize) -> Permit {
+        let has_turned_out_small = memory.is_large && bytes <= SMALL_MESSAGE_BYTES / 2;
+        has_turned_out_small.then(|| self.small(bytes)).flatten().unwrap_or_else(|| {
+            memory.shrink_to(bytes);
+            memory
+        })
+    }
+
+    fn small(&self, bytes: usize) -> Option<Permit> {
+        let kib = (bytes <= SMALL_MESSAGE_BYTES).then(|| bytes.div_ceil(1024))?;
+        match self.own.take_now(kib) {
+            None => self.account.small_messages.try_take(kib).ok(),
+            own => Some(Permit { parts: [own, None], is_large: false }),
         }
     }
 }

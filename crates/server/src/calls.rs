@@ -3,29 +3,31 @@
 use crate::{
     budget::Permit,
     credentials::Access,
+    intake::Body,
     node::{Caller, Node},
+    outbox::{Outbox, holding},
     reads,
     service::Service,
     session,
-    stream::{self, Stream},
+    stream::Stream,
 };
 use bytes::Bytes;
 use forkwood_client::{
     proto::{self, forkwood_server::ForkwoodServer},
-    wire::{self, Broken},
+    wire::{self, Broken, Source},
 };
 use forkwood_trees::Result;
-use h2::{RecvStream, server::SendResponse};
+use h2::server::SendResponse;
 use http::Request;
 use http_body::Frame;
 use http_body_util::{BodyExt, StreamBody};
-use std::{future::poll_fn, sync::Arc, task::Poll};
+use std::{future::poll_fn, sync::Arc};
 use tokio::runtime::Handle;
 use tonic::{codegen::Service as _, service::Routes};
 use tonic_health::server::HealthReporter;
 
 /// The requests of all calls but `Fork` and `Read` are tiny.
-const SMALL_REQUEST_BYTES: usize = 16 << 10;
+const SMALL_REQUEST_BYTES: usize = 8 << 10;
 
 pub(crate) struct Router {
     pub node: Arc<Node>,
@@ -65,18 +67,14 @@ impl Router {
         (Arc::new(Self { node, routes: routes.prepare() }), reporter)
     }
 
-    pub fn start(
-        &self,
-        caller: &Caller,
-        request: Request<RecvStream>,
-        mut respond: SendResponse<Bytes>,
-    ) {
+    pub fn start(&self, caller: &Caller, request: Request<Body>, mut respond: SendResponse<Bytes>) {
         let path = request.uri().path();
         let role = role_for(path);
         let call = match admit(caller, role) {
             Ok(call) => call,
             Err(error) => {
-                return drop(respond.send_response(wire::to_status(error).into_http(), true));
+                let (head, entry) = (wire::to_status(error).into_http(), request.into_body().entry);
+                return drop(Outbox::open(&mut respond, head, true, entry));
             }
         };
         let (is_fork, is_read) = (path == wire::FORK_PATH, path == wire::READ_PATH);
@@ -106,25 +104,26 @@ fn admit(caller: &Caller, role: Access) -> Result<Permit> {
 /// Serves a call with a generated service, and drops the work if the caller cancels.
 async fn through_tonic(
     mut routes: Routes,
-    request: Request<RecvStream>,
+    request: Request<Body>,
     mut respond: SendResponse<Bytes>,
     call: Arc<Permit>,
 ) -> Result<(), Broken> {
-    let request = request.map(|mut body| {
+    let entry = request.body().entry.clone();
+    let mut request = request.map(|mut body| {
         StreamBody::new(futures::stream::poll_fn(move |cx| {
-            let data = std::task::ready!(body.poll_data(cx));
-            Poll::Ready(data.map(|data| {
-                let data = data?;
-                body.flow_control().release_capacity(data.len()).map(|()| Frame::data(data))
-            }))
+            let broken = |broken| wire::to_status(crate::stream::refusal(broken));
+            body.poll_piece(cx).map_ok(Frame::data).map_err(broken)
         }))
     });
+    // No call uses them, and decoded they can take as much memory as all the rest of it.
+    *request.headers_mut() = <_>::default();
     let (head, mut body) = tokio::select! {
         Ok(response) = routes.call(request) => response.into_parts(),
         _ = poll_fn(|cx| respond.poll_reset(cx)) => return Ok(()),
     };
     let is_all = http_body::Body::is_end_stream(&body);
-    let mut outbox = respond.send_response(http::Response::from_parts(head, ()), is_all)?;
+    let mut outbox =
+        Outbox::open(&mut respond, http::Response::from_parts(head, ()), is_all, entry)?;
     if is_all {
         return Ok(());
     }
@@ -132,12 +131,16 @@ async fn through_tonic(
         let frame = tokio::select! {
             biased;
             frame = body.frame() => frame,
-            _ = poll_fn(|cx| outbox.poll_reset(cx)) => return Ok(()),
+            _ = poll_fn(|cx| outbox.stream.poll_reset(cx)) => return Ok(()),
         };
-        let Some(frame) = frame else { return Ok(outbox.send_data(Bytes::new(), true)?) };
+        let Some(frame) = frame else { return Ok(outbox.stream.send_data(Bytes::new(), true)?) };
         match frame.map_err(|status| Broken::Protocol(status.to_string()))?.into_data() {
-            Ok(data) => stream::send(&mut outbox, stream::holding(data, call.clone())).await?,
-            Err(last) => return Ok(outbox.send_trailers(last.into_trailers().unwrap_or_default())?),
+            Ok(data) => outbox.send(holding(data, call.clone())).await?,
+            Err(last) => {
+                return Ok(outbox
+                    .stream
+                    .send_trailers(last.into_trailers().unwrap_or_default())?);
+            }
         }
     }
 }

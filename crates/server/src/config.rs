@@ -1,5 +1,6 @@
 //! One server's settings.
 
+use crate::sizes::Sizes;
 use forkwood_client::{TlsFiles, read_toml};
 use forkwood_disk::Disk;
 use forkwood_replica::{Member, ReplicaConfig, ServerId};
@@ -154,16 +155,21 @@ impl ServerConfig {
         self.limits.memory_bytes.unwrap_or_else(forkwood_store::memory_bytes)
     }
 
+    pub(crate) fn sizes(&self) -> Sizes {
+        Sizes::new(&self.limits, self.memory_bytes())
+    }
+
     pub fn store_options(&self) -> Options {
         let (limits, default) = (&self.limits, Options::for_memory(self.memory_bytes()));
+        let Sizes { forks_budget_bytes, hash_cache_bytes, .. } = self.sizes();
         Options {
             disk: self.disk.clone(),
             lease: duration(limits.lease_ms, default.lease),
             pin_deadline: duration(limits.pin_deadline_ms, default.pin_deadline),
             pin_budget_bytes: limits.pin_budget_bytes.unwrap_or(default.pin_budget_bytes),
             fork_budget_bytes: limits.fork_budget_bytes.unwrap_or(default.fork_budget_bytes),
-            forks_budget_bytes: limits.forks_budget_bytes.unwrap_or(default.forks_budget_bytes),
-            hash_cache_bytes: limits.hash_cache_bytes.unwrap_or(default.hash_cache_bytes),
+            forks_budget_bytes,
+            hash_cache_bytes,
             scrub_bytes_per_s: limits.scrub_bytes_per_s.unwrap_or(default.scrub_bytes_per_s),
             spread: self.spread.clone(),
         }

@@ -74,12 +74,14 @@ impl FromStr for Access {
 pub struct Identity {
     pub name: String,
     pub roles: Vec<Access>,
+    /// When its certificate runs out.
+    pub expires: Option<SystemTime>,
 }
 
 impl Identity {
     /// Whoever reaches a server that has no TLS, and so listens on loopback only.
     pub fn local() -> Self {
-        Self { name: "local".into(), roles: Access::ALL.into() }
+        Self { name: "local".into(), roles: Access::ALL.into(), expires: None }
     }
 
     /// Reads a certificate that TLS has verified. One with no name has no role.
@@ -90,12 +92,20 @@ impl Identity {
             let name = subject.iter_common_name().next()?.as_str().ok()?.into();
             let units = subject.iter_organizational_unit();
             let roles = units.filter_map(|unit| unit.as_str().ok()?.parse().ok()).collect();
-            Some(Self { name, roles })
+            let expires = Some(certificate.validity().not_after.to_datetime().into());
+            Some(Self { name, roles, expires })
         };
-        named().unwrap_or(Self { name: String::new(), roles: Vec::new() })
+        named().unwrap_or(Self { name: String::new(), roles: Vec::new(), expires: None })
     }
 
+    /// TLS checks the certificate's dates only in a full handshake: not for as long as a
+    /// connection lasts, nor when a session is resumed. Without a revocation list, they must hold.
     pub fn require(&self, needed: Access) -> Result<()> {
+        // Servers do not load new certificates while they run, and must not all fall silent.
+        if needed != Access::Peer && self.expires.is_some_and(|end| end < SystemTime::now()) {
+            let why = format!("the certificate of {:?} has expired", self.name);
+            return Err(Code::PermissionDenied.because(why));
+        }
         if self.roles.iter().any(|role| role.includes(needed)) {
             return Ok(());
         }

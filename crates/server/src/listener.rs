@@ -4,13 +4,14 @@ use crate::{
     ServerConfig,
     calls::Router,
     credentials::{Access, Identity},
+    intake::Intake,
     node::{Caller, Node},
 };
 use bytes::Bytes;
 use forkwood_client::wire::{self, Counted, Socket};
 use forkwood_trees::{Code, Result};
 use h2::{Ping, PingPong};
-use std::{error::Error, net::SocketAddr, sync::Arc, time::Duration};
+use std::{error::Error, future::poll_fn, net::SocketAddr, sync::Arc, task::Poll, time::Duration};
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream, lookup_host},
     sync::Semaphore,
@@ -18,12 +19,17 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 
-const HANDSHAKES: usize = 2048;
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
+/// While handshakes queue, so that strangers who say nothing keep nobody waiting for long.
+const CROWDED_PATIENCE: Duration = Duration::from_secs(1);
 /// Peers move whole layers, and are trusted with the memory.
 const PEER_STREAM_WINDOW_BYTES: u32 = 8 << 20;
-/// HTTP/2's own bookkeeping for the small frames that wait on one connection.
+/// HTTP/2's own bookkeeping for the small frames of one poll, after which the intake takes them.
 const SMALL_FRAMES_BYTES: usize = 16 << 20;
+/// What TLS may hold for a client that does not read.
+const TLS_BUFFER_BYTES: usize = 32 << 10;
+/// Streams that this end has reset and still knows, so as to ignore what was on its way.
+const RESET_STREAMS: usize = 32;
 
 type Failure = Box<dyn Error + Send + Sync>;
 
@@ -41,17 +47,31 @@ impl Listener {
     }
 
     pub async fn run(self, router: Arc<Router>) {
-        let handshakes = Arc::new(Semaphore::new(HANDSHAKES));
+        let handshakes = Arc::new(Semaphore::new(router.node.budgets.sizes.handshakes as usize));
         loop {
             let turn = handshakes.clone().acquire_owned().await.expect("it is never closed");
             let (tcp, from) = accept(&self.tcp).await;
-            let (tls, shared) = (self.tls.clone(), router.clone());
+            let (tls, shared, handshakes) = (self.tls.clone(), router.clone(), handshakes.clone());
             router.node.spawn(async move {
-                if let Err(error) = admit(shared, tls, tcp).await {
+                let admitted = tokio::select! {
+                    biased;
+                    admitted = admit(shared, tls, tcp) => admitted,
+                    () = until_overdue(&handshakes) => Err("its handshake took too long".into()),
+                };
+                if let Err(error) = admitted {
                     tracing::debug!(%from, "connection refused: {error}");
                 }
                 drop(turn);
             });
+        }
+    }
+}
+
+async fn until_overdue(handshakes: &Semaphore) {
+    for _ in 0..HANDSHAKE_PATIENCE.div_duration_f32(CROWDED_PATIENCE) as u32 {
+        sleep(CROWDED_PATIENCE).await;
+        if handshakes.available_permits() == 0 {
+            return;
         }
     }
 }
@@ -95,10 +115,11 @@ async fn admit(
     let Some(tls) = tls else {
         return admit_client(router, Identity::local(), Box::new(tcp));
     };
-    let mut socket = timeout(HANDSHAKE_PATIENCE, tls.accept(tcp)).await??;
+    let mut socket = tls.accept(tcp).await?;
     let certificate = socket.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let identity = Identity::from_certificate(certificate.ok_or("no certificate")?);
     if !identity.roles.contains(&Access::Peer) {
+        socket.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES));
         return admit_client(router, identity, Box::new(socket));
     }
     // On the replica's runtime, so that heartbeats never wait behind forks.
@@ -131,13 +152,15 @@ fn caller(node: &Node, identity: Identity) -> Caller {
 }
 
 async fn converse(router: Arc<Router>, caller: Caller, socket: Box<dyn Socket>, window_bytes: u32) {
+    let is_peer = caller.identity.roles.contains(&Access::Peer);
+    let mut intake = Intake::new((!is_peer).then(|| caller.account.clone()));
     let conversation = async {
         let handshake = h2::server::Builder::new()
             .initial_window_size(window_bytes)
             .initial_connection_window_size(wire::CONNECTION_WINDOW_BYTES)
             .max_concurrent_streams(wire::MAX_STREAMS)
             .max_send_buffer_size(window_bytes as usize)
-            .max_frame_size(wire::MAX_FRAME_BYTES)
+            .max_concurrent_reset_streams(RESET_STREAMS)
             .max_header_list_size(8 << 10)
             .data_frame_budget(SMALL_FRAMES_BYTES)
             // A client may well cancel many calls at once.
@@ -145,13 +168,15 @@ async fn converse(router: Arc<Router>, caller: Caller, socket: Box<dyn Socket>, 
             .handshake::<_, Bytes>(socket);
         let mut connection = timeout(HANDSHAKE_PATIENCE, handshake).await??;
         let pings = connection.ping_pong().expect("the pings are taken only here");
-        let calls = async {
-            while let Some(call) = connection.accept().await {
+        let calls = poll_fn(|cx| {
+            while let Poll::Ready(call) = connection.poll_accept(cx) {
+                let Some(call) = call else { return Poll::Ready(Ok(())) };
                 let (request, respond) = call?;
-                router.start(&caller, request, respond);
+                router.start(&caller, request.map(|body| intake.take_on(body)), respond);
             }
-            Ok::<_, Failure>(())
-        };
+            intake.settle()?;
+            Poll::<Result<(), Failure>>::Pending
+        });
         tokio::select! {
             biased;
             ended = calls => ended,

@@ -8,8 +8,10 @@ use std::{
     time::Duration,
 };
 
-/// A fork that was used this recently is taken to be in mid-slot.
-pub(crate) const BUSY_SPAN: Duration = Duration::from_secs(1);
+/// A fork that was used this recently is taken to be in mid-slot. Longer leases mean slower slots.
+pub(crate) fn busy_span(lease: Duration) -> Duration {
+    Duration::from_secs(1).max(lease / 60)
+}
 
 pub(crate) struct Load {
     pub cores: u64,
@@ -25,7 +27,7 @@ pub(crate) struct Busy {
 
 impl Default for Load {
     fn default() -> Self {
-        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
+        let cores = tokio::runtime::Handle::current().metrics().num_workers() as u64;
         Self { cores, busy_forks: Arc::default() }
     }
 }

@@ -1,12 +1,6 @@
-//! The last line of defence: what a server does when its memory runs short in spite of the budgets.
+//! How much memory the server uses, for its status and as a check on what the budgets leave out.
 
-use forkwood_client::wire::Broken;
-use std::{
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
-    time::Duration,
-};
-
-const STALL: Duration = Duration::from_millis(500);
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// The process's own memory. Mapped files are left out, as the kernel takes those back at will.
 pub(crate) struct Memory {
@@ -32,22 +26,6 @@ impl Memory {
     }
 
     pub fn is_short(&self) -> bool {
-        self.used_bytes.load(Relaxed) > self.total_bytes / 100 * 85
-    }
-
-    /// For waits during which a stream is not read, so that its requests pile up. When memory is
-    /// short, a stream that stalls is given up, which frees them. Its fork can still be resumed.
-    pub async fn unless_short<T>(&self, wait: impl Future<Output = T>) -> Result<T, Broken> {
-        let mut wait = std::pin::pin!(wait);
-        loop {
-            tokio::select! {
-                biased;
-                done = &mut wait => return Ok(done),
-                // In a block, so that a wait that is over at once sets up no timer.
-                () = async { tokio::time::sleep(STALL).await } => if self.is_short() {
-                    return Err(Broken::Transport("the server is short of memory".into()));
-                },
-            }
-        }
+        self.used_bytes.load(Relaxed) > self.total_bytes / 100 * 90
     }
 }

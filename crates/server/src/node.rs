@@ -33,7 +33,6 @@ pub(crate) struct Node {
     pub forks: Forks,
     pub writes: Arc<RecentWrites>,
     pub lease: Duration,
-    pub forks_budget_bytes: u64,
     pub counters: Counters,
     pub timings: Timings,
     pub monitor_address: SocketAddr,
@@ -58,17 +57,18 @@ impl Node {
         tasks: Tasks,
         monitor_address: SocketAddr,
     ) -> Arc<Self> {
-        let (memory, options) = (Memory::new(config.memory_bytes()), config.store_options());
-        let write_cache_bytes = (memory.total_bytes / 32).min(256 << 20);
-        let write_cache_bytes = config.limits.write_cache_bytes.unwrap_or(write_cache_bytes);
+        let (memory, sizes) = (Memory::new(config.memory_bytes()), config.sizes());
+        let (budgets_bytes, memory_bytes) = (sizes.sum_bytes(), memory.total_bytes);
+        if budgets_bytes > memory_bytes {
+            tracing::warn!(budgets_bytes, memory_bytes, "[limits] adds up to more than the memory");
+        }
         Arc::new(Self {
             replica,
             runtime: Handle::current(),
-            budgets: Budgets::new(&config.limits, memory.total_bytes),
             forks: Forks::default(),
-            writes: Arc::new(RecentWrites::new(write_cache_bytes)),
-            lease: options.lease,
-            forks_budget_bytes: options.forks_budget_bytes,
+            writes: Arc::new(RecentWrites::new(sizes.write_cache_bytes)),
+            budgets: Budgets::new(sizes),
+            lease: config.store_options().lease,
             counters: Counters::default(),
             timings: Timings::default(),
             monitor_address,

@@ -1,8 +1,9 @@
 //! The `Read` call: reads at a block.
 
 use crate::{
+    budget::Place,
     node::{Caller, Node},
-    stream::{self, Stream, refusal},
+    stream::{self, MEMORY_PER_REQUEST_BYTE, Stream, refusal},
 };
 use forkwood_client::wire::{Request, RequestBody, Response, ResponseBody};
 use forkwood_trees::{BlockNumber, Code, Op, Result};
@@ -11,19 +12,19 @@ use tokio::time::timeout;
 
 pub(crate) async fn serve(node: Arc<Node>, caller: Caller, mut stream: Stream) {
     // A caller that stalls gets as long as a fork would.
-    let answered = timeout(node.lease, answer(&node, &caller, &mut stream));
-    if let Ok(Ok(result)) = node.memory.unless_short(answered).await {
+    if let Ok(result) = timeout(node.lease, answer(&node, &caller, &mut stream)).await {
         stream.finish(result);
     }
 }
 
 async fn answer(node: &Arc<Node>, caller: &Caller, stream: &mut Stream) -> Result<()> {
-    let place = Arc::new(caller.account.forks.admit()?);
+    let place = Place::take(&caller.account)?;
     let not_reads = || Code::InvalidArgument.because("`Read` takes one request, of reads only");
-    let received = stream.receive(node, &caller.account).await.map_err(refusal)?;
-    let Some((Request { seq: block, body: RequestBody::Ops(Some(mut batch)), .. }, _memory)) =
-        received
-    else {
+    let length = stream.next_length().await.map_err(refusal)?.ok_or_else(not_reads)?;
+    let memory = place.reserve(&caller.account.requests, MEMORY_PER_REQUEST_BYTE * length).await;
+    let received = stream.receive(node, &place, length, memory.map_err(refusal)?).await;
+    let (request, _memory) = received.map_err(refusal)?;
+    let Request { seq: block, body: RequestBody::Ops(Some(mut batch)), .. } = request else {
         return Err(not_reads());
     };
     let as_read = |op| if let Op::Read(read) = op { Ok(read) } else { Err(not_reads()) };
@@ -32,7 +33,8 @@ async fn answer(node: &Arc<Node>, caller: &Caller, stream: &mut Stream) -> Resul
     let block = BlockNumber(block);
     let started = Instant::now();
     let store = node.replica.with_block(block).await?;
-    let memory = caller.account.responses.reserve(batch.working_bytes()).await;
+    let memory =
+        place.reserve(&caller.account.responses, batch.working_bytes()).await.map_err(refusal)?;
     let answers = store.snapshot(block)?.read(&reads).await;
     node.timings.read.observe(started.elapsed());
     node.counters.count_ops(reads.len(), 0);
@@ -40,5 +42,5 @@ async fn answer(node: &Arc<Node>, caller: &Caller, stream: &mut Stream) -> Resul
     let answers = batch.with_refusals(answers);
     let body = ResponseBody::Answers { answers, write_was_known: false };
     let response = stream::encode(Response { seq: 0, body }, memory, place).await;
-    stream.send(response).await.map_err(refusal)
+    stream.send(response.bytes).await.map_err(refusal)
 }

@@ -2,59 +2,62 @@
 
 use crate::{
     batch::Batch,
-    budget::{Account, Permit},
+    budget::{Permit, Place},
+    intake::Body,
     node::Node,
+    outbox::{Outbox, holding},
 };
 use bytes::Bytes;
-use forkwood_client::wire::{self, Broken, Inbox, Request, Response};
+use forkwood_client::wire::{self, Broken, Inbox, Request, RequestBody, Response};
 use forkwood_trees::{Code, Error, Result};
-use h2::{RecvStream, SendStream, server::SendResponse};
-use std::{future::poll_fn, sync::Arc, time::Duration};
+use h2::server::SendResponse;
+use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
 
 /// An item of 32 bytes takes 64 when decoded, beside the message itself.
 pub(crate) const MEMORY_PER_REQUEST_BYTE: usize = 3;
+/// What it takes to keep a response, beside its bytes.
+const KEPT_RESPONSE_BYTES: usize = 512;
 
 /// A request with the memory that it holds. Its batch is `None` if a write was not known.
-pub(crate) type Received = (Request<Option<Batch>>, Permit);
+pub(crate) type Received = (Request<Option<Batch>>, [Permit; 2]);
 
 /// Dropping it resets the call, and frees whatever is still queued on it.
 pub(crate) struct Stream {
-    inbox: Inbox,
-    outbox: SendStream<Bytes>,
+    inbox: Inbox<Body>,
+    outbox: Outbox,
 }
 
 impl Stream {
-    pub fn accept(body: RecvStream, mut respond: SendResponse<Bytes>) -> Result<Self, Broken> {
-        let head = http::Response::builder().header("content-type", "application/grpc").body(());
-        let outbox = respond.send_response(head.expect("a constant header is valid"), false)?;
+    pub fn accept(body: Body, mut respond: SendResponse<Bytes>) -> Result<Self, Broken> {
+        let outbox = Outbox::open(&mut respond, <_>::default(), false, body.entry.clone())?;
         Ok(Self { inbox: Inbox::new(body, wire::MAX_REQUEST_BYTES), outbox })
     }
 
+    /// The next request's length, or `None` once the client has finished.
     pub async fn next_length(&mut self) -> Result<Option<usize>, Broken> {
         self.inbox.next_length().await
     }
 
-    /// The next request, or `None` once the client has finished. A large one is not read until
-    /// there is memory for it, which pushes back on this stream alone.
+    /// The next request if it is this short at most, with its ops left unread.
+    pub async fn receive_short(&mut self, bytes: usize) -> Result<Option<Request<()>>, Broken> {
+        if self.next_length().await?.is_none_or(|length| length > bytes) {
+            return Ok(None);
+        }
+        let decode = |message: Bytes| Request::decode(&message, |_| ()).map_err(malformed);
+        self.inbox.next().await?.map(decode).transpose()
+    }
+
+    /// The request whose length has been told, and whose memory has been reserved. Not to read it
+    /// before then pushes back on this stream alone.
     pub async fn receive(
         &mut self,
         node: &Node,
-        account: &Account,
-    ) -> Result<Option<Received>, Broken> {
-        let Some(length) = self.next_length().await? else { return Ok(None) };
-        let permit = account.requests.reserve(MEMORY_PER_REQUEST_BYTE * length).await;
-        self.receive_into(node, length, permit).await
-    }
-
-    /// The request whose length has been told, and whose memory has been reserved.
-    pub async fn receive_into(
-        &mut self,
-        node: &Node,
+        place: &Place,
         length: usize,
-        permit: Permit,
-    ) -> Result<Option<Received>, Broken> {
-        let message = if permit.is_held() {
+        memory: Permit,
+    ) -> Result<Received, Broken> {
+        let message = if memory.is_large {
             // Others may be waiting for this memory, so it must come at 1 MB/s or better.
             let patience = Duration::from_secs(10) + Duration::from_micros(length as u64);
             let too_slow = |_| Broken::Transport("a large request came too slowly".into());
@@ -62,15 +65,20 @@ impl Stream {
         } else {
             self.inbox.next().await?
         };
-        let Some(message) = message else { return Ok(None) };
+        let message = message.expect("a message whose length is known comes whole, or fails");
         let writes = node.writes.clone();
-        let decode = move || (Request::decode(&message, |ops| Batch::decode(ops, &writes)), permit);
-        let (request, permit) = wire::off_thread_if_large(length, decode).await;
-        Ok(Some((request.map_err(|error| Broken::Protocol(error.message))?, permit)))
+        let decode = move || (Request::decode(&message, |ops| Batch::decode(ops, &writes)), memory);
+        let (request, memory) = wire::off_thread_if_large(length, decode).await;
+        let (request, mut for_ops) = (request.map_err(malformed)?, Permit::default());
+        if let RequestBody::Ops(Some(batch)) = &request.body {
+            let queued = place.account.queues.resize(&mut for_ops, batch.waiting_bytes());
+            queued.map_err(|full| Broken::Transport(full.message))?;
+        }
+        Ok((request, [memory, for_ops]))
     }
 
     pub async fn send(&mut self, message: Bytes) -> Result<(), Broken> {
-        send(&mut self.outbox, message).await
+        self.outbox.send(message).await
     }
 
     /// Ends the call in order, behind what has been sent.
@@ -79,47 +87,26 @@ impl Stream {
         let mut trailers = http::HeaderMap::new();
         if status.add_header(&mut trailers).is_ok() {
             // This fails only if the client has gone.
-            let _ = self.outbox.send_trailers(trailers);
+            let _ = self.outbox.stream.send_trailers(trailers);
         }
     }
 }
 
-/// Hands bytes to HTTP/2 as fast as the other end takes them, since it would queue any amount.
-pub(crate) async fn send(outbox: &mut SendStream<Bytes>, mut bytes: Bytes) -> Result<(), Broken> {
-    while !bytes.is_empty() {
-        outbox.reserve_capacity(bytes.len());
-        let mut room = outbox.capacity();
-        while room == 0 {
-            let closed = || Broken::Transport("the stream was closed".into());
-            room = poll_fn(|cx| outbox.poll_capacity(cx)).await.ok_or_else(closed)??;
-        }
-        outbox.send_data(bytes.split_to(room.min(bytes.len())), false)?;
-    }
-    Ok(())
+/// A response that holds its memory, and its fork's place, for as long as it exists.
+pub(crate) struct Encoded {
+    pub bytes: Bytes,
+    /// Whether others may be waiting for that memory.
+    pub is_large: bool,
 }
 
-pub(crate) async fn encode(response: Response, mut memory: Permit, place: Arc<Permit>) -> Bytes {
+pub(crate) async fn encode(response: Response, memory: Permit, place: Arc<Place>) -> Encoded {
     let bytes = wire::off_thread_if_large(response.bytes(), move || response.encode()).await;
-    memory.shrink_to(bytes.len());
-    holding(bytes, (memory, place))
+    let memory = place.keep(memory, bytes.capacity() + KEPT_RESPONSE_BYTES);
+    Encoded { is_large: memory.is_large, bytes: holding(bytes, (memory, place)) }
 }
 
-/// Keeps `permits` taken for as long as any of the bytes exist, so also while they are stuck in
-/// the connection of a client that does not read.
-pub(crate) fn holding(
-    bytes: impl AsRef<[u8]> + Send + 'static,
-    permits: impl Send + 'static,
-) -> Bytes {
-    struct Held<B, P> {
-        bytes: B,
-        _permits: P,
-    }
-    impl<B: AsRef<[u8]>, P> AsRef<[u8]> for Held<B, P> {
-        fn as_ref(&self) -> &[u8] {
-            self.bytes.as_ref()
-        }
-    }
-    Bytes::from_owner(Held { bytes, _permits: permits })
+fn malformed(error: Error) -> Broken {
+    Broken::Protocol(error.message)
 }
 
 /// What to tell a client whose call cannot go on.

@@ -1,6 +1,6 @@
 //! The server's chores: ending lost forks, holding clients to their shares, reporting health.
 
-use crate::{forks::Signal, load::BUSY_SPAN, node::Node, service::Service};
+use crate::{forks::Signal, load, node::Node, service::Service};
 use forkwood_client::proto::forkwood_server::ForkwoodServer;
 use std::{
     collections::HashMap,
@@ -37,7 +37,7 @@ fn sweep_forks(node: &Node) {
         if store_is_gone {
             fork.watcher.revoke("its server has stopped, or must copy the state from a peer");
         }
-        fork.busy.set(fork.watcher.idle() < BUSY_SPAN);
+        fork.busy.set(fork.watcher.idle() < load::busy_span(node.lease));
         if let Some(why) = fork.watcher.lost() {
             // With its mailbox full, the session is told at the next sweep.
             let _ = fork.signals.try_send(Signal::Lost(why));
@@ -46,10 +46,13 @@ fn sweep_forks(node: &Node) {
         owner.1 += fork.watcher.bytes();
     }
     // A fork's bytes count what it shares with others, so they alone would overstate a client's.
-    let share_bytes = node.forks_budget_bytes / 100 * node.budgets.share_percent;
+    let sizes = &node.budgets.sizes;
+    let share_bytes = sizes.forks_budget_bytes / 100 * sizes.share_percent;
+    let most_bytes = bytes_by_owner.values().map(|(_, bytes)| *bytes).max().unwrap_or(0);
     let is_over = |bytes| {
-        bytes > share_bytes
-            && node.replica.store().is_ok_and(|store| store.stats().fork_bytes > share_bytes)
+        let takes_too_much = bytes > share_bytes
+            && node.replica.store().is_ok_and(|store| store.stats().fork_bytes > share_bytes);
+        takes_too_much || (node.memory.is_short() && bytes > 0 && bytes == most_bytes)
     };
     for (owner, bytes) in bytes_by_owner.into_values() {
         owner.forks_are_too_large.store(is_over(bytes), Relaxed);

@@ -8,7 +8,11 @@ use std::{
     sync::Arc,
 };
 
-/// Forgets the oldest first: a write is wanted for about a slot, however often it is used.
+/// Keeps the lock brief when most writes are in use.
+const MOST_PASSED_OVER: usize = 64;
+
+/// Forgets the oldest first: a write is wanted for about a slot, however often it is used. One
+/// that a request still holds is not forgotten, since that would free nothing.
 pub(crate) struct RecentWrites {
     budget_bytes: usize,
     kept: RwLock<Kept>,
@@ -49,17 +53,24 @@ impl RecentWrites {
 
 impl Kept {
     fn add(&mut self, digest: WriteDigest, write: Arc<Write>, budget: usize) -> Vec<Arc<Write>> {
-        let bytes = memory_bytes(&write);
-        if self.writes.insert(digest, write).is_none() {
+        let (bytes, mut forgotten) = (memory_bytes(&write), Vec::new());
+        let mut passed_over = 0;
+        while self.bytes + bytes > budget
+            && passed_over < MOST_PASSED_OVER
+            && let Some(oldest) = self.oldest_first.pop_front()
+        {
+            if Arc::strong_count(&self.writes[&oldest]) > 1 {
+                self.oldest_first.push_back(oldest);
+                passed_over += 1;
+            } else {
+                self.bytes -= memory_bytes(&self.writes[&oldest]);
+                forgotten.extend(self.writes.remove(&oldest));
+            }
+        }
+        if self.bytes + bytes <= budget && !self.writes.contains_key(&digest) {
+            self.writes.insert(digest, write);
             self.oldest_first.push_back(digest);
             self.bytes += bytes;
-        }
-        let mut forgotten = Vec::new();
-        while self.bytes > budget {
-            let oldest = self.oldest_first.pop_front().and_then(|old| self.writes.remove(&old));
-            let oldest = oldest.expect("bytes are counted only for writes that are kept");
-            self.bytes -= memory_bytes(&oldest);
-            forgotten.push(oldest);
         }
         forgotten
     }
@@ -67,4 +78,25 @@ impl Kept {
 
 pub(crate) fn memory_bytes(write: &Write) -> usize {
     256 + 64 * write.trees.capacity() + size_of::<Item>() * write.item_count()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use forkwood_trees::{Field, TreeId};
+
+    #[test]
+    fn writes_that_requests_hold_count_against_the_budget() {
+        let write = || Arc::new(Write::default().with(TreeId::NOTES, [Field::ZERO; 100]));
+        let (mut kept, budget) = (Kept::default(), 2 * memory_bytes(&write()));
+        let (first, second) = (write(), write());
+        kept.add([1; 32], first.clone(), budget);
+        kept.add([2; 32], second.clone(), budget);
+        assert!(kept.add([3; 32], write(), budget).is_empty());
+        assert!(!kept.writes.contains_key(&[3; 32]));
+
+        drop(second);
+        assert_eq!(kept.add([3; 32], write(), budget).len(), 1);
+        assert!(kept.writes.contains_key(&[1; 32]) && kept.writes.contains_key(&[3; 32]));
+    }
 }

@@ -109,6 +109,11 @@ impl Forest {
         });
     }
 
+    pub fn check_room_for_forks(&self) -> Result<()> {
+        let full = || Code::Overloaded.because("the server's memory budget for forks is used up");
+        self.has_room_for_forks(1.0).then_some(()).ok_or_else(full)
+    }
+
     pub fn has_room_for_forks(&self, share: f64) -> bool {
         self.fork_bytes.load(Relaxed) as f64 <= self.options.forks_budget_bytes as f64 * share
     }

@@ -8,6 +8,7 @@ use crate::view::{MAX_CHANGES, View};
 use forkwood_trees::{Answer, AttemptId, Code, Error, ForkId, Header, MAX_METADATA_BYTES};
 use forkwood_trees::{Op, Read, Result};
 use parking_lot::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -42,11 +43,33 @@ struct Slot {
 
 struct State {
     view: View,
-    checkpoints: Vec<Vec<Cursor>>,
+    checkpoints: Vec<Checkpoint>,
+}
+
+/// Counts against the budget for all forks for as long as it is open.
+struct Checkpoint {
+    cursors: Vec<Cursor>,
+    meter: Arc<AtomicU64>,
+}
+
+impl Checkpoint {
+    fn of(view: &View) -> Result<Self> {
+        let forest = &view.block.forest;
+        forest.check_room_for_forks()?;
+        forest.fork_bytes.fetch_add(CHECKPOINT_BYTES, Relaxed);
+        Ok(Self { cursors: view.cursors.clone(), meter: forest.fork_bytes.clone() })
+    }
+}
+
+impl Drop for Checkpoint {
+    fn drop(&mut self) {
+        self.meter.fetch_sub(CHECKPOINT_BYTES, Relaxed);
+    }
 }
 
 impl Fork {
-    pub(crate) fn new(view: View) -> Self {
+    pub(crate) fn new(mut view: View) -> Self {
+        view.cursors.iter_mut().for_each(|cursor| cursor.is_budgeted = true);
         let (base, forest) = (view.block.header.clone(), Arc::downgrade(&view.block.forest));
         let state = Some(State { view, checkpoints: Vec::new() });
         let slot = Mutex::new(Slot { state, lost: None, last_use: Instant::now(), bytes: 0 });
@@ -156,14 +179,14 @@ impl State {
                 self.check_budget(0).map(|()| answer)
             }
             Op::Checkpoint => {
-                self.checkpoints.push(self.view.cursors.clone());
+                self.checkpoints.push(Checkpoint::of(&self.view)?);
                 self.check_budget(0).map(|()| self.depth())
             }
             Op::Revert | Op::Keep => {
                 let none = || Code::NoCheckpoint.because("the fork has no open checkpoint");
-                let saved = self.checkpoints.pop().ok_or_else(none)?;
+                let mut saved = self.checkpoints.pop().ok_or_else(none)?;
                 if *op == Op::Revert {
-                    self.view.cursors = saved;
+                    self.view.cursors = std::mem::take(&mut saved.cursors);
                 }
                 Ok(self.depth())
             }
@@ -180,16 +203,13 @@ impl State {
     }
 
     fn check_budget(&self, new_items: usize) -> Result<()> {
-        let forest = &self.view.block.forest;
-        let budget = forest.options.fork_budget_bytes;
+        let budget = self.view.block.forest.options.fork_budget_bytes;
         // A write past the limit on items is refused for that, which does not end the fork.
         let new_items = if new_items > crate::MAX_WRITE_ITEMS { 0 } else { new_items as u64 };
         if self.bytes() + new_items * ITEM_BYTES > budget
             || self.view.cursors.iter().any(|cursor| cursor.count > MAX_CHANGES)
         {
             Err(Code::Overloaded.because(format!("it passed its budget of {budget} bytes")))
-        } else if new_items > 0 && !forest.has_room_for_forks(1.0) {
-            Err(Code::Overloaded.because("the server's memory budget for forks is used up"))
         } else {
             Ok(())
         }

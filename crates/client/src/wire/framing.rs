@@ -6,12 +6,16 @@
 use bytes::{Buf, Bytes};
 use h2::RecvStream;
 use http::HeaderMap;
+use std::{
+    future::poll_fn,
+    task::{Context, Poll},
+};
 
 /// A compression flag and a length.
 pub(super) const PREFIX_BYTES: usize = 5;
 
 /// Why a stream gave no more messages.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Broken {
     /// The stream or its connection failed.
     Transport(String),
@@ -25,9 +29,26 @@ impl From<h2::Error> for Broken {
     }
 }
 
+/// The bytes of one stream. Taking a piece lets the other end send as much again.
+pub trait Source {
+    /// `None` at the stream's orderly end.
+    fn poll_piece(&mut self, cx: &mut Context) -> Poll<Option<Result<Bytes, Broken>>>;
+}
+
+impl Source for RecvStream {
+    fn poll_piece(&mut self, cx: &mut Context) -> Poll<Option<Result<Bytes, Broken>>> {
+        self.poll_data(cx).map(|data| {
+            Some(data?.map_err(Broken::from).and_then(|data| {
+                self.flow_control().release_capacity(data.len())?;
+                Ok(data)
+            }))
+        })
+    }
+}
+
 /// The incoming messages of one stream. Its futures can be dropped without losing anything.
-pub struct Inbox {
-    stream: RecvStream,
+pub struct Inbox<S> {
+    stream: S,
     limit_bytes: usize,
     unread: Bytes,
     prefix: [u8; PREFIX_BYTES],
@@ -35,8 +56,14 @@ pub struct Inbox {
     partial: Vec<u8>,
 }
 
-impl Inbox {
-    pub fn new(stream: RecvStream, limit_bytes: usize) -> Self {
+impl Inbox<RecvStream> {
+    pub async fn trailers(&mut self) -> Result<Option<HeaderMap>, Broken> {
+        Ok(self.stream.trailers().await?)
+    }
+}
+
+impl<S: Source> Inbox<S> {
+    pub fn new(stream: S, limit_bytes: usize) -> Self {
         let (unread, prefix, prefix_filled, partial) = Default::default();
         Self { stream, limit_bytes, unread, prefix, prefix_filled, partial }
     }
@@ -81,16 +108,12 @@ impl Inbox {
         Ok(Some(std::mem::take(&mut self.partial).into()))
     }
 
-    pub async fn trailers(&mut self) -> Result<Option<HeaderMap>, Broken> {
-        Ok(self.stream.trailers().await?)
-    }
-
     /// Makes sure that there are unread bytes, unless the stream has ended.
     async fn fill(&mut self) -> Result<bool, Broken> {
         while self.unread.is_empty() {
-            let Some(data) = self.stream.data().await else { return Ok(false) };
-            self.unread = data?;
-            self.stream.flow_control().release_capacity(self.unread.len())?;
+            let piece = poll_fn(|cx| self.stream.poll_piece(cx)).await;
+            let Some(piece) = piece else { return Ok(false) };
+            self.unread = piece?;
         }
         Ok(true)
     }

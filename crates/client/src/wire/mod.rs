@@ -12,7 +12,7 @@ mod protobuf;
 mod socket;
 
 pub use convert::{from_status, id_from_bytes, to_status, verdict_or_unknown};
-pub use framing::{Broken, Inbox};
+pub use framing::{Broken, Inbox, Source};
 pub use messages::{Request, RequestBody, Response, ResponseBody, encode_ops, frame};
 pub use ops::{WireOp, WriteDigest, decode_op, decode_write, is_worth_a_digest};
 pub use socket::{Counted, Socket, Traffic};

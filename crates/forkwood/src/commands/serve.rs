@@ -9,6 +9,9 @@ use forkwood_store::load::{Seeded, StripeRoots, load_spread};
 use forkwood_store::{DEFAULT_HISTORY_BLOCKS, Store};
 use std::path::PathBuf;
 
+/// Each thread has a heap of its own, which keeps tens of MiB that no budget counts.
+const MEMORY_A_THREAD_BYTES: u64 = 512 << 20;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The server's config
@@ -33,6 +36,12 @@ pub struct FoundArgs {
 }
 
 impl Args {
+    /// The most threads that the server's memory allows, if its config can be read.
+    pub fn most_threads(&self) -> Option<usize> {
+        let memory_bytes = ServerConfig::load(&self.config).ok()?.memory_bytes();
+        Some((memory_bytes / MEMORY_A_THREAD_BYTES).max(2) as usize)
+    }
+
     pub async fn run(self) -> Result<()> {
         let config = ServerConfig::load(&self.config)?;
         abort_on_panic();

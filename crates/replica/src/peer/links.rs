@@ -23,6 +23,9 @@ use tonic::transport::{Channel, Endpoint};
 
 /// A reply that has begun may pause for this long.
 const STALL: Duration = Duration::from_secs(1);
+/// Neither the connect timeout nor the keep-alive covers TLS, and a lane whose peer loses power in
+/// mid-handshake would wait for ever.
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Each lane is a TCP connection of its own, so a heartbeat never waits behind bulk data.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -180,7 +183,7 @@ impl Links {
             .initial_stream_window_size(8 << 20)
             .initial_connection_window_size(64 << 20);
         if let Some(tls) = &self.config.tls {
-            endpoint = endpoint.tls_config(tls.clone())?;
+            endpoint = endpoint.tls_config(tls.clone().timeout(HANDSHAKE_PATIENCE))?;
         }
         // The connection lives on the replica's runtime, whichever task asked for it.
         let _entered = self.runtime.enter();

@@ -72,7 +72,11 @@ impl Monitor {
     fn add_limits(&self, scrape: &mut Scrape) {
         let node = &self.node;
         scrape.gauge("memory_limit_bytes", "Memory that it may use", node.memory.total_bytes);
-        scrape.gauge("fork_limit_bytes", "The budget for all forks", node.forks_budget_bytes);
+        scrape.gauge(
+            "fork_limit_bytes",
+            "The budget for all forks",
+            node.budgets.sizes.forks_budget_bytes,
+        );
         if let Ok(disk) = rustix::fs::statvfs(&node.config.data_dir) {
             let free_bytes = disk.f_bavail * disk.f_frsize;
             scrape.gauge("disk_free_bytes", "Free space beside its data", free_bytes);

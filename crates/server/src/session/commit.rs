@@ -24,9 +24,12 @@ impl Doubt {
 
 impl Session {
     pub(super) async fn commit(&mut self, attempt: AttemptId, metadata: Vec<u8>) -> Result<Header> {
-        self.caller.identity.require(Access::Committer)?;
         let proposal = match &self.doubt {
-            None => self.fork.propose(attempt, metadata).await?,
+            // Only here: to refuse an attempt that is in doubt would pass for its verdict.
+            None => {
+                self.caller.identity.require(Access::Committer)?;
+                self.fork.propose(attempt, metadata).await?
+            }
             Some(doubt) if doubt.proposal.attempt == attempt => doubt.proposal.clone(),
             Some(Doubt { proposal, .. }) => {
                 let why = format!("the outcome of attempt {} comes first", proposal.attempt);

@@ -9,7 +9,7 @@ pub(crate) use open::serve;
 
 use crate::{
     batch::Batch,
-    budget::{Account, Permit, Share},
+    budget::{Account, Permit, Place, Share},
     forks::Signal,
     node::{Caller, Node},
     stream::{self, MEMORY_PER_REQUEST_BYTE, Received, Stream},
@@ -32,11 +32,13 @@ use tokio::{
 
 /// How long an idle fork keeps large responses that its client has not acknowledged.
 const LARGE_RESPONSE_LIFE: Duration = Duration::from_secs(10);
+/// Enough for a response that holds a header at most.
+const HEADER_RESPONSE_BYTES: usize = 16 << 10;
 
 struct Session {
     node: Arc<Node>,
     caller: Caller,
-    place: Arc<Permit>,
+    place: Arc<Place>,
     fork: Fork,
     signals: mpsc::Receiver<Signal>,
     /// The number of the last request that ran.
@@ -139,15 +141,15 @@ impl Session {
         let length = unless_signalled(&mut self.signals, stream.next_length()).await??;
         let length = length.ok_or(Stop::Closed)?;
         let memory = self.reserve(|own| &own.requests, MEMORY_PER_REQUEST_BYTE * length).await?;
-        let request = stream.receive_into(&self.node, length, memory);
-        unless_signalled(&mut self.signals, request).await??.ok_or(Stop::Closed)
+        let request = stream.receive(&self.node, &self.place, length, memory);
+        Ok(unless_signalled(&mut self.signals, request).await??)
     }
 
     async fn serve_request(
         &mut self,
         stream: &mut Stream,
         Request { seq, acked, body }: Request<Option<Batch>>,
-        request_memory: Permit,
+        request_memory: [Permit; 2],
     ) -> Result<(), Stop> {
         self.sent.acknowledge(acked);
         let is_bare = matches!(&body, RequestBody::Ops(Some(batch)) if batch.is_empty());
@@ -173,10 +175,11 @@ impl Session {
                 return self.tell(stream, seq, ResponseBody::Resend).await;
             }
             RequestBody::Commit { attempt, metadata } => {
+                let memory = self.reserve(|own| &own.responses, HEADER_RESPONSE_BYTES).await?;
                 let started = Instant::now();
                 let verdict = self.commit(attempt, metadata).await;
                 self.node.timings.commit.observe(started.elapsed());
-                (ResponseBody::Verdict(verdict), Permit::default())
+                (ResponseBody::Verdict(verdict), memory)
             }
             RequestBody::Open { .. } | RequestBody::Resume(_) => {
                 return Err(Broken::Protocol("a stream holds one fork".into()).into());
@@ -186,8 +189,8 @@ impl Session {
         let has_won = matches!(body, ResponseBody::Verdict(Ok(_)));
         let response = stream::encode(Response { seq, body }, memory, self.place.clone()).await;
         self.last_run = seq;
-        self.sent.push(seq, response.clone());
-        let sent = self.send(stream, response).await;
+        self.sent.push(seq, &response);
+        let sent = self.send(stream, response.bytes).await;
         self.sent.trim();
         // A client that misses this verdict finds the fork gone, and asks for the outcome.
         if has_won { Err(Stop::Closed) } else { sent }
@@ -198,14 +201,14 @@ impl Session {
         share: fn(&Account) -> &Share,
         bytes: usize,
     ) -> Result<Permit, Stop> {
-        let mut reserved = std::pin::pin!(share(&self.caller.account).reserve(bytes));
+        let mut reserved = std::pin::pin!(self.place.reserve(share(&self.caller.account), bytes));
         if let std::task::Poll::Ready(memory) = futures::poll!(&mut reserved) {
-            return Ok(memory);
+            return Ok(memory?);
         }
         // To wait while keeping memory could close a circle of waits. Without it, all that is
         // risked is the fork, should its connection break just now.
         self.sent.forget_large();
-        Ok(unless_signalled(&mut self.signals, self.node.memory.unless_short(reserved)).await??)
+        Ok(unless_signalled(&mut self.signals, reserved).await??)
     }
 
     async fn run_batch(&mut self, batch: Batch) -> Vec<Result<Answer>> {
@@ -231,14 +234,13 @@ impl Session {
         seq: u64,
         body: ResponseBody,
     ) -> Result<(), Stop> {
-        let response =
-            stream::encode(Response { seq, body }, Permit::default(), self.place.clone());
-        self.send(stream, response.await).await
+        let memory = self.reserve(|own| &own.responses, HEADER_RESPONSE_BYTES).await?;
+        let response = stream::encode(Response { seq, body }, memory, self.place.clone()).await;
+        self.send(stream, response.bytes).await
     }
 
     async fn send(&mut self, stream: &mut Stream, response: Bytes) -> Result<(), Stop> {
-        let sent = self.node.memory.unless_short(stream.send(response));
-        Ok(unless_signalled(&mut self.signals, sent).await???)
+        Ok(unless_signalled(&mut self.signals, stream.send(response)).await??)
     }
 }
 

@@ -2,11 +2,12 @@
 
 use super::{Sent, Session};
 use crate::{
-    budget::Permit,
+    budget::{Permit, Place},
     forks::{LiveFork, Signal},
     load::Busy,
     node::{Caller, Node},
-    stream::{Stream, holding, refusal},
+    outbox::holding,
+    stream::{Stream, refusal},
 };
 use forkwood_client::wire::{Request, RequestBody, Response, ResponseBody};
 use forkwood_trees::{BlockNumber, Code, ForkId, Result};
@@ -52,14 +53,8 @@ pub(crate) async fn serve(node: Arc<Node>, caller: Caller, mut stream: Stream, c
 }
 
 async fn start(node: &Arc<Node>, caller: &Caller, stream: &mut Stream) -> Result<Start> {
-    let first = async {
-        match stream.next_length().await? {
-            Some(..=FIRST_REQUEST_BYTES) => stream.receive(node, &caller.account).await,
-            _ => Ok(None),
-        }
-    };
-    let first = timeout(FIRST_REQUEST_PATIENCE, first).await.unwrap_or(Ok(None));
-    match first.map_err(refusal)?.map(|(request, _)| request) {
+    let first = timeout(FIRST_REQUEST_PATIENCE, stream.receive_short(FIRST_REQUEST_BYTES)).await;
+    match first.unwrap_or(Ok(None)).map_err(refusal)? {
         Some(Request { body: RequestBody::Open { block, too_busy_percent }, .. }) => {
             node.check_takes_forks()?;
             match node.forks.load.begin(too_busy_percent) {
@@ -80,7 +75,7 @@ async fn open(
     block: Option<BlockNumber>,
     busy: Busy,
 ) -> Result<Session> {
-    let place = Arc::new(caller.account.forks.admit()?);
+    let place = Place::take(&caller.account)?;
     let started = Instant::now();
     let store = match block {
         Some(block) => node.replica.with_block(block).await?,

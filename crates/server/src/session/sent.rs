@@ -1,7 +1,7 @@
 //! The responses that a client may have missed. A read cannot be run again once a later write has
 //! run, so a resumed fork needs its old answers.
 
-use crate::budget::LARGE_RESPONSE_BYTES;
+use crate::stream::Encoded;
 use bytes::Bytes;
 use forkwood_client::wire::{MAX_FRAME_BYTES, STREAM_WINDOW_BYTES};
 use std::collections::VecDeque;
@@ -19,12 +19,12 @@ pub(super) struct Sent {
 }
 
 impl Sent {
-    pub fn push(&mut self, seq: u64, response: Bytes) {
-        self.bytes += response.len();
-        if response.len() > LARGE_RESPONSE_BYTES {
+    pub fn push(&mut self, seq: u64, response: &Encoded) {
+        self.bytes += response.bytes.len();
+        if response.is_large {
             self.last_large = Some(seq);
         }
-        self.responses.push_back((seq, response));
+        self.responses.push_back((seq, response.bytes.clone()));
     }
 
     pub fn acknowledge(&mut self, acked: u64) {
@@ -38,7 +38,7 @@ impl Sent {
         });
     }
 
-    /// Whether any of them holds reserved memory.
+    /// Whether any of them holds memory that others may be waiting for.
     pub fn has_large(&self) -> bool {
         self.last_large.is_some_and(|seq| self.responses.front().is_some_and(|r| r.0 <= seq))
     }

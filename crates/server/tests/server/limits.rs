@@ -47,16 +47,12 @@ async fn a_request_that_is_too_long_is_refused_on_its_first_five_bytes() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn short_of_memory_a_server_takes_no_forks_and_drops_a_call_that_stalls() {
+async fn short_of_memory_a_server_takes_no_forks_and_still_answers() {
     let limits = Limits { memory_bytes: Some(1 << 20), ..Limits::default() };
     let cluster = Cluster::with_limits(1, limits).await;
     let client = cluster.admin().await.on(1);
     assert_eq!(client.fork(None).await.err().unwrap().code, Code::Overloaded);
     client.tip().await.unwrap();
-
-    let mut stalled = stalled_read(&cluster, 100).await;
-    let reset = stalled.frame().await.unwrap();
-    assert!(reset.is_err(), "{reset:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -8,6 +8,7 @@ mod draining;
 mod fork_order;
 mod limits;
 mod lost_forks;
+mod own_authority;
 mod placement;
 mod proxy;
 mod replay;

@@ -147,6 +147,10 @@ impl Cursor {
         let mut pace = Pace::new();
         for steps in steps.chunks(STEPS_A_SLICE) {
             pace.breathe().await;
+            // In every slice, since any number of writes may have begun while there was room.
+            if self.is_budgeted {
+                block.forest.check_room_for_forks()?;
+            }
             let bytes_before = self.bytes(base_size);
             let mut end = End::new(&segment, self);
             let taken = steps.iter().try_for_each(|step| end.take(spec, *step, &mut block_lows));

@@ -59,6 +59,8 @@ pub(crate) struct Cursor {
     pub count: u32,
     /// The part of `count` that is padding.
     padding: u32,
+    /// A fork's may grow only within the budget for forks. A commit's must always be able to.
+    pub is_budgeted: bool,
     segment: Arc<Segment>,
     /// The nearest point at or before this one that the fork has hashed.
     hashed: Option<Arc<Hashed>>,
@@ -76,7 +78,15 @@ impl Trail {
         rooted.iter().filter(|entry| entry.0 == state).find_map(|(_, segment, hashed, padding)| {
             let (segment, hashed) = (segment.upgrade()?, hashed.upgrade()?);
             let (size, count) = (state.size, hashed.count);
-            Some(Cursor { tree, size, count, padding: *padding, segment, hashed: Some(hashed) })
+            Some(Cursor {
+                tree,
+                size,
+                count,
+                padding: *padding,
+                is_budgeted: false,
+                segment,
+                hashed: Some(hashed),
+            })
         })
     }
 
@@ -108,7 +118,15 @@ impl Trail {
 impl Cursor {
     pub fn start(block: &Block, tree: TreeId) -> Self {
         let segment = block.trails[tree.at()].start.clone();
-        Self { tree, size: block.size(tree), count: 0, padding: 0, segment, hashed: None }
+        Self {
+            tree,
+            size: block.size(tree),
+            count: 0,
+            padding: 0,
+            is_budgeted: false,
+            segment,
+            hashed: None,
+        }
     }
 
     fn is_at(&self, other: &Self) -> bool {

@@ -175,3 +175,20 @@ async fn a_full_store_refuses_new_forks_until_old_ones_close() {
     drop(held);
     eventually("there was room again", || world.store().fork(None).is_ok()).await;
 }
+
+#[tokio::test]
+async fn forks_that_grow_all_at_once_stop_at_the_budget_for_all() {
+    const BUDGET: u64 = 4 << 20;
+    let floods: [fn(u64) -> Vec<Op>; 2] =
+        [|fork| vec![notes(20_000, 1 + 100_000 * fork)], |_| vec![Op::Checkpoint; 500]];
+    for flood in floods {
+        let options = Options { forks_budget_bytes: BUDGET, ..Options::default() };
+        let world = World::with(&Genesis::default(), 4, options);
+        let store = world.store();
+        let mut forks: Vec<_> = (0..20).map(|_| store.fork(None).unwrap()).collect();
+        let runs = forks.iter_mut().zip(0..).map(async |(fork, at)| fork.run(&flood(at)).await);
+        let answers = futures::future::join_all(runs).await;
+        assert!(answers.iter().flatten().any(Result::is_err));
+        assert!(store.stats().fork_bytes < BUDGET + BUDGET / 8, "{:?}", store.stats());
+    }
+}

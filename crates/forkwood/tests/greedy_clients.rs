@@ -1,0 +1,153 @@
+//! Clients that take all they can get leave a server within its memory, and a modest fork at work.
+
+use forkwood_client::{Client, ClientConfig, Fork, wire};
+use forkwood_server::Limits;
+use forkwood_server::credentials::{Access, Authority};
+use forkwood_server::local::{LocalCluster, LocalOptions};
+use forkwood_trees::{Field, LeafIndex, Op, Read, TreeId, Write};
+use futures::future::join_all;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use tokio::{io::AsyncWriteExt, net::TcpStream};
+use tokio_rustls::{TlsConnector, client::TlsStream};
+
+const MEMORY_BYTES: u64 = 512 << 20;
+const OPEN: &[u8] = b"\0\0\0\0\x02\x1a\0";
+
+/// HTTP/2 by hand, since a library would not send such frames, and would read.
+struct Deaf {
+    socket: TlsStream<TcpStream>,
+    unsent: Vec<u8>,
+}
+
+impl Deaf {
+    /// With a window of nothing, so that no response can leave the server.
+    async fn connect(config: &ClientConfig) -> Option<Self> {
+        let tls = TlsConnector::from(Arc::new(config.tls.as_ref()?.for_client().unwrap()));
+        let tcp = TcpStream::connect(&config.servers[0]).await.ok()?;
+        let socket = tls.connect(tcp.peer_addr().ok()?.ip().into(), tcp).await.ok()?;
+        let mut deaf = Self { socket, unsent: b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".into() };
+        let (settings, ack, window_of_nothing) = (4, 1, [0, 4, 0, 0, 0, 0]);
+        deaf.frame(settings, 0, 0, &window_of_nothing);
+        deaf.frame(settings, ack, 0, &[]);
+        Some(deaf)
+    }
+
+    fn frame(&mut self, kind: u8, flags: u8, stream: u32, payload: &[u8]) {
+        let length = (payload.len() as u32).to_be_bytes();
+        self.unsent.extend([&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat());
+    }
+
+    fn call(&mut self, stream: u32, path: &str) {
+        let (headers, end_of_headers, post_over_http) = (1, 4, [0x83, 0x86]);
+        let block = [&post_over_http, &[4, path.len() as u8], path.as_bytes()].concat();
+        self.frame(headers, end_of_headers, stream, &block);
+    }
+
+    fn data(&mut self, stream: u32, bytes: &[u8], frame_bytes: usize) {
+        bytes.chunks(frame_bytes).for_each(|piece| self.frame(0, 0, stream, piece));
+    }
+
+    /// Gives nothing back if the server has hung up, which is its right.
+    async fn flush(mut self) -> Option<Self> {
+        self.socket.write_all(&std::mem::take(&mut self.unsent)).await.ok()?;
+        self.socket.flush().await.ok().map(|()| self)
+    }
+}
+
+/// Opens a fork that stalls, and fills its window with frames of one byte and of 300.
+async fn tiny_frames(config: &ClientConfig) -> Option<Deaf> {
+    let mut deaf = Deaf::connect(config).await?;
+    deaf.call(1, wire::FORK_PATH);
+    deaf.data(1, OPEN, OPEN.len());
+    deaf.data(1, &[0; 30_000], 1);
+    deaf.data(1, &[0; 210_000], 300);
+    deaf.flush().await
+}
+
+/// Starts many reads, each with a large answer that it never takes.
+async fn unread_answers(config: &ClientConfig) -> Option<Deaf> {
+    let paths = vec![Op::Read(Read::Path { tree: TreeId::NOTES, index: LeafIndex(0) }); 1024];
+    let request = wire::encode_ops(0, 0, &paths, 0, false);
+    let mut deaf = Deaf::connect(config).await?;
+    for stream in (1..40).step_by(2) {
+        deaf.call(stream, wire::READ_PATH);
+        deaf.data(stream, &request, 16 << 10);
+    }
+    deaf.flush().await
+}
+
+/// Opens as many of `count` forks as it can, and grows them all at once until the server ends some.
+async fn growing_forks(config: &ClientConfig, count: u64, ops: fn(u64) -> Vec<Op>) -> Vec<Fork> {
+    static KEYS: AtomicU64 = AtomicU64::new(1 << 20);
+    let client = Client::connect(config).await.unwrap().on(1);
+    let forks = join_all((0..count).map(|_| client.fork(None))).await;
+    let grow = async |fork: Fork| {
+        for _ in 0..40 {
+            fork.submit(ops(KEYS.fetch_add(1 << 20, Relaxed))).await.pop()?.ok()?;
+        }
+        Some(fork)
+    };
+    join_all(forks.into_iter().flatten().map(grow)).await.into_iter().flatten().collect()
+}
+
+fn nullifiers(first: u64) -> Vec<Op> {
+    vec![Write::default().with(TreeId::NULLIFIERS, (first..first + 2000).map(Field::from)).into()]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn greedy_clients_cannot_take_a_server_past_its_memory() {
+    let dir = tempfile::tempdir().unwrap();
+    let (home, options) = (dir.path().join("c"), LocalOptions { voters: 1, ..<_>::default() });
+    let program = env!("CARGO_BIN_EXE_forkwood").as_ref();
+    let cluster = LocalCluster::create(&home, program, &options, &|_| ()).unwrap();
+    let limit = |limits: &mut Limits| {
+        (limits.memory_bytes, limits.lease_ms) = (Some(MEMORY_BYTES), Some(3_600_000));
+    };
+    cluster.edit_config(1, |config| limit(&mut config.limits)).unwrap();
+    cluster.up().await.unwrap();
+    let own = ClientConfig { liveness_ms: 120_000, ..cluster.client_config().unwrap() };
+    let authority = Authority::open(&home.join("authority")).unwrap();
+    let greedy = ["one", "two"].map(|name| {
+        let files = authority.issue(dir.path(), name, Access::Reader, &[], 1).unwrap();
+        ClientConfig { tls: Some(files.beside(&dir.path().join("client.toml"))), ..own.clone() }
+    });
+
+    let client = Client::connect(&own).await.unwrap();
+    let modest = client.fork(None).await.unwrap();
+    modest.write(Write::default().with(TreeId::NOTES, [Field::from(1)])).await.unwrap();
+    let check = async |after: &str| {
+        modest.path(TreeId::NOTES, LeafIndex(0)).await.unwrap();
+        let peak = client.status_of(1).await.unwrap().peak_memory_bytes;
+        println!("after {after}: at most {} MiB", peak >> 20);
+        assert!(peak < MEMORY_BYTES, "{after} took the server to {peak} bytes");
+    };
+    // Two identities, since one may take only its share. Together they pass every limit.
+    let each = |count| greedy.iter().flat_map(move |config| (0..count).map(move |_| config));
+    for ops in [nullifiers, |_| vec![Op::Checkpoint; 1024]] {
+        let forks = join_all(each(1).map(|config| growing_forks(config, 200, ops))).await;
+        join_all(forks.into_iter().flatten().map(Fork::close)).await;
+        check("forks that grow").await;
+    }
+
+    // From here on they keep what they have taken.
+    let _forks = join_all(each(1).map(|config| growing_forks(config, 20, nullifiers))).await;
+    let _readers = join_all(each(2).map(unread_answers)).await;
+    check("unread answers").await;
+    let _writers = join_all(each(100).map(tiny_frames)).await;
+    check("tiny frames").await;
+    let _idlers = join_all(each(300).map(async |c| Deaf::connect(c).await?.flush().await)).await;
+    check("connections").await;
+    until_calm(&client).await;
+    check("all of it").await;
+    modest.commit(vec![]).await.unwrap();
+}
+
+/// Until the server has read all that was sent, so that only the questions about it add bytes.
+async fn until_calm(client: &Client) {
+    let received = async || client.status_of(1).await.unwrap().bytes_received;
+    let mut before = 0;
+    while std::mem::replace(&mut before, received().await) + 1000 < before {
+        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+    }
+}

@@ -1,0 +1,191 @@
+//! Taking what arrives on a connection out of HTTP/2 at once, into queues whose size is known.
+//!
+//! Flow control counts only payload. Left in the library, a frame of one byte also holds 256 bytes
+//! of bookkeeping and the whole buffer that it was read into, so a window bounds no memory.
+
+use crate::budget::{Account, Permit};
+use bytes::Bytes;
+use forkwood_client::wire::{Broken, Source};
+use forkwood_trees::Result;
+use h2::RecvStream;
+use parking_lot::Mutex;
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Weak},
+    task::{Context, Poll, Wake, Waker},
+};
+
+/// Of a queue, and of a connection's bookkeeping, this much comes with the call or connection.
+const INCLUDED_BYTES: usize = 8 << 10;
+/// A piece below this size takes the next frame in.
+const SMALL_PIECE_BYTES: usize = 4 << 10;
+/// What the library takes for each frame that it has read, and for each [`Entry`].
+const FRAME_BYTES: usize = 512;
+const ENTRY_BYTES: usize = 1024;
+
+/// Stands for one stream or outgoing frame in a connection's tables, for as long as it is held.
+pub(crate) type Entry = Arc<()>;
+
+type Stirred = Mutex<Vec<Weak<Mutex<Queue>>>>;
+
+/// One connection's side of it. Drop it after the connection, so that the queues learn of the end.
+pub(crate) struct Intake {
+    /// `None` for peers, which are trusted with the memory.
+    account: Option<Arc<Account>>,
+    stirred: Arc<Stirred>,
+    entries: Entry,
+    /// Taken since the last [`Intake::settle`].
+    frames: usize,
+    /// The library's tables never shrink, so their largest size is charged for good.
+    tables_bytes: usize,
+    tables: Permit,
+}
+
+impl Intake {
+    pub fn new(account: Option<Arc<Account>>) -> Self {
+        let (stirred, entries, frames, tables_bytes, tables) = Default::default();
+        Self { account, stirred, entries, frames, tables_bytes, tables }
+    }
+
+    pub fn take_on(&mut self, stream: RecvStream) -> Body {
+        let queue = Arc::new_cyclic(|queue| {
+            let bell = Bell { queue: queue.clone(), stirred: Arc::downgrade(&self.stirred) };
+            Mutex::new(Queue {
+                stream: Ok(stream),
+                bell: Arc::new(bell).into(),
+                account: self.account.clone(),
+                pieces: VecDeque::new(),
+                bytes: 0,
+                memory: Permit::default(),
+                reader: None,
+            })
+        });
+        self.frames += queue.lock().fill();
+        Body { queue, entry: self.entries.clone() }
+    }
+
+    /// Call it whenever the connection has been polled. After an error, close the connection.
+    pub fn settle(&mut self) -> Result<()> {
+        self.fill_queues();
+        let frames = std::mem::take(&mut self.frames);
+        let bytes = frames * FRAME_BYTES + Arc::strong_count(&self.entries) * ENTRY_BYTES;
+        if bytes <= self.tables_bytes {
+            return Ok(());
+        }
+        self.tables_bytes = bytes;
+        charge(&self.account, &mut self.tables, bytes)
+    }
+
+    fn fill_queues(&mut self) {
+        let stirred = std::mem::take(&mut *self.stirred.lock());
+        for queue in stirred.iter().filter_map(Weak::upgrade) {
+            let mut queue = queue.lock();
+            self.frames += queue.fill();
+            let reader = queue.reader.take();
+            drop(queue);
+            reader.into_iter().for_each(Waker::wake);
+        }
+    }
+}
+
+impl Drop for Intake {
+    fn drop(&mut self) {
+        self.fill_queues();
+    }
+}
+
+fn charge(account: &Option<Arc<Account>>, memory: &mut Permit, bytes: usize) -> Result<()> {
+    let bytes = bytes.saturating_sub(INCLUDED_BYTES);
+    account.as_ref().map_or(Ok(()), |account| account.queues.resize(memory, bytes))
+}
+
+/// Notes that a stream has news. That comes only from polling or dropping the connection, after
+/// which the queues are filled anyway, so no task needs waking.
+struct Bell {
+    queue: Weak<Mutex<Queue>>,
+    stirred: Weak<Stirred>,
+}
+
+impl Wake for Bell {
+    fn wake(self: Arc<Self>) {
+        if let Some(stirred) = self.stirred.upgrade() {
+            stirred.lock().push(self.queue.clone());
+        }
+    }
+}
+
+struct Queue {
+    /// Or how it ended: in order, or broken.
+    stream: Result<RecvStream, Option<Broken>>,
+    bell: Waker,
+    account: Option<Arc<Account>>,
+    pieces: VecDeque<Vec<u8>>,
+    bytes: usize,
+    memory: Permit,
+    reader: Option<Waker>,
+}
+
+impl Queue {
+    /// Returns the number of frames taken.
+    fn fill(&mut self) -> usize {
+        let mut frames = 0;
+        while let Ok(stream) = &mut self.stream
+            && let Poll::Ready(frame) = stream.poll_data(&mut Context::from_waker(&self.bell))
+        {
+            frames += 1;
+            match frame.map(|data| self.push(&data?)) {
+                Some(Ok(())) => {}
+                end => self.stream = Err(end.and_then(Result::err)),
+            }
+        }
+        frames
+    }
+
+    fn push(&mut self, data: &[u8]) -> Result<(), Broken> {
+        self.resize(self.bytes + data.len())?;
+        match self.pieces.back_mut().filter(|last| last.len() < SMALL_PIECE_BYTES) {
+            Some(last) => {
+                last.reserve_exact(data.len());
+                last.extend_from_slice(data);
+            }
+            None => self.pieces.push_back(data.into()),
+        }
+        Ok(())
+    }
+
+    fn pop(&mut self) -> Option<Result<Bytes, Broken>> {
+        let piece = self.pieces.pop_front()?;
+        let mut released = self.resize(self.bytes - piece.len());
+        if let Ok(stream) = &mut self.stream {
+            let window = stream.flow_control().release_capacity(piece.len());
+            released = released.and(window.map_err(Broken::from));
+        }
+        Some(released.map(|()| piece.into()))
+    }
+
+    fn resize(&mut self, bytes: usize) -> Result<(), Broken> {
+        charge(&self.account, &mut self.memory, bytes).map_err(|e| Broken::Transport(e.message))?;
+        self.bytes = bytes;
+        Ok(())
+    }
+}
+
+/// The bytes of one call's requests. The client may send more only as these are taken.
+pub(crate) struct Body {
+    queue: Arc<Mutex<Queue>>,
+    pub entry: Entry,
+}
+
+impl Source for Body {
+    fn poll_piece(&mut self, cx: &mut Context) -> Poll<Option<Result<Bytes, Broken>>> {
+        let mut queue = self.queue.lock();
+        match (queue.pop(), &queue.stream) {
+            (None, Ok(_)) => {
+                queue.reader = Some(cx.waker().clone());
+                Poll::Pending
+            }
+            (None, Err(end)) => Poll::Ready(end.clone().map(Err)),
+            (piece, _) => Poll::Ready(piece),
+        }
+    }
+}
