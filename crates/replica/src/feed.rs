@@ -42,7 +42,12 @@ async fn step(node: &Arc<Node>) -> bool {
             Ok(Feed { entries: None, .. }) => {
                 too_far_behind |= !position.followers.contains_key(&relay)
             }
-            Ok(feed) => return take(node, relay, feed).await,
+            // A peer that is just as far behind must not end the search, or each waits for the other.
+            Ok(feed) => {
+                if take(node, relay, feed).await {
+                    return true;
+                }
+            }
             Err(error) => {
                 node.links.suspect(relay, &error);
                 // Barriers and layers that wait on the same relay turn elsewhere at once too.

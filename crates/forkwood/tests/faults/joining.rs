@@ -1,8 +1,9 @@
-//! A state copy outlasts the log and a crash without starting over.
+//! A server that is empty or far behind copies the state, and does so about once.
 
-use crate::rig::{Rig, seeded};
+use crate::rig::{Rig, commit, seeded, small_block, three_voters};
 use anyhow::Result;
 use forkwood_chaos::{load::Workload, network::Party, probe::eventually};
+use forkwood_server::local::LocalOptions;
 use forkwood_trees::Code;
 use std::time::Duration;
 
@@ -34,4 +35,24 @@ async fn a_throttled_and_killed_server_joins_having_fetched_about_one_copy() -> 
     // Starting over after each kill would take two copies.
     assert!(2 * fetched() < 3 * copy_bytes, "fetched {} bytes of {copy_bytes}", fetched());
     rig.finish(load).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_voters_that_the_log_has_left_behind_do_not_wait_for_each_other() -> Result<()> {
+    let options = LocalOptions { voters: 5, ..three_voters() };
+    let rig = Rig::configured(options, |config| config.log_keep_bytes = Some(8 << 10)).await?;
+    let voters = rig.voters_by_rank().await?;
+    rig.network.partition(&voters[3..]);
+    for number in 0..40 {
+        commit(&rig.probe.on(voters[0]), small_block(number)).await?;
+    }
+    // The log is trimmed behind the store's sync, twice a second.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    rig.network.cut(|_, _| true);
+    rig.heal()?;
+    for &id in &voters[3..] {
+        rig.status_when(id, |status| status.tip == 40 && status.counters["copied_bytes"] > 0)
+            .await?;
+    }
+    rig.finish(None).await.map(drop)
 }
