@@ -1,5 +1,6 @@
 //! A view: a block and, for each tree, a cursor. Forks and reads at a block both use it.
 
+mod early;
 mod insert;
 mod read;
 mod tree;
@@ -11,6 +12,7 @@ pub use {insert::MAX_INSERT_ITEMS, write::MAX_WRITE_ITEMS};
 use crate::block::Block;
 use crate::chain::Chain;
 use crate::trail::Cursor;
+use early::Early;
 use forkwood_trees::{Answer, Code, Read, Result, TreeId, TreeSpec, TreeState};
 use futures::future::try_join_all;
 use parking_lot::RwLock;
@@ -21,13 +23,15 @@ use tree::Tree;
 pub(crate) struct View {
     pub block: Arc<Block>,
     pub cursors: Vec<Cursor>,
+    /// For each tree, or empty. Kept only from a write until the reads behind it.
+    pub early: Vec<Early>,
     chain: Arc<RwLock<Chain>>,
 }
 
 impl View {
     pub fn new(block: Arc<Block>, chain: Arc<RwLock<Chain>>) -> Self {
         let cursors = block.forest.trees().map(|tree| Cursor::start(&block, tree)).collect();
-        Self { block, cursors, chain }
+        Self { block, cursors, early: Vec::new(), chain }
     }
 
     pub async fn roots(&mut self) -> Result<Vec<TreeState>> {
@@ -41,7 +45,11 @@ impl View {
     }
 
     fn tree(&self, tree: TreeId) -> Tree<'_> {
-        Tree { block: &self.block, cursor: &self.cursors[tree.at()] }
+        Tree {
+            block: &self.block,
+            cursor: &self.cursors[tree.at()],
+            early: self.early.get(tree.at()),
+        }
     }
 
     fn spec(&self, tree: TreeId) -> Result<&TreeSpec> {

@@ -47,9 +47,10 @@ impl View {
                 answers.iter_mut().filter(|a| a.is_ok()).for_each(|a| *a = Err(error.clone()));
             }
         }
+        self.early = Vec::new();
     }
 
-    fn check(&self, read: &Read) -> Result<()> {
+    pub(super) fn check(&self, read: &Read) -> Result<()> {
         match read {
             Read::Roots | Read::Sizes => Ok(()),
             Read::Leaf { tree, index } | Read::Path { tree, index } => {
