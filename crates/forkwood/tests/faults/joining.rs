@@ -23,17 +23,21 @@ async fn a_throttled_and_killed_server_joins_having_fetched_about_one_copy() -> 
     rig.network.throttle(|a, b| [a, b].contains(&Party::Server(joiner)), copy_bytes / 8);
     let before = rig.network.peer_bytes(joiner);
     let fetched = || rig.network.peer_bytes(joiner) - before;
+    // The proxies also carry the load's new blocks, which are no part of the copy.
+    let mut copied = 0;
     for thirds in [1, 2] {
         rig.cluster.start(joiner)?;
         let slow = || Code::Unavailable.because(format!("{} bytes were fetched", fetched()));
         eventually(async || (3 * fetched() > thirds * copy_bytes).then_some(()).ok_or_else(slow))
             .await?;
+        copied += rig.status_when(joiner, |_| true).await?.counters["copied_bytes"];
         rig.cluster.kill(joiner).await?;
     }
     rig.cluster.start(joiner)?;
-    rig.status_when(joiner, |status| status.ready).await?;
+    copied += rig.status_when(joiner, |status| status.ready).await?.counters["copied_bytes"];
+    println!("copied {copied} bytes of {copy_bytes}; the proxies carried {}", fetched());
     // Starting over after each kill would take two copies.
-    assert!(2 * fetched() < 3 * copy_bytes, "fetched {} bytes of {copy_bytes}", fetched());
+    assert!(2 * copied < 3 * copy_bytes && 2 * copied > copy_bytes);
     rig.finish(load).await.map(drop)
 }
 
