@@ -68,7 +68,13 @@ async fn zeroed_or_flipped_files_are_refused_and_then_repaired_by_a_peer_that_is
         [("0.marks", true), ("1.marks", true), ("1.marks", false), ("1.short", true)]
     {
         let ((store, dir), (peer, _peer_dir)) =
-            (store_at(&history, 10).await, store_at(&history, 9).await);
+            (store_at(&history, 8).await, store_at(&history, 7).await);
+        let notes = |store: &Store| store.chain().oldest.trees[0].size;
+        // Until the peer has some of the store's tiles only in a layer.
+        while notes(&peer) + 64 >= notes(&store) {
+            assert!(history.step(&store).await.unwrap() && history.step(&peer).await.unwrap());
+            store.prune().await.unwrap();
+        }
         let path = dir.path().join("base/part-1").join(name);
         let len = path.metadata().unwrap().len();
         if zeroed {

@@ -109,12 +109,14 @@ impl Draw {
     pub fn padded_items(&mut self, tree: &Tree, lists: usize) -> Vec<Item> {
         let mut real = self.sound_items(tree, 24 * lists, false).into_iter();
         let mut items = Vec::new();
-        for _ in 0..lists {
+        for list in 0..lists {
             items.extend(real.by_ref().take(self.pick(&[0, 0, 1, 2, 2, 4, 5, 8, 9, 16, 17, 24])));
             let end = tree.leaves.len() + items.len();
             let padding = match self.below(40) {
                 0 => self.below(700),
                 1..4 => self.below(70),
+                // So that a block can end among the first leaves of a tile, and the next pad it.
+                4..14 if list + 1 == lists => 0,
                 _ => 64 - end % 64,
             };
             items.resize(items.len() + padding, Item::EMPTY);
