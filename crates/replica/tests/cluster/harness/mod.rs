@@ -18,7 +18,6 @@ use std::{
     time::{Duration, Instant},
 };
 use tempfile::TempDir;
-use tokio::sync::Semaphore;
 use tonic::transport::server::TcpIncoming;
 use wire::Wire;
 
@@ -28,17 +27,12 @@ const HUNG_AFTER: Duration = Duration::from_secs(90);
 const SPARE_IDS: u64 = 2;
 pub const HISTORY_BLOCKS: u64 = 4;
 
-static ROOM: std::sync::LazyLock<Semaphore> = std::sync::LazyLock::new(|| {
-    Semaphore::new(std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2)))
-});
-
 pub struct Cluster {
     pub wire: Wire,
     pub configs: Mutex<BTreeMap<ServerId, ReplicaConfig>>,
     running: Mutex<BTreeMap<ServerId, Replica>>,
     next_leaf: AtomicU64,
     pub dir: TempDir,
-    _room: tokio::sync::SemaphorePermit<'static>,
 }
 
 pub fn genesis() -> Genesis {
@@ -62,7 +56,6 @@ impl Cluster {
     pub async fn founded(voters: u64, followers: u64, edit: impl Fn(&mut ReplicaConfig)) -> Self {
         let filter = tracing_subscriber::EnvFilter::from_default_env();
         let _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
-        let room = ROOM.acquire().await.unwrap();
         let (dir, wire, mut configs) = (TempDir::new().unwrap(), Wire::default(), BTreeMap::new());
         let (founders, ids) = (voters + followers, 1..=voters + followers + SPARE_IDS);
         for id in ids.clone() {
@@ -81,7 +74,7 @@ impl Cluster {
             configs.insert(id, config);
         }
         let (configs, running, next_leaf) = (configs.into(), Mutex::default(), 1000.into());
-        Self { wire, configs, running, next_leaf, dir, _room: room }
+        Self { wire, configs, running, next_leaf, dir }
     }
 
     pub fn config(&self, id: ServerId) -> ReplicaConfig {
