@@ -30,6 +30,10 @@ quick to be forkable as hashes in the log, and the commit does not wait for the 
 Hashes in the log did better than expected on the time until forkable, and won one run of three. A pull cannot start until the origin
 has applied the block, while a logged layer arrives with the entry. Serving the layer before its verdict would close that gap, and was not built.
 
+At first a server did not ask an origin that it suspected of being down, and waited 600 ms for any other. Repeating the tests on a machine
+at a load of 150 showed healthy servers hashing a block again in two runs of eight. We did not tell the two causes apart, and removed both:
+the origin is always asked, and is given 1.5 s.
+
 ## Followers
 
 The leader must not feed every follower, as it would with Raft's learners. Followers form a tree under the other voters instead.

@@ -14,8 +14,9 @@ use forkwood_trees::{BlockNumber, Code, Result};
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use std::time::Duration;
 
-/// How long the peer that should have the layer first may take over it, for a small block.
-const WAIT: Duration = Duration::from_millis(600);
+/// How long the peer that should have the layer first may take over it, for a small block. It is
+/// slow mostly when all servers are busy, and then hashing again would be slower still.
+const WAIT: Duration = Duration::from_millis(1500);
 /// Any other peer may be waiting for this server in turn, so it is given little.
 const BRIEF_WAIT: Duration = Duration::from_millis(50);
 const SLACK: Duration = Duration::from_millis(400);
@@ -36,13 +37,9 @@ impl<'a> Peers<'a> {
         let origin = consensus::submission(entry).map(|submission| submission.origin);
         // If the origin has lost its fork, all the others are waiting for it.
         let first = origin.filter(|origin| *origin != node.me.id).map(|id| relay.unwrap_or(id));
-        let hops = if node.me.role == Role::Follower { 3 } else { 1 };
+        let hops = if node.me.role == Role::Follower { 2 } else { 1 };
         let per_mib = Duration::from_millis(100 * (consensus::weight_bytes(entry) >> 20));
-        Self {
-            node,
-            first: first.filter(|id| !node.links.is_suspect(*id)),
-            wait: (WAIT + per_mib) * hops,
-        }
+        Self { node, first, wait: (WAIT + per_mib) * hops }
     }
 
     async fn ask(&self, peer: ServerId, block: BlockNumber) -> Result<Incoming> {
@@ -58,7 +55,12 @@ impl<'a> Peers<'a> {
         let mut peers = self.first.into_iter().chain(others).take(MOST_PEERS).peekable();
         let mut asked = FuturesUnordered::new();
         loop {
-            asked.extend(peers.next().map(|peer| self.ask(peer, block)));
+            let peer = peers.next();
+            asked.extend(peer.map(|peer| self.ask(peer, block)));
+            // A suspect may be the only one with the layer, and well again, but is not waited for.
+            if peer.is_some_and(|peer| self.node.links.is_suspect(peer)) {
+                continue;
+            }
             let patience = if peers.peek().is_some() { HEDGE_AFTER } else { Duration::MAX };
             let Ok(begun) = tokio::time::timeout(patience, asked.next()).await else { continue };
             match begun.and_then(Result::ok) {

@@ -112,7 +112,7 @@ impl Machine {
         reached.expect("the sender is part of this machine");
     }
 
-    /// The verdict of the entry with this nonce, sent before the position moves past it.
+    /// The verdict of the entry with this nonce, sent as the position moves past it.
     pub fn expect_verdict(&self, nonce: u128) -> oneshot::Receiver<Verdict> {
         let (sender, verdict) = oneshot::channel();
         let mut waiters = self.waiters.lock();
@@ -156,11 +156,13 @@ impl Machine {
         let submission = consensus::submission(entry);
         let command = submission.map_or(&Command::Nothing, |s| s.action.command());
         let verdict = self.store()?.apply(codec::encode(&next), command, peers).await?;
-        if let Some(waiter) = submission.and_then(|s| self.waiters.lock().remove(&s.nonce)) {
+        let waiter = submission.and_then(|s| self.waiters.lock().remove(&s.nonce));
+        // In one step, so that whoever sees either the verdict or the position finds the other.
+        self.position.send_modify(|position| {
+            *position = Arc::new(next);
             // An error means that the submitter gave up.
-            let _ = waiter.send(verdict);
-        }
-        self.position.send_replace(Arc::new(next));
+            let _ = waiter.map(|waiter| waiter.send(verdict));
+        });
         Ok(())
     }
 

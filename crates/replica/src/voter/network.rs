@@ -39,7 +39,10 @@ pub struct Network {
 impl Network {
     async fn control<R: DeserializeOwned>(&self, request: Request) -> Sent<R> {
         let sent = self.node.links.call(self.target, Lane::Control, &request, CONTROL_PATIENCE);
-        Ok(sent.await.map_err(unreachable)?)
+        let reply = sent.await.map_err(unreachable)?;
+        // Or a new leader would take the voters that have just elected it for silent.
+        self.node.links.trust(self.target);
+        Ok(reply)
     }
 
     async fn canvass(&self, request: Request) -> Sent<VoteResponse<Types>> {

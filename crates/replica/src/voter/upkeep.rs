@@ -10,6 +10,8 @@ use tokio::time::sleep;
 
 const CATCH_UP_CHECK_EVERY: Duration = Duration::from_millis(10);
 const CHORES_EVERY: Duration = Duration::from_millis(500);
+/// Disks tend to fill together, and a successor that has not noticed yet could not save its vote.
+const ROUNDS_BEFORE_HANDING_OVER: u64 = 2;
 /// The most that peers can make a voter keep besides its usual log.
 const HELD_BYTES: u64 = 2 << 30;
 
@@ -65,6 +67,7 @@ async fn catch_up(node: &Node, run: &Run, raft: &Raft) -> Result<()> {
 }
 
 async fn chores(node: &Node, run: &Run, raft: &Raft) -> Result<()> {
+    let mut stuck_rounds = 0;
     loop {
         sleep(CHORES_EVERY).await;
         if run.log.is_damaged() {
@@ -72,7 +75,8 @@ async fn chores(node: &Node, run: &Run, raft: &Raft) -> Result<()> {
         }
         trim(node, run, raft).await?;
         let cannot_apply = node.trouble().is_some() || node.machine.applied() == 0;
-        if cannot_apply && raft.is_leader() {
+        stuck_rounds = if cannot_apply { stuck_rounds + 1 } else { 0 };
+        if stuck_rounds > ROUNDS_BEFORE_HANDING_OVER && raft.is_leader() {
             // An error means that no other voter is better off.
             let _ = admin::hand_over(node, None).await;
         }

@@ -263,12 +263,16 @@ pub fn sample(header: &Header) -> Vec<Read> {
     of_tree(TreeId::NOTES).chain(of_tree(TreeId::NULLIFIERS)).collect()
 }
 
-/// Replaces `to` with a copy of `from`.
+/// Without running `cp`: a child process would briefly hold other tests' directory locks.
 pub fn copy_dir(from: &Path, to: &Path) {
-    let _ = std::fs::remove_dir_all(to);
-    assert!(
-        std::process::Command::new("cp").arg("-r").args([from, to]).status().unwrap().success()
-    );
+    std::fs::create_dir(to).unwrap();
+    for entry in std::fs::read_dir(from).unwrap().map(Result::unwrap) {
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        match from.is_dir() {
+            true => copy_dir(&from, &to),
+            false => drop(std::fs::copy(from, to).unwrap()),
+        }
+    }
 }
 
 /// The files at or under `path`, each with its length first.
