@@ -111,11 +111,6 @@ async fn connect(
 ) -> Result<(Client, Arc<Origin>)> {
     workload.validate()?;
     options.team.iter().try_for_each(Team::validate)?;
-    // Each client has its own connections, far more than the usual soft limit allows. If the limit
-    // cannot be raised, connecting says so.
-    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile);
-    let raised = rustix::process::Rlimit { current: files.maximum, ..files };
-    _ = rustix::process::setrlimit(rustix::process::Resource::Nofile, raised);
     let client = Client::connect(config).await.context("connecting to the cluster")?;
     let origin = Origin::new(client.genesis())?;
     Ok((client, Arc::new(origin)))

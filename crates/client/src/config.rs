@@ -1,9 +1,9 @@
 //! The client's settings, and the reading of TOML files.
 
 use crate::TlsFiles;
-use forkwood_trees::{Code, Result};
+use forkwood_trees::{Code, Error, Result};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::{collections::BTreeMap, fs, path::Path};
+use std::{collections::BTreeMap, fmt::Display, fs, path::Path};
 
 /// The content of `client.toml`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -46,7 +46,11 @@ impl ClientConfig {
 
 /// Reads a settings file. A mistake is reported with its file, line and key.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let invalid = |why| Code::InvalidArgument.because(format!("{}: {why}", path.display()));
-    let text = fs::read_to_string(path).map_err(|error| invalid(error.to_string()))?;
-    toml::from_str(text.trim_start_matches('\u{feff}')).map_err(|error| invalid(error.to_string()))
+    let text = fs::read_to_string(path).map_err(in_file(path))?;
+    toml::from_str(text.trim_start_matches('\u{feff}')).map_err(in_file(path))
+}
+
+/// Makes an error that blames a file of settings or credentials.
+pub fn in_file<E: Display>(path: &Path) -> impl Fn(E) -> Error {
+    move |why| Code::InvalidArgument.because(format!("{}: {why}", path.display()))
 }

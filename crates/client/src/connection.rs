@@ -127,7 +127,9 @@ impl Dialer {
         let mut pings = driver.ping_pong().expect("the pings are taken only here");
         tokio::select! {
             biased;
-            ended = &mut driver => Err(ended.map_or_else(io_error, |()| io::Error::other("closed"))),
+            ended = &mut driver => {
+                Err(ended.map_or_else(io_error, |()| io::Error::other("closed")))
+            }
             pong = pings.ping(Ping::opaque()) => pong.map_err(io_error),
         }?;
         Ok((requests, driver, pings))
@@ -165,7 +167,11 @@ impl Dialer {
             tokio::select! {
                 biased;
                 silent = silent_for(TICKS / 2 - 1) => if silent { return true },
-                Ok(_) = self.greet(server, Arc::default()) => if received() == before { return false },
+                Ok(_) = self.greet(server, Arc::default()) => {
+                    if received() == before {
+                        return false;
+                    }
+                }
             }
         }
     }

@@ -22,7 +22,7 @@ pub(crate) struct Link {
     shunned_until: Mutex<Option<Instant>>,
     /// This client's live forks there.
     pub forks: AtomicUsize,
-    /// This client's own random preference, so that the clients of a dead server scatter. Low is good.
+    /// This client's random preference, so that a dead server's clients scatter. Low is good.
     rank: AtomicI64,
 }
 

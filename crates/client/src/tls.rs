@@ -1,9 +1,9 @@
 //! The files of one mutual-TLS identity, as rustls settings for either end.
 
-use forkwood_trees::{Code, Error, Result};
+use crate::in_file;
+use forkwood_trees::Result;
 use serde::{Deserialize, Serialize};
 use std::{
-    fmt::Display,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -37,7 +37,7 @@ impl TlsFiles {
         let mut config = rustls::ClientConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .and_then(|b| b.with_root_certificates(roots).with_client_auth_cert(chain, key))
-            .map_err(unusable(&self.cert))?;
+            .map_err(in_file(&self.cert))?;
         config.alpn_protocols = vec![b"h2".into()];
         Ok(config)
     }
@@ -45,11 +45,11 @@ impl TlsFiles {
     pub fn for_server(&self) -> Result<rustls::ServerConfig> {
         let (roots, chain, key) = (self.roots()?, certificates(&self.cert)?, self.private_key()?);
         let clients = WebPkiClientVerifier::builder_with_provider(roots, provider()).build();
-        let clients = clients.map_err(unusable(&self.ca))?;
+        let clients = clients.map_err(in_file(&self.ca))?;
         let mut config = rustls::ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .and_then(|b| b.with_client_cert_verifier(clients).with_single_cert(chain, key))
-            .map_err(unusable(&self.cert))?;
+            .map_err(in_file(&self.cert))?;
         config.alpn_protocols = vec![b"h2".into()];
         Ok(config)
     }
@@ -57,13 +57,13 @@ impl TlsFiles {
     fn roots(&self) -> Result<Arc<RootCertStore>> {
         let mut roots = RootCertStore::empty();
         for certificate in certificates(&self.ca)? {
-            roots.add(certificate).map_err(unusable(&self.ca))?;
+            roots.add(certificate).map_err(in_file(&self.ca))?;
         }
         Ok(Arc::new(roots))
     }
 
     fn private_key(&self) -> Result<PrivateKeyDer<'static>> {
-        PrivateKeyDer::from_pem_file(&self.key).map_err(unusable(&self.key))
+        PrivateKeyDer::from_pem_file(&self.key).map_err(in_file(&self.key))
     }
 }
 
@@ -78,10 +78,6 @@ fn provider() -> Arc<CryptoProvider> {
 
 fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
     let found: Vec<_> =
-        CertificateDer::pem_file_iter(path).and_then(Iterator::collect).map_err(unusable(path))?;
-    if found.is_empty() { Err(unusable(path)("it holds no certificate")) } else { Ok(found) }
-}
-
-fn unusable<E: Display>(path: &Path) -> impl Fn(E) -> Error {
-    move |error| Code::InvalidArgument.because(format!("{}: {error}", path.display()))
+        CertificateDer::pem_file_iter(path).and_then(Iterator::collect).map_err(in_file(path))?;
+    if found.is_empty() { Err(in_file(path)("it holds no certificate")) } else { Ok(found) }
 }

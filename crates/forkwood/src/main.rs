@@ -41,6 +41,7 @@ fn main() -> ExitCode {
 
 fn run(line: CommandLine) -> anyhow::Result<()> {
     line.logging.start(line.command.default_log_filter())?;
+    raise_file_limit();
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     if let commands::Command::Serve(serve) = &line.command
         && let Some(most) = serve.most_threads()
@@ -53,4 +54,14 @@ fn run(line: CommandLine) -> anyhow::Result<()> {
     // A thread that waits for standard input must not hold the process open.
     runtime.shutdown_background();
     result
+}
+
+/// Each connection takes a descriptor at both ends, and the usual soft limit of 1,024 is soon
+/// reached by a server or a load generator.
+fn raise_file_limit() {
+    use rustix::process::{Resource::Nofile, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Nofile).maximum;
+    if let Err(error) = setrlimit(Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::debug!("cannot raise the limit on open files: {error}");
+    }
 }

@@ -8,7 +8,8 @@ use forkwood_trees::{Field, LeafIndex, Op, Read, TreeId, Write};
 use futures::future::join_all;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use tokio::{io::AsyncWriteExt, net::TcpStream};
+use std::time::Duration;
+use tokio::{io::AsyncWriteExt, net::TcpStream, time::timeout};
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
 const MEMORY_BYTES: u64 = 512 << 20;
@@ -134,7 +135,11 @@ async fn greedy_clients_cannot_take_a_server_past_its_memory() {
     let _forks = join_all(each(1).map(|config| growing_forks(config, 20, nullifiers))).await;
     let _readers = join_all(each(2).map(unread_answers)).await;
     check("unread answers").await;
+    let opened = async || client.status_of(1).await.unwrap().counters["forks_opened"];
+    let before = opened().await;
     let _writers = join_all(each(100).map(tiny_frames)).await;
+    let some_have_opened = async { while opened().await == before {} };
+    timeout(Duration::from_secs(120), some_have_opened).await.expect("the frames open forks");
     check("tiny frames").await;
     let _idlers = join_all(each(300).map(async |c| Deaf::connect(c).await?.flush().await)).await;
     check("connections").await;
@@ -148,6 +153,6 @@ async fn until_calm(client: &Client) {
     let received = async || client.status_of(1).await.unwrap().bytes_received;
     let mut before = 0;
     while std::mem::replace(&mut before, received().await) + 1000 < before {
-        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+        tokio::time::sleep(Duration::from_millis(300)).await;
     }
 }

@@ -1,7 +1,7 @@
 //! One server's settings.
 
 use crate::sizes::Sizes;
-use forkwood_client::{TlsFiles, read_toml};
+use forkwood_client::{TlsFiles, in_file, read_toml};
 use forkwood_disk::Disk;
 use forkwood_replica::{Member, ReplicaConfig, ServerId};
 use forkwood_store::{Options, Spread};
@@ -110,8 +110,7 @@ impl ServerConfig {
         config.data_dir = dir.join(config.data_dir);
         config.pid_file = config.pid_file.map(|file| dir.join(file));
         config.tls = config.tls.map(|tls| tls.beside(path));
-        let in_file = |why| Code::InvalidArgument.because(format!("{}: {why}", path.display()));
-        config.validate().map_err(|error| in_file(error.message))?;
+        config.validate().map_err(|error| in_file(path)(error.message))?;
         Ok(config)
     }
 
@@ -192,11 +191,7 @@ fn duration(ms: Option<u64>, default: Duration) -> Duration {
 }
 
 fn peer_tls(files: &TlsFiles) -> Result<ClientTlsConfig> {
-    let read = |path: &Path| {
-        let unreadable =
-            |error| Code::InvalidArgument.because(format!("{}: {error}", path.display()));
-        fs::read(path).map_err(unreadable)
-    };
+    let read = |path: &Path| fs::read(path).map_err(in_file(path));
     Ok(ClientTlsConfig::new()
         .ca_certificate(Certificate::from_pem(read(&files.ca)?))
         .identity(Identity::from_pem(read(&files.cert)?, read(&files.key)?)))

@@ -26,7 +26,6 @@ pub fn found(
 /// Runs a server until `shutdown` is ready, or until its replica can go on no longer.
 pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> Result<()> {
     config.validate()?;
-    raise_file_limit();
     let listener = Listener::bind(&config).await?;
     let monitor = monitor::Listener::bind(&config).await?;
     let replica = Replica::start(config.replica_config()?).await?;
@@ -58,14 +57,5 @@ async fn let_busy_forks_finish(node: &Node) {
     let started = Instant::now();
     while started.elapsed() < SHUTDOWN_PATIENCE && !node.forks.load.is_idle() {
         tokio::time::sleep(Duration::from_millis(20)).await;
-    }
-}
-
-/// Each client takes a descriptor, and the usual soft limit of 1,024 is soon reached.
-fn raise_file_limit() {
-    use rustix::process::{Resource::Nofile, Rlimit, getrlimit, setrlimit};
-    let maximum = getrlimit(Nofile).maximum;
-    if let Err(error) = setrlimit(Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!("cannot raise the limit on open files: {error}");
     }
 }

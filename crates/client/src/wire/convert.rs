@@ -37,7 +37,7 @@ pub fn to_status(error: Error) -> Status {
     status
 }
 
-/// `None` for a status that did not come from Forkwood, and so says nothing about the call's effect.
+/// `None` for a status that is not Forkwood's, and so says nothing about the call's effect.
 pub fn from_status(status: &Status) -> Option<Error> {
     let name = status.metadata().get(CODE_TRAILER)?;
     let (code, ..) = CODES.iter().find(|row| *name == row.0.to_string())?;

@@ -231,3 +231,30 @@ async fn within<T>(
 fn unreachable(id: ServerId, why: impl std::fmt::Display) -> Error {
     Code::Unavailable.because(format!("server {id}: {why}"))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Member, Role};
+
+    #[tokio::test]
+    async fn a_lane_dials_again_when_its_peer_falls_silent_in_mid_handshake() {
+        let peer = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = peer.local_addr().unwrap().to_string();
+        let members = vec![Member { id: 1, address, role: Role::Voter }];
+        let mut config = ReplicaConfig::new("test".into(), 2, "unused".into(), members);
+        config.tls = Some(tonic::transport::ClientTlsConfig::new());
+        let links = Links::new(config.into(), watch::channel(<_>::default()).1, Handle::current());
+        let calls = async {
+            // The limit only turns a hang into a failure.
+            for _ in 0..120 {
+                let call = links.call_raw(1, Lane::Layers, &Request::Ping, STALL).await;
+                assert!(call.is_err());
+            }
+        };
+        tokio::select! {
+            _held = async { (peer.accept().await.unwrap(), peer.accept().await.unwrap()) } => {}
+            () = calls => panic!("it never dialled again"),
+        }
+    }
+}

@@ -4,17 +4,16 @@ use crate::support::*;
 use forkwood_client::{proto, wire};
 use forkwood_server::{Limits, credentials::Access};
 use forkwood_trees::*;
-use futures::{StreamExt, future::join_all};
+use futures::{StreamExt, future::join_all, stream};
 use http_body::Frame;
 use http_body_util::{BodyExt, StreamBody};
 use tonic::codegen::Service;
 
-/// Announces a request of this length, and sends none of it.
-async fn stalled_read(cluster: &Cluster, length: u32) -> tonic::body::Body {
+/// Sends the start of a `Read` call a byte at a time, and never ends it.
+async fn read_bytewise(cluster: &Cluster, bytes: Vec<u8>) -> tonic::body::Body {
     let mut channel = cluster.channel("a", Access::Reader).await;
-    let prefix = [&[0][..], &length.to_be_bytes()].concat();
-    let prefix = Ok::<_, tonic::Status>(Frame::data(bytes::Bytes::from(prefix)));
-    let body = StreamBody::new(futures::stream::iter([prefix]).chain(futures::stream::pending()));
+    let frame = |byte| Ok::<_, tonic::Status>(Frame::data(bytes::Bytes::from(vec![byte])));
+    let body = StreamBody::new(stream::iter(bytes).map(frame).chain(stream::pending()));
     let request = http::Request::post(wire::READ_PATH).body(tonic::body::Body::new(body)).unwrap();
     std::future::poll_fn(|cx| channel.poll_ready(cx)).await.unwrap();
     channel.call(request).await.unwrap().into_body()
@@ -41,9 +40,34 @@ async fn an_op_past_the_limits_is_refused_and_the_fork_goes_on() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_request_that_is_too_long_is_refused_on_its_first_five_bytes() {
     let cluster = Cluster::of(1).await;
-    let mut response = stalled_read(&cluster, wire::MAX_REQUEST_BYTES as u32 + 1).await;
+    let prefix = [&[0][..], &(wire::MAX_REQUEST_BYTES as u32 + 1).to_be_bytes()].concat();
+    let mut response = read_bytewise(&cluster, prefix).await;
     let trailers = response.frame().await.unwrap().unwrap().into_trailers().unwrap();
     assert_eq!(trailers["forkwood-code"], "invalid_argument");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_may_come_in_frames_of_one_byte() {
+    let cluster = Cluster::of(1).await;
+    let leaf = |index| Read::Leaf { tree: TreeId::NULLIFIERS, index: LeafIndex(index) };
+    let reads: Vec<_> = (0..1000).map(leaf).collect();
+    let ops: Vec<_> = reads.iter().cloned().map(Op::Read).collect();
+    let request = wire::encode_ops(0, 0, &ops, 0, false);
+    let response = read_bytewise(&cluster, request.into()).await.collect().await.unwrap();
+    let answers = cluster.admin().await.read(BlockNumber(0), reads).await;
+    let expected = wire::ResponseBody::Answers { answers, write_was_known: false };
+    assert_eq!(wire::Response::decode(&response.to_bytes()[5..]).unwrap().body, expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_that_needs_more_than_the_server_has_for_messages_ends_its_fork() {
+    let limits = Limits { memory_bytes: Some(4 << 30), ..Limits::default() };
+    let cluster = Cluster::with_limits(1, limits).await;
+    let fork = cluster.admin().await.fork(None).await.unwrap();
+    let insert = fork.insert_sequential(TreeId::NULLIFIERS, vec![Item::EMPTY; 40_000]);
+    let behind = fork.write(notes(1..3));
+    assert!(insert.await.unwrap_err().message.contains("split it"));
+    assert_eq!(behind.await.unwrap_err().code, Code::ForkNotFound);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -13,9 +13,6 @@ use futures::future::BoxFuture;
 /// A server's id in its cluster.
 pub type PeerId = u64;
 
-/// No request or reply between stores is longer.
-pub const MAX_PEER_MESSAGE_BYTES: usize = 16 << 20;
-
 /// Requests of different lanes must not share a connection, lest a read queue behind a copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {

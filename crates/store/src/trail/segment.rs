@@ -12,7 +12,8 @@ use std::sync::{Arc, Weak};
 /// Freeing more changes than this takes longer than a slice.
 pub(super) const MANY_CHANGES: u32 = 512;
 
-/// Lock order: `extending` or `advancing`, then `log` before its parent's. The other locks are held alone.
+/// Lock order: `extending` or `advancing`, then `log` before its parent's. The other locks are
+/// held alone.
 pub(super) struct Segment {
     /// Holds the changes before `first`. Only a trail's start has none.
     pub parent: Option<Arc<Segment>>,

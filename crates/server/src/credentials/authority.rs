@@ -1,0 +1,125 @@
+//! A small certificate authority, for clusters that do not bring their own.
+
+use super::Access;
+use forkwood_client::{TlsFiles, in_file};
+use forkwood_trees::{Code, Result};
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose,
+};
+use std::{
+    fs::{self, OpenOptions},
+    io::Write,
+    os::unix::fs::OpenOptionsExt,
+    path::Path,
+    time::{Duration, SystemTime},
+};
+
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// The life of an authority, and the default for what it issues.
+pub const DEFAULT_DAYS: u32 = 3650;
+
+/// A certificate authority, kept as `ca.pem` and `ca.key` in a directory.
+pub struct Authority {
+    certificate_pem: String,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl Authority {
+    /// Refuses to replace one that is there.
+    pub fn create(dir: &Path, cluster: &str) -> Result<Self> {
+        let mut params = params(&format!("Forkwood {cluster}"), &[], DEFAULT_DAYS)?;
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        let key = new_key().map_err(in_file(dir))?;
+        let certificate_pem = params.self_signed(&key).map_err(in_file(dir))?.pem();
+        fs::create_dir_all(dir).map_err(in_file(dir))?;
+        write_private(&dir.join("ca.key"), &key.serialize_pem())?;
+        write_public(&dir.join("ca.pem"), &certificate_pem)?;
+        Ok(Self { certificate_pem, issuer: Issuer::new(params, key) })
+    }
+
+    pub fn open(dir: &Path) -> Result<Self> {
+        let (certificate, key) = (dir.join("ca.pem"), dir.join("ca.key"));
+        let certificate_pem = fs::read_to_string(&certificate).map_err(in_file(&certificate))?;
+        let key_pem = fs::read_to_string(&key).map_err(in_file(&key))?;
+        let key = KeyPair::from_pem(&key_pem).map_err(in_file(&key))?;
+        let issuer =
+            Issuer::from_ca_cert_pem(&certificate_pem, key).map_err(in_file(&certificate))?;
+        Ok(Self { certificate_pem, issuer })
+    }
+
+    /// Writes `NAME.pem`, `NAME.key` and `ca.pem` into `dir`, and gives their paths within it.
+    /// `hosts` are the names and IP addresses at which a peer is reached; clients have none.
+    pub fn issue(
+        &self,
+        dir: &Path,
+        name: &str,
+        role: Access,
+        hosts: &[String],
+        days: u32,
+    ) -> Result<TlsFiles> {
+        let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.@".contains(c));
+        if !is_plain || !(1..=64).contains(&name.len()) || name == "ca" {
+            let why =
+                format!("name {name:?} must be 1 to 64 of A-Z a-z 0-9 - _ . @, and not \"ca\"");
+            return Err(Code::InvalidArgument.because(why));
+        }
+        let mut params = params(name, hosts, days)?;
+        params.distinguished_name.push(DnType::OrganizationalUnitName, role.name());
+        params.use_authority_key_identifier_extension = true;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        if role == Access::Peer {
+            params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+        }
+        let key = new_key().map_err(in_file(dir))?;
+        let certificate = params.signed_by(&key, &self.issuer).map_err(in_file(dir))?;
+
+        let (cert, key_file) = (format!("{name}.pem").into(), format!("{name}.key").into());
+        let files = TlsFiles { ca: "ca.pem".into(), cert, key: key_file };
+        let ca = dir.join(&files.ca);
+        if fs::read_to_string(&ca).is_ok_and(|other| other != self.certificate_pem) {
+            return Err(in_file(&ca)("it belongs to another authority"));
+        }
+        fs::create_dir_all(dir).map_err(in_file(dir))?;
+        write_private(&dir.join(&files.key), &key.serialize_pem())?;
+        write_public(&dir.join(&files.cert), &certificate.pem())?;
+        if !ca.exists() {
+            write_public(&ca, &self.certificate_pem)?;
+        }
+        Ok(files)
+    }
+}
+
+/// P-256, because handshakes with the default, P-384, showed in the time of a slot.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
+
+fn params(name: &str, hosts: &[String], days: u32) -> Result<CertificateParams> {
+    let invalid = |why: String| Code::InvalidArgument.because(why);
+    if !(1..=36_500).contains(&days) {
+        return Err(invalid(format!("a certificate lasts 1 to 36,500 days, not {days}")));
+    }
+    let hosts: Vec<String> =
+        hosts.iter().map(|host| host.trim_matches(['[', ']']).into()).collect();
+    let mut params = CertificateParams::new(hosts).map_err(|error| invalid(error.to_string()))?;
+    params.distinguished_name = DistinguishedName::new();
+    params.distinguished_name.push(DnType::CommonName, name);
+    // From yesterday, for machines whose clocks are behind.
+    params.not_before = (SystemTime::now() - DAY).into();
+    params.not_after = (SystemTime::now() + DAY * days).into();
+    Ok(params)
+}
+
+/// The file is private from its first moment, and an existing key is never replaced.
+fn write_private(path: &Path, pem: &str) -> Result<()> {
+    let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
+    file.and_then(|mut file| file.write_all(pem.as_bytes())).map_err(in_file(path))
+}
+
+fn write_public(path: &Path, pem: &str) -> Result<()> {
+    fs::write(path, pem).map_err(in_file(path))
+}

@@ -1,0 +1,105 @@
+//! Who a certificate says its holder is, and what that holder may do.
+//!
+//! The subject's common name is the identity, and its organizational unit is the role, so any
+//! authority can issue them.
+
+mod authority;
+
+pub use authority::{Authority, DEFAULT_DAYS};
+
+use forkwood_trees::{Code, Error, Result};
+use std::{
+    fmt::{self, Display},
+    str::FromStr,
+    time::SystemTime,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Access {
+    /// Reads and forks.
+    Reader,
+    /// Also commits.
+    Committer,
+    /// Also rewinds, finalizes and administers.
+    Admin,
+    /// A server of the cluster. It may read, and it alone may replicate.
+    Peer,
+}
+
+impl Access {
+    pub const ALL: [Self; 4] = [Self::Reader, Self::Committer, Self::Admin, Self::Peer];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Reader => "reader",
+            Self::Committer => "committer",
+            Self::Admin => "admin",
+            Self::Peer => "peer",
+        }
+    }
+
+    pub fn includes(self, other: Self) -> bool {
+        self == other || other == Self::Reader || (self, other) == (Self::Admin, Self::Committer)
+    }
+}
+
+impl Display for Access {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+impl FromStr for Access {
+    type Err = Error;
+
+    fn from_str(name: &str) -> Result<Self> {
+        let unknown = || format!("role {name:?} is not one of {:?}", Self::ALL.map(Self::name));
+        let role = Self::ALL.into_iter().find(|role| role.name() == name);
+        role.ok_or_else(|| Code::InvalidArgument.because(unknown()))
+    }
+}
+
+/// Who is at the other end of a connection.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Identity {
+    pub name: String,
+    pub roles: Vec<Access>,
+    /// When its certificate runs out.
+    pub expires: Option<SystemTime>,
+}
+
+impl Identity {
+    /// Whoever reaches a server that has no TLS, and so listens on loopback only.
+    pub fn local() -> Self {
+        Self { name: "local".into(), roles: Access::ALL.into(), expires: None }
+    }
+
+    /// Reads a certificate that TLS has verified. One with no name has no role.
+    pub fn from_certificate(der: &[u8]) -> Self {
+        let named = || {
+            let (_, certificate) = x509_parser::parse_x509_certificate(der).ok()?;
+            let subject = certificate.subject();
+            let name = subject.iter_common_name().next()?.as_str().ok()?.into();
+            let units = subject.iter_organizational_unit();
+            let roles = units.filter_map(|unit| unit.as_str().ok()?.parse().ok()).collect();
+            let expires = Some(certificate.validity().not_after.to_datetime().into());
+            Some(Self { name, roles, expires })
+        };
+        named().unwrap_or(Self { name: String::new(), roles: Vec::new(), expires: None })
+    }
+
+    /// TLS checks the certificate's dates only in a full handshake: not for as long as a
+    /// connection lasts, nor when a session is resumed. Without a revocation list, they must hold.
+    pub fn require(&self, needed: Access) -> Result<()> {
+        // Servers do not load new certificates while they run, and must not all fall silent.
+        if needed != Access::Peer && self.expires.is_some_and(|end| end < SystemTime::now()) {
+            let why = format!("the certificate of {:?} has expired", self.name);
+            return Err(Code::PermissionDenied.because(why));
+        }
+        if self.roles.iter().any(|role| role.includes(needed)) {
+            return Ok(());
+        }
+        let why = format!("the certificate of {:?} lacks the role (OU) `{needed}`", self.name);
+        Err(Code::PermissionDenied.because(why))
+    }
+}
