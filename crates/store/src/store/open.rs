@@ -167,18 +167,26 @@ fn open_layers(
     Ok(layers)
 }
 
-pub(crate) fn lock_store(dir: &Path) -> Result<std::fs::File> {
+pub(crate) fn lock_store(dir: &Path) -> Result<DirectoryLock> {
     if !Store::exists(dir) {
         return Err(Code::InvalidArgument.because(format!("{} holds no store", dir.display())));
     }
     lock(dir)
 }
 
-/// Held for as long as the file is open.
-pub(crate) fn lock(dir: &Path) -> Result<std::fs::File> {
+pub(crate) struct DirectoryLock(std::fs::File);
+
+impl Drop for DirectoryLock {
+    /// Closing is not enough: a child process that is just starting has a copy of the descriptor.
+    fn drop(&mut self) {
+        let _freed_by_closing_anyway = self.0.unlock();
+    }
+}
+
+pub(crate) fn lock(dir: &Path) -> Result<DirectoryLock> {
     let file = std::fs::File::open(dir)?;
     file.try_lock().map_err(|error| {
         Code::Unavailable.because(format!("{} is in use by another store: {error}", dir.display()))
     })?;
-    Ok(file)
+    Ok(DirectoryLock(file))
 }

@@ -1,6 +1,7 @@
 //! The store's background threads, and closing it.
 
 use super::Inner;
+use super::open::DirectoryLock;
 use forkwood_trees::Result;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -13,11 +14,11 @@ pub(super) struct Upkeep {
     inner: Arc<Inner>,
     open: Arc<AtomicBool>,
     threads: Vec<JoinHandle<()>>,
-    _directory_lock: std::fs::File,
+    _directory_lock: DirectoryLock,
 }
 
 impl Upkeep {
-    pub fn start(inner: Arc<Inner>, directory_lock: std::fs::File) -> Result<Self> {
+    pub fn start(inner: Arc<Inner>, directory_lock: DirectoryLock) -> Result<Self> {
         let open = Arc::new(AtomicBool::new(true));
         let mut upkeep = Self { inner, open, threads: Vec::new(), _directory_lock: directory_lock };
         // Leases have their own thread, so that a slow fold does not keep memory from being freed.
