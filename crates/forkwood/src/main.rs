@@ -1,5 +1,6 @@
 //! The `forkwood` command: a server, its operator's tools and a script runner in one binary.
 
+mod allocator;
 mod arguments;
 mod commands;
 mod leaves;
@@ -15,10 +16,6 @@ mod unfinished;
 use clap::Parser;
 use std::process::ExitCode;
 
-// Forks allocate and free on different threads, which the system allocator handles slowly.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// A replicated database of Merkle state trees that many clients fork, change and commit at once
 #[derive(Parser)]
 #[command(name = "forkwood", version)]
@@ -30,6 +27,7 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
+    allocator::keep_memory_between_slots();
     match run(CommandLine::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

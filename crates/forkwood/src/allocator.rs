@@ -1,0 +1,18 @@
+//! The memory allocator.
+
+use libmimalloc_sys::{mi_option_set_default, mi_option_t};
+
+// Forks allocate and free on different threads, which the system allocator handles slowly.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// `mi_option_purge_delay` in `mimalloc.h`, which the bindings do not name.
+const PURGE_DELAY_MS: mi_option_t = 15;
+
+/// Each slot needs the memory that the last one freed. By default that goes back to the kernel
+/// after a second, and is faulted in and zeroed again. Call this before any thread starts.
+#[allow(unsafe_code)]
+pub fn keep_memory_between_slots() {
+    // SAFETY: the call is unsafe only beside other threads that allocate, and there are none yet.
+    unsafe { mi_option_set_default(PURGE_DELAY_MS, 30_000) }
+}
