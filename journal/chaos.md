@@ -1,0 +1,68 @@
+# Checking the guarantees from outside
+
+**Problem.** The store, the replica and the server each have tests by their own author, with that author's picture of the others. The guarantees are
+about what a client sees, so they need a check that knows only the public client.
+
+## Choices
+
+| Question | Chosen | Why |
+|---|---|---|
+| How to check linearizability | Rebuild the one possible order, then give each read the earliest state that fits | Commits are ordered by their numbers, and a block can be the `from` of only one rewind, so nothing has to be searched. Two histories of 18 MB check in 1.8 s. A general search was not built |
+| How to tie a block to its fork | The attempt's label is the block's metadata | A block whose commit was answered "no", or never, still names its fork |
+| How to start on a seeded or used cluster | Record every leaf of a final block, and hash them in the checker | The checker needs no knowledge of how a seed is made. It limits the state to 2 million leaves |
+| How to partition on one machine | A proxy for each caller and server, through the `dial` and `via` settings | It needs no privileges, and can stall one direction |
+| How to plant bugs | Patches, applied to a scratch copy | A cargo feature would be in any `--all-features` build. The cost: one patch stopped compiling within an hour |
+
+A seed fixes the data and the schedule of faults, not the interleaving of processes. Replaying exactly would need the servers to run on a simulated runtime.
+
+## What it found
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 2 and 3 | A write was answered `fork_not_found`, and the block that the next commit made held it | The write's reply was lost, the pipelined commit won, and the fork was gone before the client could resume. Both clients had it | A commit waits for the answers before it (2dcf0c3) |
+| 2, 3 and 4 | A voter that was added to a local cluster never came up | It inherited its neighbour's monitor port | 0a8d519 |
+| 21, five voters | Two voters never caught up after a partition of 12 s | The log had left both behind. Each took the other's empty feed as the answer, so neither began a state copy. It needs two such voters at once, which three voters never have | Ask every peer (88b1e75). The new test failed before it and passes after |
+
+The last one came only after more than a dozen runs had found nothing of the kind: a hand-over that waited for a cut-off server happened to stretch a one-way partition.
+
+## Wrong guesses
+
+- **That repair is instant.** The test of a flipped layer failed now and then with the flip still on disk. Every peer had folded that layer, and the server copies
+  the state only after trying them for 15 s. The tests now wait until a snapshot of the disk verifies, and one forces that case.
+- **That all of a joining server's traffic is its copy.** The test counted bytes at the proxies, and failed on a busy machine. In one run they carried 18.4 MB, of which
+  the copy was 13.1 MB for a state of 12.5 MB; the rest is put down to new blocks. It now reads the server's own count of copied bytes, so it is less independent.
+- **That default caches fill early in the soak.** See below.
+
+## The soak
+
+Three voters on one busy 32-core machine. Each figure is the sum over the servers, as the mean of each quarter of 5,000 blocks.
+
+| Run | Heap, MiB | Garbage on disk, MiB | Live forks | Verdict |
+|---|---|---|---|---|
+| Default caches, pins ended after 20 s (0a8d519, release) | 529, 648, 721, 757 | 31, 37, 33, 47 | 894, 1,077, 1,102, 1,064 | Failed |
+| Caches of 3 MiB and 2 MiB of recent entries, pins of 8 MiB (b04ff4c's change, dev profile) | 365, 418, 436, 453 | 31, 43, 43, 43 | 905, 1,113, 1,121, 1,120 | Passed |
+
+The limit of 15% from the second quarter to the last was set before the first run and not changed. The settings were: with blocks this small, caches of 32 to 512 MiB
+are still filling at the end, and a bound on pins in seconds makes the garbage follow the machine's speed. One of those caches had no setting, and now follows `log_keep_bytes`.
+
+**The heap is still not quite flat:** it grows by about 5 KiB a block on each server. Headers and verdicts are kept for good, and this load makes about eight attempts a block,
+but nobody has shown that they account for all of it. The soak has not been run with full-size blocks or default limits.
+
+## On separate machines
+
+Commit 88b1e75. Five voters on five virtual machines of one core each (AMD EPYC, about 3 ms round trip), a window of 8 and 20,000 seeded leaves. Two recording processes
+ran for 780 s on a sixth machine, each with a slot every 250 ms. They shared a clock, so merging by loose clocks was tested only on made-up histories.
+
+| Fault | Count |
+|---|---|
+| Power loss on one server, which drops its unsynced writes | 69 |
+| Power loss on all five at once | 24 |
+| Two servers cut off from three, some one-way, for 1.6 to 4 s | 54 |
+| One disk or all five capped at 20 to 40 operations a second | 37 |
+| A paused server | 16 |
+| 20% packet loss and 80 ms of delay | 10 |
+| A machine destroyed with its disk, and replaced by an empty one | 1 |
+| All | 211 |
+
+The faults came one after another, about a second apart. The history has 422,783 calls, 3,091 blocks, 264 rewinds and 41,069 forks; 187 calls ended in `outcome_unknown`. The checker
+compared 2,897,957 answers and found **no violation**. The new machine copied the state once, and afterwards `forkwood verify` passed on all five disks.
