@@ -1,5 +1,6 @@
 //! The `forkwood` command: a server, its operator's tools and a script runner in one binary.
 
+mod allocator;
 mod arguments;
 mod commands;
 mod leaves;
@@ -15,10 +16,6 @@ mod unfinished;
 use clap::Parser;
 use std::process::ExitCode;
 
-// Forks allocate and free on different threads, which the system allocator handles slowly.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// A replicated database of Merkle state trees that many clients fork, change and commit at once
 #[derive(Parser)]
 #[command(name = "forkwood", version)]
@@ -30,6 +27,7 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
+    allocator::keep_memory_between_slots();
     match run(CommandLine::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
@@ -41,6 +39,7 @@ fn main() -> ExitCode {
 
 fn run(line: CommandLine) -> anyhow::Result<()> {
     line.logging.start(line.command.default_log_filter())?;
+    raise_file_limit();
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     if let commands::Command::Serve(serve) = &line.command
         && let Some(most) = serve.most_threads()
@@ -53,4 +52,14 @@ fn run(line: CommandLine) -> anyhow::Result<()> {
     // A thread that waits for standard input must not hold the process open.
     runtime.shutdown_background();
     result
+}
+
+/// Each connection takes a descriptor at both ends, and the usual soft limit of 1,024 is soon
+/// reached by a server or a load generator.
+fn raise_file_limit() {
+    use rustix::process::{Resource::Nofile, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Nofile).maximum;
+    if let Err(error) = setrlimit(Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::debug!("cannot raise the limit on open files: {error}");
+    }
 }
