@@ -66,3 +66,8 @@ ran for 780 s on a sixth machine, each with a slot every 250 ms. They shared a c
 
 The faults came one after another, about a second apart. The history has 422,783 calls, 3,091 blocks, 264 rewinds and 41,069 forks; 187 calls ended in `outcome_unknown`. The checker
 compared 2,897,957 answers and found **no violation**. The new machine copied the state once, and afterwards `forkwood verify` passed on all five disks.
+
+## The last local check
+
+On 11c1816, four runs of 120 s found no violation in 164 faults, 2,232 blocks and 3.5 million answers: three voters; five voters with two followers; a spread base with a
+window of 2; and 14 followers, so that some are relays. The 32 fault tests passed, and all five planted bugs were caught.
