@@ -2,6 +2,7 @@
 
 use crate::rig::{Rig, WINDOW, commit, seeded, small_block};
 use anyhow::Result;
+use forkwood_chaos::audit;
 use rand::{SeedableRng, rngs::StdRng};
 
 /// The audit needs every leaf from the damaged server, and `verify` a whole disk afterwards.
@@ -22,6 +23,9 @@ async fn flip(place: &str, while_running: bool) -> Result<()> {
         let load = rig.usual_load();
         rig.more_blocks(3 * WINDOW).await?;
         load.stop().await;
+        // Before the wait for repair, or the audit would only ever read a sound disk.
+        rig.settle().await?;
+        audit::finish(&rig.probe, &rig.start).await;
         rig.become_whole().await?;
     }
     rig.finish(None).await.map(drop)
@@ -35,6 +39,11 @@ async fn in_the_log() -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn in_the_chain_file() -> Result<()> {
     flip("chain", false).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn in_a_layer_of_a_stopped_server() -> Result<()> {
+    flip("layers", false).await
 }
 
 #[tokio::test(flavor = "multi_thread")]

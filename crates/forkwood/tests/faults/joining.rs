@@ -7,13 +7,16 @@ use forkwood_server::local::LocalOptions;
 use forkwood_trees::Code;
 use std::time::Duration;
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_throttled_and_killed_server_joins_having_fetched_about_one_copy() -> Result<()> {
+/// Empties a server, and throttles it and kills it twice while it joins.
+async fn join(under_load: bool) -> Result<()> {
     let rig = Rig::configured(seeded(150_000), |config| config.log_keep_bytes = Some(16 << 10));
     let rig = rig.await?;
     let slot_period = Duration::from_millis(250);
-    let load = rig.load(Workload { slot_period, ..Workload::default() });
+    let mut load = Some(rig.load(Workload { slot_period, ..Workload::default() }));
     rig.more_blocks(12).await?;
+    if let Some(load) = load.take_if(|_| !under_load) {
+        load.stop().await;
+    }
     let [leader, _, joiner] = rig.voters_by_rank().await?[..] else {
         unreachable!("there are three")
     };
@@ -23,7 +26,6 @@ async fn a_throttled_and_killed_server_joins_having_fetched_about_one_copy() -> 
     rig.network.throttle(|a, b| [a, b].contains(&Party::Server(joiner)), copy_bytes / 8);
     let before = rig.network.peer_bytes(joiner);
     let fetched = || rig.network.peer_bytes(joiner) - before;
-    // The proxies also carry the load's new blocks, which are no part of the copy.
     let mut copied = 0;
     for thirds in [1, 2] {
         rig.cluster.start(joiner)?;
@@ -38,7 +40,19 @@ async fn a_throttled_and_killed_server_joins_having_fetched_about_one_copy() -> 
     println!("copied {copied} bytes of {copy_bytes}; the proxies carried {}", fetched());
     // Starting over after each kill would take two copies.
     assert!(2 * copied < 3 * copy_bytes && 2 * copied > copy_bytes);
+    // Under load the proxies also carry new blocks, so only the server's own count can be used.
+    assert!(under_load || 2 * fetched() < 3 * copy_bytes);
     rig.finish(load).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_throttled_and_killed_server_joins_having_fetched_about_one_copy() -> Result<()> {
+    join(true).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn without_new_blocks_all_of_its_traffic_is_about_one_copy() -> Result<()> {
+    join(false).await
 }
 
 #[tokio::test(flavor = "multi_thread")]

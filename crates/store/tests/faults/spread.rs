@@ -68,7 +68,17 @@ impl Cluster {
         while let Some(store) =
             self.up.values().filter(|s| applied(s) < end).min_by_key(|s| applied(s))
         {
-            assert!(self.history.step_with(store, self).await.unwrap());
+            // A server hashes each block itself, and so reads the other servers' parts. It pulls
+            // the layer only if a moment's silence has got it passed over.
+            let stepped = match self.history.step(store).await {
+                Err(error)
+                    if error.code == Code::BlockPruned && self.disks[&1].1.lease == HASTY =>
+                {
+                    self.history.step_with(store, self).await
+                }
+                stepped => stepped,
+            };
+            assert!(stepped.unwrap());
         }
     }
 
@@ -101,12 +111,9 @@ impl Cluster {
     }
 }
 
-/// A server hashes each block itself, and so reads the other servers' parts. But where a moment's
-/// silence can get it passed over, it pulls the layer if it can, as a real server always does.
 impl LayerSource for Cluster {
     fn pull(&self, block: BlockNumber) -> BoxFuture<'_, Option<Bytes>> {
-        let pulls = self.disks[&1].1.lease == HASTY;
-        let layer = self.up.values().filter(|_| pulls).find_map(|store| store.layer_bytes(block));
+        let layer = self.up.values().find_map(|store| store.layer_bytes(block));
         Box::pin(async { layer })
     }
 }
