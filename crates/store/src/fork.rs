@@ -150,7 +150,7 @@ impl State {
             let reads: Vec<&Read> = ops[done..].iter().map_while(as_read).collect();
             if reads.is_empty() {
                 let cursors = self.view.cursors.clone();
-                match self.change_before(op, &ops[done + 1..]).await {
+                match self.change(op).await {
                     Err(error) if !error.code.is_about_content() => return Err(error),
                     Err(refusal) => {
                         self.view.cursors = cursors;
@@ -164,18 +164,6 @@ impl State {
             self.view.block.if_still_valid(Ok(())).inspect_err(|_| answers.truncate(done))?;
         }
         Ok(())
-    }
-
-    /// On a spread base, the reads among the `next` operations start their look-ups meanwhile.
-    async fn change_before(&mut self, op: &Op, next: &[Op]) -> Result<Answer> {
-        let is_spread = self.view.block.forest.base.remote.is_some();
-        if !(is_spread && matches!((op, next), (Op::Write(_), [Op::Read(_), ..]))) {
-            return self.change(op).await;
-        }
-        let early = Box::pin(self.view.read_early(next.iter().map_while(as_read)));
-        let (answer, early) = futures::join!(Box::pin(self.change(op)), early);
-        self.view.early = early;
-        answer
     }
 
     async fn change(&mut self, op: &Op) -> Result<Answer> {

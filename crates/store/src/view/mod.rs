@@ -1,6 +1,5 @@
 //! A view: a block and, for each tree, a cursor. Forks and reads at a block both use it.
 
-mod early;
 mod insert;
 mod read;
 mod tree;
@@ -12,7 +11,6 @@ pub use {insert::MAX_INSERT_ITEMS, write::MAX_WRITE_ITEMS};
 use crate::block::Block;
 use crate::chain::Chain;
 use crate::trail::Cursor;
-use early::Early;
 use forkwood_trees::{Answer, Code, Read, Result, TreeId, TreeSpec, TreeState};
 use futures::future::try_join_all;
 use parking_lot::RwLock;
@@ -23,15 +21,13 @@ use tree::Tree;
 pub(crate) struct View {
     pub block: Arc<Block>,
     pub cursors: Vec<Cursor>,
-    /// For each tree, or empty. Kept only from a write until the reads behind it.
-    pub early: Vec<Early>,
     chain: Arc<RwLock<Chain>>,
 }
 
 impl View {
     pub fn new(block: Arc<Block>, chain: Arc<RwLock<Chain>>) -> Self {
         let cursors = block.forest.trees().map(|tree| Cursor::start(&block, tree)).collect();
-        Self { block, cursors, early: Vec::new(), chain }
+        Self { block, cursors, chain }
     }
 
     pub async fn roots(&mut self) -> Result<Vec<TreeState>> {
@@ -45,11 +41,7 @@ impl View {
     }
 
     fn tree(&self, tree: TreeId) -> Tree<'_> {
-        Tree {
-            block: &self.block,
-            cursor: &self.cursors[tree.at()],
-            early: self.early.get(tree.at()),
-        }
+        Tree { block: &self.block, cursor: &self.cursors[tree.at()] }
     }
 
     fn spec(&self, tree: TreeId) -> Result<&TreeSpec> {

@@ -47,10 +47,9 @@ impl View {
                 answers.iter_mut().filter(|a| a.is_ok()).for_each(|a| *a = Err(error.clone()));
             }
         }
-        self.early = Vec::new();
     }
 
-    pub(super) fn check(&self, read: &Read) -> Result<()> {
+    fn check(&self, read: &Read) -> Result<()> {
         match read {
             Read::Roots | Read::Sizes => Ok(()),
             Read::Leaf { tree, index } | Read::Path { tree, index } => {

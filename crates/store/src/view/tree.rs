@@ -1,6 +1,5 @@
 //! Batched reads of one tree of a view: the cursor's changes first, and the block for the rest.
 
-use super::early::{Early, Known};
 use crate::block::Block;
 use crate::record::NodeAt;
 use crate::trail::Cursor;
@@ -10,7 +9,6 @@ use forkwood_trees::{Field, Leaf, Result};
 pub(super) struct Tree<'a> {
     pub block: &'a Block,
     pub cursor: &'a Cursor,
-    pub early: Option<&'a Early>,
 }
 
 impl Tree<'_> {
@@ -27,9 +25,8 @@ impl Tree<'_> {
             }
         }
         let (places, asked) = select(indices, |at| leaves[at].is_none() && indices[at] < old_size);
-        let known = self.early.map(|early| &early.leaves);
-        let old = self.block.leaves(self.cursor.tree, &Known::open(known, &asked)).await?;
-        for (at, leaf) in places.into_iter().zip(Known::with(known, &asked, old)) {
+        for (at, leaf) in places.into_iter().zip(self.block.leaves(self.cursor.tree, &asked).await?)
+        {
             leaves[at] = Some(leaf);
         }
         Ok(leaves)
@@ -42,10 +39,9 @@ impl Tree<'_> {
         }
         let mut lows = self.changed(keys, |logs, &key| logs.low_leaf(key));
         let (places, asked) = select(keys, |at| lows[at].is_none());
-        let known = self.early.map(|early| &early.lows);
-        let in_block = self.block.low_leaves(self.cursor.tree, &Known::open(known, &asked)).await?;
+        let in_block = self.block.low_leaves(self.cursor.tree, &asked).await?;
         let logs = self.cursor.logs();
-        for (at, (index, leaf)) in places.into_iter().zip(Known::with(known, &asked, in_block)) {
+        for (at, (index, leaf)) in places.into_iter().zip(in_block) {
             lows[at] = Some((index, logs.leaf(index).unwrap_or(leaf)));
         }
         Ok(lows.into_iter().flatten().collect())
@@ -61,9 +57,7 @@ impl Tree<'_> {
         }
         let mut found = self.changed(values, |logs, &value| logs.find(value, from));
         let (places, asked) = select(values, |at| !values[at].is_zero());
-        let known = self.early.filter(|_| from == 0).map(|early| &early.finds);
-        let old = self.block.find(tree, &Known::open(known, &asked), from).await?;
-        for (at, earlier) in places.into_iter().zip(Known::with(known, &asked, old)) {
+        for (at, earlier) in places.into_iter().zip(self.block.find(tree, &asked, from).await?) {
             found[at] = earlier.or(found[at]);
         }
         Ok(found)
@@ -97,9 +91,7 @@ impl Tree<'_> {
             }
             paths.push(path);
         }
-        let known = self.early.map(|early| &early.nodes);
-        let hashes = self.block.nodes(tree, &Known::open(known, &wants)).await?;
-        let hashes = Known::with(known, &wants, hashes);
+        let hashes = self.block.nodes(tree, &wants).await?;
         for ((at, sibling), hash) in places.into_iter().zip(wants).zip(hashes) {
             paths[at][sibling.level as usize] = hash;
         }

@@ -22,12 +22,7 @@ async fn drawn_geneses_on_two_holders_and_a_follower_with_a_tiny_window() {
             let to = worlds[at].block(from).header.parent;
             let rewinds = draw.chance(15) && to >= worlds[at].store().chain().finalized.number;
             for _ in 0..draw.below(12) {
-                // Reads behind a write look into the block early, and must still see the write.
-                let mut ops = vec![draw.op(&pair.state)];
-                let mut after = pair.state.clone();
-                drop(after.run(&ops[0]));
-                ops.extend(draw.reads(&after, 40).into_iter().map(Into::into));
-                pair.run(&ops).await;
+                pair.run(&[draw.op(&pair.state)]).await;
             }
             let command = match rewinds {
                 true => Command::Rewind { attempt, from, to },
