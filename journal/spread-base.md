@@ -54,3 +54,31 @@ six more servers executing the block and keeping its layer.
 
 The top needs every stripe's root. At first each holder hashed the whole seed, which at 1.8 µs a leaf is an hour of CPU for
 2 billion. `init` now does that once, into a file of 16 MB, and each holder checks its own stripes against it.
+
+## On 27 machines
+
+The goal was 2 billion leaves under the default workload with no missed slot, and a p99 of 3.5 s. The state was stored, folded and
+rebuilt with no wrong answer. **Every slot was missed**: one takes about 23 s, and on the 6 s clock slots pile up until none commits.
+The runs are in [performance.md](../docs/performance.md#spread-base-on-separate-machines). A tenth of the state was no faster, so
+size is not the cause. No whole base was run on these machines, whose disks cannot hold one of 2 billion leaves.
+
+I guessed that round trips were the limit, since they took 2 to 3 ms and the design assumed 1 ms. That held only for building.
+
+| Tried | Build | Validate | Slot | Verdict |
+|---|---|---|---|---|
+| As it was, 2 billion leaves (one slot, after a restart) | 10.3 s | 12.4 s | 22.7 s | |
+| A write's reads look into the block while it runs (e1c6eb7) | 7.8 s | 14.8 s | 22.5 s | Removed: no gain in all |
+| That, with a tenth as many requests, each ten times the size | 5.8 s | 13.7 s | 20.8 s | So waits are not what slows validation |
+| That, with `pipeline = 0` | 7.1 s | 20.3 s | 27.3 s | Worse; I did not find out why |
+| As it was, 200 million leaves | 8.6 s | 16.0 s | 24.1 s | |
+| e1c6eb7 with one request in flight to a holder, not four (one slot) | 7.1 s | 13.6 s | 20.7 s | Not committed: too few slots to trust |
+
+Validation is bound by CPU. A slot costs the servers 580 to 830 s of it, and their 108 cores have 378 s in 3.5 s. In one 20 s
+profile of a holder, with the larger requests, the busy time went about 32% to the forks' threads, 36% to the threads that talk to
+peers (half of that in the kernel), and 23% to the network tunnel and its kernel workers. Hashing was about 9%.
+
+The likely reasons, which I did not separate: each of a slot's 1.2 million reads needs up to two remote queries; with 15 validators
+a server and 8 other holders, few queries share a request; and all 27 servers execute the block, each with its own look-ups.
+
+Not tried: fewer and larger holders, sending validators to a few servers, a key index that returns the leaf too, and a lighter
+transport than one gRPC call for each request.
