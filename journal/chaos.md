@@ -30,7 +30,7 @@ The last one came only after more than a dozen runs had found nothing of the kin
 - **That repair is instant.** The test of a flipped layer failed now and then with the flip still on disk. Every peer had folded that layer, and the server copies
   the state only after trying them for 15 s. The tests now wait until a snapshot of the disk verifies, and one forces that case.
 - **That all of a joining server's traffic is its copy.** The test counted bytes at the proxies, and failed on a busy machine. In one run they carried 18.4 MB, of which
-  the copy was 13.1 MB for a state of 12.5 MB; the rest is put down to new blocks. It now reads the server's own count of copied bytes, so it is less independent.
+  the copy was 13.1 MB for a state of 12.5 MB; the rest is put down to new blocks. Under load it now reads the server's own count of copied bytes.
 - **That default caches fill early in the soak.** See below.
 
 ## The soak
@@ -45,8 +45,33 @@ Three voters on one busy 32-core machine. Each figure is the sum over the server
 The limit of 15% from the second quarter to the last was set before the first run and not changed. The settings were: with blocks this small, caches of 32 to 512 MiB
 are still filling at the end, and a bound on pins in seconds makes the garbage follow the machine's speed. One of those caches had no setting, and now follows `log_keep_bytes`.
 
-**The heap is still not quite flat:** it grows by about 5 KiB a block on each server. Headers and verdicts are kept for good, and this load makes about eight attempts a block,
-but nobody has shown that they account for all of it. The soak has not been run with full-size blocks or default limits.
+**The heap is still not quite flat:** it grows by about 5 KiB a block on each server. The review below accounts for only part of that.
+The soak has not been run with full-size blocks or default limits.
+
+## Review of the tests that were changed after they failed
+
+By someone who wrote neither the tests nor the changes. No restored check failed.
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| Joining (cf9d8ca) | Yes. The proxies carry 1.09 copies on an idle cluster, and 1.40 under load | No: it trusted the server. The old bound at the proxies is back, on an idle cluster (01b2d6a) |
+| Flipped bits (9d5738f) | Yes. Repair is not instant | No: the audit ran only after the repair, and a stopped server's layers lost their case. Both are back (01b2d6a) |
+| Spread base (c2e999e) | Yes. A server that is passed over cannot hash its next block | No: two tests stopped hashing on every server. They now pull only after `block_pruned` (01b2d6a), and pass with the process frozen for 1.3 s at a time |
+| Three races (af54279) | No, and the product was changed | Yes. But the wait for a layer rose from 0.6 to 1.5 s without proof that it was a cause |
+| The stop signal (663bab7) | Yes. It assumed that a signal acts at once | Yes |
+| The soak (b04ff4c) | Probably: a cache that is filling looks like a leak | No. The limit is the same, but default settings failed and have not been run since |
+
+The soak was then run three more times at 11c1816 (dev profile, busy machine), once with a temporary allocator that kept a backtrace for every 64 KiB allocated. Sums over the servers:
+
+| Run | MiB by quarter | Growth from the second quarter, a block and server |
+|---|---|---|
+| Resident, freed memory kept for 30 s (the default) | 451, 562, 584, 597 | 4.8 KiB |
+| Resident, freed memory returned at once | 296, 349, 365, 384 | 4.7 KiB |
+| Live allocations | about 97 in the second, 108 in the last | about 1.3 KiB |
+
+Only headers and verdicts grow steadily, by 0.6 KiB a block, and they are kept on purpose. The rest of the live growth is mostly the forks' own data, which moves up and down by as much.
+So no leak was found, but about three quarters of the resident growth is outside live allocations, and the purge delay is not its cause. Fragmentation is a guess, and nobody has seen it level off.
+Keeping freed memory also raises the level that the 15% is taken from: the soak would now let a leak of about 11 KiB a block pass.
 
 ## On separate machines
 
