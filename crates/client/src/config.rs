@@ -54,3 +54,10 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
 pub fn in_file<E: Display>(path: &Path) -> impl Fn(E) -> Error {
     move |why| Code::InvalidArgument.because(format!("{}: {why}", path.display()))
 }
+
+/// Makes an error that blames a settings file, at the line of the first key that `why` quotes.
+pub fn in_setting(path: &Path, why: &str) -> Error {
+    let text = fs::read_to_string(path).unwrap_or_default();
+    let key = why.split('`').nth(1).unwrap_or_default();
+    in_file(path)(forkwood_trees::at_line_of(text.trim_start_matches('\u{feff}'), key, why))
+}

@@ -1,7 +1,7 @@
 //! One server's settings.
 
 use crate::sizes::Sizes;
-use forkwood_client::{TlsFiles, in_file, read_toml};
+use forkwood_client::{TlsFiles, in_file, in_setting, read_toml};
 use forkwood_disk::Disk;
 use forkwood_replica::{Member, ReplicaConfig, ServerId};
 use forkwood_store::{Options, Spread};
@@ -110,7 +110,7 @@ impl ServerConfig {
         config.data_dir = dir.join(config.data_dir);
         config.pid_file = config.pid_file.map(|file| dir.join(file));
         config.tls = config.tls.map(|tls| tls.beside(path));
-        config.validate().map_err(|error| in_file(path)(error.message))?;
+        config.validate().map_err(|error| in_setting(path, &error.message))?;
         Ok(config)
     }
 

@@ -72,8 +72,10 @@ impl Genesis {
 
     pub fn from_toml(text: &str) -> Result<Self> {
         let genesis: Self = toml::from_str(text).or_else(|error| invalid(error.to_string()))?;
-        genesis.validate()?;
-        Ok(genesis)
+        match genesis.fault() {
+            None => Ok(genesis),
+            Some((key, fault)) => invalid(crate::at_line_of(text, &key, &fault)),
+        }
     }
 
     pub fn to_toml(&self) -> String {
@@ -81,18 +83,22 @@ impl Genesis {
     }
 
     pub fn validate(&self) -> Result<()> {
+        self.fault().map_or(Ok(()), |(_, fault)| invalid(fault))
+    }
+
+    /// The key at fault, and what is wrong with it.
+    fn fault(&self) -> Option<(String, String)> {
         if !(1..=MAX_TREES).contains(&self.trees.len()) {
-            return invalid(format!("a genesis has 1 to {MAX_TREES} trees"));
+            return Some(("trees".into(), format!("a genesis has 1 to {MAX_TREES} trees")));
         }
-        for (id, tree) in self.iter() {
-            if self.tree_named(&tree.name)? != id {
-                return invalid(format!("two trees are named {:?}", tree.name));
-            }
-            if let Some(fault) = tree.fault() {
-                return invalid(format!("tree {:?}: {fault}", tree.name));
-            }
-        }
-        Ok(())
+        self.iter().find_map(|(id, tree)| {
+            let fault = if self.tree_named(&tree.name) == Ok(id) {
+                format!("tree {:?}: {}", tree.name, tree.fault()?)
+            } else {
+                format!("two trees are named {:?}", tree.name)
+            };
+            Some((format!("trees.{id}"), fault))
+        })
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (TreeId, &TreeSpec)> {
