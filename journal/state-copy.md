@@ -22,6 +22,10 @@ The donor keeps folded layers for the borrower as open mappings of deleted files
   cuts power throughout a copy found it. It now starts again at once.
 - Layers are copied with their links, which take the base to be folded as far as the donor's was. So the copy folds that far before
   it opens, and refuses a second donor that is behind the first.
+- A review found two faults that together could delete every copy of a part. A voter that was still opening its log told a follower
+  that it was too far behind, so after a power loss on all servers a follower that lacked one entry discarded its state. And a holder
+  that copied the state deleted its parts, whether or not another copy had them. Now only a purged log says so, and the parts stay.
+  Keeping the log until the holders have folded was the other cure, but one dead majority of holders would then fill the voters' disks twice.
 
 ## Repair
 

@@ -45,6 +45,7 @@ async fn step(node: &Arc<Node>) -> bool {
             // A peer that is just as far behind must not end the search, or each waits for the other.
             Ok(feed) => {
                 if take(node, relay, feed).await {
+                    node.progress.lock().too_far_behind = false;
                     return true;
                 }
             }
@@ -103,8 +104,9 @@ pub async fn answer(node: &Node, from: u64) -> Result<Feed> {
         let recent = recent.borrow();
         (recent.message(from), recent.committed())
     };
-    if let (None, Ok(run)) = (&entries, node.run()) {
-        entries = run.committed_entries(from).await?;
+    // A voter's `None` makes the asker give up its state, so only the log itself may say it.
+    if entries.is_none() && node.me.role == Role::Voter {
+        entries = node.run()?.committed_entries(from).await?;
     }
     Ok(Feed { entries, committed, in_touch: node.in_touch(), leader: *node.leader.borrow() })
 }

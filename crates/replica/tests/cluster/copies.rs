@@ -63,3 +63,40 @@ async fn a_copy_that_is_slow_and_killed_fetches_the_state_about_once() {
     cluster.assert_all_at(&header).await;
     assert!(fetched < state_bytes * 3 / 2, "{fetched} bytes for a state of {state_bytes}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_keeps_its_state_while_the_voters_are_opening_their_logs() {
+    let cluster = Cluster::founded(3, 1, |_| {}).await;
+    cluster.start_all(1..=4).await;
+    cluster.shut_down(4).await;
+    let header = cluster.commit(1).await;
+    cluster.assert_all_at(&header).await;
+
+    // With a file in its place, a log does not open until the test puts it back.
+    let paths = |id| ["raft/log", "log-aside"].map(|name| cluster.data_dir(id).join(name));
+    for id in 1..=3 {
+        cluster.shut_down(id).await;
+        let [log, aside] = paths(id);
+        std::fs::rename(&log, aside).unwrap();
+        std::fs::write(log, "").unwrap();
+    }
+    for id in 1..=4 {
+        cluster.start(id).await;
+    }
+    let has_asked_all = || {
+        let status = cluster.status(4);
+        assert_eq!((status.phase, status.copied_bytes), (Phase::CatchingUp, 0));
+        status.reason.matches("not running as a voter").count() == 3
+    };
+    cluster.until("the follower has asked every voter", has_asked_all).await;
+
+    for id in 1..=3 {
+        cluster.kill(id).await;
+        let [log, aside] = paths(id);
+        std::fs::remove_file(&log).unwrap();
+        std::fs::rename(aside, log).unwrap();
+    }
+    cluster.start_all(1..=3).await;
+    cluster.assert_all_at(&header).await;
+    assert_eq!(cluster.status(4).copied_bytes, 0);
+}

@@ -126,9 +126,11 @@ impl Inner {
                 Ok(encode(&listed.collect::<Listing>()))
             }),
             CopyRequest::Rest { loan } => {
+                // The routes go first: they may lag behind the oldest block, but never lead it.
+                let table = base.routes.snapshot()?;
                 let (chain, oldest, shelf) = self.at_rest()?;
                 let routes = format!("{BASE}/{}/{}", PartId::TOP, routes::FILE_NAME);
-                let files = [(CHAIN_DRAFT.into(), chain), (routes, base.routes.snapshot()?)];
+                let files = [(CHAIN_DRAFT.into(), chain), (routes, table)];
                 let layers =
                     shelf.layers.values().map(|l| (layer_name(l.number()), l.file_bytes()));
                 let files = loans.with(loan, |loan, _| Ok(loan.lend(layers.chain(files))))?;

@@ -5,10 +5,12 @@
 //! which is the state that a crash in a fold leaves. Folding those layers makes it whole.
 
 mod fetch;
+mod kept;
 mod lend;
 mod state;
 
 pub(crate) use fetch::{Fetcher, PartProgress, read_progress};
+pub(crate) use kept::take_parts_back;
 pub(crate) use lend::Loans;
 pub use state::{copy_state, is_being_copied};
 

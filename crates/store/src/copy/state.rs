@@ -1,5 +1,6 @@
 //! Copying a whole store: its base, then the layers and the chain, and then checking it.
 
+use super::kept::set_parts_aside;
 use super::lend::{layer_name, layer_named};
 use super::{CopyRequest, Fetcher, Listing, LoanId, PartProgress, Rest, read_progress};
 use crate::base::routes::Routes;
@@ -31,7 +32,8 @@ struct Progress {
 }
 
 /// Replaces any store in `dir` with a copy of the donor's, checked against its roots. Other files
-/// in `dir` stay. The copy has a stamp that the donor had after the last call began to fetch.
+/// in `dir` stay, and so do a holder's parts if they are recent enough. The copy has a stamp that
+/// the donor had after the last call began to fetch.
 ///
 /// After an error, a crash or a dropped future, call it again, with any donor: it resumes if the
 /// layers since its start can still be had. Until it succeeds, `dir` holds no store. `fetched` is
@@ -114,10 +116,15 @@ impl Copy<'_> {
                 }
             }
         }
-        for name in [PROGRESS, CHAIN, CHAIN_DRAFT, BASE, "layers"] {
+        let remove = |name| {
             disk.remove_all(&self.dir.join(name))?;
-            disk.sync_dir(self.dir)?;
+            disk.sync_dir(self.dir)
+        };
+        [PROGRESS, CHAIN, CHAIN_DRAFT].into_iter().try_for_each(remove)?;
+        if self.options.spread.is_some() {
+            set_parts_aside(disk, self.dir, top.parts)?;
         }
+        [BASE, "layers"].into_iter().try_for_each(remove)?;
         LayerFiles::new(disk, self.dir).create_dir()?;
         let layers_through = parts[0].manifest.folding.folded;
         let progress =

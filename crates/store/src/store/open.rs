@@ -6,7 +6,7 @@ use super::{Blocks, Inner, Store};
 use crate::base::Base;
 use crate::block::Block;
 use crate::chain::{Chain, Event, check_history};
-use crate::copy::Loans;
+use crate::copy::{Loans, take_parts_back};
 use crate::forest::{Forest, Shelf};
 use crate::layer::files::LayerFiles;
 use crate::layer::{Layer, links::Place};
@@ -111,6 +111,7 @@ impl Store {
         let (Stopped { base, chain, files: layer_files, shelf }, ledger) =
             Stopped::with_ledger(&options.disk, dir, CHAIN)?;
         let (base, chain, layers) = (base.placed(&options)?, chain.into_inner(), shelf.layers);
+        take_parts_back(&options.disk, dir, &base, &chain)?;
         let genesis = chain.genesis()?.clone();
         layer_files.retain(|block| layers.contains_key(&block))?;
         let mut all_layers: Vec<_> = layers.values().cloned().collect();

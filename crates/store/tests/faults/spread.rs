@@ -64,6 +64,13 @@ impl Cluster {
         self.start(id);
     }
 
+    /// Starts a stopped server as one that the log has left behind: it copies server 2's state.
+    async fn rejoin(&mut self, id: u64) {
+        let (dir, options) = &self.disks[&id];
+        copy_state(dir.path(), options, self.net.peers_of(id), 2, |_| ()).await.unwrap();
+        self.start(id);
+    }
+
     async fn run_to(&self, end: usize) {
         while let Some(store) =
             self.up.values().filter(|s| applied(s) < end).min_by_key(|s| applied(s))
@@ -244,6 +251,35 @@ async fn a_lost_holder_is_rebuilt_and_a_new_one_takes_over_parts_under_load() {
     cluster.check().await;
     let leaves: u64 = cluster.up[&1].chain().oldest.trees.iter().map(|tree| tree.size).sum();
     assert_eq!(cluster.stop_and_verify().await, leaves);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn holders_that_copy_the_state_keep_their_parts_unless_a_majority_has_newer_ones() {
+    let mut cluster =
+        Cluster::new(History::new(27, 20_000, 32, 100, Field::from_noise).await, HASTY).await;
+    cluster.run_to(8).await;
+    cluster.folded().await;
+    cluster.stop(4).await;
+    cluster.stop(5).await;
+    cluster.run_to(16).await;
+    // The only other copy goes, so these two must bring their own.
+    cluster.stop(6).await;
+    for id in [4, 5] {
+        cluster.rejoin(id).await;
+        assert!(cluster.disks[&id].0.path().join("base/part-2").exists());
+        cluster.holds(id, &[2, 4, 6, 8]).await;
+    }
+    cluster.run_to(26).await;
+    cluster.folded().await;
+    cluster.check().await;
+
+    // The layers that its parts need are gone, so it fetches those again.
+    cluster.rejoin(6).await;
+    cluster.holds(6, &[2, 4, 6, 8]).await;
+    cluster.run_to(32).await;
+    cluster.folded().await;
+    cluster.check().await;
+    cluster.stop_and_verify().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
