@@ -1,6 +1,7 @@
 //! The workload file: what load to generate. `docs/workload.md` explains each setting.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
+use forkwood_trees::BadSetting;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -161,11 +162,11 @@ impl Workload {
     }
 
     /// Refuses settings that describe no load, naming the key.
-    pub fn validate(&self) -> Result<()> {
+    pub fn validate(&self) -> Result<(), BadSetting> {
         let within = |key: &str, [min, max]: [f64; 2], least: f64, most: f64| {
-            ensure!(min >= least && max <= most, "`{key}` must be between {least} and {most}");
-            ensure!(min <= max, "`{key}` must be [min, max], in that order");
-            Ok(())
+            let rule = format!("must be between {least} and {most}");
+            BadSetting::unless(min >= least && max <= most, key, rule)?;
+            BadSetting::unless(min <= max, key, "must be [min, max], in that order")
         };
         let whole = |span: Span<u64>| span.ends().map(|end| end as f64);
         for (key, share) in [
@@ -209,17 +210,19 @@ impl Workload {
         within("bulk_leaves", whole(self.bulk_leaves), 1.0, MAX_BLOCK_LEAVES)?;
         let most_txs = (MAX_BLOCK_LEAVES / self.leaves_per_tx().max(1.0)).floor();
         within("txs_per_block", whole(self.txs_per_block), 0.0, most_txs)?;
-        ensure!(self.revert_share < 1.0, "`revert_share` must be below 1, or no block would end");
-        ensure!(
+        let rule = "must be below 1, or no block would end";
+        BadSetting::unless(self.revert_share < 1.0, "revert_share", rule)?;
+        BadSetting::unless(
             !self.txs_per_write.is_empty() && !self.txs_per_write.contains(&0),
-            "`txs_per_write` must list at least one size, and no size may be 0"
-        );
-        ensure!(
+            "txs_per_write",
+            "must list at least one size, and no size may be 0",
+        )?;
+        BadSetting::unless(
             self.read_mix.iter().all(|weight| weight.is_finite() && *weight >= 0.0)
                 && self.read_mix.iter().sum::<f64>() > 0.0,
-            "`read_mix` must be four weights that are not negative and not all 0"
-        );
-        Ok(())
+            "read_mix",
+            "must be four weights that are not negative and not all 0",
+        )
     }
 
     pub fn period(&self) -> Duration {

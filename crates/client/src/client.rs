@@ -41,10 +41,7 @@ pub(crate) struct Cluster {
 impl Client {
     /// Asks one of the configured servers for the trees and the other servers.
     pub async fn connect(config: &ClientConfig) -> Result<Self> {
-        if config.servers.is_empty() || config.liveness_ms == 0 {
-            let why = "the client's settings need `servers`, and a `liveness_ms` above 0";
-            return Err(Code::InvalidArgument.because(why));
-        }
+        config.validate()?;
         let dialer = Dialer::new(config)?;
         let described = describe_by_settings(&dialer).await?;
         let cluster = Cluster {

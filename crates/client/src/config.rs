@@ -1,7 +1,7 @@
 //! The client's settings, and the reading of TOML files.
 
 use crate::TlsFiles;
-use forkwood_trees::{Code, Error, Result};
+use forkwood_trees::{BadSetting, Code, Error, Result, parse_settings};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{collections::BTreeMap, fmt::Display, fs, path::Path};
 
@@ -34,9 +34,14 @@ impl Default for ClientConfig {
 impl ClientConfig {
     /// Paths in the file are relative to it.
     pub fn load(path: impl AsRef<Path>) -> Result<Self> {
-        let mut config: Self = read_toml(path.as_ref())?;
+        let mut config: Self = read_settings(path.as_ref(), Self::validate)?;
         config.tls = config.tls.map(|tls| tls.beside(path.as_ref()));
         Ok(config)
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), BadSetting> {
+        BadSetting::unless(!self.servers.is_empty(), "servers", "must list at least one")?;
+        BadSetting::unless(self.liveness_ms > 0, "liveness_ms", "must be above 0")
     }
 
     pub fn to_toml(&self) -> Result<String> {
@@ -45,19 +50,15 @@ impl ClientConfig {
 }
 
 /// Reads a settings file. A mistake is reported with its file, line and key.
-pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+pub fn read_settings<T: DeserializeOwned>(
+    path: &Path,
+    validate: impl FnOnce(&T) -> Result<(), BadSetting>,
+) -> Result<T> {
     let text = fs::read_to_string(path).map_err(in_file(path))?;
-    toml::from_str(text.trim_start_matches('\u{feff}')).map_err(in_file(path))
+    parse_settings(&text, validate).map_err(|error| in_file(path)(error.message))
 }
 
 /// Makes an error that blames a file of settings or credentials.
 pub fn in_file<E: Display>(path: &Path) -> impl Fn(E) -> Error {
     move |why| Code::InvalidArgument.because(format!("{}: {why}", path.display()))
-}
-
-/// Makes an error that blames a settings file, at the line of the first key that `why` quotes.
-pub fn in_setting(path: &Path, why: &str) -> Error {
-    let text = fs::read_to_string(path).unwrap_or_default();
-    let key = why.split('`').nth(1).unwrap_or_default();
-    in_file(path)(forkwood_trees::at_line_of(text.trim_start_matches('\u{feff}'), key, why))
 }

@@ -39,7 +39,7 @@ pub mod proto {
 
 pub use chain::TipSubscription;
 pub use client::Client;
-pub use config::{ClientConfig, in_file, in_setting, read_toml};
+pub use config::{ClientConfig, in_file, read_settings};
 pub use fork::Fork;
 pub use proto::{ForkInfo, Server, ServerStatus, admin_request::Command as AdminCommand};
 pub use replay::ReplayableFork;

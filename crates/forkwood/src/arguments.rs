@@ -1,7 +1,7 @@
 //! Options that several subcommands share.
 
 use anyhow::{Context, Result, bail, ensure};
-use forkwood_client::{Client, ClientConfig, read_toml};
+use forkwood_client::{Client, ClientConfig, read_settings};
 use forkwood_server::layout::Holding;
 use forkwood_store::MAX_HISTORY_BLOCKS;
 use forkwood_trees::{Genesis, Seed};
@@ -68,9 +68,7 @@ impl GenesisArgs {
 }
 
 pub fn read_genesis(file: &Path) -> Result<Genesis> {
-    let genesis: Genesis = read_toml(file)?;
-    genesis.validate().with_context(|| file.display().to_string())?;
-    Ok(genesis)
+    Ok(read_settings(file, Genesis::validate)?)
 }
 
 pub fn history_blocks() -> clap::builder::RangedU64ValueParser {

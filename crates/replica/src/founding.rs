@@ -4,6 +4,7 @@ use crate::{ReplicaConfig, Role, codec, position::Position, voter::Files};
 use forkwood_store::{Command, NoPeers, Store};
 use forkwood_trees::{Code, Genesis, Result};
 
+/// Blocks. A store that is there already is kept, and must be the same on every founder.
 pub fn found(
     config: &ReplicaConfig,
     genesis: &Genesis,

@@ -27,5 +27,6 @@ mod submit;
 mod voter;
 
 pub use config::{Member, ReplicaConfig, Role, ServerId};
+pub use founding::found;
 pub use replica::Replica;
 pub use status::{AdminCommand, Phase, ReplicaStatus};

@@ -3,12 +3,12 @@
 use crate::{
     AdminCommand, Member, ReplicaConfig, ReplicaStatus, admin,
     consensus::Action,
-    founding, lifecycle,
+    lifecycle,
     node::{Node, joined},
     peer, submit,
 };
 use forkwood_store::{Command, Store, Verdict};
-use forkwood_trees::{BlockNumber, Code, Error, Genesis, Result};
+use forkwood_trees::{BlockNumber, Code, Error, Result};
 use std::{sync::Arc, time::Duration};
 use tokio::{
     runtime::{Handle, Runtime},
@@ -42,17 +42,6 @@ impl Drop for Owner {
 }
 
 impl Replica {
-    /// Prepares the data directory of one of a new cluster's servers. Blocks. A store that is
-    /// there already is kept, and must be the same on every founder.
-    pub fn found(
-        config: &ReplicaConfig,
-        genesis: &Genesis,
-        history_blocks: u64,
-        progress: &(dyn Fn(u64) + Sync),
-    ) -> Result<()> {
-        founding::found(config, genesis, history_blocks, progress)
-    }
-
     /// Returns before the replica has caught up, which needs [`Replica::peer_routes`] to be
     /// served. On an empty directory it joins the cluster, and never founds one.
     pub async fn start(config: ReplicaConfig) -> Result<Self> {

@@ -1,14 +1,14 @@
 //! One server's settings.
 
 use crate::sizes::Sizes;
-use forkwood_client::{TlsFiles, in_file, in_setting, read_toml};
+use forkwood_client::{TlsFiles, in_file, read_settings};
 use forkwood_disk::Disk;
 use forkwood_replica::{Member, ReplicaConfig, ServerId};
 use forkwood_store::{Options, Spread};
-use forkwood_trees::{Code, Result};
+use forkwood_trees::{BadSetting, Code, Result};
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
     path::{Path, PathBuf},
     time::Duration,
@@ -105,12 +105,11 @@ impl ServerConfig {
     /// Paths in the file are relative to it.
     pub fn load(path: impl AsRef<Path>) -> Result<Self> {
         let path = path.as_ref();
-        let mut config: Self = read_toml(path)?;
+        let mut config = read_settings(path, Self::validate)?;
         let dir = path.parent().unwrap_or(Path::new(""));
         config.data_dir = dir.join(config.data_dir);
         config.pid_file = config.pid_file.map(|file| dir.join(file));
         config.tls = config.tls.map(|tls| tls.beside(path));
-        config.validate().map_err(|error| in_setting(path, &error.message))?;
         Ok(config)
     }
 
@@ -118,7 +117,7 @@ impl ServerConfig {
         toml::to_string(self).map_err(|error| Code::InvalidArgument.because(error.to_string()))
     }
 
-    pub fn validate(&self) -> Result<()> {
+    pub fn validate(&self) -> Result<(), BadSetting> {
         let Limits { lease_ms, calls, connections, message_budget_bytes, .. } = self.limits;
         let positive = [
             ("id", Some(self.id)),
@@ -130,24 +129,24 @@ impl ServerConfig {
             ("limits.connections", connections),
             ("limits.message_budget_bytes", message_budget_bytes),
         ];
-        let is_twice = |id| self.members.iter().filter(|member| member.id == id).count() > 1;
-        let fault = if let Some((key, _)) = positive.iter().find(|(_, value)| *value == Some(0)) {
-            format!("`{key}` must be above 0")
-        } else if self.limits.client_share_percent.is_some_and(|p| !(1..=100).contains(&p)) {
-            "`limits.client_share_percent` must be 1 to 100".into()
-        } else if let Some(member) = self.members.iter().find(|member| is_twice(member.id)) {
-            format!("`members` has id {} twice", member.id)
-        } else {
-            return self.member().and(self.spread.as_ref().map_or(Ok(()), Spread::validate));
-        };
-        Err(Code::InvalidArgument.because(fault))
+        for (key, value) in positive {
+            BadSetting::unless(value != Some(0), key, "must be above 0")?;
+        }
+        let is_a_share = self.limits.client_share_percent.is_none_or(|p| (1..=100).contains(&p));
+        BadSetting::unless(is_a_share, "limits.client_share_percent", "must be 1 to 100")?;
+        let mut ids = BTreeSet::new();
+        for Member { id, .. } in &self.members {
+            BadSetting::unless(ids.insert(id), "members", format!("has id {id} twice"))?;
+        }
+        self.member()?;
+        self.spread.as_ref().map_or(Ok(()), Spread::validate)
     }
 
     /// This server's own entry in `members`.
-    pub fn member(&self) -> Result<&Member> {
-        let missing = || format!("`members` lacks this server's `id`, {}", self.id);
+    pub fn member(&self) -> Result<&Member, BadSetting> {
+        let why = || format!("lacks this server's `id`, {}", self.id);
         let own = self.members.iter().find(|member| member.id == self.id);
-        own.ok_or_else(|| Code::InvalidArgument.because(missing()))
+        own.ok_or_else(|| BadSetting { key: "members".into(), why: why() })
     }
 
     pub fn memory_bytes(&self) -> u64 {

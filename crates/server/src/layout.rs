@@ -9,7 +9,7 @@
 use crate::credentials::{Access, Authority, DEFAULT_DAYS};
 use crate::{Member, Role, ServerConfig, ServerId};
 use anyhow::{Context, Result, ensure};
-use forkwood_client::{ClientConfig, read_toml};
+use forkwood_client::{ClientConfig, read_settings};
 use forkwood_disk::Disk;
 use forkwood_store::{Spread, base::PartId, load::StripeRoots};
 use forkwood_trees::Genesis;
@@ -117,7 +117,8 @@ impl Layout {
         adjust: impl FnOnce(&mut ServerConfig) -> Result<()>,
     ) -> Result<Member> {
         let newest = self.server_ids()?.pop().expect("the list is never empty");
-        let mut config: ServerConfig = read_toml(&self.server_dir(newest).join(SERVER_FILE))?;
+        let mut config =
+            read_settings(&self.server_dir(newest).join(SERVER_FILE), ServerConfig::validate)?;
         let member = Member { id: newest + 1, address, role };
         config.members.retain(|other| other.role == Role::Voter && other.address != member.address);
         config.members.push(member.clone());
@@ -143,7 +144,8 @@ impl Layout {
         ensure!(!path.exists(), "{} exists already", path.display());
         let mut servers = Vec::new();
         for id in self.server_ids()? {
-            let config: ServerConfig = read_toml(&self.server_dir(id).join(SERVER_FILE))?;
+            let config =
+                read_settings(&self.server_dir(id).join(SERVER_FILE), ServerConfig::validate)?;
             let member = config.member()?;
             servers.extend((member.role == Role::Voter).then(|| member.address.clone()));
         }

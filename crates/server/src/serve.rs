@@ -20,7 +20,7 @@ pub fn found(
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<()> {
     config.validate()?;
-    Replica::found(&config.replica_config()?, genesis, history_blocks, progress)
+    forkwood_replica::found(&config.replica_config()?, genesis, history_blocks, progress)
 }
 
 /// Runs a server until `shutdown` is ready, or until its replica can go on no longer.

@@ -1,6 +1,6 @@
 //! The genesis file: which trees exist and what they hold at block 0.
 
-use crate::{Code, Field, Item, Leaf, LeafIndex, Result, TreeId};
+use crate::{BadSetting, Code, Field, Item, Leaf, LeafIndex, Result, TreeId};
 use serde::{Deserialize, Serialize};
 
 /// The most leaves that a tree of any height can store, since indices take five bytes on disk.
@@ -71,33 +71,23 @@ impl Genesis {
     }
 
     pub fn from_toml(text: &str) -> Result<Self> {
-        let genesis: Self = toml::from_str(text).or_else(|error| invalid(error.to_string()))?;
-        match genesis.fault() {
-            None => Ok(genesis),
-            Some((key, fault)) => invalid(crate::at_line_of(text, &key, &fault)),
-        }
+        crate::parse_settings(text, Self::validate)
     }
 
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("a genesis holds only tables, lists, strings and integers")
     }
 
-    pub fn validate(&self) -> Result<()> {
-        self.fault().map_or(Ok(()), |(_, fault)| invalid(fault))
-    }
-
-    /// The key at fault, and what is wrong with it.
-    fn fault(&self) -> Option<(String, String)> {
-        if !(1..=MAX_TREES).contains(&self.trees.len()) {
-            return Some(("trees".into(), format!("a genesis has 1 to {MAX_TREES} trees")));
-        }
-        self.iter().find_map(|(id, tree)| {
-            let fault = if self.tree_named(&tree.name) == Ok(id) {
-                format!("tree {:?}: {}", tree.name, tree.fault()?)
-            } else {
-                format!("two trees are named {:?}", tree.name)
-            };
-            Some((format!("trees.{id}"), fault))
+    pub fn validate(&self) -> Result<(), BadSetting> {
+        let count_fits = (1..=MAX_TREES).contains(&self.trees.len());
+        BadSetting::unless(count_fits, "trees", format!("must list 1 to {MAX_TREES} trees"))?;
+        self.iter().try_for_each(|(id, tree)| {
+            let is_first = self.tree_named(&tree.name) == Ok(id);
+            let fault = if is_first { tree.fault() } else { Some("two trees are named so") };
+            let why = |fault| format!("({:?}): {fault}", tree.name);
+            fault.map_or(Ok(()), |fault| {
+                Err(BadSetting { key: format!("trees.{id}"), why: why(fault) })
+            })
         })
     }
 

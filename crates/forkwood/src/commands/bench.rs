@@ -3,7 +3,7 @@
 use crate::{arguments::history_blocks, output, signals::until_stopped};
 use anyhow::{Context, Result, ensure};
 use forkwood_bench::{Options, Report, Tamper, Team, WARM_UP_SLOTS, Workload};
-use forkwood_client::{ClientConfig, in_setting, read_toml};
+use forkwood_client::{ClientConfig, read_settings};
 use forkwood_server::local::{LocalCluster, LocalOptions};
 use forkwood_store::DEFAULT_HISTORY_BLOCKS;
 use forkwood_trees::{Answer, Field, Genesis, Seed};
@@ -75,18 +75,13 @@ impl Args {
     }
 
     fn workload(&self) -> Result<Workload> {
-        let mut workload: Workload =
-            self.workload.as_deref().map(read_toml).transpose()?.unwrap_or_default();
-        let fault_in_file = workload.validate().err().map(|fault| fault.to_string());
+        let read = |file| read_settings(file, Workload::validate);
+        let mut workload = self.workload.as_deref().map(read).transpose()?.unwrap_or_default();
         for assignment in &self.set {
             workload.set(assignment).with_context(|| format!("--set {assignment}"))?;
         }
-        match (workload.validate(), &self.workload) {
-            (Err(fault), Some(file)) if fault_in_file == Some(fault.to_string()) => {
-                Err(in_setting(file, &fault.to_string()).into())
-            }
-            (checked, _) => checked.map(|()| workload),
-        }
+        workload.validate()?;
+        Ok(workload)
     }
 
     fn options(&self) -> Options {

@@ -5,7 +5,7 @@ use crate::arguments::{GenesisArgs, connect, history_blocks, read_genesis};
 use crate::leaves::{self, GENESIS_FILE, ROOTS_FILE, Roots};
 use crate::{output, signals, target::Target, unfinished::Unfinished};
 use anyhow::{Result, ensure};
-use forkwood_client::read_toml;
+use forkwood_client::read_settings;
 use forkwood_store::{DEFAULT_HISTORY_BLOCKS, Options, Store};
 use forkwood_trees::BlockNumber;
 use std::path::PathBuf;
@@ -69,7 +69,8 @@ impl ImportArgs {
         };
         genesis.seed = None;
         self.genesis.check(&genesis)?;
-        let expected: Option<Roots> = existing(ROOTS_FILE).map(|f| read_toml(&f)).transpose()?;
+        let expected: Option<Roots> =
+            existing(ROOTS_FILE).map(|f| read_settings(&f, |_| Ok(()))).transpose()?;
         let (from, data) = (&self.from, &self.data);
         leaves::import::create_store(from, &genesis, expected.as_ref(), data, self.history_blocks)?;
         output::line(match expected {

@@ -12,7 +12,7 @@ async fn a_voter_of_another_genesis_or_cluster_gets_nothing() {
         cluster.wipe(3).await;
         cluster.edit(3, |config| config.cluster = name.into());
         let genesis = Genesis::profile(profile).unwrap();
-        Replica::found(&cluster.config(3), &genesis, HISTORY_BLOCKS, &|_| {}).unwrap();
+        forkwood_replica::found(&cluster.config(3), &genesis, HISTORY_BLOCKS, &|_| {}).unwrap();
         cluster.start(3).await;
         cluster.commit(1).await;
         cluster.until_says(3, why).await;
@@ -24,7 +24,7 @@ async fn a_voter_of_another_genesis_or_cluster_gets_nothing() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_data_directory_serves_one_cluster_and_is_founded_once() {
     let cluster = Cluster::founded(1, 0, |_| {}).await;
-    let again = Replica::found(&cluster.config(1), &genesis(), HISTORY_BLOCKS, &|_| {});
+    let again = forkwood_replica::found(&cluster.config(1), &genesis(), HISTORY_BLOCKS, &|_| {});
     assert_eq!(again.unwrap_err().code, Code::InvalidArgument);
     cluster.edit(1, |config| config.cluster = "other".into());
     let error = Replica::start(cluster.config(1)).await.err().unwrap();

@@ -4,7 +4,7 @@ use super::{LocalCluster, ports};
 use crate::layout::{GENESIS_FILE, Layout, first_place};
 use crate::{Member, Role, ServerConfig};
 use anyhow::{Context, Result, ensure};
-use forkwood_client::read_toml;
+use forkwood_client::read_settings;
 use forkwood_store::{DEFAULT_HISTORY_BLOCKS, Options, Store};
 use forkwood_trees::Genesis;
 use rayon::prelude::*;
@@ -91,7 +91,8 @@ impl LocalCluster {
 
     /// What the cluster's files say. The history window is not among them, so it is the default.
     pub fn options(&self) -> Result<LocalOptions> {
-        let genesis = read_toml(&self.layout.server_dir(1).join(GENESIS_FILE))?;
+        let genesis =
+            read_settings(&self.layout.server_dir(1).join(GENESIS_FILE), Genesis::validate)?;
         let mut options = LocalOptions { voters: 0, genesis, ..LocalOptions::default() };
         for id in self.servers() {
             match self.config(id)?.member()?.role {

@@ -11,7 +11,7 @@ pub use ports::free_address;
 use crate::layout::{self, CLIENT_FILE, Holding, Layout};
 use crate::{Member, Role, ServerConfig, ServerId};
 use anyhow::{Result, bail, ensure};
-use forkwood_client::{Client, ClientConfig, read_toml};
+use forkwood_client::{Client, ClientConfig, read_settings};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use process::Process;
@@ -72,7 +72,7 @@ impl LocalCluster {
 
     /// Takes effect at the server's next start.
     pub fn edit_config(&self, id: ServerId, edit: impl FnOnce(&mut ServerConfig)) -> Result<()> {
-        let mut config = read_toml(&self.config_path(id))?;
+        let mut config = read_settings(&self.config_path(id), ServerConfig::validate)?;
         edit(&mut config);
         layout::write(&self.config_path(id), &config.to_toml()?)
     }

@@ -18,7 +18,7 @@ pub(crate) use roster::Report;
 
 use crate::base::PartId;
 use crate::peers::PeerId;
-use forkwood_trees::{Code, Result};
+use forkwood_trees::{BadSetting, Code, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -69,16 +69,13 @@ impl Spread {
         }))
     }
 
-    pub fn validate(&self) -> Result<()> {
-        let fault = if !(2..=MAX_PARTS).contains(&self.parts) {
-            format!("parts is {}, and must be 2 to {MAX_PARTS}", self.parts)
-        } else if !(1..=self.copies).contains(&self.copy) {
-            format!("copy is {}, and must be 1 to copies, which is {}", self.copy, self.copies)
-        } else if self.holds.iter().any(|part| !(1..=self.parts).contains(&part.0)) {
-            format!("holds must list parts from 1 to {}", self.parts)
-        } else {
-            return Ok(());
-        };
-        Err(Code::InvalidArgument.because(format!("spread: {fault}")))
+    pub fn validate(&self) -> Result<(), BadSetting> {
+        let Self { parts, copies, copy, .. } = *self;
+        let rule = format!("must be 2 to {MAX_PARTS}");
+        BadSetting::unless((2..=MAX_PARTS).contains(&parts), "spread.parts", rule)?;
+        let rule = format!("must be 1 to `copies`, which is {copies}");
+        BadSetting::unless((1..=copies).contains(&copy), "spread.copy", rule)?;
+        let all_exist = self.holds.iter().all(|part| (1..=parts).contains(&part.0));
+        BadSetting::unless(all_exist, "spread.holds", format!("must list parts from 1 to {parts}"))
     }
 }

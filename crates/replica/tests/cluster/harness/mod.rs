@@ -69,7 +69,7 @@ impl Cluster {
             }
             edit(&mut config);
             if id <= voters {
-                Replica::found(&config, &genesis(), HISTORY_BLOCKS, &|_| {}).unwrap();
+                forkwood_replica::found(&config, &genesis(), HISTORY_BLOCKS, &|_| {}).unwrap();
             }
             configs.insert(id, config);
         }
