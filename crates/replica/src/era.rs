@@ -3,14 +3,23 @@
 //! Skipping the catch-up can drop committed entries, which Raft takes to be impossible: a server
 //! that had applied them would carry on beside the others, with different blocks under the same
 //! numbers. So an override starts an era, by a leap in the term, and peers compare their eras.
+//! A server that is cut off cannot compare, so the block numbers leap too: what it still answers
+//! about a dropped block, no other server answers differently.
 
 use crate::{
     ServerId,
     consensus::{LogId, Vote},
+    node::{Node, blocking},
 };
+use forkwood_trees::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 const TERMS: u64 = 1_000_000_000;
+/// More blocks than an override can drop: two years' at one every 6 s.
+const BLOCK_NUMBERS: u64 = 10_000_000;
+/// An empty file in the data directory of a server that has learned that it was overruled.
+const OVERRULED: &str = "overruled";
 
 /// The first entry of each era but the founding one.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -27,10 +36,16 @@ pub fn next(highest: Option<Vote>, me: ServerId) -> Vote {
 
 impl Eras {
     pub fn note(&mut self, applied: LogId) {
-        let present = self.0.last().map_or(0, |first| era(first.leader_id.term));
-        if era(applied.leader_id.term) > present {
+        if self.numbers_skipped_by(applied) > 0 {
             self.0.push(applied);
         }
+    }
+
+    /// Not zero only for the first entry of an era, which is a leader's blank one. An era that
+    /// this history never saw may have skipped numbers and used the next, so it counts too.
+    pub fn numbers_skipped_by(&self, entry: LogId) -> u64 {
+        let present = self.0.last().map_or(0, |first| era(first.leader_id.term));
+        era(entry.leader_id.term).saturating_sub(present) * BLOCK_NUMBERS
     }
 
     /// Whether a server with these eras has applied an entry that the other's history dropped.
@@ -38,4 +53,33 @@ impl Eras {
         let shared = self.0.iter().zip(&other.0).take_while(|(own, other)| own == other).count();
         other.0.get(shared).is_some_and(|first| first.index < applied)
     }
+}
+
+pub fn overruled(id: ServerId) -> Error {
+    Code::PermissionDenied.because(format!(
+        "server {id} has entries that were dropped when an operator skipped a catch-up; \
+         empty its data directory"
+    ))
+}
+
+/// Its forks and verdicts rest on what the cluster dropped, so it stops for good. Its files stay,
+/// as they may be the last copy of acknowledged blocks.
+pub async fn stop_when_overruled(node: Arc<Node>) {
+    if node.stop.run_until_cancelled(node.links.overruled.cancelled()).await.is_none() {
+        return;
+    }
+    node.halt(overruled(node.me.id));
+    let (store, config) = (node.machine.discard(), node.config.clone());
+    let noted = blocking(move || {
+        drop(store);
+        config.store.disk.write_atomic(&config.data_dir.join(OVERRULED), &[])
+    });
+    if let Ok(Err(error)) = noted.await {
+        tracing::error!(%error, "after a restart, this server must hear again that it is overruled");
+    }
+}
+
+pub fn check_not_overruled(node: &Node) -> Result<()> {
+    let is_overruled = node.config.data_dir.join(OVERRULED).exists();
+    if is_overruled { Err(overruled(node.me.id)) } else { Ok(()) }
 }

@@ -3,7 +3,7 @@
 use crate::{
     Role, barrier,
     consensus::Action,
-    copy, feed,
+    copy, era, feed,
     node::{Node, blocking},
     peer::StorePeers,
     position::Position,
@@ -22,6 +22,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const LAST_ENTRY_PATIENCE: Duration = Duration::from_secs(2);
 
 pub async fn start(node: Arc<Node>) -> Result<()> {
+    era::check_not_overruled(&node)?;
     if Store::exists(&node.config.data_dir) {
         match open_store(&node).await {
             Err(error) if error.code == Code::Corrupt && node.config.members.len() > 1 => {
@@ -41,6 +42,7 @@ pub async fn start(node: Arc<Node>) -> Result<()> {
             node.spawn(sync_store(node.clone()));
         }
     }
+    node.tasks.spawn(era::stop_when_overruled(node.clone()));
     node.spawn(copy::run(node.clone()));
     node.spawn(feed::run(node.clone()));
     node.spawn(barrier::run(node.clone()));

@@ -154,7 +154,11 @@ impl Machine {
         }
         let next = position.after(entry);
         let submission = consensus::submission(entry);
-        let command = submission.map_or(&Command::Nothing, |s| s.action.command());
+        let blank = match position.eras.numbers_skipped_by(entry.log_id) {
+            0 => Command::Nothing,
+            count => Command::SkipNumbers { count },
+        };
+        let command = submission.map_or(&blank, |s| s.action.command());
         let verdict = self.store()?.apply(codec::encode(&next), command, peers).await?;
         let waiter = submission.and_then(|s| self.waiters.lock().remove(&s.nonce));
         // In one step, so that whoever sees either the verdict or the position finds the other.

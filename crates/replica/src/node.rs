@@ -99,10 +99,17 @@ impl Node {
 
     /// Whether a block that is committed now would soon be applied here.
     pub fn in_touch(&self) -> bool {
-        // Longer than an election, or every follower would change relay during one.
-        let limit = self.config.leader_lease * 3;
-        let touched = self.progress.lock().touched.is_some_and(|at| at.elapsed() < limit);
-        touched && self.machine.busy_for() < limit && self.machine.applied() > 0
+        let is_applying = self.machine.busy_for() < self.touch_limit();
+        self.hears_leader() && is_applying && self.machine.applied() > 0
+    }
+
+    fn hears_leader(&self) -> bool {
+        self.progress.lock().touched.is_some_and(|at| at.elapsed() < self.touch_limit())
+    }
+
+    /// Longer than an election, or every follower would change relay during one.
+    fn touch_limit(&self) -> Duration {
+        self.config.leader_lease * 3
     }
 
     pub fn touch(&self) {
@@ -190,6 +197,7 @@ impl Node {
             .or_else(|| stranger.then(|| "it is not one of the cluster's voters".into()))
             .or_else(|| (!self.in_touch()).then(|| self.out_of_touch()));
         let may_vote = run.is_some_and(Run::is_caught_up);
+        let once_caught_up = if self.hears_leader() { Phase::Serving } else { Phase::CutOff };
         let progress = self.progress.lock();
         if let Some(error) = self.stopped_by() {
             (Phase::Stopped, error.message.clone())
@@ -198,7 +206,7 @@ impl Node {
         } else if let Some(why) = &progress.waiting {
             (Phase::Waiting, why.clone())
         } else if progress.current && position.last.is_some() && (may_vote || !is_voter) {
-            (Phase::Serving, problem.unwrap_or_default())
+            (once_caught_up, problem.unwrap_or_default())
         } else {
             (Phase::CatchingUp, problem.unwrap_or_else(|| "it is applying the log".into()))
         }

@@ -16,6 +16,8 @@ pub enum Phase {
     CatchingUp,
     /// Caught up.
     Serving,
+    /// Was caught up, but has lost the leader. It serves only the blocks that it has.
+    CutOff,
     /// Acknowledges nothing until its process is restarted.
     Stopped,
 }

@@ -4,6 +4,7 @@
 //! nothing but the events so far, so every replica and every restart arrives at the same one.
 
 use crate::command::{Command, Verdict};
+use crate::numbering::Numbering;
 use crate::refusal::Refusal;
 use forkwood_trees::{AttemptId, BlockNumber, Code, Genesis, Header, Height, Result, TreeState};
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,7 @@ pub(crate) enum Event {
     Finalized { block: BlockNumber },
     HistorySet { blocks: u64 },
     Nothing,
+    NumbersSkipped { count: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,8 +42,9 @@ pub struct ChainSummary {
 #[derive(Default)]
 pub(crate) struct Chain {
     genesis: Option<Box<Genesis>>,
-    /// By number.
+    /// In the order of their numbers.
     headers: Vec<Arc<Header>>,
+    numbering: Numbering,
     /// By height.
     canonical: Vec<BlockNumber>,
     /// The readable dropped blocks, each with the height of its last canonical ancestor.
@@ -107,6 +110,7 @@ impl Chain {
                 check_history(blocks)?;
                 Ok((Event::HistorySet { blocks }, tip))
             }
+            Command::SkipNumbers { count } => Ok((Event::NumbersSkipped { count }, tip)),
             Command::Nothing => Ok((Event::Nothing, tip)),
         }
     }
@@ -121,7 +125,7 @@ impl Chain {
     }
 
     fn find(&self, block: BlockNumber) -> Accepted<&Arc<Header>> {
-        self.headers.get(block.0 as usize).ok_or(Refusal::NoBlock(block))
+        Ok(&self.headers[self.numbering.place(block)? as usize])
     }
 
     pub fn record(&mut self, event: Event) {
@@ -154,6 +158,7 @@ impl Chain {
                 self.finalized = self.finalized.max(self.known(block).height);
             }
             Event::HistorySet { blocks } => self.history_blocks = blocks,
+            Event::NumbersSkipped { count } => self.numbering.skip(count),
             Event::Nothing => {}
         }
         self.move_window();
@@ -162,6 +167,7 @@ impl Chain {
     fn push(&mut self, header: Arc<Header>) {
         self.canonical.push(header.number);
         self.headers.push(header);
+        self.numbering.take();
     }
 
     /// The window only ever moves forward, so a pruned block never comes back.
@@ -187,7 +193,7 @@ impl Chain {
     }
 
     pub fn next_number(&self) -> BlockNumber {
-        BlockNumber(self.headers.len() as u64)
+        self.numbering.next()
     }
 
     pub fn header(&self, block: BlockNumber) -> Result<&Arc<Header>> {
@@ -196,7 +202,7 @@ impl Chain {
 
     /// The header of a block that the chain itself has named.
     pub fn known(&self, block: BlockNumber) -> &Arc<Header> {
-        &self.headers[block.0 as usize]
+        self.find(block).expect("the chain has named it")
     }
 
     pub fn canonical_at(&self, height: Height) -> Option<&Arc<Header>> {

@@ -27,6 +27,10 @@ pub enum Command {
     SetHistory {
         blocks: u64,
     },
+    /// Leaves the next numbers unused for good, since blocks that were lost may have had them.
+    SkipNumbers {
+        count: u64,
+    },
     /// Only moves the caller's stamp.
     Nothing,
 }
@@ -37,7 +41,10 @@ impl Command {
             Self::Commit(Proposal { attempt, .. })
             | Self::Rewind { attempt, .. }
             | Self::Fence { attempt } => Some(attempt),
-            Self::Finalize { .. } | Self::SetHistory { .. } | Self::Nothing => None,
+            Self::Finalize { .. }
+            | Self::SetHistory { .. }
+            | Self::SkipNumbers { .. }
+            | Self::Nothing => None,
         }
     }
 }

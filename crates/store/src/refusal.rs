@@ -11,6 +11,7 @@ pub(crate) enum Refusal {
     BelowFinalized { to: BlockNumber, finalized: BlockNumber },
     Fenced,
     BadHistory { blocks: u64 },
+    Skipped(BlockNumber),
 }
 
 // `docs/limits.md` counts on this.
@@ -30,6 +31,9 @@ impl From<Refusal> for Error {
             }
             Refusal::BelowFinalized { to, finalized } => Code::Finalized
                 .because(format!("block {to} is below the finalized block {finalized}")),
+            Refusal::Skipped(block) => Code::BlockPruned.because(format!(
+                "if there was a block {block}, it was lost when an operator skipped a catch-up"
+            )),
             Refusal::Fenced => Code::NotCommitted.because("the attempt did not happen"),
             Refusal::BadHistory { blocks } => {
                 let most = crate::chain::MAX_HISTORY_BLOCKS;

@@ -4,7 +4,7 @@ use super::{
     MAX_MESSAGE_BYTES, Request, VERSION,
     proto::{Envelope, Piece, peer_client::PeerClient},
 };
-use crate::{ReplicaConfig, ServerId, codec, consensus::Voters, position::Position};
+use crate::{ReplicaConfig, ServerId, codec, consensus::Voters, era, position::Position};
 use bytes::{Bytes, BytesMut};
 use forkwood_trees::{Code, Error, Result};
 use parking_lot::Mutex;
@@ -54,6 +54,8 @@ pub struct Links {
     /// Peers to route around, with the reason.
     suspects: Mutex<BTreeMap<ServerId, String>>,
     pub sent_bytes: AtomicU64,
+    /// A peer's history has dropped entries that this server has applied.
+    pub overruled: CancellationToken,
 }
 
 impl Links {
@@ -62,8 +64,8 @@ impl Links {
         position: watch::Receiver<Arc<Position>>,
         runtime: Handle,
     ) -> Self {
-        let (heard_of, links, suspects, sent_bytes) = Default::default();
-        Self { config, position, runtime, heard_of, links, suspects, sent_bytes }
+        let (heard_of, links, suspects, sent_bytes, overruled) = Default::default();
+        Self { config, position, runtime, heard_of, links, suspects, sent_bytes, overruled }
     }
 
     pub fn learn(&self, voters: &Voters) {
@@ -117,8 +119,8 @@ impl Links {
         patience: Duration,
     ) -> Result<Bytes> {
         let (mut client, cut) = self.client(to, lane)?;
-        let reply = within(to, patience, &cut, client.call(self.envelope(to, request))).await?;
-        Ok(reply.into_inner().data)
+        let reply = within(to, patience, &cut, client.call(self.envelope(to, request))).await;
+        Ok(self.heed(reply)?.into_inner().data)
     }
 
     /// Returns once the reply has begun.
@@ -130,8 +132,16 @@ impl Links {
         patience: Duration,
     ) -> Result<Incoming> {
         let (mut client, cut) = self.client(to, lane)?;
-        let reply = within(to, patience, &cut, client.fetch(self.envelope(to, request))).await?;
-        Ok(Incoming { from: to, pieces: reply.into_inner(), cut })
+        let reply = within(to, patience, &cut, client.fetch(self.envelope(to, request))).await;
+        Ok(Incoming { from: to, pieces: self.heed(reply)?.into_inner(), cut })
+    }
+
+    /// Passes a result on, and notices if it says that this server is overruled.
+    pub fn heed<T>(&self, result: Result<T>) -> Result<T> {
+        if result.as_ref().is_err_and(|error| *error == era::overruled(self.config.id)) {
+            self.overruled.cancel();
+        }
+        result
     }
 
     fn envelope(&self, to: ServerId, request: &Request) -> Envelope {

@@ -7,7 +7,13 @@ use super::{
         peer_server::{Peer, PeerServer},
     },
 };
-use crate::{barrier, codec, era::Eras, feed, layers, node::Node, voter};
+use crate::{
+    barrier, codec,
+    era::{self, Eras},
+    feed, layers,
+    node::Node,
+    voter,
+};
 use bytes::Bytes;
 use forkwood_trees::{Code, Result};
 use futures::stream::{self, BoxStream, StreamExt};
@@ -84,17 +90,18 @@ fn admit(node: &Node, envelope: &Envelope) -> Result<()> {
 fn check_eras(node: &Node, envelope: &Envelope) -> Result<()> {
     let (own, theirs): (_, Eras) =
         (node.machine.position(), codec::decode("eras", &envelope.eras)?);
-    let overruled = if theirs.is_overruled_by(envelope.applied, &own.eras) {
-        envelope.from
-    } else if own.eras.is_overruled_by(own.applied(), &theirs) {
-        node.me.id
-    } else {
-        return Ok(());
-    };
-    Err(Code::PermissionDenied.because(format!(
-        "server {overruled} has entries that were dropped when an operator skipped a catch-up; \
-         empty its data directory"
-    )))
+    let sender_is = theirs.is_overruled_by(envelope.applied, &own.eras);
+    match (sender_is, own.eras.is_overruled_by(own.applied(), &theirs)) {
+        (false, false) => Ok(()),
+        (true, false) => Err(era::overruled(envelope.from)),
+        (false, true) => node.links.heed(Err(era::overruled(node.me.id))),
+        // Neither may stop the other, or a stale server could stop a whole cluster.
+        (true, true) => Err(Code::PermissionDenied.because(format!(
+            "servers {} and {} follow different overrides of the catch-up; empty the data \
+             directory of the one that is wrong",
+            envelope.from, node.me.id
+        ))),
+    }
 }
 
 async fn answer(node: &Arc<Node>, from: crate::ServerId, request: Request) -> Result<Bytes> {

@@ -1,9 +1,9 @@
 //! A voter that may have forgotten something neither votes nor acknowledges until it knows what.
 
 use crate::harness::{Cluster, copy_dir};
-use forkwood_replica::{AdminCommand, Phase};
+use forkwood_replica::{AdminCommand, Phase, Replica};
 use forkwood_store::Command;
-use forkwood_trees::Code;
+use forkwood_trees::{Code, Read};
 
 /// A block is on A and B only, B loses it, and A stops. B and C are a majority, but without it.
 async fn two_of_three_do_not_go_on_without_the_block(emptied: bool) {
@@ -88,19 +88,18 @@ async fn an_operator_can_end_the_wait_for_a_voter_that_is_gone() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn servers_with_blocks_that_an_override_dropped_are_shut_out() {
+async fn servers_with_blocks_that_an_override_dropped_never_contradict_the_cluster() {
     let cluster = Cluster::founded(3, 1, |_| {}).await;
     cluster.start_all(1..=4).await;
     let kept = cluster.commit(1).await;
     cluster.assert_all_at(&kept).await;
     cluster.shut_down(3).await;
+    let mut dropped = Vec::new();
     for id in [1, 4, 1] {
-        cluster.commit(id).await;
+        dropped.push(cluster.commit(id).await);
     }
-    cluster.current(4).await;
-    for id in [4, 1] {
-        cluster.shut_down(id).await;
-    }
+    let mut fork = cluster.current(4).await.fork(None).unwrap();
+    cluster.wire.cut(&[1, 4], &[2, 3]);
     cluster.wipe(2).await;
     for id in [2, 3] {
         cluster.start(id).await;
@@ -111,17 +110,25 @@ async fn servers_with_blocks_that_an_override_dropped_are_shut_out() {
     }
     assert_eq!(cluster.commit(3).await.parent, kept.number);
 
-    for id in [1, 4] {
-        cluster.start(id).await;
-        cluster.until_says(id, "empty its data directory").await;
+    // Those that are cut off cannot know, so the numbers that they answer for stay unused.
+    for header in dropped {
+        let stale = cluster.replica(4).with_block(header.number).await.unwrap();
+        assert_eq!(stale.header(header.number).unwrap(), header);
+        let refusal = cluster.replica(3).with_block(header.number).await.err().unwrap();
+        assert_eq!(refusal.code, Code::BlockPruned);
     }
-    let (voter, follower) = (cluster.replica(1), cluster.replica(4));
-    let tips = tokio::join!(voter.current(), follower.current());
-    assert!(tips.0.is_err() && tips.1.is_err());
-    drop((voter, follower));
+
+    cluster.wire.heal();
     for id in [1, 4] {
+        cluster.until_says(id, "empty its data directory").await;
+        cluster.until("it gives up its store", || cluster.replica(id).store().is_err()).await;
+        assert!(cluster.replica(id).current().await.is_err());
+        cluster.shut_down(id).await;
+        let restart = Replica::start(cluster.config(id)).await.err().unwrap();
+        assert!(restart.message.contains("empty its data directory"), "{restart}");
         cluster.wipe(id).await;
     }
+    assert_eq!(fork.run_one(Read::Roots).await.unwrap_err().code, Code::ForkNotFound);
     cluster.start_all([1, 4]).await;
     cluster.assert_all_at(&*cluster.commit(4).await).await;
 }

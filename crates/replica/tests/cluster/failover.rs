@@ -1,6 +1,7 @@
 //! Losing the leader loses no block and serves nothing stale, and a healthy leader stays.
 
 use crate::harness::Cluster;
+use forkwood_replica::Phase;
 use forkwood_store::Command;
 use forkwood_trees::Code;
 
@@ -70,4 +71,24 @@ async fn a_leader_that_reaches_one_voter_of_five_lets_it_elect_another() {
     let header = cluster.commit(others[1]).await;
     cluster.wire.heal();
     cluster.assert_all_at(&header).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_has_lost_the_leader_does_not_say_that_it_serves() {
+    let cluster = Cluster::founded(3, 1, |_| {}).await;
+    cluster.start_all(1..=4).await;
+    let header = cluster.commit(1).await;
+    cluster.assert_all_at(&header).await;
+    cluster.wire.cut(&[1], &[2, 3]);
+    cluster.wire.cut(&[2], &[3]);
+    for id in 1..=4 {
+        let is_cut_off = || cluster.status(id).phase == Phase::CutOff;
+        cluster.until("it says that it is cut off", is_cut_off).await;
+        cluster.until_says(id, "not in touch with a leader").await;
+        cluster.replica(id).with_block(header.number).await.unwrap();
+    }
+    cluster.wire.heal();
+    for id in 1..=4 {
+        cluster.until_serving(id).await;
+    }
 }

@@ -69,8 +69,8 @@ impl Monitor {
         response(StatusCode::OK, content_type, body)
     }
 
-    /// A server that is cut off goes on serving the blocks that it has, so its phase alone would
-    /// not tell. It must also get through the barrier that a fork of the tip does.
+    /// The phase tells only after a while that a server is cut off, so it must also get through
+    /// the barrier that a fork of the tip does.
     async fn check_caught_up(&self) -> Result<(), String> {
         if !self.node.is_ready() {
             let status = self.node.status();

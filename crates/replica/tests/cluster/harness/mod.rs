@@ -243,8 +243,13 @@ impl Cluster {
         for id in self.ids() {
             let store = self.current(id).await;
             assert_eq!(*store.tip(), *tip, "server {id}");
-            let headers: Vec<_> =
-                (0..=tip.number.0).map(|n| store.header(BlockNumber(n))).collect();
+            // Numbers leap after an override, so each ancestor leads to the dropped blocks above it.
+            let parent =
+                |h: &Arc<Header>| (h.height.0 > 0).then(|| store.header(h.parent).unwrap());
+            let from =
+                |h: Arc<Header>| (h.number.0..).map_while(|n| store.header(BlockNumber(n)).ok());
+            let headers = std::iter::successors(Some(store.tip()), parent).flat_map(from);
+            let headers: BTreeMap<_, _> = headers.map(|header| (header.number, header)).collect();
             let answers = store.snapshot(tip.number).unwrap().read(&sample(tip)).await;
             assert!(answers.iter().all(Result::is_ok), "server {id}: {answers:?}");
             seen.push((headers, answers));
