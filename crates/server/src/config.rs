@@ -168,6 +168,7 @@ impl ServerConfig {
             fork_budget_bytes: limits.fork_budget_bytes.unwrap_or(default.fork_budget_bytes),
             forks_budget_bytes,
             hash_cache_bytes,
+            shortcut_bytes: default.shortcut_bytes,
             scrub_bytes_per_s: limits.scrub_bytes_per_s.unwrap_or(default.scrub_bytes_per_s),
             spread: self.spread.clone(),
         }

@@ -1,12 +1,13 @@
 //! The stored trees that all views of one store share: the base, the layers and their indexes.
 
 use crate::base::Base;
-use crate::block::GroupHashes;
+use crate::block::{GroupHashes, Shortcuts};
 use crate::keys::WindowKeys;
 use crate::layer::{Layer, links::Place};
 use crate::options::Options;
 use arc_swap::ArcSwap;
-use forkwood_trees::{BlockNumber, Code, Genesis, Result, TreeHasher, TreeId};
+use forkwood_trees::{BlockNumber, Code, Genesis, Result, TreeHasher, TreeId, TreeSpec};
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use std::panic::resume_unwind;
 use std::sync::Arc;
@@ -22,6 +23,7 @@ pub(crate) struct Forest {
     pub fork_bytes: Arc<AtomicU64>,
     hashers: Vec<TreeHasher>,
     window_keys: Vec<WindowKeys>,
+    shortcuts: Vec<Shortcuts>,
 }
 
 /// The layers at one moment. An old shelf stays good for a view for as long as the view is valid.
@@ -36,11 +38,13 @@ impl Shelf {
     /// from the folded block, so the smaller numbers that it meets are folded too.
     #[inline]
     pub fn holder(&self, place: Place) -> Result<Option<&Layer>> {
-        if place.block <= self.folded {
-            return Ok(None);
-        }
-        let gone = || Code::BlockPruned.because(format!("block {} is pruned", place.block));
-        Ok(Some(self.layers.get(&place.block).ok_or_else(gone)?))
+        (place.block > self.folded).then(|| self.layer(place.block)).transpose()
+    }
+
+    #[inline]
+    pub fn layer(&self, block: BlockNumber) -> Result<&Layer> {
+        let gone = || Code::BlockPruned.because(format!("block {block} is pruned"));
+        Ok(self.layers.get(&block).ok_or_else(gone)?)
     }
 
     pub fn children(&self, tree: TreeId, place: Place) -> Result<[Place; 2]> {
@@ -51,6 +55,7 @@ impl Shelf {
 }
 
 impl Forest {
+    /// `layers` are in the order of their numbers.
     pub fn new(
         genesis: Genesis,
         options: Options,
@@ -58,7 +63,16 @@ impl Forest {
         layers: &[Arc<Layer>],
     ) -> Result<Self> {
         let shelved = layers.iter().map(|layer| (layer.number(), layer.clone())).collect();
+        let shortcuts = |(tree, spec): (TreeId, &TreeSpec)| {
+            let shortcuts = Shortcuts::new(spec.kind, base.size(tree), options.shortcut_bytes);
+            for layer in layers {
+                shortcuts.add(layer.number(), layer.size(tree), layer.positions(tree)?);
+            }
+            Ok(shortcuts)
+        };
+        let trees: Vec<_> = genesis.iter().collect();
         let forest = Self {
+            shortcuts: trees.into_par_iter().map(shortcuts).collect::<Result<_>>()?,
             shelf: ArcSwap::from_pointee(Shelf { folded: base.folded(), layers: shelved }),
             group_hashes: GroupHashes::new(options.hash_cache_bytes),
             fork_bytes: Arc::default(),
@@ -95,6 +109,11 @@ impl Forest {
     #[inline]
     pub fn window_keys(&self, tree: TreeId) -> &WindowKeys {
         &self.window_keys[tree.at()]
+    }
+
+    #[inline]
+    pub fn shortcuts(&self, tree: TreeId) -> &Shortcuts {
+        &self.shortcuts[tree.at()]
     }
 
     pub fn trees(&self) -> impl Iterator<Item = TreeId> + use<> {

@@ -19,6 +19,8 @@ pub struct Options {
     pub forks_budget_bytes: u64,
     /// Memory for the hashes below the lowest stored level.
     pub hash_cache_bytes: u64,
+    /// For each indexed tree, memory for finding a node's layer without following links.
+    pub shortcut_bytes: u64,
     /// How fast the background scrub reads the disk. 0 turns it off.
     pub scrub_bytes_per_s: u64,
     /// This server's place in a spread base, or `None` if it holds a whole one.
@@ -51,6 +53,8 @@ impl Options {
             scrub_bytes_per_s: 8 << 20,
             spread: None,
             hash_cache_bytes: (memory / 16).min(512 << 20),
+            // At 64 MiB it reaches as far down as a full window of scattered writes has been.
+            shortcut_bytes: (memory / 128).min(64 << 20),
         }
     }
 }

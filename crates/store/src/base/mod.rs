@@ -123,6 +123,11 @@ impl Base {
         self.top.folding().folded
     }
 
+    /// A tree's size as of [`Base::folded`].
+    pub fn size(&self, tree: TreeId) -> u64 {
+        self.top.manifest().sizes[tree.at()]
+    }
+
     /// The newest block whose fold may have begun. A view must descend from it.
     pub fn started(&self) -> BlockNumber {
         self.top.folding().started

@@ -2,13 +2,14 @@
 
 use super::Block;
 use crate::pace::Pace;
-use crate::record::{NodeAt, group_leaves};
+use crate::record::{NodeAt, group_leaves, group_level};
 use forkwood_trees::{Field, Leaf, Result, TreeId, TreeKind};
 use parking_lot::Mutex;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
 /// About half a slice of hashing.
-const LEAVES_A_STEP: usize = 64;
-const GROUPS_A_READ: usize = 128;
+const LEAVES_A_STEP: usize = 128;
+const GROUPS_A_READ: usize = 256;
 
 /// One group's nodes: its leaves' hashes, each level above them, and last its root.
 #[derive(Clone, Copy)]
@@ -17,9 +18,42 @@ pub(crate) struct Below<'a>(&'a [Field]);
 impl Below<'_> {
     #[inline]
     pub fn get(self, at: NodeAt) -> Field {
-        let leaves = self.0.len().div_ceil(2);
-        let width = leaves >> at.level;
-        self.0[2 * (leaves - width) + (at.position as usize & (width - 1))]
+        self.0[place_of(self.0.len().div_ceil(2), at)]
+    }
+}
+
+/// Where a node is in the [`Below`] of a group of `leaves`.
+#[inline]
+fn place_of(leaves: usize, at: NodeAt) -> usize {
+    let width = leaves >> at.level;
+    2 * (leaves - width) + (at.position as usize & (width - 1))
+}
+
+/// The nodes to compute in one group.
+#[derive(Clone, Copy)]
+pub(super) struct Needed {
+    pub group: u64,
+    /// One bit for each place of a [`Below`].
+    places: u32,
+    /// If the group is worth caching, its root, which names its entry.
+    pub root: Option<Field>,
+}
+
+impl Needed {
+    /// `nodes` and all that is under them.
+    pub fn new(kind: TreeKind, group: u64, nodes: impl Iterator<Item = NodeAt>) -> Self {
+        let under = |at: NodeAt| {
+            (0..=at.level).fold(0, |places, level| {
+                let first = NodeAt { level, position: at.first_leaf() >> level };
+                let row: u32 = (1 << (1 << (at.level - level))) - 1;
+                places | row << place_of(group_leaves(kind), first)
+            })
+        };
+        Self { group, places: nodes.fold(0, |places, at| places | under(at)), root: None }
+    }
+
+    fn has(&self, place: usize) -> bool {
+        self.root.is_some() || self.places >> place & 1 == 1
     }
 }
 
@@ -27,51 +61,86 @@ impl Below<'_> {
 type Slot = Mutex<(TreeId, Vec<Field>)>;
 
 /// Direct-mapped by position, so that a state that fits has no conflicts.
+///
+/// A group enters only when it is asked for twice running in its slot. A path or a write needs a
+/// third less hashing than an entry does, and in a large state most groups are not met again.
 pub(crate) struct GroupHashes {
-    append_only: Vec<Slot>,
-    indexed: Vec<Slot>,
+    append_only: Table,
+    indexed: Table,
+}
+
+struct Table {
+    slots: Vec<Slot>,
+    /// For each slot, a few bits of the group that was last asked for there.
+    last_asked: Vec<AtomicU16>,
 }
 
 impl GroupHashes {
     pub fn new(bytes: u64) -> Self {
         let table = |kind, bytes| {
             let slot_bytes = size_of::<Slot>() + (2 * group_leaves(kind) - 1) * size_of::<Field>();
-            (0..bytes as usize / slot_bytes).map(|_| Slot::default()).collect()
+            let slots = 0..bytes as usize / (slot_bytes + size_of::<AtomicU16>());
+            let last_asked = slots.clone().map(|_| AtomicU16::default()).collect();
+            Table { slots: slots.map(|_| Slot::default()).collect(), last_asked }
         };
         let append_only = table(TreeKind::AppendOnly, bytes / 3);
         Self { append_only, indexed: table(TreeKind::IndexedSet, bytes / 3 * 2) }
     }
 
+    /// The group's table, its slot there, and which of that slot's groups it is.
     #[inline]
-    fn slot(&self, tree: TreeId, kind: TreeKind, group: u64) -> Option<&Slot> {
+    fn find(&self, tree: TreeId, kind: TreeKind, group: u64) -> Option<(&Table, usize, u16)> {
         let table = if kind.is_indexed() { &self.indexed } else { &self.append_only };
-        table.get((group as usize + table.len() * tree.at() * 9 / 16).checked_rem(table.len())?)
+        let (place, slots) =
+            (group as usize + table.slots.len() * tree.at() * 9 / 16, table.slots.len());
+        let name = place.checked_div(slots)? * 257 + tree.at() + 1;
+        Some((table, place % slots, name as u16))
+    }
+
+    /// Notes that the groups are asked for, and tells for each whether that makes it worth caching.
+    pub(super) fn ask(&self, tree: TreeId, kind: TreeKind, groups: &[Needed]) -> Vec<bool> {
+        let is_repeat = |needed: &Needed| {
+            let Some((table, slot, name)) = self.find(tree, kind, needed.group) else {
+                return false;
+            };
+            let is_repeat = table.last_asked[slot].load(Relaxed) == name;
+            if !is_repeat {
+                table.last_asked[slot].store(name, Relaxed);
+            }
+            is_repeat
+        };
+        groups.iter().map(is_repeat).collect()
+    }
+
+    #[inline]
+    fn slot(&self, tree: TreeId, kind: TreeKind, needed: &Needed) -> Option<(&Slot, Field)> {
+        let root = needed.root?;
+        self.find(tree, kind, needed.group).map(|(table, slot, _)| (&table.slots[slot], root))
     }
 }
 
 impl Block {
-    /// Visits what is below each group, given as its position and root, in any order.
+    /// Visits what is below each group, in any order. Only its needed nodes may be read.
     pub(super) async fn below_groups(
         &self,
         tree: TreeId,
-        groups: &[(u64, Field)],
+        groups: &[Needed],
         mut visit: impl FnMut(usize, Below),
     ) -> Result<()> {
         let kind = self.hasher(tree).kind();
-        let slot = |group| self.forest.group_hashes.slot(tree, kind, group).map(Mutex::lock);
-        let mut missing = Vec::new();
-        for (want, (group, root)) in groups.iter().enumerate() {
-            match slot(*group).filter(|slot| slot.0 == tree && slot.1.last() == Some(root)) {
-                Some(slot) => visit(want, Below(&slot.1)),
-                None => missing.push(want),
+        let slot = |needed| self.forest.group_hashes.slot(tree, kind, needed);
+        let mut missing = Vec::with_capacity(groups.len());
+        for (want, needed) in groups.iter().enumerate() {
+            match slot(needed).map(|(slot, root)| (slot.lock(), root)) {
+                Some((slot, root)) if slot.0 == tree && slot.1.last() == Some(&root) => {
+                    visit(want, Below(&slot.1));
+                }
+                _ => missing.push(want),
             }
-        }
-        if missing.is_empty() {
-            return Ok(());
         }
         let (width, mut pace) = (group_leaves(kind), Pace::new());
         for missing in missing.chunks(GROUPS_A_READ) {
-            let positions: Vec<u64> = missing.iter().map(|&want| groups[want].0).collect();
+            let positions: Vec<u64> = missing.iter().map(|&want| groups[want].group).collect();
             let mut leaves = vec![Leaf::EMPTY; missing.len() * width];
             let read = self.groups(tree, &positions, |at, group| group.copy_to(&mut leaves, at));
             // Other blocks use the cache too, so nothing doubtful may enter it.
@@ -79,12 +148,13 @@ impl Block {
             let steps = missing.chunks(LEAVES_A_STEP / width).zip(leaves.chunks(LEAVES_A_STEP));
             for (wants, leaves) in steps {
                 pace.breathe().await;
-                let mut hashed = self.hash_groups(tree, leaves);
+                let needed: Vec<&Needed> = wants.iter().map(|&want| &groups[want]).collect();
+                let mut hashed = self.hash_groups(tree, &needed, leaves);
                 for (&want, below) in wants.iter().zip(hashed.chunks_mut(2 * width - 1)) {
-                    let (group, root) = groups[want];
-                    below[2 * width - 2] = root;
                     visit(want, Below(below));
-                    if let Some(mut slot) = slot(group) {
+                    if let Some((slot, root)) = slot(&groups[want]) {
+                        below[2 * width - 2] = root;
+                        let mut slot = slot.lock();
                         slot.0 = tree;
                         slot.1.clear();
                         slot.1.reserve_exact(below.len());
@@ -96,19 +166,32 @@ impl Block {
         Ok(())
     }
 
-    /// The [`Below`] of each group in turn, with the roots left zero.
-    fn hash_groups(&self, tree: TreeId, leaves: &[Leaf]) -> Vec<Field> {
+    /// The [`Below`] of each group in turn, with the roots and what is not needed left zero.
+    fn hash_groups(&self, tree: TreeId, groups: &[&Needed], leaves: &[Leaf]) -> Vec<Field> {
         let hasher = self.hasher(tree);
         let width = group_leaves(hasher.kind());
-        let mut hashed = vec![Field::ZERO; leaves.len() / width * (2 * width - 1)];
-        let mut row = hasher.leaves(leaves);
-        for level in 0..self.group_level(tree) {
-            if level > 0 {
-                row = hasher.nodes_above(level - 1, row.as_chunks().0);
+        let size = 2 * width - 1;
+        let mut hashed = vec![Field::ZERO; groups.len() * size];
+        // Each needed node of a level, as its group and its place there.
+        let mut row = Vec::with_capacity(leaves.len());
+        for level in 0..group_level(hasher.kind()) {
+            let first = place_of(width, NodeAt { level, position: 0 });
+            row.clear();
+            for (group, needed) in groups.iter().enumerate() {
+                let places = (first..first + (width >> level)).filter(|&place| needed.has(place));
+                row.extend(places.map(|place| (group, place)));
             }
-            let nodes = width >> level;
-            for (below, row) in hashed.chunks_mut(2 * width - 1).zip(row.chunks(nodes)) {
-                below[2 * (width - nodes)..][..nodes].copy_from_slice(row);
+            let hashes = if level == 0 {
+                let leaf = |&(group, place): &(usize, usize)| leaves[group * width + place];
+                hasher.leaves(&row.iter().map(leaf).collect::<Vec<_>>())
+            } else {
+                let children = |&(group, place): &(usize, usize)| {
+                    [0, 1].map(|side| hashed[group * size + 2 * (place - width) + side])
+                };
+                hasher.nodes_above(level - 1, &row.iter().map(children).collect::<Vec<_>>())
+            };
+            for (&(group, place), hash) in row.iter().zip(hashes) {
+                hashed[group * size + place] = hash;
             }
         }
         hashed

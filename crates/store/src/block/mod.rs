@@ -2,9 +2,11 @@
 
 mod group_hashes;
 mod keys;
+mod locate;
+mod shortcuts;
 mod walk;
 
-pub(crate) use group_hashes::GroupHashes;
+pub(crate) use {group_hashes::GroupHashes, shortcuts::Shortcuts};
 
 use crate::chain::Chain;
 use crate::forest::Forest;

@@ -1,21 +1,11 @@
-//! Reading a block by position: following links down to the layer, or the base, that has a record.
+//! Reading a block's nodes and leaves by position.
 
 use super::Block;
-use crate::forest::Shelf;
-use crate::layer::{Layer, links::Place};
+use super::group_hashes::Needed;
+use super::locate::Located;
+use crate::layer::Layer;
 use crate::record::{Group, NodeAt, top_level};
-use forkwood_disk::Prefetch;
 use forkwood_trees::{Field, Leaf, Result, TreeId};
-use std::cmp::Reverse;
-use std::ops::Range;
-
-/// Which of the wanted nodes are where. The numbers are places in the list of wants.
-#[derive(Default)]
-struct Located<'a> {
-    in_layers: Vec<(usize, &'a Layer, u32)>,
-    in_base: Vec<usize>,
-    empty: Vec<usize>,
-}
 
 impl Block {
     /// Any nodes of the tree, stored or not.
@@ -35,23 +25,29 @@ impl Block {
             }
         }
         low.sort_unstable();
-        let groups = || low.chunk_by(|a, b| a.0 == b.0);
+        let by_group: Vec<_> = low.chunk_by(|a, b| a.0 == b.0).collect();
+        let needed = |low: &&[(u64, usize)]| {
+            Needed::new(hasher.kind(), low[0].0, low.iter().map(|&(_, want)| wants[want]))
+        };
+        let mut groups: Vec<Needed> = by_group.iter().map(needed).collect();
+        let repeats = self.forest.group_hashes.ask(tree, hasher.kind(), &groups);
+        let mut cached: Vec<_> = groups.iter_mut().zip(repeats).filter(|group| group.1).collect();
 
         let capped = |&want: &usize| NodeAt { level: wants[want].level.min(top), ..wants[want] };
-        let group_roots = groups().map(|low| NodeAt { level: lowest, position: low[0].0 });
-        let asked: Vec<NodeAt> = stored.iter().map(capped).chain(group_roots).collect();
+        let roots =
+            cached.iter().map(|(needed, _)| NodeAt { level: lowest, position: needed.group });
+        let asked: Vec<NodeAt> = stored.iter().map(capped).chain(roots).collect();
         let found = self.stored_nodes(tree, &asked).await?;
         for (&want, &hash) in stored.iter().zip(&found) {
             hashes[want] = hasher.lift(hash, top, wants[want].level);
         }
-        if !low.is_empty() {
-            let groups: Vec<_> = groups().zip(&found[stored.len()..]).collect();
-            let roots: Vec<_> = groups.iter().map(|&(low, &root)| (low[0].0, root)).collect();
-            self.below_groups(tree, &roots, |group, below| {
-                groups[group].0.iter().for_each(|&(_, want)| hashes[want] = below.get(wants[want]));
-            })
-            .await?;
+        for ((needed, _), &root) in cached.iter_mut().zip(&found[stored.len()..]) {
+            needed.root = Some(root);
         }
+        self.below_groups(tree, &groups, |group, below| {
+            by_group[group].iter().for_each(|&(_, want)| hashes[want] = below.get(wants[want]));
+        })
+        .await?;
         Ok(hashes)
     }
 
@@ -117,65 +113,5 @@ impl Block {
             hashes[want] = layer.node(tree, ordinal, wants[want])?;
         }
         Ok(hashes)
-    }
-
-    /// Walks to all the wants at once, a level at a time, so that their cache misses and cold
-    /// reads overlap. Those in layers are in memory on return, as far as `want_record` asks.
-    async fn locate<'a>(
-        &self,
-        shelf: &'a Shelf,
-        tree: TreeId,
-        wants: &[NodeAt],
-        want_record: impl Fn(&Layer, &mut Prefetch, TreeId, u32),
-    ) -> Result<Located<'a>> {
-        let mut order: Vec<usize> = (0..wants.len()).collect();
-        let Some(root) = shelf.holder(self.root(tree))? else {
-            return Ok(Located { in_base: order, ..Located::default() });
-        };
-        // In this order a subtree's wants are adjacent, with those for its own root first.
-        order.sort_unstable_by_key(|&want| (wants[want].first_leaf(), Reverse(wants[want].level)));
-
-        let mut located =
-            Located { in_base: Vec::with_capacity(wants.len()), ..Located::default() };
-        let mut prefetch = Prefetch::new();
-        let mut row = vec![(root, self.root(tree).ordinal, 0..order.len())];
-        let mut below: Vec<(&Layer, u32, Range<usize>)> = Vec::new();
-        let mut level = top_level(self.size(tree));
-        while !row.is_empty() {
-            row.retain_mut(|(layer, ordinal, span)| {
-                while span.start < span.end && wants[order[span.start]].level == level {
-                    want_record(layer, &mut prefetch, tree, *ordinal);
-                    located.in_layers.push((order[span.start], layer, *ordinal));
-                    span.start += 1;
-                }
-                let goes_on = span.start < span.end;
-                if goes_on {
-                    layer.want_children(&mut prefetch, tree, *ordinal);
-                }
-                goes_on
-            });
-            if !prefetch.is_warm() {
-                std::mem::take(&mut prefetch).wait().await?;
-            }
-            level -= 1;
-            for (layer, ordinal, span) in row.drain(..) {
-                let is_left = |&want: &usize| wants[want].first_leaf() >> level & 1 == 0;
-                let middle = span.start + order[span.clone()].partition_point(is_left);
-                let [left, right] = layer.children(tree, ordinal)?;
-                for (child, span) in [(left, span.start..middle), (right, middle..span.end)] {
-                    if span.is_empty() {
-                        continue;
-                    }
-                    let stays = child.block == layer.number();
-                    match if stays { Some(layer) } else { shelf.holder(child)? } {
-                        Some(holder) => below.push((holder, child.ordinal, span)),
-                        None if child == Place::EMPTY => located.empty.extend(&order[span]),
-                        None => located.in_base.extend(&order[span]),
-                    }
-                }
-            }
-            std::mem::swap(&mut row, &mut below);
-        }
-        Ok(located)
     }
 }

@@ -254,7 +254,7 @@ impl Layer {
 }
 
 /// The positions of `groups` and of their ancestors: one ascending row for each stored level.
-fn levels(kind: TreeKind, groups: Vec<u64>, size: u64) -> Vec<Vec<u64>> {
+pub(crate) fn levels(kind: TreeKind, groups: Vec<u64>, size: u64) -> Vec<Vec<u64>> {
     let mut rows = vec![groups];
     for _ in group_level(kind)..record::top_level(size) {
         let below = rows[rows.len() - 1].chunk_by(|a, b| a >> 1 == b >> 1);

@@ -81,14 +81,15 @@ impl Inner {
             self.wait_for_folding().await?;
             let parent = self.view(Some(header.parent))?;
             let (pieces, positions) = self.body(&parent, header, proposal, peers).await?;
-            let links = link(&parent.block, header, positions).await?;
-            new_layer = Some((header.clone(), [pieces, links].concat()));
+            let links = link(&parent.block, header, positions.clone()).await?;
+            new_layer = Some((header.clone(), [pieces, links].concat(), positions));
         }
 
         // From here on nothing can be cancelled, and `writer` is held to the end.
         let inner = self.clone();
         let finish = pace::off_thread(move || {
-            let written = new_layer.map(|(header, pieces)| inner.write_layer(&header, &pieces));
+            let written = new_layer
+                .map(|(header, pieces, positions)| inner.write_layer(&header, &pieces, positions));
             let (layer, file) = written.transpose()?.unzip();
             inner.ledger.add(event.clone(), stamp, file);
             if durability == Durability::BeforeVisible
@@ -158,10 +159,19 @@ impl Inner {
         prepared.clone()
     }
 
-    fn write_layer(&self, header: &Header, pieces: &[Bytes]) -> Result<(NewLayer, File)> {
+    fn write_layer(
+        &self,
+        header: &Header,
+        pieces: &[Bytes],
+        positions: Vec<Vec<u64>>,
+    ) -> Result<(NewLayer, File)> {
         let (layer, file) = self.layer_files.write(header, pieces)?;
         let roots = layer.trees().map(|tree| layer.root(tree)).collect::<Result<_>>()?;
         self.forest.index_keys(std::slice::from_ref(&layer))?;
+        // This cannot be undone, so it comes after all that can fail and leave the number unused.
+        for (tree, positions) in layer.trees().zip(positions) {
+            self.forest.shortcuts(tree).add(header.number, layer.size(tree), positions);
+        }
         Ok(((layer, roots), file))
     }
 

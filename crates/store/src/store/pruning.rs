@@ -44,6 +44,9 @@ impl Inner {
         done.clone().for_each(|layer| self.loans.keep(layer, self.forest.options.pin_budget_bytes));
         let done: Vec<BlockNumber> = done.map(|layer| layer.number()).collect();
         self.forest.change_shelf(|shelf| shelf.folded = folded);
+        for tree in self.forest.trees() {
+            self.forest.shortcuts(tree).note_fold(self.forest.base.size(tree));
+        }
         self.remove_layers(&done)?;
         Ok(!done.is_empty() || self.forest.base.backlog(&plan.fold[done.len()..]) > 0)
     }

@@ -1,0 +1,113 @@
+//! Shortcuts: for the upper levels of one tree, the newest layer that wrote each node.
+//!
+//! Following links waits for memory at every level, and a look-up here waits once. One table
+//! serves every block, and commits overwrite it in place. If the newest writer of a node is an
+//! ancestor of the reader, then it has the reader's version. If its number is folded, then so is
+//! every writer before it. In any other case the reader follows links.
+
+use crate::layer::{self, links::Place};
+use crate::record::{NodeAt, group_level, top_level};
+use arc_swap::ArcSwap;
+use forkwood_trees::{BlockNumber, TreeKind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// Only the right edge of an append-only tree is ever in a layer.
+const APPEND_ONLY_LEVELS: u8 = 16;
+/// Stands for a block whose number does not fit an entry.
+const UNKNOWN_BLOCK: u64 = u32::MAX as u64;
+
+pub(crate) struct Shortcuts {
+    kind: TreeKind,
+    /// How many levels below the top the table covers.
+    levels: u8,
+    table: ArcSwap<Table>,
+    /// At most the tree's size in the base. Past it, a node that no layer wrote is padding.
+    folded_size: AtomicU64,
+}
+
+struct Table {
+    lowest: u8,
+    top: u8,
+    /// A block number and an ordinal for each node, level by level from the top.
+    entries: Box<[AtomicU64]>,
+}
+
+/// What [`Shortcuts::look_up`] found.
+pub(super) struct Newest {
+    /// The places of nodes below this level are those of their ancestors at it.
+    pub lowest: u8,
+    pub folded_size: u64,
+    pub places: Vec<Place>,
+}
+
+impl Shortcuts {
+    pub fn new(kind: TreeKind, folded_size: u64, bytes: u64) -> Self {
+        let levels = (bytes / (2 * size_of::<AtomicU64>() as u64)).max(1).ilog2() as u8;
+        let levels = if kind.is_indexed() { levels } else { levels.min(APPEND_ONLY_LEVELS) };
+        let table = ArcSwap::from_pointee(Table::new(kind, levels, top_level(folded_size)));
+        Self { kind, levels, table, folded_size: folded_size.into() }
+    }
+
+    /// Enters the layer that changed the groups at `positions` and left the tree this `size`.
+    /// Layers must come in the order of their numbers, each before anything reads its block.
+    pub fn add(&self, block: BlockNumber, size: u64, positions: Vec<u64>) {
+        let mut table = self.table.load_full();
+        if top_level(size) > table.top {
+            table =
+                Arc::new(Table::new(self.kind, self.levels, top_level(size)).with_all_of(&table));
+            self.table.store(table.clone());
+        }
+        let mut entry = block.0.min(UNKNOWN_BLOCK) << 32;
+        let rows = layer::levels(self.kind, positions, size).into_iter();
+        for (row, level) in rows.zip(group_level(self.kind)..) {
+            if level >= table.lowest {
+                let entries = table.row(level);
+                for (&position, entry) in row.iter().zip(entry..) {
+                    entries[position as usize].store(entry, Relaxed);
+                }
+            }
+            entry += row.len() as u64;
+        }
+    }
+
+    pub fn note_fold(&self, size: u64) {
+        self.folded_size.store(size, Relaxed);
+    }
+
+    /// For stored nodes of a block that has been added.
+    pub(super) fn look_up(&self, wants: &[NodeAt]) -> Newest {
+        let table = self.table.load();
+        let place = |want: &NodeAt| {
+            let level = want.level.max(table.lowest);
+            let entry = table.row(level)[(want.first_leaf() >> level) as usize].load(Relaxed);
+            let block = if entry >> 32 == UNKNOWN_BLOCK { u64::MAX } else { entry >> 32 };
+            Place { block: BlockNumber(block), ordinal: entry as u32 }
+        };
+        let places = wants.iter().map(place).collect();
+        Newest { lowest: table.lowest, folded_size: self.folded_size.load(Relaxed), places }
+    }
+}
+
+impl Table {
+    fn new(kind: TreeKind, levels: u8, top: u8) -> Self {
+        let lowest = top.saturating_sub(levels).max(group_level(kind));
+        let entries = (0..2 << (top - lowest)).map(|_| AtomicU64::new(0)).collect();
+        Self { lowest, top, entries }
+    }
+
+    /// Takes the entries of a table for a lower top.
+    fn with_all_of(self, lower: &Self) -> Self {
+        for level in self.lowest..=lower.top {
+            let pairs = self.row(level).iter().zip(lower.row(level));
+            pairs.for_each(|(new, old)| new.store(old.load(Relaxed), Relaxed));
+        }
+        self
+    }
+
+    #[inline]
+    fn row(&self, level: u8) -> &[AtomicU64] {
+        let width = 1 << (self.top - level);
+        &self.entries[width..2 * width]
+    }
+}
