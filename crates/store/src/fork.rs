@@ -3,11 +3,13 @@
 use crate::command::Proposal;
 use crate::forest::Forest;
 use crate::pace::{Busy, Pace};
+use crate::spread::ahead;
 use crate::trail::Cursor;
 use crate::view::{MAX_CHANGES, View};
 use forkwood_trees::{Answer, AttemptId, Code, Error, ForkId, Header, MAX_METADATA_BYTES};
 use forkwood_trees::{Op, Read, Result};
 use parking_lot::Mutex;
+use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -94,7 +96,9 @@ impl Fork {
         let ran = async {
             let mut state = self.watcher.take()?;
             let _busy = Busy::new();
-            state.run(ops, &mut answers).await?;
+            let forest = state.view.block.forest.clone();
+            let reads = ops.iter().filter_map(as_read);
+            ahead::of_reads(&forest.base, reads, pin!(state.run(ops, &mut answers))).await?;
             state.view.cursors.iter().for_each(|cursor| cursor.hash_early(&state.view.block));
             self.watcher.put_back(state);
             Ok(())

@@ -2,6 +2,7 @@
 
 use super::{
     MAX_MESSAGE_BYTES, Request, VERSION,
+    conversation::Conversation,
     proto::{Envelope, Piece, peer_client::PeerClient},
 };
 use crate::{ReplicaConfig, ServerId, codec, consensus::Voters, era, position::Position};
@@ -41,6 +42,7 @@ pub enum Lane {
 struct Link {
     address: String,
     lanes: HashMap<Lane, PeerClient<Channel>>,
+    conversations: HashMap<Lane, Conversation>,
     cut: CancellationToken,
 }
 
@@ -121,6 +123,24 @@ impl Links {
         let (mut client, cut) = self.client(to, lane)?;
         let reply = within(to, patience, &cut, client.call(self.envelope(to, request))).await;
         Ok(self.heed(reply)?.into_inner().data)
+    }
+
+    /// A call at a fraction of the cost, for those that are small and many. It has no deadline.
+    pub async fn ask(&self, to: ServerId, lane: Lane, request: &Request) -> Result<Bytes> {
+        let answer = self.conversation(to, lane)?.ask(self.envelope(to, request)).await;
+        match answer.ok_or_else(|| unreachable(to, "its connection broke"))? {
+            answer if answer.failed => Err(codec::decode("a peer's error", &answer.data)?),
+            answer => Ok(answer.data),
+        }
+    }
+
+    fn conversation(&self, to: ServerId, lane: Lane) -> Result<Conversation> {
+        let (client, cut) = self.client(to, lane)?;
+        let mut links = self.links.lock();
+        let conversations = &mut links.entry(to).or_default().conversations;
+        conversations.retain(|_, conversation| conversation.is_open());
+        let start = || Conversation::start(client, cut, &self.runtime);
+        Ok(conversations.entry(lane).or_insert_with(start).clone())
     }
 
     /// Returns once the reply has begun.

@@ -1,5 +1,6 @@
 //! How servers talk to each other.
 
+mod conversation;
 mod links;
 mod message;
 mod service;

@@ -3,7 +3,7 @@
 use super::{
     MAX_MESSAGE_BYTES, Request, VERSION,
     proto::{
-        Envelope, Piece,
+        Answer, Envelope, Piece, Question,
         peer_server::{Peer, PeerServer},
     },
 };
@@ -16,14 +16,16 @@ use crate::{
 };
 use bytes::Bytes;
 use forkwood_trees::{Code, Result};
-use futures::stream::{self, BoxStream, StreamExt};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use std::{
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
-use tonic::{Response, Status, service::Routes};
+use tonic::{Response, Status, Streaming, service::Routes};
 
 const PIECE_BYTES: usize = 256 << 10;
+/// Of one conversation.
+const QUESTIONS_AT_ONCE: usize = 64;
 
 pub fn routes(node: Arc<Node>) -> Routes {
     Routes::new(PeerServer::new(Service(node)).max_decoding_message_size(MAX_MESSAGE_BYTES))
@@ -34,6 +36,7 @@ struct Service(Arc<Node>);
 #[tonic::async_trait]
 impl Peer for Service {
     type FetchStream = BoxStream<'static, Result<Piece, Status>>;
+    type ConverseStream = BoxStream<'static, Result<Answer, Status>>;
 
     async fn call(&self, request: tonic::Request<Envelope>) -> Result<Response<Piece>, Status> {
         let data = self.reply(request.into_inner()).await?;
@@ -52,21 +55,40 @@ impl Peer for Service {
         });
         Ok(Response::new(stream::iter(pieces).boxed()))
     }
+
+    async fn converse(
+        &self,
+        request: tonic::Request<Streaming<Question>>,
+    ) -> Result<Response<Self::ConverseStream>, Status> {
+        let node = self.0.clone();
+        let answer = move |Question { number, envelope }| {
+            let node = node.clone();
+            async move {
+                let reply = serve(&node, envelope.unwrap_or_default()).await;
+                let failed = reply.is_err();
+                let data = reply.unwrap_or_else(|error| codec::encode(&error).into());
+                Ok(Answer { number, failed, data })
+            }
+        };
+        let answers = request.into_inner().map_ok(answer).try_buffer_unordered(QUESTIONS_AT_ONCE);
+        Ok(Response::new(answers.take_until(self.0.stop.clone().cancelled_owned()).boxed()))
+    }
 }
 
 impl Service {
     async fn reply(&self, envelope: Envelope) -> Result<Bytes, Status> {
-        let node = &self.0;
-        let answered = async {
-            admit(node, &envelope)?;
-            answer(node, envelope.from, codec::decode("a peer's request", &envelope.body)?).await
-        };
-        let reply = node.unless_stopped(answered).await.map_err(|error| {
+        self.0.unless_stopped(serve(&self.0, envelope)).await.map_err(|error| {
             Status::with_details(tonic::Code::Aborted, &error.message, codec::encode(&error).into())
-        })?;
-        node.links.sent_bytes.fetch_add(reply.len() as u64, Ordering::Relaxed);
-        Ok(reply)
+        })
     }
+}
+
+async fn serve(node: &Arc<Node>, envelope: Envelope) -> Result<Bytes> {
+    admit(node, &envelope)?;
+    let request = codec::decode("a peer's request", &envelope.body)?;
+    let reply = answer(node, envelope.from, request).await?;
+    node.links.sent_bytes.fetch_add(reply.len() as u64, Ordering::Relaxed);
+    Ok(reply)
 }
 
 fn admit(node: &Node, envelope: &Envelope) -> Result<()> {

@@ -5,7 +5,7 @@ use crate::{ServerId, node::Node, relay};
 use bytes::Bytes;
 use forkwood_store::peers::{self, Peers};
 use forkwood_trees::{Code, Result};
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Either};
 use std::{
     collections::BTreeSet,
     sync::{Arc, Weak},
@@ -44,14 +44,16 @@ impl Peers for StorePeers {
         body: Bytes,
     ) -> BoxFuture<'static, Result<Bytes>> {
         let node = self.0.upgrade();
-        let lane = match lane {
-            peers::Lane::Reads => Lane::Reads,
-            peers::Lane::Bulk => Lane::Copies,
-        };
         Box::pin(async move {
             let node = node.ok_or_else(|| Code::Unavailable.because("this server has stopped"))?;
-            node.unless_stopped(node.links.call_raw(to, lane, &Request::Store(body), PATIENCE))
-                .await
+            let (links, request) = (&node.links, Request::Store(body));
+            let reply = match lane {
+                peers::Lane::Reads => Either::Left(links.ask(to, Lane::Reads, &request)),
+                peers::Lane::Bulk => {
+                    Either::Right(links.call_raw(to, Lane::Copies, &request, PATIENCE))
+                }
+            };
+            node.unless_stopped(reply).await
         })
     }
 }

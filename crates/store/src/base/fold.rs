@@ -5,7 +5,7 @@
 
 use super::layout::{Layout, STRIPE_LEVEL, STRIPE_TILES};
 use super::part::Part;
-use super::query::{Query, Wanted};
+use super::query::Query;
 use super::short::Padding;
 use super::{Base, PartId, Record};
 use crate::layer::Layer;
@@ -159,20 +159,17 @@ impl Base {
         let Some(remote) = self.remote.clone() else { return local() };
 
         let unfolded = layers.iter().filter(|layer| layer.number() > folded);
-        if index.0 >= self.top.manifest().sizes[tree.at()]
+        if index.0 >= self.top.size(tree)
             && let Some(layer) = unfolded.into_iter().find(|layer| index.0 < layer.size(tree))
         {
             return key(layer.record_at(tree, record)?.unwrap_or_default());
         }
         local().or_else(|_| {
-            let (query, kind) = (
-                Query { part, tree, wanted: Wanted::Records { records: vec![record], needed: 1 } },
-                layout.kind,
-            );
+            let (query, kind) = ([Query::record(layout, record)], layout.kind);
             let link = remote.link()?.clone();
             let read =
-                async move { remote.read(query, |q, reply| reply.check(q, kind, folded)).await };
-            key(&link.wait(read)?.records)
+                async move { remote.read(&query, |q, reply| reply.check(q, kind, folded)).await };
+            key(&link.wait(read)?[0].records)
         })
     }
 }

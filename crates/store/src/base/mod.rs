@@ -6,6 +6,7 @@
 
 pub(crate) mod column;
 pub(crate) mod damage;
+mod elsewhere;
 mod fold;
 mod holding;
 pub mod layout;

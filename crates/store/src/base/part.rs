@@ -87,6 +87,11 @@ impl Part {
         self.manifest.lock().clone()
     }
 
+    /// The tree's size at the last finished fold.
+    pub fn size(&self, tree: TreeId) -> u64 {
+        self.manifest.lock().sizes[tree.at()]
+    }
+
     pub fn folding(&self) -> Folding {
         self.manifest.lock().folding
     }

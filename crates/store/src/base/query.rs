@@ -1,36 +1,35 @@
-//! A read of one part on behalf of another server.
+//! Reads of parts on behalf of another server.
 
+use super::layout::{Layout, STRIPE_LEVEL};
+use super::part::Part;
 use super::records::Maps;
-use super::{Base, Folding, PartId, Record};
+use super::{Base, Folding, PartId, Record, not_held};
 use crate::keys::Candidates;
+use crate::record::{NodeAt, group_level};
 use bytes::Bytes;
 use forkwood_disk::Prefetch;
 use forkwood_trees::{
     BlockNumber, Code, Field, LeafIndex, MAX_TREE_SIZE, Result, TreeId, TreeKind,
 };
+use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
 
-/// The most records or keys in one query.
-pub const QUERY_ITEMS: usize = 512;
-
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Query {
     pub part: PartId,
     pub tree: TreeId,
     pub wanted: Wanted,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Wanted {
-    /// The reader needs the first `needed`. The others may be missing or torn.
-    Records {
-        records: Vec<Record>,
-        needed: usize,
-    },
-    Candidates(Search, Vec<Field>),
+    Record(Record),
+    /// What [`path_records`] lists for that group. Any of them may be missing or torn.
+    Path(u64),
+    Candidates(Search, Field),
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Search {
     Low,
     Find { from: LeafIndex },
@@ -42,81 +41,165 @@ pub struct Reply {
     pub folding: Folding,
     /// The records, one after the other, unchecked.
     pub records: Bytes,
-    pub candidates: Vec<Candidates>,
+    pub candidates: Candidates,
+}
+
+/// All that a path through `group` needs from its stripe: the group, its root, and from the bottom
+/// the nodes beside the path.
+pub fn path_records(kind: TreeKind, group: u64) -> impl Iterator<Item = Record> {
+    let lowest = group_level(kind);
+    let sibling = move |level| NodeAt { level, position: group >> (level - lowest) ^ 1 };
+    let root = NodeAt { level: lowest, position: group };
+    let nodes = [root].into_iter().chain((lowest..STRIPE_LEVEL).map(sibling));
+    [Record::Group(group)].into_iter().chain(nodes.map(Record::Node))
 }
 
 impl Query {
-    pub fn items(&self) -> usize {
-        match &self.wanted {
-            Wanted::Records { records, .. } => records.len(),
-            Wanted::Candidates(_, keys) => keys.len(),
+    pub fn record(layout: &Layout, record: Record) -> Self {
+        Self { part: layout.locate(record).part, tree: layout.tree, wanted: Wanted::Record(record) }
+    }
+
+    pub fn path(layout: &Layout, group: u64) -> Self {
+        Self { wanted: Wanted::Path(group), ..Self::record(layout, Record::Group(group)) }
+    }
+
+    /// The first record of the reply.
+    pub fn first_record(&self) -> Option<Record> {
+        match self.wanted {
+            Wanted::Record(record) => Some(record),
+            Wanted::Path(group) => Some(Record::Group(group)),
+            Wanted::Candidates(..) => None,
         }
+    }
+
+    fn records(&self, kind: TreeKind) -> impl Iterator<Item = Record> {
+        let path = if let Wanted::Path(group) = self.wanted { Some(group) } else { None };
+        let rest = path.into_iter().flat_map(move |group| path_records(kind, group).skip(1));
+        self.first_record().into_iter().chain(rest)
     }
 }
 
 impl Reply {
-    /// Checks that it answers `query` in full, from a part that is folded at least to `folded`.
+    /// Checks that it answers `query`, from a part that is folded at least to `folded`.
     pub fn check(&self, query: &Query, kind: TreeKind, folded: BlockNumber) -> Result<()> {
-        match &query.wanted {
+        match query.wanted {
             _ if self.folding.folded < folded => {
                 Err(Code::Unavailable.because("its holder is behind"))
             }
-            Wanted::Records { records, needed } => {
-                let mut rest = &self.records[..];
-                records[..*needed].iter().try_for_each(|record| {
-                    record.check(kind, rest.split_off(..record.bytes(kind)).unwrap_or_default())
-                })
-            }
-            Wanted::Candidates(_, keys) if keys.len() == self.candidates.len() => Ok(()),
-            Wanted::Candidates(..) => Err(Code::Corrupt.because("its holder's reply is cut short")),
+            Wanted::Record(record) => record.check(kind, &self.records),
+            Wanted::Path(_) | Wanted::Candidates(..) => Ok(()),
         }
     }
 }
 
+/// A query that fits a part which is here.
+struct Accepted<'a> {
+    place: usize,
+    query: &'a Query,
+    part: &'a Part,
+    layout: &'a Layout,
+    folding: Folding,
+}
+
 impl Base {
-    pub(crate) async fn answer(&self, query: &Query) -> Result<Reply> {
-        let (part, layout) = (self.part(query.part)?, self.layout(query.tree)?);
-        let invalid = || Err(Code::InvalidArgument.because("the query does not fit its part"));
-        let mut reply = Reply { folding: part.folding(), ..Reply::default() };
-        match &query.wanted {
-            _ if query.items() > QUERY_ITEMS => return invalid(),
-            Wanted::Candidates(..) if part.id == PartId::TOP => return invalid(),
-            Wanted::Candidates(search, keys) => {
-                reply.candidates = self.search_part(&part, query.tree, *search, keys).await?;
+    /// One reply for each query. All of them wait for the disk together.
+    pub(crate) async fn answer(&self, queries: &[Query]) -> Vec<Result<Reply>> {
+        let parts = self.parts.load_full();
+        let (mut replies, mut by_key, mut by_position) = (Vec::new(), Vec::new(), Vec::new());
+        for (place, query) in queries.iter().enumerate() {
+            let part = parts.get(query.part.at()).and_then(Option::as_deref);
+            replies.push(self.accept(place, query, part).map(|accepted| {
+                let list = query.first_record().map_or(&mut by_key, |_| &mut by_position);
+                list.push(accepted);
+                Reply::default()
+            }));
+        }
+        by_key.sort_unstable_by_key(|accepted| accepted.query);
+        let (candidates, records) = join(self.search_all(&by_key), read_all(&by_position)).await;
+
+        // The samples of `started` must not be taken ahead of the reads above.
+        std::sync::atomic::fence(std::sync::atomic::Ordering::Acquire);
+        let found = by_key.iter().zip(candidates).chain(by_position.iter().zip(records));
+        for (accepted, reply) in found {
+            let folding = Folding { started: accepted.part.folding().started, ..accepted.folding };
+            replies[accepted.place] = reply.map(|reply| Reply { folding, ..reply });
+        }
+        replies
+    }
+
+    fn accept<'a>(
+        &'a self,
+        place: usize,
+        query: &'a Query,
+        part: Option<&'a Part>,
+    ) -> Result<Accepted<'a>> {
+        let (part, layout) = (part.ok_or_else(|| not_held(query.part))?, self.layout(query.tree)?);
+        let fits = query.first_record().map_or(part.id != PartId::TOP, |record| {
+            record.is_stored(layout.kind, MAX_TREE_SIZE) && layout.locate(record).part == part.id
+        });
+        if !fits {
+            return Err(Code::InvalidArgument.because("the query does not fit its part"));
+        }
+        Ok(Accepted { place, query, part, layout, folding: part.folding() })
+    }
+
+    /// For sorted queries, so that those for one index are searched as a batch.
+    async fn search_all(&self, queries: &[Accepted<'_>]) -> Vec<Result<Reply>> {
+        let asked = |accepted: &Accepted| match *accepted.query {
+            Query { part, tree, wanted: Wanted::Candidates(search, key) } => {
+                ((part, tree, search), key)
             }
-            Wanted::Records { records, .. } => {
-                let mut prefetch = Prefetch::new();
-                for &record in records {
-                    if !record.is_stored(layout.kind, MAX_TREE_SIZE)
-                        || layout.locate(record).part != part.id
-                    {
-                        return invalid();
-                    }
-                    part.want_mark(&mut prefetch, layout, record);
-                }
-                std::mem::take(&mut prefetch).wait().await?;
-                for &record in records {
-                    part.want(
-                        &mut prefetch,
-                        &mut Maps::default(),
-                        layout,
-                        record,
-                        layout.locate(record),
-                    );
-                }
-                prefetch.wait().await?;
-                let mut bytes = Vec::new();
-                for &record in records {
-                    let end = bytes.len() + record.bytes(layout.kind);
-                    part.with_record(layout, record, |found| bytes.extend_from_slice(found));
-                    bytes.resize(end, 0);
-                }
-                reply.records = bytes.into();
+            _ => unreachable!("queries by position are in another list"),
+        };
+        let batches = || queries.chunk_by(|a, b| asked(a).0 == asked(b).0);
+        let mut searches = Vec::new();
+        for batch in batches() {
+            let keys: Vec<Field> = batch.iter().map(|accepted| asked(accepted).1).collect();
+            let (part, (_, tree, search)) = (batch[0].part, asked(&batch[0]).0);
+            searches.push(async move { self.search_part(part, tree, search, &keys).await });
+        }
+        let mut replies = Vec::with_capacity(queries.len());
+        for (found, batch) in join_all(searches).await.into_iter().zip(batches()) {
+            let reply = |candidates| Ok(Reply { candidates, ..Reply::default() });
+            match found {
+                Ok(found) => replies.extend(found.into_iter().map(reply)),
+                Err(error) => replies.resize(replies.len() + batch.len(), Err(error)),
             }
         }
-        // The sample of `started` must not be taken ahead of the reads above.
-        std::sync::atomic::fence(std::sync::atomic::Ordering::Acquire);
-        reply.folding.started = part.folding().started;
-        Ok(reply)
+        replies
     }
+}
+
+async fn read_all(queries: &[Accepted<'_>]) -> Vec<Result<Reply>> {
+    if let Err(error) = warm(queries).await {
+        return vec![Err(error); queries.len()];
+    }
+    let read = |&Accepted { query, part, layout, .. }: &Accepted| {
+        let length = query.records(layout.kind).map(|record| record.bytes(layout.kind)).sum();
+        let (mut bytes, mut maps) = (Vec::with_capacity(length), Maps::default());
+        for record in query.records(layout.kind) {
+            let end = bytes.len() + record.bytes(layout.kind);
+            let copy = |found: &[u8]| bytes.extend_from_slice(found);
+            part.with_record_at(&mut maps, layout, record, layout.locate(record), copy);
+            bytes.resize(end, 0);
+        }
+        Ok(Reply { records: bytes.into(), ..Reply::default() })
+    };
+    queries.iter().map(read).collect()
+}
+
+async fn warm(queries: &[Accepted<'_>]) -> Result<()> {
+    let mut prefetch = Prefetch::new();
+    for &Accepted { query, part, layout, .. } in queries {
+        // The records of a path that lie in a tile all lie in its group's.
+        query.first_record().into_iter().for_each(|r| part.want_mark(&mut prefetch, layout, r));
+    }
+    std::mem::take(&mut prefetch).wait().await?;
+    for &Accepted { query, part, layout, .. } in queries {
+        let mut maps = Maps::default();
+        for record in query.records(layout.kind) {
+            part.want(&mut prefetch, &mut maps, layout, record, layout.locate(record));
+        }
+    }
+    Ok(prefetch.wait().await?)
 }

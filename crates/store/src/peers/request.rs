@@ -8,14 +8,14 @@ use crate::spread::Report;
 use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Code, Result, TreeId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
     /// The sender's report, for the receiver's: `Report`.
     Report(Report),
     /// `Vec<Result<Reply>>`, one for each query.
-    Read(Vec<Arc<Query>>),
+    Read(Vec<Query>),
     /// A record to repair one with: `(BlockNumber, Bytes)`. It is as at the canonical block
     /// `as_of`, unless a later block up to the one in the reply changes it.
     Record {

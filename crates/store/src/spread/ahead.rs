@@ -1,67 +1,131 @@
-//! Reading ahead of a write. Its low leaves are about to be hashed, so the reply that brings a
-//! leaf also brings the nodes beside its path, and hashing then waits for no other server.
+//! Reading ahead, so that a whole request waits for other servers twice: for the key index, and for
+//! the leaves. It changes no answer, since whatever was not foreseen is asked for when it is needed.
+//!
+//! What a read needs from the base does not depend on the writes before it. So that is fetched for
+//! all of a request's reads at once, while its writes run.
 
-use crate::base::Record;
-use crate::base::layout::STRIPE_LEVEL;
-use crate::record::{NodeAt, group_level};
-use bytes::Bytes;
-use forkwood_trees::{BlockNumber, TreeId, TreeKind};
+use super::kept::Kept;
+use crate::base::query::{Query, Reply, Search};
+use crate::base::{Base, Record};
+use forkwood_trees::{Read, Result};
+use futures::future::{Either, select};
 use rustc_hash::FxHashMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::SetOnce;
 
-/// The paths of 8,000 leaves, in about 12 MB. Twice as many may be kept.
-const RECORDS_A_GENERATION: usize = 100_000;
-/// The hashing of a larger write is spread over parallel jobs, which hide each other's waits.
-const MAX_KEYS: usize = 512;
+/// About a millisecond of work for this server and the holders.
+const MAX_QUERIES: usize = 512;
+/// After this the reads ask for themselves, and each learns of its own failure only.
+const PATIENCE: Duration = Duration::from_secs(1);
 
-tokio::task_local! {
-    static READS_AHEAD: bool;
-}
-
-/// Marks the reads of `work` as those of a write with this many keys.
-pub(crate) fn for_a_write<T>(
-    keys: usize,
-    work: impl Future<Output = T>,
-) -> impl Future<Output = T> {
-    READS_AHEAD.scope(keys <= MAX_KEYS, work)
-}
-
-pub(crate) fn is_wanted() -> bool {
-    READS_AHEAD.try_with(|wanted| *wanted).unwrap_or(false)
-}
-
-/// What hashing a group's leaves will read from the group's part, besides the group.
-pub(crate) fn beside_path(kind: TreeKind, record: Record) -> impl Iterator<Item = Record> {
-    let group = if let Record::Group(group) = record { Some(group) } else { None };
-    group.into_iter().flat_map(move |group| {
-        let lowest = group_level(kind);
-        let sibling = move |level| NodeAt { level, position: group >> (level - lowest) ^ 1 };
-        let root = NodeAt { level: lowest, position: group };
-        (lowest..STRIPE_LEVEL).map(sibling).chain([root]).map(Record::Node)
-    })
-}
-
-/// Unchecked records, each with the last fold that its holder had finished.
 #[derive(Default)]
 pub(crate) struct ReadAhead {
-    /// The newer first.
-    generations: [FxHashMap<(TreeId, Record), (BlockNumber, Bytes)>; 2],
+    pub searches: FxHashMap<Query, Reply>,
+    pub records: Kept,
+}
+
+#[derive(Clone)]
+enum Purpose {
+    Write,
+    Reads(Arc<SetOnce<Arc<ReadAhead>>>),
+}
+
+tokio::task_local! {
+    static PURPOSE: Purpose;
+}
+
+/// Marks the look-ups of `work` as those of a write, whose low leaves will be hashed.
+pub(crate) fn for_a_write<T>(work: impl Future<Output = T>) -> impl Future<Output = T> {
+    PURPOSE.scope(Purpose::Write, work)
+}
+
+pub(crate) fn is_for_a_write() -> bool {
+    PURPOSE.try_with(|purpose| matches!(purpose, Purpose::Write)).unwrap_or(false)
+}
+
+/// Runs `work`, and meanwhile fetches what the `reads` in it will need from other servers.
+pub(crate) fn of_reads<'a, 'r, T, Work: Future<Output = T> + Unpin>(
+    base: &'a Base,
+    reads: impl IntoIterator<Item = &'r Read>,
+    work: Work,
+) -> impl Future<Output = T> + 'a
+where
+    Work: 'a,
+{
+    let mut queries = Vec::new();
+    if base.remote.is_some() {
+        let foreseen = reads.into_iter().flat_map(|read| first_queries(base, read));
+        queries.extend(foreseen.take(MAX_QUERIES));
+    }
+    if queries.is_empty() {
+        return Either::Left(work);
+    }
+    let done = Arc::new(SetOnce::new());
+    let work = PURPOSE.scope(Purpose::Reads(done.clone()), work);
+    Either::Right(Box::pin(async move {
+        let fetching = async {
+            let mut ahead = ReadAhead::default();
+            let _ = tokio::time::timeout(PATIENCE, ahead.fetch(base, queries)).await;
+            let _ = done.set(Arc::new(ahead));
+        };
+        match select(std::pin::pin!(fetching), std::pin::pin!(work)).await {
+            Either::Left(((), work)) => work.await,
+            Either::Right((output, _)) => output,
+        }
+    }))
+}
+
+/// What [`of_reads`] has fetched for the calling work, once it has.
+pub(crate) async fn once_read() -> Option<Arc<ReadAhead>> {
+    let Ok(Purpose::Reads(done)) = PURPOSE.try_get() else { return None };
+    Some(done.wait().await.clone())
+}
+
+/// None for a read that is invalid.
+fn first_queries<'a>(base: &'a Base, read: &'a Read) -> impl Iterator<Item = Query> + 'a {
+    let by_position = match *read {
+        Read::Leaf { tree, index } | Read::Path { tree, index } => {
+            base.layouts.get(tree.at()).and_then(|layout| {
+                let group = base.remote_group(tree, index)?;
+                Some(match read {
+                    Read::Path { .. } => Query::path(layout, group),
+                    _ => Query::record(layout, Record::Group(group)),
+                })
+            })
+        }
+        _ => None,
+    };
+    let by_key = match *read {
+        Read::LowLeaf { tree, ref key } => Some((tree, std::slice::from_ref(key), Search::Low)),
+        Read::Find { tree, ref values, from } => Some((tree, &values[..], Search::Find { from })),
+        _ => None,
+    };
+    let by_key = by_key.and_then(|(tree, keys, search)| {
+        let is_indexed = base.layouts.get(tree.at())?.kind.is_indexed();
+        let search = if is_indexed { Search::Low } else { search };
+        Some(keys.iter().map(move |key| base.key_query(tree, search, *key)))
+    });
+    by_position.into_iter().chain(by_key.into_iter().flatten())
 }
 
 impl ReadAhead {
-    /// For the records of a reply that could be used.
-    pub fn keep(&mut self, tree: TreeId, record: Record, folded: BlockNumber, bytes: Bytes) {
-        if self.generations[0].len() >= RECORDS_A_GENERATION {
-            self.generations.swap(0, 1);
-            let room =
-                FxHashMap::with_capacity_and_hasher(RECORDS_A_GENERATION, Default::default());
-            crate::pace::discard(std::mem::replace(&mut self.generations[0], room));
+    /// Asks the queries, and then for the leaves that their searches suggest.
+    async fn fetch(&mut self, base: &Base, mut queries: Vec<Query>) -> Result<()> {
+        while !queries.is_empty() {
+            let replies = base.ask(&queries).await?;
+            for (query, reply) in std::mem::take(&mut queries).into_iter().zip(replies) {
+                let layout = &base.layouts[query.tree.at()];
+                if let Some(Record::Group(group)) = query.first_record() {
+                    self.records.keep(layout, group, reply);
+                } else {
+                    let suggested = reply.candidates.iter();
+                    let groups = suggested.filter_map(|&at| base.remote_group(query.tree, at));
+                    queries.extend(groups.map(|at| Query::record(layout, Record::Group(at))));
+                    self.searches.insert(query, reply);
+                }
+            }
         }
-        self.generations[0].insert((tree, record), (folded, bytes));
-    }
-
-    /// A reply stays usable for as long as this server has every layer after its holder's fold.
-    pub fn get(&self, tree: TreeId, record: Record, own_folded: BlockNumber) -> Option<&[u8]> {
-        let (folded, bytes) = self.generations.iter().find_map(|kept| kept.get(&(tree, record)))?;
-        (*folded >= own_folded).then_some(bytes)
+        Ok(())
     }
 }

@@ -9,6 +9,8 @@
 
 pub(crate) mod ahead;
 mod courier;
+mod hedge;
+pub(crate) mod kept;
 mod rebuild;
 mod remote;
 mod roster;

@@ -1,28 +1,21 @@
-//! Reads a part from whichever of its holders answers first with a reply that can be used.
+//! What a server knows of the other servers of a spread base, and how it reaches them.
 
-use super::{Report, Spread, ahead::ReadAhead, courier::Courier, roster::Roster};
+use super::{Report, Spread, courier::Courier, kept::RecentPaths, roster::Roster};
 use crate::Options;
-use crate::base::query::{Query, Reply};
 use crate::base::{Base, PartId};
 use crate::peers::{Link, PeerId, Request};
+use arc_swap::ArcSwap;
 use forkwood_trees::{BlockNumber, Code, Result};
-use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::RwLock;
-use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-/// How long a read looks for a usable copy before it fails.
-const READ_DEADLINE: Duration = Duration::from_secs(5);
-const RETRY_DELAY: Duration = Duration::from_millis(20);
-/// A holder whose last report is older is asked last.
-const LATE_REPORT: Duration = Duration::from_secs(1);
-
-/// This server's picture of the other servers of a spread base.
 pub(crate) struct Remote {
     pub spread: Spread,
-    pub read_ahead: RwLock<ReadAhead>,
+    pub recent_paths: RwLock<RecentPaths>,
+    /// By part, its other holders: this server's own copy first, so that requests are few and full.
+    pub(super) holders: ArcSwap<Vec<Vec<Arc<Courier>>>>,
     link: OnceLock<(PeerId, Link)>,
     known: RwLock<Known>,
 }
@@ -38,7 +31,8 @@ impl Remote {
         let (silence, patience) = (options.lease / 2, options.pin_deadline + options.lease);
         let roster = Roster::new(spread.copies, silence, patience, Instant::now());
         let known = RwLock::new(Known { roster, couriers: BTreeMap::new() });
-        Self { spread, read_ahead: RwLock::default(), link: OnceLock::new(), known }
+        let (recent_paths, holders, link) = Default::default();
+        Self { spread, recent_paths, holders, link, known }
     }
 
     pub fn connect(&self, me: PeerId, link: &Link) {
@@ -65,9 +59,15 @@ impl Remote {
         let (link, mut known) = (self.link()?, self.known.write());
         if !report.folded.is_empty() {
             let start = || Arc::new(Courier::start(link.clone(), report.server));
-            known.couriers.entry(report.server).or_insert_with(start);
+            known.couriers.entry(report.server).or_insert_with(start).note_report();
         }
+        let has_moved = known.roster.reports.get(&report.server).is_none_or(|(_, last)| {
+            last.copy != report.copy || !last.folded.keys().eq(report.folded.keys())
+        });
         known.roster.reports.insert(report.server, (Instant::now(), report));
+        if has_moved {
+            self.holders.store(Arc::new(known.holders(&self.spread)));
+        }
         Ok(())
     }
 
@@ -102,80 +102,19 @@ impl Remote {
         let parts = (1..=self.spread.parts).map(PartId);
         parts.map(|part| known.roster.folded_by_majority(part, own)).min().unwrap_or_default()
     }
+}
 
-    /// The first reply that passes `check`. The error is `BlockPruned` if a check said so last.
-    pub async fn read(
-        &self,
-        query: Query,
-        check: impl Fn(&Query, &Reply) -> Result<()>,
-    ) -> Result<Reply> {
-        let (query, deadline) = (Arc::new(query), Instant::now() + READ_DEADLINE);
-        loop {
-            match self.hedged(&query, &check).await {
-                Err(error) if Instant::now() >= deadline => {
-                    let message = format!("no copy of the base's {} can be used", query.part);
-                    let passed = error.code == Code::BlockPruned;
-                    let code = if passed { error.code } else { Code::Unavailable };
-                    return Err(code.because(format!("{message}: {}", error.message)));
-                }
-                Err(_) => tokio::time::sleep(RETRY_DELAY).await,
-                reply => return reply,
+impl Known {
+    fn holders(&self, spread: &Spread) -> Vec<Vec<Arc<Courier>>> {
+        let report = |server| &self.roster.reports[server].1;
+        let mut couriers: Vec<_> = self.couriers.iter().collect();
+        couriers.sort_by_key(|(server, _)| report(server).copy.wrapping_sub(spread.copy));
+        let mut holders = vec![Vec::new(); usize::from(spread.parts) + 1];
+        for (server, courier) in couriers {
+            for part in report(server).folded.keys() {
+                holders.get_mut(part.at()).into_iter().for_each(|of| of.push(courier.clone()));
             }
         }
-    }
-
-    /// Asks the holders in turn, each as soon as the one before has failed or is late.
-    async fn hedged(
-        &self,
-        query: &Arc<Query>,
-        check: impl Fn(&Query, &Reply) -> Result<()>,
-    ) -> Result<Reply> {
-        let holders = self.holders(query.part);
-        let ask = |turn: usize| {
-            let reply = holders[turn].ask(query.clone());
-            async move { (turn, reply.await) }
-        };
-        let mut asked = FuturesUnordered::new();
-        let mut failure = Code::Unavailable.because("no server is known to hold it");
-        for turn in 0.. {
-            let delay = match holders.get(turn) {
-                Some(holder) => {
-                    asked.push(ask(turn));
-                    holder.hedge_delay()
-                }
-                None => READ_DEADLINE,
-            };
-            let (answered, reply) = match tokio::time::timeout(delay, asked.next()).await {
-                Ok(Some(answer)) => answer,
-                Ok(None) => break,
-                Err(_) if turn < holders.len() => continue,
-                Err(_) => break,
-            };
-            match reply.and_then(|reply| check(query, &reply).map(|()| reply)) {
-                Ok(reply) => {
-                    holders[..answered].iter().for_each(|outrun| outrun.shun());
-                    return Ok(reply);
-                }
-                Err(_) if failure.code == Code::BlockPruned => {}
-                Err(error) => failure = error,
-            }
-        }
-        Err(failure)
-    }
-
-    /// Healthy holders first, and of those this server's own copy.
-    fn holders(&self, part: PartId) -> SmallVec<[Arc<Courier>; 5]> {
-        let (known, now) = (self.known.read(), Instant::now());
-        let mut ranked = SmallVec::<[_; 5]>::new();
-        for (server, courier) in &known.couriers {
-            let (heard_at, report) = &known.roster.reports[server];
-            if report.folded.contains_key(&part) {
-                let zones_away = report.copy.wrapping_sub(self.spread.copy);
-                let rank = (now - *heard_at > LATE_REPORT, courier.is_shunned(now), zones_away);
-                ranked.push((rank, courier));
-            }
-        }
-        ranked.sort_by_key(|&(rank, _)| rank);
-        ranked.into_iter().map(|(_, courier)| courier.clone()).collect()
+        holders
     }
 }

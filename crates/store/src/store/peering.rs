@@ -8,7 +8,6 @@ use crate::peers::{Link, PeerId, Peers, Request, decode, encode};
 use crate::repair::Repair;
 use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Code, Error, Height, Result};
-use futures::future::join_all;
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -20,7 +19,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const BLOCKS_BEFORE_DUE: u64 = 8;
 const SCRUB_PAUSE: Duration = Duration::from_secs(1);
 /// A courier never puts this many in one request.
-const MAX_REQUEST_ITEMS: usize = 4096;
+const MAX_REQUEST_QUERIES: usize = 4096;
 
 impl Store {
     /// Gives the store its peers, to repair damage from and to read a spread base from. Call it
@@ -44,12 +43,10 @@ impl Store {
                 remote.hear(report).map(|()| encode(&remote.own_report(base)))
             }
             Request::Read(queries) => {
-                if queries.iter().map(|query| query.items().max(1)).sum::<usize>()
-                    > MAX_REQUEST_ITEMS
-                {
+                if queries.len() > MAX_REQUEST_QUERIES {
                     return Err(Code::InvalidArgument.because("a request for too many records"));
                 }
-                Ok(encode(&join_all(queries.iter().map(|query| base.answer(query))).await))
+                Ok(encode(&base.answer(&queries).await))
             }
             Request::Record { tree, record, as_of } => {
                 pace::off_thread(move || {
@@ -89,8 +86,9 @@ async fn trade_reports(inner: Weak<Inner>, link: Link) {
             && let Some(remote) = &inner.forest.base.remote
         {
             trades.retain(|_, trade| !trade.is_finished());
+            let own = remote.own_report(&inner.forest.base);
             for peer in link.peers.ids() {
-                let (remote, own) = (remote.clone(), remote.own_report(&inner.forest.base));
+                let (remote, own) = (remote.clone(), own.clone());
                 let trade = async move { remote.trade_reports(peer, own).await };
                 trades.entry(peer).or_insert_with(|| tokio::spawn(trade));
             }

@@ -172,10 +172,9 @@ impl Cursor {
             return Ok(Vec::new());
         }
         let keys: Vec<Field> = steps.iter().filter(|s| !s.is_empty()).map(|s| s.key).collect();
-        let all_keys = keys.len();
         let job = |keys: &[Field]| {
             let (block, tree, keys) = (block.clone(), self.tree, keys.to_vec());
-            for_a_write(all_keys, async move { block.low_leaves(tree, &keys).await })
+            for_a_write(async move { block.low_leaves(tree, &keys).await })
         };
         pace::in_parallel(keys.chunks(STEPS_A_SLICE).map(job).collect()).await
     }

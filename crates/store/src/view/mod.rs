@@ -10,6 +10,7 @@ pub use {insert::MAX_INSERT_ITEMS, write::MAX_WRITE_ITEMS};
 
 use crate::block::Block;
 use crate::chain::Chain;
+use crate::spread::ahead;
 use crate::trail::Cursor;
 use forkwood_trees::{Answer, Code, Read, Result, TreeId, TreeSpec, TreeState};
 use futures::future::try_join_all;
@@ -68,7 +69,8 @@ impl Snapshot {
 
     pub async fn read(&self, reads: &[Read]) -> Vec<Result<Answer>> {
         let mut answers = Vec::with_capacity(reads.len());
-        self.0.clone().read(&reads.iter().collect::<Vec<_>>(), &mut answers).await;
+        let work = async { self.0.clone().read(&Vec::from_iter(reads), &mut answers).await };
+        ahead::of_reads(&self.0.block.forest.base, reads, std::pin::pin!(work)).await;
         answers
     }
 }
