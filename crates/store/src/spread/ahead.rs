@@ -45,14 +45,11 @@ pub(crate) fn is_for_a_write() -> bool {
 }
 
 /// Runs `work`, and meanwhile fetches what the `reads` in it will need from other servers.
-pub(crate) fn of_reads<'a, 'r, T, Work: Future<Output = T> + Unpin>(
+pub(crate) fn of_reads<'a, 'r, T, Work: Future<Output = T> + Unpin + 'a>(
     base: &'a Base,
     reads: impl IntoIterator<Item = &'r Read>,
     work: Work,
-) -> impl Future<Output = T> + 'a
-where
-    Work: 'a,
-{
+) -> impl Future<Output = T> + 'a {
     let mut queries = Vec::new();
     if base.remote.is_some() {
         let foreseen = reads.into_iter().flat_map(|read| first_queries(base, read));
