@@ -17,6 +17,7 @@ use forkwood_client::{
     wire::{self, Broken, Source},
 };
 use forkwood_trees::Result;
+use futures::FutureExt;
 use h2::server::SendResponse;
 use http::Request;
 use http_body::Frame;
@@ -67,7 +68,15 @@ impl Router {
         (Arc::new(Self { node, routes: routes.prepare() }), reporter)
     }
 
-    pub fn start(&self, caller: &Caller, request: Request<Body>, mut respond: SendResponse<Bytes>) {
+    /// If `may_run_here`, a read gets its first slice on the connection's own task. Most need no
+    /// more, and so need no task, and their headers, answer and trailers leave as one packet.
+    pub fn start(
+        &self,
+        caller: &Caller,
+        request: Request<Body>,
+        mut respond: SendResponse<Bytes>,
+        may_run_here: bool,
+    ) {
         let path = request.uri().path();
         let role = role_for(path);
         let call = match admit(caller, role) {
@@ -81,10 +90,14 @@ impl Router {
         if is_fork || is_read {
             let Ok(stream) = Stream::accept(request.into_body(), respond) else { return };
             let (node, caller) = (self.node.clone(), caller.clone());
-            return match is_fork {
-                true => self.node.spawn(session::serve(node, caller, stream, call)),
-                false => self.node.spawn(reads::serve(node, caller, stream)),
-            };
+            if is_fork {
+                return self.node.spawn(session::serve(node, caller, stream, call));
+            }
+            let mut read = Box::pin(reads::serve(node, caller, stream));
+            if !may_run_here || (&mut read).now_or_never().is_none() {
+                self.node.spawn(read);
+            }
+            return;
         }
         let runtime: &Handle =
             if role == Access::Peer { self.node.replica.runtime() } else { &self.node.runtime };

@@ -7,6 +7,7 @@ mod batch;
 mod budget;
 mod calls;
 mod config;
+mod cork;
 pub mod credentials;
 mod forks;
 mod intake;

@@ -3,6 +3,7 @@
 use crate::{
     ServerConfig,
     calls::Router,
+    cork::Corked,
     credentials::{Access, Identity},
     intake::Intake,
     node::{Caller, Node},
@@ -11,7 +12,14 @@ use bytes::Bytes;
 use forkwood_client::wire::{self, Counted, Socket};
 use forkwood_trees::{Code, Result};
 use h2::{Ping, PingPong};
-use std::{error::Error, future::poll_fn, net::SocketAddr, sync::Arc, task::Poll, time::Duration};
+use std::{
+    error::Error,
+    future::poll_fn,
+    net::SocketAddr,
+    sync::Arc,
+    task::{Poll, ready},
+    time::Duration,
+};
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream, lookup_host},
     sync::Semaphore,
@@ -148,12 +156,14 @@ fn admit_client(
 }
 
 fn caller(node: &Node, identity: Identity) -> Caller {
-    Caller { account: node.budgets.account(&identity.name), identity: Arc::new(identity) }
+    let account = node.budgets.account(&identity.name);
+    Caller { account, identity: Arc::new(identity), cpu: <_>::default() }
 }
 
 async fn converse(router: Arc<Router>, caller: Caller, socket: Box<dyn Socket>, window_bytes: u32) {
     let is_peer = caller.identity.roles.contains(&Access::Peer);
     let mut intake = Intake::new((!is_peer).then(|| caller.account.clone()));
+    let socket = Corked::new(socket);
     let conversation = async {
         let handshake = h2::server::Builder::new()
             .initial_window_size(window_bytes)
@@ -165,16 +175,19 @@ async fn converse(router: Arc<Router>, caller: Caller, socket: Box<dyn Socket>, 
             .data_frame_budget(SMALL_FRAMES_BYTES)
             // A client may well cancel many calls at once.
             .max_pending_accept_reset_streams(1024)
-            .handshake::<_, Bytes>(socket);
+            .handshake::<_, Bytes>(socket.clone());
         let mut connection = timeout(HANDSHAKE_PATIENCE, handshake).await??;
         let pings = connection.ping_pong().expect("the pings are taken only here");
         let calls = poll_fn(|cx| {
+            let mut is_first = true;
             while let Poll::Ready(call) = connection.poll_accept(cx) {
                 let Some(call) = call else { return Poll::Ready(Ok(())) };
                 let (request, respond) = call?;
-                router.start(&caller, request.map(|body| intake.take_on(body)), respond);
+                let request = request.map(|body| intake.take_on(body));
+                router.start(&caller, request, respond, std::mem::take(&mut is_first));
             }
             intake.settle()?;
+            ready!(socket.poll_uncork(cx))?;
             Poll::<Result<(), Failure>>::Pending
         });
         tokio::select! {

@@ -13,6 +13,7 @@ use crate::{
 };
 use forkwood_client::wire::Traffic;
 use forkwood_replica::Replica;
+use forkwood_store::Share;
 use forkwood_trees::{Code, Result};
 use std::{
     net::SocketAddr,
@@ -48,6 +49,8 @@ pub(crate) struct Node {
 pub(crate) struct Caller {
     pub identity: Arc<Identity>,
     pub account: Arc<Account>,
+    /// One for each connection, since many clients may have the same identity.
+    pub cpu: Share,
 }
 
 impl Node {

@@ -35,9 +35,9 @@ async fn answer(node: &Arc<Node>, caller: &Caller, stream: &mut Stream) -> Resul
     let store = node.replica.with_block(block).await?;
     let memory =
         place.reserve(&caller.account.responses, batch.working_bytes()).await.map_err(refusal)?;
-    let answers = store.snapshot(block)?.read(&reads).await;
+    let answers = store.snapshot(block)?.read_as(&caller.cpu, reads).await;
     node.timings.read.observe(started.elapsed());
-    node.counters.count_ops(reads.len(), 0);
+    node.counters.count_ops(answers.len(), 0);
 
     let answers = batch.with_refusals(answers);
     let body = ResponseBody::Answers { answers, write_was_known: false };

@@ -2,7 +2,7 @@
 
 use crate::command::Proposal;
 use crate::forest::Forest;
-use crate::pace::{Busy, Pace};
+use crate::pace::{Pace, Share};
 use crate::spread::ahead;
 use crate::trail::Cursor;
 use crate::view::{MAX_CHANGES, View};
@@ -92,20 +92,28 @@ impl Fork {
     /// A refused write changes nothing. One that fails for any reason but its content ends the
     /// fork, so that nothing behind it runs. So does dropping this future before it is done.
     pub async fn run(&mut self, ops: &[Op]) -> Vec<Result<Answer>> {
-        let mut answers = Vec::with_capacity(ops.len());
-        let ran = async {
-            let mut state = self.watcher.take()?;
-            let _busy = Busy::new();
-            let forest = state.view.block.forest.clone();
-            let reads = ops.iter().filter_map(as_read);
-            ahead::of_reads(&forest.base, reads, pin!(state.run(ops, &mut answers))).await?;
-            state.view.cursors.iter().for_each(|cursor| cursor.hash_early(&state.view.block));
-            self.watcher.put_back(state);
-            Ok(())
+        self.run_as(&Share::default(), ops.to_vec()).await
+    }
+
+    /// [`Fork::run`] on a client's share of the CPU.
+    pub async fn run_as(&mut self, share: &Share, ops: Vec<Op>) -> Vec<Result<Answer>> {
+        let (state, count) = (self.watcher.take(), ops.len());
+        let run = async move {
+            let mut answers = Vec::with_capacity(count);
+            let ran = async {
+                let mut state = state?;
+                let forest = state.view.block.forest.clone();
+                let reads = ops.iter().filter_map(as_read);
+                ahead::of_reads(&forest.base, reads, pin!(state.run(&ops, &mut answers))).await?;
+                state.view.cursors.iter().for_each(|cursor| cursor.hash_early(&state.view.block));
+                Ok(state)
+            };
+            (ran.await, answers)
         };
-        if let Err(error) = ran.await {
-            let lost = self.watcher.end(error);
-            answers.resize(ops.len(), Err(lost));
+        let (ran, mut answers) = share.run(run).await;
+        match ran {
+            Ok(state) => self.watcher.put_back(state),
+            Err(error) => answers.resize(count, Err(self.watcher.end(error))),
         }
         answers
     }

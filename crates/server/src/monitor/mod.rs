@@ -11,7 +11,7 @@ mod report;
 mod timings;
 
 pub(crate) use listener::Listener;
-pub(crate) use timings::Timings;
+pub(crate) use timings::{Kinds, Timings};
 
 use crate::node::Node;
 use bytes::Bytes;

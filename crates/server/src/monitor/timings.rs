@@ -26,17 +26,32 @@ pub(crate) struct Timings {
     first_write: Mutex<Option<(BlockNumber, Instant)>>,
 }
 
-impl Timings {
-    /// Call it when these ops on a fork of `base` have run.
-    pub fn ran_on_fork(&self, base: BlockNumber, ops: &[Op], started: Instant) {
-        let (mut reads, mut roots, mut writes) = (false, false, false);
+/// The kinds of op that a request holds.
+#[derive(Default)]
+pub(crate) struct Kinds {
+    reads: bool,
+    roots: bool,
+    writes: bool,
+}
+
+impl Kinds {
+    pub fn of(ops: &[Op]) -> Self {
+        let mut kinds = Self::default();
         for op in ops {
             match op {
-                Op::Read(Read::Roots) => roots = true,
-                Op::Read(_) => reads = true,
-                _ => writes = true,
+                Op::Read(Read::Roots) => kinds.roots = true,
+                Op::Read(_) => kinds.reads = true,
+                _ => kinds.writes = true,
             }
         }
+        kinds
+    }
+}
+
+impl Timings {
+    /// Call it when a request on a fork of `base` has run.
+    pub fn ran_on_fork(&self, base: BlockNumber, kinds: Kinds, started: Instant) {
+        let Kinds { reads, roots, writes } = kinds;
         let time = started.elapsed();
         for (has, histogram) in [(reads, &self.read), (roots, &self.roots), (writes, &self.write)] {
             if has {

@@ -11,18 +11,21 @@ use crate::{
     batch::Batch,
     budget::{Account, Permit, Place, Share},
     forks::Signal,
+    monitor::Kinds,
     node::{Caller, Node},
     stream::{self, MEMORY_PER_REQUEST_BYTE, Received, Stream},
 };
 use bytes::Bytes;
 use commit::Doubt;
 use forkwood_client::wire::{Broken, Request, RequestBody, Response, ResponseBody};
-use forkwood_store::Fork;
+use forkwood_store::{Fork, Pace};
 use forkwood_trees::{Answer, Code, Error, Header, Result};
 use sent::Sent;
 use std::{
     convert::Infallible,
+    pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
+    task::Poll,
     time::{Duration, Instant},
 };
 use tokio::{
@@ -47,6 +50,7 @@ struct Session {
     /// The client was told to send the next request again, so later ones are on their way.
     awaits_resend: bool,
     doubt: Option<Doubt>,
+    pace: Pace,
 }
 
 /// Why a session stopped serving a stream.
@@ -126,8 +130,6 @@ impl Session {
         loop {
             let (request, memory) = self.receive(stream).await?;
             self.serve_request(stream, request, memory).await?;
-            // Requests that are already here would otherwise never let the thread go.
-            tokio::task::consume_budget().await;
         }
     }
 
@@ -138,11 +140,21 @@ impl Session {
                 self.sent.forget_large();
             }
         }
-        let length = unless_signalled(&mut self.signals, stream.next_length()).await??;
-        let length = length.ok_or(Stop::Closed)?;
+        let length = self.next_length(stream).await?.ok_or(Stop::Closed)?;
         let memory = self.reserve(|own| &own.requests, MEMORY_PER_REQUEST_BYTE * length).await?;
         let request = stream.receive(&self.node, &self.place, length, memory);
         Ok(unless_signalled(&mut self.signals, request).await??)
+    }
+
+    /// Requests that are already here share a slice, or they would never let the thread go.
+    async fn next_length(&mut self, stream: &mut Stream) -> Result<Option<usize>, Stop> {
+        let mut length = pin!(stream.next_length());
+        if let Poll::Ready(length) = futures::poll!(&mut length) {
+            self.pace.breathe().await;
+            return Ok(length?);
+        }
+        self.pace = Pace::new();
+        Ok(unless_signalled(&mut self.signals, length).await??)
     }
 
     async fn serve_request(
@@ -201,8 +213,8 @@ impl Session {
         share: fn(&Account) -> &Share,
         bytes: usize,
     ) -> Result<Permit, Stop> {
-        let mut reserved = std::pin::pin!(self.place.reserve(share(&self.caller.account), bytes));
-        if let std::task::Poll::Ready(memory) = futures::poll!(&mut reserved) {
+        let mut reserved = pin!(self.place.reserve(share(&self.caller.account), bytes));
+        if let Poll::Ready(memory) = futures::poll!(&mut reserved) {
             return Ok(memory?);
         }
         // To wait while keeping memory could close a circle of waits. Without it, all that is
@@ -211,7 +223,7 @@ impl Session {
         Ok(unless_signalled(&mut self.signals, reserved).await??)
     }
 
-    async fn run_batch(&mut self, batch: Batch) -> Vec<Result<Answer>> {
+    async fn run_batch(&mut self, mut batch: Batch) -> Vec<Result<Answer>> {
         let reads = batch.reads();
         let changes = batch.ops.len() - reads;
         self.node.counters.count_ops(reads, changes);
@@ -219,11 +231,13 @@ impl Session {
             self.fork.revoke("its client's forks passed their share of the server's memory");
         }
         let runnable = self.doubt.as_mut().map_or(batch.ops.len(), |d| d.runnable(&batch.ops));
-        let started = Instant::now();
-        let mut answers = self.fork.run(&batch.ops[..runnable]).await;
-        self.node.timings.ran_on_fork(self.fork.base().number, &batch.ops[..runnable], started);
+        let mut ops = std::mem::take(&mut batch.ops);
+        ops.truncate(runnable);
+        let (kinds, started) = (Kinds::of(&ops), Instant::now());
+        let mut answers = self.fork.run_as(&self.caller.cpu, ops).await;
+        self.node.timings.ran_on_fork(self.fork.base().number, kinds, started);
         let frozen = "the fork is frozen until the outcome of its commit is known";
-        answers.resize_with(batch.ops.len(), || Err(Code::Unavailable.because(frozen)));
+        answers.resize_with(reads + changes, || Err(Code::Unavailable.because(frozen)));
         batch.with_refusals(answers)
     }
 

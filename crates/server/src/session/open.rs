@@ -97,5 +97,6 @@ async fn open(
         sent: Sent::default(),
         awaits_resend: false,
         doubt: None,
+        pace: <_>::default(),
     })
 }

@@ -5,7 +5,7 @@ use super::Cursor;
 use super::overlay::{NODE_BYTES, Overlay};
 use super::rehash::{Subtree, rehash};
 use crate::block::Block;
-use crate::pace::Busy;
+use crate::pace;
 use crate::record::{NodeAt, top_level};
 use forkwood_trees::{Result, TreeState};
 use std::collections::BTreeMap;
@@ -83,16 +83,15 @@ impl Cursor {
         if self.hashed.as_ref().is_some_and(is_behind)
             && self.segment.advancing.try_lock().is_ok()
             && self.hashed_before().as_ref().is_some_and(is_behind)
-            && let Some(busy) = Busy::if_a_core_is_idle()
+            && pace::idle_cores() > 0
         {
             let (cursor, block) = (self.clone(), block.clone());
-            tokio::spawn(async move {
+            pace::spawn(async move {
                 // The fork meets any error again when it asks.
                 if let Ok(Some(ahead)) = cursor.hash_ahead(&block).await {
                     let _freed_unlocked =
                         std::mem::replace(&mut cursor.segment.hashes.lock().early, ahead.hashed);
                 }
-                drop(busy);
             });
         }
     }

@@ -23,12 +23,12 @@ pub(super) struct Segment {
     /// By the count at which each leaves, and its first step. A branch lives while a fork uses it.
     branches: Mutex<HashMap<(u32, Item), Weak<Segment>>>,
     /// Held by the one fork that is resolving steps at the end, for one run of them.
-    pub extending: tokio::sync::Mutex<()>,
+    pub extending: pace::Turn,
     /// The first step of that run. A fork with another step branches instead of waiting.
     pub coming: Mutex<Item>,
     pub hashes: Mutex<Hashes>,
     /// Held by the one fork that is hashing past every hashed point, and the count that it aims at.
-    pub advancing: tokio::sync::Mutex<()>,
+    pub advancing: pace::Turn,
     pub advancing_to: AtomicU32,
     followed: AtomicBool,
     meter: Arc<AtomicU64>,
@@ -43,10 +43,10 @@ impl Segment {
             first,
             log: RwLock::new(Log::new(first)),
             branches: Mutex::default(),
-            extending: tokio::sync::Mutex::default(),
+            extending: pace::Turn::default(),
             coming: Mutex::default(),
             hashes: Mutex::default(),
-            advancing: tokio::sync::Mutex::default(),
+            advancing: pace::Turn::default(),
             advancing_to: AtomicU32::new(0),
             followed: AtomicBool::new(false),
             meter: meter.clone(),

@@ -10,6 +10,7 @@ pub use {insert::MAX_INSERT_ITEMS, write::MAX_WRITE_ITEMS};
 
 use crate::block::Block;
 use crate::chain::Chain;
+use crate::pace::Share;
 use crate::spread::ahead;
 use crate::trail::Cursor;
 use forkwood_trees::{Answer, Code, Read, Result, TreeId, TreeSpec, TreeState};
@@ -68,9 +69,18 @@ impl Snapshot {
     }
 
     pub async fn read(&self, reads: &[Read]) -> Vec<Result<Answer>> {
-        let mut answers = Vec::with_capacity(reads.len());
-        let work = async { self.0.clone().read(&Vec::from_iter(reads), &mut answers).await };
-        ahead::of_reads(&self.0.block.forest.base, reads, std::pin::pin!(work)).await;
-        answers
+        self.clone().read_as(&Share::default(), reads.to_vec()).await
+    }
+
+    /// [`Snapshot::read`] on a client's share of the CPU.
+    pub async fn read_as(mut self, share: &Share, reads: Vec<Read>) -> Vec<Result<Answer>> {
+        let read = async move {
+            let mut answers = Vec::with_capacity(reads.len());
+            let forest = self.0.block.forest.clone();
+            let work = async { self.0.read(&Vec::from_iter(&reads), &mut answers).await };
+            ahead::of_reads(&forest.base, &reads, std::pin::pin!(work)).await;
+            answers
+        };
+        share.run(read).await
     }
 }

@@ -1,102 +1,96 @@
-//! Sharing the runtime's threads: long work runs in slices, and bulk work gives way to the rest.
+//! Sharing the cores: all work runs in slices, and bulk work gives way to the rest.
+//!
+//! A request starts on the runtime's thread that received it, and takes turns there with the other
+//! requests. If it turns out long, it moves with its parallel jobs to the threads of [`bulk`].
 
-use futures::{StreamExt, TryStreamExt, stream};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+mod bulk;
+mod turn;
+mod work;
+
+pub(crate) use turn::Turn;
+pub use work::Share;
+
+use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
 use std::sync::{LazyLock, mpsc};
 use std::time::{Duration, Instant};
-use tokio::sync::Semaphore;
+use work::{Job, Work};
 
 const SLICE: Duration = Duration::from_micros(200);
-/// Work that has had this many slices is bulk work.
-const SHORT_SLICES: u32 = 24;
 /// Things waiting to be freed. No budget counts them any more.
 const MAX_DISCARDED: usize = 256;
 
 static CORES: LazyLock<usize> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
 
-/// Bulk work passes here, first come first served, before each slice. However much of it there
-/// is, a thread then has about one bulk slice queued, which is all that a read can wait behind.
-/// A place is held only across a yield, never across a wait, so it cannot deadlock.
-static TURNSTILE: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(*CORES));
-
-tokio::task_local! {
-    static IN_BULK_TASK: ();
+/// The cores on which no request is running just now. Bulk work does not count, as it gives way.
+pub(crate) fn idle_cores() -> usize {
+    CORES.saturating_sub(Work::running())
 }
 
-static BUSY: AtomicUsize = AtomicUsize::new(0);
-
-/// Counts one piece of work as under way, so that optional work can stay out of its way.
-pub(crate) struct Busy(());
-
-impl Busy {
-    pub fn new() -> Self {
-        BUSY.fetch_add(1, Relaxed);
-        Self(())
-    }
-
-    pub fn if_a_core_is_idle() -> Option<Self> {
-        (BUSY.load(Relaxed) < *CORES).then(Self::new)
-    }
-}
-
-impl Drop for Busy {
-    fn drop(&mut self) {
-        BUSY.fetch_sub(1, Relaxed);
-    }
-}
-
-/// The clock of one piece of work.
-pub(crate) struct Pace {
-    slice_start: Instant,
-    slices: u32,
+/// Keeps long work within its slices.
+#[derive(Default)]
+pub struct Pace {
+    /// Only for work outside a request. All parts of a request share the slice of its poll.
+    own_end: Option<Instant>,
 }
 
 impl Pace {
     pub fn new() -> Self {
-        Self { slice_start: Instant::now(), slices: 0 }
+        Self::default()
     }
 
     /// Lets other work run if this slice is used up. Call it before each small step.
     pub async fn breathe(&mut self) {
-        if self.slice_start.elapsed() >= SLICE {
-            self.slices += 1;
-            give_way(self.slices > SHORT_SLICES || IN_BULK_TASK.try_with(|()| ()).is_ok()).await;
-            self.slice_start = Instant::now();
+        let now = Instant::now();
+        if now >= Work::end_of_slice().unwrap_or_else(|| *self.own_end.get_or_insert(now + SLICE)) {
+            tokio::task::yield_now().await;
+            self.own_end = None;
         }
     }
 }
 
-async fn give_way(bulk: bool) {
-    let _place = if bulk { Some(TURNSTILE.acquire().await) } else { None };
-    tokio::task::yield_now().await;
-}
-
-/// Runs jobs of a few milliseconds each as bulk work on every core. Results keep their order.
-pub(crate) async fn in_parallel<T, E, Job>(jobs: Vec<Job>) -> Result<Vec<T>, E>
+/// Runs jobs of a few milliseconds each on every core, as part of the current request. Outside one
+/// they count as the commit path's. Results keep their order.
+pub(crate) async fn in_parallel<T, E>(jobs: Vec<impl Job<Result<T, E>>>) -> Result<Vec<T>, E>
 where
     T: Send + 'static,
     E: Send + 'static,
-    Job: Future<Output = Result<T, E>> + Send + 'static,
 {
     if jobs.len() <= 1 {
-        return futures::future::try_join_all(jobs).await;
+        return try_join_all(jobs).await;
     }
+    let work = Work::current_or_own();
     let mut results = Vec::with_capacity(jobs.len());
     let mut running = stream::FuturesOrdered::new();
     for job in jobs {
         if running.len() == 2 * *CORES {
             results.extend(running.try_next().await?);
         }
-        running.push_back(joined(tokio::spawn(IN_BULK_TASK.scope((), async {
-            give_way(true).await;
-            job.await
-        }))));
+        running.push_back(match work.is_bulk() {
+            true => bulk::spawn(work.clone(), job).left_future(),
+            false => joined(tokio::spawn(work.clone().run(job))).right_future(),
+        });
     }
     while let Some(result) = running.next().await {
         results.push(result?);
     }
     Ok(results)
+}
+
+/// Runs a few pieces of one request side by side if a core is idle, and otherwise in place.
+/// Waking a core costs about 50 µs, so each should take several times that.
+#[allow(dead_code, reason = "the read and hash paths are about to use it")]
+pub(crate) async fn on_idle_cores<T, E>(pieces: Vec<impl Job<Result<T, E>>>) -> Result<Vec<T>, E>
+where
+    T: Send + 'static,
+    E: Send + 'static,
+{
+    if idle_cores() == 0 { try_join_all(pieces).await } else { in_parallel(pieces).await }
+}
+
+/// Starts work that the current request does not wait for, at its client's expense.
+pub(crate) fn spawn(job: impl Job<()>) {
+    tokio::spawn(Work::current_or_own().run(job));
 }
 
 /// Runs work that blocks, or that cannot be sliced, on a thread of its own. It starts at once.

@@ -1,0 +1,64 @@
+//! Sending all that one poll of a connection produces at once.
+//!
+//! HTTP/2 flushes after every frame of some size, and each flush is a TLS record, a system call, a
+//! packet and a wake-up at the other end.
+
+use forkwood_client::wire::Socket;
+use parking_lot::Mutex;
+use std::{
+    io::{self, IoSlice},
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+};
+use tokio::io::{AsyncRead, AsyncWrite, BufWriter, ReadBuf};
+
+/// Larger writes are not copied.
+const HELD_BYTES: usize = 8 << 10;
+
+/// A socket that flushes only when told to through [`Corked::poll_uncork`]. One task has all clones.
+#[derive(Clone)]
+pub(crate) struct Corked(Arc<Mutex<BufWriter<Box<dyn Socket>>>>);
+
+impl Corked {
+    pub fn new(socket: Box<dyn Socket>) -> Self {
+        Self(Arc::new(Mutex::new(BufWriter::with_capacity(HELD_BYTES, socket))))
+    }
+
+    /// Call it whenever the connection has been polled.
+    pub fn poll_uncork(&self, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.0.lock()).poll_flush(cx)
+    }
+}
+
+impl AsyncRead for Corked {
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, to: &mut ReadBuf) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.0.lock()).poll_read(cx, to)
+    }
+}
+
+impl AsyncWrite for Corked {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut *self.0.lock()).poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut *self.0.lock()).poll_write_vectored(cx, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.0.lock()).poll_shutdown(cx)
+    }
+}

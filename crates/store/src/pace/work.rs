@@ -1,0 +1,159 @@
+//! Accounting: whose work a thread is doing, and when that work has become bulk work.
+
+use super::{SLICE, bulk};
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+/// A request that has used this much is bulk work. Ordinary ones never change threads.
+const BULK_AFTER_NS: u64 = 16_000_000;
+/// So is any that needs a second slice while its client uses more than this many cores.
+const CORES_A_CLIENT: u64 = 2;
+/// A client's use is averaged over about this long.
+const AVERAGED_NS: u64 = 50_000_000;
+/// A longer poll means that the thread was descheduled, which is not the client's doing.
+const MOST_CHARGED: Duration = Duration::from_millis(1);
+/// Work that others wait for runs for as many slices at a time as they are, up to this.
+const MOST_SLICES_AT_ONCE: u32 = 4;
+
+static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
+static SHORT_SLICES: AtomicUsize = AtomicUsize::new(0);
+
+thread_local! {
+    /// The work that this thread is polling, and the end of its slice.
+    static RUNNING: RefCell<Option<(Arc<Work>, Instant)>> = const { RefCell::new(None) };
+}
+
+/// One client's claim on the CPU. All work that runs under its clones counts together.
+#[derive(Clone, Default)]
+pub struct Share(Arc<Usage>);
+
+#[derive(Default)]
+struct Usage {
+    /// When the client's work so far would have ended on [`CORES_A_CLIENT`] cores.
+    paid_until_ns: AtomicU64,
+    /// Its place in the queue for bulk threads.
+    bulk_clock_ns: AtomicU64,
+}
+
+impl Share {
+    /// Runs a request in place, and moves it to the bulk threads if it turns out long.
+    pub(crate) async fn run<T: Send + 'static>(&self, request: impl Job<T>) -> T {
+        Work::new(Some(self.clone())).run(request).await
+    }
+}
+
+pub(crate) trait Job<T>: Future<Output = T> + Send + 'static {}
+
+impl<T, F: Future<Output = T> + Send + 'static> Job<T> for F {}
+
+/// One request, with all its parallel jobs.
+pub(super) struct Work {
+    /// `None` for the store's own work, which is the commit path.
+    share: Option<Share>,
+    used_ns: AtomicU64,
+    is_bulk: AtomicBool,
+    /// Other requests that cannot go on until this one has done its part.
+    pub followers: AtomicU32,
+}
+
+impl Work {
+    fn new(share: Option<Share>) -> Arc<Self> {
+        let (used_ns, followers) = Default::default();
+        Arc::new(Self { is_bulk: share.is_none().into(), share, used_ns, followers })
+    }
+
+    pub fn current() -> Option<Arc<Self>> {
+        RUNNING.with_borrow(|running| running.as_ref().map(|(work, _)| work.clone()))
+    }
+
+    pub fn current_or_own() -> Arc<Self> {
+        Self::current().unwrap_or_else(|| Self::new(None))
+    }
+
+    /// The slices that are running just now, besides those of bulk work.
+    pub fn running() -> usize {
+        SHORT_SLICES.load(Relaxed)
+    }
+
+    pub fn end_of_slice() -> Option<Instant> {
+        RUNNING.with_borrow(|running| running.as_ref().map(|(_, end)| *end))
+    }
+
+    pub fn is_bulk(&self) -> bool {
+        self.is_bulk.load(Relaxed)
+    }
+
+    /// Whether more than its own client waits for it.
+    pub fn is_awaited(&self) -> bool {
+        self.share.is_none() || self.followers.load(Relaxed) > 0
+    }
+
+    pub fn weight(&self) -> u32 {
+        1 + self.followers.load(Relaxed)
+    }
+
+    pub fn bulk_clock_ns(&self) -> Option<&AtomicU64> {
+        self.share.as_ref().map(|share| &share.0.bulk_clock_ns)
+    }
+
+    pub async fn run<T: Send + 'static>(self: Arc<Self>, job: impl Job<T>) -> T {
+        let mut job = Box::pin(job);
+        let in_place = poll_fn(|cx| {
+            SHORT_SLICES.fetch_add(1, Relaxed);
+            let (polled, ended) = self.slice(|| job.as_mut().poll(cx));
+            SHORT_SLICES.fetch_sub(1, Relaxed);
+            match polled {
+                Poll::Pending if !self.is_bulk() => Poll::Pending,
+                Poll::Pending => Poll::Ready(None),
+                Poll::Ready(done) => {
+                    if !self.is_bulk() {
+                        bulk::note_short_work(ended);
+                    }
+                    Poll::Ready(Some(done))
+                }
+            }
+        });
+        match in_place.await {
+            Some(done) => done,
+            None => bulk::spawn(self, job).await,
+        }
+    }
+
+    /// Gives `poll` a slice and charges for it. Also says when it ended.
+    pub fn slice<T>(self: &Arc<Self>, poll: impl FnOnce() -> T) -> (T, Instant) {
+        struct Restore(Option<(Arc<Work>, Instant)>);
+        impl Drop for Restore {
+            fn drop(&mut self) {
+                RUNNING.set(self.0.take());
+            }
+        }
+        let started = Instant::now();
+        let end = started + SLICE * self.weight().min(MOST_SLICES_AT_ONCE);
+        let _outer = Restore(RUNNING.replace(Some((self.clone(), end))));
+        let polled = poll();
+        let ended = Instant::now();
+        self.charge((ended - started).min(MOST_CHARGED).as_nanos() as u64, since_epoch_ns(ended));
+        (polled, ended)
+    }
+
+    fn charge(&self, used_ns: u64, now_ns: u64) {
+        let Some(Share(usage)) = &self.share else { return };
+        let later = |until: u64| {
+            let until = until.max(now_ns) + used_ns / CORES_A_CLIENT;
+            Some(until.min(now_ns + 2 * AVERAGED_NS))
+        };
+        let paid_until = usage.paid_until_ns.fetch_update(Relaxed, Relaxed, later);
+        let is_greedy = paid_until.is_ok_and(|until| until > now_ns + AVERAGED_NS);
+        if self.used_ns.fetch_add(used_ns, Relaxed) + used_ns > BULK_AFTER_NS || is_greedy {
+            self.is_bulk.store(true, Relaxed);
+        }
+    }
+}
+
+pub(super) fn since_epoch_ns(time: Instant) -> u64 {
+    time.saturating_duration_since(*EPOCH).as_nanos() as u64
+}
