@@ -90,6 +90,21 @@ impl Probe {
         self.record(self.client.header(block), |got| Call::Header { block, got }).await
     }
 
+    /// Records the tips of a subscription, for ever. They may lag, so each says only that its
+    /// block exists, with that header.
+    pub async fn follow_tips(&self) {
+        let mut tips = self.client.subscribe_tip();
+        loop {
+            let sent_us = self.recorder().now_us();
+            let Ok(tip) = tips.next().await else {
+                tokio::time::sleep(RETRY_PAUSE).await;
+                continue;
+            };
+            let call = Call::Header { block: tip.number, got: Ok(tip) };
+            self.recorder().record(sent_us, self.server, call);
+        }
+    }
+
     pub async fn canonical_at(&self, height: Height) -> Result<Option<Header>> {
         let asked = async {
             match self.client.canonical_at(height).await {

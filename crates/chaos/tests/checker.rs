@@ -184,6 +184,19 @@ fn work_behind_a_shed_write_is_caught() {
 }
 
 #[test]
+fn a_fork_that_is_lost_without_saying_so_and_why_is_caught() {
+    for (got, broken) in [
+        (refused(Code::ForkNotFound), vec![]),
+        (Err(Code::ForkNotFound.because("")), vec![Promise::ForkIsolation]),
+        (refused(Code::BlockPruned), vec![Promise::ForkIsolation]),
+    ] {
+        let mut story = Story::new();
+        let fork = story.fork(0);
+        assert_eq!(story.op(fork, 1, Read::Sizes, got).broken(), broken);
+    }
+}
+
+#[test]
 fn a_block_that_lacks_a_write_is_caught() {
     let mut story = Story::new();
     let fork = story.fork(0);

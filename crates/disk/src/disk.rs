@@ -29,7 +29,7 @@ impl Disk {
     /// Creates a directory and its missing parents, durably.
     pub fn create_dir(&self, path: &Path) -> io::Result<()> {
         if !path.is_dir() {
-            if !parent(path).is_dir() {
+            if parent(path) != path && !parent(path).is_dir() {
                 self.create_dir(parent(path))?;
             }
             self.change(path, Change::CreateDir, || fs::create_dir_all(path))?;

@@ -18,6 +18,7 @@ fn hosts_found_one_cluster_and_clients_get_only_their_role() {
     shell.ok("issue client bob --role committer --dir c --out bob");
     shell.commit_blocks("--cluster bob/client.toml", 1..=1);
     shell.fails("rewind --cluster bob/client.toml --to 0 --yes", &["permission_denied"]);
+    shell.fails("bench --cluster c/client.toml", &["Block 1 is another client's", "not confirmed"]);
     let lines = [json!({"op": "fork", "name": "f"}), json!({"op": "commit", "fork": "f"})];
     let answers = shell.script("--cluster c/clients/val/client.toml", &lines);
     assert_eq!(

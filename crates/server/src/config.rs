@@ -129,6 +129,10 @@ impl ServerConfig {
             ("limits.connections", connections),
             ("limits.message_budget_bytes", message_budget_bytes),
         ];
+        let has_a_dir = !self.data_dir.as_os_str().is_empty();
+        BadSetting::unless(has_a_dir, "data_dir", "must not be empty")?;
+        // The name is all that keeps the servers of two clusters with one genesis apart.
+        BadSetting::unless(!self.cluster.is_empty(), "cluster", "must not be empty")?;
         for (key, value) in positive {
             BadSetting::unless(value != Some(0), key, "must be above 0")?;
         }

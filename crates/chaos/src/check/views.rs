@@ -188,6 +188,11 @@ impl Replay<'_> {
         if let Err(error) = got
             && !error.code.is_about_content()
         {
+            let denies_its_base = matches!(error.code, Code::BlockPruned | Code::BlockNotFound);
+            if denies_its_base || error.code == Code::ForkNotFound && error.message.is_empty() {
+                let what = format!("a lost fork says fork_not_found and why, not {error:?}");
+                return Err((Promise::ForkIsolation, what));
+            }
             if !matches!(op, Op::Read(_)) {
                 self.ended.get_or_insert((Promise::ForkOrder, "a write that failed"));
             } else if error.code == Code::ForkNotFound {

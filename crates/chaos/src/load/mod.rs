@@ -94,6 +94,13 @@ impl Load {
             load.every(period * slots + period / 7, actors::reorg);
         }
         for server in probe.each_server() {
+            let (subscriber, mut stopping) = (server.clone(), load.stopping.subscribe());
+            load.actors.spawn(async move {
+                tokio::select! {
+                    () = subscriber.follow_tips() => {}
+                    _ = stopping.changed() => {}
+                }
+            });
             load.every(period, move |_| {
                 let server = server.clone();
                 async move { drop(server.tip().await) }

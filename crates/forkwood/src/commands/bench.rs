@@ -1,12 +1,14 @@
 //! `forkwood bench`.
 
-use crate::{arguments::history_blocks, output, signals::until_stopped};
+use crate::arguments::{Confirmation, history_blocks};
+use crate::{output, signals::until_stopped};
 use anyhow::{Context, Result, ensure};
-use forkwood_bench::{Options, Report, Tamper, Team, WARM_UP_SLOTS, Workload};
-use forkwood_client::{ClientConfig, read_settings};
+use forkwood_bench::{Options, Report, Tamper, Team, WARM_UP_SLOTS, Workload, data::Recipe};
+use forkwood_client::{Client, ClientConfig, read_settings};
 use forkwood_server::local::{LocalCluster, LocalOptions};
 use forkwood_store::DEFAULT_HISTORY_BLOCKS;
 use forkwood_trees::{Answer, Field, Genesis, Seed};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -51,6 +53,8 @@ pub struct Args {
     /// Falsify each path that a fork returns, to see that the checks notice
     #[arg(long)]
     plant_wrong_answers: bool,
+    #[command(flatten)]
+    confirmation: Confirmation,
 }
 
 impl Args {
@@ -64,7 +68,9 @@ impl Args {
         self.write_html("")?;
         let report = match &self.cluster {
             Some(config) => {
-                forkwood_bench::run(&workload, &ClientConfig::load(config)?, &options).await?
+                let config = ClientConfig::load(config)?;
+                self.spare_a_real_chain(&config).await?;
+                forkwood_bench::run(&workload, &config, &options).await?
             }
             None => until_stopped(self.run_on_temporary_cluster(workload, &options)).await?,
         };
@@ -72,6 +78,23 @@ impl Args {
         self.write_html(&report.to_html())?;
         ensure!(report.wrong == 0, "{} wrong answers", report.wrong);
         Ok(())
+    }
+
+    /// A run cannot be undone, so it asks unless the cluster is local or has only generated blocks.
+    async fn spare_a_real_chain(&self, config: &ClientConfig) -> Result<()> {
+        let is_local = |at: &String| at.parse().is_ok_and(|at: SocketAddr| at.ip().is_loopback());
+        if config.servers.iter().all(is_local) {
+            return Ok(());
+        }
+        let tip = Client::connect(config).await?.tip().await?;
+        if tip.number.0 == 0 || Recipe::from_metadata(&tip.metadata).is_some() {
+            return Ok(());
+        }
+        let consequence = format!(
+            "Block {} is another client's. The run would bury it under junk, for good.",
+            tip.number
+        );
+        self.confirmation.ask(&consequence, "bury")
     }
 
     fn workload(&self) -> Result<Workload> {

@@ -89,7 +89,10 @@ fn convert(spec: &TreeSpec, csv: &Path, scratch: &Path, bar: &ProgressBar) -> Re
     let header = reader.headers()?.clone();
     let place = |name: &&str| header.iter().position(|cell| cell.trim().eq_ignore_ascii_case(name));
     let places: Option<Vec<_>> = wanted.iter().map(place).collect();
-    let places = places.with_context(|| format!("line 1 must be `{}`", wanted.join(",")))?;
+    let places = places.with_context(|| {
+        let (wanted, found) = (wanted.join(","), Vec::from_iter(&header).join(","));
+        format!("line 1 must be `{wanted}`, but is `{found:.80}`; cells are separated by commas")
+    })?;
     let mut out = BufWriter::with_capacity(1 << 20, File::create(scratch)?);
     let mut row = csv::StringRecord::new();
     while reader.read_record(&mut row)? {
