@@ -82,7 +82,8 @@ impl Search<'_, '_> {
         self.located.in_base.reserve(wants.len());
         self.located.in_layers.reserve(wants.len());
         for (want, (at, place)) in wants.iter().zip(&places).enumerate() {
-            if place.block <= folded && at.first_leaf() < folded_size {
+            // A tree that is lower than the table, after a rewind, has entered nothing in it.
+            if lowest <= top && place.block <= folded && at.first_leaf() < folded_size {
                 self.located.in_base.push(want);
             } else if place.block <= folded || !block.includes(place.block) || lowest > top {
                 from_root.push(want);

@@ -3,7 +3,7 @@
 use crate::draw::Draw;
 use crate::seeds;
 use crate::world::World;
-use forkwood_trees::{Genesis, Op, TreeId, WitnessKind, Write};
+use forkwood_trees::{BlockNumber, Field, Genesis, Op, TreeId, WitnessKind, Write};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn large_writes_and_inserts_of_every_key_shape_survive_commit_and_fold() {
@@ -21,7 +21,7 @@ async fn large_writes_and_inserts_of_every_key_shape_survive_commit_and_fold() {
                     write.with(tree, draw.sound_items(&pair.state.trees[tree.at()], count, true));
             }
             // The same again with a spent nullifier at the very end must leave no trace.
-            let spent = write.clone().with(TreeId::NULLIFIERS, [forkwood_trees::Field::from(1)]);
+            let spent = write.clone().with(TreeId::NULLIFIERS, [Field::from(1)]);
             pair.run(&[spent.into(), write.into()]).await;
 
             let tree = draw.pick(&[TreeId::NULLIFIERS, TreeId::PUBLIC_DATA]);
@@ -39,5 +39,21 @@ async fn large_writes_and_inserts_of_every_key_shape_survive_commit_and_fold() {
             let reads = draw.reads(&world.block(block).state, 3000);
             world.read(block, &reads).await;
         }
+    }
+}
+
+#[tokio::test]
+async fn a_tree_that_was_far_larger_in_a_dropped_block_reads_true_once_that_is_pruned() {
+    let (mut world, mut notes) = (World::new(&Genesis::default(), 3), (1..).map(Field::from));
+    for count in [1, 1000, 1, 1, 1, 1, 1] {
+        let mut pair = world.fork_tip();
+        pair.run(&[Write::default().with(TreeId::NOTES, notes.by_ref().take(count)).into()]).await;
+        assert!(world.commit(&mut pair).await);
+        if count > 1 {
+            world.rewind(BlockNumber(2), BlockNumber(1)).await;
+        }
+        drop(pair);
+        world.store().prune().await.unwrap();
+        world.read_all_blocks().await;
     }
 }
