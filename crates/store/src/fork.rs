@@ -173,7 +173,11 @@ impl State {
             } else {
                 self.view.read(&reads, answers).await;
             }
-            self.view.block.if_still_valid(Ok(())).inspect_err(|_| answers.truncate(done))?;
+            // The holders of a spread base may have folded past a view that is still valid here.
+            let mut errors = answers[done..].iter().filter_map(|answer| answer.as_ref().err());
+            let pruned = errors.find(|error| error.code == Code::BlockPruned).cloned();
+            let valid = self.view.block.if_still_valid(pruned.map_or(Ok(()), Err));
+            valid.inspect_err(|_| answers.truncate(done))?;
         }
         Ok(())
     }

@@ -11,8 +11,9 @@ pub(crate) use {group_hashes::GroupHashes, shortcuts::Shortcuts};
 use crate::chain::Chain;
 use crate::forest::Forest;
 use crate::layer::links::Place;
+use crate::spread::Remote;
 use crate::trail::Trail;
-use forkwood_trees::{BlockNumber, Code, Header, Result, TreeHasher, TreeId};
+use forkwood_trees::{BlockNumber, Code, Error, Header, Result, TreeHasher, TreeId};
 use std::ops::RangeInclusive;
 use std::sync::atomic::{Ordering, fence};
 use std::sync::{Arc, OnceLock};
@@ -86,7 +87,18 @@ impl Block {
         fence(Ordering::Acquire);
         match self.revoked() {
             Some(reason) => Err(Code::BlockPruned.because(reason)),
-            None => read.map_err(|error| self.forest.base.noting(error)),
+            None => read.map_err(|error| self.explained(error)),
         }
+    }
+
+    /// Holders that are ahead of this server refuse all its reads, also at blocks in the window.
+    #[cold]
+    fn explained(&self, error: Error) -> Error {
+        let base = &self.forest.base;
+        let is_in_window = |remote: &Remote| self.header.number >= remote.pruned_below();
+        if error.code == Code::BlockPruned && base.remote.as_deref().is_some_and(is_in_window) {
+            return Code::Unavailable.because(error.message);
+        }
+        base.noting(error)
     }
 }

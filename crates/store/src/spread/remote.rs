@@ -96,6 +96,23 @@ impl Remote {
         self.known.write().roster.horizon(own, &peers, Instant::now())
     }
 
+    /// Every block with a lower number has left the window, on some server and so for good.
+    pub fn pruned_below(&self) -> BlockNumber {
+        let known = self.known.read();
+        known.roster.reports.values().map(|(_, report)| report.permits).max().unwrap_or_default()
+    }
+
+    /// A view must descend from this block to be read here. Its holders fold past a pin only if
+    /// they have passed this server over.
+    pub fn readable_from(&self, own: &Report) -> BlockNumber {
+        let (known, now) = (self.known.read(), Instant::now());
+        let least_folded = |part| {
+            let reports = known.roster.recent(now).chain([own]);
+            reports.filter_map(|report| report.folded.get(&part).copied()).min()
+        };
+        (1..=self.spread.parts).map(PartId).filter_map(least_folded).max().unwrap_or_default()
+    }
+
     /// The newest block that a majority of the copies of every part has folded.
     pub fn folded_by_majority(&self, own: &Report) -> BlockNumber {
         let known = self.known.read();

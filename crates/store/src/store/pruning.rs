@@ -96,9 +96,17 @@ impl Inner {
         blocks.pruned.retain(|(block, _)| block.upgrade().is_some_and(|b| b.revoked().is_none()));
         let pins = blocks.pruned.clone();
         drop(blocks);
+        let base = &self.forest.base;
+        let remote = base.remote.as_ref().filter(|_| !pins.is_empty());
+        let readable_from = remote.map(|remote| remote.readable_from(&remote.own_report(base)));
         for (block, pruned_at) in pins {
             let Some(block) = block.upgrade() else { continue };
-            let limit = if pruned_at.elapsed() > options.pin_deadline {
+            // Until it ends, such a pin makes this server refuse the holders' replies for any view.
+            let branch_point = || self.chain.read().branch_point(block.header.number).number;
+            let is_passed_over = readable_from.is_some_and(|from| from > branch_point());
+            let limit = if is_passed_over {
+                "what the other servers still hold".into()
+            } else if pruned_at.elapsed() > options.pin_deadline {
                 format!("the deadline of {:?}", options.pin_deadline)
             } else if self.plan().pinned_bytes > options.pin_budget_bytes {
                 format!("the budget of {} bytes", options.pin_budget_bytes)

@@ -1,10 +1,12 @@
 //! A seeded list of commands, and a reference store that can still read every block of it.
 
+use bytes::Bytes;
 use forkwood_disk::{Disk, Simulator};
 use forkwood_store::{Command, LayerSource, NoPeers, Options, Store};
 use forkwood_trees::seed::mix;
 use forkwood_trees::{Answer, Seed, TreeId, Write};
 use forkwood_trees::{AttemptId, BlockNumber, Field, Genesis, Item, LeafIndex, Op, Read, Result};
+use futures::future::BoxFuture;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::path::{Path, PathBuf};
 use tempfile::{TempDir, tempdir};
@@ -164,6 +166,12 @@ impl History {
         }
         let answers = snapshot.read(&reads).await;
         (reads, answers)
+    }
+}
+
+impl LayerSource for History {
+    fn pull(&self, block: BlockNumber) -> BoxFuture<'_, Option<Bytes>> {
+        Box::pin(std::future::ready(self.reference.layer_bytes(block)))
     }
 }
 

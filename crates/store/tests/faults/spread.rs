@@ -5,7 +5,7 @@ use crate::net::{Net, eventually};
 use bytes::Bytes;
 use forkwood_store::base::PartId;
 use forkwood_store::{LayerSource, Options, Spread, Store, copy_state};
-use forkwood_trees::{BlockNumber, Code, Field};
+use forkwood_trees::{BlockNumber, Code, Field, Op, Read};
 use futures::future::BoxFuture;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -205,9 +205,33 @@ async fn a_lost_copy_stops_nothing_and_a_server_left_behind_gets_errors_not_wron
             .zip(&expected)
             .all(|(answer, expected)| answer == expected || refused(answer))
     );
+    let mut fork = stale.fork(None).unwrap();
+    let answers = fork.run(&reads.iter().cloned().map(Op::Read).collect::<Vec<_>>()).await;
+    assert_eq!(answers.last().unwrap().as_ref().unwrap_err().code, Code::ForkNotFound);
     // Server 7 asks its own copy first, which is now the one that is behind.
     cluster.history.check(&cluster.up[&7], 53).await;
-    drop((snapshot, stale));
+    drop((fork, snapshot, stale));
+    cluster.stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_pin_that_was_passed_over_ends_and_does_not_keep_its_server_from_reading() {
+    let mut cluster =
+        Cluster::new(History::new(28, 20_000, 20, 50, Field::from_noise).await, HASTY).await;
+    cluster.run_to(4).await;
+    let seventh = cluster.up[&7].clone();
+    let pinned = seventh.snapshot(seventh.tip().number).unwrap();
+    *cluster.net.muted.lock() = Some(7);
+    cluster.stop(7).await;
+    cluster.run_to(20).await;
+    cluster.folded().await;
+    *cluster.net.muted.lock() = None;
+    while cluster.history.step_with(&seventh, &cluster.history).await.unwrap() {}
+
+    cluster.up.insert(7, seventh);
+    cluster.folded().await;
+    cluster.check().await;
+    assert_eq!(pinned.read(&[Read::Sizes]).await[0].as_ref().unwrap_err().code, Code::BlockPruned);
     cluster.stop_and_verify().await;
 }
 

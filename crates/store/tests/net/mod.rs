@@ -18,6 +18,8 @@ pub struct Net {
     /// `None` for a server that is down.
     stores: Arc<RwLock<BTreeMap<PeerId, Option<Store>>>>,
     pub hook: Arc<Mutex<Option<Hook>>>,
+    /// A server whose requests reach no one.
+    pub muted: Arc<Mutex<Option<PeerId>>>,
     /// Shared by the requests that are being answered.
     answering: Arc<tokio::sync::RwLock<()>>,
 }
@@ -58,12 +60,13 @@ impl Peers for Port {
 
     fn ask(&self, peer: PeerId, lane: Lane, request: Bytes) -> BoxFuture<'static, Result<Bytes>> {
         let (net, hook) = (self.0.clone(), self.0.hook.lock().clone());
+        let is_muted = *net.muted.lock() == Some(self.1);
         Box::pin(async move {
             if let Some(hook) = hook {
                 hook(peer, lane).await?;
             }
             let _answering = net.answering.read().await;
-            let store = net.stores.read().get(&peer).cloned().flatten();
+            let store = net.stores.read().get(&peer).cloned().flatten().filter(|_| !is_muted);
             store.ok_or_else(|| Code::Unavailable.because("it is down"))?.answer(request).await
         })
     }
