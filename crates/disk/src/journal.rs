@@ -5,7 +5,7 @@
 //! sync, so it may lag but never leads.
 
 use crate::{Disk, File, Map, at, disk::parent};
-use std::{io, path::Path};
+use std::{io, ops::Range, path::Path};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Magic, version, synced length, checksum.
@@ -34,16 +34,61 @@ impl Journal {
         magic: [u8; 8],
         version: u32,
     ) -> io::Result<(Self, Vec<Vec<u8>>)> {
+        let mut records = Vec::new();
+        let keep = |record: &[u8]| records.push(record.to_vec());
+        Ok((Self::open_at(disk, path, magic, version, 0, keep)?, records))
+    }
+
+    /// [`Journal::open`] for a long file. It reads only from `offset`, where a record ends, and
+    /// returns none: see [`Journal::records`].
+    pub fn resume(
+        disk: &Disk,
+        path: &Path,
+        magic: [u8; 8],
+        version: u32,
+        offset: u64,
+    ) -> io::Result<Self> {
+        Self::open_at(disk, path, magic, version, offset, |_| {})
+    }
+
+    fn open_at(
+        disk: &Disk,
+        path: &Path,
+        magic: [u8; 8],
+        version: u32,
+        offset: u64,
+        visit: impl FnMut(&[u8]),
+    ) -> io::Result<Self> {
         if !at(path, path.try_exists())? {
             disk.write_atomic(path, &header(magic, version, HEADER_BYTES as u64))?;
         }
-        let (records, len) = at(path, parse(&disk.read(path)?, magic, version))?;
         let file = disk.open(path)?;
+        let len = at(path, parse(&file.map()?, magic, version, offset, visit))?;
         let mut journal = Self { file, magic, version, len, synced_len: 0, ragged: true };
         // The process that wrote the records, or the name, may have died before syncing them.
         journal.sync()?;
         disk.sync_dir(parent(path))?;
-        Ok((journal, records))
+        Ok(journal)
+    }
+
+    /// The records of a [`Journal::snapshot`] from `offset` on, each with its place in the file.
+    /// Damage is the last item.
+    pub fn records(
+        snapshot: &[u8],
+        offset: u64,
+    ) -> impl Iterator<Item = io::Result<(Range<u64>, &[u8])>> {
+        let mut next = Some(offset.max(HEADER_BYTES as u64));
+        std::iter::from_fn(move || {
+            let start = next.take().filter(|start| *start < snapshot.len() as u64)?;
+            Some(Self::record(snapshot, start).map(|record| {
+                (start..*next.insert(start + (FRAME_BYTES + record.len()) as u64), record)
+            }))
+        })
+    }
+
+    /// The record of a [`Journal::snapshot`] that starts at `offset`.
+    pub fn record(snapshot: &[u8], offset: u64) -> io::Result<&[u8]> {
+        parse_record(snapshot, offset as usize).ok_or_else(|| damaged_record(offset))
     }
 
     /// The records that [`Journal::open`] would return, without changing the file.
@@ -53,12 +98,15 @@ impl Journal {
         magic: [u8; 8],
         version: u32,
     ) -> io::Result<Vec<Vec<u8>>> {
-        Ok(at(path, parse(&disk.read(path)?, magic, version))?.0)
+        let mut records = Vec::new();
+        let keep = |record: &[u8]| records.push(record.to_vec());
+        at(path, parse(&disk.read(path)?, magic, version, 0, keep)).map(|_| records)
     }
 
-    /// The file as it is now, for another disk: see [`Journal::adopt`].
+    /// The file as it is now, which it makes durable. For another disk, see [`Journal::adopt`].
     pub fn snapshot(&mut self) -> io::Result<Map> {
         self.trim()?;
+        self.sync()?;
         self.file.map()
     }
 
@@ -113,24 +161,34 @@ fn header(magic: [u8; 8], version: u32, synced_len: u64) -> Vec<u8> {
     header
 }
 
-/// The whole records, and the offset at which they end.
-fn parse(bytes: &[u8], magic: [u8; 8], version: u32) -> io::Result<(Vec<Vec<u8>>, u64)> {
-    let damaged = |what: String| io::Error::new(io::ErrorKind::InvalidData, what);
+/// Visits the whole records from `offset` on, and returns where they end.
+fn parse(
+    bytes: &[u8],
+    magic: [u8; 8],
+    version: u32,
+    offset: u64,
+    mut visit: impl FnMut(&[u8]),
+) -> io::Result<u64> {
     let (found_version, synced_len) =
         parse_header(bytes, magic).ok_or_else(|| damaged("the header is damaged".into()))?;
     if found_version != version {
         let message = format!("format version {found_version}, but this build reads {version}");
         return Err(io::Error::new(io::ErrorKind::Unsupported, message));
     }
-    let (mut records, mut offset) = (Vec::new(), HEADER_BYTES);
-    while let Some(record) = parse_record(bytes, offset) {
-        offset += FRAME_BYTES + record.len();
-        records.push(record.to_vec());
+    let mut end = offset.max(HEADER_BYTES as u64);
+    for (place, record) in Journal::records(bytes, offset).map_while(Result::ok) {
+        visit(record);
+        end = place.end;
     }
-    if (offset as u64) < synced_len {
-        return Err(damaged(format!("the synced record at byte {offset} is damaged")));
-    }
-    Ok((records, offset as u64))
+    if end < synced_len { Err(damaged_record(end)) } else { Ok(end) }
+}
+
+fn damaged(what: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what)
+}
+
+fn damaged_record(offset: u64) -> io::Error {
+    damaged(format!("the synced record at byte {offset} is damaged"))
 }
 
 fn parse_header(bytes: &[u8], magic: [u8; 8]) -> Option<(u32, u64)> {
@@ -141,7 +199,7 @@ fn parse_header(bytes: &[u8], magic: [u8; 8]) -> Option<(u32, u64)> {
 }
 
 fn parse_record(bytes: &[u8], offset: usize) -> Option<&[u8]> {
-    let (len, rest) = bytes[offset..].split_first_chunk()?;
+    let (len, rest) = bytes.get(offset..)?.split_first_chunk()?;
     let (checksum, rest) = rest.split_first_chunk()?;
     let record = rest.get(..u32::from_le_bytes(*len) as usize)?;
     (xxh3_64_with_seed(record, offset as u64).to_le_bytes() == *checksum).then_some(record)

@@ -83,7 +83,8 @@ impl LayerSource for Peers<'_> {
 
 pub async fn answer(node: &Node, block: BlockNumber, wait: Duration) -> Result<Bytes> {
     let store = node.machine.store()?;
-    let _ = tokio::time::timeout(wait, node.machine.until(|_| store.header(block).is_ok())).await;
+    let _ = tokio::time::timeout(wait, node.machine.until(|_| store.check_has_had(block).is_ok()))
+        .await;
     let lacks = || format!("server {} has no layer of block {block}", node.me.id);
     let layer = store.layer_bytes(block).ok_or_else(|| Code::Unavailable.because(lacks()))?;
     // The bytes are mapped, and a cold page must not stall a thread that sends heartbeats.

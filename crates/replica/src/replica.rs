@@ -86,7 +86,7 @@ impl Replica {
 
     /// The store, once it has had `block`. Asks no peer if it has already.
     pub async fn with_block(&self, block: BlockNumber) -> Result<Store> {
-        let holder = || self.store().ok().filter(|store| store.header(block).is_ok());
+        let holder = || self.store().ok().filter(|store| store.check_has_had(block).is_ok());
         if let Some(store) = holder() {
             return Ok(store);
         }
@@ -97,7 +97,7 @@ impl Replica {
             }
         };
         let store = self.node.within(READ_PATIENCE, arrived).await?;
-        store.header(block).map(|_| store)
+        store.check_has_had(block).map(|()| store)
     }
 
     async fn pass_barrier(&self) -> Result<Store> {

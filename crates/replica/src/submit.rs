@@ -29,7 +29,10 @@ impl Unsettled {
 
 pub async fn submit(node: &Node, action: Action) -> Verdict {
     let attempt = action.command().attempt();
-    if let Some(verdict) = attempt.and_then(|id| node.machine.store().ok()?.verdict(id)) {
+    // A verdict never changes, so a server that has it needs no majority.
+    if let (Some(attempt), Ok(store)) = (attempt, node.machine.store())
+        && let Ok(Some(verdict)) = store.verdict(attempt).await
+    {
         return verdict;
     }
     if let Some(trouble) = node.trouble() {

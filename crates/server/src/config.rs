@@ -166,6 +166,7 @@ impl ServerConfig {
         let Sizes { forks_budget_bytes, hash_cache_bytes, .. } = self.sizes();
         Options {
             disk: self.disk.clone(),
+            archive_every_events: default.archive_every_events,
             lease: duration(limits.lease_ms, default.lease),
             pin_deadline: duration(limits.pin_deadline_ms, default.pin_deadline),
             pin_budget_bytes: limits.pin_budget_bytes.unwrap_or(default.pin_budget_bytes),

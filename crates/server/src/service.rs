@@ -19,6 +19,13 @@ async fn reply<T>(work: impl Future<Output = Result<T>>) -> Reply<T> {
     work.await.map(Response::new).map_err(to_status)
 }
 
+async fn from_disk<T: Send + 'static>(
+    read: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let failed = |error| Code::Unavailable.because(format!("the read did not end: {error}"));
+    tokio::task::spawn_blocking(read).await.map_err(failed)?
+}
+
 impl Service {
     async fn submit(&self, command: Command) -> Result<proto::Header> {
         Ok((&*self.0.replica.submit(command).await?).into())
@@ -85,14 +92,19 @@ impl Forkwood for Service {
 
     async fn get_header(&self, request: Request<proto::Block>) -> Reply<proto::Header> {
         let block = BlockNumber(request.get_ref().number);
-        reply(async { Ok((&*self.0.replica.with_block(block).await?.header(block)?).into()) }).await
+        reply(async {
+            let store = self.0.replica.with_block(block).await?;
+            Ok((&*from_disk(move || store.header(block)).await?).into())
+        })
+        .await
     }
 
     async fn canonical_at(&self, request: Request<proto::AtHeight>) -> Reply<proto::Header> {
         let height = Height(request.get_ref().height);
         let above_tip = || Code::BlockNotFound.because(format!("the tip is below height {height}"));
         reply(async {
-            let header = self.0.replica.current().await?.canonical_at(height);
+            let store = self.0.replica.current().await?;
+            let header = from_disk(move || store.canonical_at(height)).await?;
             Ok((&*header.ok_or_else(above_tip)?).into())
         })
         .await
@@ -116,11 +128,7 @@ impl Forkwood for Service {
 
     async fn outcome(&self, request: Request<proto::Attempt>) -> Reply<proto::Header> {
         let attempt = AttemptId(id_from_bytes(&request.get_ref().id).map_err(to_status)?);
-        // A verdict never changes, so a server that has it needs no majority.
-        match self.0.replica.store().ok().and_then(|store| store.verdict(attempt)) {
-            Some(verdict) => reply(async { Ok((&*verdict?).into()) }).await,
-            None => reply(self.submit(Command::Fence { attempt })).await,
-        }
+        reply(self.submit(Command::Fence { attempt })).await
     }
 
     async fn status(&self, _: Request<Empty>) -> Reply<proto::ServerStatus> {

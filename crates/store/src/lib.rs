@@ -18,7 +18,6 @@ mod fork;
 pub mod keys;
 pub mod layer;
 pub mod load;
-mod numbering;
 mod options;
 mod pace;
 pub mod peers;

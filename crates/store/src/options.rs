@@ -23,6 +23,8 @@ pub struct Options {
     pub shortcut_bytes: u64,
     /// How fast the background scrub reads the disk. 0 turns it off.
     pub scrub_bytes_per_s: u64,
+    /// Old headers and verdicts leave memory after this many commands.
+    pub archive_every_events: u64,
     /// This server's place in a spread base, or `None` if it holds a whole one.
     pub spread: Option<Spread>,
 }
@@ -51,6 +53,7 @@ impl Options {
             fork_budget_bytes: (memory / 4).min(2 << 30),
             forks_budget_bytes: memory / 2,
             scrub_bytes_per_s: 8 << 20,
+            archive_every_events: 256,
             spread: None,
             hash_cache_bytes: (memory / 16).min(512 << 20),
             // At 64 MiB it reaches as far down as a full window of scattered writes has been.

@@ -12,7 +12,7 @@ use crate::layer::links::{self, ParentTree, Place};
 use crate::peers::{Link, PeerId, Request};
 use crate::store::{Inner, Stopped};
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Code, Error, Result, TreeId};
+use forkwood_trees::{BlockNumber, Code, Error, Header, Result, TreeId};
 use parking_lot::RwLock;
 use std::sync::Arc;
 
@@ -39,7 +39,7 @@ impl<'a> Repair<'a> {
     }
 
     pub fn of_stopped(store: &'a Stopped, link: &'a Link) -> Self {
-        let Stopped { base, chain, files, shelf } = store;
+        let Stopped { base, chain, files, shelf, .. } = store;
         Self { base, chain, files, shelf: Arc::new(shelf.clone()), link: Some(link) }
     }
 
@@ -119,7 +119,7 @@ impl<'a> Repair<'a> {
                     }
                 }
                 let pulled = Layer::parse(body.into())?;
-                pulled.check_belongs_to(self.chain.read().known(block))?;
+                pulled.check_belongs_to(&*header(self.chain, block)?)?;
                 pulled.check_body()?;
                 self.files.restore_body(layer, &pulled.body())
             })?;
@@ -127,10 +127,7 @@ impl<'a> Repair<'a> {
         if layer.check_all_links().is_ok() {
             return Ok(body_is_damaged);
         }
-        let parent = {
-            let chain = self.chain.read();
-            chain.known(chain.known(block).parent).clone()
-        };
+        let parent = header(self.chain, header(self.chain, block)?.parent)?;
         let parent_layer = self.shelf.holder(Place { block: parent.number, ordinal: 0 })?;
         for tree in layer.trees() {
             let root = parent_layer.map_or(Ok(Place::BASE), |layer| layer.root(tree))?;
@@ -175,15 +172,14 @@ impl Inner {
     ) -> Result<(BlockNumber, Bytes)> {
         let (base, shelf) = (&self.forest.base, self.forest.shelf.load_full());
         let layout = base.layout(tree)?;
-        if !record.is_stored(layout.kind, self.chain.read().header(as_of)?.trees[tree.at()].size) {
+        if !record.is_stored(layout.kind, header(&self.chain, as_of)?.trees[tree.at()].size) {
             return Err(Code::InvalidArgument.because(format!("block {as_of} has no {record:?}")));
         }
         if let Some(bytes) = newest_change(&self.chain, &shelf, tree, record, shelf.folded, as_of)?
         {
             return Ok((as_of, Bytes::copy_from_slice(bytes)));
         }
-        if !record
-            .is_stored(layout.kind, self.chain.read().known(shelf.folded).trees[tree.at()].size)
+        if !record.is_stored(layout.kind, header(&self.chain, shelf.folded)?.trees[tree.at()].size)
         {
             // It is newer than the base, and a layer leaves out only padding.
             return Ok((as_of, base.part(PartId::TOP)?.padding(layout, record).into()));
@@ -206,18 +202,20 @@ fn newest_change<'s>(
     after: BlockNumber,
     through: BlockNumber,
 ) -> Result<Option<&'s [u8]>> {
-    let blocks: Vec<BlockNumber> = {
-        let chain = chain.read();
-        chain.header(through)?;
-        chain.lineage(through).map(|header| header.number).take_while(|&b| b > after).collect()
-    };
-    for block in blocks {
+    let mut block = header(chain, through)?.number;
+    while block > after {
         let lacking = || Code::Unavailable.because(format!("layer {block} is not at hand"));
         if let Some(bytes) =
             shelf.layers.get(&block).ok_or_else(lacking)?.record_at(tree, record)?
         {
             return Ok(Some(bytes));
         }
+        block = header(chain, block)?.parent;
     }
     Ok(None)
+}
+
+fn header(chain: &RwLock<Chain>, block: BlockNumber) -> Result<Arc<Header>> {
+    let lookup = chain.read().header(block);
+    lookup.read()
 }

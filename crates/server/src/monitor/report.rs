@@ -92,8 +92,9 @@ impl Monitor {
 
     fn add_state(&self, store: &Store, report: &mut Report) {
         let chain = store.chain();
-        let is_canonical =
-            |block: &Header| store.canonical_at(block.height).is_some_and(|at| *at == *block);
+        let is_canonical = |block: &Header| {
+            store.canonical_at(block.height).is_ok_and(|at| at.as_deref() == Some(block))
+        };
         let standing = |block: &Header| match is_canonical(block) {
             false => Standing::Dropped,
             true if block.number == chain.tip.number => Standing::Tip,

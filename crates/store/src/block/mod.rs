@@ -40,7 +40,7 @@ impl Block {
                 None => lineage.push(block..=block),
             }
         }
-        let header = chain.known(number).clone();
+        let header = chain.lineage(number).next().expect("a readable block is held").clone();
         let trails = header.trees.iter().map(|_| Trail::new(&forest.fork_bytes)).collect();
         Self { forest, header, trails, roots, lineage, revoked: OnceLock::new() }
     }

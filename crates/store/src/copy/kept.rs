@@ -42,9 +42,10 @@ pub(crate) fn take_parts_back(disk: &Disk, dir: &Path, base: &Base, chain: &Chai
         };
         let folded = manifest.folding.folded;
         // A donor may not have got as far as the part. It then has no header to compare with.
-        let is_of_this_chain = chain.header(folded).ok().is_none_or(|header| {
-            chain.is_canonical(header) && header.trees.iter().map(|t| t.size).eq(manifest.sizes)
-        });
+        let is_of_this_chain = folded >= chain.summary().next_number || {
+            let header = chain.if_canonical(folded)?;
+            header.is_ok_and(|header| header.trees.iter().map(|t| t.size).eq(manifest.sizes))
+        };
         if manifest.parts == parts && folded >= base.folded() && is_of_this_chain {
             disk.rename(&path, &base.part_dir(id))?;
             disk.sync_dir(&dir.join(BASE))?;

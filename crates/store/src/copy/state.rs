@@ -8,7 +8,7 @@ use crate::base::{PartId, manifest};
 use crate::layer::files::LayerFiles;
 use crate::peers::{Link, PeerId, Peers};
 use crate::repair::Repair;
-use crate::store::{BASE, CHAIN, CHAIN_DRAFT, Ledger, Stopped, lock};
+use crate::store::{BASE, CHAIN, CHAIN_DRAFT, CHAIN_INDEX, Ledger, Stopped, lock};
 use crate::{Options, pace};
 use forkwood_trees::{BlockNumber, Code, Error, Result};
 use serde::{Deserialize, Serialize};
@@ -120,7 +120,7 @@ impl Copy<'_> {
             disk.remove_all(&self.dir.join(name))?;
             disk.sync_dir(self.dir)
         };
-        [PROGRESS, CHAIN, CHAIN_DRAFT].into_iter().try_for_each(remove)?;
+        [PROGRESS, CHAIN, CHAIN_DRAFT, CHAIN_INDEX].into_iter().try_for_each(remove)?;
         if self.options.spread.is_some() {
             set_parts_aside(disk, self.dir, top.parts)?;
         }

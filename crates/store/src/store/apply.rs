@@ -75,7 +75,9 @@ impl Inner {
     ) -> Result<Verdict> {
         let mut writer = self.writer.clone().lock_owned().await;
         writer.clone().map_or(Ok(()), Err)?;
-        let (event, verdict) = self.chain.read().decide(command);
+        self.wait_for_archiving().await?;
+        let (inner, asked) = (self.clone(), command.clone());
+        let (event, verdict) = pace::off_thread(move || inner.chain.read().decide(&asked)).await?;
         let mut new_layer = None;
         if let (Event::Committed { header, .. }, Command::Commit(proposal)) = (&event, command) {
             self.wait_for_folding().await?;
@@ -185,7 +187,7 @@ impl Inner {
             let block = Block::new(self.forest.clone(), &chain, number, roots);
             blocks.readable.insert(number, Arc::new(block));
         }
-        let gone = blocks.readable.extract_if(.., |_, block| !chain.is_readable(&block.header));
+        let gone = blocks.readable.extract_if(.., |block, _| !chain.is_readable(*block));
         let gone: Vec<_> = gone.map(|(_, block)| block).collect();
         blocks.pruned.extend(gone.iter().map(|block| (Arc::downgrade(block), Instant::now())));
         let tip = chain.tip().clone();

@@ -1,27 +1,23 @@
 //! The `chain` file: every event of the chain, written only after the layer that it names.
 
-use crate::chain::{Chain, Event};
+use super::open::CHAIN_INDEX;
+use crate::chain::{Chain, Event, Indexer, Record};
 use crate::layer::files::LayerFiles;
 use bytes::Bytes;
 use forkwood_disk::{Disk, File, Journal};
-use forkwood_trees::{Code, Result};
+use forkwood_trees::Result;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::path::Path;
 
 const MAGIC: [u8; 8] = *b"FKWDCHAN";
 const VERSION: u32 = 1;
-
-#[derive(Serialize, Deserialize)]
-struct Record {
-    event: Event,
-    /// The caller's stamp is these bytes, then the last `stamp_kept` bytes of the one before.
-    stamp_start: Vec<u8>,
-    stamp_kept: usize,
-}
+/// A start that finds more events than this after the checkpoint indexes them first.
+const MOST_REPLAYED: u64 = 4096;
 
 pub(crate) struct Ledger {
+    /// Locked before the others.
+    pub indexer: Mutex<Indexer>,
     /// Locked before `unsaved`.
     journal: Mutex<Journal>,
     unsaved: Mutex<Unsaved>,
@@ -35,21 +31,26 @@ struct Unsaved {
 }
 
 impl Ledger {
-    /// Opens or creates the file at `path`, and replays it.
+    /// Opens or creates the file at `path`, and replays it from its index's checkpoint.
     pub fn open(disk: &Disk, path: &Path, layers: LayerFiles) -> Result<(Self, Chain)> {
-        let (journal, records) = Journal::open(disk, path, MAGIC, VERSION)?;
-        let (mut chain, mut stamp) = (Chain::default(), Vec::new());
-        for record in records {
-            let record: Record = postcard::from_bytes(&record)
-                .map_err(|error| Code::Corrupt.because(format!("{}: {error}", path.display())))?;
-            stamp.splice(..stamp.len().saturating_sub(record.stamp_kept), record.stamp_start);
-            chain.record(record.event);
+        let found = match path.exists() {
+            true => Bytes::from_owner(disk.open(path)?.map()?),
+            false => Bytes::new(),
+        };
+        let mut indexer = Indexer::open(disk, &path.with_file_name(CHAIN_INDEX), &found);
+        let mut journal = Journal::resume(disk, path, MAGIC, VERSION, indexer.offset())?;
+        let whole = Bytes::from_owner(journal.snapshot()?);
+        // A full disk must not keep the store from serving what it has.
+        if let Err(error) = indexer.catch_up(&whole, MOST_REPLAYED, &|| Ok(())) {
+            tracing::warn!(%error, "the chain could not be indexed, and will be tried again");
         }
-        let unsaved = Mutex::new(Unsaved { stamp, ..Unsaved::default() });
-        Ok((Self { journal: Mutex::new(journal), unsaved, layers }, chain))
+        let replay = indexer.replay(&whole)?;
+        let unsaved = Mutex::new(Unsaved { stamp: replay.stamp, ..Unsaved::default() });
+        let (indexer, journal) = (Mutex::new(indexer), Mutex::new(journal));
+        Ok((Self { indexer, journal, unsaved, layers }, replay.chain))
     }
 
-    /// The file with every event added so far, for another server: see [`Ledger::adopt`].
+    /// The file with every event added so far. For another server, see [`Ledger::adopt`].
     pub fn snapshot(&self) -> Result<Bytes> {
         self.sync()?;
         Ok(Bytes::from_owner(self.journal.lock().snapshot()?))
@@ -66,11 +67,8 @@ impl Ledger {
     /// Queues an event, with its layer's file if it has one, for the next [`Ledger::sync`].
     pub fn add(&self, event: Event, stamp: Vec<u8>, layer: Option<File>) {
         let mut unsaved = self.unsaved.lock();
-        let ends = stamp.iter().rev().zip(unsaved.stamp.iter().rev());
-        let stamp_kept = ends.take_while(|(new, old)| new == old).count();
-        let stamp_start = stamp[..stamp.len() - stamp_kept].to_vec();
-        let record = postcard::to_stdvec(&Record { event, stamp_start, stamp_kept });
-        unsaved.records.push_back((record.expect("a record is plain data"), layer.map(Into::into)));
+        let record = Record::encode(event, &unsaved.stamp, &stamp);
+        unsaved.records.push_back((record, layer.map(Into::into)));
         unsaved.stamp = stamp;
     }
 

@@ -1,6 +1,7 @@
 //! The store: a chain of blocks on disk, and the forks and snapshots of them.
 
 mod apply;
+mod archiving;
 mod embedded;
 mod ledger;
 mod open;
@@ -9,10 +10,10 @@ mod pruning;
 mod upkeep;
 
 pub(crate) use ledger::Ledger;
-pub(crate) use open::{BASE, CHAIN, CHAIN_DRAFT, Stopped, lock, lock_store};
+pub(crate) use open::{BASE, CHAIN, CHAIN_DRAFT, CHAIN_INDEX, Stopped, lock, lock_store};
 
 use crate::block::Block;
-use crate::chain::{Chain, ChainSummary};
+use crate::chain::{Chain, ChainSummary, Lookup};
 use crate::command::Verdict;
 use crate::copy::Loans;
 use crate::forest::Forest;
@@ -40,7 +41,7 @@ pub struct Store {
     _upkeep: Arc<upkeep::Upkeep>,
 }
 
-/// Lock order: `writer`, `blocks`, `chain`. The others are held alone.
+/// Lock order: `writer` or the ledger's `indexer`, `blocks`, `chain`. The others are held alone.
 pub(crate) struct Inner {
     pub forest: Arc<Forest>,
     pub chain: Arc<RwLock<Chain>>,
@@ -57,6 +58,7 @@ pub(crate) struct Inner {
     /// Held for a whole round of pruning, outside every other lock.
     pruning: Mutex<()>,
     pruning_error: Mutex<Option<Error>>,
+    archiving_error: Mutex<Option<Error>>,
     unrepaired: Mutex<Option<Error>>,
     repairs: AtomicU64,
     scrubs: AtomicU64,
@@ -111,21 +113,28 @@ impl Store {
         self.inner.tip.subscribe()
     }
 
-    /// Any block's header, pruned or not.
-    pub fn header(&self, block: BlockNumber) -> Result<Arc<Header>> {
-        self.inner.chain.read().header(block).cloned()
+    /// Fails unless the store has had `block`, pruned or not.
+    pub fn check_has_had(&self, block: BlockNumber) -> Result<()> {
+        self.inner.chain.read().check_exists(block)
     }
 
-    pub fn canonical_at(&self, height: Height) -> Option<Arc<Header>> {
-        self.inner.chain.read().canonical_at(height).cloned()
+    /// Any block's header. For a pruned block this reads the disk.
+    pub fn header(&self, block: BlockNumber) -> Result<Arc<Header>> {
+        self.inner.look_up(|chain| chain.header(block)).read()
+    }
+
+    /// `None` above the tip. For a pruned block this reads the disk.
+    pub fn canonical_at(&self, height: Height) -> Result<Option<Arc<Header>>> {
+        self.inner.look_up(|chain| chain.canonical_at(height)).read()
     }
 
     pub fn chain(&self) -> ChainSummary {
         self.inner.chain.read().summary()
     }
 
-    pub fn verdict(&self, attempt: AttemptId) -> Option<Verdict> {
-        self.inner.chain.read().verdict(attempt)
+    /// `None` if the attempt has none yet.
+    pub async fn verdict(&self, attempt: AttemptId) -> Result<Option<Verdict>> {
+        self.inner.look_up(|chain| chain.verdict(attempt)).fetch().await
     }
 
     pub fn snapshot(&self, block: BlockNumber) -> Result<Snapshot> {
@@ -165,10 +174,11 @@ impl Store {
         pace::off_thread(move || inner.ledger.sync()).await
     }
 
-    /// Folds and deletes now all that can be, instead of soon and in the background.
+    /// Folds, deletes and archives now all that can be, instead of soon and in the background.
     pub async fn prune(&self) -> Result<()> {
         let inner = self.inner.clone();
-        pace::off_thread(move || inner.prune(|| true)).await
+        pace::off_thread(move || inner.prune(|| true).and_then(|()| inner.archive(&|| Ok(()))))
+            .await
     }
 
     pub fn stats(&self) -> Stats {
@@ -196,12 +206,16 @@ impl Store {
 }
 
 impl Inner {
+    fn look_up<T>(&self, ask: impl FnOnce(&Chain) -> Lookup<T>) -> Lookup<T> {
+        ask(&self.chain.read())
+    }
+
     /// A view of `block`, or of the tip.
     fn view(&self, block: Option<BlockNumber>) -> Result<View> {
         let (blocks, chain) = (self.blocks.read(), self.chain.read());
         let number = block.unwrap_or(chain.tip().number);
         let Some(block) = blocks.readable.get(&number) else {
-            chain.header(number)?;
+            chain.check_exists(number)?;
             return Err(Code::BlockPruned.because(format!("block {number} has been pruned")));
         };
         Ok(View::new(block.clone(), self.chain.clone()))

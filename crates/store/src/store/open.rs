@@ -13,7 +13,7 @@ use crate::layer::{Layer, links::Place};
 use crate::load::{Seeded, load_spread};
 use crate::options::Options;
 use forkwood_disk::Disk;
-use forkwood_trees::{BlockNumber, Code, Genesis, Result, TreeState};
+use forkwood_trees::{BlockNumber, Code, Error, Genesis, Result, TreeState};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use std::path::Path;
@@ -23,6 +23,8 @@ pub(crate) const BASE: &str = "base";
 pub(crate) const CHAIN: &str = "chain";
 /// The chain file's name until the store is complete.
 pub(crate) const CHAIN_DRAFT: &str = "chain.new";
+/// Follows from the chain file, under either name.
+pub(crate) const CHAIN_INDEX: &str = "chain-index";
 
 /// A store's files, opened without starting it.
 pub(crate) struct Stopped {
@@ -30,6 +32,8 @@ pub(crate) struct Stopped {
     pub chain: RwLock<Chain>,
     pub files: LayerFiles,
     pub shelf: Shelf,
+    /// Opening mends this, but a check must still report it.
+    pub index_damage: Option<Error>,
 }
 
 impl Stopped {
@@ -39,15 +43,17 @@ impl Stopped {
 
     fn with_ledger(disk: &Disk, dir: &Path, chain_file: &str) -> Result<(Self, Ledger)> {
         let files = LayerFiles::new(disk, dir);
-        let (ledger, chain) = Ledger::open(disk, &dir.join(chain_file), files.clone())?;
+        let (ledger, mut chain) = Ledger::open(disk, &dir.join(chain_file), files.clone())?;
         let base = Base::open(disk, &dir.join(BASE), chain.genesis()?)?;
         if base.started() > chain.oldest().number {
             let message = format!("the base in {} is newer than its chain file", dir.display());
             return Err(Code::Corrupt.because(message));
         }
         let folded = base.folded();
+        chain.recall(folded)?;
         let shelf = Shelf { folded, layers: open_layers(&files, &chain, folded)? };
-        Ok((Self { base, chain: RwLock::new(chain), files, shelf }, ledger))
+        let index_damage = ledger.indexer.lock().found_damaged.take();
+        Ok((Self { base, chain: RwLock::new(chain), files, shelf, index_damage }, ledger))
     }
 }
 
@@ -108,7 +114,7 @@ impl Store {
     /// Opens a store for this process alone, at the last command that was synced.
     pub fn open(dir: &Path, options: Options) -> Result<Self> {
         let lock = lock_store(dir)?;
-        let (Stopped { base, chain, files: layer_files, shelf }, ledger) =
+        let (Stopped { base, chain, files: layer_files, shelf, .. }, ledger) =
             Stopped::with_ledger(&options.disk, dir, CHAIN)?;
         let (base, chain, layers) = (base.placed(&options)?, chain.into_inner(), shelf.layers);
         take_parts_back(&options.disk, dir, &base, &chain)?;
@@ -139,6 +145,7 @@ impl Store {
             forks: Default::default(),
             pruning: Default::default(),
             pruning_error: Default::default(),
+            archiving_error: Default::default(),
             unrepaired: Default::default(),
             scrubs: Default::default(),
             repairs: Default::default(),

@@ -7,7 +7,7 @@ use crate::pace;
 use crate::peers::{Link, PeerId, Peers, Request, decode, encode};
 use crate::repair::Repair;
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Code, Error, Height, Result};
+use forkwood_trees::{BlockNumber, Code, Error, Result};
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -75,7 +75,9 @@ impl Store {
 
     /// Damage that has been found and could not be repaired so far. It is tried again each second.
     pub fn damage(&self) -> Option<Error> {
-        self.inner.unrepaired.lock().clone()
+        let of_chain = self.inner.archiving_error.lock().clone();
+        let of_chain = of_chain.filter(|error| error.code == Code::Corrupt);
+        of_chain.or_else(|| self.inner.unrepaired.lock().clone())
     }
 }
 
@@ -135,7 +137,10 @@ impl Inner {
             rest(Duration::from_secs_f64(bytes as f64 / bytes_per_s), open)
         };
         while rest(SCRUB_PAUSE, open).is_ok() {
-            match self.forest.scrub(&mut pace) {
+            let archive = self.chain.read().archive().clone();
+            let of_chain = archive.scrub(&mut pace);
+            drop(archive);
+            match self.forest.scrub(&mut pace).and(of_chain) {
                 Ok(()) => drop(self.scrubs.fetch_add(1, Relaxed)),
                 Err(error) if open.load(Relaxed) => tracing::warn!(%error, "a scrub failed"),
                 Err(_) => {}
@@ -150,7 +155,8 @@ impl Inner {
             let chain = self.chain.read();
             let history = chain.summary().history_blocks;
             let height = (chain.tip().height.0 + BLOCKS_BEFORE_DUE).saturating_sub(history);
-            chain.canonical_at(Height(height)).unwrap_or(chain.tip()).number
+            let mut blocks = chain.lineage(chain.tip().number);
+            blocks.find(|block| block.height.0 <= height).unwrap_or(chain.oldest()).number
         };
         let after = std::mem::replace(checked, near_due);
         let shelf = self.forest.shelf.load_full();

@@ -65,13 +65,13 @@ impl Inner {
         let shelf = self.forest.shelf.load();
         let pins = blocks.pruned.iter().filter_map(|(block, _)| block.upgrade());
         let pins: Vec<Arc<Block>> = pins.filter(|block| block.revoked().is_none()).collect();
-        let shared = pins.iter().map(|block| chain.branch_point(block.header.number).number);
+        let shared = pins.iter().filter_map(|block| chain.branch_point(block.header.number));
         let oldest = chain.oldest().number;
         let fold_to = shared.fold(oldest, Ord::min);
 
         let mut plan = Plan { fold: Vec::new(), delete: Vec::new(), pinned_bytes: 0 };
         for (&number, layer) in &shelf.layers {
-            if chain.is_canonical(chain.known(number)) {
+            if chain.is_canonical(number) {
                 if number <= fold_to {
                     plan.fold.push(layer.clone());
                 } else if number <= oldest {
@@ -102,8 +102,8 @@ impl Inner {
         for (block, pruned_at) in pins {
             let Some(block) = block.upgrade() else { continue };
             // Until it ends, such a pin makes this server refuse the holders' replies for any view.
-            let branch_point = || self.chain.read().branch_point(block.header.number).number;
-            let is_passed_over = readable_from.is_some_and(|from| from > branch_point());
+            let branch_point = || self.chain.read().branch_point(block.header.number);
+            let is_passed_over = readable_from.is_some_and(|from| Some(from) > branch_point());
             let limit = if is_passed_over {
                 "what the other servers still hold".into()
             } else if pruned_at.elapsed() > options.pin_deadline {

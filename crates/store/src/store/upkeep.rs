@@ -31,6 +31,7 @@ impl Upkeep {
                 tracing::error!(%error, "pruning failed, and will be tried again");
             }
         })?;
+        upkeep.every_tick("archiving", Inner::keep_archiving)?;
         upkeep.every_tick("repair", Inner::repair)?;
         let options = upkeep.inner.forest.options.clone();
         if options.scrub_bytes_per_s > 0 {

@@ -107,7 +107,7 @@ impl Stopped {
             if !(self.base.folded()..=stored.block).contains(&keys.block()) {
                 return Err(stored.fault(format!("the key index is at block {}", keys.block())));
             }
-            let indexed_size = self.chain.read().known(keys.block()).trees[tree.at()].size;
+            let indexed_size = self.chain.read().header(keys.block()).read()?.trees[tree.at()].size;
             entries.retain(|(_, index)| index.0 < indexed_size);
             let missing =
                 first_missing(&keys, &entries).map_err(|e| self.base.damaged_keys(id, tree, e))?;

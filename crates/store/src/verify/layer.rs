@@ -10,7 +10,7 @@ const NODES_A_BATCH: usize = 4096;
 
 impl Stopped {
     pub(super) fn verify_layer(&self, layer: &Layer, layout: &Layout) -> Result<()> {
-        let (tree, parent) = (layout.tree, self.chain.read().known(layer.number()).parent);
+        let (tree, parent) = (layout.tree, self.chain.read().header(layer.number()).read()?.parent);
         let (stored, parent) = (self.stored(layout, layer.number())?, self.stored(layout, parent)?);
         let (hasher, lowest) = (&stored.hasher, group_level(layout.kind));
 

@@ -49,7 +49,9 @@ impl Stopped {
         &self,
         progress: &(dyn Fn(u64, u64) -> Result<()> + Sync),
     ) -> Result<Verified> {
-        let oldest = self.chain.read().known(self.base.started()).clone();
+        self.index_damage.clone().map_or(Ok(()), Err)?;
+        self.chain.read().archive().scrub(&mut |_| Ok(()))?;
+        let oldest = self.chain.read().header(self.base.started()).read()?;
         let layer_work = |layer: &crate::layer::Layer| layer.disk_bytes() / 64;
         let total = oldest.trees.iter().map(|tree| tree.size).sum::<u64>()
             + self.shelf.layers.values().map(|layer| layer_work(layer)).sum::<u64>();

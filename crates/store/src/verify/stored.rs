@@ -35,7 +35,7 @@ impl Stopped {
             layout,
             hasher: TreeHasher::new(chain.genesis()?.tree(tree)?),
             block,
-            state: chain.known(block).trees[tree.at()],
+            state: chain.header(block).read()?.trees[tree.at()],
             root: layer.map_or(Ok(Place::BASE), |layer| layer.root(tree))?,
         })
     }

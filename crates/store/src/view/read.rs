@@ -81,7 +81,7 @@ impl View {
                     *answer = Answer::Sizes(self.cursors.iter().map(|c| c.size).collect())
                 }
                 Read::LeafBlock { tree, ref indices } => {
-                    *answer = Answer::LeafBlock(self.leaf_blocks(tree, indices).await);
+                    *answer = Answer::LeafBlock(self.leaf_blocks(tree, indices).await?);
                 }
                 Read::Leaf { tree, index } => of(&mut trees, tree).leaves.push(place, index.0),
                 Read::Path { tree, index } => of(&mut trees, tree).paths.push(place, index.0),
@@ -105,17 +105,20 @@ impl View {
         Ok(())
     }
 
-    async fn leaf_blocks(&self, tree: TreeId, indices: &[LeafIndex]) -> Vec<Option<BlockNumber>> {
+    async fn leaf_blocks(
+        &self,
+        tree: TreeId,
+        indices: &[LeafIndex],
+    ) -> Result<Vec<Option<BlockNumber>>> {
         let mut blocks = Vec::with_capacity(indices.len());
         let mut pace = Pace::new();
         for indices in indices.chunks(VALUES_A_STEP) {
             pace.breathe().await;
-            let (chain, block) = (self.chain.read(), self.block.header.number);
-            blocks.extend(indices.iter().map(|index| {
-                chain.first_where(block, |header| header.trees[tree.at()].size > index.0)
-            }));
+            let (block, indices) = (self.block.header.number, indices.iter().map(|index| index.0));
+            let lookup = self.chain.read().leaf_blocks(block, tree.at(), indices);
+            blocks.extend(lookup.fetch().await?);
         }
-        blocks
+        Ok(blocks)
     }
 }
 

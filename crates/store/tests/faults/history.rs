@@ -17,7 +17,7 @@ const TREES: [TreeId; 3] = [TreeId::NOTES, TreeId::NULLIFIERS, TreeId::PUBLIC_DA
 pub struct History {
     pub genesis: Genesis,
     pub commands: Vec<Command>,
-    reference: Store,
+    pub reference: Store,
     _dir: TempDir,
 }
 
@@ -29,7 +29,14 @@ pub fn ascending(n: u64) -> Field {
 }
 
 pub fn options(disk: Disk) -> Options {
-    Options { disk, hash_cache_bytes: 0, scrub_bytes_per_s: 0, ..Options::default() }
+    let (hash_cache_bytes, scrub_bytes_per_s, archive_every_events) = (0, 0, 4);
+    Options {
+        disk,
+        hash_cache_bytes,
+        scrub_bytes_per_s,
+        archive_every_events,
+        ..Options::default()
+    }
 }
 
 /// A simulated disk skips the waits for real syncs.
@@ -58,7 +65,7 @@ impl History {
     ) -> Self {
         let genesis = Genesis { seed: Some(Seed { seed, leaves }), ..Genesis::default() };
         let dir = tempdir().unwrap();
-        let options = quick_options(dir.path());
+        let options = Options { archive_every_events: u64::MAX, ..quick_options(dir.path()) };
         Store::create(dir.path(), &genesis, 8192, &options, &|_| ()).unwrap();
         let reference = Store::open(dir.path(), options).unwrap();
         let mut history = Self { genesis, commands: Vec::new(), reference, _dir: dir };
@@ -158,6 +165,7 @@ impl History {
                 let Ok(Answer::Leaf(Some(leaf))) = leaf else { panic!("{leaf:?}") };
                 let absent = Field::from_noise(mix(block.0, index.0));
                 reads.push(Read::Path { tree, index });
+                reads.push(Read::LeafBlock { tree, indices: vec![index] });
                 reads.push(Read::Find { tree, values: vec![leaf.key, absent], from: LeafIndex(0) });
                 reads
                     .extend((tree != TreeId::NOTES).then_some(Read::LowLeaf { tree, key: absent }));

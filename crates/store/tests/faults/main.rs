@@ -7,6 +7,7 @@ mod history;
 #[path = "../net/mod.rs"]
 mod net;
 
+mod archive;
 mod failing_disk;
 mod padding;
 mod peer_requests;

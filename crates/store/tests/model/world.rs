@@ -82,7 +82,8 @@ impl World {
         let dir = tempfile::tempdir().unwrap();
         // A simulated disk skips the waits for real syncs.
         let disk = Simulator::new(dir.path()).unwrap().disk();
-        let options = Options { disk, hash_cache_bytes: 1 << 14, ..options };
+        let options =
+            Options { disk, hash_cache_bytes: 1 << 14, archive_every_events: 3, ..options };
         Store::create(dir.path(), genesis, history as u64, &options, &|_| ()).unwrap();
         let (mut state, zero) = (State::genesis(genesis), BlockNumber(0));
         let (trees, height) = (state.roots(), Height(0));
@@ -240,7 +241,7 @@ impl World {
         assert_eq!(chain.finalized.number, self.canonical[self.finalized]);
         for Block { header, .. } in &self.blocks {
             assert_eq!(*store.header(header.number).unwrap(), *header);
-            let canonical = store.canonical_at(header.height).map(|header| header.number);
+            let canonical = store.canonical_at(header.height).unwrap().map(|header| header.number);
             assert_eq!(canonical, self.canonical.get(header.height.0 as usize).copied());
             self.if_readable(header.number, store.snapshot(header.number));
         }

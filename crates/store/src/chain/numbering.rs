@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Numbering {
+pub(super) struct Numbering {
     next: u64,
     skipped: Vec<Range<u64>>,
 }
@@ -25,15 +25,18 @@ impl Numbering {
         self.next += count;
     }
 
-    /// How many blocks came before `block`.
-    pub fn place(&self, block: BlockNumber) -> Result<u64, Refusal> {
+    pub fn check(&self, block: BlockNumber) -> Result<(), Refusal> {
         if block.0 >= self.next {
-            return Err(Refusal::NoBlock(block));
+            Err(Refusal::NoBlock(block))
+        } else if self.skipped.iter().any(|numbers| numbers.contains(&block.0)) {
+            Err(Refusal::Skipped(block))
+        } else {
+            Ok(())
         }
-        let mut earlier = self.skipped.iter().take_while(|numbers| numbers.start <= block.0);
-        earlier.try_fold(block.0, |place, numbers| match numbers.contains(&block.0) {
-            true => Err(Refusal::Skipped(block)),
-            false => Ok(place - (numbers.end - numbers.start)),
-        })
+    }
+
+    pub fn blocks_after(&self, block: BlockNumber) -> u64 {
+        let later = self.skipped.iter().filter(|numbers| numbers.start > block.0);
+        self.next - block.0 - 1 - later.map(|numbers| numbers.end - numbers.start).sum::<u64>()
     }
 }

@@ -1,0 +1,247 @@
+//! The chain: headers, the tip, finality, the history window and verdicts.
+//!
+//! [`Chain::decide`] turns a command into an [`Event`], and the state is nothing but the events so
+//! far, so every replica and every restart arrives at the same one. Headers and verdicts are kept
+//! for good, but only the recent ones in memory: the [`Archive`] finds the others on disk.
+
+mod archive;
+mod event;
+mod indexer;
+mod numbering;
+mod rules;
+mod run;
+
+pub(crate) use archive::{Archive, Lookup};
+pub(crate) use event::{Event, Record};
+pub(crate) use indexer::Indexer;
+pub(crate) use rules::check_history;
+
+use crate::command::Verdict;
+use crate::refusal::Refusal;
+use forkwood_trees::{AttemptId, BlockNumber, Code, Genesis, Header, Height, Result};
+use numbering::Numbering;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+pub const DEFAULT_HISTORY_BLOCKS: u64 = 256;
+/// Each block in the window is one mapped file, and the kernel limits those.
+pub const MAX_HISTORY_BLOCKS: u64 = 8192;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ChainSummary {
+    pub tip: Arc<Header>,
+    pub finalized: Arc<Header>,
+    /// The oldest canonical block that can be read.
+    pub oldest: Arc<Header>,
+    /// Blocks that a rewind dropped and that can still be read.
+    pub dropped: Vec<BlockNumber>,
+    pub next_number: BlockNumber,
+    pub history_blocks: u64,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Chain {
+    genesis: Option<Box<Genesis>>,
+    /// How many have been recorded.
+    events: u64,
+    numbering: Numbering,
+    /// Those of `canonical`, of `dropped` and of every layer, and all that the archive lacks.
+    headers: BTreeMap<BlockNumber, Arc<Header>>,
+    /// By height from `first`, which is at most the oldest block's and the folded one's.
+    canonical: VecDeque<BlockNumber>,
+    first: Height,
+    /// The readable dropped blocks, each with the height of its last canonical ancestor.
+    dropped: BTreeMap<BlockNumber, Height>,
+    finalized: Height,
+    oldest: Height,
+    history_blocks: u64,
+    /// Those that the archive lacks, each after the count of events before it.
+    #[serde(skip)]
+    verdicts: BTreeMap<AttemptId, (u64, Accepted<Arc<Header>>)>,
+    #[serde(skip)]
+    archive: Arc<Archive>,
+}
+
+type Accepted<T> = std::result::Result<T, Refusal>;
+
+impl Chain {
+    /// Fails for a chain that was never founded, on which nothing else may be called.
+    pub fn genesis(&self) -> Result<&Genesis> {
+        self.genesis.as_deref().ok_or_else(|| Code::Corrupt.because("the chain file is empty"))
+    }
+
+    pub fn tip(&self) -> &Arc<Header> {
+        &self.headers[self.canonical.back().expect("it was founded")]
+    }
+
+    pub fn oldest(&self) -> &Arc<Header> {
+        self.at(self.oldest).expect("the window is held")
+    }
+
+    fn finalized(&self) -> &Arc<Header> {
+        self.at(self.finalized).expect("the window is held")
+    }
+
+    /// Fails for a number that no block has had.
+    pub fn check_exists(&self, block: BlockNumber) -> Result<()> {
+        Ok(self.numbering.check(block)?)
+    }
+
+    pub fn header(&self, block: BlockNumber) -> Lookup<Arc<Header>> {
+        match (self.check_exists(block), self.headers.get(&block)) {
+            (Err(error), _) => Lookup::Held(Err(error)),
+            (Ok(()), Some(header)) => Lookup::Held(Ok(header.clone())),
+            (Ok(()), None) => self.archive.later(move |archive| archive.header(block)),
+        }
+    }
+
+    pub fn canonical_at(&self, height: Height) -> Lookup<Option<Arc<Header>>> {
+        match height >= self.first {
+            true => Lookup::Held(Ok(self.at(height).cloned())),
+            false => self.archive.later(move |archive| archive.final_at(height).map(Some)),
+        }
+    }
+
+    pub fn verdict(&self, attempt: AttemptId) -> Lookup<Option<Verdict>> {
+        match self.verdicts.get(&attempt) {
+            Some((_, verdict)) => Lookup::Held(Ok(Some(verdict.clone().map_err(Into::into)))),
+            None => self.archive.later(move |archive| archive.verdict(attempt)),
+        }
+    }
+
+    fn at(&self, height: Height) -> Option<&Arc<Header>> {
+        let place = height.0.checked_sub(self.first.0)?;
+        self.canonical.get(place as usize).map(|block| &self.headers[block])
+    }
+
+    /// For a block that is readable, folded last or has a layer.
+    pub fn is_canonical(&self, block: BlockNumber) -> bool {
+        self.canonical.binary_search(&block).is_ok()
+    }
+
+    pub fn is_readable(&self, block: BlockNumber) -> bool {
+        (self.is_canonical(block) && block >= self.oldest().number)
+            || self.dropped.contains_key(&block)
+    }
+
+    pub fn readable(&self) -> impl Iterator<Item = &Arc<Header>> {
+        let canonical = self.canonical.range((self.oldest.0 - self.first.0) as usize..);
+        canonical.chain(self.dropped.keys()).map(|block| &self.headers[block])
+    }
+
+    /// `block` and its ancestors, newest first. For a block that a valid view reads, they reach at
+    /// least to the folded one.
+    pub fn lineage(&self, block: BlockNumber) -> impl Iterator<Item = &Arc<Header>> {
+        std::iter::successors(self.headers.get(&block), |header| {
+            self.headers.get(&header.parent).filter(|_| header.number != header.parent)
+        })
+    }
+
+    /// The newest canonical block among a valid view's `block` and its ancestors.
+    pub fn branch_point(&self, block: BlockNumber) -> Option<BlockNumber> {
+        self.lineage(block).map(|header| header.number).find(|block| self.is_canonical(*block))
+    }
+
+    /// For each of a tree's `indices`, the block that filled it, among `block` and its ancestors.
+    pub fn leaf_blocks(
+        &self,
+        block: BlockNumber,
+        tree: usize,
+        indices: impl Iterator<Item = u64>,
+    ) -> Lookup<Vec<Option<BlockNumber>>> {
+        let first_held = |index| self.first_where(block, |header| header.trees[tree].size > index);
+        let found: Vec<_> = indices.map(|index| (index, first_held(index))).collect();
+        let edge = self.canonical.front().filter(|_| self.first.0 > 0).copied();
+        let may_be_older = move |block: Option<BlockNumber>| block.is_some() && block == edge;
+        if !found.iter().any(|(_, block)| may_be_older(*block)) {
+            return Lookup::Held(Ok(found.into_iter().map(|(_, block)| block).collect()));
+        }
+        self.archive.later(move |archive| {
+            let settle = |(index, block)| match may_be_older(block) {
+                true => Ok(archive.filled_by(tree, index)?.or(block)),
+                false => Ok(block),
+            };
+            found.into_iter().map(settle).collect()
+        })
+    }
+
+    /// The oldest of [`Chain::lineage`] that satisfies `holds`, which stays true once true.
+    fn first_where(
+        &self,
+        block: BlockNumber,
+        holds: impl Fn(&Header) -> bool,
+    ) -> Option<BlockNumber> {
+        let mut first = None;
+        for header in self.lineage(block).take_while(|header| holds(header)) {
+            if self.is_canonical(header.number) {
+                let place = self.canonical.partition_point(|block| !holds(&self.headers[block]));
+                return Some(self.canonical[place]);
+            }
+            first = Some(header.number);
+        }
+        first
+    }
+
+    pub fn summary(&self) -> ChainSummary {
+        ChainSummary {
+            tip: self.tip().clone(),
+            finalized: self.finalized().clone(),
+            oldest: self.oldest().clone(),
+            dropped: self.dropped.keys().copied().collect(),
+            next_number: self.numbering.next(),
+            history_blocks: self.history_blocks,
+        }
+    }
+
+    pub fn archive(&self) -> &Arc<Archive> {
+        &self.archive
+    }
+
+    /// Each holds memory until the archive has it.
+    pub fn unarchived_events(&self) -> u64 {
+        self.events.saturating_sub(self.archive.reach.events)
+    }
+
+    /// Forgets what `archive` has, but for the canonical blocks from `folded` on, the readable
+    /// ones, and those that have a layer.
+    pub fn rest_on(
+        &mut self,
+        archive: Arc<Archive>,
+        folded: BlockNumber,
+        has_layer: impl Fn(BlockNumber) -> bool,
+    ) {
+        let reach = archive.reach;
+        while self.first < reach.height.min(self.oldest) && self.canonical[0] < folded {
+            self.canonical.pop_front();
+            self.first.0 += 1;
+        }
+        self.headers.retain(|block, _| {
+            *block >= reach.number
+                || self.canonical.binary_search(block).is_ok()
+                || self.dropped.contains_key(block)
+                || has_layer(*block)
+        });
+        self.verdicts.retain(|_, (event, _)| *event >= reach.events);
+        self.archive = archive;
+    }
+
+    /// Gets back from the archive the readable blocks' ancestors, down to `folded`.
+    pub fn recall(&mut self, folded: BlockNumber) -> Result<()> {
+        let mut starts: Vec<_> = self.dropped.keys().copied().collect();
+        while self.canonical[0] > folded {
+            let parent = self.header(self.headers[&self.canonical[0]].parent).read()?;
+            self.canonical.push_front(parent.number);
+            self.first = parent.height;
+            self.headers.insert(parent.number, parent);
+        }
+        while let Some(block) = starts.pop() {
+            let parent = self.headers[&block].parent;
+            if !self.headers.contains_key(&parent) {
+                self.headers.insert(parent, self.header(parent).read()?);
+                starts.push(parent);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,54 @@
+//! Moving old headers and verdicts out of memory, and repairing the index that finds them.
+
+use super::Inner;
+use forkwood_trees::{Code, Result};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+/// Commands wait while more events than this are in memory alone, so a flood cannot fill it.
+const MOST_UNARCHIVED: u64 = 4096;
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+impl Inner {
+    pub(super) fn keep_archiving(&self, open: &AtomicBool) {
+        let closed = || Code::Unavailable.because("the store was closed");
+        let failure = self.archive(&|| open.load(Relaxed).then_some(()).ok_or_else(closed)).err();
+        let before = std::mem::replace(&mut *self.archiving_error.lock(), failure.clone());
+        if let Some(error) = failure.filter(|_| open.load(Relaxed)) {
+            if before.is_none() {
+                tracing::error!(%error, "the chain could not be indexed, and will be tried again");
+            }
+            std::thread::park_timeout(RETRY_PAUSE);
+        }
+    }
+
+    /// Blocks. An error from `go_on` ends it.
+    pub(super) fn archive(&self, go_on: &dyn Fn() -> Result<()>) -> Result<()> {
+        let mut indexer = self.ledger.indexer.lock();
+        let was_damaged = indexer.forget_if_damaged()?;
+        let is_due = {
+            let (chain, every) = (self.chain.read(), self.forest.options.archive_every_events);
+            chain.unarchived_events() >= every.min(MOST_UNARCHIVED)
+                || !Arc::ptr_eq(chain.archive(), indexer.archive())
+        };
+        if is_due {
+            indexer.catch_up(&self.ledger.snapshot()?, 1, go_on)?;
+            // Only a holder of this lock adds a layer.
+            let mut chain = self.chain.write();
+            let shelf = self.forest.shelf.load();
+            let has_layer = |block| shelf.layers.contains_key(&block);
+            chain.rest_on(indexer.archive().clone(), shelf.folded, has_layer);
+            self.repairs.fetch_add(was_damaged.into(), Relaxed);
+        }
+        Ok(())
+    }
+
+    pub(super) async fn wait_for_archiving(&self) -> Result<()> {
+        while self.chain.read().unarchived_events() > MOST_UNARCHIVED {
+            self.archiving_error.lock().clone().map_or(Ok(()), Err)?;
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        Ok(())
+    }
+}
