@@ -3,7 +3,7 @@
 mod support;
 
 use serde_json::{Value, json};
-use support::{CLUSTER, Shell, eventually};
+use support::{CLUSTER, Shell, eventually, free_addresses};
 
 const GENESIS: &str = "--leaves 60000 --history-blocks 2";
 
@@ -22,9 +22,10 @@ fn answers(shell: &Shell, options: &str) -> Vec<Value> {
     answers
 }
 
-fn await_parts(shell: &Shell, id: u64, parts: &[u64]) {
+fn await_parts(shell: &Shell, cluster: &str, id: u64, parts: &[u64]) {
     eventually(&format!("server {id} holds {parts:?}"), || {
-        let status = shell.json(&format!("status {CLUSTER} --json"));
+        let status = shell.output(&format!("status {cluster} --json"), b"").stdout;
+        let Ok(status) = serde_json::from_slice::<Value>(&status) else { return false };
         let is_it = |server: &Value| server["id"] == id && server["parts"] == json!(parts);
         status["servers"].as_array().unwrap().iter().any(is_it)
     });
@@ -48,14 +49,14 @@ fn it_answers_as_a_whole_base_does_throughout() {
     commit_and_compare(6..=10);
     std::fs::remove_dir_all(shell.path("c/node-5/data")).unwrap();
     shell.ok("cluster up --dir c --parts 2 --followers 0");
-    await_parts(&shell, 5, &[2, 4, 6, 8]);
+    await_parts(&shell, CLUSTER, 5, &[2, 4, 6, 8]);
 
     shell.fails("cluster add --dir c --copy 1 --holds 9", &["parts from 1 to 8"]);
     shell.ok("cluster add --dir c --copy 1 --holds 1,2");
     commit_and_compare(11..=15);
-    await_parts(&shell, 7, &[1, 2]);
-    await_parts(&shell, 1, &[3, 5, 7]);
-    await_parts(&shell, 4, &[4, 6, 8]);
+    await_parts(&shell, CLUSTER, 7, &[1, 2]);
+    await_parts(&shell, CLUSTER, 1, &[3, 5, 7]);
+    await_parts(&shell, CLUSTER, 4, &[4, 6, 8]);
     commit_and_compare(16..=20);
 
     shell.ok(&format!("backup {CLUSTER} --to backup"));
@@ -65,6 +66,19 @@ fn it_answers_as_a_whole_base_does_throughout() {
     shell.ok("cluster down --dir c");
     (1..=7).for_each(|id| drop(shell.ok(&format!("verify --data c/node-{id}/data"))));
     shell.fails("run --data c/node-1/data", &["spread"]);
+
+    // Restored, each server starts with every part, and keeps its own.
+    let [a, b] = free_addresses();
+    shell.ok(&format!("init --dir new --voters {a} --followers {b} --parts 2"));
+    let _servers = [1, 2].map(|id| {
+        shell.ok(&format!("restore --from backup --data new/node-{id}/data"));
+        shell.ok(&format!("found --config new/node-{id}/server.toml"));
+        shell.serve(&format!("new/node-{id}"))
+    });
+    let new = "--cluster new/client.toml";
+    await_parts(&shell, new, 1, &[1, 3, 5, 7]);
+    await_parts(&shell, new, 2, &[2, 4, 6, 8]);
+    assert_eq!(answers(&shell, new), answers(&shell, whole));
 }
 
 #[test]

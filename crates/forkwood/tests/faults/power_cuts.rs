@@ -6,14 +6,26 @@ use crate::{
 };
 use anyhow::Result;
 use forkwood_chaos::load::Workload;
+use forkwood_server::local::LocalOptions;
 use forkwood_trees::seed::mix;
 use futures::future::try_join_all;
 use std::time::Duration;
 
-/// All voters lose power together, so none can be repaired from a disk that kept more.
 #[tokio::test(flavor = "multi_thread")]
 async fn every_voter_loses_power_again_and_again() -> Result<()> {
-    let rig = Rig::new(seeded(2000)).await?;
+    cut_power_to_all(Rig::new(seeded(2000)).await?).await
+}
+
+/// The log is so short that the holders, which keep none, often all come back behind it.
+#[tokio::test(flavor = "multi_thread")]
+async fn so_does_every_holder_of_a_spread_base() -> Result<()> {
+    let options = LocalOptions { parts: 2, ..seeded(20_000) };
+    cut_power_to_all(Rig::configured(options, |config| config.log_keep_bytes = Some(1)).await?)
+        .await
+}
+
+/// All servers lose power together, so none can be repaired from a disk that kept more.
+async fn cut_power_to_all(rig: Rig) -> Result<()> {
     let slot_period = Duration::from_millis(40);
     let load = rig.load(Workload {
         slot_period,
@@ -28,7 +40,7 @@ async fn every_voter_loses_power_again_and_again() -> Result<()> {
             let calls = if in_recovery { mix(round, id) % 12 } else { u64::from(u32::MAX) };
             Simulated::start(&rig, id, |disk| disk.cut_power_after(calls)).await
         };
-        let servers = try_join_all(rig.members().voters.into_iter().map(start)).await?;
+        let servers = try_join_all(rig.members().all().into_iter().map(start)).await?;
         if !in_recovery {
             rig.settle().await?;
             rig.more_blocks(10).await?;

@@ -40,6 +40,16 @@ async fn a_spread_base_with_a_tiny_window_breaks_no_promise() -> Result<()> {
     rig.finish(load).await.map(drop)
 }
 
+/// With so short a lease, most of these faults get a server and its pins passed over.
+#[tokio::test(flavor = "multi_thread")]
+async fn servers_that_the_holders_pass_over_break_no_promise() -> Result<()> {
+    let options = LocalOptions { parts: 2, followers: 1, history_blocks: 3, ..seeded(20_000) };
+    let rig = Rig::configured(options, |config| config.limits.lease_ms = Some(1000)).await?;
+    let load = rig.usual_load();
+    rig.inflict(&[Fault::Pause, Fault::Partition, Fault::OneWayCalls], 20).await?;
+    rig.finish(load).await.map(drop)
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn voters_are_replaced_and_the_leadership_handed_over_under_load() -> Result<()> {
     let rig = Rig::new(three_voters()).await?;
