@@ -240,10 +240,16 @@ impl<'a> End<'a> {
     }
 
     fn low_leaf(&self, key: Field, (block_index, block_leaf): (u64, Leaf)) -> (u64, Leaf) {
-        let added = self.log.low(key, self.count).max(self.earlier.low(key));
-        let index = added.filter(|(key, _)| *key > block_leaf.key).map_or(block_index, |low| low.1);
-        let changed = self.log.leaf(index, self.count).or_else(|| self.earlier.leaf(index));
-        (index, changed.unwrap_or(block_leaf))
+        let changed = |index| self.log.leaf(index, self.count).or_else(|| self.earlier.leaf(index));
+        let leaf = changed(block_index).unwrap_or(block_leaf);
+        if leaf.is_low_leaf_of(&key) {
+            return (block_index, leaf);
+        }
+        let added = [self.log.low(key, self.count), self.earlier.low(key)].into_iter().flatten();
+        let low = added
+            .max_by_key(|add| add.leaf.key)
+            .and_then(|add| Some((add.index, changed(add.index)?)));
+        low.expect("only an added key can come between a low leaf and its key")
     }
 
     fn check_room(&self, spec: &TreeSpec) -> Result<()> {

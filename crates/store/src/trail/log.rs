@@ -1,6 +1,6 @@
 //! The leaf changes that steps resolve to, and looking leaves and keys up in them.
 
-use super::keys::{Entry, Keys};
+use super::keys::Keys;
 use super::segment::Segment;
 use forkwood_trees::{Field, Item, Leaf};
 use parking_lot::RwLockReadGuard;
@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use std::ops::Range;
 
 /// A change with its share of the indexes.
-pub(super) const CHANGE_BYTES: u64 = 220;
+pub(super) const CHANGE_BYTES: u64 = 180;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Effect {
@@ -71,14 +71,10 @@ impl Log {
 
     pub fn push(&mut self, change: Change) {
         self.versions.entry(change.index).or_default().push(self.changes.len() as u32);
-        if change.effect == Effect::Add {
-            self.keys.add(Entry {
-                key: change.leaf.key,
-                index: change.index,
-                change: change.number,
-            });
-        }
         self.changes.push(change);
+        if change.effect == Effect::Add {
+            self.keys.add(&self.changes);
+        }
         self.numbers.end = change.number + 1;
     }
 
@@ -101,9 +97,9 @@ impl Log {
         Some(self.changes[*last as usize].leaf)
     }
 
-    /// The largest added key at most `key`, and its index.
-    pub fn low(&self, key: Field, count: u32) -> Option<(Field, u64)> {
-        self.keys.low(key, count).map(|entry| (entry.key, entry.index))
+    /// The change that added the largest key at most `key`.
+    pub fn low(&self, key: Field, count: u32) -> Option<&Change> {
+        self.keys.low(&self.changes, key, self.place(count) as u32)
     }
 }
 
@@ -125,19 +121,23 @@ impl<'a> Logs<'a> {
         self.0.iter().find_map(|(log, count)| log.leaf(index, *count))
     }
 
-    pub(super) fn low(&self, key: Field) -> Option<(Field, u64)> {
-        self.0.iter().filter_map(|(log, count)| log.low(key, *count)).max()
+    pub(super) fn low(&self, key: Field) -> Option<&Change> {
+        let lows = self.0.iter().filter_map(|(log, count)| log.low(key, *count));
+        lows.max_by_key(|add| add.leaf.key)
     }
 
     /// The low leaf of `key` and its index, if these changes added that leaf.
     pub fn low_leaf(&self, key: Field) -> Option<(u64, Leaf)> {
-        let (_, index) = self.low(key)?;
+        // The gap after a leaf only ever narrows.
+        let index = self.low(key).filter(|add| add.leaf.is_low_leaf_of(&key))?.index;
         self.leaf(index).filter(|leaf| leaf.is_low_leaf_of(&key)).map(|leaf| (index, leaf))
     }
 
     /// The lowest added index at or after `from` that holds `value`.
     pub fn find(&self, value: Field, from: u64) -> Option<u64> {
-        self.0.iter().rev().find_map(|(log, count)| log.keys.find(value, from, *count))
+        self.0.iter().rev().find_map(|(log, count)| {
+            log.keys.find(&log.changes, value, from, log.place(*count) as u32)
+        })
     }
 
     pub(super) fn copy(&self, numbers: Range<u32>, into: &mut Vec<Change>) {

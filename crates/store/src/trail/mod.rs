@@ -11,7 +11,9 @@
 mod extend;
 mod keys;
 mod log;
+mod node;
 mod overlay;
+mod plan;
 mod points;
 mod rehash;
 mod segment;
@@ -145,10 +147,10 @@ impl Cursor {
         let scattered = changes - added;
         // Scattered leaves share the top levels of their paths, and added ones nearly all.
         let unshared = u32::from(top_level(self.size)).saturating_sub(scattered.max(1).ilog2());
-        // Padding makes no nodes, but it keeps added leaves from sharing theirs.
+        // Padding makes no hashes, but it keeps added leaves from sharing theirs.
         let apart = added * u64::from((1 + padding / added.max(1)).ilog2());
-        let nodes = 2 * added + apart + scattered * u64::from(unshared + 2);
-        changes * log::CHANGE_BYTES + nodes * overlay::NODE_BYTES
+        let hashes = 2 * added + apart + scattered * u64::from(unshared + 2);
+        changes * (log::CHANGE_BYTES + 2 * node::NODE_BYTES) + hashes * node::HASH_BYTES
     }
 
     /// The changes from number `from` up to here, in order. Padding is left out.

@@ -2,11 +2,12 @@
 //! all the forks there.
 
 use super::Cursor;
-use super::overlay::{NODE_BYTES, Overlay};
-use super::rehash::{Subtree, rehash};
+use super::overlay::Overlay;
+use super::plan::Subtree;
+use super::rehash::rehash;
 use crate::block::Block;
 use crate::pace;
-use crate::record::{NodeAt, top_level};
+use crate::record::top_level;
 use forkwood_trees::{Result, TreeState};
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
@@ -147,22 +148,20 @@ impl Cursor {
         let from = before.as_ref().map_or(0, |point| point.count);
         let changes = self.net_changes(from).await;
 
-        let at = NodeAt { level: top_level(self.size), position: 0 };
+        let level = top_level(self.size);
         let [before, after] = [&before, &after].map(|point| point.as_ref()?.overlay.get());
-        let whole = Subtree {
-            at,
-            before: before.map(|overlay| (overlay.top().clone(), overlay.level)),
-            after: after.and_then(|overlay| overlay.descend(at).cloned()),
-        };
-        let (top, made) = rehash(block, self.tree, self.count, whole, changes).await?;
+        let top = |overlay: Option<&Overlay>| overlay.map(|overlay| overlay.top().clone());
+        let whole =
+            Subtree { level, before: top(before), after: top(after), changes: 0..changes.len() };
+        let (top, made_bytes) = rehash(block, self.tree, self.count, whole, changes).await?;
         if self.segment.is_followed() && block.forest.has_room_for_forks(0.5) {
             self.segment.hashes.lock().kept.push(point.clone());
-            self.segment.charge(made * NODE_BYTES);
+            self.segment.charge(made_bytes);
         }
         if let Some(before) = before.filter(|_| self.count - from <= NEAR) {
             before.heir.get_or_init(|| Arc::downgrade(point));
         }
-        Ok(Overlay::new(top, at.level, self.count))
+        Ok(Overlay::new(top, level, self.count))
     }
 
     fn hashed_before(&self) -> Option<Arc<Hashed>> {

@@ -1,0 +1,85 @@
+//! The nodes of an overlay: a trie over the changed leaves, with its unbranched runs collapsed.
+//!
+//! A scattered leaf has a dozen levels to itself, so this makes one allocation of them, and a
+//! search never waits for memory on the way through.
+
+use crate::record::NodeAt;
+use forkwood_trees::Field;
+use triomphe::ThinArc;
+
+/// A node without its hashes, and with the allocator's rounding.
+pub(super) const NODE_BYTES: u64 = 56;
+pub(super) const HASH_BYTES: u64 = size_of::<Field>() as u64;
+
+/// A changed leaf, or a place with changes on both sides.
+///
+/// It has its own hash, and then those of some ancestors as they are if nothing else under them
+/// changed. Those never go out of date, so a later trie that branches lower down can still use it.
+#[derive(Clone)]
+pub(super) struct Node(ThinArc<Head, Field>);
+
+pub(super) struct Head {
+    pub first_leaf: u64,
+    pub level: u8,
+    /// The number of the last change below, after which the node is the same at any later point.
+    pub last_change: u32,
+    /// `None` for a leaf.
+    pub children: Option<[Node; 2]>,
+}
+
+impl Node {
+    pub fn new(head: Head, hashes: &[Field]) -> Self {
+        Self(ThinArc::from_header_and_slice(head, hashes))
+    }
+
+    /// From its own level up.
+    #[inline]
+    pub fn hashes(&self) -> &[Field] {
+        &self.0.slice
+    }
+
+    /// The hash of this node or of an ancestor that it has.
+    #[inline]
+    pub fn hash_at(&self, level: u8) -> Field {
+        self.hashes()[usize::from(level - self.level)]
+    }
+
+    /// The lowest level at which `index` has the same ancestor as all of this node.
+    #[inline]
+    pub fn meets(&self, index: u64) -> u8 {
+        self.level.max(meeting_level(self.first_leaf, index))
+    }
+
+    /// The child on the way to `index`, then the other. `None` unless `index` is below this node.
+    #[inline]
+    pub fn children_toward(&self, index: u64) -> Option<[&Self; 2]> {
+        let children = self.children.as_ref().filter(|_| self.meets(index) == self.level)?;
+        let side = (index >> (self.level - 1) & 1) as usize;
+        Some([&children[side], &children[1 - side]])
+    }
+
+    /// The highest node in the subtree of `at`, from this one down.
+    #[inline]
+    pub fn within(&self, at: NodeAt) -> Option<&Self> {
+        let mut node = self;
+        while node.level > at.level {
+            node = node.children_toward(at.first_leaf())?[0];
+        }
+        (node.first_leaf >> at.level == at.position).then_some(node)
+    }
+}
+
+impl std::ops::Deref for Node {
+    type Target = Head;
+
+    #[inline]
+    fn deref(&self) -> &Head {
+        &self.0.header.header
+    }
+}
+
+/// The level of two leaves' lowest common ancestor.
+#[inline]
+pub(super) fn meeting_level(one: u64, other: u64) -> u8 {
+    (u64::BITS - (one ^ other).leading_zeros()) as u8
+}
