@@ -97,6 +97,7 @@ impl Node {
                 ("blocks_adopted", stats.blocks_adopted),
                 ("blocks_pulled", stats.blocks_pulled),
                 ("blocks_rehashed", stats.blocks_rehashed),
+                ("previews", stats.previews),
             ]);
         }
         status.counters = counters.into_iter().map(|(name, count)| (name.into(), count)).collect();

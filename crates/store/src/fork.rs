@@ -5,7 +5,7 @@ use crate::forest::Forest;
 use crate::pace::{Pace, Share};
 use crate::spread::ahead;
 use crate::trail::Cursor;
-use crate::view::{MAX_CHANGES, View};
+use crate::view::{MAX_CHANGES, View, encode_steps};
 use forkwood_trees::{Answer, AttemptId, Code, Error, ForkId, Header, MAX_METADATA_BYTES};
 use forkwood_trees::{Op, Read, Result};
 use parking_lot::Mutex;
@@ -131,7 +131,7 @@ impl Fork {
         }
         let mut state = self.watcher.take()?;
         let trees = state.view.roots().await;
-        let steps = state.view.encode_steps().await;
+        let steps = encode_steps(&state.view.block, &state.view.cursors).await;
         self.watcher.put_back(state);
         self.touch()?;
         Ok(Proposal { attempt, base: self.base().number, trees: trees?, metadata, steps })

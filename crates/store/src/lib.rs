@@ -21,6 +21,7 @@ pub mod load;
 mod options;
 mod pace;
 pub mod peers;
+mod preview;
 pub mod record;
 mod refusal;
 mod repair;

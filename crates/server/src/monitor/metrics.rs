@@ -25,6 +25,7 @@ const COUNTED: &[(&str, MetricType, &str, &str)] = &[
     ("blocks_adopted", Counter, "blocks_adopted", "Blocks whose hashes came from a fork here"),
     ("blocks_pulled", Counter, "blocks_pulled", "Blocks whose hashes came from a peer"),
     ("blocks_rehashed", Counter, "blocks_rehashed", "Blocks that had to be hashed again"),
+    ("previews", Counter, "previews", "Trails of other servers that were run ahead of forks here"),
     ("folded_bytes", Counter, "folded_bytes", "Bytes written to the base"),
     ("scrubs", Counter, "scrubs", "Finished passes of the scrub over the disk"),
     ("repairs", Counter, "repairs", "Repairs of damaged data from a peer"),

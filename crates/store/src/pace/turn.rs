@@ -1,64 +1,97 @@
-//! A lock for work that several forks need. Whoever waits for it lends the holder its priority.
+//! The right to do work that several forks need. Whoever waits for it lends the holder its priority.
 
 use super::work::Work;
 use parking_lot::Mutex;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
-use tokio::sync::{MutexGuard, TryLockError};
+use tokio::sync::watch;
 
-#[derive(Default)]
-pub(crate) struct Turn {
-    lock: tokio::sync::Mutex<()>,
-    line: Mutex<Line>,
-}
+/// Unlike a lock it has no queue. Most who wait find their work done, and in a queue each of them
+/// would have to be scheduled before the next could even look.
+pub(crate) struct Turn<Aim>(Mutex<Option<Taken<Aim>>>);
 
-/// The holder's followers include `waiting`.
-#[derive(Default)]
-struct Line {
+/// Another's turn.
+#[derive(Clone)]
+pub(crate) struct Taken<Aim> {
+    /// What the holder set out to do.
+    pub aim: Aim,
     holder: Option<Arc<Work>>,
-    waiting: u32,
+    ended: watch::Receiver<()>,
 }
 
-impl Turn {
-    pub fn try_lock(&self) -> Result<Held<'_>, TryLockError> {
-        self.lock.try_lock().map(|guard| self.held(guard))
+pub(crate) struct Held<'a, Aim> {
+    turn: &'a Turn<Aim>,
+    _ends_when_dropped: watch::Sender<()>,
+}
+
+impl<Aim: Clone> Turn<Aim> {
+    pub fn new() -> Self {
+        Self(Mutex::new(None))
     }
 
-    pub async fn lock(&self) -> Held<'_> {
-        self.change(|line| line.waiting += 1);
-        let waiting = Waiting(self);
-        let guard = self.lock.lock().await;
-        drop(waiting);
-        self.held(guard)
+    pub fn is_free(&self) -> bool {
+        self.0.lock().is_none()
     }
 
-    fn held<'a>(&'a self, guard: MutexGuard<'a, ()>) -> Held<'a> {
-        self.change(|line| line.holder = Work::current());
-        Held { turn: self, _guard: guard }
-    }
-
-    fn change(&self, change: impl FnOnce(&mut Line)) {
-        let mut line = self.line.lock();
-        line.holder.iter().for_each(|work| _ = work.followers.fetch_sub(line.waiting, Relaxed));
-        change(&mut line);
-        line.holder.iter().for_each(|work| _ = work.followers.fetch_add(line.waiting, Relaxed));
+    pub fn take(&self, aim: Aim) -> Result<Held<'_, Aim>, Taken<Aim>> {
+        let mut taken = self.0.lock();
+        if let Some(taken) = &*taken {
+            return Err(taken.clone());
+        }
+        let (ends, ended) = watch::channel(());
+        *taken = Some(Taken { aim, holder: Work::current(), ended });
+        Ok(Held { turn: self, _ends_when_dropped: ends })
     }
 }
 
-pub(crate) struct Held<'a> {
-    turn: &'a Turn,
-    _guard: MutexGuard<'a, ()>,
+impl<Aim> Taken<Aim> {
+    pub async fn wait(mut self) {
+        let _loan = self.holder.map(Loan::to);
+        let _fails_at_the_end = self.ended.changed().await;
+    }
 }
 
-impl Drop for Held<'_> {
+impl<Aim> Drop for Held<'_, Aim> {
     fn drop(&mut self) {
-        self.turn.change(|line| line.holder = None);
+        self.turn.0.lock().take();
     }
 }
 
-struct Waiting<'a>(&'a Turn);
+struct Loan(Arc<Work>);
 
-impl Drop for Waiting<'_> {
+impl Loan {
+    fn to(work: Arc<Work>) -> Self {
+        work.followers.fetch_add(1, Relaxed);
+        Self(work)
+    }
+}
+
+impl Drop for Loan {
     fn drop(&mut self) {
-        self.0.change(|line| line.waiting -= 1);
+        self.0.followers.fetch_sub(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::pace::Share;
+    use futures::poll;
+
+    #[tokio::test]
+    async fn the_holder_weighs_as_much_as_all_who_wait() {
+        let holder = async {
+            let (turn, work) = (Turn::new(), Work::current().unwrap());
+            let held = turn.take(1).ok().unwrap();
+            let [mut first, mut second] =
+                [2, 3].map(|aim| Box::pin(turn.take(aim).err().unwrap().wait()));
+            assert!(poll!(&mut first).is_pending() && poll!(&mut second).is_pending());
+            assert_eq!(work.weight(), 3);
+            drop(second);
+            assert_eq!(work.weight(), 2);
+            drop(held);
+            assert!(poll!(&mut first).is_ready() && turn.is_free());
+            assert_eq!(work.weight(), 1);
+        };
+        Share::default().run(holder).await;
     }
 }

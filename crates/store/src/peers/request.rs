@@ -4,6 +4,7 @@ use super::Lane;
 use crate::base::Record;
 use crate::base::query::Query;
 use crate::copy::CopyRequest;
+use crate::preview::Offer;
 use crate::spread::Report;
 use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Code, Result, TreeId};
@@ -29,13 +30,17 @@ pub(crate) enum Request {
         offset: u64,
     },
     Copy(CopyRequest),
+    /// A trail that the sender has: `()`.
+    Offer(Offer),
+    /// The steps of a trail that was offered: `Bytes`.
+    Steps(Offer),
 }
 
 impl Request {
     pub(super) fn lane(&self) -> Lane {
         match self {
-            Self::Report(_) | Self::Read(_) | Self::Record { .. } => Lane::Reads,
-            Self::Layer { .. } | Self::Copy(_) => Lane::Bulk,
+            Self::Report(_) | Self::Read(_) | Self::Record { .. } | Self::Offer(_) => Lane::Reads,
+            Self::Layer { .. } | Self::Copy(_) | Self::Steps(_) => Lane::Bulk,
         }
     }
 

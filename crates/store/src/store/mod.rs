@@ -90,6 +90,8 @@ pub struct Stats {
     pub blocks_adopted: u64,
     pub blocks_pulled: u64,
     pub blocks_rehashed: u64,
+    /// Trails that were fetched from another server and run ahead of the forks here.
+    pub previews: u64,
     /// Records, layers and indexes that were found damaged and replaced.
     pub repairs: u64,
     /// Finished passes of the scrub.
@@ -200,6 +202,7 @@ impl Store {
             parts: forest.base.held().iter().skip(1).map(|part| part.id.0).collect(),
             blocks_adopted: inner.blocks_adopted.load(Relaxed),
             blocks_pulled: inner.blocks_pulled.load(Relaxed),
+            previews: inner.forest.previews.runs.load(Relaxed),
             blocks_rehashed: inner.blocks_rehashed.load(Relaxed),
         }
     }

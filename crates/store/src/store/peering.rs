@@ -26,6 +26,7 @@ impl Store {
     /// once, inside the runtime that is to carry the requests. `me` is this server's id.
     pub fn connect(&self, me: PeerId, peers: Arc<dyn Peers>) {
         let link = self.inner.link.get_or_init(|| Link::new(peers));
+        self.inner.forest.previews.connect(me, link);
         if let Some(remote) = &self.inner.forest.base.remote {
             remote.connect(me, link);
             tokio::spawn(trade_reports(Arc::downgrade(&self.inner), link.clone()));
@@ -60,6 +61,14 @@ impl Store {
                 Ok(pace::off_thread(move || encode(&chunk(&body, offset))).await)
             }
             Request::Copy(request) => pace::off_thread(move || inner.lend(request)).await,
+            Request::Offer(offer) => {
+                inner.forest.previews.hear(offer);
+                Ok(encode(&()))
+            }
+            Request::Steps(offer) => {
+                let block = inner.view(Some(offer.base))?.block;
+                inner.forest.previews.answer(&block, &offer).await.map(|steps| encode(&steps))
+            }
         }
     }
 

@@ -79,6 +79,7 @@ impl Inner {
     fn sweep(&self) {
         self.end_overdue_pins();
         self.loans.end_idle();
+        self.forest.previews.sweep();
         let mut forks = self.forks.lock().clone();
         let swept = forks.len();
         forks.retain(|fork| fork.sweep(self.forest.options.lease));

@@ -27,7 +27,11 @@ impl Cursor {
                 0 if self.segment.ends_at(self.count) => {
                     self.continue_segment(block, steps).await?
                 }
-                0 => self.start_branch(block, steps).await?,
+                // The segment may have grown by this very step since it was looked at.
+                0 => match self.follow(steps) {
+                    0 => self.start_branch(block, steps).await?,
+                    followed => followed,
+                },
                 followed => followed,
             };
             steps = &steps[taken..];
@@ -86,26 +90,32 @@ impl Cursor {
     /// Returns the steps taken, which is none if another fork got there first.
     async fn continue_segment(&mut self, block: &Arc<Block>, steps: &[Item]) -> Result<usize> {
         let segment = self.segment.clone();
-        let _turn = match segment.extending.try_lock() {
+        let _turn = match segment.extending.take((self.count, steps[0])) {
             Ok(turn) => turn,
-            Err(_) if *segment.coming.lock() != steps[0] => {
-                return if segment.ends_at(self.count) {
-                    self.start_branch(block, steps).await
-                } else {
-                    Ok(0)
-                };
+            Err(other) if other.aim.0 == self.count && other.aim.1 != steps[0] => {
+                return self.start_branch(block, steps).await;
             }
-            Err(_) => segment.extending.lock().await,
+            Err(other) => {
+                other.wait().await;
+                return Ok(0);
+            }
         };
         if !segment.ends_at(self.count) {
             return Ok(0);
         }
-        *segment.coming.lock() = steps[0];
         self.resolve(block, first_run(steps)).await
     }
 
     /// Returns the steps taken, which is none if another fork made the same branch meanwhile.
     async fn start_branch(&mut self, block: &Arc<Block>, steps: &[Item]) -> Result<usize> {
+        let segment = self.segment.clone();
+        let _turn = match segment.branching.take((self.count, steps[0])) {
+            Err(other) if other.aim == (self.count, steps[0]) => {
+                other.wait().await;
+                return Ok(0);
+            }
+            turn => turn.ok(),
+        };
         // Merging only runs no longer than what is being merged keeps the depth logarithmic.
         let (mut parent, mut first) = (&self.segment, self.count);
         while let Some(above) = &parent.parent
@@ -144,7 +154,7 @@ impl Cursor {
         let spec = &block.forest.genesis.trees[self.tree.at()];
         let mut block_lows = self.look_up(block, spec, steps).await?.into_iter().flatten();
         let (segment, base_size) = (self.segment.clone(), block.size(self.tree));
-        let mut pace = Pace::new();
+        let (mut pace, count_before) = (Pace::new(), self.count);
         for steps in steps.chunks(STEPS_A_SLICE) {
             pace.breathe().await;
             // In every slice, since any number of writes may have begun while there was room.
@@ -157,6 +167,9 @@ impl Cursor {
             (self.count, self.padding, self.size) = (end.count, end.padding, end.size);
             segment.charge(self.bytes(base_size).saturating_sub(bytes_before));
             taken?;
+        }
+        if self.is_budgeted && self.has_passed_a_mark_since(count_before) {
+            block.forest.previews.look_ahead(block, self);
         }
         Ok(steps.len())
     }

@@ -140,6 +140,12 @@ impl<'a> Logs<'a> {
         })
     }
 
+    /// The first change whose number is at least `number`.
+    pub(super) fn first_from(&self, number: u32) -> Option<&Change> {
+        let mut logs = self.0.iter().rev();
+        logs.find_map(|(log, count)| log.changes[..log.place(*count)].get(log.place(number)))
+    }
+
     pub(super) fn copy(&self, numbers: Range<u32>, into: &mut Vec<Change>) {
         for (log, count) in self.0.iter().rev() {
             let [start, end] = [numbers.start, numbers.end].map(|n| log.place(n.min(*count)));

@@ -11,6 +11,7 @@
 mod extend;
 mod keys;
 mod log;
+mod marks;
 mod node;
 mod overlay;
 mod plan;
@@ -37,7 +38,7 @@ const CHANGES_A_STEP: u32 = 2048;
 const MAX_ROOTED: usize = 1024;
 const MAX_LINGERING: usize = 8;
 /// Long enough for a slot's commit to arrive after the validators here have closed their forks.
-const LINGER: Duration = Duration::from_secs(6);
+pub(crate) const LINGER: Duration = Duration::from_secs(6);
 
 pub(crate) struct Trail {
     /// Has branches and no changes of its own.
@@ -77,19 +78,12 @@ impl Trail {
     /// A hashed cursor with this root and size, if some fork here has or lately had one.
     pub fn with_state(&self, tree: TreeId, state: TreeState) -> Option<Cursor> {
         let rooted = self.rooted.lock();
-        rooted.iter().filter(|entry| entry.0 == state).find_map(|(_, segment, hashed, padding)| {
-            let (segment, hashed) = (segment.upgrade()?, hashed.upgrade()?);
-            let (size, count) = (state.size, hashed.count);
-            Some(Cursor {
-                tree,
-                size,
-                count,
-                padding: *padding,
-                is_budgeted: false,
-                segment,
-                hashed: Some(hashed),
-            })
-        })
+        rooted.iter().filter(|entry| entry.0 == state).find_map(|entry| Cursor::at(tree, entry))
+    }
+
+    /// All the cursors that [`Trail::with_state`] can find.
+    pub fn rooted(&self, tree: TreeId) -> Vec<Cursor> {
+        self.rooted.lock().iter().filter_map(|entry| Cursor::at(tree, entry)).collect()
     }
 
     fn note_root(&self, cursor: &Cursor, hashed: &Arc<Hashed>, state: TreeState) {
@@ -131,6 +125,17 @@ impl Cursor {
         }
     }
 
+    fn at(tree: TreeId, (state, segment, hashed, padding): &Rooted) -> Option<Self> {
+        let (segment, hashed) = (segment.upgrade()?, hashed.upgrade()?);
+        let (size, count, padding) = (state.size, hashed.count, *padding);
+        Some(Self { tree, size, count, padding, is_budgeted: false, segment, hashed: Some(hashed) })
+    }
+
+    /// Without the padding.
+    pub fn change_count(&self) -> u32 {
+        self.count - self.padding
+    }
+
     fn is_at(&self, other: &Self) -> bool {
         self.count == other.count && Arc::ptr_eq(&self.segment, &other.segment)
     }
@@ -142,7 +147,7 @@ impl Cursor {
 
     /// About what this cursor would hold if it shared nothing.
     pub fn bytes(&self, base_size: u64) -> u64 {
-        let (changes, padding) = (u64::from(self.count - self.padding), u64::from(self.padding));
+        let (changes, padding) = (u64::from(self.change_count()), u64::from(self.padding));
         let added = self.size - base_size - padding;
         let scattered = changes - added;
         // Scattered leaves share the top levels of their paths, and added ones nearly all.

@@ -10,7 +10,6 @@ use crate::pace;
 use crate::record::top_level;
 use forkwood_trees::{Result, TreeState};
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use tokio::sync::OnceCell;
 
@@ -72,8 +71,7 @@ impl Cursor {
         if self.is_hashed() {
             return Ok(());
         }
-        let _donor =
-            if self.is_at_front() { Box::pin(self.hash_ahead(block)).await? } else { None };
+        let _donor = Box::pin(self.hash_ahead(block)).await?;
         self.hash_here(block).await
     }
 
@@ -82,7 +80,7 @@ impl Cursor {
     pub fn hash_early(&self, block: &Arc<Block>) {
         let is_behind = |point: &Arc<Hashed>| self.count - point.count >= WORTH_HASHING_EARLY;
         if self.hashed.as_ref().is_some_and(is_behind)
-            && self.segment.advancing.try_lock().is_ok()
+            && self.segment.advancing.is_free()
             && self.hashed_before().as_ref().is_some_and(is_behind)
             && pace::idle_cores() > 0
         {
@@ -105,21 +103,17 @@ impl Cursor {
     /// Forks that each hashed their own way past the last hashed point would hash the same leaves,
     /// in narrow batches. So one at a time does it, as far as the segment goes if that is near.
     async fn hash_ahead(&self, block: &Arc<Block>) -> Result<Option<Self>> {
-        let segment = &self.segment;
-        let _turn = match segment.advancing.try_lock() {
-            Ok(turn) => turn,
-            // Waiting for much more than its own work would let a bulk write stall this fork.
-            Err(_) if segment.advancing_to.load(Relaxed) > self.count + NEAR => return Ok(None),
-            Err(_) => segment.advancing.lock().await,
-        };
-        if !self.is_at_front() {
-            return Ok(None);
+        while self.is_at_front() {
+            let mut ahead = self.clone();
+            ahead.skip_to_end_within(NEAR);
+            match self.segment.advancing.take(ahead.count) {
+                Ok(_turn) => return ahead.hash_here(block).await.map(|()| Some(ahead)),
+                // Waiting for much more than its own work would let a bulk write stall this fork.
+                Err(other) if other.aim > self.count + NEAR => break,
+                Err(other) => other.wait().await,
+            }
         }
-        let mut ahead = self.clone();
-        ahead.skip_to_end_within(NEAR);
-        segment.advancing_to.store(ahead.count, Relaxed);
-        ahead.hash_here(block).await?;
-        Ok(Some(ahead))
+        Ok(None)
     }
 
     async fn hash_here(&mut self, block: &Arc<Block>) -> Result<()> {
@@ -136,6 +130,9 @@ impl Cursor {
         };
         let state = TreeState { root: overlay.root(block.hasher(self.tree)), size: self.size };
         block.trails[self.tree.at()].note_root(self, point, state);
+        if self.is_budgeted {
+            block.forest.previews.offer(block, self);
+        }
         Ok(state)
     }
 

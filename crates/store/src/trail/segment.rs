@@ -2,18 +2,17 @@
 
 use super::log::Log;
 use super::points::Hashes;
-use crate::pace;
+use crate::pace::{self, Turn};
 use forkwood_trees::Item;
 use parking_lot::{Mutex, RwLock};
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 /// Freeing more changes than this takes longer than a slice.
 pub(super) const MANY_CHANGES: u32 = 512;
 
-/// Lock order: `extending` or `advancing`, then `log` before its parent's. The other locks are
-/// held alone.
+/// Lock order: `log` before its parent's. The other locks are held alone.
 pub(super) struct Segment {
     /// Holds the changes before `first`. Only a trail's start has none.
     pub parent: Option<Arc<Segment>>,
@@ -22,14 +21,13 @@ pub(super) struct Segment {
     pub log: RwLock<Log>,
     /// By the count at which each leaves, and its first step. A branch lives while a fork uses it.
     branches: Mutex<HashMap<(u32, Item), Weak<Segment>>>,
-    /// Held by the one fork that is resolving steps at the end, for one run of them.
-    pub extending: pace::Turn,
-    /// The first step of that run. A fork with another step branches instead of waiting.
-    pub coming: Mutex<Item>,
+    /// For resolving one run of steps at the end. Its aim is where they start, and the first.
+    pub extending: Turn<(u32, Item)>,
+    /// For starting a branch, so that forks that all start the same one resolve it once.
+    pub branching: Turn<(u32, Item)>,
     pub hashes: Mutex<Hashes>,
-    /// Held by the one fork that is hashing past every hashed point, and the count that it aims at.
-    pub advancing: pace::Turn,
-    pub advancing_to: AtomicU32,
+    /// For hashing past every hashed point, up to the count that is its aim.
+    pub advancing: Turn<u32>,
     followed: AtomicBool,
     meter: Arc<AtomicU64>,
     charged_bytes: AtomicU64,
@@ -43,11 +41,10 @@ impl Segment {
             first,
             log: RwLock::new(Log::new(first)),
             branches: Mutex::default(),
-            extending: pace::Turn::default(),
-            coming: Mutex::default(),
+            extending: Turn::new(),
+            branching: Turn::new(),
             hashes: Mutex::default(),
-            advancing: pace::Turn::default(),
-            advancing_to: AtomicU32::new(0),
+            advancing: Turn::new(),
             followed: AtomicBool::new(false),
             meter: meter.clone(),
             charged_bytes: AtomicU64::new(0),

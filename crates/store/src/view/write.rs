@@ -1,8 +1,9 @@
 //! Turning writes into steps, and a view's steps into the bytes that a proposal carries.
 
 use super::View;
+use crate::block::Block;
 use crate::pace::{self, Pace};
-use crate::trail::Change;
+use crate::trail::{Change, Cursor};
 use bytes::{Buf, BufMut, Bytes};
 use forkwood_trees::{Code, Field, Genesis, Item, Result, TreeId, TreeKind, TreeSpec, Write};
 use futures::future::try_join_all;
@@ -53,40 +54,6 @@ impl View {
         self.block.if_still_valid(extended)
     }
 
-    /// For each tree a count of runs. A run is a count of steps, each step's key and in a map its
-    /// value, and a count of the padding that follows. The first run may have no steps.
-    pub async fn encode_steps(&self) -> Bytes {
-        let mut trees = Vec::new();
-        for cursor in &self.cursors {
-            let kind = self.block.hasher(cursor.tree).kind();
-            trees.push((kind, cursor.count, cursor.changes(0).await));
-        }
-        let changes = trees.iter().map(|(_, _, changes)| changes.len()).sum();
-        pace::sized(changes, move || {
-            let mut bytes = Vec::with_capacity(changes * 32);
-            for (kind, count, changes) in trees {
-                let mut runs: Vec<_> = changes.chunk_by(|a, b| a.number + 1 == b.number).collect();
-                if changes.first().map_or(count, |change| change.number) > 0 {
-                    runs.insert(0, &[]);
-                }
-                bytes.put_u32_le(runs.len() as u32);
-                for (at, run) in runs.iter().enumerate() {
-                    bytes.put_u32_le(run.iter().filter_map(Change::step).count() as u32);
-                    for step in run.iter().filter_map(Change::step) {
-                        bytes.put_slice(step.key.as_bytes());
-                        if kind == TreeKind::IndexedMap {
-                            bytes.put_slice(step.value.as_bytes());
-                        }
-                    }
-                    let next = runs.get(at + 1).map_or(count, |next| next[0].number);
-                    bytes.put_u32_le(next - run.last().map_or(0, |last| last.number + 1));
-                }
-            }
-            bytes.into()
-        })
-        .await
-    }
-
     pub(super) async fn take_steps_in(&mut self, tree: TreeId, steps: &[Item]) -> Result<()> {
         self.cursors[tree.at()].extend(&self.block, steps).await
     }
@@ -97,6 +64,40 @@ pub(super) fn check_items(spec: &TreeSpec, items: &[Item]) -> Result<()> {
         return Ok(());
     }
     Err(Code::InvalidArgument.because(format!("the items of {} have no values", spec.name)))
+}
+
+/// For each tree a count of runs. A run is a count of steps, each step's key and in a map its
+/// value, and a count of the padding that follows. The first run may have no steps.
+pub(crate) async fn encode_steps(block: &Block, cursors: &[Cursor]) -> Bytes {
+    let mut trees = Vec::new();
+    for cursor in cursors {
+        let kind = block.hasher(cursor.tree).kind();
+        trees.push((kind, cursor.count, cursor.changes(0).await));
+    }
+    let changes = trees.iter().map(|(_, _, changes)| changes.len()).sum();
+    pace::sized(changes, move || {
+        let mut bytes = Vec::with_capacity(changes * 32);
+        for (kind, count, changes) in trees {
+            let mut runs: Vec<_> = changes.chunk_by(|a, b| a.number + 1 == b.number).collect();
+            if changes.first().map_or(count, |change| change.number) > 0 {
+                runs.insert(0, &[]);
+            }
+            bytes.put_u32_le(runs.len() as u32);
+            for (at, run) in runs.iter().enumerate() {
+                bytes.put_u32_le(run.iter().filter_map(Change::step).count() as u32);
+                for step in run.iter().filter_map(Change::step) {
+                    bytes.put_slice(step.key.as_bytes());
+                    if kind == TreeKind::IndexedMap {
+                        bytes.put_slice(step.value.as_bytes());
+                    }
+                }
+                let next = runs.get(at + 1).map_or(count, |next| next[0].number);
+                bytes.put_u32_le(next - run.last().map_or(0, |last| last.number + 1));
+            }
+        }
+        bytes.into()
+    })
+    .await
 }
 
 pub(crate) fn decode_steps(genesis: &Genesis, mut bytes: &[u8]) -> Result<Vec<Vec<Item>>> {
