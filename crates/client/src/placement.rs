@@ -17,10 +17,13 @@ use forkwood_trees::{BlockNumber, Code, Result};
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 /// Servers that are asked, and how often in all. Each time costs a round trip.
-const CANDIDATES: usize = 4;
-const OFFERS: usize = 7;
-/// The first offers hold out for an idle core.
-const OFFERS_FOR_AN_IDLE_CORE: usize = 3;
+const CANDIDATES: usize = 8;
+const OFFERS: usize = 16;
+/// The first offers hold out for a server with half of its cores idle.
+const FIRST_LIMIT_PERCENT: u64 = 50;
+/// Refusals after which the limit rises, to just above the least load that they showed. All who ask
+/// at once then raise it in step, and the servers fill evenly.
+const OFFERS_A_LIMIT: usize = 2;
 
 enum Offer {
     Taken(Fork),
@@ -49,8 +52,8 @@ impl Client {
         }
         servers::rank(&mut links, Purpose::Fork);
         links.truncate(CANDIDATES);
-        let mut too_busy_percent = 100;
-        for (offers, link) in (1..=OFFERS).zip(links.iter().cycle()) {
+        let (mut too_busy_percent, mut refusals) = (FIRST_LIMIT_PERCENT, Vec::new());
+        for link in links.iter().cycle().take(OFFERS) {
             if link.is_shunned() {
                 continue;
             }
@@ -60,8 +63,10 @@ impl Client {
                     return Some(fork);
                 }
                 Ok(Offer::Busy { load_percent }) => {
-                    if offers >= OFFERS_FOR_AN_IDLE_CORE {
-                        too_busy_percent = load_percent.saturating_add(load_percent / 4 + 1);
+                    refusals.push(load_percent);
+                    if refusals.len() == OFFERS_A_LIMIT {
+                        let least = refusals.drain(..).fold(load_percent, u64::min);
+                        too_busy_percent = least.saturating_add(least / 8 + 1);
                     }
                 }
                 Err(Failure::Refused(error))
