@@ -44,6 +44,7 @@ impl Node {
             ("forks_opened", self.counters.forks_opened.load(Relaxed)),
             ("forks_resumed", self.counters.forks_resumed.load(Relaxed)),
             ("forks_lost", self.counters.forks_lost.load(Relaxed)),
+            ("hash_ns", self.forks.load.hash_ns.load(Relaxed)),
             ("log_bytes", replica.log_bytes),
             ("peer_bytes_sent", replica.peer_bytes_sent),
             ("copied_bytes", replica.copied_bytes),

@@ -16,6 +16,7 @@ pub(crate) async fn run(node: Arc<Node>, health: HealthReporter) {
     let mut reported = None;
     loop {
         node.memory.sample();
+        node.forks.load.sample_speed();
         sweep_forks(&node);
         let is_ready = node.is_ready();
         if reported.replace(is_ready) != Some(is_ready) {
