@@ -9,6 +9,7 @@ mod cast;
 mod chain;
 mod coordinator;
 mod dice;
+mod history;
 mod meeting;
 mod message;
 mod recipe;
@@ -35,8 +36,9 @@ use anyhow::{Context, Result, ensure};
 use coordinator::Coordinator;
 use forkwood_client::{Client, ClientConfig};
 use forkwood_trees::Answer;
+use history::History;
 use recipe::Origin;
-use std::sync::Arc;
+use std::{path::PathBuf, sync::Arc};
 use tokio::{sync::mpsc, task::JoinSet};
 use worker::Worker;
 
@@ -56,18 +58,23 @@ pub struct Options {
     /// Gets a line for each slot and each phase.
     pub progress: Arc<dyn Fn(&str) + Send + Sync>,
     pub tamper: Option<Tamper>,
+    /// The file in which process 0 records all processes' calls about the chain.
+    pub record: Option<PathBuf>,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { fill_window: false, team: None, progress: Arc::new(|_| {}), tamper: None }
+        let progress = Arc::new(|_: &str| {});
+        Self { fill_window: false, team: None, progress, tamper: None, record: None }
     }
 }
 
 /// Runs the workload, alone or as process 0 of a team, and reports on the whole run.
 pub async fn run(workload: &Workload, config: &ClientConfig, options: &Options) -> Result<Report> {
     let (client, origin) = connect(workload, config, options).await?;
-    let coordinator = Arc::new(Coordinator::new(workload, options, client, origin.clone()));
+    let history = History::new(0)?;
+    let coordinator = Coordinator::new(workload, options, client, origin.clone(), history.clone());
+    let coordinator = Arc::new(coordinator?);
     let (news, heard) = mpsc::channel(NEWS_BACKLOG);
     let mut tasks = JoinSet::new();
     tasks.spawn(coordinator.clone().listen(heard));
@@ -82,7 +89,7 @@ pub async fn run(workload: &Workload, config: &ClientConfig, options: &Options) 
             });
         }
     }
-    let worker = Worker::connect(workload, config, origin, options, news).await?;
+    let worker = Worker::connect(workload, config, origin, history, options, news).await?;
     let notices = futures::stream::unfold(coordinator.subscribe(), |mut notices| async {
         Some((notices.recv().await.map_err(anyhow::Error::from), notices))
     });
@@ -98,7 +105,8 @@ pub async fn assist(workload: &Workload, config: &ClientConfig, options: &Option
     let team = team.context("only a team's processes after the first assist")?;
     let (_, origin) = connect(workload, config, options).await?;
     let (news, to_send) = mpsc::channel(NEWS_BACKLOG);
-    let worker = Worker::connect(workload, config, origin, options, news).await?;
+    let history = History::new(team.process)?;
+    let worker = Worker::connect(workload, config, origin, history, options, news).await?;
     let (notices, sending) = team.join(workload).await?.split(to_send);
     (options.progress)(&format!("process {} has joined the run", team.process));
     tokio::try_join!(worker.follow(notices), sending).map(drop)

@@ -1,6 +1,6 @@
 //! What the processes of a run tell each other: slots, proposals, votes and results.
 //!
-//! No message carries a point in time, so the hosts' clocks need not agree.
+//! Only a history carries points in time, so the report does not need the hosts' clocks to agree.
 
 use crate::{chain::Advance, recipe::Recipe, tally::Tally};
 use forkwood_trees::{BlockNumber, Code, TreeState};
@@ -42,6 +42,8 @@ pub enum News {
     Ready,
     Round(Round, Progress),
     Tally(u32, Box<Tally>),
+    /// More lines of its history.
+    Recorded(Vec<u8>),
     /// Its last tally has been sent.
     Done,
 }

@@ -45,7 +45,7 @@ pub async fn start(probe: &Probe) -> anyhow::Result<Start> {
         ready.ok_or_else(|| Code::Unavailable.because("no server is ready"))
     };
     let (block, history_blocks) = (header.number, eventually(status).await?.history_blocks);
-    probe.recorder().note(Call::Start { genesis, history_blocks, header, leaves });
+    probe.recorder().note(Call::Start { genesis, history_blocks, header, leaves: Some(leaves) });
     Ok(Start { block, history_blocks })
 }
 

@@ -33,12 +33,13 @@ pub type Label = u64;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Call {
-    /// A final block from which every other in the history descends, with all its leaves.
+    /// A final block from which every other in the history descends, with all its leaves. Without
+    /// them it is only the tip at the start, and only the answers about the chain are checked.
     Start {
         genesis: Genesis,
         history_blocks: u64,
         header: Header,
-        leaves: Vec<Vec<Leaf>>,
+        leaves: Option<Vec<Vec<Leaf>>>,
     },
     Tip {
         got: Result<Header>,
@@ -75,7 +76,7 @@ pub enum Call {
         ops: Vec<Op>,
         got: Vec<Result<Got>>,
     },
-    /// The block's metadata is [`metadata_of`] the attempt.
+    /// The block's metadata ends with [`metadata_of`] the attempt.
     Commit {
         fork: Label,
         turn: u32,
@@ -147,7 +148,7 @@ pub fn metadata_of(attempt: Label) -> Vec<u8> {
 }
 
 pub fn attempt_of(header: &Header) -> Option<Label> {
-    str::from_utf8(&header.metadata).ok()?.strip_prefix(METADATA_PREFIX)?.parse().ok()
+    String::from_utf8_lossy(&header.metadata).rsplit_once(METADATA_PREFIX)?.1.parse().ok()
 }
 
 impl Call {
@@ -196,21 +197,34 @@ impl Call {
     }
 }
 
-/// Appends one host's events to a file.
-pub struct Recorder {
+/// Appends one host's events to a file, or to memory.
+pub struct Recorder<W = BufWriter<File>> {
     host: u32,
     /// The wall clock is read once, so that a step in it cannot reorder this host's events.
     origin: (Instant, u64),
     /// The first failure to write is kept for [`Recorder::flush`].
-    file: Mutex<std::io::Result<BufWriter<File>>>,
+    file: Mutex<std::io::Result<W>>,
 }
 
 impl Recorder {
     pub fn create(path: &Path, host: u32) -> anyhow::Result<Self> {
         let file =
             File::create_new(path).with_context(|| format!("creating {}", path.display()))?;
+        Self::new(BufWriter::new(file), host)
+    }
+}
+
+impl Recorder<Vec<u8>> {
+    /// The lines since the last call.
+    pub fn take(&self) -> Vec<u8> {
+        self.file.lock().as_mut().map(std::mem::take).unwrap_or_default()
+    }
+}
+
+impl<W: Write> Recorder<W> {
+    pub fn new(file: W, host: u32) -> anyhow::Result<Self> {
         let origin = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64);
-        Ok(Self { host, origin, file: Mutex::new(Ok(BufWriter::new(file))) })
+        Ok(Self { host, origin, file: Mutex::new(Ok(file)) })
     }
 
     pub fn host(&self) -> u32 {

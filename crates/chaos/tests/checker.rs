@@ -25,7 +25,7 @@ impl Story {
         let (number, parent, height, metadata) = Default::default();
         let header = Header { number, parent, height, trees, metadata };
         let mut story = Self { events: Vec::new(), headers: vec![header.clone()], host: 0 };
-        story.then(Call::Start { genesis, history_blocks: 3, header, leaves });
+        story.then(Call::Start { genesis, history_blocks: 3, header, leaves: Some(leaves) });
         story
     }
 

@@ -129,6 +129,33 @@ fn several_processes_give_one_merged_report() {
 }
 
 #[test]
+fn a_recorded_run_passes_the_checker_unless_it_hides_a_commit() {
+    let shell = shell();
+    shell.ok("bench w.toml --cluster c/client.toml");
+    let meet = forkwood_server::local::free_address().unwrap();
+    let line = |process| {
+        format!(
+            "bench w.toml --cluster c/client.toml --meet {meet} --processes 2 --process {process} \
+             --set racers=3 --set reorg_every=1 --set finalize_lag=4 --set history_readers=2 \
+             --set history_depth=3 --fill-window --record h.jsonl"
+        )
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| shell.ok(&line(1)));
+        shell.ok(&line(0));
+    });
+    let checked = shell.json("chaos --check h.jsonl --json");
+    for key in ["blocks", "rewinds", "forks"] {
+        assert!(checked[key].as_u64().unwrap() >= 7, "{key} in {checked}");
+    }
+
+    let history = shell.read("h.jsonl");
+    let kept: Vec<_> = history.lines().filter(|line| !line.contains(r#"{"commit":"#)).collect();
+    shell.write("gaps.jsonl", kept.join("\n"));
+    shell.fails("chaos --check gaps.jsonl", &["breaks the guarantees"]);
+}
+
+#[test]
 fn a_bad_workload_is_refused_with_its_file_line_and_key() {
     let shell = Shell::new();
     shell.write("w.toml", "\u{feff}slots = 2\r\nvalidatorz = 3\r\n");

@@ -9,18 +9,20 @@ mod tip;
 pub use results::Results;
 pub use slot::SlotTimes;
 
+use crate::history::History;
 use crate::message::{News, Notice, Progress, Round};
 use crate::recipe::Origin;
 use crate::report::{Report, cost::Reading};
 use crate::workload::WARM_UP_SLOTS;
 use crate::{Options, Pace, Workload, audit::audit, chain::Chain, dice::Dice};
 use anyhow::{Context, Result};
+use forkwood_chaos::history::Call;
 use forkwood_client::Client;
 use forkwood_trees::{BlockNumber, Error};
 use futures::{StreamExt, stream::FuturesOrdered};
 use parking_lot::Mutex;
 use std::sync::{Arc, atomic::AtomicU64};
-use std::{collections::HashMap, time::Duration};
+use std::{collections::HashMap, fs::File, io::Write, time::Duration};
 use tokio::sync::{broadcast, mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -36,6 +38,9 @@ pub struct Coordinator {
     options: Options,
     client: Client,
     origin: Arc<Origin>,
+    history: Arc<History>,
+    /// Where the histories of all processes go.
+    record: Option<File>,
     notices: broadcast::Sender<Notice>,
     chain: tokio::sync::Mutex<Chain>,
     tip: watch::Sender<BlockNumber>,
@@ -60,12 +65,17 @@ impl Coordinator {
         options: &Options,
         client: Client,
         origin: Arc<Origin>,
-    ) -> Self {
-        Self {
+        history: Arc<History>,
+    ) -> Result<Self> {
+        let create =
+            |path| File::create_new(path).with_context(|| format!("cannot create {path:?}"));
+        Ok(Self {
             workload: workload.clone(),
             options: options.clone(),
             client,
             origin,
+            history,
+            record: options.record.as_ref().map(create).transpose()?,
             notices: broadcast::Sender::new(NOTICE_BACKLOG),
             chain: Default::default(),
             tip: Default::default(),
@@ -73,7 +83,7 @@ impl Coordinator {
             rounds: Default::default(),
             processes: Default::default(),
             results: Default::default(),
-        }
+        })
     }
 
     pub fn subscribe(&self) -> broadcast::Receiver<Notice> {
@@ -87,6 +97,12 @@ impl Coordinator {
                 News::Ready => self.processes.send_modify(|processes| processes.ready += 1),
                 News::Done => self.processes.send_modify(|processes| processes.done += 1),
                 News::Tally(slot, tally) => self.results.lock().add(slot, *tally),
+                News::Recorded(lines) => {
+                    if let Some(Err(why)) = self.record.as_ref().map(|mut to| to.write_all(&lines))
+                    {
+                        self.note(format!("the recorded history has a gap: {why}"));
+                    }
+                }
                 News::Round(round, progress) => {
                     // A round's queue has room for all that its clients can say.
                     if let Some(open) = self.rounds.lock().get(&round) {
@@ -108,8 +124,13 @@ impl Coordinator {
         let mut processes = self.processes.subscribe();
         let ready = processes.wait_for(|all| all.ready + all.lost >= count);
         timeout(CONNECT_WAIT, ready).await.context("the generator's clients did not connect")??;
+        let mut statuses = self.client.status().await.into_iter().flat_map(|(_, status)| status);
+        let history_blocks = statuses.next().context("no server gave its status")?.history_blocks;
+        let (genesis, header) = (self.origin.genesis.clone(), self.client.tip().await?);
+        let height = header.height;
+        self.history.recorder.note(Call::Start { genesis, history_blocks, header, leaves: None });
         if self.options.fill_window {
-            self.fill_window().await.context("filling the history window")?;
+            self.fill_window(history_blocks, height).await.context("filling the history window")?;
         }
         let first_tip = self.follow_tip().await.context("reading the chain")?;
 

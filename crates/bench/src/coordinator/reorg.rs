@@ -1,12 +1,11 @@
 //! A rewind in mid-slot, with forks of the old tip racing it.
 
 use super::{Coordinator, slot::FIRST_ATTEMPT_AFTER_REWIND};
-use crate::worker::{RETRY_PAUSE, commit_to_verdict, is_passing};
 use crate::{dice::Dice, message::Round, recipe::Recipe};
 use forkwood_trees::{BlockNumber, Code, Header, Result};
 use futures::future::{join_all, try_join_all};
 use std::sync::atomic::Ordering::SeqCst;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 /// A racer's block is small, since only its commit matters.
 const RACER_TXS: u64 = 4;
@@ -52,7 +51,7 @@ impl Coordinator {
                 let recipe = Recipe::new(&self.workload, from, &mut dice.numbered(racer));
                 let recipe = Recipe { txs: RACER_TXS, ..recipe };
                 async move {
-                    let fork = self.client.fork(Some(from)).await?;
+                    let fork = self.history.fork(&self.client, Some(from)).await?;
                     fork.write(recipe.write(&self.origin, 0..RACER_TXS)).await?;
                     Result::<_>::Ok((fork, recipe))
                 }
@@ -60,7 +59,7 @@ impl Coordinator {
             let forks = try_join_all((0..racers).map(prepare)).await?;
             let refused = |error: &_| self.refused(error);
             let commits =
-                forks.iter().map(|(fork, recipe)| commit_to_verdict(fork, *recipe, refused));
+                forks.iter().map(|(fork, recipe)| fork.commit_to_verdict(*recipe, refused));
             let (rewound, commits) =
                 tokio::join!(self.rewind_to_verdict(from, to), join_all(commits));
 
@@ -71,7 +70,6 @@ impl Coordinator {
             match rewound {
                 // A commit came first. The next try has no racers, so that the rewind does land.
                 Err(error) if error.code == Code::StaleBase => {
-                    self.refused(&error);
                     if self.follow_tip().await?.number == from {
                         self.found_wrong(format!(
                             "a rewind from the tip, {from}, was called stale"
@@ -80,7 +78,8 @@ impl Coordinator {
                     }
                     racers = 0;
                 }
-                verdict => return verdict.map(drop),
+                // Any other refusal has been counted.
+                _ => return Ok(()),
             }
         }
     }
@@ -94,14 +93,8 @@ impl Coordinator {
 
     async fn rewind_to_verdict(&self, from: BlockNumber, to: BlockNumber) -> Result<Header> {
         let due = Instant::now();
-        loop {
-            match self.client.rewind(from, to).await {
-                Err(error) if is_passing(error.code) => self.refused(&error),
-                verdict => {
-                    return verdict.inspect(|_| self.results.lock().rewinds.push(due.elapsed()));
-                }
-            }
-            sleep(RETRY_PAUSE).await;
-        }
+        let refused = |error: &_| self.refused(error);
+        let verdict = self.history.rewind_to_verdict(&self.client, (from, to), refused).await;
+        verdict.inspect(|_| self.results.lock().rewinds.push(due.elapsed()))
     }
 }

@@ -184,7 +184,7 @@ impl Coordinator {
     async fn settle(&self, block: BlockNumber) -> Instant {
         let acknowledged = Instant::now();
         let fork_on = |server: forkwood_client::Server| async move {
-            match self.client.on(server.id).fork(Some(block)).await {
+            match self.history.fork(&self.client.on(server.id), Some(block)).await {
                 Ok(_) => return Instant::now(),
                 Err(error) if error.code == Code::BlockNotFound => {
                     self.found_wrong(format!("server {} denies saved block {block}", server.id));

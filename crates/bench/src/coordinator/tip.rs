@@ -9,7 +9,7 @@ impl Coordinator {
     /// Learns the tip and its ancestors, whoever committed them.
     pub(super) async fn follow_tip(&self) -> Result<Header> {
         let mut chain = self.chain.lock().await;
-        let tip = self.client.tip().await?;
+        let tip = self.history.tip(&self.client).await?;
         if chain.links.last().is_some_and(|known| known.number == tip.number) {
             return Ok(tip);
         }
@@ -19,7 +19,7 @@ impl Coordinator {
             && chain.up_to(oldest.parent).is_empty()
             && links.len() < most_links
         {
-            oldest = self.client.header(oldest.parent).await?;
+            oldest = self.history.header(&self.client, oldest.parent).await?;
             links.push(Link::from(&oldest));
         }
         links.reverse();
@@ -44,7 +44,7 @@ impl Coordinator {
             unfinalized.len().checked_sub(lag + 1).map(|place| unfinalized[place].number)
         };
         let Some(finalized) = block else { return Ok(()) };
-        self.client.finalize(finalized).await?;
+        self.history.finalize(&self.client, finalized).await?;
         let advance = Advance { links: Vec::new(), finalized };
         self.chain.lock().await.advance(&advance, self.workload.chain_links());
         self.announce(Notice::Chain(advance));

@@ -6,11 +6,10 @@ mod roles;
 mod script;
 mod stage;
 
-pub use roles::{commit_to_verdict, is_passing};
 pub use stage::RETRY_PAUSE;
 
 use crate::message::{News, Notice, Round};
-use crate::{Options, Workload, recipe::Origin, tally::process_cpu};
+use crate::{Options, Workload, history::History, recipe::Origin, tally::process_cpu};
 use anyhow::{Context, Result};
 use forkwood_client::{Client, ClientConfig};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -62,6 +61,7 @@ impl Worker {
         workload: &Workload,
         config: &ClientConfig,
         origin: Arc<Origin>,
+        history: Arc<History>,
         options: &Options,
         news: mpsc::Sender<News>,
     ) -> Result<Self> {
@@ -86,6 +86,7 @@ impl Worker {
         let stage = Arc::new(Stage {
             workload: workload.clone(),
             origin,
+            history,
             tamper: options.tamper.clone(),
             chain: Default::default(),
             tally: Default::default(),
@@ -151,6 +152,7 @@ impl Worker {
     }
 
     async fn send_tally(&self) {
+        self.stage.tell(News::Recorded(self.stage.history.recorder.take())).await;
         let tally = Box::new(self.stage.take_tally());
         if let Some(slot) = self.slot {
             self.stage.tell(News::Tally(slot, tally)).await;

@@ -70,7 +70,7 @@ struct HistoryReader<'a> {
 impl HistoryReader<'_> {
     async fn stay_at(&mut self, block: BlockNumber) -> Result<()> {
         let Stage { workload, origin, .. } = self.stage;
-        let base = self.client.header(block).await?;
+        let base = self.stage.history.header(&self.client, block).await?;
         let pin = match self.pins {
             true => Some(self.stage.fork(&self.client, Some(block)).await?),
             false => None,

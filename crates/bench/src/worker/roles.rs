@@ -2,10 +2,10 @@
 
 use super::execute::{Executed, execute};
 use super::script::Manner;
-use super::stage::{RETRY_PAUSE, Stage};
+use super::stage::Stage;
 use crate::message::{Entry, News, Progress, Proposal, Round};
 use crate::{WitnessMode, Workload, dice::Dice, recipe::Recipe};
-use forkwood_client::{Client, Fork};
+use forkwood_client::Client;
 use forkwood_trees::{Code, Header, Result};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::watch;
@@ -101,7 +101,7 @@ impl Turn {
         else {
             return;
         };
-        match self.client.header(block).await {
+        match stage.history.header(&self.client, block).await {
             Ok(header) if header.trees == done.roots => stage.tally.lock().replays += 1,
             Ok(_) => {
                 stage.tally.lock().found_wrong(format!("block {block} replays to other roots"))
@@ -149,28 +149,9 @@ impl Turn {
 /// Commits the executed block, and checks that the new block is that one.
 async fn commit(stage: &Stage, done: &Executed) -> Result<Header> {
     let refused = |error: &_| _ = stage.refused(error);
-    let header = commit_to_verdict(&done.live.fork, done.recipe, refused).await?;
+    let header = done.live.fork.commit_to_verdict(done.recipe, refused).await?;
     if header.trees != done.roots || header.parent != done.recipe.base {
         stage.tally.lock().found_wrong(format!("block {} is not its fork's", header.number));
     }
     Ok(header)
-}
-
-/// Commits, and asks again for as long as the answer is not a verdict.
-pub async fn commit_to_verdict(
-    fork: &Fork,
-    recipe: Recipe,
-    refused: impl Fn(&forkwood_trees::Error),
-) -> Result<Header> {
-    loop {
-        match fork.commit(recipe.to_metadata()).await.inspect_err(&refused) {
-            Err(error) if is_passing(error.code) => sleep(RETRY_PAUSE).await,
-            verdict => return verdict,
-        }
-    }
-}
-
-/// Whether the same request may get a real answer later.
-pub fn is_passing(code: Code) -> bool {
-    matches!(code, Code::OutcomeUnknown | Code::Unavailable | Code::Overloaded)
 }

@@ -1,9 +1,10 @@
 //! What the clients of one process share, and the forks that they open.
 
+use crate::history::{History, RecordedFork};
 use crate::message::News;
 use crate::tally::{Tally, process_cpu};
 use crate::{Tamper, Workload, chain::Chain, dice::Dice, recipe::Origin};
-use forkwood_client::{Client, Fork};
+use forkwood_client::Client;
 use forkwood_trees::{Answer, BlockNumber, Code, Error, Read, Result, TreeState};
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ pub const RETRY_PAUSE: Duration = Duration::from_millis(25);
 pub struct Stage {
     pub workload: Workload,
     pub origin: Arc<Origin>,
+    pub history: Arc<History>,
     pub tamper: Option<Tamper>,
     pub chain: Mutex<Arc<Chain>>,
     pub tally: Mutex<Tally>,
@@ -34,7 +36,7 @@ pub struct Stage {
 
 /// A fork that counts as live until it is dropped.
 pub struct LiveFork {
-    pub fork: Fork,
+    pub fork: RecordedFork,
     _counted: Counted,
 }
 
@@ -61,11 +63,14 @@ impl Stage {
         let fresh = Tally { peak_live_forks: self.live_forks.load(Relaxed), ..Tally::default() };
         let tally = std::mem::replace(&mut *self.tally.lock(), fresh);
         let cpu = process_cpu();
-        Tally { generator_cpu: cpu - std::mem::replace(&mut self.cpu_tallied.lock(), cpu), ..tally }
+        Tally {
+            generator_cpu: cpu - std::mem::replace(&mut *self.cpu_tallied.lock(), cpu),
+            ..tally
+        }
     }
 
     pub async fn fork(&self, client: &Client, block: Option<BlockNumber>) -> Result<LiveFork> {
-        let fork = client.fork(block).await?;
+        let fork = self.history.fork(client, block).await?;
         let live = self.live_forks.fetch_add(1, Relaxed) + 1;
         let peak = &mut self.tally.lock().peak_live_forks;
         *peak = live.max(*peak);

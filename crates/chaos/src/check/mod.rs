@@ -29,8 +29,8 @@ pub fn check(events: &[Event], clock_error: Duration) -> anyhow::Result<Report> 
 
     let mut report = tally(events);
     let violations = &mut report.violations;
-    let view = View::new(genesis, leaves);
-    if view.roots() != start.trees {
+    let view = leaves.as_ref().map(|leaves| View::new(genesis, leaves));
+    if view.as_ref().is_some_and(|view| view.roots() != start.trees) {
         let what = format!("the leaves of block {} do not hash to its roots", start.number);
         violations.push(Promise::BlocksNeverChange.broken(started, what));
     }
@@ -48,8 +48,10 @@ pub fn check(events: &[Event], clock_error: Duration) -> anyhow::Result<Report> 
     report.forks = forks.len() as u64;
     report.blocks = blocks.after(start.number).count() as u64;
     report.rewinds = states.len() as u64 - 1 - report.blocks;
-    let views = views::Views::new(blocks, attempts, start.number, view);
-    report.answers = views.check(start.number, forks, events, violations);
+    if let Some(view) = view {
+        let views = views::Views::new(blocks, attempts, start.number, view);
+        report.answers = views.check(start.number, forks, events, violations);
+    }
     violations.sort_by_key(|violation| violation.sent_us);
     Ok(report)
 }

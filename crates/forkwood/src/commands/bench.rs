@@ -34,6 +34,9 @@ pub struct Args {
     /// Also write the report as a page with plots
     #[arg(long, value_name = "FILE")]
     html: Option<PathBuf>,
+    /// Record all processes' calls about the chain in this new file, for `forkwood chaos --check`
+    #[arg(long, value_name = "FILE")]
+    record: Option<PathBuf>,
     /// First commit full blocks until the history window is full, so that folding runs
     #[arg(long)]
     fill_window: bool,
@@ -119,6 +122,7 @@ impl Args {
             team: team.map(|(meet, (processes, process))| Team { meet, processes, process }),
             progress: Arc::new(|line| eprintln!("{line}")),
             tamper: self.plant_wrong_answers.then_some(falsify),
+            record: self.record.clone(),
         }
     }
 
