@@ -21,8 +21,6 @@ const LEAST_HEDGE_DELAY: Duration = Duration::from_millis(4);
 const MOST_HEDGE_DELAY: Duration = Duration::from_millis(200);
 /// How long a holder that was outrun is asked last.
 const SHUNNED_FOR: Duration = Duration::from_secs(1);
-/// A holder whose last report is older is asked last too.
-const LATE_REPORT: Duration = Duration::from_secs(1);
 
 type Parcel = (Vec<Query>, oneshot::Sender<Vec<Result<Reply>>>);
 
@@ -36,7 +34,8 @@ struct Health {
     /// A moving average.
     latency: Duration,
     shunned_at: Option<Instant>,
-    reported_at: Option<Instant>,
+    /// From then on it is asked last too, until it has reported again.
+    late_at: Option<Instant>,
 }
 
 impl Courier {
@@ -72,14 +71,14 @@ impl Courier {
         self.health.lock().shunned_at = Some(Instant::now());
     }
 
-    pub fn note_report(&self) {
-        self.health.lock().reported_at = Some(Instant::now());
+    pub fn expect_report(&self, late_at: Instant) {
+        self.health.lock().late_at = Some(late_at);
     }
 
     pub fn is_healthy(&self, now: Instant) -> bool {
         let health = self.health.lock();
         health.shunned_at.is_none_or(|at| now - at >= SHUNNED_FOR)
-            && health.reported_at.is_some_and(|at| now - at <= LATE_REPORT)
+            && health.late_at.is_some_and(|at| now < at)
     }
 }
 

@@ -16,7 +16,7 @@ mod remote;
 mod roster;
 
 pub(crate) use remote::Remote;
-pub(crate) use roster::Report;
+pub(crate) use roster::{Report, report_period};
 
 use crate::base::PartId;
 use crate::peers::PeerId;

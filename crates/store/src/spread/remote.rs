@@ -1,6 +1,7 @@
 //! What a server knows of the other servers of a spread base, and how it reaches them.
 
-use super::{Report, Spread, courier::Courier, kept::RecentPaths, roster::Roster};
+use super::roster::{Roster, late_after};
+use super::{Report, Spread, courier::Courier, kept::RecentPaths};
 use crate::Options;
 use crate::base::{Base, PartId};
 use crate::peers::{Link, PeerId, Request};
@@ -8,6 +9,7 @@ use arc_swap::ArcSwap;
 use forkwood_trees::{BlockNumber, Code, Result};
 use parking_lot::RwLock;
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
@@ -16,6 +18,7 @@ pub(crate) struct Remote {
     pub recent_paths: RwLock<RecentPaths>,
     /// By part, its other holders: this server's own copy first, so that requests are few and full.
     pub(super) holders: ArcSwap<Vec<Vec<Arc<Courier>>>>,
+    peer_count: AtomicUsize,
     link: OnceLock<(PeerId, Link)>,
     known: RwLock<Known>,
 }
@@ -31,8 +34,8 @@ impl Remote {
         let (silence, patience) = (options.lease / 2, options.pin_deadline + options.lease);
         let roster = Roster::new(spread.copies, silence, patience, Instant::now());
         let known = RwLock::new(Known { roster, couriers: BTreeMap::new() });
-        let (recent_paths, holders, link) = Default::default();
-        Self { spread, recent_paths, holders, link, known }
+        let (recent_paths, holders, peer_count, link) = Default::default();
+        Self { spread, recent_paths, holders, peer_count, link, known }
     }
 
     pub fn connect(&self, me: PeerId, link: &Link) {
@@ -59,11 +62,15 @@ impl Remote {
         let (link, mut known) = (self.link()?, self.known.write());
         if !report.folded.is_empty() {
             let start = || Arc::new(Courier::start(link.clone(), report.server));
-            known.couriers.entry(report.server).or_insert_with(start).note_report();
+            let late_at = Instant::now() + late_after(self.peer_count.load(Relaxed));
+            known.couriers.entry(report.server).or_insert_with(start).expect_report(late_at);
         }
-        let has_moved = known.roster.reports.get(&report.server).is_none_or(|(_, last)| {
-            last.copy != report.copy || !last.folded.keys().eq(report.folded.keys())
-        });
+        let has_moved = match known.roster.reports.get(&report.server) {
+            Some((_, last)) => {
+                last.copy != report.copy || !last.folded.keys().eq(report.folded.keys())
+            }
+            None => !report.folded.is_empty(),
+        };
         known.roster.reports.insert(report.server, (Instant::now(), report));
         if has_moved {
             self.holders.store(Arc::new(known.holders(&self.spread)));
@@ -71,14 +78,12 @@ impl Remote {
         Ok(())
     }
 
-    /// Trades reports with one server, unless it lately held nothing: then it needs none.
+    pub fn due_for_reports(&self, own: &Report, peers: &[PeerId]) -> Vec<PeerId> {
+        self.peer_count.store(peers.len(), Relaxed);
+        self.known.read().roster.due(own, self.spread.parts, peers, Instant::now())
+    }
+
     pub async fn trade_reports(&self, peer: PeerId, own: Report) -> Result<()> {
-        let holds_nothing = |report: &Report| {
-            report.server == peer && report.holds.is_empty() && report.folded.is_empty()
-        };
-        if self.known.read().roster.recent(Instant::now()).any(holds_nothing) {
-            return Ok(());
-        }
         self.hear(self.link()?.ask(peer, &Request::Report(own)).await?)
     }
 

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
+/// Servers that one without parts asks at a time, while it knows of no holder for some part.
+const STRANGERS_AT_ONCE: usize = 32;
+
 /// What servers tell each other several times a second.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
@@ -18,6 +21,22 @@ pub(crate) struct Report {
     pub permits: BlockNumber,
     /// The parts that it serves, each with its last finished fold.
     pub folded: BTreeMap<PartId, BlockNumber>,
+}
+
+impl Report {
+    fn is_of_a_holder(&self) -> bool {
+        !self.holds.is_empty() || !self.folded.is_empty()
+    }
+}
+
+/// How often reports are traded. In a large cluster, a holder gets about 500 a second.
+pub(crate) fn report_period(peers: usize) -> Duration {
+    Duration::from_millis(200.max(2 * peers as u64))
+}
+
+/// The age at which a server's last report is late.
+pub(super) fn late_after(peers: usize) -> Duration {
+    5 * report_period(peers)
 }
 
 pub(super) struct Roster {
@@ -42,6 +61,20 @@ impl Roster {
     pub fn recent(&self, now: Instant) -> impl Iterator<Item = &Report> {
         let heard = self.reports.values();
         heard.filter(move |(at, _)| now - *at < self.silence).map(|(_, report)| report)
+    }
+
+    /// With which of `peers` to trade reports now. Every server keeps in touch with the holders,
+    /// and they seek out the silent, so servers without parts need not know of each other.
+    pub fn due(&self, own: &Report, parts: u16, peers: &[PeerId], now: Instant) -> Vec<PeerId> {
+        let served: BTreeSet<_> = self.recent(now).flat_map(|r| r.folded.keys()).collect();
+        let mut strangers = if served.len() < parts.into() { STRANGERS_AT_ONCE } else { 0 };
+        let mut is_due = |peer| match self.reports.get(peer) {
+            Some((_, report)) if report.is_of_a_holder() => true,
+            Some(&(at, _)) => own.is_of_a_holder() && now - at > late_after(peers.len()),
+            None if own.is_of_a_holder() => true,
+            None => strangers.checked_sub(1).map(|left| strangers = left).is_some(),
+        };
+        peers.iter().filter(|peer| is_due(peer)).copied().collect()
     }
 
     /// How far this server, which permits `own`, may fold its parts.
@@ -102,6 +135,20 @@ mod tests {
         assert_eq!(horizon(Some(1), 9, 2), 5, "pinned");
         assert_eq!(horizon(Some(1), 9, 12), 9, "silent");
         assert_eq!(horizon(Some(61), 20, 61), 8, "overdue");
+    }
+
+    #[test]
+    fn servers_without_parts_trade_only_with_holders_which_seek_out_the_silent() {
+        let (now, peers) = (Instant::now(), Vec::from_iter(2..=100));
+        let mut roster = Roster::new(3, 30 * SECOND, 60 * SECOND, now);
+        let holder = |server| report(server, 1, 0, 0);
+        let partless = |server| Report { folded: BTreeMap::new(), ..holder(server) };
+        assert_eq!(roster.due(&partless(1), 1, &peers, now), peers[..STRANGERS_AT_ONCE]);
+
+        roster.reports.extend([(2, (now, partless(2))), (50, (now, holder(50)))]);
+        assert_eq!(roster.due(&partless(1), 1, &peers, now + 2 * SECOND), [50]);
+        assert_eq!(roster.due(&holder(1), 1, &peers, now), peers[1..]);
+        assert_eq!(roster.due(&holder(1), 1, &peers, now + 2 * SECOND), peers);
     }
 
     #[test]

@@ -6,6 +6,7 @@ use crate::forest::Shelf;
 use crate::pace;
 use crate::peers::{Link, PeerId, Peers, Request, decode, encode};
 use crate::repair::Repair;
+use crate::spread::report_period;
 use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Code, Error, Result};
 use std::collections::HashMap;
@@ -14,7 +15,6 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use tokio::task::JoinHandle;
 
-const REPORT_EVERY: Duration = Duration::from_millis(200);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const BLOCKS_BEFORE_DUE: u64 = 8;
 const SCRUB_PAUSE: Duration = Duration::from_secs(1);
@@ -93,18 +93,19 @@ impl Store {
 async fn trade_reports(inner: Weak<Inner>, link: Link) {
     let mut trades = HashMap::<PeerId, JoinHandle<Result<()>>>::new();
     while link.check_open().is_ok() {
+        let peers = link.peers.ids();
         if let Some(inner) = inner.upgrade()
             && let Some(remote) = &inner.forest.base.remote
         {
             trades.retain(|_, trade| !trade.is_finished());
             let own = remote.own_report(&inner.forest.base);
-            for peer in link.peers.ids() {
+            for peer in remote.due_for_reports(&own, &peers) {
                 let (remote, own) = (remote.clone(), own.clone());
                 let trade = async move { remote.trade_reports(peer, own).await };
                 trades.entry(peer).or_insert_with(|| tokio::spawn(trade));
             }
         }
-        tokio::time::sleep(REPORT_EVERY).await;
+        tokio::time::sleep(report_period(peers.len())).await;
     }
 }
 
