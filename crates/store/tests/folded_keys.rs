@@ -11,16 +11,22 @@ use shapes::{KeyShape, Keys};
 use std::{collections::BTreeSet, fs, path::Path};
 
 /// Small enough that a few thousand keys fill many files in every level.
-const TINY: Shape = Shape { block_entries: 40, segment_entries: [100, 500, 900], run_entries: 700 };
+const TINY: Shape = Shape {
+    block_entries: 40,
+    segment_entries: [100, 500, 900],
+    run_entries: 700,
+    whole_keys: false,
+};
 
 struct Leaves {
     source: Keys,
     keys: Vec<Field>,
+    shape: Shape,
 }
 
 impl Leaves {
     fn new(shape: KeyShape, seed: u64) -> Self {
-        Self { source: shape.keys(seed), keys: Vec::new() }
+        Self { source: shape.keys(seed), keys: Vec::new(), shape: TINY }
     }
 
     fn append(&mut self, count: usize) -> Vec<(Field, LeafIndex)> {
@@ -34,10 +40,10 @@ impl Leaves {
     }
 
     fn build(&mut self, disk: &Disk, dir: &Path, count: usize) -> FoldedKeys {
-        let builder = KeysBuilder::shaped(disk, dir, TINY).unwrap();
+        let builder = KeysBuilder::shaped(disk, dir, self.shape).unwrap();
         self.append(count).chunks(90).for_each(|keys| builder.add_unsorted(keys).unwrap());
         builder.finish(&self.key_at()).unwrap();
-        FoldedKeys::open_shaped(disk, dir, TINY).unwrap()
+        FoldedKeys::open_shaped(disk, dir, self.shape).unwrap()
     }
 
     /// Checks that `index` holds exactly the first `size` leaves.
@@ -49,10 +55,20 @@ impl Leaves {
             probes.extend([key, self.source.near(key)]);
         }
         let key = |index: &LeafIndex| self.keys[index.0 as usize];
-        for (probe, found) in probes.iter().zip(block_on(index.low_candidates(&probes)).unwrap()) {
+        let (suggestions, mut doubts) = (block_on(index.low_suggestions(&probes)).unwrap(), 0);
+        let candidates = block_on(index.low_candidates(&probes)).unwrap();
+        for ((probe, found), suggestion) in probes.iter().zip(candidates).zip(suggestions) {
             let low = set.range(..=(*probe, u64::MAX)).next_back().map(|(key, _)| *key);
             assert_eq!(found.iter().map(key).filter(|key| key <= probe).max(), low, "{probe}");
+            assert_eq!(suggestion.candidates, found);
+            match suggestion.is_present {
+                Some(is_present) => {
+                    assert_eq!((Some(key(&found[0])), is_present), (low, low == Some(*probe)));
+                }
+                None => doubts += usize::from(found.len() == 1),
+            }
         }
+        assert!(doubts == 0 || !self.shape.whole_keys);
         for from in [0, self.source.rng.random_range(0..=size as u64), u64::MAX] {
             let found = block_on(index.find_candidates(&probes, LeafIndex(from))).unwrap();
             for (probe, found) in probes.iter().zip(found) {
@@ -65,9 +81,10 @@ impl Leaves {
 
 #[test]
 fn blocks_of_every_key_shape_are_found_through_merges_and_restarts() {
-    for (seed, shape) in (0..12).zip(KeyShape::ALL.into_iter().cycle()) {
+    for (seed, shape) in (0..18).zip(KeyShape::ALL.into_iter().cycle()) {
         let dir = tempfile::tempdir().unwrap();
         let (disk, mut leaves) = (Disk::default(), Leaves::new(shape, seed));
+        leaves.shape.whole_keys = seed >= 12;
         let mut index = leaves.build(&disk, dir.path(), if seed < 6 { 0 } else { 5000 });
         for block in 1..=200 {
             let count = [0, 1, 40, 150][leaves.source.rng.random_range(0..4)];
@@ -78,7 +95,7 @@ fn blocks_of_every_key_shape_are_found_through_merges_and_restarts() {
             if block < 4 || block % 50 == 0 {
                 leaves.check(&index, leaves.keys.len());
                 index.sync().unwrap();
-                index = FoldedKeys::open_shaped(&disk, dir.path(), TINY).unwrap();
+                index = FoldedKeys::open_shaped(&disk, dir.path(), leaves.shape).unwrap();
             }
         }
         leaves.check(&index, leaves.keys.len());

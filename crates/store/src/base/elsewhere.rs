@@ -2,7 +2,7 @@
 
 use super::query::{Query, Reply, Search, Wanted};
 use super::{Base, Record};
-use crate::keys::Candidates;
+use crate::keys::Suggestion;
 use crate::record::group_level;
 use crate::spread::{Remote, ahead};
 use forkwood_trees::{Code, Field, LeafIndex, Result, TreeId};
@@ -36,12 +36,12 @@ impl Base {
     }
 
     /// Searches for each key in the part that indexes it.
-    pub(super) async fn search_parts(
+    pub(crate) async fn search_parts(
         &self,
         tree: TreeId,
         search: Search,
         keys: &[Field],
-    ) -> Result<Vec<Candidates>> {
+    ) -> Result<Vec<Suggestion>> {
         if keys.is_empty() {
             return Ok(Vec::new());
         }
@@ -50,25 +50,24 @@ impl Base {
         let folded = self.folded();
         let known = |query| {
             let reply = ahead.as_ref()?.searches.get(query)?;
-            (reply.folding.folded >= folded).then(|| reply.candidates.clone())
+            (reply.folding.folded >= folded).then(|| reply.suggestion.clone())
         };
-        if let Some(candidates) = queries.iter().map(known).collect() {
-            return Ok(candidates);
+        if let Some(found) = queries.iter().map(known).collect() {
+            return Ok(found);
         }
-        let candidates: Vec<_> =
-            self.ask(&queries).await?.into_iter().map(|reply| reply.candidates).collect();
+        let found: Vec<_> = self.ask(&queries).await?.into_iter().map(|r| r.suggestion).collect();
         if ahead::is_for_a_write() {
-            self.keep_paths(tree, &candidates).await?;
+            self.keep_paths(tree, &found).await?;
         }
-        Ok(candidates)
+        Ok(found)
     }
 
     /// A write changes its low leaves, and they are then hashed. So each comes with the nodes
     /// beside its path, and hashing waits for no other server.
-    async fn keep_paths(&self, tree: TreeId, candidates: &[Candidates]) -> Result<()> {
+    async fn keep_paths(&self, tree: TreeId, found: &[Suggestion]) -> Result<()> {
         let (layout, recent) = (&self.layouts[tree.at()], &self.remote()?.recent_paths);
-        let mut groups: Vec<u64> =
-            candidates.iter().flatten().filter_map(|&at| self.remote_group(tree, at)).collect();
+        let candidates = found.iter().flat_map(|suggestion| &suggestion.candidates);
+        let mut groups: Vec<_> = candidates.filter_map(|&at| self.remote_group(tree, at)).collect();
         groups.sort_unstable();
         groups.dedup();
         {

@@ -10,6 +10,7 @@ use super::short::Padding;
 use super::{Base, PartId, Record};
 use crate::layer::Layer;
 use crate::record::{Group, group_level};
+use crate::spread::index_shape;
 use forkwood_trees::{BlockNumber, Field, LeafIndex, Result};
 use std::collections::BTreeMap;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
@@ -133,9 +134,10 @@ impl Base {
                 }
             }
         }
+        let shape = index_shape(self.remote.as_ref().map(|remote| &remote.spread), layout.kind);
         for (part, (keys, mut entries)) in added {
             entries.sort();
-            keys.add(last, &entries, &|index| self.key_at(layout, index, layers))
+            keys.add_shaped(&shape, last, &entries, &|index| self.key_at(layout, index, layers))
                 .map_err(|error| self.damaged_keys(part, tree, error))?;
         }
         Ok(())

@@ -4,7 +4,7 @@ use super::layout::{Layout, STRIPE_LEVEL};
 use super::part::Part;
 use super::records::Maps;
 use super::{Base, Folding, PartId, Record, not_held};
-use crate::keys::Candidates;
+use crate::keys::Suggestion;
 use crate::record::{NodeAt, group_level};
 use bytes::Bytes;
 use forkwood_disk::Prefetch;
@@ -41,7 +41,7 @@ pub struct Reply {
     pub folding: Folding,
     /// The records, one after the other, unchecked.
     pub records: Bytes,
-    pub candidates: Candidates,
+    pub suggestion: Suggestion,
 }
 
 /// All that a path through `group` needs from its stripe: the group, its root, and from the bottom
@@ -156,17 +156,32 @@ impl Base {
         for batch in batches() {
             let keys: Vec<Field> = batch.iter().map(|accepted| asked(accepted).1).collect();
             let (part, (_, tree, search)) = (batch[0].part, asked(&batch[0]).0);
-            searches.push(async move { self.search_part(part, tree, search, &keys).await });
+            searches.push(async move { self.suggest(part, tree, search, &keys).await });
         }
         let mut replies = Vec::with_capacity(queries.len());
         for (found, batch) in join_all(searches).await.into_iter().zip(batches()) {
-            let reply = |candidates| Ok(Reply { candidates, ..Reply::default() });
+            let reply = |suggestion| Ok(Reply { suggestion, ..Reply::default() });
             match found {
                 Ok(found) => replies.extend(found.into_iter().map(reply)),
                 Err(error) => replies.resize(replies.len() + batch.len(), Err(error)),
             }
         }
         replies
+    }
+
+    async fn suggest(
+        &self,
+        part: &Part,
+        tree: TreeId,
+        search: Search,
+        keys: &[Field],
+    ) -> Result<Vec<Suggestion>> {
+        if search == Search::Low {
+            let found = part.keys(tree).low_suggestions(keys).await;
+            return found.map_err(|error| self.damaged_keys(part.id, tree, error));
+        }
+        let found = self.search_part(part, tree, search, keys).await?.into_iter();
+        Ok(found.map(|candidates| Suggestion { candidates, is_present: None }).collect())
     }
 }
 

@@ -119,7 +119,8 @@ impl Base {
         if layout.parts == 1 {
             return self.search_part(&*self.part(PartId(1))?, tree, search, keys).await;
         }
-        Box::pin(self.search_parts(tree, search, keys)).await
+        let found = Box::pin(self.search_parts(tree, search, keys)).await?;
+        Ok(found.into_iter().map(|suggestion| suggestion.candidates).collect())
     }
 
     pub(super) async fn search_part(

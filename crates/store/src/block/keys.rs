@@ -1,8 +1,10 @@
-//! Reading a block by key. The indexes only suggest leaves, and the leaves themselves decide.
+//! Reading a block by key. The indexes suggest leaves, and the leaves themselves decide. Only where
+//! a leaf costs a round trip is an index taken at its word, if it is certain.
 
 use super::Block;
-use crate::keys::Candidates;
-use forkwood_trees::{Code, Field, Leaf, LeafIndex, Result, TreeId};
+use crate::base::query::Search;
+use crate::keys::{Candidates, Suggestion};
+use forkwood_trees::{Code, Field, Leaf, LeafIndex, LowLeaf, Result, TreeId};
 
 impl Block {
     /// The low leaf of each key, with its index.
@@ -17,9 +19,7 @@ impl Block {
             }
             let asked: Vec<Field> = open.iter().map(|&want| keys[want]).collect();
             let candidates = if in_window {
-                let (window, newest) = (self.forest.window_keys(tree), self.header.number);
-                let low = |key| window.low_candidates(key, |block| self.includes(block), newest);
-                asked.iter().map(low).collect()
+                asked.iter().map(|key| self.recent_lows(tree, key)).collect()
             } else {
                 self.forest.base.low_candidates(tree, &asked).await
             };
@@ -46,6 +46,50 @@ impl Block {
                     .because(format!("the key index has no low leaf for {}", keys[want])))
             }
         }
+    }
+
+    /// Where each key's low leaf is, for one who does not need the leaf.
+    pub async fn low_indices(&self, tree: TreeId, keys: &[Field]) -> Result<Vec<LowLeaf>> {
+        let mut lows = match self.forest.base.remote {
+            Some(_) => Box::pin(self.certain_lows(tree, keys)).await?,
+            None => vec![None; keys.len()],
+        };
+        let open = keys.iter().zip(&lows).filter(|(_, low)| low.is_none());
+        let open: Vec<Field> = open.map(|(key, _)| *key).collect();
+        let found = self.low_leaves(tree, &open).await?.into_iter().zip(&open);
+        let mut found = found.map(|((index, leaf), key)| low_of(key, index, &leaf));
+        Ok(lows.drain(..).filter_map(|low| low.or_else(|| found.next())).collect())
+    }
+
+    /// Those that need no leaf of the base. Every key there is in this block too, so the last one
+    /// below an absent key has the low leaf, unless the window does.
+    async fn certain_lows(&self, tree: TreeId, keys: &[Field]) -> Result<Vec<Option<LowLeaf>>> {
+        let (base, folded) = (&self.forest.base, self.forest.base.folded());
+        let certain = |Suggestion { candidates, is_present }| {
+            Some(LowLeaf { index: *candidates.first()?, present: is_present? })
+        };
+        let mut lows: Vec<_> =
+            base.search_parts(tree, Search::Low, keys).await?.into_iter().map(certain).collect();
+        let recent = |(key, low): (_, &Option<LowLeaf>)| match low {
+            Some(LowLeaf { present: false, .. }) => self.recent_lows(tree, key),
+            _ => Ok(Candidates::new()),
+        };
+        let candidates = keys.iter().zip(&lows).map(recent).collect::<Result<Vec<_>>>()?;
+        if base.folded() != folded {
+            // Keys may have left the window between the two look-ups.
+            return Ok(vec![None; keys.len()]);
+        }
+        for (want, index, leaf) in self.read_candidates(tree, &candidates).await? {
+            if leaf.is_low_leaf_of(&keys[want]) {
+                lows[want] = Some(low_of(&keys[want], index, &leaf));
+            }
+        }
+        Ok(lows)
+    }
+
+    fn recent_lows(&self, tree: TreeId, key: &Field) -> Result<Candidates> {
+        let window = self.forest.window_keys(tree);
+        window.low_candidates(key, |block| self.includes(block), self.header.number)
     }
 
     /// In an append-only tree, the lowest index at or after `from` that holds each value.
@@ -87,4 +131,8 @@ impl Block {
         let leaves = self.leaves(tree, &indices).await?;
         Ok(wants.into_iter().zip(indices).zip(leaves).map(|((want, at), leaf)| (want, at, leaf)))
     }
+}
+
+pub(crate) fn low_of(key: &Field, index: u64, leaf: &Leaf) -> LowLeaf {
+    LowLeaf { index: LeafIndex(index), present: leaf.key == *key }
 }

@@ -6,6 +6,7 @@ mod locate;
 mod shortcuts;
 mod walk;
 
+pub(crate) use keys::low_of;
 pub(crate) use {group_hashes::GroupHashes, shortcuts::Shortcuts};
 
 use crate::chain::Chain;

@@ -5,7 +5,7 @@ use super::{
     directory::{Directory, Version},
     entry::{Entry, settle, trim},
     level::Level,
-    merge::{BOTTOM, Merger, SPARE_BYTES, Shape, within},
+    merge::{BOTTOM, Merger, Shape, within},
     pieces,
     segment::Segment,
 };
@@ -40,7 +40,7 @@ impl KeysBuilder {
             return Err(Code::InvalidArgument.because("the keys are not in ascending order"));
         }
         let mut runs = pieces(keys, self.shape.segment_entries[BOTTOM]);
-        runs.try_for_each(|keys| self.write_run(whole(keys).collect(), SPARE_BYTES[BOTTOM]))
+        runs.try_for_each(|keys| self.write_run(whole(keys).collect(), BOTTOM))
     }
 
     pub fn add_unsorted(&self, keys: &[(Field, LeafIndex)]) -> Result<()> {
@@ -77,11 +77,12 @@ impl KeysBuilder {
 
     fn write_unsorted(&self, mut run: Vec<Entry>) -> Result<()> {
         run.sort_unstable();
-        self.write_run(run, SPARE_BYTES[0])
+        self.write_run(run, 0)
     }
 
-    fn write_run(&self, mut run: Vec<Entry>, spare_bytes: usize) -> Result<()> {
+    fn write_run(&self, mut run: Vec<Entry>, level: usize) -> Result<()> {
         if !run.is_empty() {
+            let spare_bytes = self.shape.spare_bytes(level);
             trim(&mut run, spare_bytes, &|_| unreachable!("every entry is whole"))?;
             let run = self.directory.write(&run)?;
             self.runs.lock().push(run);

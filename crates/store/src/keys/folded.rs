@@ -1,7 +1,7 @@
 //! The base's ordered index of one tree's keys, on disk.
 
 use super::{
-    Candidates, KeyAt,
+    Candidates, KeyAt, Suggestion,
     directory::{Directory, MANIFEST, Version},
     entry::Entry,
     lookup,
@@ -67,6 +67,12 @@ impl FoldedKeys {
         lookup::search(&version.levels, keys, past_all, lookup::low_candidates).await
     }
 
+    /// [`Self::low_candidates`], for one who would rather not read their leaves.
+    pub async fn low_suggestions(&self, keys: &[Field]) -> Result<Vec<Suggestion>> {
+        let (version, past_all) = (self.current.load_full(), LeafIndex(MAX_TREE_SIZE));
+        lookup::search(&version.levels, keys, past_all, lookup::low_suggestion).await
+    }
+
     /// For each value, ascending indices from `from` on. The first whose leaf has the value is the
     /// lowest that does. An absent value nearly always has none.
     pub async fn find_candidates(
@@ -86,12 +92,22 @@ impl FoldedKeys {
         keys: &[(Field, LeafIndex)],
         key_at: KeyAt,
     ) -> Result<()> {
+        self.add_shaped(&self.shape, block, keys, key_at)
+    }
+
+    pub fn add_shaped(
+        &self,
+        shape: &Shape,
+        block: BlockNumber,
+        keys: &[(Field, LeafIndex)],
+        key_at: KeyAt,
+    ) -> Result<()> {
         let mut writer = self.writer.lock();
         let version = self.current.load_full();
         if block <= version.block {
             return Ok(());
         }
-        let merger = Merger { directory: &self.directory, shape: &self.shape, key_at };
+        let merger = Merger { directory: &self.directory, shape, key_at };
         let entries = keys.iter().map(|(key, index)| Entry::whole(key, *index)).collect();
         let mut next = Some(merger.insert(&version.levels, entries)?);
         while let Some(levels) = next {

@@ -1,8 +1,8 @@
 //! Batched look-ups in the levels of the on-disk index.
 
 use super::{
-    Candidates,
-    entry::Entry,
+    Candidates, Suggestion,
+    entry::{Entry, KEY_BYTES},
     merge::{LEVELS, Levels},
     page::{Bracket, CELL_BYTES},
     segment::Segment,
@@ -36,12 +36,12 @@ struct Progress<'a> {
 ///
 /// In a large index each step of a search misses the cache. So a step is taken for several keys
 /// and all levels in one short loop, where the processor can wait for the misses together.
-pub async fn search(
+pub async fn search<T>(
     levels: &Levels,
     keys: &[Field],
     index: LeafIndex,
-    choose: impl Fn(&Entry, &[Bracket; LEVELS]) -> Candidates,
-) -> Result<Vec<Candidates>> {
+    choose: impl Fn(&Entry, &[Bracket; LEVELS]) -> T,
+) -> Result<Vec<T>> {
     let begin = |key| Search::begin(levels, Entry::whole(key, index));
     let mut searches: Vec<Search> = keys.iter().map(begin).collect();
     let mut prefetch = Prefetch::new();
@@ -130,15 +130,33 @@ impl Progress<'_> {
     }
 }
 
-/// The entries that may be the largest at or below the probe's key, the largest first.
 #[inline]
 pub fn low_candidates(probe: &Entry, brackets: &[Bracket; LEVELS]) -> Candidates {
+    lows(probe, brackets).iter().map(|entry| entry.index()).collect()
+}
+
+pub fn low_suggestion(probe: &Entry, brackets: &[Bracket; LEVELS]) -> Suggestion {
+    let entries = lows(probe, brackets);
+    let is_present = match entries[..] {
+        [only] if !only.covers(&probe.ceiling) => Some(false),
+        [only] if only.known() == KEY_BYTES => Some(true),
+        _ => None,
+    };
+    Suggestion { candidates: entries.iter().map(|entry| entry.index()).collect(), is_present }
+}
+
+/// The entries that may be the largest at or below the probe's key, the largest first.
+#[inline]
+fn lows<'a>(
+    probe: &'a Entry,
+    brackets: &'a [Bracket; LEVELS],
+) -> SmallVec<[&'a Entry; 2 * LEVELS]> {
     let belows = || brackets.iter().filter_map(|bracket| bracket.below.as_ref());
     let at_least = belows().map(Entry::floor).max().unwrap_or_default();
     let mut entries: SmallVec<[&Entry; 2 * LEVELS]> = covering(probe, brackets).collect();
     entries.extend(belows().filter(|below| below.ceiling >= at_least));
     entries.sort_unstable_by(|a, b| b.cmp(a));
-    entries.iter().map(|entry| entry.index()).collect()
+    entries
 }
 
 /// The entries that may have the probe's key at or after its index, the lowest index first.

@@ -1,6 +1,7 @@
 //! Ordered indexes from keys to leaves: on disk for the base, in memory for the window.
 //!
-//! Neither stores whole keys. The leaves have those, and are read when a fragment is not enough.
+//! They store fragments of keys, unless told otherwise. The leaves have the whole keys, and are read
+//! when a fragment is not enough.
 
 mod builder;
 mod directory;
@@ -24,6 +25,14 @@ use smallvec::SmallVec;
 
 /// The few leaves that might answer a look-up. Their keys decide.
 pub type Candidates = SmallVec<[LeafIndex; 4]>;
+
+/// Candidates, with what the index alone can tell of them.
+#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct Suggestion {
+    pub candidates: Candidates,
+    /// If known, there is one candidate: that of the key itself, or else of the last key below it.
+    pub is_present: Option<bool>,
+}
 
 /// Reads a stored leaf's key. It may block.
 pub type KeyAt<'a> = &'a (dyn Fn(LeafIndex) -> Result<Field> + Sync);

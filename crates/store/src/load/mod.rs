@@ -14,7 +14,7 @@ pub use source::{LeafSource, Seeded};
 use crate::base::manifest::{self, Manifest};
 use crate::base::routes::Routes;
 use crate::base::{Folding, PartId, layout::Layout};
-use crate::spread::Spread;
+use crate::spread::{Spread, index_shape};
 use forkwood_disk::Disk;
 use forkwood_trees::{Genesis, Result, TreeSpec, TreeState};
 use rayon::prelude::*;
@@ -55,7 +55,8 @@ pub fn load_spread(
     let advance = |leaves| progress(loaded.fetch_add(leaves, Relaxed) + leaves);
     let load_tree = |(tree, spec): (_, &TreeSpec)| {
         let layout = Layout { tree, kind: spec.kind, parts };
-        TreeLoader::new(disk, dir, spec, layout, &held, source, &routes)?.run(&advance)
+        let held = (&held[..], index_shape(spread, spec.kind));
+        TreeLoader::new(disk, dir, spec, layout, held, source, &routes)?.run(&advance)
     };
     let trees: Vec<_> = genesis.iter().collect();
     let states: Vec<TreeState> = trees.into_par_iter().map(load_tree).collect::<Result<_>>()?;

@@ -5,7 +5,7 @@ use crate::base::column::write_stretch;
 use crate::base::layout::{self, Column, Layout, STRIPE_TILES};
 use crate::base::routes::{Cuts, Ranges, Routes};
 use crate::base::{PartId, Record, part, short};
-use crate::keys::KeysBuilder;
+use crate::keys::{KeysBuilder, Shape};
 use crate::record;
 use forkwood_disk::{Disk, File};
 use forkwood_trees::{
@@ -36,7 +36,7 @@ impl<'a> TreeLoader<'a> {
         dir: &Path,
         spec: &TreeSpec,
         layout: Layout,
-        held: &[PartId],
+        (held, shape): (&[PartId], Shape),
         source: &'a dyn LeafSource,
         routes: &Routes,
     ) -> Result<Self> {
@@ -44,7 +44,8 @@ impl<'a> TreeLoader<'a> {
         let create =
             |id: PartId, c| disk.create(&part::column_path(&dir.join(id.to_string()), tree, c));
         let start = |&id: &PartId| {
-            let keys = KeysBuilder::new(disk, &part::keys_path(&dir.join(id.to_string()), tree))?;
+            let keys_dir = part::keys_path(&dir.join(id.to_string()), tree);
+            let keys = KeysBuilder::shaped(disk, &keys_dir, shape)?;
             let files = Column::ALL.iter().map(|&column| create(id, column));
             Ok((id, (files.collect::<std::io::Result<_>>()?, keys)))
         };

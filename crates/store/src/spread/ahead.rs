@@ -7,6 +7,7 @@
 use super::kept::Kept;
 use crate::base::query::{Query, Reply, Search};
 use crate::base::{Base, Record};
+use crate::keys::Suggestion;
 use forkwood_trees::{Read, Result};
 use futures::future::{Either, select};
 use rustc_hash::FxHashMap;
@@ -107,7 +108,7 @@ fn first_queries<'a>(base: &'a Base, read: &'a Read) -> impl Iterator<Item = Que
 }
 
 impl ReadAhead {
-    /// Asks the queries, and then for the leaves that their searches suggest.
+    /// Asks the queries, and then for the leaves that their searches leave in doubt.
     async fn fetch(&mut self, base: &Base, mut queries: Vec<Query>) -> Result<()> {
         while !queries.is_empty() {
             let replies = base.ask(&queries).await?;
@@ -116,7 +117,8 @@ impl ReadAhead {
                 if let Some(Record::Group(group)) = query.first_record() {
                     self.records.keep(layout, group, reply);
                 } else {
-                    let suggested = reply.candidates.iter();
+                    let Suggestion { candidates, is_present } = &reply.suggestion;
+                    let suggested = candidates.iter().filter(|_| is_present.is_none());
                     let groups = suggested.filter_map(|&at| base.remote_group(query.tree, at));
                     queries.extend(groups.map(|at| Query::record(layout, Record::Group(at))));
                     self.searches.insert(query, reply);

@@ -19,8 +19,9 @@ pub(crate) use remote::Remote;
 pub(crate) use roster::{Report, report_period};
 
 use crate::base::PartId;
+use crate::keys::Shape;
 use crate::peers::PeerId;
-use forkwood_trees::{BadSetting, Code, Result};
+use forkwood_trees::{BadSetting, Code, Result, TreeKind};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -42,6 +43,16 @@ pub struct Spread {
     /// of one copy have a part, the one with the lower id gives it up.
     #[serde(default)]
     pub holds: BTreeSet<PartId>,
+    /// Whether this server's indexes of indexed trees keep whole keys. Then `low_leaf` and `find`
+    /// take one round trip and not two, for about 35 bytes a key.
+    #[serde(default)]
+    pub whole_keys: bool,
+}
+
+/// How the key index of a tree of this kind is written.
+pub(crate) fn index_shape(spread: Option<&Spread>, kind: TreeKind) -> Shape {
+    let whole_keys = kind.is_indexed() && spread.is_some_and(|spread| spread.whole_keys);
+    Shape { whole_keys, ..Shape::default() }
 }
 
 impl Spread {
@@ -53,7 +64,7 @@ impl Spread {
         let holds =
             (1..=parts).filter(|part| u64::from((part - 1) % holders) == turn / copies_wide);
         let copy = (turn % copies_wide) as u16 + 1;
-        Self { parts, copies, copy, holds: holds.map(PartId).collect() }
+        Self { parts, copies, copy, holds: holds.map(PartId).collect(), whole_keys: false }
     }
 
     /// The `holders` that [`Spread::dealt`] was given.

@@ -3,7 +3,7 @@
 use super::View;
 use super::tree::Tree;
 use crate::pace::Pace;
-use forkwood_trees::{Answer, BlockNumber, Code, Field, LeafIndex, LowLeaf, Read, Result, TreeId};
+use forkwood_trees::{Answer, BlockNumber, Code, Field, LeafIndex, Read, Result, TreeId};
 use futures::future::try_join_all;
 use smallvec::SmallVec;
 
@@ -140,12 +140,10 @@ impl TreeReads<'_> {
         let (leaves, paths, lows, finds) = futures::try_join!(
             tree.leaves(&self.leaves.questions),
             tree.paths(&self.paths.questions),
-            tree.low_leaves(&self.lows.questions),
+            tree.low_indices(&self.lows.questions),
             try_join_all(finds),
         )?;
-        let lows = lows.into_iter().zip(&self.lows.questions).map(|((index, low), key)| {
-            Answer::LowLeaf(LowLeaf { index: LeafIndex(index), present: low.key == *key })
-        });
+        let lows = lows.into_iter().map(Answer::LowLeaf);
         let answers =
             leaves.into_iter().map(Answer::Leaf).chain(paths.into_iter().map(Answer::Path));
         let places =

@@ -1,9 +1,9 @@
 //! Batched reads of one tree of a view: the cursor's changes first, and the block for the rest.
 
-use crate::block::Block;
+use crate::block::{Block, low_of};
 use crate::record::NodeAt;
 use crate::trail::Cursor;
-use forkwood_trees::{Field, Leaf, Result};
+use forkwood_trees::{Field, Leaf, LowLeaf, Result};
 
 #[derive(Clone, Copy)]
 pub(super) struct Tree<'a> {
@@ -47,12 +47,25 @@ impl Tree<'_> {
         Ok(lows.into_iter().flatten().collect())
     }
 
+    /// [`Tree::low_leaves`] without the leaves, which can save a spread base a round trip.
+    pub async fn low_indices(self, keys: &[Field]) -> Result<Vec<LowLeaf>> {
+        if keys.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut lows =
+            self.changed(keys, |logs, key| logs.low_leaf(*key).map(|(at, l)| low_of(key, at, &l)));
+        let (places, asked) = select(keys, |at| lows[at].is_none());
+        let in_block = self.block.low_indices(self.cursor.tree, &asked).await?;
+        places.into_iter().zip(in_block).for_each(|(at, low)| lows[at] = Some(low));
+        Ok(lows.into_iter().flatten().collect())
+    }
+
     /// The lowest index at or after `from` that holds each value, or in an indexed tree each key.
     pub async fn find(self, values: &[Field], from: u64) -> Result<Vec<Option<u64>>> {
         let tree = self.cursor.tree;
         if self.block.hasher(tree).kind().is_indexed() {
-            let lows = self.low_leaves(values).await?.into_iter().zip(values);
-            let present = lows.map(|((index, low), key)| (low.key == *key).then_some(index));
+            let lows = self.low_indices(values).await?.into_iter();
+            let present = lows.map(|low| low.present.then_some(low.index.0));
             return Ok(present.map(|index| index.filter(|&index| index >= from)).collect());
         }
         let mut found = self.changed(values, |logs, &value| logs.find(value, from));

@@ -20,8 +20,9 @@ struct Cluster {
 }
 
 /// Servers 1 to 3 are the first holders of the copies, 4 to 6 the second, and 7 holds nothing.
+/// Copy 2 keeps whole keys.
 fn place(id: u64) -> Spread {
-    Spread::dealt(id, 3, 2)
+    Spread { whole_keys: id % 3 == 2, ..Spread::dealt(id, 3, 2) }
 }
 
 impl Cluster {
