@@ -74,3 +74,28 @@ async fn two_voters_that_the_log_has_left_behind_do_not_wait_for_each_other() ->
     }
     rig.finish(None).await.map(drop)
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn all_holders_of_some_parts_fall_behind_the_log_and_lose_none() -> Result<()> {
+    let options = LocalOptions { parts: 2, ..seeded(20_000) };
+    let rig = Rig::configured(options, |config| config.log_keep_bytes = Some(1)).await?;
+    let (voter, holders) = (rig.probe.on(1), rig.members().others);
+    for number in 0..10 {
+        commit(&voter, small_block(number)).await?;
+    }
+    for &id in &holders {
+        rig.cluster.kill(id).await?;
+    }
+    // An empty block reads no part.
+    for _ in 0..20 {
+        commit(&voter, Vec::new()).await?;
+    }
+    for id in rig.members().voters {
+        rig.status_when(id, |status| status.tip == 30 && status.counters["log_bytes"] == 0).await?;
+    }
+    rig.heal()?;
+    for id in holders {
+        rig.status_when(id, |status| status.ready && status.counters["copied_bytes"] > 0).await?;
+    }
+    rig.finish(None).await.map(drop)
+}

@@ -16,12 +16,9 @@ async fn every_voter_loses_power_again_and_again() -> Result<()> {
     cut_power_to_all(Rig::new(seeded(2000)).await?).await
 }
 
-/// The log is so short that the holders, which keep none, often all come back behind it.
 #[tokio::test(flavor = "multi_thread")]
 async fn so_does_every_holder_of_a_spread_base() -> Result<()> {
-    let options = LocalOptions { parts: 2, ..seeded(20_000) };
-    cut_power_to_all(Rig::configured(options, |config| config.log_keep_bytes = Some(1)).await?)
-        .await
+    cut_power_to_all(Rig::new(LocalOptions { parts: 2, ..seeded(20_000) }).await?).await
 }
 
 /// All servers lose power together, so none can be repaired from a disk that kept more.
