@@ -46,6 +46,7 @@ fn run(line: CommandLine) -> anyhow::Result<()> {
         && most < std::thread::available_parallelism()?.get()
     {
         runtime.worker_threads(most);
+        forkwood_store::use_cores(most);
     }
     let runtime = runtime.enable_all().build()?;
     let result = runtime.block_on(line.command.run());

@@ -18,6 +18,8 @@ use std::time::{Duration, Instant};
 const CHECKPOINT_BYTES: u64 = 4096;
 /// The least that an item costs once it is written and hashed.
 const ITEM_BYTES: u64 = 340;
+/// More items than this are bulk work from the start.
+const LONG_REQUEST_ITEMS: usize = 8192;
 
 /// Its base and its own writes, and nothing else. Dropping it closes it.
 pub struct Fork {
@@ -98,6 +100,7 @@ impl Fork {
     /// [`Fork::run`] on a client's share of the CPU.
     pub async fn run_as(&mut self, share: &Share, ops: Vec<Op>) -> Vec<Result<Answer>> {
         let (state, count) = (self.watcher.take(), ops.len());
+        let is_long = ops.iter().map(item_count).sum::<usize>() > LONG_REQUEST_ITEMS;
         let run = async move {
             let mut answers = Vec::with_capacity(count);
             let ran = async {
@@ -110,7 +113,9 @@ impl Fork {
             };
             (ran.await, answers)
         };
-        let (ran, mut answers) = share.run(run).await;
+        let run = Box::pin(run);
+        let (ran, mut answers) =
+            if is_long { share.run_in_bulk(run).await } else { share.run(run).await };
         match ran {
             Ok(state) => self.watcher.put_back(state),
             Err(error) => answers.resize(count, Err(self.watcher.end(error))),
@@ -229,6 +234,14 @@ impl State {
         } else {
             Ok(())
         }
+    }
+}
+
+fn item_count(op: &Op) -> usize {
+    match op {
+        Op::Write(write) => write.item_count(),
+        Op::Insert { items, .. } => items.len(),
+        _ => 0,
     }
 }
 

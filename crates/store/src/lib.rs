@@ -37,7 +37,7 @@ pub use command::{Command, LayerSource, NoPeers, Proposal, Verdict};
 pub use copy::{copy_state, is_being_copied};
 pub use fork::{Fork, ForkWatcher};
 pub use options::{Options, memory_bytes};
-pub use pace::{Pace, Share};
+pub use pace::{Pace, Share, use_cores};
 pub use spread::Spread;
 pub use store::{Stats, Store};
 pub use verify::Verified;

@@ -110,7 +110,7 @@ pub async fn off_thread_if_large<T: Send + 'static>(
     bytes: usize,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> T {
-    if bytes <= 2 << 20 {
+    if bytes <= 512 << 10 {
         return work();
     }
     match tokio::task::spawn_blocking(work).await {

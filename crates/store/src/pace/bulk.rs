@@ -1,125 +1,80 @@
-//! The threads for bulk work, one a core. They serve the commit path first and then the client that
-//! has had least, and they leave their cores to any other thread while short requests are coming.
+//! Running bulk work so that it gives way to short requests, and still always gets on.
+//!
+//! | While short requests are coming | Threads | Gives way |
+//! |---|---|---|
+//! | The commit path, and work that other forks wait for | `bulk` | Never |
+//! | A bulk request itself, which takes locks that others need | `bulk` | After each slice |
+//! | Its helpers, which only read and hash | `spare` | At once: they run on idle cores only |
+//!
+//! At other times all of it runs on the `bulk` threads, on equal terms with other programs.
 
-use super::work::{Job, Work, since_epoch_ns};
-use super::{CORES, SLICE};
-use async_task::{Builder, Runnable, Task};
-use parking_lot::{Condvar, Mutex};
-use std::collections::BTreeMap;
+use super::pool::Pool;
+use super::work::{Job, Work};
+use super::{SLICE, discard::BIN, since_epoch_ns};
+use async_task::{Builder, Task};
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock, Once};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
-use tokio::runtime::Handle;
 
 /// A job keeps its thread, and so its caches, for this long before it queues again.
 const QUANTUM: Duration = Duration::from_millis(2);
-/// After a short request, more are expected for this long. Without any, bulk work competes with
-/// other programs on equal terms.
-const COURTESY_NS: u64 = 50_000_000;
+/// After a short request, more are expected for this long.
+const SHORT_WORK_SPAN: Duration = Duration::from_millis(100);
+/// A slice that takes this long on a spare thread has starved, and has held its request up.
+const STARVED_SLICE: Duration = Duration::from_millis(100);
+/// Requests then do without helpers for this many times as long.
+const STARVED_SPANS: u32 = 4;
+/// Bulk work that gives way still has a core for one part of the time, to this many given away.
+pub(super) const GIVEN_FOR_ONE_KEPT: u32 = 7;
 
-static MODE: LazyLock<String> =
-    LazyLock::new(|| std::env::var("FORKWOOD_BULK").unwrap_or_default());
-static QUEUE: Mutex<Queue<Runnable>> = Mutex::new(Queue::new());
-static QUEUED: Condvar = Condvar::new();
-static NOTIFY: tokio::sync::Notify = tokio::sync::Notify::const_new();
-static COURTEOUS_UNTIL_NS: AtomicU64 = AtomicU64::new(0);
+static BULK: LazyLock<&Pool> = LazyLock::new(|| Pool::start("bulk", || ()));
+static SPARE: LazyLock<&Pool> = LazyLock::new(|| {
+    // Or a spare thread might start it, and pass on its priority.
+    LazyLock::force(&BIN);
+    Pool::start("spare", run_on_idle_cores_only)
+});
+static SHORT_WORK: Lately = Lately(AtomicU64::new(0));
+static STARVED: Lately = Lately(AtomicU64::new(0));
 
-/// Start-time fair queueing. Each client has a clock that runs while it is served, and a client
-/// that was away rejoins at the present, so it can save nothing up.
-struct Queue<T> {
-    waiting: BTreeMap<(u64, u64), T>,
-    arrivals: u64,
-    now_ns: u64,
-}
-
-impl<T> Queue<T> {
-    const fn new() -> Self {
-        Self { waiting: BTreeMap::new(), arrivals: 0, now_ns: 1 }
-    }
-
-    /// A job without a clock goes first.
-    fn push(&mut self, clock_ns: Option<&AtomicU64>, job: T) {
-        let start = clock_ns.map(|clock| clock.fetch_max(self.now_ns, Relaxed).max(self.now_ns));
-        self.arrivals += 1;
-        self.waiting.insert((start.unwrap_or(0), self.arrivals), job);
-    }
-
-    fn pop(&mut self) -> Option<T> {
-        let ((start_ns, _), job) = self.waiting.pop_first()?;
-        self.now_ns = self.now_ns.max(start_ns);
-        Some(job)
-    }
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Role {
+    Request,
+    Helper,
 }
 
 /// Starts `job` at once. Dropping the result cancels it.
-pub(super) fn spawn<T: Send + 'static>(work: Arc<Work>, job: impl Job<T>) -> Task<T> {
-    static THREADS: Once = Once::new();
-    THREADS.call_once(|| {
-        for _ in 0..*CORES {
-            if *MODE == "runtime" {
-                tokio::spawn(serve_in_runtime());
-                continue;
-            }
-            let thread = std::thread::Builder::new().name("bulk".into());
-            thread.spawn(serve).expect("a thread can be started");
-        }
-    });
-    let queue = {
-        let work = work.clone();
-        move |job| {
-            QUEUE.lock().push(work.bulk_clock_ns(), job);
-            QUEUED.notify_one();
-            if *MODE == "runtime" {
-                NOTIFY.notify_one();
-            }
-        }
+pub(super) fn spawn<T: Send + 'static>(work: Arc<Work>, role: Role, job: impl Job<T>) -> Task<T> {
+    let job = in_quanta(work.clone(), role, job);
+    let bulk = *BULK;
+    let queue = move |job| {
+        let is_spare = role == Role::Helper && place_of_helpers(&work) == Place::Spare;
+        if is_spare { *SPARE } else { bulk }.push(work.bulk_clock_ns(), job);
     };
-    let job = in_quanta(work, Handle::current(), job);
     let (runnable, task) = Builder::new().propagate_panic(true).spawn(|()| job, queue);
     runnable.schedule();
     task
 }
 
-async fn serve_in_runtime() {
-    loop {
-        let job = QUEUE.lock().pop();
-        match job {
-            Some(job) => drop(job.run()),
-            None => NOTIFY.notified().await,
-        }
-        tokio::task::yield_now().await;
-    }
-}
-
-fn serve() {
-    loop {
-        let mut queue = QUEUE.lock();
-        match queue.pop() {
-            Some(job) => {
-                drop(queue);
-                job.run();
-            }
-            None => QUEUED.wait(&mut queue),
-        }
-    }
-}
-
-async fn in_quanta<T>(work: Arc<Work>, runtime: Handle, job: impl Job<T>) -> T {
+async fn in_quanta<T>(work: Arc<Work>, role: Role, job: impl Job<T>) -> T {
     let mut job = pin!(job);
     poll_fn(|cx| {
-        let _runtime = runtime.enter();
         let mut used = Duration::ZERO;
         let polled = loop {
             let started = Instant::now();
             let (polled, ended) = work.slice(|| job.as_mut().poll(cx));
-            used += ended - started;
-            if !work.is_awaited() && MODE.is_empty() {
-                give_way(ended);
+            let took = ended - started;
+            used += took;
+            if role == Role::Helper && took >= STARVED_SLICE {
+                STARVED.note(ended, STARVED_SPANS * took);
             }
-            let is_waiting = ended - started < SLICE;
-            if polled.is_ready() || is_waiting || used >= QUANTUM || *MODE == "runtime" {
+            if gives_way(&work, ended) {
+                offer_core(ended);
+            }
+            let waits = took < SLICE;
+            if polled.is_ready() || waits || used >= QUANTUM {
                 break polled;
             }
         };
@@ -131,18 +86,82 @@ async fn in_quanta<T>(work: Arc<Work>, runtime: Handle, job: impl Job<T>) -> T {
     .await
 }
 
-/// The kernel would let this thread keep its core for milliseconds, whatever its `nice`. Between
-/// two slices it also holds no lock that the next thread could need.
-fn give_way(now: Instant) {
-    if since_epoch_ns(now) < COURTEOUS_UNTIL_NS.load(Relaxed) {
+/// Lets any other thread have this core, which the kernel would leave with us for milliseconds.
+/// Others that took it for long are made to wait in turn, so that this thread keeps a part.
+pub(super) fn offer_core(now: Instant) {
+    thread_local! {
+        static NEXT_OFFER: Cell<Option<Instant>> = const { Cell::new(None) };
+    }
+    if NEXT_OFFER.get().is_none_or(|next| now >= next) {
         std::thread::yield_now();
+        let back = Instant::now();
+        NEXT_OFFER.set(Some(back + ((back - now) / GIVEN_FOR_ONE_KEPT).min(QUANTUM)));
     }
 }
 
+fn gives_way(work: &Work, now: Instant) -> bool {
+    is_short_work_coming(now) && !work.is_awaited()
+}
+
+pub(super) fn is_short_work_coming(now: Instant) -> bool {
+    SHORT_WORK.holds(now)
+}
+
+#[derive(PartialEq)]
+pub(super) enum Place {
+    WithTheRequest,
+    Spare,
+    /// The machine is so full that they would only hold the request up.
+    Nowhere,
+}
+
+pub(super) fn place_of_helpers(work: &Work) -> Place {
+    let now = Instant::now();
+    if !work.is_bulk() || !gives_way(work, now) {
+        Place::WithTheRequest
+    } else if STARVED.holds(now) {
+        Place::Nowhere
+    } else {
+        Place::Spare
+    }
+}
+
+/// Needs no timer of the caller's runtime, which an embedding program may not have.
+pub(super) fn rest(span: Duration) -> impl Future<Output = ()> {
+    BULK.sleep(span)
+}
+
 pub(super) fn note_short_work(now: Instant) {
-    let until_ns = since_epoch_ns(now) + COURTESY_NS;
     // Mostly a read, so that the cores do not fight over the cache line.
-    if COURTEOUS_UNTIL_NS.load(Relaxed) + COURTESY_NS / 2 < until_ns {
-        COURTEOUS_UNTIL_NS.store(until_ns, Relaxed);
+    if !SHORT_WORK.holds(now + SHORT_WORK_SPAN / 2) {
+        SHORT_WORK.note(now, SHORT_WORK_SPAN);
+    }
+}
+
+/// Something that holds for a while after it was last noted.
+struct Lately(AtomicU64);
+
+impl Lately {
+    fn note(&self, now: Instant, span: Duration) {
+        self.0.fetch_max(since_epoch_ns(now + span), Relaxed);
+    }
+
+    fn holds(&self, now: Instant) -> bool {
+        since_epoch_ns(now) < self.0.load(Relaxed)
+    }
+}
+
+/// Unlike a low `nice`, `SCHED_IDLE` has the kernel treat the core as free when it wakes a thread.
+/// Without it, spare threads still give way after each slice.
+fn run_on_idle_cores_only() {
+    #[cfg(target_os = "linux")]
+    {
+        use thread_priority::{NormalThreadSchedulePolicy::Idle, ThreadPriority};
+        let policy = thread_priority::ThreadSchedulePolicy::Normal(Idle);
+        let thread = thread_priority::thread_native_id();
+        let set = thread_priority::set_thread_priority_and_policy;
+        if let Err(error) = set(thread, ThreadPriority::Min, policy) {
+            tracing::debug!(%error, "spare threads keep their priority");
+        }
     }
 }

@@ -4,27 +4,44 @@
 //! requests. If it turns out long, it moves with its parallel jobs to the threads of [`bulk`].
 
 mod bulk;
+mod discard;
+mod parallel;
+mod pool;
 mod turn;
 mod work;
 
-pub(crate) use turn::Turn;
+pub(crate) use discard::discard;
+#[allow(unused_imports, reason = "the read and hash paths are about to use it")]
+pub(crate) use parallel::on_idle_cores;
 pub use work::Share;
+pub(crate) use {parallel::in_parallel, turn::Turn};
 
-use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
-use std::sync::{LazyLock, mpsc};
+use bulk::Role;
+use std::sync::{LazyLock, OnceLock};
 use std::time::{Duration, Instant};
 use work::{Job, Work};
 
 const SLICE: Duration = Duration::from_micros(200);
-/// Things waiting to be freed. No budget counts them any more.
-const MAX_DISCARDED: usize = 256;
 
-static CORES: LazyLock<usize> =
-    LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+static CORES: OnceLock<usize> = OnceLock::new();
+static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+/// Has the stores of this process plan for fewer cores than it has. Call it before opening any.
+pub fn use_cores(cores: usize) {
+    CORES.get_or_init(|| cores.max(1));
+}
+
+fn cores() -> usize {
+    *CORES.get_or_init(|| std::thread::available_parallelism().map_or(1, usize::from))
+}
+
+fn since_epoch_ns(time: Instant) -> u64 {
+    time.saturating_duration_since(*EPOCH).as_nanos() as u64
+}
 
 /// The cores on which no request is running just now. Bulk work does not count, as it gives way.
 pub(crate) fn idle_cores() -> usize {
-    CORES.saturating_sub(Work::running())
+    cores().saturating_sub(Work::running())
 }
 
 /// Keeps long work within its slices.
@@ -49,48 +66,9 @@ impl Pace {
     }
 }
 
-/// Runs jobs of a few milliseconds each on every core, as part of the current request. Outside one
-/// they count as the commit path's. Results keep their order.
-pub(crate) async fn in_parallel<T, E>(jobs: Vec<impl Job<Result<T, E>>>) -> Result<Vec<T>, E>
-where
-    T: Send + 'static,
-    E: Send + 'static,
-{
-    if jobs.len() <= 1 {
-        return try_join_all(jobs).await;
-    }
-    let work = Work::current_or_own();
-    let mut results = Vec::with_capacity(jobs.len());
-    let mut running = stream::FuturesOrdered::new();
-    for job in jobs {
-        if running.len() == 2 * *CORES {
-            results.extend(running.try_next().await?);
-        }
-        running.push_back(match work.is_bulk() {
-            true => bulk::spawn(work.clone(), job).left_future(),
-            false => joined(tokio::spawn(work.clone().run(job))).right_future(),
-        });
-    }
-    while let Some(result) = running.next().await {
-        results.push(result?);
-    }
-    Ok(results)
-}
-
-/// Runs a few pieces of one request side by side if a core is idle, and otherwise in place.
-/// Waking a core costs about 50 µs, so each should take several times that.
-#[allow(dead_code, reason = "the read and hash paths are about to use it")]
-pub(crate) async fn on_idle_cores<T, E>(pieces: Vec<impl Job<Result<T, E>>>) -> Result<Vec<T>, E>
-where
-    T: Send + 'static,
-    E: Send + 'static,
-{
-    if idle_cores() == 0 { try_join_all(pieces).await } else { in_parallel(pieces).await }
-}
-
 /// Starts work that the current request does not wait for, at its client's expense.
 pub(crate) fn spawn(job: impl Job<()>) {
-    tokio::spawn(Work::current_or_own().run(job));
+    Work::current_or_own().start(Role::Request, job);
 }
 
 /// Runs work that blocks, or that cannot be sliced, on a thread of its own. It starts at once.
@@ -100,12 +78,18 @@ pub(crate) fn off_thread<T: Send + 'static>(
     joined(tokio::task::spawn_blocking(work))
 }
 
-/// Runs work on `items` things in place if that fits in a slice or so, and otherwise off thread.
+/// Runs work on `items` things that cannot be sliced: in place if it fits in a slice or so, and
+/// in the queue for bulk work if in a few. Threads of their own would each hold a core for as long
+/// as the kernel lets them, one after another.
 pub(crate) async fn sized<T: Send + 'static>(
     items: usize,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> T {
-    if items <= 4096 { work() } else { off_thread(work).await }
+    match items {
+        ..=4096 => work(),
+        4097..=65_536 => bulk::spawn(Work::current_or_own(), Role::Request, async { work() }).await,
+        _ => off_thread(work).await,
+    }
 }
 
 async fn joined<T>(task: tokio::task::JoinHandle<T>) -> T {
@@ -115,16 +99,4 @@ async fn joined<T>(task: tokio::task::JoinHandle<T>) -> T {
         // Only a runtime that is shutting down cancels a task, and it is about to drop this one.
         Err(Err(_)) => std::future::pending().await,
     }
-}
-
-/// Frees something large on another thread, or here if that one has fallen behind.
-pub(crate) fn discard(garbage: impl Send + 'static) {
-    static BIN: LazyLock<mpsc::SyncSender<Box<dyn Send>>> = LazyLock::new(|| {
-        let (bin, garbage) = mpsc::sync_channel(MAX_DISCARDED);
-        let thread = std::thread::Builder::new().name("discard".into());
-        thread.spawn(|| garbage.into_iter().for_each(drop)).expect("a thread can be started");
-        bin
-    });
-    // Never waiting also lets that thread discard what it finds inside the garbage.
-    let _freed_here_if_refused = BIN.try_send(Box::new(garbage));
 }

@@ -92,6 +92,6 @@ mod tests {
             assert!(poll!(&mut first).is_ready() && turn.is_free());
             assert_eq!(work.weight(), 1);
         };
-        Share::default().run(holder).await;
+        Share::default().run(Box::pin(holder)).await;
     }
 }

@@ -1,10 +1,11 @@
 //! Accounting: whose work a thread is doing, and when that work has become bulk work.
 
-use super::{SLICE, bulk};
+use super::bulk::{self, Role};
+use super::{SLICE, since_epoch_ns};
 use std::cell::RefCell;
 use std::future::poll_fn;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -19,7 +20,6 @@ const MOST_CHARGED: Duration = Duration::from_millis(1);
 /// Work that others wait for runs for as many slices at a time as they are, up to this.
 const MOST_SLICES_AT_ONCE: u32 = 4;
 
-static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
 static SHORT_SLICES: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
@@ -41,10 +41,18 @@ struct Usage {
 
 impl Share {
     /// Runs a request in place, and moves it to the bulk threads if it turns out long.
-    pub(crate) async fn run<T: Send + 'static>(&self, request: impl Job<T>) -> T {
-        Work::new(Some(self.clone())).run(request).await
+    pub(crate) async fn run<T: Send + 'static>(&self, request: Boxed<T>) -> T {
+        Work::new(Some(self.clone()), false).run(Role::Request, request).await
+    }
+
+    /// Runs a request that is known to be long.
+    pub(crate) async fn run_in_bulk<T: Send + 'static>(&self, request: Boxed<T>) -> T {
+        bulk::spawn(Work::new(Some(self.clone()), true), Role::Request, request).await
     }
 }
+
+/// A future that has been polled can change threads only if it is on the heap.
+type Boxed<T> = futures::future::BoxFuture<'static, T>;
 
 pub(crate) trait Job<T>: Future<Output = T> + Send + 'static {}
 
@@ -61,9 +69,9 @@ pub(super) struct Work {
 }
 
 impl Work {
-    fn new(share: Option<Share>) -> Arc<Self> {
+    fn new(share: Option<Share>, is_bulk: bool) -> Arc<Self> {
         let (used_ns, followers) = Default::default();
-        Arc::new(Self { is_bulk: share.is_none().into(), share, used_ns, followers })
+        Arc::new(Self { is_bulk: is_bulk.into(), share, used_ns, followers })
     }
 
     pub fn current() -> Option<Arc<Self>> {
@@ -71,7 +79,7 @@ impl Work {
     }
 
     pub fn current_or_own() -> Arc<Self> {
-        Self::current().unwrap_or_else(|| Self::new(None))
+        Self::current().unwrap_or_else(|| Self::new(None, true))
     }
 
     /// The slices that are running just now, besides those of bulk work.
@@ -100,8 +108,15 @@ impl Work {
         self.share.as_ref().map(|share| &share.0.bulk_clock_ns)
     }
 
-    pub async fn run<T: Send + 'static>(self: Arc<Self>, job: impl Job<T>) -> T {
-        let mut job = Box::pin(job);
+    /// Starts a job of this work that runs to its end by itself.
+    pub fn start(self: &Arc<Self>, role: Role, job: impl Job<()>) {
+        match self.is_bulk() {
+            true => bulk::spawn(self.clone(), role, job).detach(),
+            false => drop(tokio::spawn(self.clone().run(role, Box::pin(job)))),
+        }
+    }
+
+    async fn run<T: Send + 'static>(self: Arc<Self>, role: Role, mut job: Boxed<T>) -> T {
         let in_place = poll_fn(|cx| {
             SHORT_SLICES.fetch_add(1, Relaxed);
             let (polled, ended) = self.slice(|| job.as_mut().poll(cx));
@@ -119,7 +134,7 @@ impl Work {
         });
         match in_place.await {
             Some(done) => done,
-            None => bulk::spawn(self, job).await,
+            None => bulk::spawn(self, role, job).await,
         }
     }
 
@@ -152,8 +167,4 @@ impl Work {
             self.is_bulk.store(true, Relaxed);
         }
     }
-}
-
-pub(super) fn since_epoch_ns(time: Instant) -> u64 {
-    time.saturating_duration_since(*EPOCH).as_nanos() as u64
 }

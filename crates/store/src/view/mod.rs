@@ -81,6 +81,6 @@ impl Snapshot {
             ahead::of_reads(&forest.base, &reads, std::pin::pin!(work)).await;
             answers
         };
-        share.run(read).await
+        share.run(Box::pin(read)).await
     }
 }
