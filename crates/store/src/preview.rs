@@ -24,6 +24,8 @@ use tokio::sync::OnceCell;
 
 /// A shorter trail is soon run anyway. A longer one is bulk work, and must wait its turn.
 const CHANGES: RangeInclusive<u32> = 1024..=1 << 17;
+/// With padding, which takes memory until it is run.
+const MAX_COUNT: u32 = 1 << 20;
 const MAX_OFFERS: usize = 4096;
 /// Trails whose steps are kept for other servers at one time, at up to 8 MB each.
 const MAX_FETCHED: usize = 16;
@@ -64,8 +66,7 @@ impl Previews {
 
     /// Tells the other servers of a cursor whose root was asked for, unless they know its trail.
     pub fn offer(&self, block: &Block, cursor: &Cursor) {
-        let Some((me, link)) = self.link.get().filter(|_| CHANGES.contains(&cursor.change_count()))
-        else {
+        let Some((me, link)) = self.link.get().filter(|_| is_worth_offering(cursor)) else {
             return;
         };
         let (base, tree, marks) = (block.header.number, cursor.tree, cursor.marks());
@@ -121,7 +122,7 @@ impl Previews {
                 return link.ask(source, &Request::Steps(offer.clone())).await;
             }
             let rooted = block.trails[offer.tree.at()].rooted(offer.tree).into_iter();
-            let rooted = rooted.filter(|cursor| CHANGES.contains(&cursor.change_count()));
+            let rooted = rooted.filter(is_worth_offering);
             let same = rooted.filter(|cursor| cursor.marks().starts_with(&offer.marks));
             let end = same.max_by_key(|cursor| cursor.count).ok_or_else(gone)?;
             let mut cursors: Vec<_> =
@@ -144,6 +145,10 @@ impl Offer {
     fn continues(&self, start: &Self) -> bool {
         (self.base, self.tree) == (start.base, start.tree) && self.marks.starts_with(&start.marks)
     }
+}
+
+fn is_worth_offering(cursor: &Cursor) -> bool {
+    CHANGES.contains(&cursor.change_count()) && cursor.count <= MAX_COUNT
 }
 
 fn remember(known: &mut Vec<Arc<Known>>, offer: Offer, is_here: bool) {

@@ -8,11 +8,11 @@ use crate::layer::Layer;
 use crate::layer::links::{self, ParentTree};
 use crate::layer::write::{self, TreeBody};
 use crate::pace;
-use crate::view::{View, decode_steps};
+use crate::view::{Steps, View, decode_steps};
 use bytes::Bytes;
 use forkwood_disk::File;
 use forkwood_trees::{BlockNumber, Code, Header, Result, TreeState};
-use futures::future::try_join_all;
+use futures::future::{FutureExt, try_join_all};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
@@ -135,7 +135,7 @@ impl Inner {
         let mut view = parent.clone();
         let (forest, steps) = (self.forest.clone(), proposal.steps.clone());
         let steps = pace::off_thread(move || decode_steps(&forest.genesis, &steps)).await?;
-        view.take_steps(&steps).await?;
+        view.take_steps(steps.into_iter().map(Steps::Own).collect()).boxed().await?;
         if view.roots().await? != header.trees {
             let message = format!("the steps of block {} do not give its roots", header.number);
             return Err(Code::Corrupt.because(message));

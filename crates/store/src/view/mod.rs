@@ -5,7 +5,7 @@ mod read;
 mod tree;
 mod write;
 
-pub(crate) use write::{MAX_CHANGES, decode_steps, encode_steps};
+pub(crate) use write::{MAX_CHANGES, Steps, decode_steps, encode_steps};
 pub use {insert::MAX_INSERT_ITEMS, write::MAX_WRITE_ITEMS};
 
 use crate::block::Block;

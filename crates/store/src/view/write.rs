@@ -7,23 +7,51 @@ use crate::trail::{Change, Cursor};
 use bytes::{Buf, BufMut, Bytes};
 use forkwood_trees::{Code, Field, Genesis, Item, Result, TreeId, TreeKind, TreeSpec, Write};
 use futures::future::try_join_all;
-use std::borrow::Cow;
+use std::sync::Arc;
 
 pub const MAX_WRITE_ITEMS: usize = 1 << 22;
 /// In one tree of one fork. It keeps a layer's ordinals within 32 bits.
 pub(crate) const MAX_CHANGES: u32 = 1 << 25;
 const ITEMS_A_STEP: usize = 16_384;
+/// With this many steps, each tree takes them on a core of its own.
+const PARALLEL_STEPS: usize = 2048;
+
+/// One tree's steps.
+#[derive(Clone)]
+pub(crate) enum Steps {
+    /// One of a write's lists, as it is.
+    Listed(Arc<Write>, usize),
+    Own(Vec<Item>),
+}
+
+impl Steps {
+    fn items(&self) -> &[Item] {
+        match self {
+            Self::Listed(write, list) => &write.trees[*list].1,
+            Self::Own(items) => items,
+        }
+    }
+
+    fn append(&mut self, more: impl Iterator<Item = Item>) {
+        match self {
+            Self::Listed(..) => {
+                *self = Self::Own(self.items().iter().copied().chain(more).collect())
+            }
+            Self::Own(items) => items.extend(more),
+        }
+    }
+}
 
 impl View {
     /// After an error the view is part of the way, and must be thrown away.
-    pub async fn write(&mut self, write: &Write) -> Result<()> {
+    pub async fn write(&mut self, write: &Arc<Write>) -> Result<()> {
         if write.item_count() > MAX_WRITE_ITEMS {
             let message = format!("a write holds at most {MAX_WRITE_ITEMS} items");
             return Err(Code::InvalidArgument.because(message));
         }
-        let mut steps = vec![Cow::Borrowed(&[][..]); self.cursors.len()];
+        let mut steps = vec![Steps::Own(Vec::new()); self.cursors.len()];
         let mut pace = Pace::new();
-        for (tree, items) in &write.trees {
+        for (list, (tree, items)) in write.trees.iter().enumerate() {
             let spec = self.spec(*tree)?;
             let mut skips = false;
             for items in items.chunks(ITEMS_A_STEP) {
@@ -33,24 +61,30 @@ impl View {
                 skips |= spec.kind == TreeKind::IndexedMap && items.contains(&Item::EMPTY);
             }
             let steps = &mut steps[tree.at()];
-            if steps.is_empty() && !skips {
-                *steps = Cow::Borrowed(items);
+            if steps.items().is_empty() && !skips {
+                *steps = Steps::Listed(write.clone(), list);
             } else {
-                steps.to_mut().extend(items.iter().filter(|item| !(skips && item.is_empty())));
+                steps.append(items.iter().copied().filter(|item| !(skips && item.is_empty())));
             }
         }
-        self.take_steps(&steps).await
+        self.take_steps(steps).await
     }
 
     /// One list for each tree. After an error the view must be thrown away.
-    pub async fn take_steps(&mut self, steps: &[impl AsRef<[Item]> + Sync]) -> Result<()> {
-        let mut extending = Vec::with_capacity(steps.len());
-        for (cursor, steps) in self.cursors.iter_mut().zip(steps) {
-            if !steps.as_ref().is_empty() {
-                extending.push(cursor.extend(&self.block, steps.as_ref()));
-            }
-        }
-        let extended = try_join_all(extending).await.map(drop);
+    pub async fn take_steps(&mut self, steps: Vec<Steps>) -> Result<()> {
+        let extended = if steps.iter().map(|s| s.items().len()).sum::<usize>() < PARALLEL_STEPS {
+            let trees = self.cursors.iter_mut().zip(&steps).filter(|(_, s)| !s.items().is_empty());
+            let extending: Vec<_> =
+                trees.map(|(at, s)| at.extend(&self.block, s.items())).collect();
+            try_join_all(extending).await.map(drop)
+        } else {
+            let job = |(mut cursor, steps): (Cursor, Steps)| {
+                let block = self.block.clone();
+                async move { cursor.extend(&block, steps.items()).await.map(|()| cursor) }
+            };
+            let jobs = self.cursors.iter().cloned().zip(steps).map(job).collect();
+            pace::in_parallel(jobs).await.map(|cursors| self.cursors = cursors)
+        };
         self.block.if_still_valid(extended)
     }
 
