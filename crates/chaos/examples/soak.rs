@@ -10,47 +10,47 @@ use forkwood_server::local::LocalOptions;
 use plotters::prelude::*;
 use std::{fs, path::Path, time::Duration};
 
-const BLOCKS: u64 = 5000;
+const DEFAULT_BLOCKS: u64 = 5000;
 const BLOCKS_A_SAMPLE: u64 = 25;
 const LIVE_FORKS: usize = 1000;
+/// Four windows. The default deadline of a pin would let one last for the whole run.
+const HELD_BLOCKS: u64 = 1000;
 /// How much higher the last quarter's mean may be than the second quarter's.
 const FLAT: f64 = 1.15;
 const MIB: f64 = (1 << 20) as f64;
-const PANELS: [&str; 4] = [
+const PANELS: [&str; 6] = [
     "Live forks",
-    "Heap (MiB)",
-    "Garbage on disk: layers and log (MiB)",
+    "Resident memory (MiB)",
+    "Of that, the hash cache (MiB)",
+    "Garbage on disk: layers (MiB)",
+    "Log, kept up to 512 MiB (MiB)",
     "State: base and headers (MiB)",
 ];
 
 /// A block number, and for each server a value for each of the panels.
-type Sample = (u64, Vec<[f64; 4]>);
+type Sample = (u64, Vec<[f64; 6]>);
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let [_, program, plot] = &std::env::args().collect::<Vec<_>>()[..] else {
-        bail!("usage: soak FORKWOOD_BINARY PLOT.svg");
+    let arguments: Vec<_> = std::env::args().collect();
+    let (program, plot, blocks) = match &arguments[1..] {
+        [program, plot] => (program, plot, DEFAULT_BLOCKS),
+        [program, plot, blocks] => (program, plot, blocks.parse()?),
+        _ => bail!("usage: soak FORKWOOD_BINARY PLOT.svg [BLOCKS]"),
     };
     let (dir, options) =
         (tempfile::TempDir::with_prefix("forkwood-soak-")?, LocalOptions::default());
-    // Slots are 150 times shorter than Ledgerline's and 600 times smaller. The limits shrink with
-    // them, or the caches would still be filling at the end, which would hide a leak.
-    let testbed = Testbed::start(Path::new(program), dir.path(), &options, |config| {
-        let limits = &mut config.limits;
-        (limits.lease_ms, limits.pin_budget_bytes) = (Some(10_000), Some(8 << 20));
-        (limits.write_cache_bytes, limits.hash_cache_bytes) = (Some(1 << 20), Some(2 << 20));
-        config.log_keep_bytes = Some(2 << 20);
-    });
-    let testbed = testbed.await?;
+    let testbed = Testbed::start(Path::new(program), dir.path(), &options, |_| ()).await?;
     let load = testbed.load(Workload {
         slot_period: Duration::from_millis(40),
         held_forks: LIVE_FORKS,
+        held_blocks: HELD_BLOCKS,
         abandoned_forks: LIVE_FORKS,
         slots_per_reorg: Some(20),
         ..Workload::default()
     });
     let mut samples = Vec::new();
-    while testbed.probe.newest_seen().0 < BLOCKS {
+    while testbed.probe.newest_seen().0 < blocks {
         testbed.more_blocks(BLOCKS_A_SAMPLE).await?;
         let servers = testbed.members().voters.into_iter().map(|id| measure(&testbed, id));
         samples
@@ -58,8 +58,8 @@ async fn main() -> Result<()> {
     }
     let report = testbed.finish(load).await?;
     println!("{report}");
-    let [forks, heap, garbage, _] = [0, 1, 2, 3].map(|panel| quarters(&samples, panel));
-    draw(plot, &samples)?;
+    let [forks, heap, _, garbage, ..]: [_; 6] = std::array::from_fn(|at| quarters(&samples, at));
+    draw(plot, blocks, &samples)?;
     ensure!(report.passed(), "the history breaks the guarantees");
     ensure!(forks[3] >= LIVE_FORKS as f64, "too few forks stayed alive");
     ensure!(heap[3] <= FLAT * heap[1], "the heap is not flat");
@@ -67,18 +67,20 @@ async fn main() -> Result<()> {
     Ok(())
 }
 
-async fn measure(testbed: &Testbed, id: ServerId) -> Result<[f64; 4]> {
+async fn measure(testbed: &Testbed, id: ServerId) -> Result<[f64; 6]> {
     let pid = testbed.cluster.pid(id).context("a server has stopped")?;
     let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
     let heap = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.strip_suffix("kB"));
     let heap_kib: f64 = heap.context("no RssAnon")?.trim().parse()?;
-    let mib = |places: [&str; 2]| {
-        let files =
-            places.map(|place| files_under(&testbed.cluster.data_dir(id).join(place))).concat();
-        files.iter().flat_map(fs::metadata).map(|file| file.len() as f64 / MIB).sum()
+    let mib = |places: &[&str]| {
+        let dir = testbed.cluster.data_dir(id);
+        let files = places.iter().flat_map(|place| files_under(&dir.join(place)));
+        files.flat_map(fs::metadata).map(|file| file.len() as f64 / MIB).sum()
     };
-    let forks = testbed.probe.client().status_of(id).await?.forks;
-    Ok([forks as f64, heap_kib / 1024.0, mib(["layers", "raft"]), mib(["base", "chain"])])
+    let status = testbed.probe.client().status_of(id).await?;
+    let (forks, cache) = (status.forks as f64, status.counters["hash_cache_bytes"] as f64 / MIB);
+    let state = mib(&["base", "chain", "chain-index"]);
+    Ok([forks, heap_kib / 1024.0, cache, mib(&["layers"]), mib(&["raft"]), state])
 }
 
 /// Prints and returns, for each quarter of the run, the mean of the sum over the servers.
@@ -92,10 +94,10 @@ fn quarters(samples: &[Sample], panel: usize) -> Vec<f64> {
     means
 }
 
-fn draw(path: &str, samples: &[Sample]) -> Result<()> {
-    let page = SVGBackend::new(path, (960, 600)).into_drawing_area();
+fn draw(path: &str, blocks: u64, samples: &[Sample]) -> Result<()> {
+    let page = SVGBackend::new(path, (1200, 600)).into_drawing_area();
     page.fill(&WHITE)?;
-    for (panel, area) in page.split_evenly((2, 2)).iter().enumerate() {
+    for (panel, area) in page.split_evenly((2, 3)).iter().enumerate() {
         let line =
             |server: usize| samples.iter().map(move |(block, all)| (*block, all[server][panel]));
         let top = (0..3).flat_map(line).map(|(_, value)| value).fold(1.0, f64::max);
@@ -104,7 +106,7 @@ fn draw(path: &str, samples: &[Sample]) -> Result<()> {
             .margin(16)
             .x_label_area_size(36)
             .y_label_area_size(44)
-            .build_cartesian_2d(0..BLOCKS, 0.0..top * 1.1)?;
+            .build_cartesian_2d(0..blocks, 0.0..top * 1.1)?;
         let mut mesh = chart.configure_mesh();
         mesh.max_light_lines(1)
             .x_labels(6)

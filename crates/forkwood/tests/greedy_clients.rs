@@ -1,11 +1,13 @@
 //! Clients that take all they can get leave a server within its memory, and a modest fork at work.
 
+use forkwood_chaos::probe::eventually;
 use forkwood_client::{Client, ClientConfig, Fork, wire};
 use forkwood_server::Limits;
 use forkwood_server::credentials::{Access, Authority};
 use forkwood_server::local::{LocalCluster, LocalOptions};
-use forkwood_trees::{Field, LeafIndex, Op, Read, TreeId, Write};
+use forkwood_trees::{Code, Error, Field, LeafIndex, Op, Read, TreeId, Write};
 use futures::future::join_all;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -96,18 +98,71 @@ fn nullifiers(first: u64) -> Vec<Op> {
     vec![Write::default().with(TreeId::NULLIFIERS, (first..first + 2000).map(Field::from)).into()]
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn greedy_clients_cannot_take_a_server_past_its_memory() {
-    let dir = tempfile::tempdir().unwrap();
-    let (home, options) = (dir.path().join("c"), LocalOptions { voters: 1, ..<_>::default() });
+async fn small_servers(home: &Path, voters: u64) -> (LocalCluster, ClientConfig) {
+    let options = LocalOptions { voters, ..<_>::default() };
     let program = env!("CARGO_BIN_EXE_forkwood").as_ref();
-    let cluster = LocalCluster::create(&home, program, &options, &|_| ()).unwrap();
+    let cluster = LocalCluster::create(home, program, &options, &|_| ()).unwrap();
     let limit = |limits: &mut Limits| {
         (limits.memory_bytes, limits.lease_ms) = (Some(MEMORY_BYTES), Some(3_600_000));
     };
-    cluster.edit_config(1, |config| limit(&mut config.limits)).unwrap();
+    (1..=voters).for_each(|id| cluster.edit_config(id, |c| limit(&mut c.limits)).unwrap());
     cluster.up().await.unwrap();
     let own = ClientConfig { liveness_ms: 120_000, ..cluster.client_config().unwrap() };
+    (cluster, own)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_greedy_committer_cannot_take_any_server_past_its_memory() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_cluster, config) = small_servers(&dir.path().join("c"), 3).await;
+    let client = Client::connect(&config).await.unwrap();
+    let fork_with = async |server, first: u64, notes: u64| {
+        let fork = client.on(server).fork(None).await?;
+        for start in (first..first + notes).step_by(10_000) {
+            let notes = (start..start + 10_000).map(Field::from_noise);
+            fork.write(Write::default().with(TreeId::NOTES, notes)).await?;
+        }
+        Ok::<_, Error>(fork)
+    };
+
+    let too_large = fork_with(1, 1, 270_000).await.unwrap();
+    assert_eq!(too_large.commit(vec![]).await.unwrap_err().code, Code::InvalidArgument);
+    too_large.close().await;
+
+    // A window of these would take 900 MB for its keys.
+    for block in 1.. {
+        assert!(block < 30, "there is no room for so many");
+        let fork = eventually(|| fork_with(1, block << 20, 200_000)).await.unwrap();
+        let verdict = fork.commit(vec![]).await;
+        if let Some(refusal) = verdict.err().filter(|error| error.code == Code::Overloaded) {
+            println!("large block {block}: {refusal}");
+            break;
+        }
+    }
+
+    // Forks that share their writes cost next to nothing until they commit.
+    let before = eventually(|| client.tip()).await.unwrap().number;
+    let mut racers = Vec::new();
+    for at in 0..120 {
+        racers.push(eventually(|| fork_with(1 + at % 3, 1, 60_000)).await.unwrap());
+    }
+    join_all(racers.iter().map(|fork| fork.commit(vec![]))).await;
+    join_all(racers.into_iter().map(Fork::close)).await;
+    assert_eq!(eventually(|| client.tip()).await.unwrap().parent, before);
+
+    eventually(async || fork_with(1, 1, 40_000).await?.commit(vec![]).await).await.unwrap();
+    for id in 1..=3 {
+        let peak = client.status_of(id).await.unwrap().peak_memory_bytes;
+        println!("server {id}: at most {} MiB", peak >> 20);
+        assert!(peak < MEMORY_BYTES, "server {id} took {peak} bytes");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn greedy_clients_cannot_take_a_server_past_its_memory() {
+    let dir = tempfile::tempdir().unwrap();
+    let home = dir.path().join("c");
+    let (_cluster, own) = small_servers(&home, 1).await;
     let authority = Authority::open(&home.join("authority")).unwrap();
     let greedy = ["one", "two"].map(|name| {
         let files = authority.issue(dir.path(), name, Access::Reader, &[], 1).unwrap();

@@ -2,12 +2,27 @@
 
 use forkwood_trees::{Code, Result};
 use serde::{Serialize, de::DeserializeOwned};
+use tokio::runtime::{Handle, RuntimeFlavor};
+
+/// More than this takes milliseconds to copy into fresh memory.
+const LARGE_BYTES: usize = 4 << 20;
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("these types have no part that postcard cannot write")
+    let writable = "these types have no part that postcard cannot write";
+    let bytes = postcard::experimental::serialized_size(value).expect(writable);
+    copying(bytes, || postcard::to_extend(value, Vec::with_capacity(bytes))).expect(writable)
 }
 
 pub fn decode<T: DeserializeOwned>(what: &str, bytes: &[u8]) -> Result<T> {
-    postcard::from_bytes(bytes)
+    copying(bytes.len(), || postcard::from_bytes(bytes))
         .map_err(|error| Code::Corrupt.because(format!("{what} cannot be decoded: {error}")))
+}
+
+/// Hands this thread's other tasks to another during a large copy, since heartbeats are among them.
+pub fn copying<T>(bytes: usize, copy: impl FnOnce() -> T) -> T {
+    let has_others = |runtime: Handle| runtime.runtime_flavor() == RuntimeFlavor::MultiThread;
+    match bytes > LARGE_BYTES && Handle::try_current().is_ok_and(has_others) {
+        true => tokio::task::block_in_place(copy),
+        false => copy(),
+    }
 }

@@ -28,5 +28,6 @@ mod voter;
 
 pub use config::{Member, ReplicaConfig, Role, ServerId};
 pub use founding::found;
+pub use peer::ENTRY_BYTES_HEADER;
 pub use replica::Replica;
 pub use status::{AdminCommand, Phase, ReplicaStatus};

@@ -4,6 +4,8 @@ use crate::consensus::{self, Entry};
 use std::collections::VecDeque;
 
 const MOST_BYTES: u64 = 32 << 20;
+/// A follower that is further behind gets its entries from a voter's log.
+const MOST_ENTRIES: usize = 256;
 
 #[derive(Default)]
 pub struct Recent {
@@ -30,7 +32,8 @@ impl Recent {
         self.committed += 1;
         self.bytes += consensus::weight_bytes(entry);
         self.entries.push_back(entry.clone());
-        while self.bytes > keep_bytes.min(MOST_BYTES) && self.entries.len() > 1 {
+        let most_bytes = keep_bytes.min(MOST_BYTES);
+        while self.entries.len() > if self.bytes > most_bytes { 1 } else { MOST_ENTRIES } {
             self.bytes -= self.entries.pop_front().as_ref().map_or(0, consensus::weight_bytes);
         }
     }

@@ -12,6 +12,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// A message up to this size has memory apart from large ones, so that they cannot hold it up.
 const SMALL_MESSAGE_BYTES: usize = 256 << 10;
+/// A leader holds an entry about this many times over: as received, logged, and sent to each voter.
+const ENTRY_COPIES: u64 = 16;
 
 pub(crate) struct Budgets {
     pub sizes: Sizes,
@@ -22,6 +24,9 @@ pub(crate) struct Budgets {
     small_messages: Pool,
     requests: Pool,
     responses: Pool,
+    pub commits: Pool,
+    /// On the leader, for other servers' commits. They hold their own `commits` meanwhile.
+    pub forwarded: Pool,
     accounts: Mutex<HashMap<String, Weak<Account>>>,
 }
 
@@ -51,6 +56,8 @@ impl Budgets {
             small_messages: Pool::new("KiB of small messages", sizes.small_messages_bytes >> 10),
             requests: Pool::new("KiB of requests", sizes.large_messages_bytes >> 10),
             responses: Pool::new("KiB of responses", sizes.large_messages_bytes >> 10),
+            commits: Pool::new("KiB of commits", sizes.commits_bytes >> 10),
+            forwarded: Pool::new("KiB of entries", (sizes.commits_bytes / ENTRY_COPIES) >> 10),
             accounts: Mutex::default(),
             sizes,
         }
@@ -84,7 +91,7 @@ impl Budgets {
 }
 
 #[derive(Clone)]
-struct Pool {
+pub(crate) struct Pool {
     what: &'static str,
     size: u32,
     free: Arc<Semaphore>,
@@ -106,7 +113,7 @@ impl Pool {
     }
 
     /// More than the whole pool takes all of it.
-    async fn take(&self, count: usize) -> OwnedSemaphorePermit {
+    pub async fn take(&self, count: usize) -> OwnedSemaphorePermit {
         let count = count.min(self.size as usize) as u32;
         self.free.clone().acquire_many_owned(count).await.expect("a pool is never closed")
     }

@@ -16,8 +16,10 @@ use forkwood_client::{
     proto::{self, forkwood_server::ForkwoodServer},
     wire::{self, Broken, Source},
 };
+use forkwood_replica::ENTRY_BYTES_HEADER;
 use forkwood_trees::Result;
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use h2::server::SendResponse;
 use http::Request;
 use http_body::Frame;
@@ -101,8 +103,12 @@ impl Router {
         }
         let runtime: &Handle =
             if role == Access::Peer { self.node.replica.runtime() } else { &self.node.runtime };
-        let routes = self.routes.clone();
+        let (routes, forwarded) = (self.routes.clone(), self.node.budgets.forwarded.clone());
+        let header = request.headers().get(ENTRY_BYTES_HEADER).filter(|_| role == Access::Peer);
+        let entry_bytes = header.and_then(|bytes| bytes.to_str().ok()?.parse::<usize>().ok());
         self.node.spawn_on(runtime, async move {
+            // Until then the entry stays with its sender, however many servers send one.
+            let _room = OptionFuture::from(entry_bytes.map(|n| forwarded.take(n >> 10))).await;
             // A broken stream leaves nobody to tell.
             let _ = through_tonic(routes, request, respond, Arc::new(call)).await;
         });

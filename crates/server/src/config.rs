@@ -64,6 +64,10 @@ pub struct Limits {
     pub fork_budget_bytes: Option<u64>,
     /// Memory for all forks' changes.
     pub forks_budget_bytes: Option<u64>,
+    /// Memory for the commits in progress, which also bounds one block.
+    pub commit_budget_bytes: Option<u64>,
+    /// Memory for the index of the window's keys. Past it only ordinary blocks are committed.
+    pub window_budget_bytes: Option<u64>,
     /// Memory for the hashes below the lowest stored level.
     pub hash_cache_bytes: Option<u64>,
     /// How fast the background scrub reads the disk. 0 turns it off.
@@ -126,6 +130,7 @@ impl ServerConfig {
             ("limits.lease_ms", lease_ms),
             ("limits.forks", self.limits.forks),
             ("limits.calls", calls),
+            ("limits.commit_budget_bytes", self.limits.commit_budget_bytes),
             ("limits.connections", connections),
             ("limits.message_budget_bytes", message_budget_bytes),
         ];
@@ -166,7 +171,6 @@ impl ServerConfig {
         let Sizes { forks_budget_bytes, hash_cache_bytes, .. } = self.sizes();
         Options {
             disk: self.disk.clone(),
-            archive_every_events: default.archive_every_events,
             lease: duration(limits.lease_ms, default.lease),
             pin_deadline: duration(limits.pin_deadline_ms, default.pin_deadline),
             pin_budget_bytes: limits.pin_budget_bytes.unwrap_or(default.pin_budget_bytes),
@@ -176,6 +180,7 @@ impl ServerConfig {
             shortcut_bytes: default.shortcut_bytes,
             scrub_bytes_per_s: limits.scrub_bytes_per_s.unwrap_or(default.scrub_bytes_per_s),
             spread: self.spread.clone(),
+            ..default
         }
     }
 

@@ -4,6 +4,7 @@
 #![recursion_limit = "256"]
 
 mod batch;
+mod blocks;
 mod budget;
 mod calls;
 mod config;

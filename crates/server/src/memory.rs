@@ -26,6 +26,10 @@ impl Memory {
     }
 
     pub fn is_short(&self) -> bool {
-        self.used_bytes.load(Relaxed) > self.total_bytes / 100 * 90
+        self.is_short_of(0)
+    }
+
+    pub fn is_short_of(&self, bytes: u64) -> bool {
+        self.used_bytes.load(Relaxed) + bytes > self.total_bytes / 100 * 90
     }
 }

@@ -91,6 +91,8 @@ impl Node {
             }
             counters.extend([
                 ("layers", stats.layers),
+                ("window_keys", stats.window_keys),
+                ("hash_cache_bytes", stats.hash_cache_bytes),
                 ("repairs", stats.repairs),
                 ("scrubs", stats.scrubs),
                 ("folded_bytes", stats.folded_bytes),

@@ -18,6 +18,7 @@ pub(crate) async fn run(node: Arc<Node>, health: HealthReporter) {
         node.memory.sample();
         node.forks.load.sample_speed();
         sweep_forks(&node);
+        node.writes.forget_old();
         let is_ready = node.is_ready();
         if reported.replace(is_ready) != Some(is_ready) {
             let status = if is_ready { ServingStatus::Serving } else { ServingStatus::NotServing };

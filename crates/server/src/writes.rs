@@ -6,10 +6,13 @@ use parking_lot::RwLock;
 use std::{
     collections::{HashMap, VecDeque},
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 /// Keeps the lock brief when most writes are in use.
 const MOST_PASSED_OVER: usize = 64;
+/// Several slots, so that the cache follows the load and not the server's age.
+const LIFE: Duration = Duration::from_secs(30);
 
 /// Forgets the oldest first: a write is wanted for about a slot, however often it is used. One
 /// that a request still holds is not forgotten, since that would free nothing.
@@ -21,7 +24,7 @@ pub(crate) struct RecentWrites {
 #[derive(Default)]
 struct Kept {
     writes: HashMap<WriteDigest, Arc<Write>>,
-    oldest_first: VecDeque<WriteDigest>,
+    oldest_first: VecDeque<(WriteDigest, Instant)>,
     bytes: usize,
 }
 
@@ -32,6 +35,14 @@ impl RecentWrites {
 
     pub fn get(&self, digest: &WriteDigest) -> Option<Arc<Write>> {
         self.kept.read().writes.get(digest).cloned()
+    }
+
+    pub fn forget_old(&self) {
+        let now = Instant::now();
+        let is_old = |kept: &Kept| kept.oldest_first.front().is_some_and(|(_, end)| *end < now);
+        while is_old(&self.kept.read()) {
+            let _dropped_unlocked = self.kept.write().forget_while(is_old);
+        }
     }
 
     /// Decodes a write and keeps it, and says whether it was known already. The digest is always
@@ -53,24 +64,29 @@ impl RecentWrites {
 
 impl Kept {
     fn add(&mut self, digest: WriteDigest, write: Arc<Write>, budget: usize) -> Vec<Arc<Write>> {
-        let (bytes, mut forgotten) = (memory_bytes(&write), Vec::new());
-        let mut passed_over = 0;
-        while self.bytes + bytes > budget
+        let bytes = memory_bytes(&write);
+        let forgotten = self.forget_while(|kept| kept.bytes + bytes > budget);
+        if self.bytes + bytes <= budget && !self.writes.contains_key(&digest) {
+            self.writes.insert(digest, write);
+            self.oldest_first.push_back((digest, Instant::now() + LIFE));
+            self.bytes += bytes;
+        }
+        forgotten
+    }
+
+    fn forget_while(&mut self, must: impl Fn(&Self) -> bool) -> Vec<Arc<Write>> {
+        let (mut forgotten, mut passed_over) = (Vec::new(), 0);
+        while must(self)
             && passed_over < MOST_PASSED_OVER
-            && let Some(oldest) = self.oldest_first.pop_front()
+            && let Some((oldest, _)) = self.oldest_first.pop_front()
         {
             if Arc::strong_count(&self.writes[&oldest]) > 1 {
-                self.oldest_first.push_back(oldest);
+                self.oldest_first.push_back((oldest, Instant::now() + LIFE));
                 passed_over += 1;
             } else {
                 self.bytes -= memory_bytes(&self.writes[&oldest]);
                 forgotten.extend(self.writes.remove(&oldest));
             }
-        }
-        if self.bytes + bytes <= budget && !self.writes.contains_key(&digest) {
-            self.writes.insert(digest, write);
-            self.oldest_first.push_back(digest);
-            self.bytes += bytes;
         }
         forgotten
     }

@@ -5,7 +5,7 @@ use crate::forest::Forest;
 use crate::pace::{Pace, Share};
 use crate::spread::ahead;
 use crate::trail::Cursor;
-use crate::view::{MAX_CHANGES, View, encode_steps};
+use crate::view::{Extent, MAX_CHANGES, View, encode_steps};
 use forkwood_trees::{Answer, AttemptId, Code, Error, ForkId, Header, MAX_METADATA_BYTES};
 use forkwood_trees::{Op, Read, Result};
 use parking_lot::Mutex;
@@ -48,6 +48,8 @@ struct Slot {
 struct State {
     view: View,
     checkpoints: Vec<Checkpoint>,
+    /// Of writes that were reverted or refused, and that the trails keep for as long as this fork.
+    undone_bytes: u64,
 }
 
 /// Counts against the budget for all forks for as long as it is open.
@@ -75,7 +77,7 @@ impl Fork {
     pub(crate) fn new(mut view: View) -> Self {
         view.cursors.iter_mut().for_each(|cursor| cursor.is_budgeted = true);
         let (base, forest) = (view.block.header.clone(), Arc::downgrade(&view.block.forest));
-        let state = Some(State { view, checkpoints: Vec::new() });
+        let state = Some(State { view, checkpoints: Vec::new(), undone_bytes: 0 });
         let slot = Mutex::new(Slot { state, lost: None, last_use: Instant::now(), bytes: 0 });
         let shared = Shared { id: ForkId(rand::random()), base, slot };
         Self { watcher: ForkWatcher(Arc::new(shared)), forest }
@@ -128,6 +130,14 @@ impl Fork {
         self.run(&[op.into()]).await.pop().expect("one answer an operation")
     }
 
+    /// How large a block it would make.
+    pub fn extent(&mut self) -> Result<Extent> {
+        let state = self.watcher.take()?;
+        let extent = state.view.extent();
+        self.watcher.put_back(state);
+        Ok(extent)
+    }
+
     /// The fork's content as a block. Keep the fork until the verdict, so that it is adopted.
     pub async fn propose(&mut self, attempt: AttemptId, metadata: Vec<u8>) -> Result<Proposal> {
         if metadata.len() > MAX_METADATA_BYTES {
@@ -170,7 +180,7 @@ impl State {
                 match self.change(op).await {
                     Err(error) if !error.code.is_about_content() => return Err(error),
                     Err(refusal) => {
-                        self.view.cursors = cursors;
+                        self.go_back(cursors);
                         answers.push(Err(refusal));
                     }
                     answer => answers.push(answer),
@@ -207,7 +217,7 @@ impl State {
                 let none = || Code::NoCheckpoint.because("the fork has no open checkpoint");
                 let mut saved = self.checkpoints.pop().ok_or_else(none)?;
                 if *op == Op::Revert {
-                    self.view.cursors = std::mem::take(&mut saved.cursors);
+                    self.go_back(std::mem::take(&mut saved.cursors));
                 }
                 Ok(self.depth())
             }
@@ -215,12 +225,20 @@ impl State {
         }
     }
 
+    fn go_back(&mut self, cursors: Vec<Cursor>) {
+        let before = self.view.bytes();
+        self.view.cursors = cursors;
+        let undone = self.undone_bytes + before.saturating_sub(self.view.bytes());
+        let kept = self.view.cursors.iter().map(Cursor::bytes_left_behind).sum();
+        self.undone_bytes = undone.min(kept);
+    }
+
     fn depth(&self) -> Answer {
         Answer::Depth(self.checkpoints.len() as u32)
     }
 
     fn bytes(&self) -> u64 {
-        self.view.bytes() + self.checkpoints.len() as u64 * CHECKPOINT_BYTES
+        self.view.bytes() + self.undone_bytes + self.checkpoints.len() as u64 * CHECKPOINT_BYTES
     }
 
     fn check_budget(&self, new_items: usize) -> Result<()> {

@@ -4,6 +4,9 @@ use crate::Spread;
 use forkwood_disk::Disk;
 use std::time::Duration;
 
+/// What a key takes in the window's index.
+pub const WINDOW_KEY_BYTES: u64 = 18;
+
 #[derive(Clone)]
 pub struct Options {
     pub disk: Disk,
@@ -13,6 +16,8 @@ pub struct Options {
     pub pin_deadline: Duration,
     /// How much disk such forks may keep from being freed, all together.
     pub pin_budget_bytes: u64,
+    /// How many keys their layers may keep in the window's index, which is in memory.
+    pub pin_budget_keys: u64,
     /// Memory for one fork's changes.
     pub fork_budget_bytes: u64,
     /// Memory for all forks' changes. What several forks share counts once.
@@ -50,6 +55,7 @@ impl Options {
             lease: Duration::from_secs(60),
             pin_deadline: Duration::from_secs(600),
             pin_budget_bytes: 4 << 30,
+            pin_budget_keys: memory / 32 / WINDOW_KEY_BYTES,
             fork_budget_bytes: (memory / 4).min(2 << 30),
             forks_budget_bytes: memory / 2,
             scrub_bytes_per_s: 8 << 20,

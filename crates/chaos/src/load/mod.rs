@@ -34,6 +34,8 @@ pub struct Workload {
     pub validators: u32,
     /// Forks that stay open and are used now and then. Past this many, a random one is closed.
     pub held_forks: usize,
+    /// A held fork is also closed once this many blocks are newer than its base.
+    pub held_blocks: u64,
     /// Forks that stay open and are never used again.
     pub abandoned_forks: usize,
     pub slots_per_reorg: Option<u32>,
@@ -49,6 +51,7 @@ impl Default for Workload {
             builders: 2,
             validators: 4,
             held_forks: 24,
+            held_blocks: u64::MAX,
             abandoned_forks: 24,
             slots_per_reorg: Some(8),
         }
@@ -157,8 +160,9 @@ impl Shared {
     }
 
     fn keep(&self, traffic: &mut Traffic, fork: RecordedFork) {
+        let age = self.probe.newest_seen().0.saturating_sub(fork.base().number.0);
         let mut held = self.held.lock();
-        held.push_back(fork);
+        held.extend((age < self.workload.held_blocks).then_some(fork));
         if held.len() > self.workload.held_forks {
             let at = traffic.rng.random_range(0..held.len());
             held.remove(at);

@@ -14,6 +14,7 @@ use std::{
     fmt, fs, io,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 /// A call that changes the disk.
@@ -42,6 +43,8 @@ struct State {
     failing_call: Option<u64>,
     failing_sync: bool,
     full: bool,
+    /// The bytes written a second, and the time that a sync takes.
+    speed: Option<(u64, Duration)>,
 }
 
 impl Simulator {
@@ -57,6 +60,7 @@ impl Simulator {
             failing_call: None,
             failing_sync: false,
             full: false,
+            speed: None,
         }))))
     }
 
@@ -92,6 +96,11 @@ impl Simulator {
         self.0.lock().full = full;
     }
 
+    /// From now on each write and sync takes its time, and every other call waits behind it.
+    pub fn slow_down(&self, bytes_per_s: u64, sync: Duration) {
+        self.0.lock().speed = Some((bytes_per_s, sync));
+    }
+
     /// Writes to the directory `to` what a power cut at this moment could leave: all that was
     /// synced, and a seeded choice of the other sectors, lengths and names.
     pub fn crash_image(&self, to: &Path, seed: u64) -> io::Result<()> {
@@ -114,6 +123,7 @@ impl Simulator {
         // Held over the real call, so that the account has the same order as the files.
         let mut state = self.0.lock();
         state.admit(change)?;
+        std::thread::sleep(state.time_for(change));
         let result = real()?;
         state.note(path, change);
         Ok(result)
@@ -121,6 +131,16 @@ impl Simulator {
 }
 
 impl State {
+    fn time_for(&self, change: Change) -> Duration {
+        match (self.speed, change) {
+            (Some((bytes_per_s, _)), Change::Write { bytes, .. }) => {
+                Duration::from_secs_f64(bytes.len() as f64 / bytes_per_s as f64)
+            }
+            (Some((_, sync)), Change::Sync { .. } | Change::SyncDir) => sync,
+            _ => Duration::ZERO,
+        }
+    }
+
     fn admit(&mut self, change: Change) -> io::Result<()> {
         let call = self.calls;
         self.calls += 1;

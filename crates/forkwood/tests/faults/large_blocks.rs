@@ -1,13 +1,38 @@
 //! Large appends do not set off elections.
 
 use crate::rig::{Rig, commit, three_voters};
+use crate::simulated::Simulated;
 use anyhow::Result;
 use forkwood_chaos::network::Party;
-use forkwood_trees::{Field, TreeId, Write};
+use forkwood_chaos::probe::eventually;
+use forkwood_client::{Client, ClientConfig};
+use forkwood_trees::{Code, Field, LeafIndex, Op, TreeId, Write};
+use std::time::Duration;
 
 /// Each block takes several election timeouts to cross the link.
 const NOTES_A_BLOCK: u64 = 200_000;
 const LINK_BYTES_PER_S: u64 = 2 << 20;
+
+/// The least memory with which the default limits allow the largest block, of 128 MiB.
+const MEMORY_BYTES: u64 = 8 << 30;
+const MOST_NOTES: u64 = 1 << 22;
+/// That block takes 4 s on each link and 4 s on each disk, and its layer more than twice as long.
+const SLOW_BYTES_PER_S: u64 = 32 << 20;
+const SLOW_SYNC: Duration = Duration::from_millis(50);
+
+/// The block is a hundred times an ordinary one, so it gets several times the usual patience.
+async fn patiently<T, F: Future<Output = Result<T>>>(wait: impl Fn() -> F) -> Result<T> {
+    for _ in 0..9 {
+        if let Ok(done) = wait().await {
+            return Ok(done);
+        }
+    }
+    wait().await
+}
+
+fn notes(numbers: std::ops::Range<u64>) -> Write {
+    Write::default().with(TreeId::NOTES, numbers.map(Field::from_noise))
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_leader_stays_while_large_blocks_cross_a_slow_link() -> Result<()> {
@@ -16,8 +41,7 @@ async fn the_leader_stays_while_large_blocks_cross_a_slow_link() -> Result<()> {
     let term = rig.status_when(leader, |_| true).await?.term;
     rig.network.throttle(|from, _| from != Party::Clients, LINK_BYTES_PER_S);
     for block in 0..2 {
-        let notes = (0..NOTES_A_BLOCK).map(|at| Field::from_noise(block << 32 | at));
-        let write = Write::default().with(TreeId::NOTES, notes);
+        let write = notes(block << 32..(block << 32) + NOTES_A_BLOCK);
         commit(&rig.probe.on(leader), vec![write.into()]).await?;
     }
     for id in rig.members().voters {
@@ -25,4 +49,42 @@ async fn the_leader_stays_while_large_blocks_cross_a_slow_link() -> Result<()> {
         assert_eq!((status.leader, status.term), (Some(leader), term));
     }
     rig.finish(None).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_leader_stays_while_the_largest_block_crosses_slow_links_and_disks() -> Result<()> {
+    let rig = Rig::configured(three_voters(), |c| c.limits.memory_bytes = Some(MEMORY_BYTES));
+    let (rig, mut servers) = (rig.await?, Vec::new());
+    for id in rig.members().voters {
+        servers.push(Simulated::start(&rig, id, |_| ()).await?);
+        rig.settle().await?;
+    }
+    let voters = rig.voters_by_rank().await?;
+    let (leader, origin) = (voters[0], voters[1]);
+    let config = ClientConfig { liveness_ms: 120_000, ..rig.cluster.client_config()? };
+    let client = Client::connect(&config).await?;
+    let fork = client.on(origin).fork(None).await?;
+    for first in (1..=MOST_NOTES).step_by(1 << 16) {
+        fork.write(notes(first..first + (1 << 16))).await?;
+    }
+    let last = LeafIndex(MOST_NOTES - 1);
+    let (roots, path) = (fork.roots().await?, fork.path(TreeId::NOTES, last).await?);
+    fork.submit(vec![Op::Checkpoint, notes(1..2).into()]).await;
+    assert_eq!(fork.commit(vec![]).await.unwrap_err().code, Code::InvalidArgument);
+    fork.revert().await?;
+
+    let term = rig.status_when(leader, |_| true).await?.term;
+    rig.network.throttle(|from, _| from != Party::Clients, SLOW_BYTES_PER_S);
+    servers.iter().for_each(|server| server.disk.slow_down(SLOW_BYTES_PER_S, SLOW_SYNC));
+    let block = patiently(|| async { Ok(eventually(|| fork.commit(vec![])).await?) }).await?;
+    assert_eq!(block.trees, roots);
+    for id in voters {
+        let status = patiently(|| rig.status_when(id, |status| status.tip == 1)).await?;
+        assert_eq!(status.term, term);
+        let saved = client.on(id).fork(Some(block.number)).await?;
+        assert_eq!(saved.path(TreeId::NOTES, last).await?, path);
+    }
+    futures::future::try_join_all(servers.into_iter().map(Simulated::stop)).await?;
+    rig.discard();
+    Ok(())
 }

@@ -37,16 +37,21 @@ impl Simulated {
         self.thread.is_finished()
     }
 
+    pub async fn stop(self) -> Result<()> {
+        drop(self.stop);
+        let ended = tokio::task::spawn_blocking(|| self.thread.join()).await?;
+        ended.map_err(|_| anyhow::anyhow!("the server panicked"))
+    }
+
     /// Leaves in the data directory only what a power cut now could: unsynced writes, lengths and
     /// names are lost, kept or torn by `seed`.
     pub async fn lose_power(self, seed: u64) -> Result<()> {
         self.disk.cut_power_after(0);
-        drop(self.stop);
-        let ended = tokio::task::spawn_blocking(|| self.thread.join()).await?;
-        anyhow::ensure!(ended.is_ok(), "the server panicked");
-        let image = self.data_dir.with_file_name("image");
-        self.disk.crash_image(&image, seed)?;
-        remove_tree(&self.data_dir)?;
-        Ok(std::fs::rename(image, self.data_dir)?)
+        let (disk, data_dir) = (self.disk.clone(), self.data_dir.clone());
+        self.stop().await?;
+        let image = data_dir.with_file_name("image");
+        disk.crash_image(&image, seed)?;
+        remove_tree(&data_dir)?;
+        Ok(std::fs::rename(image, data_dir)?)
     }
 }

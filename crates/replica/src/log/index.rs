@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use std::{
     collections::VecDeque,
     ops::{Bound, RangeBounds},
+    sync::Arc,
 };
 
 /// Every change is appended, so one sync covers a batch and a crash leaves a prefix.
@@ -19,7 +20,7 @@ pub enum Record {
 
 #[derive(Clone)]
 pub enum Place {
-    Memory(Entry),
+    Memory(Arc<Entry>),
     Segment(u64),
 }
 
@@ -49,7 +50,8 @@ impl Index {
                 self.voters.extend(consensus::voters(&entry));
                 let bytes = consensus::weight_bytes(&entry);
                 self.bytes += bytes;
-                self.slots.push_back(Slot { id: entry.log_id, bytes, place: Place::Memory(entry) });
+                let (id, place) = (entry.log_id, Place::Memory(entry.into()));
+                self.slots.push_back(Slot { id, bytes, place });
             }
             Record::TruncateAfter(last) => self.truncate(last.next_index()),
             Record::PurgeThrough(last) => {

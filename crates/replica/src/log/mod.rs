@@ -142,7 +142,7 @@ impl Log {
         let mut entries = Vec::with_capacity(slots.len());
         for slot in slots {
             match slot.place {
-                Place::Memory(entry) => entries.push(entry),
+                Place::Memory(entry) => entries.push(Arc::unwrap_or_clone(entry)),
                 Place::Segment(number) => match self.read_back(number, slot.id).await {
                     Ok(entry) => entries.push(entry),
                     // It was purged meanwhile, and so was everything before it.

@@ -15,6 +15,8 @@ use std::{
 
 pub const MAGIC: [u8; 8] = *b"FWRAFLOG";
 pub const VERSION: u32 = 1;
+/// The last two segments are in memory, and small entries take far more there than on disk.
+const MOST_ENTRIES: usize = 512;
 
 struct Segment {
     number: u64,
@@ -74,7 +76,7 @@ impl Segments {
 
     /// Starts a new segment if this one is full, and deletes purged ones. Follows a sync.
     pub fn tidy(&mut self, index: &Mutex<Index>) -> io::Result<()> {
-        if self.journal.bytes() >= self.segment_bytes {
+        if self.journal.bytes() >= self.segment_bytes || self.active.entries.len() >= MOST_ENTRIES {
             let number = self.active.number + 1;
             self.journal = Journal::open(&self.disk, &path(&self.dir, number), MAGIC, VERSION)?.0;
             // The segment that is sealed now stays in memory, as peers may be about to read it.

@@ -1,8 +1,9 @@
 //! Connections to peers, and which of them have stopped answering.
 
 use super::{
-    MAX_MESSAGE_BYTES, Request, VERSION,
+    ENTRY_BYTES_HEADER, MAX_MESSAGE_BYTES, Request, VERSION,
     conversation::Conversation,
+    pieces,
     proto::{Envelope, Piece, peer_client::PeerClient},
 };
 use crate::{ReplicaConfig, ServerId, codec, consensus::Voters, era, position::Position};
@@ -121,7 +122,15 @@ impl Links {
         patience: Duration,
     ) -> Result<Bytes> {
         let (mut client, cut) = self.client(to, lane)?;
-        let reply = within(to, patience, &cut, client.call(self.envelope(to, request))).await;
+        let mut first = self.envelope(to, request);
+        let (bytes, mut pieces) = (first.body.len(), pieces(first.body));
+        first.body = pieces.next().unwrap_or_default();
+        let more = pieces.map(|body| Envelope { body, ..Envelope::default() });
+        let mut call = tonic::Request::new(futures::stream::iter([first].into_iter().chain(more)));
+        if let Request::Submit { .. } = request {
+            call.metadata_mut().insert(ENTRY_BYTES_HEADER, bytes.into());
+        }
+        let reply = within(to, patience, &cut, client.call(call)).await;
         Ok(self.heed(reply)?.into_inner().data)
     }
 

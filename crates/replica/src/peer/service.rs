@@ -1,7 +1,7 @@
 //! Answers peers: refuses strangers, and hands each request to the part that owns it.
 
 use super::{
-    MAX_MESSAGE_BYTES, Request, VERSION,
+    MAX_MESSAGE_BYTES, PIECE_BYTES, Request, VERSION, pieces,
     proto::{
         Answer, Envelope, Piece, Question,
         peer_server::{Peer, PeerServer},
@@ -23,7 +23,6 @@ use std::{
 };
 use tonic::{Response, Status, Streaming, service::Routes};
 
-const PIECE_BYTES: usize = 256 << 10;
 /// Of one conversation.
 const QUESTIONS_AT_ONCE: usize = 64;
 
@@ -38,8 +37,19 @@ impl Peer for Service {
     type FetchStream = BoxStream<'static, Result<Piece, Status>>;
     type ConverseStream = BoxStream<'static, Result<Answer, Status>>;
 
-    async fn call(&self, request: tonic::Request<Envelope>) -> Result<Response<Piece>, Status> {
-        let data = self.reply(request.into_inner()).await?;
+    async fn call(
+        &self,
+        request: tonic::Request<Streaming<Envelope>>,
+    ) -> Result<Response<Piece>, Status> {
+        let mut envelopes = request.into_inner();
+        let mut envelope = envelopes.message().await?.unwrap_or_default();
+        let mut pieces: Vec<Bytes> = envelopes.map_ok(|more| more.body).try_collect().await?;
+        if !pieces.is_empty() {
+            pieces.insert(0, envelope.body);
+            envelope.body =
+                codec::copying(pieces.len() * PIECE_BYTES, move || pieces.concat()).into();
+        }
+        let data = self.reply(envelope).await?;
         Ok(Response::new(Piece { total_bytes: data.len() as u64, data }))
     }
 
@@ -48,11 +58,8 @@ impl Peer for Service {
         request: tonic::Request<Envelope>,
     ) -> Result<Response<Self::FetchStream>, Status> {
         let data = self.reply(request.into_inner()).await?;
-        let total = data.len();
-        let pieces = (0..total).step_by(PIECE_BYTES).map(move |start| {
-            let data = data.slice(start..total.min(start + PIECE_BYTES));
-            Ok(Piece { total_bytes: total as u64, data })
-        });
+        let total_bytes = data.len() as u64;
+        let pieces = pieces(data).map(move |data| Ok(Piece { total_bytes, data }));
         Ok(Response::new(stream::iter(pieces).boxed()))
     }
 

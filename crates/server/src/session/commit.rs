@@ -3,12 +3,13 @@
 use super::Session;
 use crate::credentials::Access;
 use forkwood_client::wire::verdict_or_unknown;
-use forkwood_store::{Command, Proposal};
-use forkwood_trees::{AttemptId, Code, Header, Op, Result};
+use forkwood_store::{Command, Verdict};
+use forkwood_trees::{AttemptId, Code, Error, Header, Op, Result};
 
-/// A commit that may or may not be in the log.
+/// A commit that may or may not be in the log. The fork is frozen, so it can propose the same again.
 pub(super) struct Doubt {
-    proposal: Proposal,
+    attempt: AttemptId,
+    metadata: Vec<u8>,
     refused_a_change: bool,
 }
 
@@ -24,19 +25,20 @@ impl Doubt {
 
 impl Session {
     pub(super) async fn commit(&mut self, attempt: AttemptId, metadata: Vec<u8>) -> Result<Header> {
-        let proposal = match &self.doubt {
+        let metadata = match &self.doubt {
             // Only here: to refuse an attempt that is in doubt would pass for its verdict.
             None => {
                 self.caller.identity.require(Access::Committer)?;
-                self.fork.propose(attempt, metadata).await?
+                self.node.admit_block(self.fork.extent()?)?;
+                metadata
             }
-            Some(doubt) if doubt.proposal.attempt == attempt => doubt.proposal.clone(),
-            Some(Doubt { proposal, .. }) => {
-                let why = format!("the outcome of attempt {} comes first", proposal.attempt);
+            Some(doubt) if doubt.attempt == attempt => doubt.metadata.clone(),
+            Some(Doubt { attempt, .. }) => {
+                let why = format!("the outcome of attempt {attempt} comes first");
                 return Err(Code::InvalidArgument.because(why));
             }
         };
-        let mut verdict = self.node.replica.submit(Command::Commit(proposal.clone())).await;
+        let mut verdict = self.submit(attempt, metadata.clone()).await;
         // If the lease has run out meanwhile, the next op says so.
         let _ = self.fork.touch();
         let earlier = self.doubt.take();
@@ -45,13 +47,9 @@ impl Session {
         }
         let refused_a_change = earlier.is_some_and(|doubt| doubt.refused_a_change);
         match &verdict {
-            Ok(block) if (block.parent, &block.trees) != (proposal.base, &proposal.trees) => {
-                let why = format!("attempt {attempt} has been used for something else");
-                verdict = Err(Code::InvalidArgument.because(why));
-            }
             Ok(block) => drop(self.fork.revoke(&format!("it became block {}", block.number))),
             Err(error) if error.code == Code::OutcomeUnknown => {
-                self.doubt = Some(Doubt { proposal, refused_a_change });
+                self.doubt = Some(Doubt { attempt, metadata, refused_a_change });
             }
             Err(_) => {}
         }
@@ -59,5 +57,21 @@ impl Session {
             self.fork.revoke("it refused a write while it was frozen, so nothing behind that runs");
         }
         verdict.map(|block| Header::clone(&block))
+    }
+
+    async fn submit(&mut self, attempt: AttemptId, metadata: Vec<u8>) -> Verdict {
+        let proposed = async {
+            let room = self.node.room_for_commit(self.fork.extent()?).await?;
+            Ok((room, self.fork.propose(attempt, metadata).await?))
+        };
+        let (_room, proposal) = proposed.await.map_err(|error: Error| match self.doubt {
+            Some(_) => Code::OutcomeUnknown.because(error.message),
+            None => error,
+        })?;
+        let content = (proposal.base, proposal.trees.clone());
+        let block = self.node.replica.submit(Command::Commit(proposal)).await?;
+        let reused = || format!("attempt {attempt} has been used for something else");
+        let is_own = (block.parent, &block.trees) == (content.0, &content.1);
+        is_own.then_some(block).ok_or_else(|| Code::InvalidArgument.because(reused()))
     }
 }

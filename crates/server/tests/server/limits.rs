@@ -144,3 +144,20 @@ async fn a_client_that_does_not_read_stalls_only_that_fork() {
         assert_eq!(slow.next().await.unwrap().seq, seq);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_window_that_is_full_of_keys_takes_only_ordinary_blocks_until_it_has_moved_on() {
+    let limits = Limits { window_budget_bytes: Some(2 << 20), ..Limits::default() };
+    let cluster = Cluster::with_limits(1, limits).await;
+    let client = cluster.admin().await;
+    let commit = async |leaves: u64| {
+        let fork = client.fork(None).await?;
+        fork.write(notes(1..1 + leaves)).await?;
+        fork.commit(vec![]).await
+    };
+    commit(70_000).await.unwrap();
+    assert_eq!(commit(70_000).await.unwrap_err().code, Code::Overloaded);
+    commit(65_536).await.unwrap();
+    client.administer(forkwood_client::AdminCommand::SetHistoryBlocks(1)).await.unwrap();
+    until(async || commit(70_000).await.is_ok()).await;
+}

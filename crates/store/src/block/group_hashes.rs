@@ -5,7 +5,7 @@ use crate::pace::Pace;
 use crate::record::{NodeAt, group_leaves, group_level};
 use forkwood_trees::{Field, Leaf, Result, TreeId, TreeKind};
 use parking_lot::Mutex;
-use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU16, AtomicU64, Ordering::Relaxed};
 
 /// About half a slice of hashing.
 const LEAVES_A_STEP: usize = 128;
@@ -67,6 +67,7 @@ type Slot = Mutex<(TreeId, Vec<Field>)>;
 pub(crate) struct GroupHashes {
     append_only: Table,
     indexed: Table,
+    pub filled_bytes: AtomicU64,
 }
 
 struct Table {
@@ -84,7 +85,8 @@ impl GroupHashes {
             Table { slots: slots.map(|_| Slot::default()).collect(), last_asked }
         };
         let append_only = table(TreeKind::AppendOnly, bytes / 3);
-        Self { append_only, indexed: table(TreeKind::IndexedSet, bytes / 3 * 2) }
+        let indexed = table(TreeKind::IndexedSet, bytes / 3 * 2);
+        Self { append_only, indexed, filled_bytes: AtomicU64::new(0) }
     }
 
     /// The group's table, its slot there, and which of that slot's groups it is.
@@ -155,6 +157,10 @@ impl Block {
                     if let Some((slot, root)) = slot(&groups[want]) {
                         below[2 * width - 2] = root;
                         let mut slot = slot.lock();
+                        if slot.1.is_empty() {
+                            let filled = &self.forest.group_hashes.filled_bytes;
+                            filled.fetch_add(size_of_val(below) as u64, Relaxed);
+                        }
                         slot.0 = tree;
                         slot.1.clear();
                         slot.1.reserve_exact(below.len());

@@ -189,6 +189,10 @@ impl Layer {
         self.sections[tree.at()].counts.keys as usize
     }
 
+    pub(crate) fn all_keys(&self) -> u64 {
+        self.trees().map(|tree| self.key_count(tree) as u64).sum()
+    }
+
     #[inline]
     pub fn key(&self, tree: TreeId, ordinal: usize) -> Result<(Field, LeafIndex)> {
         let record = self.record(self.sections[tree.at()].keys, ordinal as u32, KEY_BYTES);

@@ -82,6 +82,10 @@ pub struct Stats {
     pub fork_bytes: u64,
     pub layers: u64,
     pub layer_bytes: u64,
+    /// The layers' keys, which are indexed in memory.
+    pub window_keys: u64,
+    /// How much of the hash cache is filled.
+    pub hash_cache_bytes: u64,
     pub base_bytes: u64,
     /// Written to the base since the store was opened.
     pub folded_bytes: u64,
@@ -193,6 +197,8 @@ impl Store {
             fork_bytes: forest.fork_bytes.load(Relaxed),
             layers: shelf.layers.len() as u64,
             layer_bytes: shelf.layers.values().map(|layer| layer.disk_bytes()).sum(),
+            window_keys: shelf.layers.values().map(|layer| layer.all_keys()).sum(),
+            hash_cache_bytes: forest.group_hashes.filled_bytes.load(Relaxed),
             base_bytes: forest.base.disk_bytes(),
             folded_bytes: forest.base.written_bytes(),
             folded: shelf.folded,

@@ -17,7 +17,7 @@ struct Plan {
     /// Layers of dropped blocks that no live view reads.
     delete: Vec<BlockNumber>,
     /// What only pins keep from those two lists.
-    pinned_bytes: u64,
+    pinned: Vec<Arc<Layer>>,
 }
 
 impl Inner {
@@ -69,17 +69,17 @@ impl Inner {
         let oldest = chain.oldest().number;
         let fold_to = shared.fold(oldest, Ord::min);
 
-        let mut plan = Plan { fold: Vec::new(), delete: Vec::new(), pinned_bytes: 0 };
+        let mut plan = Plan { fold: Vec::new(), delete: Vec::new(), pinned: Vec::new() };
         for (&number, layer) in &shelf.layers {
             if chain.is_canonical(number) {
                 if number <= fold_to {
                     plan.fold.push(layer.clone());
                 } else if number <= oldest {
-                    plan.pinned_bytes += layer.disk_bytes();
+                    plan.pinned.push(layer.clone());
                 }
             } else if !blocks.readable.range(number..).any(|(_, block)| block.includes(number)) {
                 if pins.iter().any(|block| block.includes(number)) {
-                    plan.pinned_bytes += layer.disk_bytes();
+                    plan.pinned.push(layer.clone());
                 } else {
                     plan.delete.push(number);
                 }
@@ -108,8 +108,8 @@ impl Inner {
                 "what the other servers still hold".into()
             } else if pruned_at.elapsed() > options.pin_deadline {
                 format!("the deadline of {:?}", options.pin_deadline)
-            } else if self.plan().pinned_bytes > options.pin_budget_bytes {
-                format!("the budget of {} bytes", options.pin_budget_bytes)
+            } else if let Some(budget) = self.budget_passed_by(&self.plan().pinned) {
+                budget
             } else {
                 return;
             };
@@ -118,6 +118,17 @@ impl Inner {
                 block.header.number
             ));
         }
+    }
+
+    fn budget_passed_by(&self, pinned: &[Arc<Layer>]) -> Option<String> {
+        let options = &self.forest.options;
+        let used = |of: fn(&Layer) -> u64| pinned.iter().map(|layer| of(layer)).sum::<u64>();
+        let budgets = [
+            (used(Layer::disk_bytes), options.pin_budget_bytes, "bytes"),
+            (used(Layer::all_keys), options.pin_budget_keys, "keys"),
+        ];
+        let passed = budgets.into_iter().find(|(used, budget, _)| used > budget);
+        passed.map(|(_, budget, unit)| format!("the budget of {budget} {unit}"))
     }
 
     /// Keeps commits from outrunning the disk, which would let layers pile up without bound.

@@ -158,6 +158,17 @@ impl Cursor {
         changes * (log::CHANGE_BYTES + 2 * node::NODE_BYTES) + hashes * node::HASH_BYTES
     }
 
+    /// What the segments that it keeps alive hold besides its own changes.
+    pub fn bytes_left_behind(&self) -> u64 {
+        let segments = std::iter::successors(Some(&self.segment), |at| at.parent.as_ref());
+        let held: u64 = segments.map(|segment| segment.charged_bytes()).sum();
+        held.saturating_sub(u64::from(self.count - self.padding) * log::CHANGE_BYTES)
+    }
+
+    pub fn padding(&self) -> u32 {
+        self.padding
+    }
+
     /// The changes from number `from` up to here, in order. Padding is left out.
     pub async fn changes(&self, from: u32) -> Vec<Change> {
         let mut changes = Vec::with_capacity((self.count - from.max(self.padding)) as usize);

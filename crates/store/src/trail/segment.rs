@@ -90,6 +90,10 @@ impl Segment {
         }
     }
 
+    pub fn charged_bytes(&self) -> u64 {
+        self.charged_bytes.load(Relaxed)
+    }
+
     /// Counts memory against the store's budget for forks, until the segment is freed.
     pub fn charge(&self, bytes: u64) {
         self.charged_bytes.fetch_add(bytes, Relaxed);

@@ -26,6 +26,16 @@ pub(crate) struct View {
     chain: Arc<RwLock<Chain>>,
 }
 
+/// How much a fork has changed, over all trees.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Extent {
+    /// Without padding.
+    pub new_leaves: u64,
+    /// Writes of a leaf, new or old. A new key in an indexed tree makes two.
+    pub changes: u64,
+    pub padding: u64,
+}
+
 impl View {
     pub fn new(block: Arc<Block>, chain: Arc<RwLock<Chain>>) -> Self {
         let cursors = block.forest.trees().map(|tree| Cursor::start(&block, tree)).collect();
@@ -40,6 +50,17 @@ impl View {
 
     pub fn bytes(&self) -> u64 {
         self.cursors.iter().map(|cursor| cursor.bytes(self.block.size(cursor.tree))).sum()
+    }
+
+    pub fn extent(&self) -> Extent {
+        let mut extent = Extent::default();
+        for cursor in &self.cursors {
+            let padding = u64::from(cursor.padding());
+            extent.new_leaves += cursor.size - self.block.size(cursor.tree) - padding;
+            extent.changes += u64::from(cursor.count) - padding;
+            extent.padding += padding;
+        }
+        extent
     }
 
     fn tree(&self, tree: TreeId) -> Tree<'_> {

@@ -75,7 +75,8 @@ async fn pins_keep_pruned_and_dropped_blocks_and_all_is_freed_when_they_go() {
 async fn a_fork_that_is_revoked_while_it_reads_gets_its_own_view_or_an_error() {
     let by_deadline = Options { pin_deadline: Duration::ZERO, ..Options::default() };
     let by_budget = Options { pin_budget_bytes: 0, ..Options::default() };
-    for (options, reason) in [(by_deadline, "deadline"), (by_budget, "budget")] {
+    let by_keys = Options { pin_budget_keys: 0, ..Options::default() };
+    for (options, reason) in [(by_deadline, "deadline"), (by_budget, "budget"), (by_keys, "keys")] {
         let (mut world, mut draw) = (World::with(&Genesis::default(), 1, options), Draw::new(3));
         let mut readers = Vec::new();
         for seed in 0..12 {
@@ -154,6 +155,19 @@ async fn reverted_writes_do_not_add_up_against_a_budget() {
         eventually("the memory was freed", || world.store().stats().fork_bytes < 4 << 20).await;
     }
     builder.read_all().await;
+}
+
+#[tokio::test]
+async fn a_fork_answers_for_the_reverted_writes_that_it_keeps_in_memory() {
+    let world = World::with(&Genesis::default(), 4, Options::default());
+    let mut fork = world.store().fork(None).unwrap();
+    for round in 0..8 {
+        // The large write goes on in the small one's segment, which the fork then keeps.
+        let tried = [notes(2, 1 + round), Op::Checkpoint, notes(20_000, 1000), Op::Revert];
+        assert!(fork.run(&tried).await.iter().all(Result::is_ok));
+        let is_charged = || fork.bytes() >= world.store().stats().fork_bytes / 10 * 9;
+        eventually("the fork is charged with what it holds", is_charged).await;
+    }
 }
 
 #[tokio::test]
