@@ -184,7 +184,8 @@ impl Plan {
                 pairs.clear();
                 pairs.extend(step.iter().map(|&[left, right, _]| [hash(left), hash(right)]));
                 let parents = step.iter().map(|[.., parent]| *parent);
-                put(&mut self.hashes, parents, hasher.nodes_above(level, &pairs));
+                let hashes = block.forest.lanes.nodes(hasher, level, &pairs).await;
+                put(&mut self.hashes, parents, hashes);
             }
         }
         let mut bytes = 0;
