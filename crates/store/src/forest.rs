@@ -20,7 +20,6 @@ pub(crate) struct Forest {
     pub base: Base,
     pub shelf: ArcSwap<Shelf>,
     pub group_hashes: GroupHashes,
-    pub lanes: crate::lanes::Lanes,
     pub previews: Previews,
     /// The memory that forks hold.
     pub fork_bytes: Arc<AtomicU64>,
@@ -78,7 +77,6 @@ impl Forest {
             shortcuts: trees.into_par_iter().map(shortcuts).collect::<Result<_>>()?,
             shelf: ArcSwap::from_pointee(Shelf { folded: base.folded(), layers: shelved }),
             group_hashes: GroupHashes::new(options.hash_cache_bytes),
-            lanes: Default::default(),
             previews: Previews::default(),
             fork_bytes: Arc::default(),
             hashers: genesis.trees.iter().map(TreeHasher::new).collect(),

@@ -16,7 +16,6 @@ mod copy;
 mod forest;
 mod fork;
 pub mod keys;
-mod lanes;
 pub mod layer;
 pub mod load;
 mod options;

@@ -46,10 +46,6 @@ impl TreeHasher {
         self.zeros[level as usize]
     }
 
-    pub fn has_node_separator(&self) -> bool {
-        self.node_separator.is_some()
-    }
-
     /// The siblings of any leaf of an empty tree.
     pub fn empty_path(&self) -> &[Field] {
         &self.zeros[..self.height().into()]

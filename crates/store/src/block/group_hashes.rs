@@ -151,7 +151,7 @@ impl Block {
             for (wants, leaves) in steps {
                 pace.breathe().await;
                 let needed: Vec<&Needed> = wants.iter().map(|&want| &groups[want]).collect();
-                let mut hashed = self.hash_groups(tree, &needed, leaves).await;
+                let mut hashed = self.hash_groups(tree, &needed, leaves);
                 for (&want, below) in wants.iter().zip(hashed.chunks_mut(2 * width - 1)) {
                     visit(want, Below(below));
                     if let Some((slot, root)) = slot(&groups[want]) {
@@ -173,7 +173,7 @@ impl Block {
     }
 
     /// The [`Below`] of each group in turn, with the roots and what is not needed left zero.
-    async fn hash_groups(&self, tree: TreeId, groups: &[&Needed], leaves: &[Leaf]) -> Vec<Field> {
+    fn hash_groups(&self, tree: TreeId, groups: &[&Needed], leaves: &[Leaf]) -> Vec<Field> {
         let hasher = self.hasher(tree);
         let width = group_leaves(hasher.kind());
         let size = 2 * width - 1;
@@ -194,8 +194,7 @@ impl Block {
                 let children = |&(group, place): &(usize, usize)| {
                     [0, 1].map(|side| hashed[group * size + 2 * (place - width) + side])
                 };
-                let pairs: Vec<_> = row.iter().map(children).collect();
-                self.forest.lanes.nodes(hasher, level - 1, &pairs).await
+                hasher.nodes_above(level - 1, &row.iter().map(children).collect::<Vec<_>>())
             };
             for (&(group, place), hash) in row.iter().zip(hashes) {
                 hashed[group * size + place] = hash;

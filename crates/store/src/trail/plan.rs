@@ -184,8 +184,7 @@ impl Plan {
                 pairs.clear();
                 pairs.extend(step.iter().map(|&[left, right, _]| [hash(left), hash(right)]));
                 let parents = step.iter().map(|[.., parent]| *parent);
-                let hashes = block.forest.lanes.nodes(hasher, level, &pairs).await;
-                put(&mut self.hashes, parents, hashes);
+                put(&mut self.hashes, parents, hasher.nodes_above(level, &pairs));
             }
         }
         let mut bytes = 0;
