@@ -64,3 +64,50 @@ all once each cuts its own way, which is what a client that batches by time does
 With four sizes the validators travel in four packs, and only the first is at the front. A rule that made forks wait for any
 hashing under way within 768 changes, anywhere on the trail, was meant to help the other packs. It made things worse, at 11.8 to
 13.2 s against 8.3 to 11.3 s in alternating runs, and was not committed. The cause was not found.
+
+## Collapsing the overlay's unbranched runs
+
+A scattered leaf has about twelve levels to itself, and each was a node of 64 bytes. Allocating, walking and freeing them was 12% of
+a builder. `46939c7` keeps only leaves and branches, each with the hashes of its run in the same allocation. A run's hashes are
+those of the subtree with nothing else changed, so they stay true when a later leaf branches off lower down.
+
+| Both at once on the same 8 cores, 50 million leaves | A node a level | Collapsed |
+|---|---|---|
+| A builder, CPU seconds, four runs | 1.30 to 1.37 | 1.23 to 1.38 |
+| One 40,000-leaf batch | 0.82 and 0.76 | 0.74 and 0.70 |
+| Memory of a fork that holds a block, as the store counts it | 38 MB | 29 MB |
+
+**Wrong guess:** 6% for builders. There are a third as many nodes, but writing and freeing each costs more, since the same cold
+lines are touched. It was kept for the memory and the batches.
+
+## Using idle cores
+
+One request's hashing is 2 to 4 ms on one core. It can be cut into pieces for idle cores, or started while the client is away.
+Embedded, 8 cores, with 3 ms between requests, so that 0.92 s is the floor:
+
+| | One builder | Six builders | Their CPU, each |
+|---|---|---|---|
+| Neither | 2.11 s | 2.14 and 2.22 s | 1.33 s |
+| Early | 1.55 s | 1.54 and 1.79 s | 1.23 and 1.37 s |
+| In pieces | 1.57 s | 1.60 and 1.70 s | 1.28 and 1.43 s |
+| **Both** | 1.44 s | 1.47 and 1.55 s | 1.51 and 1.62 s |
+
+Both make narrower rows, so they cost CPU, and both stop when no core is idle. Only pieces help a client that is close.
+
+## A queue that made forks repeat work
+
+Counting a spread base's look-ups showed 45% more than there were executions. Forks queued on a lock for the end of a trail, only to
+find their steps taken. While that queue drained, the next write found the lock held for what looked like another step, and
+started a branch of its own. Now the holder states where it starts, and those who wait never take the lock (`b62a790`).
+
+## Filling lanes across trees and forks
+
+Narrow batches are 5% of a builder's profile and 10% of a validator's. `e67253a` pools the remainder of each row for one yield, and
+whoever returns first hashes all that has gathered. The next commit removes it.
+
+| Both at once on the same 8 cores, 30 million leaves | A row at a time | Pooled |
+|---|---|---|
+| Six builders: wall; CPU each | 1.43 to 1.61 s; 1.11 to 1.19 s | 1.86 to 2.38 s; 1.23 to 1.36 s |
+| 80 validators: CPU each | 36 to 38 ms | 44 to 47 ms |
+
+A yield at each of 25 levels costs more than the 3 to 6 µs that a filled batch saves.
