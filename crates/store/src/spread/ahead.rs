@@ -4,7 +4,7 @@
 //! What a read needs from the base does not depend on the writes before it. So that is fetched for
 //! all of a request's reads at once, while its writes run.
 
-use super::kept::Kept;
+use super::{dispatch::together, kept::Kept};
 use crate::base::query::{Query, Reply, Search};
 use crate::base::{Base, Record};
 use crate::keys::Suggestion;
@@ -46,22 +46,18 @@ pub(crate) fn is_for_a_write() -> bool {
 }
 
 /// Runs `work`, and meanwhile fetches what the `reads` in it will need from other servers.
-pub(crate) fn of_reads<'a, 'r, T, Work: Future<Output = T> + Unpin + 'a>(
+pub(crate) fn of_reads<'a, 'r, T: 'a, Work: Future<Output = T> + Unpin + 'a>(
     base: &'a Base,
     reads: impl IntoIterator<Item = &'r Read>,
     work: Work,
 ) -> impl Future<Output = T> + 'a {
-    let mut queries = Vec::new();
-    if base.remote.is_some() {
-        let foreseen = reads.into_iter().flat_map(|read| first_queries(base, read));
-        queries.extend(foreseen.take(MAX_QUERIES));
-    }
-    if queries.is_empty() {
+    if base.remote.is_none() {
         return Either::Left(work);
     }
-    let done = Arc::new(SetOnce::new());
+    let foreseen = reads.into_iter().flat_map(|read| first_queries(base, read));
+    let (queries, done) = (foreseen.take(MAX_QUERIES).collect(), Arc::new(SetOnce::new()));
     let work = PURPOSE.scope(Purpose::Reads(done.clone()), work);
-    Either::Right(Box::pin(async move {
+    Either::Right(Box::pin(together(async move {
         let fetching = async {
             let mut ahead = ReadAhead::default();
             let _ = tokio::time::timeout(PATIENCE, ahead.fetch(base, queries)).await;
@@ -71,7 +67,7 @@ pub(crate) fn of_reads<'a, 'r, T, Work: Future<Output = T> + Unpin + 'a>(
             Either::Left(((), work)) => work.await,
             Either::Right((output, _)) => output,
         }
-    }))
+    })))
 }
 
 /// What [`of_reads`] has fetched for the calling work, once it has.

@@ -1,6 +1,6 @@
 //! Gets each of a batch of queries answered by whichever holder first gives a reply that can be used.
 
-use super::{Remote, courier::Courier};
+use super::{Remote, courier::Courier, dispatch::Dispatcher};
 use crate::base::query::{Query, Reply};
 use forkwood_trees::{Code, Error, Result};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -14,7 +14,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(20);
 const QUERIES_AT_ONCE: usize = 1024;
 
 /// The places of the queries that go to one holder together.
-type Parcel<'a> = (&'a Courier, Vec<usize>);
+type Parcel<'a> = (&'a Arc<Courier>, Vec<usize>);
 
 struct Batch<'a, Check> {
     queries: &'a [Query],
@@ -38,7 +38,7 @@ impl Remote {
             let mut batch = Batch { queries, check: &check, replies, unanswered, failure: None };
             let deadline = Instant::now() + READ_DEADLINE;
             loop {
-                batch.ask_in_turn(&self.holders.load_full()).await;
+                batch.ask_in_turn(&self.dispatcher, &self.holders.load_full()).await;
                 let Some(place) = batch.open().next() else { break };
                 if Instant::now() >= deadline {
                     return Err(batch.error(place));
@@ -54,7 +54,7 @@ impl Remote {
 
 impl<Check: Fn(&Query, &Reply) -> Result<()>> Batch<'_, Check> {
     /// Asks each part's holders in turn, each as soon as the one before has failed or is late.
-    async fn ask_in_turn(&mut self, holders: &[Vec<Arc<Courier>>]) {
+    async fn ask_in_turn(&mut self, dispatcher: &Arc<Dispatcher>, holders: &[Vec<Arc<Courier>>]) {
         // For each query, a bit for each of its part's holders.
         let mut tried = vec![0_u64; self.queries.len()];
         let (mut asked, mut waiting) = (FuturesUnordered::new(), Vec::<Option<Parcel>>::new());
@@ -62,12 +62,17 @@ impl<Check: Fn(&Query, &Reply) -> Result<()>> Batch<'_, Check> {
         let mut first_parcels = None;
         while self.unanswered > 0 {
             let now = Instant::now();
+            let dealt_before = waiting.len();
             for (courier, places) in self.deal(due.drain(..), &mut tried, holders, now) {
-                let replies = courier.ask(places.iter().map(|&at| self.queries[at]).collect());
+                let queries = places.iter().map(|&at| self.queries[at]).collect();
+                let replies = courier.ask(dispatcher, queries);
                 let number = waiting.len();
                 asked.push(async move { (number, replies.await) });
                 hedge_at = hedge_at.max(Some(now + courier.hedge_delay()));
                 waiting.push(Some((courier, places)));
+            }
+            if waiting.len() > dealt_before {
+                dispatcher.tell();
             }
             first_parcels.get_or_insert(waiting.len());
             let until = hedge_at.unwrap_or(now + READ_DEADLINE);
@@ -95,12 +100,12 @@ impl<Check: Fn(&Query, &Reply) -> Result<()>> Batch<'_, Check> {
         let mut parcels: Vec<Parcel> = Vec::new();
         for place in places {
             let of_part = holders.get(self.queries[place].part.at()).into_iter().flatten();
-            let turns = of_part.map(Arc::as_ref).zip(0..u64::BITS);
+            let turns = of_part.zip(0..u64::BITS);
             let mut untried = turns.filter(|(_, turn)| tried[place] >> turn & 1 == 0);
             let healthy = untried.clone().find(|(courier, _)| courier.is_healthy(now));
             let Some((courier, turn)) = healthy.or_else(|| untried.next()) else { continue };
             tried[place] |= 1 << turn;
-            match parcels.iter_mut().find(|(other, _)| std::ptr::eq(*other, courier)) {
+            match parcels.iter_mut().find(|(other, _)| Arc::ptr_eq(other, courier)) {
                 Some((_, places)) => places.push(place),
                 None => parcels.push((courier, vec![place])),
             }

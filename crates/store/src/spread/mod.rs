@@ -9,6 +9,7 @@
 
 pub(crate) mod ahead;
 mod courier;
+mod dispatch;
 mod hedge;
 pub(crate) mod kept;
 mod rebuild;

@@ -1,7 +1,7 @@
 //! What a server knows of the other servers of a spread base, and how it reaches them.
 
 use super::roster::{Roster, late_after};
-use super::{Report, Spread, courier::Courier, kept::RecentPaths};
+use super::{Report, Spread, courier::Courier, dispatch::Dispatcher, kept::RecentPaths};
 use crate::Options;
 use crate::base::{Base, PartId};
 use crate::peers::{Link, PeerId, Request};
@@ -12,12 +12,15 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
+use tokio::task::AbortHandle;
 
 pub(crate) struct Remote {
     pub spread: Spread,
     pub recent_paths: RwLock<RecentPaths>,
     /// By part, its other holders: this server's own copy first, so that requests are few and full.
     pub(super) holders: ArcSwap<Vec<Vec<Arc<Courier>>>>,
+    pub(super) dispatcher: Arc<Dispatcher>,
+    dispatching: OnceLock<AbortHandle>,
     peer_count: AtomicUsize,
     link: OnceLock<(PeerId, Link)>,
     known: RwLock<Known>,
@@ -34,12 +37,14 @@ impl Remote {
         let (silence, patience) = (options.lease / 2, options.pin_deadline + options.lease);
         let roster = Roster::new(spread.copies, silence, patience, Instant::now());
         let known = RwLock::new(Known { roster, couriers: BTreeMap::new() });
-        let (recent_paths, holders, peer_count, link) = Default::default();
-        Self { spread, recent_paths, holders, peer_count, link, known }
+        let (recent_paths, holders, dispatcher, dispatching, peer_count, link) = Default::default();
+        Self { spread, recent_paths, holders, dispatcher, dispatching, peer_count, link, known }
     }
 
     pub fn connect(&self, me: PeerId, link: &Link) {
         self.link.get_or_init(|| (me, link.clone()));
+        let dispatch = || self.dispatcher.clone().run(link.clone(), self.spread.first_holders());
+        self.dispatching.get_or_init(|| link.runtime.spawn(dispatch()).abort_handle());
     }
 
     pub fn link(&self) -> Result<&Link> {
@@ -59,9 +64,10 @@ impl Remote {
     }
 
     pub fn hear(&self, report: Report) -> Result<()> {
-        let (link, mut known) = (self.link()?, self.known.write());
+        self.link()?;
+        let mut known = self.known.write();
         if !report.folded.is_empty() {
-            let start = || Arc::new(Courier::start(link.clone(), report.server));
+            let start = || Arc::new(Courier::new(report.server));
             let late_at = Instant::now() + late_after(self.peer_count.load(Relaxed));
             known.couriers.entry(report.server).or_insert_with(start).expect_report(late_at);
         }
@@ -123,6 +129,12 @@ impl Remote {
         let known = self.known.read();
         let parts = (1..=self.spread.parts).map(PartId);
         parts.map(|part| known.roster.folded_by_majority(part, own)).min().unwrap_or_default()
+    }
+}
+
+impl Drop for Remote {
+    fn drop(&mut self) {
+        self.dispatching.get().inspect(|task| task.abort());
     }
 }
 
