@@ -85,8 +85,11 @@ fn it_answers_as_a_whole_base_does_throughout() {
 fn init_deals_the_parts_and_each_host_seeds_its_own() {
     let shell = Shell::new();
     shell.fails("init --dir c --voters a,b,c --followers d,e --parts 2", &["3 followers"]);
-    shell.ok("init --dir c --voters a,b,c --followers d,e,f,g --parts 2 --leaves 60000");
+    shell.fails("init --dir c --voters a,b,c --whole-keys", &["--parts"]);
+    let hosts = "--voters a,b,c --followers d,e,f,g";
+    shell.ok(&format!("init --dir c {hosts} --parts 2 --whole-keys --leaves 60000"));
     let config = shell.read("c/node-5/server.toml");
+    assert!(config.contains("whole_keys = true"), "{config}");
     assert!(config.contains("copy = 2") && config.contains("holds = [2, 4, 6, 8]"), "{config}");
     assert!(shell.read("c/node-7/server.toml").contains("holds = []"));
 

@@ -108,8 +108,11 @@ impl Fork {
             let ran = async {
                 let mut state = state?;
                 let forest = state.view.block.forest.clone();
-                let reads = ops.iter().filter_map(as_read);
-                ahead::of_reads(&forest.base, reads, pin!(state.run(&ops, &mut answers))).await?;
+                for stretch in ahead::stretches(count) {
+                    let reads = ops[stretch.clone()].iter().filter_map(as_read);
+                    let work = pin!(state.run(&ops[..stretch.end], &mut answers));
+                    ahead::of_reads(&forest.base, reads, work).await?;
+                }
                 state.view.cursors.iter().for_each(|cursor| cursor.hash_early(&state.view.block));
                 Ok(state)
             };

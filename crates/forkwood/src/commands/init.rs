@@ -27,6 +27,10 @@ pub struct Args {
     /// the voters' copies in turn, so list them zone by zone as the voters are: a, b, c, a, b, c
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=256))]
     parts: u64,
+    /// With --parts: spend a quarter more disk on the key index, so that reads by key take one
+    /// round trip between servers and not two
+    #[arg(long)]
+    whole_keys: bool,
     #[command(flatten)]
     genesis: GenesisArgs,
     /// Seed block 0 with this many generated leaves, for load tests
@@ -85,9 +89,11 @@ impl Args {
         for Member { address, .. } in &members {
             ensure!(seen.insert(address), "{address} is given twice");
         }
+        ensure!(self.parts > 1 || !self.whole_keys, "--whole-keys needs --parts of 2 or more");
         let (layout, genesis) = (Layout::new(&self.dir)?, self.genesis.seeded(self.leaves)?);
         layout.write_servers(&members, self.parts, &genesis, |config| {
             config.data_dir = self.data_dir.clone();
+            config.spread.iter_mut().for_each(|spread| spread.whole_keys = self.whole_keys);
             listen_where_reachable(config)
         })?;
         if self.parts > 1 && genesis.seed.is_some() {

@@ -11,6 +11,7 @@ use crate::keys::Suggestion;
 use forkwood_trees::{Read, Result};
 use futures::future::{Either, select};
 use rustc_hash::FxHashMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::SetOnce;
@@ -43,6 +44,11 @@ pub(crate) fn for_a_write<T>(work: impl Future<Output = T>) -> impl Future<Outpu
 
 pub(crate) fn is_for_a_write() -> bool {
     PURPOSE.try_with(|purpose| matches!(purpose, Purpose::Write)).unwrap_or(false)
+}
+
+/// Cuts a long request into what can be read ahead at once.
+pub(crate) fn stretches(ops: usize) -> impl Iterator<Item = Range<usize>> {
+    (0..ops).step_by(MAX_QUERIES).map(move |first| first..ops.min(first + MAX_QUERIES))
 }
 
 /// Runs `work`, and meanwhile fetches what the `reads` in it will need from other servers.

@@ -98,8 +98,10 @@ impl Snapshot {
         let read = async move {
             let mut answers = Vec::with_capacity(reads.len());
             let forest = self.0.block.forest.clone();
-            let work = async { self.0.read(&Vec::from_iter(&reads), &mut answers).await };
-            ahead::of_reads(&forest.base, &reads, std::pin::pin!(work)).await;
+            for reads in ahead::stretches(reads.len()).map(|stretch| &reads[stretch]) {
+                let work = async { self.0.read(&Vec::from_iter(reads), &mut answers).await };
+                ahead::of_reads(&forest.base, reads, std::pin::pin!(work)).await;
+            }
             answers
         };
         share.run(Box::pin(read)).await
