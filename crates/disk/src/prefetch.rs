@@ -8,7 +8,8 @@ const READS_IN_FLIGHT: usize = 128;
 /// The kernel cuts a longer request short.
 const MAX_READ_PAGES: usize = 32;
 const CACHE_LINE_BYTES: usize = 64;
-const HINTED_BYTES: usize = 2 * CACHE_LINE_BYTES;
+/// Enough for the largest record, all of which its checksum reads.
+const HINTED_BYTES: usize = 9 * CACHE_LINE_BYTES;
 
 static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
 
@@ -32,7 +33,8 @@ impl Prefetch {
         if bytes.start >= end {
             return;
         }
-        for offset in (bytes.start..end.min(bytes.start + HINTED_BYTES)).step_by(CACHE_LINE_BYTES) {
+        let first_line = bytes.start - bytes.start % CACHE_LINE_BYTES;
+        for offset in (first_line..end.min(first_line + HINTED_BYTES)).step_by(CACHE_LINE_BYTES) {
             map.hint(offset);
         }
         for page in bytes.start / PAGE_BYTES..end.div_ceil(PAGE_BYTES) {
