@@ -36,8 +36,8 @@ pub(crate) struct Shelf {
 }
 
 impl Shelf {
-    /// The layer that holds a place, or `None` for the base or for padding. Every valid view descends
-    /// from the folded block, so the smaller numbers that it meets are folded too.
+    /// The layer that holds a place, or `None` for the base or for padding. Every valid view
+    /// descends from the folded block, so the smaller numbers that it meets are folded too.
     #[inline]
     pub fn holder(&self, place: Place) -> Result<Option<&Layer>> {
         (place.block > self.folded).then(|| self.layer(place.block)).transpose()

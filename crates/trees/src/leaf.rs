@@ -60,7 +60,8 @@ impl Leaf {
         Item { key: self.key, value: self.value }
     }
 
-    /// Whether this is the low leaf of `key`: no key of its tree is above its own and at most `key`.
+    /// Whether this is the low leaf of `key`: no key of its tree is above its own and at most
+    /// `key`.
     #[inline]
     pub fn is_low_leaf_of(&self, key: &Field) -> bool {
         self.key <= *key && (*key < self.next_key || self.next_key.is_zero()) && !self.is_empty()

@@ -16,7 +16,8 @@ impl Field {
     /// The first word of the modulus: any value with a smaller one is in the field.
     pub const FIRST_WORD_LIMIT: u64 = 0x3064_4e72_e131_a029;
 
-    /// The field with this first word, below [`Field::FIRST_WORD_LIMIT`], and the rest from `noise`.
+    /// The field with this first word, below [`Field::FIRST_WORD_LIMIT`], and the rest from
+    /// `noise`.
     #[inline]
     pub fn scattered(first_word: u64, noise: u64) -> Self {
         debug_assert!(first_word < Self::FIRST_WORD_LIMIT);

@@ -1,9 +1,8 @@
-//! `forkwood init` and `forkwood issue`: configs and certificates for real hosts.
+//! `forkwood init`: configs and certificates for real hosts.
 
-use crate::arguments::{GenesisArgs, HoldingArgs};
+use crate::arguments::GenesisArgs;
 use crate::{output, progress};
 use anyhow::{Context, Result, ensure};
-use forkwood_server::credentials::{Access, DEFAULT_DAYS};
 use forkwood_server::{Member, Role, ServerConfig, layout::Layout};
 use std::collections::HashSet;
 use std::net::IpAddr;
@@ -39,40 +38,6 @@ pub struct Args {
     /// Where each server keeps its state; a relative path starts at its config
     #[arg(long, value_name = "DIR", default_value = "data")]
     data_dir: PathBuf,
-}
-
-#[derive(clap::Subcommand)]
-pub enum Issue {
-    /// Write a client config with a certificate of its own
-    Client {
-        /// Its identity, which owns its forks and has its own share of each server
-        name: String,
-        /// reader (reads and forks), committer (also commits) or admin (everything)
-        #[arg(long, value_parser = client_role)]
-        role: Access,
-        /// The directory that `init` or `cluster up` wrote
-        #[arg(long)]
-        dir: PathBuf,
-        /// Where to write [default: DIR/clients/NAME]
-        #[arg(long, value_name = "DIR")]
-        out: Option<PathBuf>,
-        /// How long the certificate lasts
-        #[arg(long, default_value_t = DEFAULT_DAYS)]
-        days: u32,
-    },
-    /// Write the config and certificate of a server that is to join the cluster
-    Server {
-        /// HOST or HOST:PORT, as peers and clients reach it
-        address: Address,
-        /// Make it a voter, not a follower
-        #[arg(long)]
-        voter: bool,
-        #[command(flatten)]
-        holding: HoldingArgs,
-        /// The directory that `init` wrote
-        #[arg(long)]
-        dir: PathBuf,
-    },
 }
 
 /// `host:port`, checked.
@@ -115,35 +80,8 @@ impl Args {
     }
 }
 
-impl Issue {
-    pub fn run(self) -> Result<()> {
-        match self {
-            Self::Client { name, role, dir, out, days } => {
-                let out = out.unwrap_or_else(|| dir.join("clients").join(&name));
-                let config = Layout::new(&dir)?.write_client(&out, &name, role, days)?;
-                let config = config.display();
-                output::line(format_args!("Wrote {config}. Give {name} its whole directory."))
-            }
-            Self::Server { address: Address(address), voter, holding, dir } => {
-                let role = if voter { Role::Voter } else { Role::Follower };
-                let layout = Layout::new(&dir)?;
-                let Member { id, address, .. } =
-                    layout.add_server(address, role, &holding.into(), listen_where_reachable)?;
-                output::line(format_args!(
-                    "Copy {} to {address}, and run there: forkwood serve --config server.toml",
-                    layout.server_dir(id).display()
-                ))?;
-                if voter {
-                    output::line(format_args!("Then: forkwood admin add-voter {id} {address}"))?;
-                }
-                Ok(())
-            }
-        }
-    }
-}
-
 /// On its own host a name often resolves to loopback, or to nothing that the host can bind.
-fn listen_where_reachable(config: &mut ServerConfig) -> Result<()> {
+pub fn listen_where_reachable(config: &mut ServerConfig) -> Result<()> {
     let (host, port) = config.member()?.address.rsplit_once(':').expect("an `Address` has a port");
     let ip = host.trim_matches(['[', ']']).parse::<IpAddr>();
     let loopback = if ip.as_ref().is_ok_and(IpAddr::is_loopback) { host } else { "127.0.0.1" };
@@ -154,11 +92,6 @@ fn listen_where_reachable(config: &mut ServerConfig) -> Result<()> {
     }
     config.monitor = monitor;
     Ok(())
-}
-
-fn client_role(name: &str) -> Result<Access> {
-    let role = name.parse().ok().filter(|role| *role != Access::Peer);
-    role.context("must be reader, committer or admin")
 }
 
 impl std::str::FromStr for Address {

@@ -10,7 +10,9 @@ mod completions;
 mod demo;
 mod export;
 mod forks;
+mod found;
 mod init;
+mod issue;
 mod leaf;
 mod proof;
 mod rewind;
@@ -59,10 +61,10 @@ pub enum Command {
     /// Write the configs, genesis and certificates for a list of hosts
     Init(init::Args),
     /// Create a founding server's state, once, before its first start
-    Found(serve::FoundArgs),
+    Found(found::Args),
     /// Issue credentials to a client or to a new server
     #[command(subcommand)]
-    Issue(init::Issue),
+    Issue(issue::Command),
     /// Change a running cluster's servers, leader or history
     #[command(subcommand)]
     Admin(admin::Command),

@@ -12,7 +12,8 @@ pub struct Args {
     /// Run on the cluster that this client config names
     #[arg(long, value_name = "CLIENT.TOML", conflicts_with_all = ["data", "history_blocks"])]
     cluster: Option<PathBuf>,
-    /// Run on the store in this directory, and create it if there is none [default: a temporary one]
+    /// Run on the store in this directory, and create it if there is none [default: a temporary
+    /// one]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
     #[command(flatten)]

@@ -1,12 +1,8 @@
-//! `forkwood serve` and `forkwood found`: one server, from its config.
+//! `forkwood serve`: one server, from its config.
 
-use crate::arguments::{history_blocks, read_genesis};
-use crate::{output, progress, signals};
-use anyhow::{Context, Result, ensure};
-use forkwood_server::local::pid_file::PidFile;
-use forkwood_server::{ServerConfig, layout};
-use forkwood_store::load::{Seeded, StripeRoots, load_spread};
-use forkwood_store::{DEFAULT_HISTORY_BLOCKS, Store};
+use crate::signals;
+use anyhow::Result;
+use forkwood_server::{ServerConfig, local::pid_file::PidFile};
 use std::path::PathBuf;
 
 /// Each thread has a heap of its own, which keeps tens of MiB that no budget counts.
@@ -20,19 +16,6 @@ pub struct Args {
     /// Stop when standard input ends, as it does when a parent process dies
     #[arg(long, hide = true)]
     stop_with_stdin: bool,
-}
-
-#[derive(clap::Args)]
-pub struct FoundArgs {
-    /// The server's config
-    #[arg(long, value_name = "SERVER.TOML")]
-    config: PathBuf,
-    /// The same on every founding server [default: genesis.toml beside the config]
-    #[arg(long, value_name = "GENESIS.TOML")]
-    genesis: Option<PathBuf>,
-    /// How many blocks stay readable; the same on every founding server [default: 256]
-    #[arg(long, value_name = "N", value_parser = history_blocks())]
-    history_blocks: Option<u64>,
 }
 
 impl Args {
@@ -71,40 +54,4 @@ fn abort_on_panic() {
         report(panic);
         std::process::abort();
     }));
-}
-
-impl FoundArgs {
-    pub fn run(self) -> Result<()> {
-        let config = ServerConfig::load(&self.config)?;
-        let beside_config = || self.config.with_file_name(layout::GENESIS_FILE);
-        let mut genesis = read_genesis(&self.genesis.unwrap_or_else(beside_config))?;
-        let (id, dir) = (config.id, config.data_dir.display());
-        // A restored or imported store is founded as it is.
-        if Store::exists(&config.data_dir) {
-            let store = Store::open(&config.data_dir, config.store_options())?;
-            let (held, kept) = (store.genesis(), store.chain().history_blocks);
-            ensure!(held.trees == genesis.trees, "{dir} has other trees, those of {:?}", held.name);
-            let as_asked = self.history_blocks.is_none_or(|asked| asked == kept);
-            ensure!(as_asked, "{dir} has --history-blocks {kept}");
-            genesis = held.clone();
-        }
-        let history_blocks = self.history_blocks.unwrap_or(DEFAULT_HISTORY_BLOCKS);
-        let bar = progress::seeding(&genesis);
-        let progress = |leaves| bar.set_position(leaves);
-        let roots = self.config.with_file_name(layout::ROOTS_FILE);
-        if roots.exists() && !Store::exists(&config.data_dir) {
-            let known = StripeRoots::from_bytes(&std::fs::read(&roots)?, &genesis);
-            let source =
-                Seeded::new(&genesis)?.knowing(known.with_context(|| roots.display().to_string())?);
-            let (options, spread) = (config.store_options(), config.spread.as_ref());
-            Store::create_with(&config.data_dir, &genesis, history_blocks, &options, |base| {
-                load_spread(&options.disk, base, &genesis, &source, spread, &progress)
-            })?;
-        }
-        forkwood_server::found(&config, &genesis, history_blocks, &progress)?;
-        drop(bar);
-        output::line(format_args!(
-            "Server {id} is founded in {dir}. Start it with `forkwood serve`."
-        ))
-    }
 }

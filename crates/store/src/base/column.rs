@@ -21,8 +21,8 @@ pub struct ColumnFile {
     is_empty: AtomicBool,
 }
 
-/// The mapping of the file that a batch read last in one column. Under load, taking it anew for each record has
-/// all cores fight over one reference count.
+/// The mapping of the file that a batch read last in one column. Under load, taking it anew for
+/// each record has all cores fight over one reference count.
 #[derive(Default)]
 pub struct LastMap<'a>(Option<(&'a ColumnFile, Guard<Arc<Map>>)>);
 

@@ -159,7 +159,8 @@ pub fn splice(head: &Words, shared: usize, tail: &Words) -> Words {
     std::array::from_fn(|n| head[n] & mask[n] | tail[n] & !mask[n])
 }
 
-/// Mask `n` has ones in its first `n` bytes. Every six-bit length has one, so decoding cannot panic.
+/// Mask `n` has ones in its first `n` bytes. Every six-bit length has one, so decoding cannot
+/// panic.
 static PREFIX_MASKS: [Words; 64] = {
     let mut masks = [[u64::MAX; 4]; 64];
     masks[0] = [0; 4];

@@ -1,7 +1,7 @@
 //! Ordered indexes from keys to leaves: on disk for the base, in memory for the window.
 //!
-//! They store fragments of keys, unless told otherwise. The leaves have the whole keys, and are read
-//! when a fragment is not enough.
+//! They store fragments of keys, unless told otherwise. The leaves have the whole keys, and are
+//! read when a fragment is not enough.
 
 mod builder;
 mod directory;

@@ -54,7 +54,8 @@ impl Link {
         self.wait(self.ask(peer, request))
     }
 
-    /// Blocks on `work` without needing the runtime to be free, as it is not while it drops a store.
+    /// Blocks on `work` without needing the runtime to be free, as it is not while it drops a
+    /// store.
     pub fn wait<T: Send + 'static>(
         &self,
         work: impl Future<Output = Result<T>> + Send + 'static,

@@ -110,7 +110,8 @@ async fn trade_reports(inner: Weak<Inner>, link: Link) {
 }
 
 impl Inner {
-    /// The chain file, the oldest readable block and the layers, as of one moment between two commands. It blocks.
+    /// The chain file, the oldest readable block and the layers, as of one moment between two
+    /// commands. It blocks.
     pub(crate) fn at_rest(&self) -> Result<(Bytes, BlockNumber, Arc<Shelf>)> {
         let _no_command = self.writer.blocking_lock();
         let oldest = self.chain.read().oldest().number;

@@ -105,7 +105,8 @@ impl Draw {
         (0..count).map(|_| item(self)).collect()
     }
 
-    /// Short lists of items, each padded to a boundary as Aztec pads a transaction, or far past one.
+    /// Short lists of items, each padded to a boundary as Aztec pads a transaction, or far past
+    /// one.
     pub fn padded_items(&mut self, tree: &Tree, lists: usize) -> Vec<Item> {
         let mut real = self.sound_items(tree, 24 * lists, false).into_iter();
         let mut items = Vec::new();

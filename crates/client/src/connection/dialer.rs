@@ -1,49 +1,25 @@
-//! One HTTP/2 connection to a server, its gRPC calls, and the watch for the server's silence.
+//! Making a connection, and giving it up when its server falls silent.
 
+use super::{Connection, Failure, Watch};
 use crate::{
     ClientConfig,
-    wire::{self, Broken, Counted, Inbox, Socket, Traffic},
+    wire::{self, Counted, Socket, Traffic},
 };
 use bytes::Bytes;
-use forkwood_trees::{Code, Error, Result};
-use h2::{Ping, PingPong, RecvStream, SendStream, client::SendRequest};
-use http::{HeaderMap, uri::Authority};
+use forkwood_trees::{Code, Result};
+use h2::{Ping, PingPong, client::SendRequest};
+use http::uri::Authority;
 use std::{
     io,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
-use tokio::{net::TcpStream, sync::Notify, time::sleep};
+use tokio::{net::TcpStream, time::sleep};
 use tokio_rustls::{TlsConnector, rustls, rustls::pki_types::ServerName};
 
 /// Silence is counted in ticks of this client's own timer, not by the clock, so that a client that
 /// was itself paused or starved does not blame the server.
 const TICKS: u32 = 8;
-
-/// Why a call gave no answer.
-#[derive(Clone, Debug)]
-pub(crate) enum Failure {
-    /// The server's own word.
-    Refused(Error),
-    /// The call was not sent. `gone` if the server is dead or frozen, not just out of reach once.
-    NotSent { why: String, gone: bool },
-    /// The call may have arrived.
-    Cut { why: String, gone: bool },
-}
-
-impl From<Failure> for Error {
-    fn from(failure: Failure) -> Self {
-        match failure {
-            Failure::Refused(error) => error,
-            Failure::NotSent { why, .. } | Failure::Cut { why, .. } => {
-                Code::Unavailable.because(why)
-            }
-        }
-    }
-}
 
 /// How to reach servers.
 pub(crate) struct Dialer {
@@ -191,125 +167,4 @@ fn dial_failure(address: &str, error: &io::Error) -> Failure {
         return Failure::Refused(Code::PermissionDenied.because(why));
     }
     Failure::NotSent { why, gone: matches!(error.kind(), ConnectionRefused | TimedOut) }
-}
-
-#[derive(Default)]
-struct Watch {
-    traffic: Arc<Traffic>,
-    /// Calls that wait for the server. An idle connection is not watched, and costs nothing.
-    waiting: AtomicUsize,
-    started_waiting: Notify,
-    ended_silent: OnceLock<bool>,
-}
-
-/// Keeps the connection under watch.
-struct Waiting<'a>(&'a Watch);
-
-impl Drop for Waiting<'_> {
-    fn drop(&mut self) {
-        self.0.waiting.fetch_sub(1, Relaxed);
-    }
-}
-
-/// Closes when its last clone and call are dropped.
-#[derive(Clone)]
-pub(crate) struct Connection {
-    requests: SendRequest<Bytes>,
-    authority: Authority,
-    watch: Arc<Watch>,
-}
-
-impl Connection {
-    pub fn is_open(&self) -> bool {
-        self.watch.ended_silent.get().is_none()
-    }
-
-    /// Starts a call with its first message, which is also its `last` unless it streams requests.
-    pub async fn call(&self, path: &str, first: Bytes, last: bool) -> Result<Call, Failure> {
-        let uri = http::Uri::builder().scheme("http").authority(self.authority.clone());
-        let request = http::Request::post(uri.path_and_query(path).build().expect("a valid path"))
-            .header("content-type", "application/grpc")
-            .header("te", "trailers")
-            .body(())
-            .expect("constant headers are valid");
-        let _waiting = self.waiting();
-        let started = async { self.requests.clone().ready().await?.send_request(request, false) };
-        let (response, mut outbox) = started.await.map_err(|error| {
-            self.watch.ended_silent.get_or_init(|| false);
-            Failure::NotSent { why: format!("{}: {error}", self.authority), gone: false }
-        })?;
-        // If this fails then so does the response, and with the better reason.
-        let _ = outbox.send_data(first, last);
-        let (head, body) = response.await.map_err(|error| self.cut(error.into()))?.into_parts();
-        self.check_status(&head.headers)?;
-        let inbox = Inbox::new(body, wire::MAX_RESPONSE_BYTES);
-        Ok(Call { connection: self.clone(), outbox, inbox })
-    }
-
-    /// A call with one request and one response.
-    pub async fn unary(&self, path: &str, request: Bytes) -> Result<Bytes, Failure> {
-        let mut call = self.call(path, request, true).await?;
-        let response = call.expect().await?;
-        // Dropping the call before its trailers would reset the stream.
-        call.receive().await?;
-        Ok(response)
-    }
-
-    fn waiting(&self) -> Waiting<'_> {
-        if self.watch.waiting.fetch_add(1, Relaxed) == 0 {
-            self.watch.started_waiting.notify_one();
-        }
-        Waiting(&self.watch)
-    }
-
-    pub fn cut(&self, broken: Broken) -> Failure {
-        let (Broken::Transport(why) | Broken::Protocol(why)) = broken;
-        let gone = self.watch.ended_silent.get() == Some(&true);
-        let why = if gone { "the server went silent" } else { &why };
-        Failure::Cut { why: format!("{}: {why}", self.authority), gone }
-    }
-
-    fn check_status(&self, headers: &HeaderMap) -> Result<(), Failure> {
-        match tonic::Status::from_header_map(headers) {
-            Some(status) if status.code() != tonic::Code::Ok => Err(wire::from_status(&status)
-                .map_or_else(|| self.cut(Broken::Protocol(status.to_string())), Failure::Refused)),
-            _ => Ok(()),
-        }
-    }
-}
-
-/// A call in progress.
-pub(crate) struct Call {
-    pub connection: Connection,
-    outbox: SendStream<Bytes>,
-    inbox: Inbox<RecvStream>,
-}
-
-impl Call {
-    /// Queues a message without waiting. A failure shows at the next `receive`.
-    pub fn send(&mut self, message: Bytes) {
-        let _ = self.outbox.send_data(message, false);
-    }
-
-    pub fn finish_sending(&mut self) {
-        let _ = self.outbox.send_data(Bytes::new(), true);
-    }
-
-    /// The next message, or `None` once the call has succeeded. Safe to cancel.
-    pub async fn receive(&mut self) -> Result<Option<Bytes>, Failure> {
-        let connection = &self.connection;
-        let _waiting = connection.waiting();
-        let message = self.inbox.next().await.map_err(|broken| connection.cut(broken))?;
-        if message.is_none() {
-            let trailers = self.inbox.trailers().await.map_err(|broken| connection.cut(broken))?;
-            connection.check_status(&trailers.unwrap_or_default())?;
-        }
-        Ok(message)
-    }
-
-    /// The next message, which must come.
-    pub async fn expect(&mut self) -> Result<Bytes, Failure> {
-        let message = self.receive().await?;
-        message.ok_or_else(|| self.connection.cut(Broken::Protocol("no response".into())))
-    }
 }
