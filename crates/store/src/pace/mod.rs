@@ -11,10 +11,8 @@ mod turn;
 mod work;
 
 pub(crate) use discard::discard;
-#[allow(unused_imports, reason = "the read and hash paths are about to use it")]
-pub(crate) use parallel::on_idle_cores;
 pub use work::Share;
-pub(crate) use {parallel::in_parallel, turn::Turn};
+pub(crate) use {parallel::in_parallel, parallel::on_idle_cores, turn::Turn};
 
 use bulk::Role;
 use std::sync::{LazyLock, OnceLock};

@@ -18,13 +18,39 @@ use tokio::sync::oneshot;
 /// The rest of a longer time was spent waiting.
 const LONGEST_JOB: Duration = Duration::from_millis(4);
 
+type Results<T, E> = BoxFuture<'static, Result<Vec<T>, E>>;
 type List = Mutex<std::vec::IntoIter<BoxFuture<'static, ()>>>;
 
 /// Runs jobs of up to a few milliseconds each on every core that can be had. Outside a request they
 /// count as the commit path's. Results keep their order.
-pub(crate) fn in_parallel<T, E>(
-    jobs: Vec<impl Job<Result<T, E>>>,
-) -> BoxFuture<'static, Result<Vec<T>, E>>
+///
+/// A job may be left without a core at any instruction, so it must take no lock that other forks
+/// often need.
+pub(crate) fn in_parallel<T, E>(jobs: Vec<impl Job<Result<T, E>>>) -> Results<T, E>
+where
+    T: Send + 'static,
+    E: Send + 'static,
+{
+    with_helpers(Role::Helper, jobs)
+}
+
+/// Runs a few pieces of one request side by side if there is room, and otherwise in place. They
+/// may take any lock. Waking a core costs about 50 µs, so each should take several times that.
+pub(crate) fn on_idle_cores<T, E>(pieces: Vec<impl Job<Result<T, E>>>) -> Results<T, E>
+where
+    T: Send + 'static,
+    E: Send + 'static,
+{
+    let work = Work::current_or_own();
+    let is_free = bulk::place_of_helpers(&work) == Place::WithTheRequest;
+    if work.is_awaited() || (is_free && idle_cores() > 0) {
+        with_helpers(Role::Request, pieces)
+    } else {
+        try_join_all(pieces).boxed()
+    }
+}
+
+fn with_helpers<T, E>(role: Role, jobs: Vec<impl Job<Result<T, E>>>) -> Results<T, E>
 where
     T: Send + 'static,
     E: Send + 'static,
@@ -33,32 +59,21 @@ where
         return try_join_all(jobs).boxed();
     }
     let (jobs, results): (Vec<_>, Vec<_>) = jobs.into_iter().map(with_result).unzip();
-    Box::pin(async {
+    Box::pin(async move {
         tokio::select! {
             biased;
-            never = work_through(jobs) => match never {},
+            never = work_through(role, jobs) => match never {},
             results = try_join_all(results) => results,
         }
     })
 }
 
-/// Runs a few pieces of one request side by side if a core is idle, and otherwise in place.
-/// Waking a core costs about 50 µs, so each should take several times that.
-#[allow(dead_code, reason = "the read and hash paths are about to use it")]
-pub(crate) async fn on_idle_cores<T, E>(pieces: Vec<impl Job<Result<T, E>>>) -> Result<Vec<T>, E>
-where
-    T: Send + 'static,
-    E: Send + 'static,
-{
-    if idle_cores() == 0 { try_join_all(pieces).await } else { in_parallel(pieces).await }
-}
-
-async fn work_through(jobs: Vec<BoxFuture<'static, ()>>) -> Infallible {
+async fn work_through(role: Role, jobs: Vec<BoxFuture<'static, ()>>) -> Infallible {
     // More than the cores, since a job may wait for a disk or another server.
     let helpers = jobs.len().min(2 * cores()) - 1;
     let (work, list) = (Work::current_or_own(), Arc::new(Mutex::new(jobs.into_iter())));
     for _ in 0..helpers {
-        work.start(Role::Helper, help(work.clone(), Arc::downgrade(&list)));
+        work.start(role, help(work.clone(), Arc::downgrade(&list)));
     }
     if !work.is_bulk() {
         // Tokio keeps the newest task for this thread, where no idle one could take it.
@@ -106,4 +121,39 @@ fn with_result<T: Send + 'static>(job: impl Job<T>) -> (BoxFuture<'static, ()>, 
         }
     };
     (job.boxed(), result)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::sync::Barrier;
+
+    #[tokio::test]
+    async fn results_keep_the_order_of_their_jobs() {
+        let job = |number: u32| async move {
+            for _ in 0..number % 5 {
+                tokio::task::yield_now().await;
+            }
+            Ok::<_, ()>(number)
+        };
+        assert_eq!(in_parallel((0..500).map(job).collect()).await, Ok((0..500).collect()));
+    }
+
+    #[tokio::test]
+    async fn an_error_ends_the_wait_for_the_other_jobs() {
+        let job = |fails| async move { if fails { Err(7) } else { std::future::pending().await } };
+        assert_eq!(in_parallel::<(), _>(vec![job(false), job(true)]).await, Err(7));
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "in a helper")]
+    async fn a_helper_s_panic_reaches_the_request() {
+        let (both, caller) = (Arc::new(Barrier::new(2)), std::thread::current().id());
+        let job = |both: Arc<Barrier>| async move {
+            both.wait().await;
+            assert_eq!(std::thread::current().id(), caller, "in a helper");
+            Ok::<_, ()>(())
+        };
+        let _ = in_parallel(vec![job(both.clone()), job(both)]).await;
+    }
 }

@@ -168,3 +168,45 @@ impl Work {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::task::yield_now;
+
+    const SLICE_NS: u64 = SLICE.as_nanos() as u64;
+
+    /// Whether a request of one slice is bulk work, after its client has kept `cores` busy.
+    fn is_bulk_after_a_second_on(cores: u64) -> bool {
+        let request = {
+            let share = Share::default();
+            move |now_ns| {
+                let work = Work::new(Some(share.clone()), false);
+                work.charge(SLICE_NS, now_ns);
+                work.is_bulk()
+            }
+        };
+        let times = (0..1_000_000_000).step_by((SLICE_NS / cores) as usize);
+        times.map(request).collect::<Vec<_>>().pop().unwrap()
+    }
+
+    #[test]
+    fn cutting_work_into_short_requests_gains_a_client_no_cores() {
+        assert!(!is_bulk_after_a_second_on(CORES_A_CLIENT));
+        assert!(is_bulk_after_a_second_on(CORES_A_CLIENT + 1));
+    }
+
+    #[tokio::test]
+    async fn a_request_changes_threads_only_once_it_is_long() {
+        let thread = || std::thread::current().name().map(str::to_owned);
+        let request = async move {
+            yield_now().await;
+            let first = thread();
+            Work::current().unwrap().charge(BULK_AFTER_NS + 1, 0);
+            yield_now().await;
+            (first, thread())
+        };
+        let threads = Share::default().run(Box::pin(request)).await;
+        assert_eq!(threads, (thread(), Some("bulk".into())));
+    }
+}

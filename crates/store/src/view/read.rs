@@ -2,14 +2,17 @@
 
 use super::View;
 use super::tree::Tree;
-use crate::pace::Pace;
+use crate::pace::{self, Pace};
 use forkwood_trees::{Answer, BlockNumber, Code, Field, LeafIndex, Read, Result, TreeId};
 use futures::future::try_join_all;
 use smallvec::SmallVec;
+use std::convert::Infallible;
 
 /// About a slice, if all are path reads that miss the cache.
 const READS_A_STEP: usize = 32;
 const VALUES_A_STEP: usize = 128;
+/// The fewest paths that are worth waking a core for.
+const PATHS_A_PIECE: usize = 16;
 
 /// The reads of one kind, with the places of their answers.
 #[derive(Default)]
@@ -36,6 +39,41 @@ struct TreeReads<'a> {
 impl View {
     /// Appends one answer for each read.
     pub async fn read(&mut self, reads: &[&Read], answers: &mut Vec<Result<Answer>>) {
+        let is_path = |read: &&Read| matches!(read, Read::Path { .. });
+        let pieces = (reads.len() / PATHS_A_PIECE).min(1 + pace::idle_cores());
+        // On a spread base the time goes into round trips, which are shared only within one task.
+        if pieces > 1 && reads.iter().all(is_path) && self.block.forest.base.remote.is_none() {
+            self.read_in_pieces(reads, pieces, answers).await;
+        } else {
+            self.read_in_steps(reads, answers).await;
+        }
+    }
+
+    async fn read_in_pieces(
+        &mut self,
+        reads: &[&Read],
+        pieces: usize,
+        answers: &mut Vec<Result<Answer>>,
+    ) {
+        let piece = |reads: &[&Read]| {
+            let (mut view, reads) = (self.clone(), Vec::from_iter(reads.iter().copied().cloned()));
+            async move {
+                let mut answers = Vec::with_capacity(reads.len());
+                view.read_in_steps(&Vec::from_iter(&reads), &mut answers).await;
+                Ok::<_, Infallible>((view.cursors, answers))
+            }
+        };
+        let pieces = reads.chunks(reads.len().div_ceil(pieces)).map(piece).collect();
+        let Ok(done) = pace::on_idle_cores(pieces).await;
+        for (cursors, more) in done {
+            answers.extend(more);
+            // So that what a piece has hashed is kept.
+            let newer = self.cursors.iter_mut().zip(cursors).filter(|(own, _)| !own.is_hashed());
+            newer.for_each(|(own, cursor)| *own = cursor);
+        }
+    }
+
+    async fn read_in_steps(&mut self, reads: &[&Read], answers: &mut Vec<Result<Answer>>) {
         let mut pace = Pace::new();
         for reads in reads.chunks(READS_A_STEP) {
             pace.breathe().await;

@@ -83,7 +83,7 @@ impl View {
                 async move { cursor.extend(&block, steps.items()).await.map(|()| cursor) }
             };
             let jobs = self.cursors.iter().cloned().zip(steps).map(job).collect();
-            pace::in_parallel(jobs).await.map(|cursors| self.cursors = cursors)
+            pace::on_idle_cores(jobs).await.map(|cursors| self.cursors = cursors)
         };
         self.block.if_still_valid(extended)
     }

@@ -3,7 +3,7 @@
 use crate::draw::Draw;
 use crate::seeds;
 use crate::world::World;
-use forkwood_trees::{BlockNumber, Field, Genesis, Op, TreeId, WitnessKind, Write};
+use forkwood_trees::{BlockNumber, Field, Genesis, Op, Read, TreeId, WitnessKind, Write};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn large_writes_and_inserts_of_every_key_shape_survive_commit_and_fold() {
@@ -23,6 +23,10 @@ async fn large_writes_and_inserts_of_every_key_shape_survive_commit_and_fold() {
             // The same again with a spent nullifier at the very end must leave no trace.
             let spent = write.clone().with(TreeId::NULLIFIERS, [Field::from(1)]);
             pair.run(&[spent.into(), write.into()]).await;
+            // Enough paths to be read on several cores, each of which finds the trees unhashed.
+            let reads = draw.reads(&pair.state, 600).into_iter();
+            let paths = reads.filter(|read| matches!(read, Read::Path { .. }));
+            pair.run(&paths.map(Op::Read).collect::<Vec<_>>()).await;
 
             let tree = draw.pick(&[TreeId::NULLIFIERS, TreeId::PUBLIC_DATA]);
             let batch = WitnessKind::Batch { subtree_height: 6 };
