@@ -49,7 +49,7 @@ pub fn hash_batch<const K: usize>(inputs: &[[Bytes; K]], out: &mut [Bytes]) {
 pub enum Kernel {
     Portable,
     Adx,
-    /// Four states at a time, without IFMA.
+    /// Up to four vectors of four states, in double precision. For processors without IFMA.
     Avx2,
     /// One state at a time, on the scalar and IFMA units together.
     Hybrid,
@@ -79,7 +79,7 @@ impl Kernel {
             #[cfg(target_arch = "x86_64")]
             Self::Adx => has!("bmi2") && has!("adx"),
             #[cfg(target_arch = "x86_64")]
-            Self::Avx2 => has!("avx2"),
+            Self::Avx2 => has!("avx2") && has!("fma"),
             #[cfg(target_arch = "x86_64")]
             _ => Self::Adx.is_supported() && has!("avx512f") && has!("avx512ifma"),
             #[cfg(not(target_arch = "x86_64"))]
@@ -165,15 +165,15 @@ impl Kernel {
             3..11 => Self::Ifma8,
             _ => Self::Ifma16,
         };
-        let older = if left < 4 { Self::Adx } else { Self::Avx2 };
+        // A first vector takes longer than two scalar hashes, and each further one longer than one.
+        let older = if left < 3 || left % 4 == 1 { Self::Adx } else { Self::Avx2 };
         [vector, older, Self::Adx].into_iter().find(|k| k.is_supported()).unwrap_or(Self::Portable)
     }
 
     fn width(self) -> usize {
         match self {
-            Self::Ifma16 => 16,
+            Self::Ifma16 | Self::Avx2 => 16,
             Self::Ifma8 => 8,
-            Self::Avx2 => 4,
             _ => 1,
         }
     }
