@@ -8,7 +8,7 @@ use std::{
     path::PathBuf,
     time::Duration,
 };
-use tonic::transport::ClientTlsConfig;
+use tokio_rustls::rustls;
 
 /// Names one server within its cluster. Ids start at 1.
 pub type ServerId = u64;
@@ -52,7 +52,7 @@ pub struct ReplicaConfig {
     /// Where this server dials a peer, if not at its address. Clients are not told.
     pub dial: BTreeMap<ServerId, String>,
     /// `None` dials without TLS.
-    pub tls: Option<ClientTlsConfig>,
+    pub tls: Option<std::sync::Arc<rustls::ClientConfig>>,
     pub store: forkwood_store::Options,
     /// A silent leader is replaced after 1.5 to 2 times this.
     pub leader_lease: Duration,

@@ -29,5 +29,6 @@ mod voter;
 pub use config::{Member, ReplicaConfig, Role, ServerId};
 pub use founding::found;
 pub use peer::ENTRY_BYTES_HEADER;
+pub use peer::{CONVERSATION_MARK, Conversations};
 pub use replica::Replica;
 pub use status::{AdminCommand, Phase, ReplicaStatus};

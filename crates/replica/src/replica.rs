@@ -63,6 +63,11 @@ impl Replica {
         peer::routes(self.node.clone())
     }
 
+    /// For the connections of peers that are not HTTP/2.
+    pub fn conversations(&self) -> peer::Conversations {
+        peer::Conversations(self.node.clone())
+    }
+
     /// Where peers' connections should be served, out of the way of forks.
     pub fn runtime(&self) -> &Handle {
         &self.node.runtime

@@ -1,7 +1,7 @@
 //! One server's settings.
 
 use crate::sizes::Sizes;
-use forkwood_client::{TlsFiles, in_file, read_settings};
+use forkwood_client::{TlsFiles, read_settings};
 use forkwood_disk::Disk;
 use forkwood_replica::{Member, ReplicaConfig, ServerId};
 use forkwood_store::{Options, Spread};
@@ -9,11 +9,9 @@ use forkwood_trees::{BadSetting, Code, Result};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs,
     path::{Path, PathBuf},
     time::Duration,
 };
-use tonic::transport::{Certificate, ClientTlsConfig, Identity};
 
 /// The content of `server.toml`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -189,7 +187,7 @@ impl ServerConfig {
         let mut config = ReplicaConfig::new(cluster, self.id, dir, self.members.clone());
         config.dial = self.dial.clone();
         config.store = self.store_options();
-        config.tls = self.tls.as_ref().map(peer_tls).transpose()?;
+        config.tls = self.tls.as_ref().map(TlsFiles::for_client).transpose()?.map(Into::into);
         config.leader_lease = duration(self.leader_lease_ms, config.leader_lease);
         config.log_keep_bytes = self.log_keep_bytes.unwrap_or(config.log_keep_bytes);
         Ok(config)
@@ -198,11 +196,4 @@ impl ServerConfig {
 
 fn duration(ms: Option<u64>, default: Duration) -> Duration {
     ms.map_or(default, Duration::from_millis)
-}
-
-fn peer_tls(files: &TlsFiles) -> Result<ClientTlsConfig> {
-    let read = |path: &Path| fs::read(path).map_err(in_file(path));
-    Ok(ClientTlsConfig::new()
-        .ca_certificate(Certificate::from_pem(read(&files.ca)?))
-        .identity(Identity::from_pem(read(&files.cert)?, read(&files.key)?)))
 }

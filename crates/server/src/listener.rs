@@ -10,6 +10,7 @@ use crate::{
 };
 use bytes::Bytes;
 use forkwood_client::wire::{self, Counted, Socket};
+use forkwood_replica::CONVERSATION_MARK;
 use forkwood_trees::{Code, Result};
 use h2::{Ping, PingPong};
 use std::{
@@ -21,6 +22,7 @@ use std::{
     time::Duration,
 };
 use tokio::{
+    io::{AsyncBufReadExt, BufReader},
     net::{TcpListener, TcpSocket, TcpStream, lookup_host},
     sync::Semaphore,
     time::{sleep, timeout},
@@ -163,8 +165,13 @@ fn caller(node: &Node, identity: Identity) -> Caller {
 async fn converse(router: Arc<Router>, caller: Caller, socket: Box<dyn Socket>, window_bytes: u32) {
     let is_peer = caller.identity.roles.contains(&Access::Peer);
     let mut intake = Intake::new((!is_peer).then(|| caller.account.clone()));
-    let socket = Corked::new(socket);
     let conversation = async {
+        let mut socket = BufReader::with_capacity(1, socket);
+        if is_peer && timeout(HANDSHAKE_PATIENCE, socket.fill_buf()).await?? == [CONVERSATION_MARK]
+        {
+            return Ok(router.node.replica.conversations().serve(socket).await?);
+        }
+        let socket = Corked::new(Box::new(socket));
         let handshake = h2::server::Builder::new()
             .initial_window_size(window_bytes)
             .initial_connection_window_size(wire::CONNECTION_WINDOW_BYTES)

@@ -1,19 +1,30 @@
-//! The asking end of `Converse`: numbered questions on one lasting stream.
+//! Numbered questions and answers on a bare connection: for calls that are small and many.
 
-use super::proto::{Answer, Envelope, Question, peer_client::PeerClient};
-use futures::stream;
+use super::dial::{Dialer, Socket};
+use super::proto::{Answer, Envelope, Question};
+use super::service::serve;
+use crate::{codec, node::Node};
+use bytes::Bytes;
+use futures::{Sink, Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use std::{collections::HashMap, sync::Arc};
+use prost::Message;
+use std::{collections::HashMap, io, pin::pin, sync::Arc, time::Duration};
 use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
     runtime::Handle,
     sync::{mpsc, oneshot},
+    time::timeout,
 };
-use tokio_util::sync::CancellationToken;
-use tonic::{Status, transport::Channel};
+use tokio_util::{codec::LengthDelimitedCodec, sync::CancellationToken};
 
-const QUEUED_QUESTIONS: usize = 64;
+/// The first byte of such a connection, with which HTTP/2 never starts.
+pub const CONVERSATION_MARK: u8 = 0xfc;
+const QUESTIONS_AT_ONCE: usize = 64;
+const MAX_FRAME_BYTES: usize = 64 << 20;
+/// The asker hangs up after this long without an answer, and so notices a dead peer too.
+const SILENCE: Duration = Duration::from_secs(20);
 
-/// The stream ends when it breaks, or when the last clone is dropped.
+/// The connection ends when it breaks, or when the last clone is dropped.
 #[derive(Clone)]
 pub(super) struct Conversation {
     questions: mpsc::Sender<Question>,
@@ -37,12 +48,12 @@ impl Drop for Asked<'_> {
 }
 
 impl Conversation {
-    pub fn start(client: PeerClient<Channel>, cut: CancellationToken, runtime: &Handle) -> Self {
-        let (questions, queue) = mpsc::channel(QUEUED_QUESTIONS);
+    pub fn start(dialer: Dialer, cut: CancellationToken, runtime: &Handle) -> Self {
+        let (questions, queue) = mpsc::channel(QUESTIONS_AT_ONCE);
         let waiting = Arc::<Mutex<Waiting>>::default();
         let conversation = Self { questions, waiting: waiting.clone() };
         runtime.spawn(async move {
-            if let Some(Err(why)) = cut.run_until_cancelled(listen(client, queue, &waiting)).await {
+            if let Some(Err(why)) = cut.run_until_cancelled(talk(dialer, queue, &waiting)).await {
                 tracing::debug!("a conversation with a peer broke: {why}");
             }
             *waiting.lock() = Waiting { has_ended: true, ..Waiting::default() };
@@ -54,7 +65,7 @@ impl Conversation {
         !self.waiting.lock().has_ended
     }
 
-    /// `None` if the stream has broken.
+    /// `None` if the connection has broken.
     pub async fn ask(self, envelope: Envelope) -> Option<Answer> {
         let (asker, mut answer) = oneshot::channel();
         let asked = {
@@ -75,17 +86,60 @@ impl Conversation {
     }
 }
 
-async fn listen(
-    mut client: PeerClient<Channel>,
+async fn talk(
+    dialer: Dialer,
     mut queue: mpsc::Receiver<Question>,
     waiting: &Mutex<Waiting>,
-) -> Result<(), Status> {
-    let questions = stream::poll_fn(move |cx| queue.poll_recv(cx));
-    let mut answers = client.converse(questions).await?.into_inner();
-    while let Some(answer) = answers.message().await? {
+) -> io::Result<()> {
+    let mut socket = dialer.connect().await?;
+    socket.write_u8(CONVERSATION_MARK).await?;
+    let (sink, answers) = frames::<Answer>(socket, SILENCE);
+    let questions = stream::poll_fn(|cx| queue.poll_recv(cx));
+    let hand_out = async |answer: Answer| {
         if let Some(asker) = waiting.lock().askers.remove(&answer.number) {
             let _ = asker.send(answer);
         }
+        Ok(())
+    };
+    tokio::select! {
+        biased;
+        ended = questions.map(|question| Ok(question.encode_to_vec().into())).forward(sink) => ended,
+        ended = answers.try_for_each(&hand_out) => ended,
     }
-    Ok(())
+}
+
+/// The answering end.
+#[derive(Clone)]
+pub struct Conversations(pub(crate) Arc<Node>);
+
+impl Conversations {
+    /// Answers on this task. The socket's first byte, still unread, is [`CONVERSATION_MARK`].
+    pub async fn serve(&self, mut socket: impl Socket) -> io::Result<()> {
+        let node = &self.0;
+        socket.read_u8().await?;
+        let (sink, questions) = frames::<Question>(socket, 3 * SILENCE);
+        let answer = |Question { number, envelope }| async move {
+            let reply = serve(node, envelope.unwrap_or_default()).await;
+            let failed = reply.is_err();
+            let data = reply.unwrap_or_else(|error| codec::encode(&error).into());
+            Ok(Answer { number, failed, data }.encode_to_vec().into())
+        };
+        let answers = pin!(questions.map_ok(answer).try_buffer_unordered(QUESTIONS_AT_ONCE));
+        node.stop.run_until_cancelled(answers.forward(sink)).await.unwrap_or(Ok(()))
+    }
+}
+
+/// Where to send messages, and those that come. A wait of `patience` for one is an error.
+fn frames<M: Message + Default>(
+    socket: impl Socket,
+    patience: Duration,
+) -> (impl Sink<Bytes, Error = io::Error>, impl Stream<Item = io::Result<M>>) {
+    let framed =
+        LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES).new_framed(socket);
+    let (sink, frames) = framed.split();
+    let messages = stream::try_unfold(frames, move |mut frames| async move {
+        let Some(frame) = timeout(patience, frames.try_next()).await?? else { return Ok(None) };
+        Ok(Some((M::decode(frame.freeze())?, frames)))
+    });
+    (sink, messages)
 }

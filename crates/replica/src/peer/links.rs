@@ -3,13 +3,14 @@
 use super::{
     ENTRY_BYTES_HEADER, MAX_MESSAGE_BYTES, Request, VERSION,
     conversation::Conversation,
+    dial::Dialer,
     pieces,
     proto::{Envelope, Piece, peer_client::PeerClient},
 };
 use crate::{ReplicaConfig, ServerId, codec, consensus::Voters, era, position::Position};
 use bytes::{Bytes, BytesMut};
 use forkwood_trees::{Code, Error, Result};
-use parking_lot::Mutex;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use serde::de::DeserializeOwned;
 use std::{
     collections::{BTreeMap, HashMap},
@@ -21,13 +22,10 @@ use std::{
 };
 use tokio::{runtime::Handle, sync::watch};
 use tokio_util::sync::CancellationToken;
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::Channel;
 
 /// A reply that has begun may pause for this long.
 const STALL: Duration = Duration::from_secs(1);
-/// Neither the connect timeout nor the keep-alive covers TLS, and a lane whose peer loses power in
-/// mid-handshake would wait for ever.
-const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Each lane is a TCP connection of its own, so a heartbeat never waits behind bulk data.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -35,7 +33,6 @@ pub enum Lane {
     Control,
     Log,
     Layers,
-    Reads,
     Copies,
 }
 
@@ -43,7 +40,7 @@ pub enum Lane {
 struct Link {
     address: String,
     lanes: HashMap<Lane, PeerClient<Channel>>,
-    conversations: HashMap<Lane, Conversation>,
+    conversation: Option<Conversation>,
     cut: CancellationToken,
 }
 
@@ -135,21 +132,23 @@ impl Links {
     }
 
     /// A call at a fraction of the cost, for those that are small and many. It has no deadline.
-    pub async fn ask(&self, to: ServerId, lane: Lane, request: &Request) -> Result<Bytes> {
-        let answer = self.conversation(to, lane)?.ask(self.envelope(to, request)).await;
+    pub async fn ask(&self, to: ServerId, request: &Request) -> Result<Bytes> {
+        let answer = self.conversation(to)?.ask(self.envelope(to, request)).await;
         match answer.ok_or_else(|| unreachable(to, "its connection broke"))? {
-            answer if answer.failed => Err(codec::decode("a peer's error", &answer.data)?),
+            answer if answer.failed => {
+                self.heed(Err(codec::decode("a peer's error", &answer.data)?))
+            }
             answer => Ok(answer.data),
         }
     }
 
-    fn conversation(&self, to: ServerId, lane: Lane) -> Result<Conversation> {
-        let (client, cut) = self.client(to, lane)?;
-        let mut links = self.links.lock();
-        let conversations = &mut links.entry(to).or_default().conversations;
-        conversations.retain(|_, conversation| conversation.is_open());
-        let start = || Conversation::start(client, cut, &self.runtime);
-        Ok(conversations.entry(lane).or_insert_with(start).clone())
+    fn conversation(&self, to: ServerId) -> Result<Conversation> {
+        let mut link = self.link(to)?;
+        if let Some(open) = link.conversation.as_ref().filter(|it| it.is_open()) {
+            return Ok(open.clone());
+        }
+        let started = Conversation::start(self.dialer(&link), link.cut.clone(), &self.runtime);
+        Ok(link.conversation.insert(started).clone())
     }
 
     /// Returns once the reply has begun.
@@ -197,36 +196,29 @@ impl Links {
             .or_else(|| self.heard_of.lock().get(&id).cloned())
     }
 
-    fn client(&self, to: ServerId, lane: Lane) -> Result<(PeerClient<Channel>, CancellationToken)> {
+    fn link(&self, to: ServerId) -> Result<MappedMutexGuard<'_, Link>> {
         let address = self.address(to).ok_or_else(|| unreachable(to, "no address is known"))?;
-        let mut links = self.links.lock();
-        let link = links.entry(to).or_default();
+        let mut link = MutexGuard::map(self.links.lock(), |links| links.entry(to).or_default());
         if link.address != address {
             *link = Link { address, ..Link::default() };
         }
+        Ok(link)
+    }
+
+    fn dialer(&self, link: &Link) -> Dialer {
+        Dialer { address: link.address.clone(), tls: self.config.tls.clone() }
+    }
+
+    fn client(&self, to: ServerId, lane: Lane) -> Result<(PeerClient<Channel>, CancellationToken)> {
+        let mut link = self.link(to)?;
         if !link.lanes.contains_key(&lane) {
-            let client = self.dial(&link.address).map_err(|error| unreachable(to, error))?;
+            // The connection lives on the replica's runtime, whichever task asked for it.
+            let _entered = self.runtime.enter();
+            let channel = self.dialer(&link).channel().map_err(|error| unreachable(to, error))?;
+            let client = PeerClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
             link.lanes.insert(lane, client);
         }
         Ok((link.lanes[&lane].clone(), link.cut.clone()))
-    }
-
-    fn dial(&self, address: &str) -> Result<PeerClient<Channel>, tonic::transport::Error> {
-        let scheme = if self.config.tls.is_some() { "https" } else { "http" };
-        let mut endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))?
-            .connect_timeout(Duration::from_secs(2))
-            .tcp_nodelay(true)
-            .http2_keep_alive_interval(Duration::from_secs(5))
-            .keep_alive_timeout(Duration::from_secs(20))
-            .max_frame_size(256 << 10)
-            .initial_stream_window_size(8 << 20)
-            .initial_connection_window_size(64 << 20);
-        if let Some(tls) = &self.config.tls {
-            endpoint = endpoint.tls_config(tls.clone().timeout(HANDSHAKE_PATIENCE))?;
-        }
-        // The connection lives on the replica's runtime, whichever task asked for it.
-        let _entered = self.runtime.enter();
-        Ok(PeerClient::new(endpoint.connect_lazy()).max_decoding_message_size(MAX_MESSAGE_BYTES))
     }
 }
 
@@ -275,6 +267,7 @@ fn unreachable(id: ServerId, why: impl std::fmt::Display) -> Error {
 mod tests {
     use super::*;
     use crate::{Member, Role};
+    use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
     #[tokio::test]
     async fn a_lane_dials_again_when_its_peer_falls_silent_in_mid_handshake() {
@@ -282,7 +275,9 @@ mod tests {
         let address = peer.local_addr().unwrap().to_string();
         let members = vec![Member { id: 1, address, role: Role::Voter }];
         let mut config = ReplicaConfig::new("test".into(), 2, "unused".into(), members);
-        config.tls = Some(tonic::transport::ClientTlsConfig::new());
+        #[allow(deprecated, reason = "no handshake is finished, so any provider will do")]
+        let tls = ClientConfig::builder().with_root_certificates(RootCertStore::empty());
+        config.tls = Some(tls.with_no_client_auth().into());
         let links = Links::new(config.into(), watch::channel(<_>::default()).1, Handle::current());
         let calls = async {
             // The limit only turns a hang into a failure.

@@ -1,11 +1,13 @@
 //! How servers talk to each other.
 
 mod conversation;
+mod dial;
 mod links;
 mod message;
 mod service;
 mod store_peers;
 
+pub use conversation::{CONVERSATION_MARK, Conversations};
 pub use links::{Incoming, Lane, Links};
 pub use message::{Ballot, Feed, Health, Request};
 pub use service::routes;

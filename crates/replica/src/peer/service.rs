@@ -3,7 +3,7 @@
 use super::{
     MAX_MESSAGE_BYTES, PIECE_BYTES, Request, VERSION, pieces,
     proto::{
-        Answer, Envelope, Piece, Question,
+        Envelope, Piece,
         peer_server::{Peer, PeerServer},
     },
 };
@@ -23,9 +23,6 @@ use std::{
 };
 use tonic::{Response, Status, Streaming, service::Routes};
 
-/// Of one conversation.
-const QUESTIONS_AT_ONCE: usize = 64;
-
 pub fn routes(node: Arc<Node>) -> Routes {
     Routes::new(PeerServer::new(Service(node)).max_decoding_message_size(MAX_MESSAGE_BYTES))
 }
@@ -35,7 +32,6 @@ struct Service(Arc<Node>);
 #[tonic::async_trait]
 impl Peer for Service {
     type FetchStream = BoxStream<'static, Result<Piece, Status>>;
-    type ConverseStream = BoxStream<'static, Result<Answer, Status>>;
 
     async fn call(
         &self,
@@ -62,24 +58,6 @@ impl Peer for Service {
         let pieces = pieces(data).map(move |data| Ok(Piece { total_bytes, data }));
         Ok(Response::new(stream::iter(pieces).boxed()))
     }
-
-    async fn converse(
-        &self,
-        request: tonic::Request<Streaming<Question>>,
-    ) -> Result<Response<Self::ConverseStream>, Status> {
-        let node = self.0.clone();
-        let answer = move |Question { number, envelope }| {
-            let node = node.clone();
-            async move {
-                let reply = serve(&node, envelope.unwrap_or_default()).await;
-                let failed = reply.is_err();
-                let data = reply.unwrap_or_else(|error| codec::encode(&error).into());
-                Ok(Answer { number, failed, data })
-            }
-        };
-        let answers = request.into_inner().map_ok(answer).try_buffer_unordered(QUESTIONS_AT_ONCE);
-        Ok(Response::new(answers.take_until(self.0.stop.clone().cancelled_owned()).boxed()))
-    }
 }
 
 impl Service {
@@ -90,7 +68,7 @@ impl Service {
     }
 }
 
-async fn serve(node: &Arc<Node>, envelope: Envelope) -> Result<Bytes> {
+pub(super) async fn serve(node: &Arc<Node>, envelope: Envelope) -> Result<Bytes> {
     admit(node, &envelope)?;
     let request = codec::decode("a peer's request", &envelope.body)?;
     let reply = answer(node, envelope.from, request).await?;

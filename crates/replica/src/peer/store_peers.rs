@@ -48,7 +48,7 @@ impl Peers for StorePeers {
             let node = node.ok_or_else(|| Code::Unavailable.because("this server has stopped"))?;
             let (links, request) = (&node.links, Request::Store(body));
             let reply = match lane {
-                peers::Lane::Reads => Either::Left(links.ask(to, Lane::Reads, &request)),
+                peers::Lane::Reads => Either::Left(links.ask(to, &request)),
                 peers::Lane::Bulk => {
                     Either::Right(links.call_raw(to, Lane::Copies, &request, PATIENCE))
                 }

@@ -2,11 +2,14 @@
 
 mod wire;
 
-use forkwood_replica::{Member, Phase, Replica, ReplicaConfig, ReplicaStatus, Role, ServerId};
+use forkwood_replica::{
+    CONVERSATION_MARK, Member, Phase, Replica, ReplicaConfig, ReplicaStatus, Role, ServerId,
+};
 use forkwood_store::{Command, Fork, Store, Verdict};
 use forkwood_trees::{
     AttemptId, BlockNumber, Code, Field, Genesis, Header, LeafIndex, Read, TreeId, Write,
 };
+use futures::TryStreamExt;
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
@@ -95,7 +98,20 @@ impl Cluster {
         let incoming = TcpIncoming::bind("127.0.0.1:0".parse().unwrap()).unwrap();
         self.wire.listen(id, incoming.local_addr().unwrap());
         let server = tonic::transport::Server::builder().add_routes(replica.peer_routes());
-        tokio::spawn(server.serve_with_incoming(incoming.with_nodelay(Some(true))));
+        let (for_grpc, grpc) = futures::channel::mpsc::unbounded::<std::io::Result<_>>();
+        tokio::spawn(server.serve_with_incoming(grpc));
+        let converse = replica.conversations();
+        tokio::spawn(incoming.with_nodelay(Some(true)).try_for_each_concurrent(None, move |tcp| {
+            let (converse, for_grpc) = (converse.clone(), for_grpc.clone());
+            async move {
+                let mut first = [0];
+                match tcp.peek(&mut first).await {
+                    Ok(_) if first == [CONVERSATION_MARK] => drop(converse.serve(tcp).await),
+                    _ => drop(for_grpc.unbounded_send(Ok(tcp))),
+                }
+                Ok(())
+            }
+        }));
         self.running.lock().insert(id, replica.clone());
     }
 
