@@ -5,6 +5,7 @@ use super::part::Part;
 use super::records::Maps;
 use super::{Base, Folding, PartId, Record, not_held};
 use crate::keys::Suggestion;
+use crate::peers::decode;
 use crate::record::{NodeAt, group_level};
 use bytes::Bytes;
 use forkwood_disk::Prefetch;
@@ -36,11 +37,11 @@ pub enum Search {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Reply {
+pub struct Reply<Records = Bytes> {
     /// The last fold finished before the read, and the newest one started by its end.
     pub folding: Folding,
     /// The records, one after the other, unchecked.
-    pub records: Bytes,
+    pub records: Records,
     pub suggestion: Suggestion,
 }
 
@@ -90,6 +91,20 @@ impl Reply {
             Wanted::Path(_) | Wanted::Candidates(..) => Ok(()),
         }
     }
+}
+
+pub fn encode_replies(replies: &[Result<Reply>]) -> Bytes {
+    let room = replies.iter().flatten().map(|reply| reply.records.len() + 32).sum();
+    postcard::to_extend(replies, Vec::with_capacity(room)).expect("a reply is plain data").into()
+}
+
+/// The replies share the message's memory.
+pub fn decode_replies(message: &Bytes) -> Result<Vec<Result<Reply>>> {
+    let share = |Reply::<&[u8]> { folding, records, suggestion }| {
+        let records = message.slice_ref(records);
+        Reply { folding, records, suggestion }
+    };
+    Ok(decode::<Vec<Result<_>>>(message)?.into_iter().map(|reply| reply.map(share)).collect())
 }
 
 /// A query that fits a part which is here.
@@ -189,18 +204,22 @@ async fn read_all(queries: &[Accepted<'_>]) -> Vec<Result<Reply>> {
     if let Err(error) = warm(queries).await {
         return vec![Err(error); queries.len()];
     }
-    let read = |&Accepted { query, part, layout, .. }: &Accepted| {
-        let length = query.records(layout.kind).map(|record| record.bytes(layout.kind)).sum();
-        let (mut bytes, mut maps) = (Vec::with_capacity(length), Maps::default());
+    let length = |&Accepted { query, layout, .. }: &Accepted| -> usize {
+        query.records(layout.kind).map(|record| record.bytes(layout.kind)).sum()
+    };
+    let mut bytes = Vec::with_capacity(queries.iter().map(length).sum());
+    for &Accepted { query, part, layout, .. } in queries {
+        let mut maps = Maps::default();
         for record in query.records(layout.kind) {
             let end = bytes.len() + record.bytes(layout.kind);
             let copy = |found: &[u8]| bytes.extend_from_slice(found);
             part.with_record_at(&mut maps, layout, record, layout.locate(record), copy);
             bytes.resize(end, 0);
         }
-        Ok(Reply { records: bytes.into(), ..Reply::default() })
-    };
-    queries.iter().map(read).collect()
+    }
+    let mut bytes = Bytes::from(bytes);
+    let reply = |query| Ok(Reply { records: bytes.split_to(length(query)), ..Reply::default() });
+    queries.iter().map(reply).collect()
 }
 
 async fn warm(queries: &[Accepted<'_>]) -> Result<()> {

@@ -1,6 +1,7 @@
 //! Typed requests with deadlines, for tasks and for the store's own threads.
 
 use super::{PeerId, Peers, Request, decode, encode};
+use bytes::Bytes;
 use forkwood_trees::{Code, Result};
 use serde::de::DeserializeOwned;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -38,12 +39,21 @@ impl Link {
         peer: PeerId,
         request: &Request,
     ) -> impl Future<Output = Result<R>> + Send + use<R> {
+        let reply = self.ask_raw(peer, request);
+        async { decode(&reply.await?) }
+    }
+
+    pub fn ask_raw(
+        &self,
+        peer: PeerId,
+        request: &Request,
+    ) -> impl Future<Output = Result<Bytes>> + Send + use<> {
         let (peers, lane, deadline) = (self.peers.clone(), request.lane(), request.deadline());
         let request = encode(request);
         async move {
             let late = |_| Code::Unavailable.because(format!("server {peer} did not answer"));
             let reply = tokio::time::timeout(deadline, peers.ask(peer, lane, request)).await;
-            decode(&reply.map_err(late)??)
+            reply.map_err(late)?
         }
     }
 

@@ -8,7 +8,7 @@ use crate::preview::Offer;
 use crate::spread::Report;
 use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Code, Result, TreeId};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 #[derive(Serialize, Deserialize)]
@@ -53,7 +53,7 @@ pub(crate) fn encode(message: &impl Serialize) -> Bytes {
     postcard::to_stdvec(message).expect("a message is plain data").into()
 }
 
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
     postcard::from_bytes(bytes)
         .map_err(|error| Code::InvalidArgument.because(format!("a malformed message: {error}")))
 }

@@ -2,7 +2,7 @@
 //! cost of a request is spread over more reads as the load rises.
 
 use super::dispatch::Dispatcher;
-use crate::base::query::{Query, Reply};
+use crate::base::query::{Query, Reply, decode_replies};
 use crate::peers::{Link, PeerId, Request};
 use forkwood_trees::{Code, Result};
 use futures::future::BoxFuture;
@@ -101,9 +101,10 @@ impl Courier {
             drop(load);
 
             let (courier, count, sent_at) = (self.clone(), queries.len(), Instant::now());
-            let replies = link.ask::<Vec<Result<Reply>>>(self.holder, &Request::Read(queries));
+            let replies = link.ask_raw(self.holder, &Request::Read(queries));
             send(Box::pin(async move {
-                let replies = replies.await.unwrap_or_else(|error| vec![Err(error); count]);
+                let replies = replies.await.and_then(|message| decode_replies(&message));
+                let replies = replies.unwrap_or_else(|error| vec![Err(error); count]);
                 let mut replies = replies.into_iter();
                 for (count, asker) in askers {
                     let _ = asker.send(replies.by_ref().take(count).collect());

@@ -4,28 +4,29 @@ use crate::base::Record;
 use crate::base::layout::{Layout, STRIPE_LEVEL};
 use crate::base::query::Reply;
 use crate::record::{NODE_BYTES, NodeAt, group_bytes, group_level};
-use bytes::Bytes;
 use forkwood_trees::{BlockNumber, TreeId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+use std::ops::Range;
 
-/// The low leaves of three blocks, in about 60 MB. Twice as many may be kept.
-const PATHS_A_GENERATION: usize = 72_000;
+/// The low leaves of three blocks. Twice as much may be kept.
+const BYTES_A_GENERATION: usize = 48 << 20;
+const LEAST_PATH_BYTES: usize = 640;
 
 /// Unchecked groups, alone or with their paths.
 #[derive(Default)]
 pub(crate) struct Kept {
     /// By tree and stripe, then in order.
     stripes: FxHashMap<(TreeId, u64), SmallVec<[Entry; 1]>>,
-    entries: usize,
+    records: Vec<u8>,
 }
 
 struct Entry {
     group: u64,
     /// The last fold that its holder had finished.
     folded: BlockNumber,
-    /// The first or all of `path_records`.
-    records: Bytes,
+    /// The first or all of `path_records`, as a place in `records`.
+    bytes: Range<usize>,
 }
 
 impl Kept {
@@ -33,13 +34,14 @@ impl Kept {
     pub fn keep(&mut self, layout: &Layout, group: u64, reply: Reply) {
         let stripe = group >> (STRIPE_LEVEL - group_level(layout.kind));
         let entries = self.stripes.entry((layout.tree, stripe)).or_default();
-        let entry = Entry { group, folded: reply.folding.folded, records: reply.records };
+        let bytes = self.records.len()..self.records.len() + reply.records.len();
+        self.records.extend_from_slice(&reply.records);
+        let entry = Entry { group, folded: reply.folding.folded, bytes };
         match entries.binary_search_by_key(&group, |entry| entry.group) {
-            Ok(at) if entries[at].records.len() > entry.records.len() => {}
+            Ok(at) if entries[at].bytes.len() > entry.bytes.len() => {}
             Ok(at) => entries[at] = entry,
             Err(at) => entries.insert(at, entry),
         }
-        self.entries += 1;
     }
 
     /// A reply stays usable for as long as this server has every layer after its holder's fold.
@@ -51,7 +53,8 @@ impl Kept {
             let first = entries.partition_point(|entry| top(entry) < position);
             let below = entries[first..].iter().take_while(|entry| top(entry) == position);
             let mut usable = below.filter(|entry| entry.folded >= own_folded);
-            usable.find_map(|entry| entry.records.get(offset..offset + record.bytes(layout.kind)))
+            let wanted = offset..offset + record.bytes(layout.kind);
+            usable.find_map(|entry| self.records[entry.bytes.clone()].get(wanted.clone()))
         };
         let Record::Node(_) = record else { return from_below(at, 0) };
         let root_offset = group_bytes(layout.kind);
@@ -70,12 +73,16 @@ pub(crate) struct RecentPaths {
 
 impl RecentPaths {
     pub fn keep(&mut self, layout: &Layout, group: u64, reply: Reply) {
-        if self.generations[0].entries >= PATHS_A_GENERATION {
+        let newer = &self.generations[0].records;
+        if newer.len() + reply.records.len() > newer.capacity() {
             self.generations.swap(0, 1);
             // With room from the start, since growing would hold the lock for milliseconds.
-            let stripes = FxHashMap::with_capacity_and_hasher(PATHS_A_GENERATION, <_>::default());
-            let empty = Kept { stripes, entries: 0 };
-            crate::pace::discard(std::mem::replace(&mut self.generations[0], empty));
+            let Kept { stripes, records } = &mut self.generations[0];
+            records.clear();
+            records.reserve(BYTES_A_GENERATION);
+            let paths = BYTES_A_GENERATION / LEAST_PATH_BYTES;
+            let empty = FxHashMap::with_capacity_and_hasher(paths, <_>::default());
+            crate::pace::discard(std::mem::replace(stripes, empty));
         }
         self.generations[0].keep(layout, group, reply);
     }

@@ -1,6 +1,7 @@
 //! A store among others: answering their requests, and the background work that needs them.
 
 use super::{Inner, Store};
+use crate::base::query::encode_replies;
 use crate::copy::chunk;
 use crate::forest::Shelf;
 use crate::pace;
@@ -47,7 +48,7 @@ impl Store {
                 if queries.len() > MAX_REQUEST_QUERIES {
                     return Err(Code::InvalidArgument.because("a request for too many records"));
                 }
-                Ok(encode(&base.answer(&queries).await))
+                Ok(encode_replies(&base.answer(&queries).await))
             }
             Request::Record { tree, record, as_of } => {
                 pace::off_thread(move || {
