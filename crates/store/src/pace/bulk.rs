@@ -21,8 +21,8 @@ use std::time::{Duration, Instant};
 
 /// A job keeps its thread, and so its caches, for this long before it queues again.
 const QUANTUM: Duration = Duration::from_millis(2);
-/// After a short request, more are expected for this long.
-const SHORT_WORK_SPAN: Duration = Duration::from_millis(100);
+/// After a short request more are expected for this long, here or at a server on the same cores.
+const SHORT_WORK_SPAN: Duration = Duration::from_secs(1);
 /// A slice that takes this long on a spare thread has starved, and has held its request up.
 const STARVED_SLICE: Duration = Duration::from_millis(100);
 /// Requests then do without helpers for this many times as long.

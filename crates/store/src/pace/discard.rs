@@ -11,25 +11,36 @@ const MOST_WAITING: usize = 256;
 const FEW_WAITING: usize = 32;
 
 static WAITING: AtomicUsize = AtomicUsize::new(0);
-pub(super) static BIN: LazyLock<mpsc::Sender<Box<dyn Send>>> = LazyLock::new(|| {
+pub(super) static BIN: LazyLock<mpsc::Sender<Pieces>> = LazyLock::new(|| {
     let (bin, garbage) = mpsc::channel();
-    let free = |thing| {
-        drop(thing);
-        let waiting = WAITING.fetch_sub(1, Relaxed);
-        let now = Instant::now();
-        if waiting <= FEW_WAITING && bulk::is_short_work_coming(now) {
-            bulk::offer_core(now);
-        }
-    };
     let thread = std::thread::Builder::new().name("discard".into());
-    thread.spawn(move || garbage.into_iter().for_each(free)).expect("a thread can be started");
+    thread.spawn(|| garbage.into_iter().for_each(free)).expect("a thread can be started");
     bin
 });
 
+/// Frees a piece at each step.
+type Pieces = Box<dyn Iterator<Item = ()> + Send>;
+
 /// Frees something large on another thread, or here if that one has fallen behind.
 pub(crate) fn discard(garbage: impl Send + 'static) {
+    discard_in_pieces(vec![garbage]);
+}
+
+/// [`discard`] for what takes many slices to free.
+pub(crate) fn discard_in_pieces(pieces: Vec<impl Send + 'static>) {
     // Never waiting also lets that thread discard what it finds inside the garbage.
     if WAITING.fetch_update(Relaxed, Relaxed, |n| (n < MOST_WAITING).then_some(n + 1)).is_ok() {
-        BIN.send(Box::new(garbage)).expect("the thread lasts as long as the process");
+        let sent = BIN.send(Box::new(pieces.into_iter().map(drop)));
+        sent.expect("the thread lasts as long as the process");
     }
+}
+
+fn free(pieces: Pieces) {
+    for () in pieces {
+        let now = Instant::now();
+        if WAITING.load(Relaxed) <= FEW_WAITING && bulk::is_short_work_coming(now) {
+            bulk::offer_core(now);
+        }
+    }
+    WAITING.fetch_sub(1, Relaxed);
 }

@@ -10,7 +10,7 @@ mod pool;
 mod turn;
 mod work;
 
-pub(crate) use discard::discard;
+pub(crate) use discard::{discard, discard_in_pieces};
 pub use work::Share;
 pub(crate) use {parallel::in_parallel, parallel::on_idle_cores, turn::Turn};
 

@@ -41,9 +41,7 @@ where
     T: Send + 'static,
     E: Send + 'static,
 {
-    let work = Work::current_or_own();
-    let is_free = bulk::place_of_helpers(&work) == Place::WithTheRequest;
-    if work.is_awaited() || (is_free && idle_cores() > 0) {
+    if idle_cores() > 0 || Work::current_or_own().is_awaited() {
         with_helpers(Role::Request, pieces)
     } else {
         try_join_all(pieces).boxed()

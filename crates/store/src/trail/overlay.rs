@@ -7,6 +7,9 @@ use crate::pace;
 use forkwood_trees::{Field, TreeHasher};
 use std::sync::{OnceLock, Weak};
 
+/// A block's overlay takes about 10 ms to free, so it is cut this far below its top.
+const LEVELS_OF_PIECES: u32 = 6;
+
 pub(crate) struct Overlay {
     /// Has the hashes up to `level`, the top stored one. Taken only to free it.
     top: Option<Node>,
@@ -70,7 +73,12 @@ impl Drop for Overlay {
         // While the heir lives, only the few nodes that it replaced are freed, and they are cached.
         let has_heir = self.heir.get().is_some_and(|heir| heir.strong_count() > 0);
         if self.count > MANY_CHANGES && !has_heir {
-            pace::discard(self.top.take());
+            let mut pieces = Vec::from_iter(self.top.take());
+            for _ in 0..LEVELS_OF_PIECES {
+                let split = |node: Node| node.children.clone().map_or(vec![node], Vec::from);
+                pieces = pieces.into_iter().flat_map(split).collect();
+            }
+            pace::discard_in_pieces(pieces);
         }
     }
 }
