@@ -29,7 +29,7 @@ pub(crate) struct LiveFork {
     pub owner: Arc<Account>,
     pub signals: mpsc::Sender<Signal>,
     pub opened: Instant,
-    pub busy: Busy,
+    pub busy: Arc<Busy>,
 }
 
 #[derive(Default)]

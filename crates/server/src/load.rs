@@ -33,6 +33,8 @@ pub(crate) struct Load {
 pub(crate) struct Busy {
     busy_forks: Arc<AtomicU64>,
     is_counted: AtomicBool,
+    /// Its last request ended by asking for the roots, as a finished block's does.
+    has_finished: AtomicBool,
 }
 
 impl Default for Load {
@@ -51,14 +53,18 @@ impl Load {
         let has_room = |busy| too_busy_percent.is_none_or(|limit| percent(busy) < limit.max(1));
         let admit = |busy| has_room(busy).then_some(busy + 1);
         match self.busy_forks.fetch_update(Relaxed, Relaxed, admit) {
-            Ok(_) => Ok(Busy { busy_forks: self.busy_forks.clone(), is_counted: true.into() }),
+            Ok(_) => Ok(Busy {
+                busy_forks: self.busy_forks.clone(),
+                is_counted: true.into(),
+                has_finished: false.into(),
+            }),
             Err(busy) => Err(percent(busy)),
         }
     }
 
     /// Times a few hashes, if forks are at work: an idle machine is faster than it will be.
     pub fn sample_speed(&self) {
-        if self.is_idle() {
+        if self.busy_forks.load(Relaxed) == 0 {
             return;
         }
         let cpu = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
@@ -70,14 +76,17 @@ impl Load {
         let sample = (sample / TIMED_HASHES as u64).min(4 * mean);
         self.hash_ns.store((mean * (SAMPLES - 1) + sample) / SAMPLES, Relaxed);
     }
-
-    pub fn is_idle(&self) -> bool {
-        self.busy_forks.load(Relaxed) == 0
-    }
 }
 
 impl Busy {
-    pub fn set(&self, is_busy: bool) {
+    /// Finished forks that are held would hide the next slot's builders, which are far fewer.
+    pub fn ran(&self, has_finished: bool) {
+        self.has_finished.store(has_finished, Relaxed);
+        self.set(true);
+    }
+
+    pub fn set(&self, was_used_lately: bool) {
+        let is_busy = was_used_lately && !self.has_finished.load(Relaxed);
         match (self.is_counted.swap(is_busy, Relaxed), is_busy) {
             (false, true) => drop(self.busy_forks.fetch_add(1, Relaxed)),
             (true, false) => drop(self.busy_forks.fetch_sub(1, Relaxed)),

@@ -1,12 +1,13 @@
 //! A server's life: founding its data, starting, and stopping without cutting a slot short.
 
 use crate::{
-    ServerConfig, calls::Router, listener::Listener, monitor, node::Node, tasks::Tasks, upkeep,
+    ServerConfig, calls::Router, forks::LiveFork, listener::Listener, load, monitor, node::Node,
+    tasks::Tasks, upkeep,
 };
 use forkwood_replica::Replica;
 use forkwood_trees::{Genesis, Result};
 use std::{
-    sync::atomic::Ordering::Relaxed,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -55,7 +56,8 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
 async fn let_busy_forks_finish(node: &Node) {
     node.draining.store(true, Relaxed);
     let started = Instant::now();
-    while started.elapsed() < SHUTDOWN_PATIENCE && !node.forks.load.is_idle() {
+    let in_mid_slot = |fork: &Arc<LiveFork>| fork.watcher.idle() < load::busy_span(node.lease);
+    while started.elapsed() < SHUTDOWN_PATIENCE && node.forks.all().iter().any(in_mid_slot) {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
 }

@@ -11,6 +11,7 @@ use crate::{
     batch::Batch,
     budget::{Account, Permit, Place, Share},
     forks::Signal,
+    load::Busy,
     monitor::Kinds,
     node::{Caller, Node},
     stream::{self, MEMORY_PER_REQUEST_BYTE, Received, Stream},
@@ -19,7 +20,7 @@ use bytes::Bytes;
 use commit::Doubt;
 use forkwood_client::wire::{Broken, Request, RequestBody, Response, ResponseBody};
 use forkwood_store::{Fork, Pace};
-use forkwood_trees::{Answer, Code, Error, Header, Result};
+use forkwood_trees::{Answer, Code, Error, Header, Op, Read, Result};
 use sent::Sent;
 use std::{
     convert::Infallible,
@@ -43,6 +44,7 @@ struct Session {
     caller: Caller,
     place: Arc<Place>,
     fork: Fork,
+    busy: Arc<Busy>,
     signals: mpsc::Receiver<Signal>,
     /// The number of the last request that ran.
     last_run: u64,
@@ -234,7 +236,9 @@ impl Session {
         let mut ops = std::mem::take(&mut batch.ops);
         ops.truncate(runnable);
         let (kinds, started) = (Kinds::of(&ops), Instant::now());
+        let has_finished = matches!(ops.last(), Some(Op::Read(Read::Roots)));
         let mut answers = self.fork.run_as(&self.caller.cpu, ops).await;
+        self.busy.ran(has_finished);
         self.node.timings.ran_on_fork(self.fork.base().number, kinds, started);
         let frozen = "the fork is frozen until the outcome of its commit is known";
         answers.resize_with(reads + changes, || Err(Code::Unavailable.because(frozen)));

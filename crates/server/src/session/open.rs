@@ -84,7 +84,8 @@ async fn open(
     let fork = store.fork(block)?;
     let (sender, signals) = mpsc::channel(1);
     let (watcher, owner) = (fork.watcher(), caller.account.clone());
-    node.forks.add(LiveFork { watcher, owner, signals: sender, opened: Instant::now(), busy });
+    let (opened, busy) = (Instant::now(), Arc::new(busy));
+    node.forks.add(LiveFork { watcher, owner, signals: sender, opened, busy: busy.clone() });
     node.timings.open.observe(started.elapsed());
     node.counters.forks_opened.fetch_add(1, Relaxed);
     Ok(Session {
@@ -92,6 +93,7 @@ async fn open(
         caller: caller.clone(),
         place,
         fork,
+        busy,
         signals,
         last_run: 0,
         sent: Sent::default(),

@@ -20,3 +20,22 @@ async fn builders_pass_over_servers_whose_cores_are_all_at_work() {
         fork.close().await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forks_that_are_held_after_their_roots_leave_room_for_builders() {
+    let limits = Limits { lease_ms: Some(24 * 3_600_000), ..Limits::default() };
+    let cluster = Cluster::with_limits(3, limits).await;
+    let crowd = cluster.admin().await;
+    let cores = crowd.status_of(1).await.unwrap().cores as usize;
+    let open = async |id| crowd.on(id).fork(None).await.unwrap();
+    let _busy = join_all([1, 2].repeat(cores).into_iter().map(open)).await;
+    let held = join_all([3].repeat(16 * cores).into_iter().map(open)).await;
+    for fork in &held {
+        fork.roots().await.unwrap();
+    }
+    for _ in 0..12 {
+        let fork = cluster.admin().await.fork(None).await.unwrap();
+        assert_eq!(fork.server(), 3);
+        fork.close().await;
+    }
+}
