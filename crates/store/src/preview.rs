@@ -31,6 +31,9 @@ const MAX_OFFERS: usize = 4096;
 const MAX_FETCHED: usize = 16;
 /// Steps spread along a tree of servers, so that none sends them more often than this.
 const FAN_OUT: usize = 6;
+/// On a spread base every server looks the same keys up at the same time. This keeps ahead of the
+/// forks, and leaves the holders room for their reads.
+const REMOTE_STEPS_AT_ONCE: usize = 256;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Offer {
@@ -164,7 +167,10 @@ async fn run(block: Arc<Block>, known: Arc<Known>) -> Result<()> {
     let steps = forest.previews.steps(&block, &known).await?;
     let mut cursor = Cursor::start(&block, tree);
     cursor.is_budgeted = true;
-    cursor.extend(&block, &decode_steps(&forest.genesis, &steps)?[tree.at()]).await?;
+    let at_once = if forest.base.remote.is_some() { REMOTE_STEPS_AT_ONCE } else { usize::MAX };
+    for steps in decode_steps(&forest.genesis, &steps)?[tree.at()].chunks(at_once) {
+        cursor.extend(&block, steps).await?;
+    }
     cursor.state(&block).await?;
     known.end.get_or_init(|| cursor);
     forest.previews.runs.fetch_add(1, Relaxed);
