@@ -22,33 +22,25 @@ removing either half of the reader's check of a reply fails the test of a server
 
 ## Round trips
 
-With 4 million leaves and 50 ms added to each request, the time shows the round trips that a server which holds nothing waits for
-in turn:
-
-| | At first | Reading ahead |
-|---|---|---|
-| A write of 27 transactions, then two paths and a low leaf | 6.7 | 4.7 |
-| One write of 8,000 transactions | 18 | 32 |
-| Its roots | 17 | 3 |
-
-Hashing used to fetch the nodes beside each changed leaf, and then its group again. They now come with the low leaf. That gained
-nothing for the large write and took 625 ms against 388 ms without the delay, so only writes of up to 512 keys a tree read ahead.
-At 1 ms a round trip, a builder's 300 batches still wait about 1.4 s, and so does the first validator on each server.
+With 50 ms added to each request, a write of 27 transactions and three reads at first waited for 6.7 round trips in turn. Bringing
+the nodes beside each low leaf's path along with the leaf made that 4.7. [Later](#from-23-s-to-65-s) it became 2.
 
 When one holder hung, the slowest of 46,000 reads took 7 ms, against 4 ms before; this was in one process, with no network.
 
 ## Whole and spread, on the same state
 
-20 million leaves, a window of 4, 40 validators and 3 builders, 8 slots on loopback, before reading ahead:
+One copy of 10 million leaves on loopback, with a window of 4, 133 validators, 10 builders, blocks of 4,000 transactions and 2 slots
+each, at a4f038e. All processes shared 8 cores of a busy machine, so only the CPU means much. No answer was wrong.
 
-| | Processes | Server CPU a slot | Slot p50 | Read p50 | Wrong |
-|---|---|---|---|---|---|
-| Whole | 3 | 13.7 s | 4.7 s | 4.8 ms | 0 |
-| `--parts 3` | 9 | 29.2 s | 12.2 s, all missed | 24.6 ms | 0 |
+| | Servers | Bytes a leaf | Server CPU a slot | Slot p50 |
+|---|---|---|---|---|
+| Whole | 1 | 83 | 8.5 s | 1.6 s |
+| Whole | 9 | 84 | 16.2 s | 5.6 s |
+| `--parts 9 --whole-keys` | 9 | 104 | 25.5 s | 3.6 s |
+| `--parts 9` | 9 | 83 | 33.5 s | 4.7 s |
+| `--parts 9`, before the work below (92f24b0) | 9 | 83 | 49.3 s | 6.4 s |
 
-Other work kept the machine's load average between 50 and 140 on 32 cores, and it was higher in the second run. Each hop between
-processes waited for a core, so the times mostly show that a spread base is the more sensitive to that. Some of the CPU is for
-six more servers executing the block and keeping its layer.
+So about half of what a spread base adds is only that more servers execute the block.
 
 ## Seeding
 
@@ -59,8 +51,7 @@ The top needs every stripe's root. At first each holder hashed the whole seed, w
 
 The goal was 2 billion leaves under the default workload with no missed slot, and a p99 of 3.5 s. The state was stored, folded and
 rebuilt with no wrong answer. **Every slot was missed**: one takes about 23 s, and on the 6 s clock slots pile up until none commits.
-The runs are in [performance.md](../docs/performance.md#spread-base-on-separate-machines). A tenth of the state was no faster, so
-size is not the cause. No whole base was run on these machines, whose disks cannot hold one of 2 billion leaves.
+A tenth of the state was no faster, so size is not the cause. No whole base was run on these machines, whose disks cannot hold one of 2 billion leaves.
 
 I guessed that round trips were the limit, since they took 2 to 3 ms and the design assumed 1 ms. That held only for building.
 
@@ -80,5 +71,53 @@ peers (half of that in the kernel), and 23% to the network tunnel and its kernel
 The likely reasons, which I did not separate: each of a slot's 1.2 million reads needs up to two remote queries; with 15 validators
 a server and 8 other holders, few queries share a request; and all 27 servers execute the block, each with its own look-ups.
 
-Not tried: fewer and larger holders, sending validators to a few servers, a key index that returns the leaf too, and a lighter
-transport than one gRPC call for each request.
+## From 23 s to 6.5 s
+
+Counters in a test build, on nine machines, showed what things cost there:
+
+| | |
+|---|---|
+| A message and its reply | 2.2 ms. About 380 µs of CPU on the two machines, of which 240 µs is the tunnel |
+| A *round*: asking eight holders and waiting for the last | 3.5 ms when idle, and 4 to 8 ms under load |
+| A slot | 600 requests one after the other, so each millisecond in a request is 0.6 s |
+
+So the aims were few rounds and few messages. The runs below have one copy of 200 million leaves and a third of the workload, or a
+sixth on 2 cores. Other work made forks cheaper meanwhile, so the rows do not isolate their changes.
+
+| Step | Machines | Build | Validate | Slot |
+|---|---|---|---|---|
+| A request's reads are fetched while its write runs; one message a holder for all parts and trees; one lasting gRPC stream (5414986) | 9 × 2 cores | 5.0 s | 9.5 s | 14.5 s |
+| Whole keys, messages sent together (dfd8466), and validators' servers run the proposal ahead | 8 × 4 cores | 3.1 to 4.3 s | 3.75 s | 6.9 to 8.1 s |
+| That, with one builder and one validator | 8 × 4 cores | 3.1 s | 2.9 s | 6.0 s |
+| A bare connection (b303e8c), and paced previews (67ddc76); five copies and the whole workload | 35 × 4 cores | 3.1 s | 3.3 s | 6.45 s |
+
+A builder's request now takes 10 to 11 ms: 2.3 for the client's round trip, 7 for two rounds, and the rest for work. A validator's takes
+about 7. **That is a floor of over 5 s on these machines, so the target of 3.5 s is out of this design's reach there.**
+
+### One round for a read
+
+| Option | Verdict |
+|---|---|
+| The index decides where it is certain | Built. It settles nearly every absent key, but 88% of requests also have a present one |
+| **Whole keys in the index** | Built, as a setting, because it costs 21 bytes a leaf. Rounds a validator's request fell from 2 to 1.17. An append-only tree's values stay short: 14 more bytes would save 0.2 s |
+| A salted fingerprint of the key | 8 bytes a leaf, but then an answer is only probably right |
+| The index's holder forwards to the leaf's | Three hops for four, but a write takes about 90 packets and not 32. Not built |
+| Each part indexes its own leaves | One round for writes too, but each key is searched in every part. Not built |
+| Every server has a short map from keys to parts | The same round, for about 1.4 bytes a leaf on every server. Not built, and the most promising next step |
+
+### Fewer and cheaper messages
+
+| Tried | Result |
+|---|---|
+| At most two messages in flight to a holder, the rest at the next millisecond (5414986) | A builder's request took 25 messages, since its two trees and its reads each sent their own |
+| **One dispatcher, told after each poll of a request, with a ration of about one message a holder and round trip** | 15 messages. Under load 65 s of CPU a slot, against 72 s without the ration, and the same slot time |
+| **A bare TLS connection** in place of the gRPC stream (last in 1930a37) | On loopback the peer threads took 5.9 and 6.8 s against 10.7 and 8.7 s with one builder. With the cores full, 72 s against 74 s |
+| A scheduler slice of 100 µs for the peer threads | No change |
+| **Previews in runs of 256 steps** | All servers used to fetch 24,000 paths at once, and rounds took 10 to 14 ms for a second. Never measured alone on separate machines; on loopback it changed nothing |
+
+**Wrong guess:** that gRPC was most of a message's cost. It is the kernel, the tunnel, and waking threads whose caches are cold.
+
+### Not done
+
+- `init` still hashes the whole seed on one machine, at the speed of the hash. Only sharing that between the hosts would be quicker.
+- A follower does not fetch old layers lazily. The window's key index needs all of them before the first look-up by key.
