@@ -40,7 +40,7 @@ each, at a4f038e. All processes shared 8 cores of a busy machine, so only the CP
 | `--parts 9` | 9 | 83 | 33.5 s | 4.7 s |
 | `--parts 9`, before the work below (92f24b0) | 9 | 83 | 49.3 s | 6.4 s |
 
-So about half of what a spread base adds is only that more servers execute the block.
+So a third to a half of what a spread base adds is only that more servers execute the block.
 
 ## Seeding
 
