@@ -19,6 +19,7 @@ const FREE_DEPTH: u32 = 4;
 impl Cursor {
     /// Moves over `steps`. After an error the cursor is part of the way, and must be thrown away.
     pub async fn extend(&mut self, block: &Arc<Block>, mut steps: &[Item]) -> Result<()> {
+        self.strides.note(steps.len());
         let mut pace = Pace::new();
         while let Some(&step) = steps.first() {
             pace.breathe().await;

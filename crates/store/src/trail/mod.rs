@@ -8,6 +8,7 @@
 //!
 //! Sharing is by full content, and only ever saves work: a branch that nobody finds is made again.
 
+mod early;
 mod extend;
 mod keys;
 mod log;
@@ -24,6 +25,7 @@ pub(crate) use log::{Change, Effect, Logs};
 use crate::block::Block;
 use crate::pace::{self, Pace};
 use crate::record::top_level;
+use early::Strides;
 use forkwood_trees::{Leaf, TreeId, TreeState};
 use parking_lot::Mutex;
 use points::Hashed;
@@ -67,6 +69,7 @@ pub(crate) struct Cursor {
     segment: Arc<Segment>,
     /// The nearest point at or before this one that the fork has hashed.
     hashed: Option<Arc<Hashed>>,
+    strides: Strides,
 }
 
 impl Trail {
@@ -113,22 +116,17 @@ impl Trail {
 
 impl Cursor {
     pub fn start(block: &Block, tree: TreeId) -> Self {
-        let segment = block.trails[tree.at()].start.clone();
-        Self {
-            tree,
-            size: block.size(tree),
-            count: 0,
-            padding: 0,
-            is_budgeted: false,
-            segment,
-            hashed: None,
-        }
+        Self::on(block.trails[tree.at()].start.clone(), tree, block.size(tree))
     }
 
     fn at(tree: TreeId, (state, segment, hashed, padding): &Rooted) -> Option<Self> {
-        let (segment, hashed) = (segment.upgrade()?, hashed.upgrade()?);
-        let (size, count, padding) = (state.size, hashed.count, *padding);
-        Some(Self { tree, size, count, padding, is_budgeted: false, segment, hashed: Some(hashed) })
+        let (start, hashed) = (Self::on(segment.upgrade()?, tree, state.size), hashed.upgrade()?);
+        Some(Self { count: hashed.count, padding: *padding, hashed: Some(hashed), ..start })
+    }
+
+    fn on(segment: Arc<Segment>, tree: TreeId, size: u64) -> Self {
+        let (count, padding, is_budgeted, hashed, strides) = Default::default();
+        Self { tree, size, count, padding, is_budgeted, segment, hashed, strides }
     }
 
     /// Without the padding.

@@ -6,7 +6,6 @@ use super::overlay::Overlay;
 use super::plan::Subtree;
 use super::rehash::rehash;
 use crate::block::Block;
-use crate::pace;
 use crate::record::top_level;
 use forkwood_trees::{Result, TreeState};
 use std::collections::BTreeMap;
@@ -14,9 +13,7 @@ use std::sync::{Arc, Weak};
 use tokio::sync::OnceCell;
 
 /// Changes that take a few milliseconds to hash.
-const NEAR: u32 = 768;
-/// Enough changes to fill the vector lanes.
-const WORTH_HASHING_EARLY: u32 = 96;
+pub(super) const NEAR: u32 = 768;
 
 /// A point that some fork has hashed or is hashing. Others there wait for that work, which needs
 /// nothing from its client; if it is abandoned, one of them takes it over.
@@ -32,7 +29,7 @@ pub(super) struct Hashes {
     /// Points are kept for forks further back, but only on a segment that is being followed.
     kept: Vec<Arc<Hashed>>,
     /// The last point that was hashed before any fork asked for it.
-    early: Option<Arc<Hashed>>,
+    pub early: Option<Arc<Hashed>>,
 }
 
 impl Hashes {
@@ -75,34 +72,14 @@ impl Cursor {
         self.hash_here(block).await
     }
 
-    /// Starts to hash up to here on an idle core, if the fork has asked for hashes before. It will
-    /// likely ask again, and meanwhile its client is a round trip away.
-    pub fn hash_early(&self, block: &Arc<Block>) {
-        let is_behind = |point: &Arc<Hashed>| self.count - point.count >= WORTH_HASHING_EARLY;
-        if self.hashed.as_ref().is_some_and(is_behind)
-            && self.segment.advancing.is_free()
-            && self.hashed_before().as_ref().is_some_and(is_behind)
-            && pace::idle_cores() > 0
-        {
-            let (cursor, block) = (self.clone(), block.clone());
-            pace::spawn(async move {
-                // The fork meets any error again when it asks.
-                if let Ok(Some(ahead)) = cursor.hash_ahead(&block).await {
-                    let _freed_unlocked =
-                        std::mem::replace(&mut cursor.segment.hashes.lock().early, ahead.hashed);
-                }
-            });
-        }
-    }
-
     /// Whether nothing on this segment has been hashed this far.
-    fn is_at_front(&self) -> bool {
+    pub(super) fn is_at_front(&self) -> bool {
         first_ready(self.segment.hashes.lock().points.range(self.count..)).is_none()
     }
 
     /// Forks that each hashed their own way past the last hashed point would hash the same leaves,
     /// in narrow batches. So one at a time does it, as far as the segment goes if that is near.
-    async fn hash_ahead(&self, block: &Arc<Block>) -> Result<Option<Self>> {
+    pub(super) async fn hash_ahead(&self, block: &Arc<Block>) -> Result<Option<Self>> {
         while self.is_at_front() {
             let mut ahead = self.clone();
             ahead.skip_to_end_within(NEAR);
@@ -161,7 +138,7 @@ impl Cursor {
         Ok(Overlay::new(top, level, self.count))
     }
 
-    fn hashed_before(&self) -> Option<Arc<Hashed>> {
+    pub(super) fn hashed_before(&self) -> Option<Arc<Hashed>> {
         let floor = self.hashed.as_ref().map_or(0, |point| point.count);
         let (mut next, mut count) = (Some(&self.segment), self.count);
         while let Some(segment) = next.filter(|_| count > floor) {

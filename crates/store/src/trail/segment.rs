@@ -6,7 +6,7 @@ use crate::pace::{self, Turn};
 use forkwood_trees::Item;
 use parking_lot::{Mutex, RwLock};
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 /// Freeing more changes than this takes longer than a slice.
@@ -28,6 +28,8 @@ pub(super) struct Segment {
     pub hashes: Mutex<Hashes>,
     /// For hashing past every hashed point, up to the count that is its aim.
     pub advancing: Turn<u32>,
+    /// The furthest count from which the next point has been hashed early.
+    pub foreseen_from: AtomicU32,
     followed: AtomicBool,
     meter: Arc<AtomicU64>,
     charged_bytes: AtomicU64,
@@ -45,6 +47,7 @@ impl Segment {
             branching: Turn::new(),
             hashes: Mutex::default(),
             advancing: Turn::new(),
+            foreseen_from: AtomicU32::new(0),
             followed: AtomicBool::new(false),
             meter: meter.clone(),
             charged_bytes: AtomicU64::new(0),
