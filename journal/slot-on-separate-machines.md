@@ -35,10 +35,13 @@ allocation 8%, trails 6%, and prefetches and checksums 11%, which is where the c
 **Wrong guess:** that the slot would be bound by hashing, as the design's arithmetic has it. Sharing removed the validators' hashing,
 and what is left is a serial chain of round trips and cache misses, beside 30 builders that share nothing.
 
-## Not tried, most promising first
+## What came of it
 
-1. Send the proposer's trail and overlay to the other servers when a second fork starts to follow it. Validators there would then
-   only follow, which takes the resolving and hashing out of the second chain.
-2. Look up the low leaves of queued writes while earlier ones hash, and resolve the trees on separate cores.
-3. Give bulk writers a smaller share of a full machine than builders. A sleep at the turnstile would also slow commits and
-   single-batch validators, which use the same path, so it needs a real notion of a fork's share.
+| Change | Where |
+|---|---|
+| Servers run the proposer's block ahead of their validators | [previews.md](previews.md) |
+| A node's layer is found in one look-up | [shortcuts.md](shortcuts.md) |
+| One request's hashing is shared among idle cores | [trails.md](trails.md#using-idle-cores) |
+| Bulk writers get a share of their own | [scheduling.md](scheduling.md) |
+
+Together they took the slot's p50 from 4.8 s to about 3 s. The two chains of round trips are 1.5 s of that on an idle network.
