@@ -13,8 +13,9 @@ use std::{fs, path::Path, time::Duration};
 const DEFAULT_BLOCKS: u64 = 5000;
 const BLOCKS_A_SAMPLE: u64 = 25;
 const LIVE_FORKS: usize = 1000;
-/// Four windows. The default deadline of a pin would let one last for the whole run.
-const HELD_BLOCKS: u64 = 1000;
+/// The default deadline would let a pin last for the whole run. This is as long as an abandoned
+/// fork's lease can be in blocks, so the garbage does not follow the machine's speed.
+const HELD_BLOCKS: u64 = 1500;
 /// How much higher the last quarter's mean may be than the second quarter's.
 const FLAT: f64 = 1.15;
 const MIB: f64 = (1 << 20) as f64;
@@ -58,8 +59,11 @@ async fn main() -> Result<()> {
     }
     let report = testbed.finish(load).await?;
     println!("{report}");
-    let [forks, heap, _, garbage, ..]: [_; 6] = std::array::from_fn(|at| quarters(&samples, at));
+    let [forks, heap, cache, garbage, ..]: [_; 6] =
+        std::array::from_fn(|at| quarters(&samples, at));
     draw(plot, blocks, &samples)?;
+    let growth_kib = (heap[3] - cache[3] - heap[2] + cache[2]) * 1024.0 / (3 * blocks / 4) as f64;
+    println!("Besides its hash cache, a server grew by {growth_kib:.1} KiB a block at the end");
     ensure!(report.passed(), "the history breaks the guarantees");
     ensure!(forks[3] >= LIVE_FORKS as f64, "too few forks stayed alive");
     ensure!(heap[3] <= FLAT * heap[1], "the heap is not flat");

@@ -36,12 +36,14 @@ struct Shared {
     recorder: Recorder,
     labels: AtomicU64,
     newest_seen: AtomicU64,
+    rewinds_won: AtomicU64,
 }
 
 impl Probe {
     pub fn new(client: Client, recorder: Recorder) -> Self {
         let labels = (u64::from(recorder.host()) << 32).into();
-        let shared = Shared { client: client.clone(), recorder, labels, newest_seen: 0.into() };
+        let (newest_seen, rewinds_won) = Default::default();
+        let shared = Shared { client: client.clone(), recorder, labels, newest_seen, rewinds_won };
         Self { client, server: None, shared: Arc::new(shared) }
     }
 
@@ -156,7 +158,13 @@ impl Probe {
             tokio::time::sleep(RETRY_PAUSE).await;
             verdict = self.outcome(attempt, id).await;
         }
+        self.shared.rewinds_won.fetch_add((verdict.is_ok() && from != to).into(), Relaxed);
         verdict
+    }
+
+    /// Those that dropped a block.
+    pub fn rewinds_won(&self) -> u64 {
+        self.shared.rewinds_won.load(Relaxed)
     }
 
     pub async fn finalize(&self, block: BlockNumber) -> Result<()> {

@@ -140,6 +140,14 @@ impl Testbed {
         Ok(())
     }
 
+    /// Waits until the load has dropped a block again.
+    pub async fn another_rewind(&self) -> Result<()> {
+        let (before, none) =
+            (self.probe.rewinds_won(), || Code::Unavailable.because("no rewind won"));
+        Ok(eventually(async || (self.probe.rewinds_won() > before).then_some(()).ok_or_else(none))
+            .await?)
+    }
+
     /// Ends every fault that can be ended. Does not wait for the servers.
     pub fn heal(&self) -> Result<()> {
         self.network.heal();

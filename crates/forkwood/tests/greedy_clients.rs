@@ -98,6 +98,23 @@ fn nullifiers(first: u64) -> Vec<Op> {
     vec![Write::default().with(TreeId::NULLIFIERS, (first..first + 2000).map(Field::from)).into()]
 }
 
+fn two_readers(home: &Path, own: &ClientConfig) -> [ClientConfig; 2] {
+    let authority = Authority::open(&home.join("authority")).unwrap();
+    ["one", "two"].map(|name| {
+        let files = authority.issue(home, name, Access::Reader, &[], 1).unwrap();
+        ClientConfig { tls: Some(files.beside(&home.join("client.toml"))), ..own.clone() }
+    })
+}
+
+async fn fork_with_notes(client: Client, first: u64, notes: u64) -> Result<Fork, Error> {
+    let fork = client.fork(None).await?;
+    for start in (first..first + notes).step_by(10_000) {
+        let notes = (start..start + 10_000).map(Field::from_noise);
+        fork.write(Write::default().with(TreeId::NOTES, notes)).await?;
+    }
+    Ok(fork)
+}
+
 async fn small_servers(home: &Path, voters: u64) -> (LocalCluster, ClientConfig) {
     let options = LocalOptions { voters, ..<_>::default() };
     let program = env!("CARGO_BIN_EXE_forkwood").as_ref();
@@ -116,14 +133,7 @@ async fn a_greedy_committer_cannot_take_any_server_past_its_memory() {
     let dir = tempfile::tempdir().unwrap();
     let (_cluster, config) = small_servers(&dir.path().join("c"), 3).await;
     let client = Client::connect(&config).await.unwrap();
-    let fork_with = async |server, first: u64, notes: u64| {
-        let fork = client.on(server).fork(None).await?;
-        for start in (first..first + notes).step_by(10_000) {
-            let notes = (start..start + 10_000).map(Field::from_noise);
-            fork.write(Write::default().with(TreeId::NOTES, notes)).await?;
-        }
-        Ok::<_, Error>(fork)
-    };
+    let fork_with = |server, first, notes| fork_with_notes(client.on(server), first, notes);
 
     let too_large = fork_with(1, 1, 270_000).await.unwrap();
     assert_eq!(too_large.commit(vec![]).await.unwrap_err().code, Code::InvalidArgument);
@@ -163,11 +173,7 @@ async fn greedy_clients_cannot_take_a_server_past_its_memory() {
     let dir = tempfile::tempdir().unwrap();
     let home = dir.path().join("c");
     let (_cluster, own) = small_servers(&home, 1).await;
-    let authority = Authority::open(&home.join("authority")).unwrap();
-    let greedy = ["one", "two"].map(|name| {
-        let files = authority.issue(dir.path(), name, Access::Reader, &[], 1).unwrap();
-        ClientConfig { tls: Some(files.beside(&dir.path().join("client.toml"))), ..own.clone() }
-    });
+    let greedy = two_readers(&home, &own);
 
     let client = Client::connect(&own).await.unwrap();
     let modest = client.fork(None).await.unwrap();
@@ -201,6 +207,26 @@ async fn greedy_clients_cannot_take_a_server_past_its_memory() {
     until_calm(&client).await;
     check("all of it").await;
     modest.commit(vec![]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commits_on_top_of_full_budgets_cannot_take_a_server_past_its_memory() {
+    let dir = tempfile::tempdir().unwrap();
+    let home = dir.path().join("c");
+    let (_cluster, own) = small_servers(&home, 1).await;
+    let (client, greedy) = (Client::connect(&own).await.unwrap(), two_readers(&home, &own));
+    let mut proposers = Vec::new();
+    for notes in [60_000; 20].into_iter().chain([250_000]) {
+        proposers.push(eventually(|| fork_with_notes(client.clone(), 1, notes)).await.unwrap());
+    }
+    let _forks = join_all(greedy.iter().map(|config| growing_forks(config, 20, nullifiers))).await;
+    let _readers = join_all(greedy.iter().chain(&greedy).map(unread_answers)).await;
+    until_calm(&client).await;
+    let verdicts = join_all(proposers.iter().rev().map(|fork| fork.commit(vec![]))).await;
+    assert_eq!(verdicts.iter().flatten().count(), 1, "{verdicts:?}");
+    let peak = client.status_of(1).await.unwrap().peak_memory_bytes;
+    println!("after commits on full budgets: at most {} MiB", peak >> 20);
+    assert!(peak < MEMORY_BYTES, "commits on top of it took the server to {peak} bytes");
 }
 
 /// Until the server has read all that was sent, so that only the questions about it add bytes.

@@ -27,25 +27,30 @@ impl Node {
                 sizes.commits_bytes
             )));
         }
-        if extent.new_leaves <= ORDINARY_LEAVES {
-            return Ok(());
+        let keys = || self.replica.store().map(|store| store.stats().window_keys);
+        if extent.new_leaves > ORDINARY_LEAVES
+            && (keys()? + extent.new_leaves) * WINDOW_KEY_BYTES > sizes.window_bytes
+        {
+            return Err(Code::Overloaded.because(format!(
+                "the window's keys fill `window_budget_bytes`, so a block may have at most \
+                 {ORDINARY_LEAVES} new leaves"
+            )));
         }
-        let keys = self.replica.store()?.stats().window_keys + extent.new_leaves;
-        let full = if keys * WINDOW_KEY_BYTES > sizes.window_bytes {
-            "the window's keys fill `window_budget_bytes`"
-        } else if self.memory.is_short_of(bytes) {
-            "the server is short of memory"
-        } else {
-            return Ok(());
-        };
-        let why = format!("{full}, so a block may have at most {ORDINARY_LEAVES} new leaves");
-        Err(Code::Overloaded.because(why))
+        Ok(())
     }
 
     /// Forks that share their writes count once, but each one's commit is a copy of its own.
     pub async fn room_for_commit(&self, extent: Extent) -> Result<OwnedSemaphorePermit> {
-        let room = self.budgets.commits.take((commit_bytes(extent) >> 10) as usize);
+        let (bytes, budget) = (commit_bytes(extent), self.budgets.sizes.commits_bytes);
+        // The budget is not set aside, so while forks use its memory, commits go one at a time.
+        let taken = if self.memory.is_short_of(budget) { budget } else { bytes };
         let full = |_| Code::Overloaded.because("other commits fill `commit_budget_bytes`");
-        timeout(PATIENCE, room).await.map_err(full)
+        let room = timeout(PATIENCE, self.budgets.commits.take((taken >> 10) as usize));
+        let room = room.await.map_err(full)?;
+        // Large buffers grow by copying, so for a moment they are there twice.
+        if bytes > 2 * ORDINARY_LEAVES * CHANGE_BYTES && self.memory.is_short_of(2 * bytes) {
+            return Err(Code::Overloaded.because("the server is short of memory for such a block"));
+        }
+        Ok(room)
     }
 }

@@ -2,10 +2,10 @@
 
 use super::{Shared, slot};
 use crate::probe::Probe;
-use forkwood_trees::{BlockNumber, Header, Height};
+use forkwood_trees::{BlockNumber, Code, Header, Height, Result};
 use futures::future::join_all;
 use rand::Rng;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 /// Rewinds race each other, forks of the tip that they drop, and sometimes a finalize.
 pub async fn reorg(shared: Arc<Shared>) {
@@ -24,6 +24,7 @@ pub async fn reorg(shared: Arc<Shared>) {
     }));
     // Empty forks have their base's roots and sizes, so only the number tells them apart.
     let bases = [Some(from), Some(tip.parent), targets.first().copied()];
+    let bases = bases.into_iter().filter(|_| !shared.rewinds_starve());
     let racers = join_all(bases.map(|base| async move {
         let mut traffic = shared.traffic();
         if let Some(fork) = slot::execute(shared, &mut traffic, base, &[]).await {
@@ -31,6 +32,15 @@ pub async fn reorg(shared: Arc<Shared>) {
         }
     }));
     let to_finalize = traffic.rng.random_ratio(1, 6).then_some(tip.parent.max(shared.start));
+    let rewinds = async {
+        let verdicts = rewinds.await;
+        let is_stale =
+            |verdict: &Result<_>| verdict.as_ref().is_err_and(|e| e.code == Code::StaleBase);
+        match !verdicts.is_empty() && verdicts.iter().all(is_stale) {
+            true => _ = shared.lost_reorgs.fetch_add(1, Relaxed),
+            false => shared.lost_reorgs.store(0, Relaxed),
+        }
+    };
     tokio::join!(rewinds, racers, join_all(to_finalize.map(|block| probe.finalize(block))));
 }
 

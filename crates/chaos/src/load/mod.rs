@@ -24,6 +24,9 @@ pub use traffic::Traffic;
 
 /// Rounds of one kind that may overlap, so that one frozen server does not halt the load.
 const OVERLAP: usize = 12;
+/// On a slow machine the slots overlap, and the tip has moved before any rewind arrives. So after
+/// this many reorgs in a row have lost, no slot starts until one has not.
+const MOST_LOST_REORGS: u64 = 8;
 
 #[derive(Clone, Debug)]
 pub struct Workload {
@@ -64,6 +67,7 @@ struct Shared {
     start: BlockNumber,
     history_blocks: u64,
     plans: AtomicU64,
+    lost_reorgs: AtomicU64,
     held: Mutex<VecDeque<RecordedFork>>,
     abandoned: Mutex<VecDeque<RecordedFork>>,
 }
@@ -85,11 +89,16 @@ impl Load {
             start: start.block,
             history_blocks: start.history_blocks,
             plans: 0.into(),
+            lost_reorgs: 0.into(),
             held: Mutex::default(),
             abandoned: Mutex::default(),
         });
         let mut load = Self { shared, stopping: watch::Sender::new(false), actors: JoinSet::new() };
-        load.every(period, slot::run);
+        load.every(period, async |shared| {
+            if !shared.rewinds_starve() {
+                slot::run(shared).await;
+            }
+        });
         load.every(period / 2, actors::read_history);
         load.every(period / (1 + held_forks / 200), actors::use_held_fork);
         if let Some(slots) = reorgs {
@@ -142,6 +151,10 @@ impl Load {
 }
 
 impl Shared {
+    fn rewinds_starve(&self) -> bool {
+        self.lost_reorgs.load(Ordering::Relaxed) >= MOST_LOST_REORGS
+    }
+
     fn traffic(&self) -> Traffic {
         Traffic::new(self.workload.seed, self.plans.fetch_add(1, Ordering::Relaxed))
     }

@@ -13,8 +13,9 @@ use std::time::Duration;
 const NOTES_A_BLOCK: u64 = 200_000;
 const LINK_BYTES_PER_S: u64 = 2 << 20;
 
-/// The least memory with which the default limits allow the largest block, of 128 MiB.
-const MEMORY_BYTES: u64 = 8 << 30;
+/// The servers share this process with each other and with other tests, and each counts all of it.
+const MEMORY_BYTES: u64 = 64 << 30;
+/// The largest block that the default limits allow, of 128 MiB.
 const MOST_NOTES: u64 = 1 << 22;
 /// That block takes 4 s on each link and 4 s on each disk, and its layer more than twice as long.
 const SLOW_BYTES_PER_S: u64 = 32 << 20;

@@ -41,6 +41,7 @@ async fn cut_power_to_all(rig: Rig) -> Result<()> {
         if !in_recovery {
             rig.settle().await?;
             rig.more_blocks(10).await?;
+            rig.another_rewind().await?;
             for (at, server) in (0..).zip(&servers) {
                 server.disk.cut_power_after(mix(round, at) % 30);
             }

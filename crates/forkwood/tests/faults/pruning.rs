@@ -21,6 +21,7 @@ async fn pruning_outlasts_empty_blocks_rewinds_and_kills_during_folding() -> Res
     });
     rig.inflict(&[Fault::Kill, Fault::KillTwice, Fault::KillAll], 10).await?;
     rig.more_blocks(10 * WINDOW).await?;
+    rig.another_rewind().await?;
     load.stop().await;
     for id in rig.members().voters {
         rig.garbage_is_collected(id).await?;
