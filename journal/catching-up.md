@@ -51,3 +51,16 @@ which a slow disk causes right after an election. Ours acts on failed probes, wh
 With every sync delayed by 600 ms on all three voters, longer than the election timeout, the leader stayed through eight slots. After each
 of three kills, one election was enough and the tip could be read again in 3.9 s. A voter does not campaign until four times its last
 vote's sync has passed; how long it takes without that was not measured.
+
+## What an override leaves behind
+
+After `skip-catch-up`, a server with the dropped blocks went on answering reads at them, while the cluster gave their numbers to new blocks.
+
+| Option | Verdict |
+|---|---|
+| Stop such a server when it hears of the new era | Built, but not enough: one that is cut off never hears |
+| Ask a peer before every read at a block | Breaks the promise that such a read needs nobody's consent |
+| Let the block numbers leap with the era | Built too. The cluster says `block_pruned` for the skipped numbers, which is always an allowed answer |
+| Empty the server automatically | It may hold the last copy of acknowledged blocks |
+
+The leap is 10 million because a layer's links count blocks back in 32 bits. A server that is cut off still reports a dropped commit as won, as its client was told.

@@ -73,6 +73,19 @@ Only headers and verdicts grow steadily, by 0.6 KiB a block, and they are kept o
 So no leak was found, but about three quarters of the resident growth is outside live allocations, and the purge delay is not its cause. Fragmentation is a guess, and nobody has seen it level off.
 Keeping freed memory also raises the level that the 15% is taken from: the soak would now let a leak of about 11 KiB a block pass.
 
+## The largest block
+
+The test of large appends used 6 MB and a fast disk. With 128 MiB on slow links and disks, the term rose by two. An entry was encoded, framed and decoded in one piece on
+the two threads that send heartbeats. Large copies now hand their thread's tasks away, and a call goes out in pieces. With that, a timer on those threads was never 150 ms late,
+even at a load average of 300. The delay before the change was not measured.
+
+## Tests that depended on the machine's speed
+
+| Symptom | Cause | Change |
+|---|---|---|
+| `power_cuts` ended without a rewind | Slots overlapped on a busy machine, so the tip had always moved | After eight lost reorgs the load holds its slots back, and each round now waits for a rewind |
+| The planted early acknowledgement showed as `recovery` | A debug assertion in Raft stopped the server first | The planted build turns those off, as a release build does |
+
 ## On separate machines
 
 Commit 88b1e75. Five voters on five virtual machines of one core each (AMD EPYC, about 3 ms round trip), a window of 8 and 20,000 seeded leaves. Two recording processes

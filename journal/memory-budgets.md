@@ -49,3 +49,21 @@ That is 4 to 10% more, on a machine too busy to be sure of it. It was not measur
 
 With the new defaults, three servers that were each told of 7.6 GiB served 4,000 validators of one identity (2 builders,
 200 transactions a block, 5 slots) with no fork lost and no run missed. The largest used 469 MB.
+
+## Committers
+
+A committer was trusted. By reading, it could fill memory with [headers and verdicts](chain-archive.md), with many commits of one shared fork, each a copy of its own,
+and with large blocks, whose keys stay indexed for the whole window. Each now has a bound. Reverted writes stayed in a trail without counting against their identity;
+a fork is now charged with what it undid, up to what its segments really hold.
+
+Setting the commit budget aside would have cut either the largest block or the forks' budget to a third, so it shares their memory and looks at the process's size.
+Peaks with `memory_bytes` at 512 MiB (`greedy_clients.rs`, dev profile):
+
+| Load | Peak, MiB |
+|---|---|
+| 120 commits of one shared block, and blocks of 200,000 notes until one is refused | 376 to 380 |
+| 21 commits, one of the largest size, on top of full budgets, if the large one needs its size to be free | 490 |
+| The same if it needs twice its size (chosen) | 372 to 392 |
+| Blocks of 100,000 notes until the window's budget refuses the 38th (run once) | 488 |
+
+The last run took 6 minutes, probably because the server stood at the 90% above which it takes no forks. So small a server has little margin: the log's entries in memory do not shrink with M.
