@@ -58,6 +58,8 @@ fn every_combination_of_edge_values() {
     let mut edges = [0, 1, -1, -2].map(|x| bytes(Fr::from(x))).to_vec();
     edges.extend([52, 64, 104, 128, 156, 192, 208, 253].map(|n| bytes(power(n) - Fr::ONE)));
     edges.extend([bytes(power(208)), bytes(power(253)), modulus(), [0xff; 32]]);
+    // With signed limbs, the extremes are half the modulus and half of each limb.
+    edges.extend([-Fr::ONE / Fr::from(2), [50, 101, 152, 203].map(power).iter().sum()].map(bytes));
     let n = edges.len();
     let state = |i: usize| [0, 1, 2, 3].map(|place| edges[i / n.pow(place) % n]);
     check(&(0..n.pow(4)).map(state).collect::<Vec<_>>());
