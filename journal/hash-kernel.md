@@ -70,14 +70,14 @@ The weak spot is that `Adx`'s methods are safe functions that need a CPU feature
 functions that enable the feature. The limb bounds are argued in comments and checked against the real tables by unit tests; they
 are not machine-proved.
 
-Every kernel is compared with `taceo-poseidon2` on 100,000 random states, on all 65,536 combinations of 16 edge values, and on
+Every kernel is compared with `taceo-poseidon2` on 100,000 random states, on all 104,976 combinations of 18 edge values, and on
 sponges of 1 to 6 and 23 inputs at every batch length up to 50. The sponge of more than three inputs was added on adoption, hashes
 every public-data leaf, and had no reference test until this review. It passed.
 
 ## A kernel for processors without IFMA
 
-On a Zen 3, which has no AVX-512, the default slot took 238 CPU seconds with the scalar kernel. The AVX2 kernel
-holds four states in nine 29-bit limbs. Best nanoseconds a hash in batches of 64:
+On a Zen 3, which has no AVX-512, the default slot took 238 CPU seconds with the scalar kernel. The first AVX2 kernel
+held four states in nine 29-bit limbs. Best nanoseconds a hash in batches of 64:
 
 | Version | Zen 5 (busy) | Zen 3 (quiet, three runs) |
 |---|---|---|
@@ -91,3 +91,44 @@ and, with 16 registers, usually a load, so a hash is about 46,000 instructions. 
 
 The first version passed 100,000 random states and failed the edge values: the inputs went through the matrix without being
 normalized, which overflows a limb only when nearly all their bits are set.
+
+## Products in double precision
+
+With that kernel, hashing was still 80% of a Zen 3 server's CPU. It needed 58,000 products a permutation, where the IFMA kernel needs
+17,880. A fused multiply-add can do the wide ones exactly (Emmart's method): one adds the product to a large constant, which rounds
+off its low half, and a second recovers that half. The kernel that replaced it differs from the IFMA one in three ways:
+
+- Its five limbs are signed and of 51 bits. Both halves of a column then sum exactly in doubles, so a product takes four
+  instructions, and none of them is an integer one.
+- That leaves no room for values of several `p`. So the last Montgomery step gives way to a quotient estimated from the top column,
+  which brings every result to about `p` or less. The radix is `2^204`.
+- The external matrix is done with products, since its rows would overflow a limb.
+
+Best nanoseconds a hash on the Zen 3, in batches of 16, over three runs. Indented rows change the row above them, one at a time.
+
+| Version | Zen 3 | Kept |
+|---|---|---|
+| Nine 29-bit limbs (`738d709` still has it) | 5,360 to 5,840 | no |
+| Doubles, each column settled on its own (`47a6a40`) | 3,650 to 3,740 | no |
+| Columns settled within a product: 11% fewer arithmetic instructions | 3,660 to 3,690 | yes |
+| &emsp;A column at a time over two or four vectors | 3,880 to 3,950 | no |
+| &emsp;Table rows read twice from memory, not copied | 3,670 to 3,690 | yes |
+| &emsp;High products placed between the dependent low columns | 3,580 to 3,610 | yes |
+| &emsp;The quotients of four sums estimated in step | 3,530 to 3,600 | yes |
+| **The last three together** | **3,330 to 3,380** | yes |
+
+That is 1.6 times the 29-bit kernel and twice the scalar one. A busy Zen 5 took about 2,700 ns with every row-wise version, so it was
+no guide. Nothing was measured on Intel, where Skylake has two pipes for these instructions to Zen 3's four.
+
+One to four vectors take 16.4, 28.0, 40.6 and 53.4 µs, and a scalar hash 6.9 µs. So batches of one or two go to the scalar kernel,
+as does the odd one of 5, 9 or 13. The old kernel took 21.5 µs for four.
+
+**Wrong guesses.** 2,400 ns, from four instructions a cycle: a bare loop of the four-instruction product reached only 2.1 to 2.4 on
+the Zen 3. Fewer instructions alone gained nothing, and neither did moving additions to the multipliers to balance the pipes (1.5%
+slower). Without an empty `asm!` after each addition, the compiler put them all off and spilled their terms.
+
+**Exactness** is checked by machine, in `avx2/bounds.rs`. It compiles the kernel's source a second time, over upper bounds in place
+of numbers, and asserts at every step that nothing can be rounded. What remains argued is the few column operations that it models.
+The first draft passed every reference test, yet its fourth column could just overflow when eight limbs were all at their
+extremes. The check fails if that fix is taken out. The kernel also matched the reference once on two million random
+states, and on two million built from extreme limbs and from multiples of `p / 2`.

@@ -38,13 +38,19 @@ mod column {
             self.add(UNIT);
         }
 
+        pub fn mac_from_memory(&mut self, a: V, b: &V) {
+            self.mac(a, *b);
+        }
+
         pub fn add(&mut self, x: V) {
             self.low = add(self.low, x);
         }
 
-        pub fn settle(&mut self) {
-            self.raise(self.low);
-            self.low = UNIT;
+        pub fn mac_and_settle(&mut self, a: V, b: V) {
+            let (sum, old) = (a * b + self.low, self.low);
+            self.raise(sum);
+            self.low = UNIT + rounding(sum).ceil();
+            add(old, self.low);
         }
 
         pub fn take_carry(&mut self) -> V {
@@ -52,8 +58,11 @@ mod column {
         }
 
         pub fn divide(self, divisor: f64) -> (V, V) {
-            let quotient = (self.high + self.low) / divisor * SLACK;
-            let error = 0.5 + quotient * 3.0 * (f64::EPSILON / 2.0);
+            let sum = self.high + self.low;
+            let quotient = sum / divisor * SLACK;
+            let reciprocal_error = (1.0 / divisor).mul_add(divisor, -1.0).abs();
+            let error =
+                0.5 + rounding(sum) / divisor + quotient * reciprocal_error + rounding(quotient);
             let remainder = (error * divisor * SLACK).ceil();
             // What is left of `high`, before `low` is added, must be exact too.
             add(remainder, self.low);
@@ -64,6 +73,12 @@ mod column {
             self.high = (self.high + by + UNIT) * SLACK;
             assert!(self.high < 4.0 * UNIT * UNIT, "a high of {} units", self.high / UNIT / UNIT);
         }
+    }
+
+    /// The most that a number up to `x` loses in becoming a double.
+    fn rounding(x: f64) -> f64 {
+        let x = x * SLACK;
+        (x.next_up() - x) / 2.0
     }
 
     pub fn splat(x: f64) -> V {
@@ -91,6 +106,7 @@ fn every_step_is_exact_for_every_input() {
     // SAFETY: the processor has the kernel's features.
     unsafe { rounds::Tables::new().permute(&mut states, 4) };
     for word in states[0] {
-        assert!(word[..4] == [UNIT; 4] && word[4] + 2.0 < MODULUS[4], "too large for `to_integer`");
+        // The lower limbs are worth at most four of the last.
+        assert!(word[4] + 8.0 < MODULUS[4], "too large for `to_integer`");
     }
 }

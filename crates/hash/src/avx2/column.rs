@@ -32,9 +32,16 @@ impl Column {
     #[target_feature(enable = "avx2,fma")]
     #[inline]
     pub fn mac(&mut self, a: V, b: V) {
-        let high = _mm256_fmadd_pd(a, b, self.high);
-        self.add(_mm256_fmadd_pd(a, b, _mm256_sub_pd(self.high, high)));
-        self.high = high;
+        self.move_high(_mm256_fmadd_pd(a, b, self.high), a, b);
+    }
+
+    /// As `mac`. Reading `b` twice takes an instruction less than keeping a copy.
+    #[target_feature(enable = "avx2,fma")]
+    #[inline]
+    pub fn mac_from_memory(&mut self, a: V, b: &V) {
+        // SAFETY: a reference is valid to read.
+        let read = || unsafe { std::ptr::read_volatile(b) };
+        self.move_high(_mm256_fmadd_pd(a, read(), self.high), a, read());
     }
 
     #[target_feature(enable = "avx2,fma")]
@@ -43,12 +50,20 @@ impl Column {
         self.low = pinned(add(self.low, x));
     }
 
-    /// Moves all but one unit of `low` into `high`.
+    /// Adds `a b` and moves most of `low` into `high`, for one instruction more than `mac`. What
+    /// is left is a unit plus the rounding of `a b + low`, and with the old `low` must fit 8 units.
     #[target_feature(enable = "avx2,fma")]
     #[inline]
-    pub fn settle(&mut self) {
-        let high = add(self.high, self.low);
-        self.add(_mm256_sub_pd(self.high, high));
+    pub fn mac_and_settle(&mut self, a: V, b: V) {
+        let high = add(self.high, _mm256_fmadd_pd(a, b, self.low));
+        self.move_high(high, a, b);
+    }
+
+    /// Replaces `high`, and keeps the column's sum plus `a b` by making up the difference in `low`.
+    #[target_feature(enable = "avx2,fma")]
+    #[inline]
+    fn move_high(&mut self, high: V, a: V, b: V) {
+        self.add(_mm256_fmadd_pd(a, b, _mm256_sub_pd(self.high, high)));
         self.high = high;
     }
 

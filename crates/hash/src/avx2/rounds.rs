@@ -3,7 +3,7 @@
 //! The field operations are not inlined, so that a round stays in the processor's cache of
 //! decoded instructions. Each step runs for every vector before the next, which hides its latency.
 
-use super::arithmetic::{Divided, Fe, MONTGOMERY_BITS, Sum, add, broadcast, finish, table};
+use super::arithmetic::{Fe, MONTGOMERY_BITS, Sum, add, broadcast, reduce, table};
 use super::column::{V, splat, zero};
 use super::limbs::{self, Limbs};
 use crate::field::{ONE, shift};
@@ -42,101 +42,102 @@ impl Tables {
     /// From plain values to plain values, of which only the first `words` of a state are valid.
     #[target_feature(enable = "avx2,fma")]
     pub fn permute<const N: usize>(&self, states: &mut [State; N], words: usize) {
-        let pending = &mut [Sum::zero().divide(); 4];
+        let sums = &mut [Sum::zero(); 4];
         let y = &mut [[zero(); 5]; 4];
         for s in &mut *states {
-            (0..4).for_each(|i| self.mul(&s[i], &self.input, &mut pending[i]));
-            finish::<4>(pending, y);
-            self.external_layer(y, 0, pending);
-            finish::<4>(pending, s);
+            (0..4).for_each(|i| self.mul(&s[i], &self.input, &mut sums[i]));
+            reduce::<4>(sums, y);
+            self.external_layer(y, 0, sums);
+            reduce::<4>(sums, s);
         }
         for next in 1..=64 {
             let partial = (5..=60).contains(&next);
             if partial {
-                self.sboxes::<N>(from_fn(|n| &states[n][0]), pending, y);
+                self.sboxes::<N>(from_fn(|n| &states[n][0]), sums, y);
             }
             for (n, s) in states.iter_mut().enumerate() {
                 if partial {
-                    self.internal_layer(s, &y[n], &self.rc[next][0], pending);
+                    self.internal_layer(s, &y[n], &self.rc[next][0], sums);
                 } else {
-                    self.sboxes(s.each_ref(), pending, y);
-                    self.external_layer(y, next, pending);
+                    self.sboxes(s.each_ref(), sums, y);
+                    self.external_layer(y, next, sums);
                 }
-                finish::<4>(pending, s);
+                reduce::<4>(sums, s);
                 if next == 60 {
-                    self.leave_partial_rounds(s, pending);
+                    self.leave_partial_rounds(s, sums);
                 }
             }
         }
         for s in states {
-            (0..words).for_each(|i| self.mul(&s[i], &self.output, &mut pending[i]));
-            finish::<4>(pending, s);
+            (0..words).for_each(|i| self.mul(&s[i], &self.output, &mut sums[i]));
+            reduce::<4>(sums, s);
         }
     }
 
     #[target_feature(enable = "avx2,fma")]
     #[inline]
-    fn sboxes<const N: usize>(&self, x: [&Fe; N], pending: &mut [Divided; 4], y: &mut [Fe; 4]) {
-        (0..N).for_each(|n| self.sqr(x[n], &mut pending[n]));
-        finish::<N>(pending, y);
-        (0..N).for_each(|n| self.sqr(&y[n], &mut pending[n]));
-        finish::<N>(pending, y);
-        (0..N).for_each(|n| self.mul(&y[n], x[n], &mut pending[n]));
-        finish::<N>(pending, y);
+    fn sboxes<const N: usize>(&self, x: [&Fe; N], sums: &mut [Sum; 4], y: &mut [Fe; 4]) {
+        (0..N).for_each(|n| self.sqr(x[n], &mut sums[n]));
+        reduce::<N>(sums, y);
+        (0..N).for_each(|n| self.sqr(&y[n], &mut sums[n]));
+        reduce::<N>(sums, y);
+        (0..N).for_each(|n| self.mul(&y[n], x[n], &mut sums[n]));
+        reduce::<N>(sums, y);
     }
 
     /// With the constants of round `next`. Plain additions would overflow a limb.
     #[target_feature(enable = "avx2,fma")]
     #[inline(never)]
-    fn external_layer(&self, y: &State, next: usize, out: &mut [Divided; 4]) {
+    fn external_layer(&self, y: &State, next: usize, out: &mut [Sum; 4]) {
         align_stack();
         for ((out, row), rc) in out.iter_mut().zip(&self.matrix).zip(&self.rc[next]) {
             let mut x = Sum::zero().plus(broadcast(rc));
             each!(j in [0, 1, 2, 3] { x.add_row(row[j], &y[j]); });
-            *out = x.divide();
+            *out = x;
         }
     }
 
     /// As [`crate::schedule`] gives it, where `y` is the S-box of the first word.
     #[target_feature(enable = "avx2,fma")]
     #[inline(never)]
-    fn internal_layer(&self, s: &State, y: &Fe, rc: &Limbs, out: &mut [Divided; 4]) {
+    fn internal_layer(&self, s: &State, y: &Fe, rc: &Limbs, out: &mut [Sum; 4]) {
         align_stack();
         let sum = add(add(s[1], s[2]), s[3]);
-        out[0] = Sum::zero().plus(add(add(*y, *y), add(sum, broadcast(rc)))).divide();
+        out[0] = Sum::zero().plus(add(add(*y, *y), add(sum, broadcast(rc))));
         let mut shared = Sum::zero();
-        each!(j in [0, 1, 2, 3, 4] { shared.add_row(y[j], &self.linear[0][j]); });
-        let shared = shared.carried();
+        each!(j in [0, 1, 2, 3] { shared.add_row(y[j], &self.linear[0][j]); });
+        shared.carry_and_add_row(y[4], &self.linear[0][4]);
         for i in 1..4 {
             let mut x = shared;
-            each!(j in [0, 1, 2, 3, 4] { x.add_row(s[i][j], &self.linear[i][j]); });
-            out[i] = x.carried().plus(sum).divide();
+            each!(j in [0, 1, 2, 3] { x.add_row(s[i][j], &self.linear[i][j]); });
+            x.carry_and_add_row(s[i][4], &self.linear[i][4]);
+            out[i] = x.plus(sum);
         }
     }
 
     /// Adds the constants that the last three words lack, and leaves those small enough to square.
     #[target_feature(enable = "avx2,fma")]
     #[inline(never)]
-    fn leave_partial_rounds(&self, s: &mut State, pending: &mut [Divided; 4]) {
-        for (i, x) in pending.iter_mut().enumerate() {
+    fn leave_partial_rounds(&self, s: &mut State, sums: &mut [Sum; 4]) {
+        for (i, x) in sums.iter_mut().enumerate() {
             let word = if i == 0 { s[i] } else { add(s[i], broadcast(&self.rc[60][i])) };
-            *x = Sum::zero().plus(word).divide();
+            *x = Sum::zero().plus(word);
         }
-        finish::<4>(pending, s);
+        reduce::<4>(sums, s);
     }
 
     #[target_feature(enable = "avx2,fma")]
     #[inline(never)]
-    fn sqr(&self, x: &Fe, out: &mut Divided) {
+    fn sqr(&self, x: &Fe, out: &mut Sum) {
         align_stack();
-        *out = Sum::product::<true>(x, x, &self.unshift).divide();
+        *out = Sum::product::<true>(x, x, &self.unshift);
     }
 
     #[target_feature(enable = "avx2,fma")]
     #[inline(never)]
-    fn mul(&self, a: &Fe, b: &Fe, out: &mut Divided) {
+    fn mul(&self, a: &Fe, b: &Fe, out: &mut Sum) {
         align_stack();
-        *out = Sum::product::<false>(a, b, &self.unshift).divide();
+        *out = Sum::product::<false>(a, b, &self.unshift);
     }
 }
 
