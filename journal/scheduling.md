@@ -3,21 +3,65 @@
 ## Problem
 
 Aztec's path reads take 2 s at p99 while four other forks insert 40,000-leaf batches, because all share one queue of long jobs.
-Ours must take 2 ms, and 5 ms on one core.
+Ours must take 2 ms, and 5 ms on one core. Eight such writers must also slow validation by at most 1.3 times.
+
+The first design was one runtime, 200 µs slices, and a turnstile that let about one bulk slice a core be runnable. It gave reads 4.7 ms,
+and 9 to 111 ms on one core, and a full machine validated 3.3 times slower. Slices bound a single wait, but not a share: a bulk writer
+had a job runnable on every core, and a builder had one.
 
 ## Options
 
-| Design | Verdict |
-|---|---|
-| A separate hash pool at a lower `nice` | Not built. The kernel may let a running thread finish a slice of about 3 ms first, and every small hash would cross threads twice |
-| A pool at `SCHED_IDLE` | Not built. Any other busy process on the machine would starve commits |
-| A semaphore held while a job runs | Not built. On one core, a job that holds the only permit and waits for a shared overlay deadlocks |
-| **One runtime, 200 µs slices, and a turnstile for bulk work** | Kept |
+Three servers and the generator on 6 cores, with 3 builders, 75 validators, 4,000 transactions a block and `pace=flat`. Each figure is
+one pair of 4-slot runs, with `bulk_forks=2` over without. Other programs kept the machine at a load of 30 to 75, and one pair varies
+as much as neighbouring rows differ, so every pair is given.
 
-The turnstile is a semaphore with one place a core that is held only across the yield between two slices. However many bulk jobs
-there are, about one a thread is runnable, and the runtime polls its sockets between any two of their slices. Work counts as bulk
-once it has been split into parallel jobs or has run for 24 slices, so the millisecond of hashing behind a validator's path read
-never queues there.
+| Who runs bulk work | Commit | Validation p50 | Validation p99 | Bulk writes done |
+|---|---|---|---|---|
+| The runtime, through a turnstile | `92f24b0` | 1.53, 1.39, 1.79 | 1.54, 1.19, 1.64 | 35 to 41 |
+| The runtime, from a queue that is fair between connections | `b92b67b`, `FORKWOOD_BULK=runtime` | 1.08, 1.36, 1.36 | 1.01, 1.34, 1.26 | 30 to 34 |
+| Threads of its own, from that queue | `b92b67b`, `FORKWOOD_BULK=threads` | 1.58 | 1.74 | 51 |
+| Those threads, yielding after each slice | `b92b67b` | 1.62 | 1.49 | 37 |
+| **The request on such a thread, and its parallel jobs at `SCHED_IDLE`** | `0a6232e` | 1.11, 1.08, 1.45 | 1.22, 1.10, 1.57 | 12 to 14 |
+
+One server alone on 4 cores gave the same order: 1.27 for the runtime, 2.12 for threads, 1.48 for yielding, and 1.06 with all the
+threads moved to `SCHED_IDLE` by `chrt`. The fair queue on the runtime is the close second, and is simpler. It lost because it can
+give way only within its own process. The price of the winner is in the last column: bulk writers get what is left.
+
+Putting everything at `SCHED_IDLE` would be wrong in three ways, and each shaped the design.
+
+- **It starves.** So a request works through its own list of jobs on an ordinary thread, and idle threads only help. A helper that
+  starves in mid-job holds the request up, so requests then do without helpers for a while. Beside eight spinning processes on four
+  cores, a 0.5 s batch took about 5 s.
+- **It inverts priorities.** A thread can lose its core while it holds a trail's lock, and an unprivileged process cannot raise it
+  again. So only jobs that read and hash run there, and work that other forks wait for is moved off.
+- **It is inherited.** A blocking thread started for a helper's cold page would later sync a commit. So each pool has its own.
+
+A share belongs to a connection, because whole fleets use one identity. Someone who opens many connections gets many shares.
+
+## The slow reads
+
+A trace of the one-core server (`perf record -e sched:sched_switch -e cpu-clock`) showed what had the core while a read waited:
+
+| Cause | Held it for | Now |
+|---|---|---|
+| Sorts on blocking threads, one for each writer and tree, each kept until the kernel's next tick | 4 ms each, up to 19 ms in a row | They go through the bulk queue |
+| Freeing an overlay | 10 to 16 ms | Freed in 64 pieces |
+| A bulk request's first 16 ms, with its jobs, on the runtime's thread | 3 to 6 ms at a time | A large request starts as bulk work |
+| The first touch of a 2 MiB page, which on this virtual machine is slow | 4 to 9 ms | **Remains**, while a fresh server's heap grows |
+
+The 111 ms was not caught in a trace. `timings aztec` measures just after a restart, when all four coincide, so that is the likely cause.
+Reading the code also showed that a fork with requests queued could run 128 of them without yielding; they now share a slice.
+
+| p99 of a path read beside four bulk writers, three runs of 3 s | One core | Four cores |
+|---|---|---|
+| `92f24b0` | 13.8, 9.8, 6.4 ms | 5.8, 6.9, 6.1 ms |
+| `0a6232e` | 3.0, 3.8, 2.5 ms | 2.2, 1.8, 1.2 ms |
+
+**Wrong guess:** that a thread which yields is as good as absent. It still counts as load, so the kernel probably wakes two short
+requests on one other core. `SCHED_IDLE` makes the core count as free.
+
+**Not done:** lower priorities for folding and scrubbing, which were 5% of the CPU and which commits can wait for. Nor are forks of an
+old tip put last to stop a late slot from delaying the next: a third of a slot's validators finish after its commit.
 
 Slices are measured by the clock and not by counting hashes, since the portable kernel is six times slower than the vector one.
 

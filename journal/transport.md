@@ -35,6 +35,21 @@ TLS, 400 validators and one builder. The servers' CPU by symbol:
 
 A server stopped with SIGSTOP was reported as `fork_not_found` after 903 to 905 ms in five tries; a killed one after 8 ms.
 
+## The cost of a request
+
+Counted with `perf stat` on a server with 200 validators: a write and its ten reads come in one `recv` and leave in one `writev`, on
+one thread, with a futex call for every 19 requests. No digest was missed with 40 validators. The kernel was 14% of the CPU, and
+HTTP/2, TLS, tokio, the codec and the server together 13%. So there was no round trip or hand-off to remove from a validator's request.
+
+A single read at a block cost more. Its headers, its answer and its trailers were flushed apart, and it had a task of its own. It now
+runs on its connection's task, and a connection flushes once a poll. With 100 history readers, half of which read that way, writes
+fell from 1.6 to 1.0 a read, and the CPU from 90 to 69 µs a read in one pair of runs and from 74 to 63 µs in another. Nearly 40% of
+the rest is the kernel, which wakes a sleeping thread and sends a packet for each. Only a client that batches its reads can save that.
+
+Allocation was 10% of the CPU, a third of it in the function that takes a block off a free list. jemalloc, and a last-in-first-out cache in front of
+mimalloc, each brought it to 7.5%, with no change in the total that stood out from the noise. Neither was kept. jemalloc held
+360 MB where mimalloc held 460.
+
 ## What went wrong
 
 - Seven of TLS's nine points were handshakes: the certificate library's default curve was P-384. Certificates now use P-256.
