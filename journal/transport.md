@@ -38,7 +38,7 @@ A server stopped with SIGSTOP was reported as `fork_not_found` after 903 to 905 
 ## The cost of a request
 
 Counted with `perf stat` on a server with 200 validators: a write and its ten reads come in one `recv` and leave in one `writev`, on
-one thread, with a futex call for every 19 requests. No digest was missed with 40 validators. The kernel was 14% of the CPU, and
+one thread, with a futex call for every 19 requests. The kernel was 14% of the CPU, and
 HTTP/2, TLS, tokio, the codec and the server together 13%. So there was no round trip or hand-off to remove from a validator's request.
 
 A single read at a block cost more. Its headers, its answer and its trailers were flushed apart, and it had a task of its own. It now
