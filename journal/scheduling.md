@@ -68,6 +68,6 @@ Slices are measured by the clock and not by counting hashes, since the portable 
 ## Filling the lanes
 
 Hashing goes a level at a time within one tree. A write of 27 transactions gives rows of 27 to 108 hashes, so only the top four
-levels are narrower than the 16 lanes. Batching across forks would fill those too, but would make one fork wait for another, and
-was not built. Paths stop at the highest level that the tree's size reaches; the 14 or so single hashes from there to the root
+levels are narrower than the 16 lanes. Batching across trees and forks was built, and
+[lost](trails.md#filling-lanes-across-trees-and-forks). Paths stop at the highest level that the tree's size reaches; the 14 or so single hashes from there to the root
 are done only when a root is asked for.
