@@ -45,8 +45,30 @@ Three voters on one busy 32-core machine. Each figure is the sum over the server
 The limit of 15% from the second quarter to the last was set before the first run and not changed. The settings were: with blocks this small, caches of 32 to 512 MiB
 are still filling at the end, and a bound on pins in seconds makes the garbage follow the machine's speed. One of those caches had no setting, and now follows `log_keep_bytes`.
 
-**The heap is still not quite flat:** it grows by about 5 KiB a block on each server. The review below accounts for only part of that.
-The soak has not been run with full-size blocks or default limits.
+The heap still grew by about 5 KiB a block on each server, and the review below accounted for only part of that.
+
+### Back on default settings
+
+| What grew with a server's age | Now |
+|---|---|
+| Headers and verdicts | [On disk](chain-archive.md) |
+| The write cache, up to 256 MiB | Forgets after 30 s |
+| Entries kept for followers, up to 32 MiB | At most 256 |
+| The log's last two segments, and a slot as large as an entry for each older one | Segments end at 512 entries, and the slots are small |
+| The hash cache | Unchanged, since that is its job. It is reported and plotted |
+
+The test changed in two ways. The log is no longer counted as garbage, since by default it may grow to 512 MiB. And held forks now close 1,500 blocks after their base (1,000 in the
+last two rows), in place of a small pin budget: the default deadline of 10 minutes outlasts the run.
+
+| Run (release, five cores) | Resident MiB by quarter, without the hash cache | Layers, MiB | Growth at the end, a block and server |
+|---|---|---|---|
+| 5,000 blocks (6cf5105) | 571, 713, 743, 747 | 34, 86, 92, 96 | 1.1 KiB |
+| 15,000 blocks, partly beside the fault tests | 658, 739, 776, 818 | 65, 69, 77, 98 | 3.8 KiB |
+| 10,000 blocks, no huge pages, freed memory returned at once, partly beside other tests | 351, 407, 417, 424 | 57, 87, 75, 94 | 0.9 KiB |
+
+The second run breaks the limit on layers. Its speed changed on the way, and an abandoned fork's lease is 60 s, which at full speed is 1,500 blocks; that is why held forks now last as long.
+It was not repeated. The third suggests that most of what is left is the allocator keeping freed memory. **No run has shown resident memory to stop growing altogether**, and
+none used full-size blocks. A wrong guess: the five threads that each commit starts. In a small program, 75,000 such threads added 2 MiB after the first 12,500.
 
 ## Review of the tests that were changed after they failed
 
