@@ -62,7 +62,7 @@ last two rows), in place of a small pin budget: the default deadline of 10 minut
 
 | Run (release, five cores) | Resident MiB by quarter, without the hash cache | Layers, MiB | Growth at the end, a block and server |
 |---|---|---|---|
-| 5,000 blocks (6cf5105) | 571, 713, 743, 747 | 34, 86, 92, 96 | 1.1 KiB |
+| 5,000 blocks | 571, 713, 743, 747 | 34, 86, 92, 96 | 1.1 KiB |
 | 15,000 blocks, partly beside the fault tests | 658, 739, 776, 818 | 65, 69, 77, 98 | 3.8 KiB |
 | 10,000 blocks, no huge pages, freed memory returned at once, partly beside other tests | 351, 407, 417, 424 | 57, 87, 75, 94 | 0.9 KiB |
 
