@@ -127,7 +127,41 @@ ran for 780 s on a sixth machine, each with a slot every 250 ms. They shared a c
 The faults came one after another, about a second apart. The history has 422,783 calls, 3,091 blocks, 264 rewinds and 41,069 forks; 187 calls ended in `outcome_unknown`. The checker
 compared 2,897,957 answers and found **no violation**. The new machine copied the state once, and afterwards `forkwood verify` passed on all five disks.
 
+### With followers and a spread base
+
+Twelve virtual machines of one core each (AMD Zen 5, about 2 ms round trip). Ten ran three voters, six more holders (three copies of twelve parts) and four followers without parts,
+on 120,000 seeded leaves with a window of 8. Two recorded for 345 s, each by its own clock. The plan had nine power losses (three on all servers, some on capped disks), five partitions,
+three pauses, two spells of slow disks, one of packet loss, and a holder that was destroyed and replaced.
+
+| Commit | Calls | Blocks | Answers compared | Violations |
+|---|---|---|---|---|
+| 31cc490 | 234,162 | 1,642 | 8,990,309 | None |
+| a5e5b0d, with blocks of 400 transactions too | 302,573 | 1,899 | 13,117,948 | `recovery`, three times: no machine could be had to replace the destroyed holder. The later faults came after the load |
+
+`forkwood verify` passed on every disk that was left. In the first run the longest gap between commits was 14.4 s, after all servers lost power on capped disks.
+
+## A review of the code that only its authors had read
+
+| Found | Fix |
+|---|---|
+| A voter that was still opening its log told followers that they were too far behind, and a state copy deleted a holder's parts. So every copy of a part could be deleted, and the test lost all three | Only a purged log says so, and a copy keeps the parts (9cf00d1) |
+| After the rewind of a far larger block, a shortcut led to stale records of the base: a wrong answer | b1ccf97 |
+| A server that the holders had passed over answered `block_pruned` on forks, and one of its pins could fail all its remote reads until the deadline | The pin ends at once (db46aa5) |
+| An empty `data_dir` overflowed the stack | 22547e8 |
+
+**The faults had met few folds of a spread base.** One run ended with 446 layers under a window of 3, none folded since block 44. Folding was not stuck: restarted, the servers were down to two layers after 35 s.
+A held fork pins every holder, and a holder that starts waits half a lease for each server that it has not heard from, a removed founder included. The faults came faster than that.
+With leases and pins of 4 s, the same seed folds all along.
+
 ## The last local check
 
-On 11c1816, four runs of 120 s found no violation in 164 faults, 2,232 blocks and 3.5 million answers: three voters; five voters with two followers; a spread base with a
-window of 2; and 14 followers, so that some are relays. The 32 fault tests passed, and all five planted bugs were caught.
+Runs of 100 s with fresh seeds, on the code of 4635bdd.
+
+| Cluster | Faults | Blocks | Answers compared | Violations |
+|---|---|---|---|---|
+| Three voters | 51 | 727 | 397,570 | None |
+| With two followers (b79c222) | 45 | 840 | 660,957 | None |
+| Spread, whole keys, a follower, a window of 3 | 39 | 657 | 758,892 | None |
+| Spread, whole keys, blocks of 700 transactions | 28 | 76 | 1,459,267 | None |
+
+All five planted bugs were caught. One earlier run failed `recovery` before any fault, at a load average of about 300; its seed passed once that load was gone.

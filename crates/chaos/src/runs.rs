@@ -16,6 +16,9 @@ use std::{path::Path, time::Duration};
 
 /// So little that a server which was away for long has to copy the state.
 const LOG_KEEP_BYTES: u64 = 256 << 10;
+/// One pin or silent server holds back every fold of a spread base. With the default lease and
+/// deadline, the faults would come faster than those end, and would meet hardly any folds.
+const SPREAD_PATIENCE_MS: u64 = 4000;
 
 pub struct Options {
     pub cluster: LocalOptions,
@@ -35,6 +38,10 @@ pub async fn run(
     let Options { cluster, workload, duration, faults } = options;
     let testbed = Testbed::start(program, dir, cluster, |config| {
         config.log_keep_bytes = Some(LOG_KEEP_BYTES);
+        if cluster.parts > 1 {
+            config.limits.lease_ms = Some(SPREAD_PATIENCE_MS);
+            config.limits.pin_deadline_ms = Some(SPREAD_PATIENCE_MS);
+        }
     });
     let testbed = testbed.await?;
     let load = testbed.load(workload.clone());

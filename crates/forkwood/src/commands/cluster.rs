@@ -97,6 +97,7 @@ impl Up {
             parts: self.parts.unwrap_or(default.parts),
             genesis: self.genesis.seeded(self.leaves)?,
             history_blocks: self.history_blocks.unwrap_or(default.history_blocks),
+            ..default
         })
     }
 

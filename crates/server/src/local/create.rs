@@ -5,7 +5,7 @@ use crate::layout::{GENESIS_FILE, Layout, first_place};
 use crate::{Member, Role, ServerConfig};
 use anyhow::{Context, Result, ensure};
 use forkwood_client::read_settings;
-use forkwood_store::{DEFAULT_HISTORY_BLOCKS, Options, Store};
+use forkwood_store::{DEFAULT_HISTORY_BLOCKS, Options, Spread, Store};
 use forkwood_trees::Genesis;
 use rayon::prelude::*;
 use std::fs::{self, File};
@@ -18,6 +18,8 @@ pub struct LocalOptions {
     pub followers: u64,
     /// How many servers share one copy of the base.
     pub parts: u64,
+    /// [`Spread::whole_keys`], on every server.
+    pub whole_keys: bool,
     pub genesis: Genesis,
     pub history_blocks: u64,
 }
@@ -28,6 +30,7 @@ impl Default for LocalOptions {
             voters: 3,
             followers: 0,
             parts: 1,
+            whole_keys: false,
             genesis: Genesis::default(),
             history_blocks: DEFAULT_HISTORY_BLOCKS,
         }
@@ -42,9 +45,12 @@ impl LocalCluster {
         options: &LocalOptions,
         progress: &(dyn Fn(u64) + Sync),
     ) -> Result<Self> {
-        let LocalOptions { voters, followers, parts, genesis, history_blocks } = options;
+        let LocalOptions { voters, followers, parts, whole_keys, genesis, history_blocks } =
+            options;
         ensure!(*voters > 0, "a cluster needs a voter");
         ensure!(*parts > 0, "a copy of the base needs a server");
+        ensure!(*parts > 1 || !whole_keys, "--whole-keys needs --parts of 2 or more");
+        let keyed = |spread| Spread { whole_keys: *whole_keys, ..spread };
         let layout = Layout::new(dir)?;
         layout.check_unused()?;
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
@@ -61,8 +67,8 @@ impl LocalCluster {
         };
         let seeders: Vec<u64> = ids.clone().filter(|&id| seeder(id) == id).collect();
         seeders.par_iter().try_for_each(|&id| -> Result<()> {
-            let options =
-                Options { spread: first_place(id, *voters, *parts)?, ..Options::default() };
+            let spread = first_place(id, *voters, *parts)?.map(keyed);
+            let options = Options { spread, ..Options::default() };
             let progress = if id == 1 { progress } else { &|_| () };
             Ok(Store::create(&staged(id), genesis, *history_blocks, &options, progress)?)
         })?;
@@ -78,7 +84,10 @@ impl LocalCluster {
             })
         };
         let members = ids.clone().map(member).collect::<Result<Vec<_>>>()?;
-        layout.write_servers(&members, *parts, genesis, localize)?;
+        layout.write_servers(&members, *parts, genesis, |config| {
+            config.spread = config.spread.take().map(keyed);
+            localize(config)
+        })?;
         let cluster = Self::open(dir, program)?;
         ids.into_par_iter().try_for_each(|id| -> Result<()> {
             fs::rename(staged(id), cluster.data_dir(id))?;
@@ -102,6 +111,7 @@ impl LocalCluster {
         }
         if let Some(spread) = self.config(1)?.spread {
             options.parts = spread.first_holders().into();
+            options.whole_keys = spread.whole_keys;
             let holders = u64::from(spread.copies) * (options.parts - 1);
             options.followers = options.followers.saturating_sub(holders);
         }
