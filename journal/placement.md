@@ -24,3 +24,27 @@ refused clients all held the same old figures. What works is a limit that the se
 It costs up to seven round trips, so only builders do it. A client counts as one unless the server already knew most of its
 last fork's writes. Validators stay at a random server of their own choosing, which is even enough for 400 of them, and
 which also scatters the clients of a dead server.
+
+## When every core is busy
+
+With validators that share nothing, the fullest or slowest server sets the slot's time. In a simulation of offers that race, the
+rule above left 6.0 forks on the fullest of 40 two-core servers, where 4 is perfect. Raising the limit after every second refusal,
+to an eighth above the lower load seen, over eight servers, left 5.0 for the same 2.8 offers a fork (`7cb867d`). Three refusals a
+step did better on five servers and no better on 40, for a quarter more round trips.
+
+**Wrong guess: that even counts are even load.** On 20 virtual machines of one kind, each got the same number of forks to within 5%,
+and an execution cost from 1.1 to 2.0 s of CPU, depending on the machine. The time of a hash, sampled while forks are at work,
+tracked that: about 930 ns on the machines that needed 1.2 s, and 1,600 to 1,700 ns on those that needed 1.7 to 2.1 s. A server now weighs its
+forks by it (`e4fdab0`). On the same 40 machines, median slots:
+
+| Executions | Counted | Weighed |
+|---|---|---|
+| 120 | 6.13 s | 6.09 s |
+| 160 | 7.85 s | 7.27 s |
+
+So it helps once a server has enough forks for one more or fewer to be a small step, and it did not move the load that fits in 6 s.
+Moving a fork in mid-slot would do the rest, and was not built.
+
+**Held forks looked busy.** With `pace = "flat"`, one build in four took 3 s in place of 1.5, and none did on the clock. A fork
+counted as at work for a second after its last use, so the last slot's held forks, 28 to a server, swamped the 6 builders. A late
+slot would have done the same to the next. A fork now stops counting when a request ends by asking for its roots (`68f67e3`).
