@@ -137,8 +137,12 @@ three pauses, two spells of slow disks, one of packet loss, and a holder that wa
 |---|---|---|---|---|
 | 31cc490 | 234,162 | 1,642 | 8,990,309 | None |
 | a5e5b0d, with blocks of 400 transactions too | 302,573 | 1,899 | 13,117,948 | `recovery`, three times: no machine could be had to replace the destroyed holder. The later faults came after the load |
+| b9195a3, the same again | 240,668 | 1,091 | 12,220,189 | None |
+| b9195a3, with whole keys, and leases and pins of 4 s | 278,047 | 1,593 | 13,327,927 | None |
 
-`forkwood verify` passed on every disk that was left. In the first run the longest gap between commits was 14.4 s, after all servers lost power on capped disks.
+In the last two runs, two holders of one copy shared a machine, which lost power and had both their disks wiped in place of being destroyed.
+In the last, three holders were passed over, logged an error, and copied the state within two seconds. `forkwood verify` passed on every disk that was left.
+In the first run the longest gap between commits was 14.4 s, after all servers lost power on capped disks.
 
 ## A review of the code that only its authors had read
 
