@@ -42,12 +42,13 @@ pub async fn run(setup: &Setup, dir: &Path, duration: Duration) -> Result<Vec<Fi
     peer.restart_on(16, Some(0)).await?;
     peer.fork_memory().await?;
     peer.restart_on(16, None).await?;
-    peer.execution().await?;
+    peer.execution("").await?;
     peer.path_reads("").await?;
     peer.paths_beside_writers("").await?;
     peer.restart_on(16, Some(0)).await?;
     peer.path_reads(", no hash cache").await?;
     peer.restart_on(1, None).await?;
+    peer.execution(", one-core server").await?;
     peer.paths_beside_writers(", one-core server").await?;
     peer.restart_on(16, None).await?;
     peer.chain().await?;
@@ -74,10 +75,14 @@ impl Peer<'_> {
     async fn fork_memory(&mut self) -> Result<()> {
         let shared = self.block_in_steps(BlockNumber(0));
         let mut held = vec![self.executed(&shared).await?];
-        for (company, forks) in [("alone", 8), ("beside others that hold the same", 100)] {
+        for (company, forks) in [
+            ("alone, first 8", 8),
+            ("alone, next 24", 24),
+            ("beside others that hold the same", 100),
+        ] {
             let before = self.memory().await?;
             for _ in 0..forks {
-                let own = (company == "alone").then(|| self.block_in_steps(BlockNumber(0)));
+                let own = company.starts_with("alone").then(|| self.block_in_steps(BlockNumber(0)));
                 held.push(self.executed(own.as_ref().unwrap_or(&shared)).await?);
             }
             let after = self.memory().await?;
@@ -98,7 +103,7 @@ impl Peer<'_> {
         Ok(())
     }
 
-    async fn execution(&mut self) -> Result<()> {
+    async fn execution(&mut self, variant: &str) -> Result<()> {
         for (what, at_once) in
             [("a block as 400 writes and 4,000 reads", false), ("one batch and its roots", true)]
         {
@@ -114,8 +119,8 @@ impl Peer<'_> {
                 walls.push(wall);
                 fork.close().await;
             }
-            self.figures.push(Figure::median(format!("{what}, wall"), walls));
-            let what = format!("{what}, CPU of server and client");
+            self.figures.push(Figure::median(format!("{what}, wall{variant}"), walls));
+            let what = format!("{what}, CPU of server and client{variant}");
             self.figures.push(Figure::median(what, cpus));
         }
         Ok(())
