@@ -5,6 +5,7 @@
 
 mod bulk;
 mod discard;
+mod machine;
 mod parallel;
 mod pool;
 mod turn;
@@ -37,9 +38,10 @@ fn since_epoch_ns(time: Instant) -> u64 {
     time.saturating_duration_since(*EPOCH).as_nanos() as u64
 }
 
-/// The cores on which no request is running just now. Bulk work does not count, as it gives way.
+/// The cores that optional work may take just now: those that run no request, if the machine has
+/// that many idle.
 pub(crate) fn idle_cores() -> usize {
-    cores().saturating_sub(Work::running())
+    cores().saturating_sub(Work::running()).min(machine::idle_cores())
 }
 
 /// Keeps long work within its slices.
