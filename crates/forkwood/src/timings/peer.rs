@@ -77,8 +77,8 @@ impl Peer<'_> {
         let mut held = vec![self.executed(&shared).await?];
         for (company, forks) in [
             ("alone, first 8", 8),
-            ("alone, next 24", 24),
             ("beside others that hold the same", 100),
+            ("alone, next 24", 24),
         ] {
             let before = self.memory().await?;
             for _ in 0..forks {
