@@ -34,7 +34,9 @@ The same commit stopped filling the hash cache on a first miss. An entry takes 6
 | 80 validators, two runs | 5.1 and 5.3 | 4.5 and 3.8 |
 | One 40,000-leaf batch and its roots | 1.34 and 1.16 | 0.96 and 1.00 |
 
-Hashing is then 60% of a builder.
+Hashing is then 60% of a builder. The price is a cache that warms more slowly: three seconds of path reads on 6 million leaves, which
+all fit, run at 1.6 to 1.8 million a second, and ran at 2.1 million before. That the cache is the cause is a guess, from the same
+reads being faster than before when it is off.
 
 ## What went wrong
 

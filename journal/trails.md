@@ -95,6 +95,10 @@ Embedded, 8 cores, with 3 ms between requests, so that 0.92 s is the floor:
 Both make narrower rows, so they cost CPU, and both stop when no core is idle. Only pieces help a client that is close. On five
 8-core machines with 30 builders, a build took 1.37 s with both and 1.57 s with pieces alone, at the same CPU.
 
+Servers that share a machine each took the others' cores for idle. Capping the count by the kernel's runnable threads gave, with three
+servers and the default workload on 32 cores, in three alternating pairs: a slot of 2.75 to 2.85 s against 2.88 to 2.99 s, and 62 to
+65 s of CPU against 66 to 70 s. It was not measured on separate machines.
+
 ## A queue that made forks repeat work
 
 Counting a spread base's look-ups showed 45% more than there were executions. Forks queued on a lock for the end of a trail, only to
