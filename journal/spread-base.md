@@ -121,3 +121,14 @@ about 7. **That is a floor of over 5 s on these machines, so the target of 3.5 s
 
 - `init` still hashes the whole seed on one machine, at the speed of the hash. Only sharing that between the hosts would be quicker.
 - A follower does not fetch old layers lazily. The window's key index needs all of them before the first look-up by key.
+
+## At 2 billion leaves again
+
+The 6.5 s of a tenth of the state became 8 to 9 s on 33 four-core machines ([figures](../docs/performance.md#spread-base-on-separate-machines)).
+A holder's 20 GiB did not fit its 13 GiB of page cache. Its 5,000 cold reads a second are few, but a round waits for the slowest of up to ten holders.
+
+**Wrong guess:** that memory alone would bring back 6.5 s. On 65 holders that had room for their parts a slot took 7.3 s. That cluster also had 13 holders
+to a copy against 7, and a window of 72 blocks against 16; we did not separate the two.
+
+An overrun feeds on itself. The next slot's builders fork the old tip, and start again when the late commit lands, so an 8 s clock gave slots of
+13 s where a 12 s clock gave 8.
