@@ -25,3 +25,9 @@ that its client gave up on may still win.
   ([delivering-blocks.md](delivering-blocks.md#followers)).
 - **Which machines you get matters more than placement.** Five servers fitted 23 unshared executions on one set and 19 on another, which moves the figure for 40
   servers from 62% to 77% of linear. [placement.md](placement.md#when-every-core-is-busy) has what we changed.
+
+## Next
+
+1. A server that was cut off takes forks as soon as the network heals, and they wait until it has caught up. One slot took 16.6 s. It should send them on while it lags.
+2. Validators pick a server at random, so a four-core server gets as many as an eight-core one.
+3. A slot that overruns should not make the next one build twice. That is the rollup's rule and not the database's, but it turns a miss of 20% into one of 80%.
