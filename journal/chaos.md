@@ -57,8 +57,8 @@ The heap still grew by about 5 KiB a block on each server, and the review below 
 | The log's last two segments, and a slot as large as an entry for each older one | Segments end at 512 entries, and the slots are small |
 | The hash cache | Unchanged, since that is its job. It is reported and plotted |
 
-The test changed in two ways. The log is no longer counted as garbage, since by default it may grow to 512 MiB. And held forks now close 1,500 blocks after their base (1,000 in the
-last two rows), in place of a small pin budget: the default deadline of 10 minutes outlasts the run.
+The test changed in two ways. The log is no longer counted as garbage, since by default it may grow to 512 MiB. And held forks close 1,000 blocks after their base (1,500 in the
+first row), in place of a small pin budget: the default deadline of 10 minutes outlasts the run.
 
 | Run (release, five cores) | Resident MiB by quarter, without the hash cache | Layers, MiB | Growth at the end, a block and server |
 |---|---|---|---|
@@ -66,9 +66,13 @@ last two rows), in place of a small pin budget: the default deadline of 10 minut
 | 15,000 blocks, partly beside the fault tests | 658, 739, 776, 818 | 65, 69, 77, 98 | 3.8 KiB |
 | 10,000 blocks, no huge pages, freed memory returned at once, partly beside other tests | 351, 407, 417, 424 | 57, 87, 75, 94 | 0.9 KiB |
 
-The second run breaks the limit on layers. Its speed changed on the way, and an abandoned fork's lease is 60 s, which at full speed is 1,500 blocks; that is why held forks now last as long.
-It was not repeated. The third suggests that most of what is left is the allocator keeping freed memory. **No run has shown resident memory to stop growing altogether**, and
+The second run breaks the limit on layers. Its speed changed on the way, and an abandoned fork's lease is 60 s, which at full speed is 1,500 blocks; held forks were made to last as long, for a while.
+ The third suggests that most of what is left is the allocator keeping freed memory. **No run has shown resident memory to stop growing altogether**, and
 none used full-size blocks. A wrong guess: the five threads that each commit starts. In a small program, 75,000 such threads added 2 MiB after the first 12,500.
+
+A review called the move from 1,000 to 1,500 a loosening, since it followed a failure. It was undone, and the 15,000 blocks were run again on 16 cores of their own, with
+compilers on the others: 762, 863, 896 and 914 MiB without the hash cache, 68, 93, 95 and 98 MiB of layers, and 1.6 KiB a block at the end. That passes. The layers still depend
+on the machine's speed, through the lease. The review's other two points stand: the log is not counted, and held forks close.
 
 ## Review of the tests that were changed after they failed
 

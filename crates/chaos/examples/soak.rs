@@ -13,9 +13,8 @@ use std::{fs, path::Path, time::Duration};
 const DEFAULT_BLOCKS: u64 = 5000;
 const BLOCKS_A_SAMPLE: u64 = 25;
 const LIVE_FORKS: usize = 1000;
-/// The default deadline would let a pin last for the whole run. This is as long as an abandoned
-/// fork's lease can be in blocks, so the garbage does not follow the machine's speed.
-const HELD_BLOCKS: u64 = 1500;
+/// The default deadline would let a pin last for the whole run.
+const HELD_BLOCKS: u64 = 1000;
 /// How much higher the last quarter's mean may be than the second quarter's.
 const FLAT: f64 = 1.15;
 const MIB: f64 = (1 << 20) as f64;
