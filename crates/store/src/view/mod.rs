@@ -57,7 +57,7 @@ impl View {
         for cursor in &self.cursors {
             let padding = u64::from(cursor.padding());
             extent.new_leaves += cursor.size - self.block.size(cursor.tree) - padding;
-            extent.changes += u64::from(cursor.count) - padding;
+            extent.changes += u64::from(cursor.change_count());
             extent.padding += padding;
         }
         extent

@@ -40,9 +40,13 @@ impl View {
     /// Appends one answer for each read.
     pub async fn read(&mut self, reads: &[&Read], answers: &mut Vec<Result<Answer>>) {
         let is_path = |read: &&Read| matches!(read, Read::Path { .. });
-        let pieces = (reads.len() / PATHS_A_PIECE).min(1 + pace::idle_cores());
         // On a spread base the time goes into round trips, which are shared only within one task.
-        if pieces > 1 && reads.iter().all(is_path) && self.block.forest.base.remote.is_none() {
+        if reads.len() >= 2 * PATHS_A_PIECE
+            && self.block.forest.base.remote.is_none()
+            && reads.iter().all(is_path)
+            && let idle @ 1.. = pace::idle_cores()
+        {
+            let pieces = (reads.len() / PATHS_A_PIECE).min(1 + idle);
             self.read_in_pieces(reads, pieces, answers).await;
         } else {
             self.read_in_steps(reads, answers).await;
