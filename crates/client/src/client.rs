@@ -12,12 +12,17 @@ use parking_lot::{Mutex, RwLock};
 use prost::Message;
 use std::{
     collections::BTreeMap,
-    sync::{Arc, atomic::AtomicBool},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
 /// A call that finds the list of servers older than this has it fetched again, without waiting.
 const SERVER_LIST_LIFE: Duration = Duration::from_secs(30);
+/// For a first list from a server that has just started, and does not know what all others offer.
+const PARTIAL_LIST_LIFE: Duration = Duration::from_secs(1);
 
 /// A handle to a cluster. Clones share their connections, which are opened when first needed.
 #[derive(Clone)]
@@ -31,7 +36,7 @@ pub(crate) struct Cluster {
     id: String,
     genesis: Genesis,
     links: RwLock<Vec<Arc<Link>>>,
-    listed_at: Mutex<Instant>,
+    list_expires: Mutex<Instant>,
     /// Unless the servers knew most writes of its last fork, a client is taken for a builder.
     pub builds: AtomicBool,
     /// By `from` and `to`, so that asking again learns the outcome and does not rewind again.
@@ -44,16 +49,18 @@ impl Client {
         config.validate()?;
         let dialer = Dialer::new(config)?;
         let described = describe_by_settings(&dialer).await?;
+        let is_partial = described.offered_cores.len() < described.servers.len();
+        let list_life = if is_partial { PARTIAL_LIST_LIFE } else { SERVER_LIST_LIFE };
         let cluster = Cluster {
             dialer,
-            id: described.cluster_id,
+            id: described.cluster_id.clone(),
             genesis: Genesis::from_toml(&described.genesis_toml)?,
             links: RwLock::default(),
-            listed_at: Mutex::new(Instant::now()),
+            list_expires: Mutex::new(Instant::now() + list_life),
             builds: AtomicBool::new(true),
             rewinds_in_doubt: Mutex::default(),
         };
-        cluster.list(described.servers);
+        cluster.list(described);
         Ok(Self { cluster: Arc::new(cluster), only: None })
     }
 
@@ -77,7 +84,7 @@ impl Client {
             let why = format!("cluster {} has become {}", self.cluster.id, described.cluster_id);
             return Err(Code::Unavailable.because(why));
         }
-        self.cluster.list(described.servers);
+        self.cluster.list(described);
         Ok(self.servers())
     }
 
@@ -111,9 +118,9 @@ impl Client {
     }
 
     fn refresh_servers_if_due(&self) {
-        let mut listed_at = self.cluster.listed_at.lock();
-        if listed_at.elapsed() > SERVER_LIST_LIFE {
-            *listed_at = Instant::now();
+        let (mut expires, now) = (self.cluster.list_expires.lock(), Instant::now());
+        if now > *expires {
+            *expires = now + SERVER_LIST_LIFE;
             let client = self.on_any();
             tokio::spawn(async move { client.refresh_servers().await });
         }
@@ -156,7 +163,7 @@ impl Client {
 }
 
 impl Cluster {
-    fn list(&self, mut servers: Vec<Server>) {
+    fn list(&self, proto::Description { mut servers, offered_cores, .. }: proto::Description) {
         servers.sort_by_key(|server| server.id);
         let mut links = self.links.write();
         let link = |server| match links.iter().find(|link| link.server == server) {
@@ -164,6 +171,11 @@ impl Cluster {
             None => Link::new(server, self.dialer.clone()),
         };
         *links = servers.into_iter().map(link).collect();
+        for link in links.iter() {
+            if let Some(cores) = offered_cores.get(&link.server.id) {
+                link.cores.store(*cores, Relaxed);
+            }
+        }
     }
 }
 

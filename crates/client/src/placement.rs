@@ -47,10 +47,12 @@ impl Client {
 
     async fn fork_where_there_is_room(&self, block: Option<BlockNumber>) -> Option<Fork> {
         let mut links = self.links();
+        servers::rank(&mut links, Purpose::Fork);
+        let best = links.first()?.tier();
+        links.retain(|link| link.tier() == best);
         if links.len() < 2 {
             return None;
         }
-        servers::rank(&mut links, Purpose::Fork);
         links.truncate(CANDIDATES);
         let (mut too_busy_percent, mut refusals) = (FIRST_LIMIT_PERCENT, Vec::new());
         for link in links.iter().cycle().take(OFFERS) {

@@ -6,9 +6,10 @@ use crate::{
 };
 use parking_lot::Mutex;
 use std::{
+    cmp::Reverse,
     sync::{
         Arc,
-        atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -22,15 +23,20 @@ pub(crate) struct Link {
     shunned_until: Mutex<Option<Instant>>,
     /// This client's live forks there.
     pub forks: AtomicUsize,
-    /// This client's random preference, so that a dead server's clients scatter. Low is good.
-    rank: AtomicI64,
+    /// What the server offers to clients. One that nobody has heard from yet counts as small.
+    pub cores: AtomicU32,
+    /// Random, so that a dead server's clients scatter. The lowest for each core is the favourite,
+    /// and since it is exponential, each server's chance is in proportion to its cores.
+    draw: u64,
+    /// Higher for the server that was favoured later, and 0 for one that never was.
+    favoured: AtomicU64,
 }
 
 impl Link {
     pub fn new(server: Server, dialer: Arc<Dialer>) -> Arc<Self> {
-        let (dialled, shunned_until, forks) = Default::default();
-        let rank = AtomicI64::new(rand::random_range(0..i64::MAX));
-        Arc::new(Self { server, dialer, dialled, shunned_until, forks, rank })
+        let (dialled, shunned_until, forks, favoured) = Default::default();
+        let (cores, draw) = (1.into(), (-(1.0 - rand::random::<f64>()).ln() * 1e15) as u64);
+        Arc::new(Self { server, dialer, dialled, shunned_until, forks, cores, draw, favoured })
     }
 
     pub async fn connection(&self) -> Result<Connection, Failure> {
@@ -63,8 +69,13 @@ impl Link {
 
     /// Prefers this server to all others from now on.
     pub fn favour(&self) {
-        static FAVOURS: AtomicI64 = AtomicI64::new(-1);
-        self.rank.store(FAVOURS.fetch_sub(1, Relaxed), Relaxed);
+        static FAVOURS: AtomicU64 = AtomicU64::new(1);
+        self.favoured.store(FAVOURS.fetch_add(1, Relaxed), Relaxed);
+    }
+
+    /// A server is tried only after all of a lower tier.
+    pub fn tier(&self) -> impl Ord + use<> {
+        (self.is_shunned(), self.cores.load(Relaxed) == 0)
     }
 }
 
@@ -80,7 +91,8 @@ pub(crate) enum Purpose {
 pub(crate) fn rank(links: &mut [Arc<Link>], purpose: Purpose) {
     links.sort_by_cached_key(|link| {
         let forks = if purpose == Purpose::Fork { link.forks.load(Relaxed) } else { 0 };
-        (link.is_shunned(), forks, link.rank.load(Relaxed))
+        let draw = link.draw / u64::from(link.cores.load(Relaxed).max(1));
+        (link.tier(), forks, Reverse(link.favoured.load(Relaxed)), draw)
     });
 }
 

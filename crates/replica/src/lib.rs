@@ -2,6 +2,7 @@
 //! and recovery for both. [`Replica`] is the way in; `docs/replication.md` gives the design.
 
 mod admin;
+mod adverts;
 mod barrier;
 mod codec;
 mod config;
@@ -26,6 +27,7 @@ mod status;
 mod submit;
 mod voter;
 
+pub use adverts::Advert;
 pub use config::{Member, ReplicaConfig, Role, ServerId};
 pub use founding::found;
 pub use peer::ENTRY_BYTES_HEADER;

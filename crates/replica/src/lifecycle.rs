@@ -1,7 +1,7 @@
 //! Starts a replica's tasks, and stops them.
 
 use crate::{
-    Role, barrier,
+    Role, adverts, barrier,
     consensus::Action,
     copy, era, feed,
     node::{Node, blocking},
@@ -46,6 +46,7 @@ pub async fn start(node: Arc<Node>) -> Result<()> {
     node.spawn(copy::run(node.clone()));
     node.spawn(feed::run(node.clone()));
     node.spawn(barrier::run(node.clone()));
+    node.spawn(adverts::run(node.clone()));
     node.spawn(become_current(node.clone()));
     node.spawn(watch_disk(node.clone()));
     Ok(())

@@ -2,6 +2,7 @@
 
 use crate::{
     Member, Phase, ReplicaConfig, ReplicaStatus, Role, ServerId,
+    adverts::Adverts,
     barrier::Barrier,
     consensus::Leadership,
     machine::Machine,
@@ -27,6 +28,7 @@ pub struct Node {
     pub machine: Machine,
     pub links: Links,
     pub barrier: Barrier,
+    pub adverts: Adverts,
     /// A hint: the newest leader heard of.
     pub leader: watch::Sender<Option<Leadership>>,
     /// A voter's Raft.
@@ -69,6 +71,7 @@ impl Node {
             me,
             machine,
             barrier: Barrier::default(),
+            adverts: Adverts::default(),
             leader: watch::Sender::default(),
             run: Mutex::default(),
             progress: Mutex::default(),

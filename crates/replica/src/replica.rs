@@ -1,7 +1,7 @@
 //! The handle through which a server uses its replica.
 
 use crate::{
-    AdminCommand, Member, ReplicaConfig, ReplicaStatus, admin,
+    AdminCommand, Advert, Member, ReplicaConfig, ReplicaStatus, ServerId, admin,
     consensus::Action,
     lifecycle,
     node::{Node, joined},
@@ -9,7 +9,7 @@ use crate::{
 };
 use forkwood_store::{Command, Store, Verdict};
 use forkwood_trees::{BlockNumber, Code, Error, Result};
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{
     runtime::{Handle, Runtime},
     sync::watch,
@@ -129,6 +129,18 @@ impl Replica {
         };
         let members: Vec<_> = position.members().map(readdress).collect();
         if members.is_empty() { config.members.clone() } else { members }
+    }
+
+    /// Reaches the other servers within a few seconds.
+    pub fn advertise(&self, advert: Advert) {
+        self.node.adverts.post(self.node.me.id, advert);
+    }
+
+    /// The last advert of each member that this server has heard of since it started.
+    pub fn adverts(&self) -> BTreeMap<ServerId, Advert> {
+        let board = self.node.adverts.board();
+        let advert = |member: Member| Some((member.id, board.get(&member.id)?.1));
+        self.members().into_iter().filter_map(advert).collect()
     }
 
     pub fn status(&self) -> ReplicaStatus {

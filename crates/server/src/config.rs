@@ -30,6 +30,9 @@ pub struct ServerConfig {
     pub leader_lease_ms: Option<u64>,
     /// How much applied log a voter keeps. A server that is further behind copies the state.
     pub log_keep_bytes: Option<u64>,
+    /// If false, clients come here only when no other server answers.
+    #[serde(default = "yes", skip_serializing_if = "Clone::clone")]
+    pub takes_clients: bool,
     /// This server and the voters, at the addresses where peers and clients reach them.
     pub members: Vec<Member>,
     /// Where this server dials a peer, by id, if not at its address.
@@ -95,6 +98,7 @@ impl ServerConfig {
             pid_file: None,
             leader_lease_ms: None,
             log_keep_bytes: None,
+            takes_clients: true,
             members,
             dial: BTreeMap::new(),
             tls: None,
@@ -192,6 +196,10 @@ impl ServerConfig {
         config.log_keep_bytes = self.log_keep_bytes.unwrap_or(config.log_keep_bytes);
         Ok(config)
     }
+}
+
+fn yes() -> bool {
+    true
 }
 
 fn duration(ms: Option<u64>, default: Duration) -> Duration {

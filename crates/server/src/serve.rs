@@ -32,6 +32,7 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     let replica = Replica::start(config.replica_config()?).await?;
     let (tasks, owner) = Tasks::new();
     let node = Node::new(config, replica, tasks, monitor.address);
+    node.advertise();
     let (router, health) = Router::new(node.clone());
     health.set_service_status("", tonic_health::ServingStatus::NotServing).await;
     node.spawn(upkeep::run(node.clone(), health));

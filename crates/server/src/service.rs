@@ -77,12 +77,14 @@ impl Forkwood for Service {
             }),
             height: tree.height.into(),
         };
+        let adverts = self.0.replica.adverts().into_iter();
         Ok(Response::new(proto::Description {
             cluster_id: self.0.config.cluster.clone(),
             server_id: self.0.config.id,
             servers: self.0.replica.members().into_iter().map(server).collect(),
             trees: store.genesis().trees.iter().map(tree).collect(),
             genesis_toml: store.genesis().to_toml(),
+            offered_cores: adverts.map(|(id, advert)| (id, advert.cores)).collect(),
         }))
     }
 

@@ -67,6 +67,7 @@ impl Node {
             bytes_sent: self.traffic.bytes_sent.load(Relaxed),
             bytes_received: self.traffic.bytes_received.load(Relaxed),
             draining: self.draining.load(Relaxed),
+            takes_clients: Some(self.config.takes_clients),
             uptime_s: self.started.elapsed().as_secs_f64(),
             monitor: self.monitor_address.to_string(),
             hash_kernel: format!("{:?}", forkwood_trees::HashKernel::in_use()),

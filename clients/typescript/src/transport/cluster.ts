@@ -7,8 +7,10 @@ import * as proto from '../generated/forkwood.js';
 import { Unreachable } from './failure.js';
 import { Link } from './link.js';
 
-/** How old the list of servers may be when a fork is placed. */
+/** A call that finds the list of servers older than this has it fetched again, without waiting. */
 const SERVER_LIST_LIFE_MS = 30_000;
+/** For a first list from a server that has just started, and does not know what all others offer. */
+const PARTIAL_LIST_LIFE_MS = 1000;
 
 export interface Routing {
   /** Goes where this client has the fewest forks. Other calls stay with one server. */
@@ -22,7 +24,7 @@ export interface Routing {
 export class Cluster {
   #links: Link[];
   #id: string | undefined;
-  #listedAtMs = 0;
+  #listExpiresMs = 0;
   #closed = false;
   /** Servers that have left, but still hold forks of this client. */
   #retired: Link[] = [];
@@ -38,8 +40,10 @@ export class Cluster {
 
   /** Learns the servers from any one of them. */
   async describe(): Promise<proto.Description> {
-    this.#listedAtMs = performance.now();
+    this.#listExpiresMs = performance.now() + SERVER_LIST_LIFE_MS;
     const described = await this.onFirst((link) => link.unary('Describe', [], proto.Description));
+    const isPartial = described.servers.some(({ id }) => !(id in described.offeredCores));
+    if (isPartial && !this.#id) this.#listExpiresMs = performance.now() + PARTIAL_LIST_LIFE_MS;
     this.#id ??= described.clusterId;
     if (this.#id !== described.clusterId) {
       throw new ForkwoodError(
@@ -47,16 +51,17 @@ export class Cluster {
         `cluster ${this.#id} has become ${described.clusterId}`,
       );
     }
-    if (!this.#closed) this.#list(described.servers);
+    if (!this.#closed) this.#list(described);
     return described;
   }
 
-  #list(servers: proto.Server[]): void {
+  #list({ servers, offeredCores }: proto.Description): void {
     const known = [...this.#links, ...this.#retired];
     const same = (a: proto.Server, b: proto.Server) => a.id === b.id && a.address === b.address;
     this.#links = servers
       .toSorted((a, b) => a.id - b.id)
       .map((to) => known.find((link) => same(link.server, to)) ?? new Link(to, this.settings));
+    for (const link of this.#links) link.cores = offeredCores[link.server.id] ?? link.cores;
     const left = known.filter((link) => !this.#links.includes(link));
     this.#retired = left.filter((link) => link.forks > 0);
     for (const link of left) if (link.forks === 0) link.close();
@@ -64,9 +69,7 @@ export class Cluster {
 
   /** Tries each server in turn, and goes round again until the retry time is over. */
   async onFirst<T>(call: (link: Link) => Promise<T>, routing: Routing = {}): Promise<T> {
-    if (routing.forFork && performance.now() - this.#listedAtMs > SERVER_LIST_LIFE_MS) {
-      this.describe().catch(() => {});
-    }
+    if (performance.now() > this.#listExpiresMs) this.describe().catch(() => {});
     const deadlineMs =
       performance.now() + (routing.server === undefined ? this.settings.retryMs : 0);
     let mayHaveHappened = routing.change === 'in_doubt';
@@ -104,6 +107,7 @@ export class Cluster {
     return allowed.sort(
       (a, b) =>
         Number(a.isShunned) - Number(b.isShunned) ||
+        Number(a.cores === 0) - Number(b.cores === 0) ||
         (forFork ? a.forks - b.forks : 0) ||
         a.rank - b.rank,
     );

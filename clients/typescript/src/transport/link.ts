@@ -12,8 +12,9 @@ import { Unreachable } from './failure.js';
 export class Link {
   /** This client's live forks there. */
   forks = 0;
-  /** This client's own random preference, so that the clients of a dead server scatter. */
-  readonly rank = Math.random();
+  /** What the server offers to clients. One that nobody has heard from yet counts as small. */
+  cores = 1;
+  readonly #draw = -Math.log(1 - Math.random());
   #connection: Connection | undefined;
   #shunnedUntilMs = 0;
   #closed: ForkwoodError | undefined;
@@ -22,6 +23,14 @@ export class Link {
     readonly server: proto.Server,
     readonly settings: Settings,
   ) {}
+
+  /**
+   * Low is good. It is random, so that the clients of a dead server scatter, and each server's
+   * chance to be the lowest is in proportion to its cores.
+   */
+  get rank(): number {
+    return this.#draw / Math.max(this.cores, 1);
+  }
 
   async call(method: string): Promise<Call> {
     if (this.#closed) throw this.#closed;

@@ -58,10 +58,15 @@ export class LocalCluster implements AsyncDisposable {
 
   /** Restarts the servers with these limits. */
   async limit(servers: number[], limits: Record<string, number>): Promise<void> {
+    await this.configure(servers, { limits });
+  }
+
+  /** Restarts the servers with these settings. */
+  async configure(servers: number[], settings: Record<string, unknown>): Promise<void> {
     await this.down();
     for (const server of servers) {
       const path = join(this.dir, `node-${server}/server.toml`);
-      await writeFile(path, stringify({ ...parse(await readFile(path, 'utf8')), limits }));
+      await writeFile(path, stringify({ ...parse(await readFile(path, 'utf8')), ...settings }));
     }
     await this.up();
   }

@@ -74,10 +74,14 @@ impl Row {
                 cells.extend(counts.map(|count| count.to_string()));
                 let sizes = [status.memory_bytes, status.disk_bytes];
                 cells.extend(sizes.map(|bytes| HumanBytes(bytes).to_string()));
+                let ready = match status.takes_clients {
+                    Some(false) => "ready (takes no clients)",
+                    _ => "ready",
+                };
                 cells.push(match (status.draining, status.ready, status.waiting_for) {
                     (true, ..) => "draining".into(),
-                    (_, true, fault) if fault.is_empty() => "ready".into(),
-                    (_, true, fault) => format!("ready, but {fault}"),
+                    (_, true, fault) if fault.is_empty() => ready.into(),
+                    (_, true, fault) => format!("{ready}, but {fault}"),
                     (_, false, reason) => format!("not ready: {reason}"),
                 });
                 cells

@@ -2,6 +2,7 @@
 
 use crate::{
     AdminCommand,
+    adverts::Board,
     consensus::{Entry, Leadership, Submission, Types, Vote},
 };
 use forkwood_trees::BlockNumber;
@@ -43,6 +44,8 @@ pub enum Request {
     Entries { from: u64 },
     /// The layer as it is, waiting that long for the block.
     Layer { block: BlockNumber, wait_ms: u64 },
+    /// All the adverts that the sender knows: those that the receiver does, as a [`Board`].
+    Adverts(Board),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use super::{
     },
 };
 use crate::{
-    barrier, codec,
+    adverts, barrier, codec,
     era::{self, Eras},
     feed, layers,
     node::Node,
@@ -120,6 +120,7 @@ async fn answer(node: &Arc<Node>, from: crate::ServerId, request: Request) -> Re
         Request::HandOver(request) => encode(&node.run()?.take_over(request).await?),
         Request::SkipTo { vote, meta } => encode(&node.run()?.skip_to(node, vote, meta).await?),
         Request::Probe { surveyor } => encode(&node.run()?.probed(node, from, surveyor).await),
+        Request::Adverts(heard) => encode(&adverts::answer(node, heard)),
         Request::Ping => encode(&node.health()),
         Request::HoldLog => encode(&node.run().map(|run| run.hold_log())?),
         Request::Store(request) => return node.machine.store()?.answer(request).await,

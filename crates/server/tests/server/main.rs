@@ -6,6 +6,7 @@ mod commit_outcome;
 mod digests;
 mod draining;
 mod fork_order;
+mod last_resort;
 mod limits;
 mod lost_forks;
 mod own_authority;

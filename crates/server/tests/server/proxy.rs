@@ -43,6 +43,10 @@ impl Proxy {
         self.address.to_string()
     }
 
+    pub fn connections_accepted(&self) -> u64 {
+        self.state.borrow().accepted
+    }
+
     /// Breaks the open connections. New ones work.
     pub fn cut(&self) {
         self.state.send_modify(|state| state.cut_below = state.accepted);

@@ -31,6 +31,11 @@ impl Cluster {
     }
 
     pub async fn with_limits(servers: u64, limits: Limits) -> Self {
+        Self::configured(servers, 0, |config| config.limits = limits.clone()).await
+    }
+
+    pub async fn configured(voters: u64, followers: u64, edit: impl Fn(&mut ServerConfig)) -> Self {
+        let servers = voters + followers;
         let dir = TempDir::new().unwrap();
         let authority = Authority::create(&dir.path().join("authority"), "test").unwrap();
         // A loopback address of its own, so that nothing else takes a port between its two binds.
@@ -42,7 +47,7 @@ impl Cluster {
         let member = |(port, id): (TcpListener, u64)| Member {
             id,
             address: port.local_addr().unwrap().to_string(),
-            role: Role::Voter,
+            role: if id <= voters { Role::Voter } else { Role::Follower },
         };
         let members: Vec<_> = ports.into_iter().zip(1..).map(member).collect();
         let (configs, proxies, running) = Default::default();
@@ -54,7 +59,7 @@ impl Cluster {
             let hosts = std::slice::from_ref(&host);
             let files = cluster.authority.issue(home, &name, Access::Peer, hosts, 1).unwrap();
             config.tls = Some(files.beside(&home.join("server.toml")));
-            config.limits = limits.clone();
+            edit(&mut config);
             forkwood_server::found(&config, &Genesis::default(), 256, &|_| ()).unwrap();
             cluster.configs.push(config);
             cluster.proxies.push(Proxy::to(address).await);
@@ -62,8 +67,13 @@ impl Cluster {
         }
         (1..=servers).for_each(|id| cluster.start(id));
         let client = cluster.admin().await;
-        until(async || client.status().await.iter().all(|s| s.1.as_ref().is_ok_and(|s| s.ready)))
+        for id in 1..=servers {
+            until(async || {
+                client.refresh_servers().await.unwrap();
+                client.status_of(id).await.is_ok_and(|status| status.ready)
+            })
             .await;
+        }
         cluster
     }
 
@@ -109,12 +119,17 @@ impl Cluster {
 
     /// An ordinary gRPC channel to server 1.
     pub async fn channel(&self, name: &str, role: Access) -> Channel {
+        self.channel_to(1, name, role).await
+    }
+
+    pub async fn channel_to(&self, id: u64, name: &str, role: Access) -> Channel {
         let ClientConfig { servers, tls, .. } = self.client_config(name, role);
         let (files, read) = (tls.unwrap(), |path| fs::read(path).unwrap());
         let tls = ClientTlsConfig::new()
             .ca_certificate(Certificate::from_pem(read(files.ca)))
             .identity(Identity::from_pem(read(files.cert), read(files.key)));
-        let endpoint = Channel::from_shared(format!("https://{}", servers[0])).unwrap();
+        let address = &servers[id as usize - 1];
+        let endpoint = Channel::from_shared(format!("https://{address}")).unwrap();
         endpoint.tls_config(tls).unwrap().connect().await.unwrap()
     }
 }

@@ -1,0 +1,35 @@
+// Which server a client's calls go to.
+
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { withDefaults } from '../src/config.js';
+import { type Client, loadConfig } from '../src/index.js';
+import { Cluster } from '../src/transport/cluster.js';
+import { LocalCluster, until } from './support/cluster.js';
+
+async function serversOfForks(client: Client): Promise<number[]> {
+  const forks = await Promise.all([1, 2, 3, 4].map(() => client.fork()));
+  await Promise.all(forks.map((fork) => fork.close()));
+  return forks.map((fork) => fork.server);
+}
+
+test('a server that takes no clients gets them only when no other answers', async () => {
+  await using cluster = await LocalCluster.start();
+  await cluster.configure([1, 2], { takes_clients: false });
+  const config = await loadConfig(cluster.configPath);
+  const servers = config.servers.slice(0, 1);
+  await until(async () => {
+    const first = new Cluster(withDefaults({ ...config, servers }));
+    const { offeredCores } = await first.describe().finally(() => first.close());
+    return offeredCores[2] === 0 && 3 in offeredCores;
+  });
+
+  await using client = await cluster.connect({ servers, livenessMs: 10_000 });
+  assert.deepEqual(await serversOfForks(client), [3, 3, 3, 3]);
+  await client.at(0).sizes();
+  assert.equal((await client.status(3)).counters.reads, 1);
+  assert.equal((await client.status(1)).takesClients, false);
+
+  await cluster.signal(3, 'SIGKILL');
+  assert.ok((await serversOfForks(client)).every((server) => server < 3));
+});

@@ -1,0 +1,101 @@
+//! Tells every server what each of the others offers to clients.
+//!
+//! Adverts only steer clients, so they stay out of the log. A follower swaps all that it knows with
+//! its relay, and a voter with the other voters, which needs no connection that blocks do not.
+
+use crate::{
+    Role, ServerId,
+    node::Node,
+    peer::{Lane, Request},
+    relay,
+};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+/// The pause between swaps starts short, so that a new cluster knows itself when clients come.
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const PAUSE: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_millis(500);
+
+/// What a server says of itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Advert {
+    /// The cores that it offers to clients. 0 if it takes none.
+    pub cores: u32,
+}
+
+/// Each advert with its version. The greater pair is the newer.
+pub type Board = BTreeMap<ServerId, (u64, Advert)>;
+
+#[derive(Default)]
+pub struct Adverts(Mutex<Board>);
+
+impl Adverts {
+    pub fn post(&self, me: ServerId, advert: Advert) {
+        let mut board = self.0.lock();
+        let own = board.entry(me).or_insert((0, advert));
+        if own.1 != advert {
+            *own = (own.0.saturating_add(1), advert);
+        }
+    }
+
+    pub fn board(&self) -> Board {
+        self.0.lock().clone()
+    }
+
+    pub fn merge(&self, me: ServerId, heard: Board) {
+        let mut board = self.0.lock();
+        for (id, theirs) in heard {
+            match board.get_mut(&id) {
+                Some(known) if *known >= theirs => {}
+                // From before a restart. Outbidding it needs neither a clock nor a file.
+                Some(own) if id == me => own.0 = theirs.0.saturating_add(1),
+                None if id == me => {}
+                _ => drop(board.insert(id, theirs)),
+            }
+        }
+    }
+}
+
+pub async fn run(node: Arc<Node>) {
+    let swap = async |peer| {
+        let request = Request::Adverts(node.adverts.board());
+        if let Ok(heard) = node.links.call(peer, Lane::Control, &request, PATIENCE).await {
+            node.adverts.merge(node.me.id, heard);
+        }
+    };
+    let mut pause = FIRST_PAUSE;
+    loop {
+        tokio::time::sleep(pause).await;
+        let peers = if node.me.role == Role::Voter { usize::MAX } else { 1 };
+        join_all(relay::upstream(&node).into_iter().take(peers).map(swap)).await;
+        pause = PAUSE.min(pause * 5 / 4);
+    }
+}
+
+pub fn answer(node: &Node, heard: Board) -> Board {
+    node.adverts.merge(node.me.id, heard);
+    node.adverts.board()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restarted_server_replaces_its_old_advert_whichever_sorts_higher() {
+        for (old, new) in [(0, 8), (8, 0)] {
+            let advert = |cores| Advert { cores };
+            let (before, after, peer) = <(Adverts, Adverts, Adverts)>::default();
+            [4, old].into_iter().for_each(|cores| before.post(1, advert(cores)));
+            peer.merge(2, before.board());
+            after.post(1, advert(new));
+            after.merge(1, peer.board());
+            peer.merge(2, after.board());
+            peer.merge(2, before.board());
+            assert_eq!([after.board()[&1].1, peer.board()[&1].1], [advert(new); 2]);
+        }
+    }
+}
