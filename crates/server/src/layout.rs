@@ -29,6 +29,38 @@ pub struct Holding {
     pub parts: Vec<u16>,
 }
 
+/// How a new cluster spreads its base.
+#[derive(Clone, Copy, Debug)]
+pub struct Spreading {
+    /// How many servers share one copy: a voter and some followers. With 1, the base is whole.
+    pub parts: u64,
+    /// [`Spread::whole_keys`], on every server.
+    pub whole_keys: bool,
+    /// [`Spread::all_keys`], on the followers that hold no part. They then take all the clients.
+    pub all_keys: bool,
+}
+
+impl Spreading {
+    pub(crate) fn check(&self, voters: u64, followers: u64) -> Result<()> {
+        let Self { parts, whole_keys, all_keys } = *self;
+        ensure!(parts > 0, "a copy of the base needs a server");
+        ensure!(parts > 1 || !whole_keys, "--whole-keys needs --parts of 2 or more");
+        ensure!(parts > 1 || !all_keys, "--all-keys needs --parts of 2 or more");
+        let needed = voters * (parts - 1);
+        ensure!(followers >= needed, "{parts} parts need {needed} followers, not {followers}");
+        ensure!(followers > needed || !all_keys, "--all-keys needs a follower that holds no part");
+        Ok(())
+    }
+
+    pub(crate) fn place(&self, id: ServerId, voters: u64) -> Result<Option<Spread>> {
+        let mut spread = Spread::dealt(id, voters.try_into()?, self.parts.try_into()?);
+        spread.whole_keys = self.whole_keys;
+        spread.all_keys = self.all_keys && spread.holds.is_empty();
+        spread.validate()?;
+        Ok((self.parts > 1).then_some(spread))
+    }
+}
+
 pub struct Layout {
     dir: PathBuf,
 }
@@ -69,25 +101,23 @@ impl Layout {
     }
 
     /// Writes a new cluster's authority and server directories. `adjust` sees each config first.
-    /// With `parts` above 1, each voter shares its copy of the base with `parts - 1` followers.
     pub fn write_servers(
         &self,
         members: &[Member],
-        parts: u64,
+        spreading: Spreading,
         genesis: &Genesis,
         mut adjust: impl FnMut(&mut ServerConfig) -> Result<()>,
     ) -> Result<()> {
         self.check_unused()?;
         let voters = members.iter().filter(|member| member.role == Role::Voter).count() as u64;
-        let (needed, followers) = (voters * (parts - 1), members.len() as u64 - voters);
-        ensure!(followers >= needed, "{parts} parts need {needed} followers, not {followers}");
+        spreading.check(voters, members.len() as u64 - voters)?;
         let cluster = format!("{}-{:016x}", genesis.name, rand::random::<u64>());
         let authority = Authority::create(&self.dir.join("authority"), &cluster)?;
         for own in members {
             let known = members.iter().filter(|m| m.role == Role::Voter || m.id == own.id);
             let mut config =
                 ServerConfig::new(cluster.clone(), own.id, "data".into(), known.cloned().collect());
-            config.spread = first_place(own.id, voters, parts)?;
+            config.spread = spreading.place(own.id, voters)?;
             adjust(&mut config)?;
             self.write_server(&authority, config)?;
             write(&self.server_dir(own.id).join(GENESIS_FILE), &genesis.to_toml())?;
@@ -171,13 +201,6 @@ impl Layout {
             Some(authority.issue(&dir, &name, Access::Peer, &[host.into()], DEFAULT_DAYS)?);
         write(&dir.join(SERVER_FILE), &config.to_toml()?)
     }
-}
-
-/// Server `id`'s place in a new cluster in which `parts` servers share each copy of the base.
-pub(crate) fn first_place(id: ServerId, voters: u64, parts: u64) -> Result<Option<Spread>> {
-    let spread = Spread::dealt(id, voters.try_into()?, parts.try_into()?);
-    spread.validate()?;
-    Ok((parts > 1).then_some(spread))
 }
 
 pub(crate) fn write(path: &Path, text: &str) -> Result<()> {

@@ -3,7 +3,7 @@
 //!     cargo run --release -p forkwood-store --example keys -- [ENTRIES] [BLOCKS] [SHAPE]
 
 use forkwood_disk::Disk;
-use forkwood_store::keys::{FoldedKeys, KeysBuilder, SortedKeys, WindowKeys};
+use forkwood_store::keys::{FoldedKeys, KeysBuilder, Search, SortedKeys, WindowKeys};
 use forkwood_trees::{BlockNumber, Field, LeafIndex, Result, TreeId, seed::mix};
 use futures::executor::block_on;
 use rayon::prelude::*;
@@ -88,13 +88,16 @@ fn folded(shape: Shape, built: u64, blocks: u64) -> Result<()> {
 
     let probes = probes(shape, 0..size);
     let (mut candidates, mut times) = (0, String::new());
-    for (probe, found) in probes.iter().zip(block_on(index.low_candidates(&probes))?).step_by(2) {
+    for (probe, found) in
+        probes.iter().zip(block_on(index.candidates(Search::Low, &probes))?).step_by(2)
+    {
         assert!(found.iter().any(|index| shape(index.0) == *probe), "{probe} is missing");
         candidates += found.len();
     }
     for batch in [1, 4, 64] {
-        let low = each_ns(&probes, batch, |keys| block_on(index.low_candidates(keys)))?;
-        let find = |keys: &[Field]| block_on(index.find_candidates(keys, LeafIndex(0)));
+        let low = each_ns(&probes, batch, |keys| block_on(index.candidates(Search::Low, keys)))?;
+        let find =
+            |keys: &[Field]| block_on(index.candidates(Search::Find { from: LeafIndex(0) }, keys));
         times += &format!("batch {batch}: {low}/{}; ", each_ns(&probes, batch, find)?);
     }
     let candidates = 2.0 * candidates as f64 / LOOKUPS as f64;

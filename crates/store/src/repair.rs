@@ -3,7 +3,7 @@
 //! Records and the bodies of layers come from any peer. Links and a whole base's key index are
 //! worked out again here, and a spread base fetches the index's part again.
 
-use crate::base::{Base, PartId, Record};
+use crate::base::{Base, PartId, Record, part::Portion};
 use crate::chain::Chain;
 use crate::forest::Shelf;
 use crate::layer::Layer;
@@ -86,12 +86,17 @@ impl<'a> Repair<'a> {
     }
 
     fn keys(&self, id: PartId, tree: TreeId) -> Result<bool> {
-        let Ok(part) = self.base.part(id) else { return Ok(false) };
-        let Err(error) = part.keys(tree).scrub(&mut |_| Ok(())) else { return Ok(false) };
+        let damaged = |portion| {
+            let keys = self.base.portion(id, portion)?.keys(tree)?;
+            Some((portion, keys.scrub(&mut |_| Ok(())).err()?))
+        };
+        let Some((portion, error)) = Portion::ALL.into_iter().find_map(damaged) else {
+            return Ok(false);
+        };
         tracing::warn!(%error, part = %id, "replacing a damaged key index");
         match &self.base.remote {
             Some(remote) if remote.reports_of(id).is_empty() => return Err(error),
-            Some(_) => self.base.give_up(id)?,
+            Some(_) => self.base.give_up(id, portion)?,
             None => {
                 // Commits use the shared pool, and would wait there until this was over.
                 let pool = rayon::ThreadPoolBuilder::new()

@@ -1,11 +1,11 @@
 //! The scrub: slowly checks every checksum of the layers and the base, and notes what fails.
 
 use crate::base::layout::{self, Layout};
-use crate::base::part::Part;
+use crate::base::part::{Part, Portion};
 use crate::base::{PartId, Record};
 use crate::forest::Forest;
 use crate::layer::Layer;
-use forkwood_trees::{Code, Result};
+use forkwood_trees::{Code, Result, TreeId};
 
 /// An index keeps its merged-away files while it is being read, so it is read this much faster.
 const KEYS_HASTE: u64 = 4;
@@ -24,12 +24,14 @@ impl Forest {
             drop(layer);
             pace(bytes)?;
         }
-        let ids: Vec<PartId> = self.base.held().iter().map(|part| part.id).collect();
-        for (id, layout) in
-            ids.iter().flat_map(|&id| self.base.layouts.iter().map(move |l| (id, l)))
-        {
-            if let Ok(part) = self.base.part(id) {
-                self.scrub_tree(&part, layout, pace)?;
+        let portions: Vec<_> = self.base.portions().map(|part| (part.id, part.portion)).collect();
+        for (id, portion) in portions {
+            for layout in &self.base.layouts {
+                let Some(part) = self.base.portion(id, portion) else { break };
+                if portion == Portion::Whole {
+                    self.scrub_records(&part, layout, pace)?;
+                }
+                self.scrub_keys(&part, layout.tree, pace)?;
             }
         }
         Ok(())
@@ -41,7 +43,7 @@ impl Forest {
         }
     }
 
-    fn scrub_tree(&self, part: &Part, layout: &Layout, pace: Pace) -> Result<()> {
+    fn scrub_records(&self, part: &Part, layout: &Layout, pace: Pace) -> Result<()> {
         let (tree, size) = (layout.tree, part.manifest().sizes[layout.tree.at()]);
         let check = |record: Record| {
             let checked =
@@ -62,7 +64,12 @@ impl Forest {
             }
             pace(layout::stripe_records(layout.kind, stripe, size).map(check).sum())?;
         }
-        match part.keys(tree).scrub(&mut |bytes| pace(bytes / KEYS_HASTE)) {
+        Ok(())
+    }
+
+    fn scrub_keys(&self, part: &Part, tree: TreeId, pace: Pace) -> Result<()> {
+        let Some(keys) = part.keys(tree) else { return Ok(()) };
+        match keys.scrub(&mut |bytes| pace(bytes / KEYS_HASTE)) {
             Err(error) if error.code == Code::Corrupt => {
                 drop(self.base.damaged_keys(part.id, tree, error))
             }

@@ -3,7 +3,7 @@
 mod shapes;
 
 use forkwood_disk::{Disk, Simulator};
-use forkwood_store::keys::{FoldedKeys, KeysBuilder, Shape};
+use forkwood_store::keys::{FoldedKeys, KeysBuilder, Search, Shape};
 use forkwood_trees::{BlockNumber, Code, Field, LeafIndex, Result};
 use futures::executor::block_on;
 use rand::Rng;
@@ -55,8 +55,9 @@ impl Leaves {
             probes.extend([key, self.source.near(key)]);
         }
         let key = |index: &LeafIndex| self.keys[index.0 as usize];
-        let (suggestions, mut doubts) = (block_on(index.low_suggestions(&probes)).unwrap(), 0);
-        let candidates = block_on(index.low_candidates(&probes)).unwrap();
+        let asked = probes.iter().map(|probe| (index, Search::Low, *probe));
+        let (suggestions, mut doubts) = (block_on(FoldedKeys::suggestions(asked)).unwrap(), 0);
+        let candidates = block_on(index.candidates(Search::Low, &probes)).unwrap();
         for ((probe, found), suggestion) in probes.iter().zip(candidates).zip(suggestions) {
             let low = set.range(..=(*probe, u64::MAX)).next_back().map(|(key, _)| *key);
             assert_eq!(found.iter().map(key).filter(|key| key <= probe).max(), low, "{probe}");
@@ -70,7 +71,8 @@ impl Leaves {
         }
         assert!(doubts == 0 || !self.shape.whole_keys);
         for from in [0, self.source.rng.random_range(0..=size as u64), u64::MAX] {
-            let found = block_on(index.find_candidates(&probes, LeafIndex(from))).unwrap();
+            let found = block_on(index.candidates(Search::Find { from: LeafIndex(from) }, &probes))
+                .unwrap();
             for (probe, found) in probes.iter().zip(found) {
                 let first = set.range((*probe, from)..=(*probe, u64::MAX)).next().map(|e| e.1);
                 assert_eq!(found.iter().find(|i| key(i) == *probe).map(|i| i.0), first, "{probe}");
@@ -109,7 +111,11 @@ fn every_leaf_is_found_from_its_own_index() {
     let mut leaves = Leaves::new(KeyShape::Nested, 1);
     let index = leaves.build(&Disk::default(), dir.path(), 5000);
     for (key, at) in leaves.keys.iter().zip((0..).map(LeafIndex)) {
-        assert!(block_on(index.find_candidates(&[*key], at)).unwrap()[0].contains(&at), "{key}");
+        assert!(
+            block_on(index.candidates(Search::Find { from: at }, &[*key])).unwrap()[0]
+                .contains(&at),
+            "{key}"
+        );
     }
 }
 
@@ -195,7 +201,7 @@ fn a_flipped_bit_anywhere_is_reported_and_never_changes_an_answer() {
     let dir = tempfile::tempdir().unwrap();
     let (disk, mut leaves) = (Disk::default(), Leaves::new(KeyShape::Random, 6));
     let index = leaves.build(&disk, dir.path(), 600);
-    let sound = block_on(index.low_candidates(&leaves.keys)).unwrap();
+    let sound = block_on(index.candidates(Search::Low, &leaves.keys)).unwrap();
     let files: Vec<_> = index.files().into_iter().map(|(name, b)| (name, b.to_vec())).collect();
     drop(index);
     for (name, bytes) in files {
@@ -204,7 +210,7 @@ fn a_flipped_bit_anywhere_is_reported_and_never_changes_an_answer() {
             damaged[at] ^= 1 << (at % 8);
             fs::write(dir.path().join(&name), damaged).unwrap();
             let scrubbed = FoldedKeys::open(&disk, dir.path()).and_then(|index| {
-                let found = block_on(index.low_candidates(&leaves.keys));
+                let found = block_on(index.candidates(Search::Low, &leaves.keys));
                 assert!(found.map_or_else(|e| e.code == Code::Corrupt, |found| found == sound));
                 index.scrub(&mut |_| Ok(()))
             });

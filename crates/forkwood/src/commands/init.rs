@@ -3,7 +3,8 @@
 use crate::arguments::GenesisArgs;
 use crate::{output, progress};
 use anyhow::{Context, Result, ensure};
-use forkwood_server::{Member, Role, ServerConfig, layout::Layout};
+use forkwood_server::layout::{Layout, Spreading};
+use forkwood_server::{Member, Role, ServerConfig};
 use std::collections::HashSet;
 use std::net::IpAddr;
 use std::path::PathBuf;
@@ -30,6 +31,10 @@ pub struct Args {
     /// round trip between servers and not two
     #[arg(long)]
     whole_keys: bool,
+    /// With --parts: the followers past those that hold parts each keep a copy of the key indexes,
+    /// at about 6 bytes a leaf, and take all the clients. It makes a spread base much faster
+    #[arg(long)]
+    all_keys: bool,
     #[command(flatten)]
     genesis: GenesisArgs,
     /// Seed block 0 with this many generated leaves, for load tests
@@ -54,13 +59,17 @@ impl Args {
         for Member { address, .. } in &members {
             ensure!(seen.insert(address), "{address} is given twice");
         }
-        ensure!(self.parts > 1 || !self.whole_keys, "--whole-keys needs --parts of 2 or more");
+        let Self { parts, whole_keys, all_keys, .. } = self;
         let (layout, genesis) = (Layout::new(&self.dir)?, self.genesis.seeded(self.leaves)?);
-        layout.write_servers(&members, self.parts, &genesis, |config| {
-            config.data_dir = self.data_dir.clone();
-            config.spread.iter_mut().for_each(|spread| spread.whole_keys = self.whole_keys);
-            listen_where_reachable(config)
-        })?;
+        layout.write_servers(
+            &members,
+            Spreading { parts, whole_keys, all_keys },
+            &genesis,
+            |config| {
+                config.data_dir = self.data_dir.clone();
+                listen_where_reachable(config)
+            },
+        )?;
         if self.parts > 1 && genesis.seed.is_some() {
             let bar = progress::seeding(&genesis);
             layout.write_seed_roots(&genesis, &|leaves| bar.set_position(leaves))?;

@@ -1,11 +1,11 @@
 //! Creates a local cluster's files: one seeded store, its copies, and the configs.
 
 use super::{LocalCluster, ports};
-use crate::layout::{GENESIS_FILE, Layout, first_place};
+use crate::layout::{GENESIS_FILE, Layout, Spreading};
 use crate::{Member, Role, ServerConfig};
 use anyhow::{Context, Result, ensure};
 use forkwood_client::read_settings;
-use forkwood_store::{DEFAULT_HISTORY_BLOCKS, Options, Spread, Store};
+use forkwood_store::{DEFAULT_HISTORY_BLOCKS, Options, Store};
 use forkwood_trees::Genesis;
 use rayon::prelude::*;
 use std::fs::{self, File};
@@ -18,8 +18,10 @@ pub struct LocalOptions {
     pub followers: u64,
     /// How many servers share one copy of the base.
     pub parts: u64,
-    /// [`Spread::whole_keys`], on every server.
+    /// [`Spreading::whole_keys`].
     pub whole_keys: bool,
+    /// [`Spreading::all_keys`].
+    pub all_keys: bool,
     pub genesis: Genesis,
     pub history_blocks: u64,
 }
@@ -31,6 +33,7 @@ impl Default for LocalOptions {
             followers: 0,
             parts: 1,
             whole_keys: false,
+            all_keys: false,
             genesis: Genesis::default(),
             history_blocks: DEFAULT_HISTORY_BLOCKS,
         }
@@ -45,12 +48,18 @@ impl LocalCluster {
         options: &LocalOptions,
         progress: &(dyn Fn(u64) + Sync),
     ) -> Result<Self> {
-        let LocalOptions { voters, followers, parts, whole_keys, genesis, history_blocks } =
-            options;
+        let LocalOptions {
+            voters,
+            followers,
+            parts,
+            whole_keys,
+            all_keys,
+            genesis,
+            history_blocks,
+        } = options;
         ensure!(*voters > 0, "a cluster needs a voter");
-        ensure!(*parts > 0, "a copy of the base needs a server");
-        ensure!(*parts > 1 || !whole_keys, "--whole-keys needs --parts of 2 or more");
-        let keyed = |spread| Spread { whole_keys: *whole_keys, ..spread };
+        let spreading = Spreading { parts: *parts, whole_keys: *whole_keys, all_keys: *all_keys };
+        spreading.check(*voters, voters * parts.saturating_sub(1) + followers)?;
         let layout = Layout::new(dir)?;
         layout.check_unused()?;
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
@@ -67,8 +76,7 @@ impl LocalCluster {
         };
         let seeders: Vec<u64> = ids.clone().filter(|&id| seeder(id) == id).collect();
         seeders.par_iter().try_for_each(|&id| -> Result<()> {
-            let spread = first_place(id, *voters, *parts)?.map(keyed);
-            let options = Options { spread, ..Options::default() };
+            let options = Options { spread: spreading.place(id, *voters)?, ..Options::default() };
             let progress = if id == 1 { progress } else { &|_| () };
             Ok(Store::create(&staged(id), genesis, *history_blocks, &options, progress)?)
         })?;
@@ -84,10 +92,7 @@ impl LocalCluster {
             })
         };
         let members = ids.clone().map(member).collect::<Result<Vec<_>>>()?;
-        layout.write_servers(&members, *parts, genesis, |config| {
-            config.spread = config.spread.take().map(keyed);
-            localize(config)
-        })?;
+        layout.write_servers(&members, spreading, genesis, localize)?;
         let cluster = Self::open(dir, program)?;
         ids.into_par_iter().try_for_each(|id| -> Result<()> {
             fs::rename(staged(id), cluster.data_dir(id))?;
@@ -104,7 +109,9 @@ impl LocalCluster {
             read_settings(&self.layout.server_dir(1).join(GENESIS_FILE), Genesis::validate)?;
         let mut options = LocalOptions { voters: 0, genesis, ..LocalOptions::default() };
         for id in self.servers() {
-            match self.config(id)?.member()?.role {
+            let config = self.config(id)?;
+            options.all_keys |= config.spread.as_ref().is_some_and(|spread| spread.all_keys);
+            match config.member()?.role {
                 Role::Voter => options.voters += 1,
                 Role::Follower => options.followers += 1,
             }

@@ -1,8 +1,8 @@
 //! Reading the parts of a spread base that other servers hold.
 
-use super::query::{Query, Reply, Search, Wanted};
+use super::query::{Query, Reply, Wanted};
 use super::{Base, Record};
-use crate::keys::Suggestion;
+use crate::keys::{Search, Suggestion};
 use crate::record::group_level;
 use crate::spread::{Remote, ahead};
 use forkwood_trees::{Code, Field, LeafIndex, Result, TreeId};
@@ -95,8 +95,8 @@ impl Base {
 
     /// Answers from the parts that are here, and meanwhile asks the holders of the others.
     pub(crate) async fn ask(&self, queries: &[Query]) -> Result<Vec<Reply>> {
-        let parts = self.parts.load_full();
-        let is_here = |query: &Query| parts[query.part.at()].is_some();
+        let sources = self.sources();
+        let is_here = |query: &Query| sources.of(query).is_some();
         let (here, away): (Vec<Query>, Vec<Query>) = queries.iter().copied().partition(is_here);
         let (theirs, own) = join(self.ask_holders(&away), self.answer(&here)).await;
         let (mut theirs, mut own) = (theirs?.into_iter(), own.into_iter());

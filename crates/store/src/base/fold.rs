@@ -4,7 +4,7 @@
 //! and until then a fold may be repeated from the start.
 
 use super::layout::{Layout, STRIPE_LEVEL, STRIPE_TILES};
-use super::part::Part;
+use super::part::{Part, Portion};
 use super::query::Query;
 use super::short::Padding;
 use super::{Base, PartId, Record};
@@ -30,21 +30,24 @@ impl Base {
         self.top.start(last.number())?;
         self.admit(&mut joining);
 
-        let mut parts = self.held().split_off(1);
-        parts.extend(joining.parts.iter().cloned());
-        let least_folded = || parts.iter().map(|part| part.folding().folded).min();
+        let parts: Vec<_> = self.portions().skip(1).chain(joining.parts.iter().cloned()).collect();
         self.fold_routes(layers)?;
-        self.fold_parts(&parts, step(layers, least_folded(), self.horizon()), layers)?;
+        for portion in Portion::ALL {
+            let parts = parts.iter().filter(|part| part.portion == portion);
+            let step = step(layers, least_folded(parts.clone()), self.horizon(portion));
+            self.fold_parts(parts, step, layers)?;
+        }
 
         let elsewhere = self.remote.as_ref().map(|r| r.folded_by_majority(&r.own_report(self)));
-        let needed = [least_folded(), joining.fetching_from, elsewhere].into_iter().flatten();
+        let needed = [least_folded(&parts), joining.fetching_from, elsewhere].into_iter().flatten();
         let top_step = step(layers, Some(self.folded()), needed.fold(last.number(), Ord::min));
-        self.fold_parts(std::slice::from_ref(&self.top), top_step, layers)
+        self.fold_parts([&self.top], top_step, layers)
     }
 
-    /// How far this server's parts may be folded without failing another server's reads.
-    fn horizon(&self) -> BlockNumber {
-        self.remote.as_ref().map_or(self.started(), |remote| remote.horizon(self.started()))
+    /// How far this server may fold without failing another's reads, which never go to mere keys.
+    fn horizon(&self, portion: Portion) -> BlockNumber {
+        let remote = self.remote.as_ref().filter(|_| portion == Portion::Whole);
+        remote.map_or(self.started(), |remote| remote.horizon(self.started()))
     }
 
     /// How many of the layers that were last given to [`Base::fold`], or will be next, wait for
@@ -53,8 +56,12 @@ impl Base {
         if self.remote.is_none() {
             return layers.len();
         }
-        let folded = self.held().iter().skip(1).map(|part| part.folding().folded).min();
-        between(layers, folded, self.horizon()).len()
+        let parts: Vec<_> = self.portions().skip(1).collect();
+        let waiting = |portion| {
+            let folded = least_folded(parts.iter().filter(|part| part.portion == portion));
+            between(layers, folded, self.horizon(portion)).len()
+        };
+        Portion::ALL.map(waiting).into_iter().fold(0, Ord::max)
     }
 
     fn fold_routes(&self, layers: Layers) -> Result<()> {
@@ -64,11 +71,17 @@ impl Base {
         self.routes.sync()
     }
 
-    /// Folds `step`, which is a stretch of `layers`, into those of `parts` that lack it.
-    fn fold_parts(&self, parts: &[Arc<Part>], step: Layers, layers: Layers) -> Result<()> {
+    /// Folds `step`, which is a stretch of `layers`, into those of `parts` that lack it. No two
+    /// of them have the same id.
+    fn fold_parts<'a>(
+        &self,
+        parts: impl IntoIterator<Item = &'a Arc<Part>>,
+        step: Layers,
+        layers: Layers,
+    ) -> Result<()> {
         let Some(last) = step.last() else { return Ok(()) };
         let behind = |part: &&Part| part.folding().folded < last.number();
-        let parts: Vec<&Part> = parts.iter().map(Arc::as_ref).filter(behind).collect();
+        let parts: Vec<&Part> = parts.into_iter().map(Arc::as_ref).filter(behind).collect();
 
         parts.iter().try_for_each(|part| part.start(last.number()))?;
         for layout in &self.layouts {
@@ -85,9 +98,13 @@ impl Base {
     }
 
     fn write_records(&self, parts: &[&Part], layout: &Layout, layer: &Layer) -> Result<()> {
-        let lacking = parts.iter().filter(|part| part.folding().folded < layer.number());
+        let whole = parts.iter().filter(|part| part.portion == Portion::Whole);
+        let lacking = whole.filter(|part| part.folding().folded < layer.number());
         let mut shares: BTreeMap<PartId, (&Part, Vec<_>)> =
             lacking.map(|&part| (part.id, (part, Vec::new()))).collect();
+        if shares.is_empty() {
+            return Ok(());
+        }
         let only_top = shares.keys().all(|&id| id == PartId::TOP);
         let (tree, lowest) = (layout.tree, if only_top { STRIPE_LEVEL } else { 0 });
 
@@ -122,9 +139,12 @@ impl Base {
         layers: Layers,
     ) -> Result<()> {
         let (tree, last) = (layout.tree, step[step.len() - 1].number());
-        let indexing = parts.iter().filter(|part| part.id != PartId::TOP);
-        let mut added: BTreeMap<_, _> = indexing.map(|p| (p.id, (p.keys(tree), vec![]))).collect();
-        for layer in step.iter().filter(|_| parts.iter().any(|part| part.id != PartId::TOP)) {
+        let indexing = parts.iter().filter_map(|part| Some((part.id, (part.keys(tree)?, vec![]))));
+        let mut added: BTreeMap<_, _> = indexing.collect();
+        if added.is_empty() {
+            return Ok(());
+        }
+        for layer in step {
             let ranges = self.routes.trees[tree.at()].read();
             for (key, index) in layer.keys(tree)? {
                 if let Some((keys, entries)) = added.get_mut(&ranges.part_of(layout, &key))
@@ -174,6 +194,10 @@ impl Base {
             key(&link.wait(read)?[0].records)
         })
     }
+}
+
+fn least_folded<'a>(parts: impl IntoIterator<Item = &'a Arc<Part>>) -> Option<BlockNumber> {
+    parts.into_iter().map(|part| part.folding().folded).min()
 }
 
 /// The layers after `after`, if there is such a block, up to `to`.

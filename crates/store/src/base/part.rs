@@ -5,42 +5,80 @@ use super::layout::{Column, Layout, PartId, Record};
 use super::manifest::{self, Folding, Manifest};
 use super::short;
 use crate::keys::FoldedKeys;
-use arc_swap::ArcSwap;
+use arc_swap::ArcSwapOption;
 use forkwood_disk::{Disk, File};
-use forkwood_trees::{BlockNumber, Code, Field, Genesis, Result, TreeHasher, TreeId, TreeSpec};
+use forkwood_trees::{BlockNumber, Code, Field, Genesis, Result};
+use forkwood_trees::{TreeHasher, TreeId, TreeKind, TreeSpec};
 use parking_lot::Mutex;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+/// How much of a part a server has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Portion {
+    Whole,
+    /// Only the key indexes of the indexed trees. They speed up this server's own look-ups, and
+    /// count as no copy of the part.
+    Keys,
+}
+
+impl Portion {
+    pub const ALL: [Self; 2] = [Self::Whole, Self::Keys];
+
+    /// The part's directory in the base's.
+    pub fn dir(self, base_dir: &Path, id: PartId) -> PathBuf {
+        base_dir.join(if self == Self::Whole { id.to_string() } else { format!("keys-{}", id.0) })
+    }
+
+    /// The files of records that each tree has.
+    pub fn columns(self, id: PartId) -> &'static [Column] {
+        match self {
+            Self::Whole if id == PartId::TOP => &[Column::Nodes],
+            Self::Whole => &Column::ALL,
+            Self::Keys => &[],
+        }
+    }
+
+    pub fn has_keys(self, id: PartId, kind: TreeKind) -> bool {
+        id != PartId::TOP && (self == Self::Whole || kind.is_indexed())
+    }
+}
+
 pub struct Part {
     pub id: PartId,
+    pub portion: Portion,
     /// As on disk. A change is synced before it shows here.
     manifest: Mutex<Manifest>,
     manifest_file: File,
-    /// By tree, then as in [`columns`].
+    /// By tree, then as in [`Portion::columns`].
     files: Vec<ColumnFile>,
-    /// By tree. The top has none.
-    keys: Vec<ArcSwap<FoldedKeys>>,
+    /// By tree.
+    keys: Vec<ArcSwapOption<FoldedKeys>>,
     /// By tree, the hashes of empty subtrees.
     zeros: Vec<Vec<Field>>,
 }
 
 impl Part {
     /// Opens the directory `dir`, which holds part `id`.
-    pub fn open(disk: &Disk, dir: &Path, id: PartId, genesis: &Genesis) -> Result<Self> {
+    pub fn open(
+        disk: &Disk,
+        dir: &Path,
+        id: PartId,
+        portion: Portion,
+        genesis: &Genesis,
+    ) -> Result<Self> {
         let manifest_path = dir.join(manifest::FILE_NAME);
         let manifest = Manifest::decode(&disk.read(&manifest_path)?, id)?;
         if manifest.sizes.len() != genesis.trees.len() {
             return Err(Code::Corrupt.because(format!("{} is of another genesis", dir.display())));
         }
         let (mut files, mut keys) = (Vec::new(), Vec::new());
-        for (tree, _) in genesis.iter() {
-            for &column in columns(id) {
+        for (tree, spec) in genesis.iter() {
+            for &column in portion.columns(id) {
                 files.push(ColumnFile::new(disk.open(&column_path(dir, tree, column))?)?);
             }
-            if id != PartId::TOP {
-                keys.push(ArcSwap::from_pointee(open_keys(disk, dir, tree)?));
-            }
+            let index = portion.has_keys(id, spec.kind).then(|| open_keys(disk, dir, tree));
+            keys.push(ArcSwapOption::from_pointee(index.transpose()?));
         }
         let zeros = |spec: &TreeSpec| {
             let hasher = TreeHasher::new(spec);
@@ -50,7 +88,7 @@ impl Part {
         let manifest_file = disk.open(&manifest_path)?;
         // A process may have died between writing the manifest and syncing it.
         manifest_file.sync()?;
-        Ok(Self { id, manifest: Mutex::new(manifest), manifest_file, files, keys, zeros })
+        Ok(Self { id, portion, manifest: Mutex::new(manifest), manifest_file, files, keys, zeros })
     }
 
     #[inline]
@@ -73,13 +111,13 @@ impl Part {
         bytes
     }
 
-    pub fn keys(&self, tree: TreeId) -> Arc<FoldedKeys> {
+    pub fn keys(&self, tree: TreeId) -> Option<Arc<FoldedKeys>> {
         self.keys[tree.at()].load_full()
     }
 
     /// Puts the index at [`new_keys_path`] in the place of the old one.
     pub fn renew_keys(&self, disk: &Disk, dir: &Path, tree: TreeId) -> Result<()> {
-        self.keys[tree.at()].store(Arc::new(open_keys(disk, dir, tree)?));
+        self.keys[tree.at()].store(Some(Arc::new(open_keys(disk, dir, tree)?)));
         Ok(())
     }
 
@@ -116,17 +154,17 @@ impl Part {
 
     pub fn sync(&self) -> Result<()> {
         self.files.iter().filter(|c| !c.is_empty()).try_for_each(|column| column.file.sync())?;
-        self.keys.iter().try_for_each(|keys| keys.load().sync())
+        self.all_keys().try_for_each(|keys| keys.sync())
     }
 
     pub fn disk_bytes(&self) -> u64 {
         let records: u64 = self.files.iter().map(ColumnFile::disk_bytes).sum();
-        records + self.keys.iter().map(|keys| keys.load().disk_bytes()).sum::<u64>()
+        records + self.all_keys().map(|keys| keys.disk_bytes()).sum::<u64>()
     }
-}
 
-pub fn columns(part: PartId) -> &'static [Column] {
-    if part == PartId::TOP { &[Column::Nodes] } else { &Column::ALL }
+    fn all_keys(&self) -> impl Iterator<Item = Arc<FoldedKeys>> {
+        self.keys.iter().filter_map(ArcSwapOption::load_full)
+    }
 }
 
 pub fn column_path(dir: &Path, tree: TreeId, column: Column) -> PathBuf {

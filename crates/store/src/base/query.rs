@@ -4,16 +4,15 @@ use super::layout::{Layout, STRIPE_LEVEL};
 use super::part::Part;
 use super::records::Maps;
 use super::{Base, Folding, PartId, Record, not_held};
-use crate::keys::Suggestion;
+use crate::keys::{FoldedKeys, Search, Suggestion};
 use crate::peers::decode;
 use crate::record::{NodeAt, group_level};
 use bytes::Bytes;
 use forkwood_disk::Prefetch;
-use forkwood_trees::{
-    BlockNumber, Code, Field, LeafIndex, MAX_TREE_SIZE, Result, TreeId, TreeKind,
-};
-use futures::future::{join, join_all};
+use forkwood_trees::{BlockNumber, Code, Field, MAX_TREE_SIZE, Result, TreeId, TreeKind};
+use futures::future::join;
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Query {
@@ -28,12 +27,6 @@ pub enum Wanted {
     /// What [`path_records`] lists for that group. Any of them may be missing or torn.
     Path(u64),
     Candidates(Search, Field),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Search {
-    Low,
-    Find { from: LeafIndex },
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -107,6 +100,24 @@ pub fn decode_replies(message: &Bytes) -> Result<Vec<Result<Reply>>> {
     Ok(decode::<Vec<Result<_>>>(message)?.into_iter().map(|reply| reply.map(share)).collect())
 }
 
+/// What can be read on this server at one moment.
+pub(crate) struct Sources<'a> {
+    layouts: &'a [Layout],
+    parts: Arc<Vec<Option<Arc<Part>>>>,
+    key_copies: Arc<Vec<Option<Arc<Part>>>>,
+}
+
+impl Sources<'_> {
+    /// What here can answer the query.
+    pub fn of(&self, query: &Query) -> Option<&Part> {
+        self.parts.get(query.part.at())?.as_deref().or_else(|| {
+            let copy = self.key_copies[query.part.at()].as_deref()?;
+            let has_keys = copy.portion.has_keys(copy.id, self.layouts.get(query.tree.at())?.kind);
+            (has_keys && query.first_record().is_none()).then_some(copy)
+        })
+    }
+}
+
 /// A query that fits a part which is here.
 struct Accepted<'a> {
     place: usize,
@@ -117,19 +128,22 @@ struct Accepted<'a> {
 }
 
 impl Base {
+    pub(crate) fn sources(&self) -> Sources<'_> {
+        let (parts, key_copies) = (self.parts.load_full(), self.key_copies.load_full());
+        Sources { layouts: &self.layouts, parts, key_copies }
+    }
+
     /// One reply for each query. All of them wait for the disk together.
     pub(crate) async fn answer(&self, queries: &[Query]) -> Vec<Result<Reply>> {
-        let parts = self.parts.load_full();
+        let sources = self.sources();
         let (mut replies, mut by_key, mut by_position) = (Vec::new(), Vec::new(), Vec::new());
         for (place, query) in queries.iter().enumerate() {
-            let part = parts.get(query.part.at()).and_then(Option::as_deref);
-            replies.push(self.accept(place, query, part).map(|accepted| {
+            replies.push(self.accept(place, query, sources.of(query)).map(|accepted| {
                 let list = query.first_record().map_or(&mut by_key, |_| &mut by_position);
                 list.push(accepted);
                 Reply::default()
             }));
         }
-        by_key.sort_unstable_by_key(|accepted| accepted.query);
         let (candidates, records) = join(self.search_all(&by_key), read_all(&by_position)).await;
 
         // The samples of `started` must not be taken ahead of the reads above.
@@ -158,45 +172,23 @@ impl Base {
         Ok(Accepted { place, query, part, layout, folding: part.folding() })
     }
 
-    /// For sorted queries, so that those for one index are searched as a batch.
     async fn search_all(&self, queries: &[Accepted<'_>]) -> Vec<Result<Reply>> {
-        let asked = |accepted: &Accepted| match *accepted.query {
-            Query { part, tree, wanted: Wanted::Candidates(search, key) } => {
-                ((part, tree, search), key)
-            }
-            _ => unreachable!("queries by position are in another list"),
+        let asked = |&Accepted { query, part, .. }: &Accepted| {
+            let Wanted::Candidates(search, key) = query.wanted else {
+                unreachable!("queries by position are in another list")
+            };
+            (part.keys(query.tree).expect("it was accepted"), search, key)
         };
-        let batches = || queries.chunk_by(|a, b| asked(a).0 == asked(b).0);
-        let mut searches = Vec::new();
-        for batch in batches() {
-            let keys: Vec<Field> = batch.iter().map(|accepted| asked(accepted).1).collect();
-            let (part, (_, tree, search)) = (batch[0].part, asked(&batch[0]).0);
-            searches.push(async move { self.suggest(part, tree, search, &keys).await });
-        }
-        let mut replies = Vec::with_capacity(queries.len());
-        for (found, batch) in join_all(searches).await.into_iter().zip(batches()) {
-            let reply = |suggestion| Ok(Reply { suggestion, ..Reply::default() });
-            match found {
-                Ok(found) => replies.extend(found.into_iter().map(reply)),
-                Err(error) => replies.resize(replies.len() + batch.len(), Err(error)),
+        match FoldedKeys::suggestions(queries.iter().map(asked)).await {
+            Ok(found) => {
+                let reply = |suggestion| Ok(Reply { suggestion, ..Reply::default() });
+                found.into_iter().map(reply).collect()
+            }
+            Err((place, error)) => {
+                let Query { part, tree, .. } = *queries[place].query;
+                vec![Err(self.damaged_keys(part, tree, error)); queries.len()]
             }
         }
-        replies
-    }
-
-    async fn suggest(
-        &self,
-        part: &Part,
-        tree: TreeId,
-        search: Search,
-        keys: &[Field],
-    ) -> Result<Vec<Suggestion>> {
-        if search == Search::Low {
-            let found = part.keys(tree).low_suggestions(keys).await;
-            return found.map_err(|error| self.damaged_keys(part.id, tree, error));
-        }
-        let found = self.search_part(part, tree, search, keys).await?.into_iter();
-        Ok(found.map(|candidates| Suggestion { candidates, is_present: None }).collect())
     }
 }
 

@@ -1,10 +1,8 @@
 //! Batched reads of the base, which wait for cold pages and other servers without blocking.
 
-use super::part::Part;
-use super::query::Search;
 use super::records::Maps;
 use super::{Base, PartId, Record};
-use crate::keys::Candidates;
+use crate::keys::{Candidates, Search};
 use crate::record::{self, Group, NodeAt};
 use forkwood_disk::Prefetch;
 use forkwood_trees::{Field, LeafIndex, Result, TreeId};
@@ -115,26 +113,15 @@ impl Base {
         search: Search,
         keys: &[Field],
     ) -> Result<Vec<Candidates>> {
-        let layout = &self.layouts[tree.at()];
-        if layout.parts == 1 {
-            return self.search_part(&*self.part(PartId(1))?, tree, search, keys).await;
+        if self.layouts[tree.at()].parts > 1 {
+            let found = Box::pin(self.search_parts(tree, search, keys)).await?;
+            return Ok(found.into_iter().map(|suggestion| suggestion.candidates).collect());
         }
-        let found = Box::pin(self.search_parts(tree, search, keys)).await?;
-        Ok(found.into_iter().map(|suggestion| suggestion.candidates).collect())
-    }
-
-    pub(super) async fn search_part(
-        &self,
-        part: &Part,
-        tree: TreeId,
-        search: Search,
-        keys: &[Field],
-    ) -> Result<Vec<Candidates>> {
-        let index = part.keys(tree);
-        let found = match search {
-            Search::Low => index.low_candidates(keys).await,
-            Search::Find { from } => index.find_candidates(keys, from).await,
-        };
-        found.map_err(|error| self.damaged_keys(part.id, tree, error))
+        let part = self.part(PartId(1))?;
+        let index = part.keys(tree).expect("a whole part indexes every tree");
+        index
+            .candidates(search, keys)
+            .await
+            .map_err(|error| self.damaged_keys(part.id, tree, error))
     }
 }

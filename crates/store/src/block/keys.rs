@@ -2,8 +2,7 @@
 //! a leaf costs a round trip is an index taken at its word, if it is certain.
 
 use super::Block;
-use crate::base::query::Search;
-use crate::keys::{Candidates, Suggestion};
+use crate::keys::{Candidates, Search, Suggestion};
 use forkwood_trees::{Code, Field, Leaf, LeafIndex, LowLeaf, Result, TreeId};
 
 impl Block {

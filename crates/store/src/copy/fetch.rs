@@ -3,7 +3,8 @@
 use super::{CopyRequest, Listing, LoanId};
 use crate::base::column::write_stretch;
 use crate::base::manifest::{self, Manifest};
-use crate::base::{Folding, PartId, part};
+use crate::base::part::{self, Portion};
+use crate::base::{Folding, PartId, layout::Column};
 use crate::peers::{Link, PeerId, Request, decode, encode};
 use crate::record;
 use bytes::Bytes;
@@ -22,7 +23,8 @@ const SAVE_EVERY: Duration = Duration::from_millis(500);
 pub(crate) struct PartProgress {
     /// The donor's at the start, with the newest fold that any donor has started since.
     pub manifest: Manifest,
-    /// Files of records come first, then indexes.
+    /// Files of records come first, and then indexes, which have no column.
+    pieces: Vec<(TreeId, Option<Column>)>,
     pieces_done: usize,
     offset: u64,
 }
@@ -43,11 +45,12 @@ impl Fetcher<'_> {
     }
 
     pub fn start_part(&self, part: PartId) -> Result<PartProgress> {
-        Ok(PartProgress {
-            manifest: self.ask(CopyRequest::Manifest(part))?,
-            pieces_done: 0,
-            offset: 0,
-        })
+        let manifest: Manifest = self.ask(CopyRequest::Manifest(part))?;
+        let columns = Portion::Whole.columns(part).iter().copied().map(Some);
+        let trees = (0..manifest.sizes.len() as u8).map(TreeId);
+        let pieces = columns.chain((part != PartId::TOP).then_some(None));
+        let pieces = pieces.flat_map(|column| trees.clone().map(move |tree| (tree, column)));
+        Ok(PartProgress { pieces: pieces.collect(), manifest, pieces_done: 0, offset: 0 })
     }
 
     /// Fetches the rest of a part into `dir`, and calls `save` with its progress now and then.
@@ -57,10 +60,7 @@ impl Fetcher<'_> {
         mut progress: PartProgress,
         save: &dyn Fn(&PartProgress) -> Result<()>,
     ) -> Result<()> {
-        let (part, trees) = (progress.manifest.part, progress.manifest.sizes.len() as u8);
-        let columns =
-            part::columns(part).iter().map(Some).chain((part != PartId::TOP).then_some(None));
-        let pieces = columns.flat_map(|column| (0..trees).map(move |tree| (TreeId(tree), column)));
+        let part = progress.manifest.part;
         self.disk.create_dir(dir)?;
         let saved_at = Cell::new(Instant::now());
         let save_if_due = |progress: &PartProgress, sync: &dyn Fn() -> std::io::Result<()>| {
@@ -71,8 +71,8 @@ impl Fetcher<'_> {
             }
             Ok(())
         };
-        for (tree, column) in pieces.skip(progress.pieces_done) {
-            if let Some(&column) = column {
+        while let Some(&(tree, column)) = progress.pieces.get(progress.pieces_done) {
+            if let Some(column) = column {
                 let path = part::column_path(dir, tree, column);
                 let file = if progress.offset == 0 {
                     self.disk.create(&path)
@@ -164,6 +164,11 @@ pub(crate) fn read_progress<T: DeserializeOwned>(disk: &Disk, path: &Path) -> Op
 }
 
 impl PartProgress {
+    /// For a copy that has not begun.
+    pub fn take_only_keys(&mut self, trees: impl Iterator<Item = TreeId>) {
+        self.pieces = trees.map(|tree| (tree, None)).collect();
+    }
+
     fn saw(&mut self, donors: Folding) -> Result<()> {
         let folding = &mut self.manifest.folding;
         if donors.folded < folding.folded {

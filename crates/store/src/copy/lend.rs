@@ -2,7 +2,7 @@
 //! pruning never waits. It ends when it is idle or too large, and the borrower then starts again.
 
 use super::{CHUNK_BYTES, CopyRequest, Listing, LoanId, Rest, chunk};
-use crate::base::{PartId, part, routes};
+use crate::base::{PartId, part::Portion, routes};
 use crate::layer::Layer;
 use crate::peers::encode;
 use crate::store::{BASE, CHAIN_DRAFT, Inner};
@@ -94,7 +94,9 @@ impl Inner {
         let no_such = |what| Err(Code::InvalidArgument.because(format!("the top has no {what}")));
         match request {
             CopyRequest::Manifest(part) => Ok(encode(&base.part(part)?.manifest())),
-            CopyRequest::Column { part, column, .. } if !part::columns(part).contains(&column) => {
+            CopyRequest::Column { part, column, .. }
+                if !Portion::Whole.columns(part).contains(&column) =>
+            {
                 no_such("leaves")
             }
             CopyRequest::Column { part, tree, column, offset } => {
@@ -106,9 +108,9 @@ impl Inner {
                 folding.started = part.folding().started;
                 Ok(encode(&(folding, Bytes::from(bytes))))
             }
-            CopyRequest::Keys { part: PartId::TOP, .. } => no_such("keys"),
             CopyRequest::Keys { loan, part, tree } => {
-                let files = of_tree(part, tree)?.keys(tree).files();
+                let Some(keys) = of_tree(part, tree)?.keys(tree) else { return no_such("keys") };
+                let files = keys.files();
                 loans.with(loan, |loan, _| Ok(encode(&loan.lend(files))))
             }
             CopyRequest::FoldedLayers { loan, after } => loans.with(loan, |loan, gone| {

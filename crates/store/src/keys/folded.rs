@@ -1,7 +1,7 @@
 //! The base's ordered index of one tree's keys, on disk.
 
 use super::{
-    Candidates, KeyAt, Suggestion,
+    Candidates, KeyAt, Search, Suggestion,
     directory::{Directory, MANIFEST, Version},
     entry::Entry,
     lookup,
@@ -11,10 +11,10 @@ use super::{
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use forkwood_disk::Disk;
-use forkwood_trees::{BlockNumber, Code, Field, LeafIndex, MAX_TREE_SIZE, Result};
+use forkwood_trees::{BlockNumber, Code, Error, Field, LeafIndex, Result};
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use std::{collections::HashSet, path::Path, sync::Arc};
+use std::{collections::HashSet, ops::Deref, path::Path, sync::Arc};
 
 /// Maps keys to the few leaves that might hold them. Readers take a snapshot and no lock.
 pub struct FoldedKeys {
@@ -59,29 +59,30 @@ impl FoldedKeys {
         self.current.load().segments().map(|segment| segment.map.len() as u64).sum()
     }
 
-    /// For each key, leaves among which is the one with the largest key that is not above it.
-    /// They come in descending order of key as far as the index can tell, so a present key is
-    /// nearly always in the first, and an absent one nearly always has only one.
-    pub async fn low_candidates(&self, keys: &[Field]) -> Result<Vec<Candidates>> {
-        let (version, past_all) = (self.current.load_full(), LeafIndex(MAX_TREE_SIZE));
-        lookup::search(&version.levels, keys, past_all, lookup::low_candidates).await
-    }
-
-    /// [`Self::low_candidates`], for one who would rather not read their leaves.
-    pub async fn low_suggestions(&self, keys: &[Field]) -> Result<Vec<Suggestion>> {
-        let (version, past_all) = (self.current.load_full(), LeafIndex(MAX_TREE_SIZE));
-        lookup::search(&version.levels, keys, past_all, lookup::low_suggestion).await
-    }
-
-    /// For each value, ascending indices from `from` on. The first whose leaf has the value is the
-    /// lowest that does. An absent value nearly always has none.
-    pub async fn find_candidates(
-        &self,
-        values: &[Field],
-        from: LeafIndex,
-    ) -> Result<Vec<Candidates>> {
+    /// For each key, the leaves among which is the one that `search` is for.
+    ///
+    /// Low leaves come in descending order of key as far as the index can tell, so a present key is
+    /// nearly always in the first, and an absent one nearly always has only one. Those of a `find`
+    /// come by ascending index, and an absent value nearly always has none.
+    pub async fn candidates(&self, search: Search, keys: &[Field]) -> Result<Vec<Candidates>> {
         let version = self.current.load_full();
-        lookup::search(&version.levels, values, from, lookup::find_candidates).await
+        let asked = keys.iter().map(|key| (&version.levels, search, key));
+        let choose = |_, probe: &_, brackets: &_| lookup::candidates(search, probe, brackets);
+        lookup::search(asked, choose).await.map_err(|(_, error)| error)
+    }
+
+    /// [`Self::candidates`] in many indexes at once, for one who would rather not read the leaves.
+    /// An error comes with the place of the search that met it.
+    pub async fn suggestions(
+        asked: impl Iterator<Item = (impl Deref<Target = Self>, Search, Field)>,
+    ) -> Result<Vec<Suggestion>, (usize, Error)> {
+        let asked: Vec<_> =
+            asked.map(|(index, search, key)| (index.current.load_full(), search, key)).collect();
+        let each = asked.iter().map(|(version, search, key)| (&version.levels, *search, key));
+        let choose = |place: usize, probe: &_, brackets: &_| {
+            lookup::suggestion(asked[place].1, probe, brackets)
+        };
+        lookup::search(each, choose).await
     }
 
     /// Adds the keys of the blocks after [`Self::block`] up to `block`, and does their share of

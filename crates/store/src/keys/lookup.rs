@@ -1,14 +1,14 @@
 //! Batched look-ups in the levels of the on-disk index.
 
 use super::{
-    Candidates, Suggestion,
+    Candidates, Search, Suggestion,
     entry::{Entry, KEY_BYTES},
     merge::{LEVELS, Levels},
     page::{Bracket, CELL_BYTES},
     segment::Segment,
 };
 use forkwood_disk::{PAGE_BYTES, Prefetch};
-use forkwood_trees::{Field, LeafIndex, Result};
+use forkwood_trees::{Error, Field, LeafIndex, MAX_TREE_SIZE, Result};
 use smallvec::SmallVec;
 use std::hint::black_box;
 
@@ -16,7 +16,7 @@ use std::hint::black_box;
 const OVERLAPPED_KEYS: usize = 16;
 
 /// The search for one key in every level.
-struct Search<'a> {
+struct Descent<'a> {
     probe: Entry,
     levels: [Progress<'a>; LEVELS],
 }
@@ -32,18 +32,16 @@ struct Progress<'a> {
     above: Option<&'a Entry>,
 }
 
-/// Brackets `(key, index)` in every level for each key, and has `choose` name the candidates.
+/// Brackets each key in every level of its index, and has `choose` name the candidates. It is told
+/// the key's place in `asked`, and so is the caller with an error.
 ///
 /// In a large index each step of a search misses the cache. So a step is taken for several keys
 /// and all levels in one short loop, where the processor can wait for the misses together.
-pub async fn search<T>(
-    levels: &Levels,
-    keys: &[Field],
-    index: LeafIndex,
-    choose: impl Fn(&Entry, &[Bracket; LEVELS]) -> T,
-) -> Result<Vec<T>> {
-    let begin = |key| Search::begin(levels, Entry::whole(key, index));
-    let mut searches: Vec<Search> = keys.iter().map(begin).collect();
+pub async fn search<'a, T>(
+    asked: impl Iterator<Item = (&'a Levels, Search, &'a Field)>,
+    choose: impl Fn(usize, &Entry, &[Bracket; LEVELS]) -> T,
+) -> Result<Vec<T>, (usize, Error)> {
+    let mut searches: Vec<Descent> = asked.map(Descent::begin).collect();
     let mut prefetch = Prefetch::new();
     for searches in searches.chunks_mut(OVERLAPPED_KEYS) {
         step(searches, |probe, segment, _| {
@@ -58,26 +56,22 @@ pub async fn search<T>(
         });
         step(searches, |_, segment, progress| progress.want(segment, &mut prefetch));
     }
-    prefetch.wait().await?;
+    prefetch.wait().await.map_err(|error| (0, error.into()))?;
 
     // The pages are in memory by now, so this one only warms the processor's cache.
     let mut hints = Prefetch::new();
-    let mut found = Vec::with_capacity(keys.len());
+    let mut found = Vec::with_capacity(searches.len());
     for searches in searches.chunks_mut(OVERLAPPED_KEYS) {
         step(searches, |_, segment, &mut Progress { page, .. }| {
             black_box([segment.fences[page].ceiling[0], segment.fences[page + 1].ceiling[0]]);
         });
-        let mut sound = Ok(());
-        step(searches, |probe, segment, progress| {
-            match segment.page(progress.page).cell_for(probe) {
-                Ok(cell) => progress.cell = cell,
-                Err(damage) => sound = Err(damage),
-            }
-        });
-        sound?;
+        for (search, place) in searches.iter_mut().zip(found.len()..) {
+            search.find_cells().map_err(|error| (place, error))?;
+        }
         step(searches, |_, segment, progress| progress.want(segment, &mut hints));
         for search in searches {
-            found.push(choose(&search.probe, &search.finish()?));
+            let brackets = search.finish().map_err(|error| (found.len(), error))?;
+            found.push(choose(found.len(), &search.probe, &brackets));
         }
     }
     Ok(found)
@@ -86,10 +80,10 @@ pub async fn search<T>(
 /// Takes one step of every search that has a segment to read.
 #[inline(always)]
 fn step<'a>(
-    searches: &mut [Search<'a>],
+    searches: &mut [Descent<'a>],
     mut take: impl FnMut(&Entry, &'a Segment, &mut Progress<'a>),
 ) {
-    for Search { probe, levels } in searches {
+    for Descent { probe, levels } in searches {
         for progress in levels {
             if let Some(segment) = progress.segment {
                 take(probe, segment, progress);
@@ -98,15 +92,29 @@ fn step<'a>(
     }
 }
 
-impl<'a> Search<'a> {
+impl<'a> Descent<'a> {
     #[inline]
-    fn begin(levels: &'a Levels, probe: Entry) -> Self {
+    fn begin((levels, search, key): (&'a Levels, Search, &Field)) -> Self {
+        let probe = match search {
+            Search::Low => Entry::whole(key, LeafIndex(MAX_TREE_SIZE)),
+            Search::Find { from } => Entry::whole(key, from),
+        };
         let levels = levels.each_ref().map(|level| {
             let next = level.firsts.rank(&probe);
             let segment = next.checked_sub(1).map(|at| &*level.segments[at]);
             Progress { segment, above: level.firsts.get(next), ..Progress::default() }
         });
         Self { probe, levels }
+    }
+
+    #[inline]
+    fn find_cells(&mut self) -> Result<()> {
+        for progress in &mut self.levels {
+            if let Some(segment) = progress.segment {
+                progress.cell = segment.page(progress.page).cell_for(&self.probe)?;
+            }
+        }
+        Ok(())
     }
 
     #[inline]
@@ -131,11 +139,17 @@ impl Progress<'_> {
 }
 
 #[inline]
-pub fn low_candidates(probe: &Entry, brackets: &[Bracket; LEVELS]) -> Candidates {
-    lows(probe, brackets).iter().map(|entry| entry.index()).collect()
+pub fn candidates(search: Search, probe: &Entry, brackets: &[Bracket; LEVELS]) -> Candidates {
+    match search {
+        Search::Low => lows(probe, brackets).iter().map(|entry| entry.index()).collect(),
+        Search::Find { .. } => find_candidates(probe, brackets),
+    }
 }
 
-pub fn low_suggestion(probe: &Entry, brackets: &[Bracket; LEVELS]) -> Suggestion {
+pub fn suggestion(search: Search, probe: &Entry, brackets: &[Bracket; LEVELS]) -> Suggestion {
+    if search != Search::Low {
+        return Suggestion { candidates: find_candidates(probe, brackets), is_present: None };
+    }
     let entries = lows(probe, brackets);
     let is_present = match entries[..] {
         [only] if !only.covers(&probe.ceiling) => Some(false),
@@ -161,7 +175,7 @@ fn lows<'a>(
 
 /// The entries that may have the probe's key at or after its index, the lowest index first.
 #[inline]
-pub fn find_candidates(probe: &Entry, brackets: &[Bracket; LEVELS]) -> Candidates {
+fn find_candidates(probe: &Entry, brackets: &[Bracket; LEVELS]) -> Candidates {
     let indices = covering(probe, brackets).map(Entry::index);
     let mut indices: Candidates = indices.filter(|index| *index >= probe.index()).collect();
     indices.sort_unstable();

@@ -21,13 +21,22 @@ pub use merge::Shape;
 pub use window::{SortedKeys, WindowKeys};
 
 use forkwood_trees::{Field, LeafIndex, Result};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 /// The few leaves that might answer a look-up. Their keys decide.
 pub type Candidates = SmallVec<[LeafIndex; 4]>;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Search {
+    /// For the largest key that is not above the one given.
+    Low,
+    /// For the lowest index that has the value.
+    Find { from: LeafIndex },
+}
+
 /// Candidates, with what the index alone can tell of them.
-#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Suggestion {
     pub candidates: Candidates,
     /// If known, there is one candidate: that of the key itself, or else of the last key below it.

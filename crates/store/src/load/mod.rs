@@ -13,7 +13,7 @@ pub use source::{LeafSource, Seeded};
 
 use crate::base::manifest::{self, Manifest};
 use crate::base::routes::Routes;
-use crate::base::{Folding, PartId, layout::Layout};
+use crate::base::{Folding, PartId, layout::Layout, part::Portion};
 use crate::spread::{Spread, index_shape};
 use forkwood_disk::Disk;
 use forkwood_trees::{Genesis, Result, TreeSpec, TreeState};
@@ -45,8 +45,9 @@ pub fn load_spread(
 ) -> Result<Vec<TreeState>> {
     spread.map_or(Ok(()), Spread::validate)?;
     let parts = spread.map_or(1, |spread| spread.parts);
-    let held: Vec<PartId> = spread.map_or(vec![PartId(1)], |s| s.holds.iter().copied().collect());
-    let dirs = held.iter().chain([&PartId::TOP]).map(|&id| (id, dir.join(id.to_string())));
+    let held = spread.map_or(vec![(PartId(1), Portion::Whole)], |s| s.portions().collect());
+    let dirs = held.iter().chain([&(PartId::TOP, Portion::Whole)]);
+    let dirs = dirs.map(|&(id, portion)| (id, portion.dir(dir, id)));
     disk.remove_all(dir)?;
     dirs.clone().try_for_each(|(_, dir)| disk.create_dir(&dir))?;
 

@@ -3,8 +3,9 @@
 use super::{LeafSource, subtree};
 use crate::base::column::write_stretch;
 use crate::base::layout::{self, Column, Layout, STRIPE_TILES};
+use crate::base::part::{self, Portion};
 use crate::base::routes::{Cuts, Ranges, Routes};
-use crate::base::{PartId, Record, part, short};
+use crate::base::{PartId, Record, short};
 use crate::keys::{KeysBuilder, Shape};
 use crate::record;
 use forkwood_disk::{Disk, File};
@@ -26,8 +27,9 @@ pub(super) struct TreeLoader<'a> {
     size: u64,
     ranges: Ranges,
     top: File,
-    /// The files are by column.
-    held: BTreeMap<PartId, (Vec<File>, KeysBuilder)>,
+    /// By column.
+    files: BTreeMap<PartId, Vec<File>>,
+    keys: BTreeMap<PartId, KeysBuilder>,
 }
 
 impl<'a> TreeLoader<'a> {
@@ -36,19 +38,24 @@ impl<'a> TreeLoader<'a> {
         dir: &Path,
         spec: &TreeSpec,
         layout: Layout,
-        (held, shape): (&[PartId], Shape),
+        (held, shape): (&[(PartId, Portion)], Shape),
         source: &'a dyn LeafSource,
         routes: &Routes,
     ) -> Result<Self> {
         let tree = layout.tree;
-        let create =
-            |id: PartId, c| disk.create(&part::column_path(&dir.join(id.to_string()), tree, c));
-        let start = |&id: &PartId| {
-            let keys_dir = part::keys_path(&dir.join(id.to_string()), tree);
-            let keys = KeysBuilder::shaped(disk, &keys_dir, shape)?;
-            let files = Column::ALL.iter().map(|&column| create(id, column));
-            Ok((id, (files.collect::<std::io::Result<_>>()?, keys)))
+        let create = |id, column| {
+            disk.create(&part::column_path(&Portion::Whole.dir(dir, id), tree, column))
         };
+        let (mut files, mut keys) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        for &(id, portion) in held {
+            for &column in portion.columns(id) {
+                files.entry(id).or_default().push(create(id, column)?);
+            }
+            if portion.has_keys(id, layout.kind) {
+                let keys_dir = part::keys_path(&portion.dir(dir, id), tree);
+                keys.insert(id, KeysBuilder::shaped(disk, &keys_dir, shape)?);
+            }
+        }
         routes.add(&first_cuts(&layout, source)?)?;
         Ok(Self {
             layout,
@@ -57,7 +64,8 @@ impl<'a> TreeLoader<'a> {
             size: source.size(tree),
             ranges: routes.trees[tree.at()].read().clone(),
             top: create(PartId::TOP, Column::Nodes)?,
-            held: held.iter().map(start).collect::<Result<_>>()?,
+            files,
+            keys,
         })
     }
 
@@ -68,7 +76,7 @@ impl<'a> TreeLoader<'a> {
             let indices = layout::stripe_leaves(stripe, self.size);
             advance(indices.end - indices.start);
             let known = self.source.stripe_root(tree, stripe);
-            let needs_leaves = self.held.contains_key(&self.layout.part_of(stripe))
+            let needs_leaves = self.files.contains_key(&self.layout.part_of(stripe))
                 || indices.start < self.source.sorted_from(tree);
             if let Some(root) = known.filter(|_| !needs_leaves) {
                 return Ok(root);
@@ -98,16 +106,16 @@ impl<'a> TreeLoader<'a> {
         self.top.sync()?;
 
         self.add_sorted_keys()?;
-        for (files, keys) in self.held.into_values() {
+        for keys in self.keys.into_values() {
             keys.finish(&|index| self.source.key(tree, index))?;
-            files.iter().try_for_each(File::sync)?;
         }
+        self.files.values().flatten().try_for_each(File::sync)?;
         Ok(state)
     }
 
     /// Returns the stripe's root.
     fn write_stripe(&self, stripe: u64, leaves: &[Leaf]) -> Result<Field> {
-        let Some((files, _)) = self.held.get(&self.layout.part_of(stripe)) else {
+        let Some(files) = self.files.get(&self.layout.part_of(stripe)) else {
             return Ok(subtree::hash_stripe(&self.hasher, self.size, stripe, leaves, |_, _| ()));
         };
         let starts = Column::ALL.map(|column| self.layout.stripe_offset(stripe, column));
@@ -151,7 +159,7 @@ impl<'a> TreeLoader<'a> {
         // Keys that are dealt by hash give each part only its share of a batch.
         let pieces = if kind.is_indexed() { 1 } else { u64::from(parts) };
         let places =
-            self.source.sorted_from(tree)..if self.held.is_empty() { 0 } else { self.size };
+            self.source.sorted_from(tree)..if self.keys.is_empty() { 0 } else { self.size };
         let batches: Vec<u64> = places.step_by((pieces * SORTED_KEYS) as usize).collect();
         batches.into_par_iter().try_for_each(|first| {
             let starts = (0..pieces).map(|piece| first + piece * SORTED_KEYS);
@@ -170,16 +178,13 @@ impl<'a> TreeLoader<'a> {
         keys: impl Iterator<Item = (Field, LeafIndex)>,
         add: impl Fn(&KeysBuilder, &[(Field, LeafIndex)]) -> Result<()>,
     ) -> Result<()> {
-        let mut shares: BTreeMap<_, _> = self.held.keys().map(|&id| (id, Vec::new())).collect();
+        let mut shares: BTreeMap<_, _> = self.keys.keys().map(|&id| (id, Vec::new())).collect();
         for entry in keys {
             if let Some(share) = shares.get_mut(&self.ranges.part_of(&self.layout, &entry.0)) {
                 share.push(entry);
             }
         }
-        shares
-            .iter()
-            .filter(|(_, s)| !s.is_empty())
-            .try_for_each(|(id, s)| add(&self.held[id].1, s))
+        shares.iter().filter(|(_, s)| !s.is_empty()).try_for_each(|(id, s)| add(&self.keys[id], s))
     }
 }
 

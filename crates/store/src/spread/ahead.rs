@@ -5,9 +5,9 @@
 //! all of a request's reads at once, while its writes run.
 
 use super::{dispatch::together, kept::Kept};
-use crate::base::query::{Query, Reply, Search};
+use crate::base::query::{Query, Reply};
 use crate::base::{Base, Record};
-use crate::keys::Suggestion;
+use crate::keys::{Search, Suggestion};
 use forkwood_trees::{Read, Result};
 use futures::future::{Either, select};
 use rustc_hash::FxHashMap;
@@ -113,8 +113,14 @@ impl ReadAhead {
     /// Asks the queries, and then for the leaves that their searches leave in doubt.
     async fn fetch(&mut self, base: &Base, mut queries: Vec<Query>) -> Result<()> {
         while !queries.is_empty() {
-            let replies = base.ask(&queries).await?;
-            for (query, reply) in std::mem::take(&mut queries).into_iter().zip(replies) {
+            // Searches of this server's own keys go first, so that their leaves share a round.
+            let sources = base.sources();
+            let mut asked: Vec<_> = queries.extract_if(.., |q| sources.of(q).is_some()).collect();
+            if asked.is_empty() {
+                asked = std::mem::take(&mut queries);
+            }
+            let replies = base.ask(&asked).await?;
+            for (query, reply) in asked.into_iter().zip(replies) {
                 let layout = &base.layouts[query.tree.at()];
                 if let Some(Record::Group(group)) = query.first_record() {
                     self.records.keep(layout, group, reply);

@@ -19,7 +19,7 @@ mod roster;
 pub(crate) use remote::Remote;
 pub(crate) use roster::{Report, report_period};
 
-use crate::base::PartId;
+use crate::base::{PartId, part::Portion};
 use crate::keys::Shape;
 use crate::peers::PeerId;
 use forkwood_trees::{BadSetting, Code, Result, TreeKind};
@@ -48,6 +48,10 @@ pub struct Spread {
     /// take one round trip and not two, for about 35 bytes a key.
     #[serde(default)]
     pub whole_keys: bool,
+    /// Whether this server also keeps the key indexes of the indexed trees of every other part, at
+    /// about 10 bytes a key. Then its forks wait for other servers once a request, and not twice.
+    #[serde(default)]
+    pub all_keys: bool,
 }
 
 /// How the key index of a tree of this kind is written.
@@ -65,7 +69,16 @@ impl Spread {
         let holds =
             (1..=parts).filter(|part| u64::from((part - 1) % holders) == turn / copies_wide);
         let copy = (turn % copies_wide) as u16 + 1;
-        Self { parts, copies, copy, holds: holds.map(PartId).collect(), whole_keys: false }
+        let holds = holds.map(PartId).collect();
+        Self { parts, copies, copy, holds, whole_keys: false, all_keys: false }
+    }
+
+    /// What a new server has of each part.
+    pub(crate) fn portions(&self) -> impl Iterator<Item = (PartId, Portion)> {
+        (1..=self.parts).map(PartId).filter_map(|id| match self.holds.contains(&id) {
+            true => Some((id, Portion::Whole)),
+            false => self.all_keys.then_some((id, Portion::Keys)),
+        })
     }
 
     /// The `holders` that [`Spread::dealt`] was given.

@@ -202,7 +202,7 @@ impl Store {
             base_bytes: forest.base.disk_bytes(),
             folded_bytes: forest.base.written_bytes(),
             folded: shelf.folded,
-            missing_parts: forest.base.missing().map(|part| part.0).collect(),
+            missing_parts: forest.base.lacking().map(|part| part.0).collect(),
             scrubs: inner.scrubs.load(Relaxed),
             repairs: inner.repairs.load(Relaxed),
             parts: forest.base.held().iter().skip(1).map(|part| part.id.0).collect(),

@@ -1,9 +1,9 @@
 //! Checks one tree of the base: each stripe from its leaves up, the top, and the key index.
 
 use super::{Advance, stored::Stored};
-use crate::base::PartId;
 use crate::base::layout::{self, STRIPE_LEVEL};
-use crate::keys::FoldedKeys;
+use crate::base::{PartId, part::Portion};
+use crate::keys::{FoldedKeys, Search};
 use crate::load::subtree;
 use crate::record::{self, NodeAt};
 use crate::store::Stopped;
@@ -48,10 +48,10 @@ impl Stopped {
             )?;
         }
         let mut entries = 0;
-        for part in self.base.held().iter().skip(1) {
-            let (keys, noted) =
-                (part.keys(tree), |error| self.base.damaged_keys(part.id, tree, error));
-            if !self.base.is_complete() {
+        for part in self.base.portions() {
+            let Some(keys) = part.keys(tree) else { continue };
+            let noted = |error| self.base.damaged_keys(part.id, tree, error);
+            if !self.base.is_complete() || part.portion == Portion::Keys {
                 keys.scrub(&mut |_| Ok(())).map_err(noted)?;
                 continue;
             }
@@ -103,7 +103,8 @@ impl Stopped {
         }
         let mut found = 0;
         for (id, mut entries) in by_part {
-            let Ok(keys) = self.base.part(id).map(|part| part.keys(tree)) else { continue };
+            let index = |portion| self.base.portion(id, portion)?.keys(tree);
+            let Some(keys) = Portion::ALL.into_iter().find_map(index) else { continue };
             if !(self.base.folded()..=stored.block).contains(&keys.block()) {
                 return Err(stored.fault(format!("the key index is at block {}", keys.block())));
             }
@@ -122,11 +123,11 @@ impl Stopped {
 
 fn first_missing(keys: &FoldedKeys, entries: &[(Field, LeafIndex)]) -> Result<Option<LeafIndex>> {
     let asked: Vec<Field> = entries.iter().map(|&(key, _)| key).collect();
-    let candidates = block_on(keys.find_candidates(&asked, LeafIndex(0)))?;
+    let candidates = block_on(keys.candidates(Search::Find { from: LeafIndex(0) }, &asked))?;
     for (&(key, index), candidates) in entries.iter().zip(candidates) {
         // A repeated value is only sure to be found from its own index.
         if !candidates.contains(&index)
-            && !block_on(keys.find_candidates(&[key], index))?[0].contains(&index)
+            && !block_on(keys.candidates(Search::Find { from: index }, &[key]))?[0].contains(&index)
         {
             return Ok(Some(index));
         }
