@@ -118,6 +118,8 @@ impl Layout {
             let mut config =
                 ServerConfig::new(cluster.clone(), own.id, "data".into(), known.cloned().collect());
             config.spread = spreading.place(own.id, voters)?;
+            config.takes_clients =
+                config.spread.as_ref().is_none_or(|s| s.all_keys == spreading.all_keys);
             adjust(&mut config)?;
             self.write_server(&authority, config)?;
             write(&self.server_dir(own.id).join(GENESIS_FILE), &genesis.to_toml())?;
@@ -159,6 +161,9 @@ impl Layout {
                 let by_id = Spread::dealt(member.id, spread.copies, 1).copy;
                 spread.copy = holding.copy.unwrap_or(by_id);
                 spread.holds = holding.parts.iter().copied().map(PartId).collect();
+                let is_set_apart = !config.takes_clients || spread.all_keys;
+                spread.all_keys = is_set_apart && spread.holds.is_empty();
+                config.takes_clients = spread.all_keys == is_set_apart;
             }
             None => ensure!(*holding == Holding::default(), "this cluster's base is not spread"),
         }

@@ -49,6 +49,15 @@ async fn a_spread_base_with_whole_keys_breaks_no_promise() -> Result<()> {
     rig.finish(load).await.map(drop)
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn followers_with_all_keys_break_no_promise() -> Result<()> {
+    let spread = LocalOptions { parts: 2, followers: 2, all_keys: true, ..seeded(20_000) };
+    let rig = Rig::new(LocalOptions { history_blocks: 3, ..spread }).await?;
+    let load = rig.usual_load();
+    rig.inflict(Fault::ALL, 15).await?;
+    rig.finish(load).await.map(drop)
+}
+
 /// With so short a lease, most of these faults get a server and its pins passed over.
 #[tokio::test(flavor = "multi_thread")]
 async fn servers_that_the_holders_pass_over_break_no_promise() -> Result<()> {
