@@ -1,11 +1,12 @@
 //! Replaces the store with a copy of a peer's, when it is missing, too far behind or beyond repair.
 
 use crate::{
-    ServerId, lifecycle,
+    Role, ServerId, lifecycle,
     node::{Node, blocking},
     peer::{Health, Lane, Request, StorePeers},
     relay,
 };
+use forkwood_store::Options;
 use forkwood_trees::{Code, Result};
 use futures::future::join_all;
 use std::{
@@ -67,7 +68,9 @@ async fn copy(node: &Arc<Node>) -> Result<()> {
     let (config, counter) = (&node.config, node.clone());
     let fetched = move |bytes| counter.progress.lock().copied_bytes += bytes;
     let peers = StorePeers::new(node);
-    forkwood_store::copy_state(&config.data_dir, &config.store, peers, donor, fetched).await?;
+    // A voter counts as having every block that it has applied.
+    let options = Options { copy_hollow: node.me.role == Role::Follower, ..config.store.clone() };
+    forkwood_store::copy_state(&config.data_dir, &options, peers, donor, fetched).await?;
     lifecycle::open_store(node).await?;
     tracing::info!(donor, applied = node.machine.applied(), "copied the state");
     let mut progress = node.progress.lock();

@@ -15,6 +15,7 @@ mod command;
 mod copy;
 mod forest;
 mod fork;
+mod hollow;
 pub mod keys;
 pub mod layer;
 pub mod load;

@@ -8,8 +8,8 @@ use crate::chain::Chain;
 use crate::forest::Shelf;
 use crate::layer::Layer;
 use crate::layer::files::LayerFiles;
-use crate::layer::links::{self, ParentTree, Place};
 use crate::peers::{Link, PeerId, Request};
+use crate::record::damaged;
 use crate::store::{Inner, Stopped};
 use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Code, Error, Header, Result, TreeId};
@@ -115,32 +115,15 @@ impl<'a> Repair<'a> {
         let body_is_damaged = layer.check_body().is_err();
         if body_is_damaged {
             self.with_any_peer(&format!("layer {block}"), |link, peer| {
-                let mut body = Vec::with_capacity(body_bytes);
-                while body.len() < body_bytes {
-                    let request = Request::Layer { block, offset: body.len() as u64 };
-                    match link.ask_blocking::<Bytes>(peer, &request)? {
-                        chunk if chunk.is_empty() => break,
-                        chunk => body.extend(chunk),
-                    }
-                }
-                let pulled = Layer::parse(body.into())?;
-                pulled.check_belongs_to(&*header(self.chain, block)?)?;
-                pulled.check_body()?;
-                self.files.restore_body(layer, &pulled.body())
+                let body = pull_layer(link, peer, &*header(self.chain, block)?, body_bytes)?;
+                self.files.restore_body(layer, &body)
             })?;
         }
         if layer.check_all_links().is_ok() {
             return Ok(body_is_damaged);
         }
-        let parent = header(self.chain, header(self.chain, block)?.parent)?;
-        let parent_layer = self.shelf.holder(Place { block: parent.number, ordinal: 0 })?;
         for tree in layer.trees() {
-            let root = parent_layer.map_or(Ok(Place::BASE), |layer| layer.root(tree))?;
-            let children = |place| self.shelf.children(tree, place);
-            let parent = ParentTree { root, size: parent.trees[tree.at()].size, children };
-            let (kind, size) = (self.base.layout(tree)?.kind, layer.size(tree));
-            let links = links::link(block, kind, size, layer.positions(tree)?, parent)?;
-            self.files.restore_links(layer, tree, &links)?;
+            self.files.restore_links(layer, tree, &layer.derive_links(tree, &self.shelf)?)?;
         }
         tracing::warn!(%block, "worked out a layer's damaged links again");
         Ok(true)
@@ -196,6 +179,29 @@ impl Inner {
             .map_err(|error| base.damaged_record(tree, record, error))?;
         Ok((part.folding().started.max(as_of), bytes))
     }
+}
+
+/// A peer's body of a layer, checked. It blocks.
+pub(crate) fn pull_layer(
+    link: &Link,
+    peer: PeerId,
+    header: &Header,
+    body_bytes: usize,
+) -> Result<Bytes> {
+    let (block, mut body) = (header.number, Vec::with_capacity(body_bytes));
+    while body.len() < body_bytes {
+        let request = Request::Layer { block, offset: body.len() as u64 };
+        match link.ask_blocking::<Bytes>(peer, &request)? {
+            chunk if chunk.is_empty() => break,
+            chunk => body.extend_from_slice(&chunk),
+        }
+    }
+    let pulled = Layer::parse(body.into())?;
+    pulled.check_belongs_to(header)?;
+    if pulled.body().len() != body_bytes {
+        return Err(damaged(format!("the length of a peer's layer {block}")));
+    }
+    pulled.check_body().map(|()| pulled.body())
 }
 
 /// The record in the newest layer that has it, among `through` and its ancestors after `after`.

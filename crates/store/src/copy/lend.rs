@@ -3,13 +3,15 @@
 
 use super::{CHUNK_BYTES, CopyRequest, Listing, LoanId, Rest, chunk};
 use crate::base::{PartId, part::Portion, routes};
+use crate::forest::Shelf;
 use crate::layer::Layer;
 use crate::peers::encode;
 use crate::store::{BASE, CHAIN_DRAFT, Inner};
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Code, Result};
+use forkwood_trees::{BlockNumber, Code, Error, Result};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 const MAX_LOANS: usize = 16;
@@ -24,6 +26,9 @@ struct Book {
     loans: HashMap<LoanId, Loan>,
     /// The newest layer that pruning has let go of.
     gone: BlockNumber,
+    /// Layers that a borrower left hollow, and since when. Until its store has opened and said
+    /// what it permits, nothing else keeps every server from pruning the oldest of them.
+    lingering: HashMap<BlockNumber, (Arc<Layer>, Instant)>,
 }
 
 struct Loan {
@@ -32,6 +37,8 @@ struct Loan {
     /// If it takes folded layers: it has every one after this block.
     layers_after: Option<BlockNumber>,
     layers: BTreeMap<BlockNumber, Bytes>,
+    /// The layers that were lent with the chain.
+    shelf: Option<Arc<Shelf>>,
 }
 
 pub(super) fn layer_name(block: BlockNumber) -> String {
@@ -42,9 +49,13 @@ pub(super) fn layer_named(name: &str) -> Option<BlockNumber> {
     name.strip_prefix("layers/")?.parse().ok().map(BlockNumber)
 }
 
+fn ended(name: &str) -> Error {
+    Code::Unavailable.because(format!("the loan of {name} has ended"))
+}
+
 impl Loans {
     pub fn new(folded: BlockNumber) -> Self {
-        Self(Mutex::new(Book { gone: folded, loans: HashMap::new() }))
+        Self(Mutex::new(Book { gone: folded, ..Book::default() }))
     }
 
     /// Pruning calls this with each folded layer, before it takes the layer off the shelf.
@@ -60,7 +71,21 @@ impl Loans {
     }
 
     pub fn end_idle(&self) {
-        self.0.lock().loans.retain(|_, loan| loan.used_at.elapsed() < IDLE_LIMIT);
+        let mut book = self.0.lock();
+        book.loans.retain(|_, loan| loan.used_at.elapsed() < IDLE_LIMIT);
+        book.lingering.retain(|_, (_, since)| since.elapsed() < IDLE_LIMIT);
+    }
+
+    pub fn lingering(&self, block: BlockNumber) -> Option<Arc<Layer>> {
+        self.0.lock().lingering.get(&block).map(|(layer, _)| layer.clone())
+    }
+
+    fn linger(&self, id: LoanId) {
+        let (mut book, now) = (self.0.lock(), Instant::now());
+        if let Some(shelf) = book.loans.remove(&id).and_then(|loan| loan.shelf) {
+            let layers = shelf.layers.iter().map(|(&block, layer)| (block, (layer.clone(), now)));
+            book.lingering.extend(layers);
+        }
     }
 
     fn with<T>(
@@ -68,12 +93,13 @@ impl Loans {
         id: LoanId,
         work: impl FnOnce(&mut Loan, BlockNumber) -> Result<T>,
     ) -> Result<T> {
-        let Book { loans, gone } = &mut *self.0.lock();
+        let Book { loans, gone, .. } = &mut *self.0.lock();
         if loans.len() >= MAX_LOANS && !loans.contains_key(&id) {
             return Err(Code::Overloaded.because("too many servers are copying from this one"));
         }
         let (files, layers, used_at) = (BTreeMap::new(), BTreeMap::new(), Instant::now());
-        let loan = loans.entry(id).or_insert(Loan { used_at, files, layers_after: None, layers });
+        let new = Loan { used_at, files, layers_after: None, layers, shelf: None };
+        let loan = loans.entry(id).or_insert(new);
         loan.used_at = used_at;
         work(loan, *gone)
     }
@@ -93,6 +119,11 @@ impl Inner {
         let of_tree = |id, tree| base.layout(tree).and_then(|_| base.part(id));
         let no_such = |what| Err(Code::InvalidArgument.because(format!("the top has no {what}")));
         match request {
+            CopyRequest::FoldedLayers { .. } | CopyRequest::Rest { .. }
+                if self.forest.shelf.load().hollow().next().is_some() =>
+            {
+                Err(Code::Unavailable.because("this server is still fetching its own layers"))
+            }
             CopyRequest::Manifest(part) => Ok(encode(&base.part(part)?.manifest())),
             CopyRequest::Column { part, column, .. }
                 if !Portion::Whole.columns(part).contains(&column) =>
@@ -135,17 +166,28 @@ impl Inner {
                 let files = [(CHAIN_DRAFT.into(), chain), (routes, table)];
                 let layers =
                     shelf.layers.values().map(|l| (layer_name(l.number()), l.file_bytes()));
-                let files = loans.with(loan, |loan, _| Ok(loan.lend(layers.chain(files))))?;
+                let files = loans.with(loan, |loan, _| {
+                    loan.shelf = Some(shelf.clone());
+                    Ok(loan.lend(layers.chain(files)))
+                })?;
                 Ok(encode(&Rest { folded: shelf.folded, oldest, files }))
             }
             CopyRequest::File { loan, name, offset } => {
                 let file = loans.with(loan, |loan, _| {
                     let layer = layer_named(&name).and_then(|block| loan.layers.get(&block));
-                    let ended =
-                        || Code::Unavailable.because(format!("the loan of {name} has ended"));
-                    loan.files.get(&name).or(layer).cloned().ok_or_else(ended)
+                    loan.files.get(&name).or(layer).cloned().ok_or_else(|| ended(&name))
                 })?;
-                Ok(encode(&chunk(&file, offset)))
+                Ok(encode(&chunk([&file[..]], offset)))
+            }
+            CopyRequest::Outline { loan, block, offset } => {
+                let shelf = loans.with(loan, |loan, _| Ok(loan.shelf.clone()))?;
+                let layer = shelf.as_ref().and_then(|shelf| shelf.layers.get(&block));
+                let layer = layer.ok_or_else(|| ended(&layer_name(block)))?;
+                Ok(encode(&chunk(layer.outline(), offset)))
+            }
+            CopyRequest::Linger(loan) => {
+                loans.linger(loan);
+                Ok(encode(&()))
             }
             CopyRequest::Return(loan) => {
                 loans.0.lock().loans.remove(&loan);

@@ -7,6 +7,7 @@
 mod fetch;
 mod kept;
 mod lend;
+mod outlines;
 mod state;
 
 pub(crate) use fetch::{Fetcher, PartProgress, read_progress};
@@ -44,6 +45,10 @@ pub(crate) enum CopyRequest {
     File { loan: LoanId, name: String, offset: u64 },
     /// Ends the loan: `()`.
     Return(LoanId),
+    /// A chunk of the outline of a layer that [`CopyRequest::Rest`] lent, short at its end: `Bytes`.
+    Outline { loan: LoanId, block: BlockNumber, offset: u64 },
+    /// Ends the loan, but any peer can still have those layers for a while: `()`.
+    Linger(LoanId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,7 +60,12 @@ struct Rest {
 }
 
 /// The chunk at `offset`, which is empty past the end.
-pub(crate) fn chunk(bytes: &[u8], offset: u64) -> bytes::Bytes {
-    let rest = bytes.get(offset as usize..).unwrap_or_default();
-    bytes::Bytes::copy_from_slice(&rest[..rest.len().min(CHUNK_BYTES)])
+pub(crate) fn chunk<'a>(pieces: impl IntoIterator<Item = &'a [u8]>, offset: u64) -> bytes::Bytes {
+    let (mut chunk, mut to_skip) = (Vec::new(), offset as usize);
+    for piece in pieces {
+        let rest = piece.get(to_skip..).unwrap_or_default();
+        chunk.extend_from_slice(&rest[..rest.len().min(CHUNK_BYTES - chunk.len())]);
+        to_skip = to_skip.saturating_sub(piece.len());
+    }
+    chunk.into()
 }

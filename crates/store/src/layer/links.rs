@@ -5,6 +5,7 @@
 //! own pace, so their links differ, and each server derives its own from the body.
 
 use super::{Layer, levels, word, write::push_checksum};
+use crate::forest::Shelf;
 use crate::record::{self, CHECKSUM_BYTES};
 use forkwood_disk::Prefetch;
 use forkwood_trees::{BlockNumber, Result, TreeId, TreeKind};
@@ -55,6 +56,16 @@ impl Layer {
     /// The node at the tree's top stored level, which an earlier block may hold.
     pub(crate) fn root(&self, tree: TreeId) -> Result<Place> {
         Ok(self.children(tree, self.sections[tree.at()].counts.nodes)?[0])
+    }
+
+    /// Works one tree's links out from its positions and the earlier layers' links.
+    pub(crate) fn derive_links(&self, tree: TreeId, shelf: &Shelf) -> Result<Vec<u8>> {
+        let counts = self.sections[tree.at()].counts;
+        let parent = shelf.holder(Place { block: self.parent, ordinal: 0 })?;
+        let root = parent.map_or(Ok(Place::BASE), |layer| layer.root(tree))?;
+        let children = |place| shelf.children(tree, place);
+        let parent = ParentTree { root, size: counts.parent_size, children };
+        link(self.number, counts.kind, counts.state.size, self.positions(tree)?, parent)
     }
 
     /// Checks every link record of one tree.

@@ -10,6 +10,7 @@
 
 pub(crate) mod files;
 pub(crate) mod links;
+mod outline;
 mod records;
 pub(crate) mod write;
 
@@ -19,6 +20,8 @@ use forkwood_disk::{Map, Prefetch};
 use forkwood_trees::{BlockNumber, Code, Field, Header, LeafIndex, Result};
 use forkwood_trees::{TreeId, TreeKind, TreeState};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use std::sync::atomic::AtomicBool;
 
 const MAGIC: &[u8; 8] = b"FKWDLAYR";
 const VERSION: u32 = 1;
@@ -63,6 +66,8 @@ pub struct Layer {
     bytes: Bytes,
     /// What `bytes` are, if they are a file's.
     map: Option<Map>,
+    /// See [`outline`].
+    hollow: AtomicBool,
 }
 
 impl Layer {
@@ -103,8 +108,8 @@ impl Layer {
         if bytes.len() != body_bytes && bytes.len() != body_bytes + links_bytes {
             return Err(damaged(format!("the length of layer {}", head.number)));
         }
-        let (number, parent) = (head.number, head.parent);
-        Ok(Self { number, parent, sections, body_bytes, links_bytes, bytes, map: None })
+        let (number, parent, hollow) = (head.number, head.parent, false.into());
+        Ok(Self { number, parent, sections, body_bytes, links_bytes, bytes, map: None, hollow })
     }
 
     #[inline]
@@ -117,7 +122,7 @@ impl Layer {
     }
 
     /// The positions that the block filled, with leaves or with padding.
-    pub fn added(&self, tree: TreeId) -> std::ops::Range<u64> {
+    pub fn added(&self, tree: TreeId) -> Range<u64> {
         self.sections[tree.at()].counts.parent_size..self.size(tree)
     }
 
@@ -151,7 +156,7 @@ impl Layer {
     pub fn check_tree(&self, tree: TreeId) -> Result<()> {
         self.groups(tree).try_for_each(|group| group.map(drop))?;
         self.nodes(tree).try_for_each(|node| node.map(drop))?;
-        (0..self.key_count(tree)).try_for_each(|ordinal| self.key(tree, ordinal).map(drop))
+        self.check_outline(tree)
     }
 
     /// The changed groups' positions, ascending.
@@ -227,9 +232,14 @@ impl Layer {
 
     #[inline]
     fn want(&self, prefetch: &mut Prefetch, list: usize, ordinal: u32, bytes: usize) {
+        let start = list + ordinal as usize * bytes;
+        self.want_span(prefetch, start..start + bytes);
+    }
+
+    #[inline]
+    pub(crate) fn want_span(&self, prefetch: &mut Prefetch, span: Range<usize>) {
         if let Some(map) = &self.map {
-            let start = list + ordinal as usize * bytes;
-            prefetch.want(map, start..start + bytes);
+            prefetch.want(map, span);
         }
     }
 

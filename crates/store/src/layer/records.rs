@@ -4,7 +4,7 @@ use super::{Layer, flatten, levels};
 use crate::base::Record;
 use crate::record::{NodeAt, group_level};
 use bytes::Bytes;
-use forkwood_trees::{Result, TreeId};
+use forkwood_trees::{Code, Result, TreeId};
 
 impl Layer {
     /// The checked records from `lowest_level` up, with the groups if that is level 0.
@@ -28,6 +28,9 @@ impl Layer {
 
     /// The unchecked bytes of one record, if the block changed it. Slow: readers follow links.
     pub(crate) fn record_at(&self, tree: TreeId, record: Record) -> Result<Option<&[u8]>> {
+        if self.is_hollow() {
+            return Err(Code::Unavailable.because(format!("layer {} is hollow", self.number)));
+        }
         Ok(match record {
             Record::Group(group) => {
                 let ordinal = self.positions(tree)?.binary_search(&group).ok();
@@ -55,9 +58,11 @@ impl Layer {
         self.bytes.clone()
     }
 
+    /// Checks as much of the body as is here.
     pub(crate) fn check_body(&self) -> Result<()> {
         Self::parse(self.body())?;
-        self.trees().try_for_each(|tree| self.check_tree(tree))
+        let check = if self.is_hollow() { Self::check_outline } else { Self::check_tree };
+        self.trees().try_for_each(|tree| check(self, tree))
     }
 
     pub(crate) fn check_all_links(&self) -> Result<()> {

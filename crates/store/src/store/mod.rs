@@ -81,6 +81,8 @@ pub struct Stats {
     pub pins: u64,
     pub fork_bytes: u64,
     pub layers: u64,
+    /// Those whose groups and nodes are yet to be fetched, and are read from peers meanwhile.
+    pub hollow_layers: u64,
     pub layer_bytes: u64,
     /// The layers' keys, which are indexed in memory.
     pub window_keys: u64,
@@ -166,7 +168,8 @@ impl Store {
 
     /// A block's layer as a peer can pull it, until it is folded or deleted.
     pub fn layer_bytes(&self, block: BlockNumber) -> Option<Bytes> {
-        Some(self.inner.forest.shelf.load().layers.get(&block)?.body())
+        let shelf = self.inner.forest.shelf.load();
+        shelf.layers.get(&block).filter(|layer| !layer.is_hollow()).map(|layer| layer.body())
     }
 
     /// The stamp of the last command applied. After a crash, that of the last one synced.
@@ -196,6 +199,7 @@ impl Store {
             pins: pins as u64,
             fork_bytes: forest.fork_bytes.load(Relaxed),
             layers: shelf.layers.len() as u64,
+            hollow_layers: shelf.hollow().count() as u64,
             layer_bytes: shelf.layers.values().map(|layer| layer.disk_bytes()).sum(),
             window_keys: shelf.layers.values().map(|layer| layer.all_keys()).sum(),
             hash_cache_bytes: forest.group_hashes.filled_bytes.load(Relaxed),

@@ -18,6 +18,7 @@ pub(super) struct Stored<'a> {
 
 enum Holder<'a> {
     Layer(&'a Layer, u32),
+    Hollow,
     Base,
     Empty,
 }
@@ -42,13 +43,14 @@ impl Stopped {
 }
 
 impl Stored<'_> {
-    /// `None` if it is in a part that is not here.
+    /// `None` if it is in a part that is not here, or in a hollow layer.
     pub fn node(&self, at: NodeAt) -> Result<Option<Field>> {
         if at.first_leaf() >= self.state.size {
             return Ok(Some(self.hasher.zero(at.level)));
         }
         match self.holder(at)? {
             Holder::Layer(layer, ordinal) => layer.node(self.layout.tree, ordinal, at).map(Some),
+            Holder::Hollow => Ok(None),
             Holder::Empty => Ok(Some(self.hasher.zero(at.level))),
             Holder::Base => self.in_base(Record::Node(at), |bytes| record::decode_node(at, bytes)),
         }
@@ -61,6 +63,7 @@ impl Stored<'_> {
         }
         let all = |group: Group| (0..1 << at.level).map(|offset| group.leaf(offset)).collect();
         let leaves: Option<Vec<Leaf>> = match self.holder(at)? {
+            Holder::Hollow => None,
             Holder::Empty => Some(all(Group::empty(self.layout.kind))),
             Holder::Layer(layer, ordinal) => {
                 Some(all(layer.group(self.layout.tree, ordinal, position)?))
@@ -104,7 +107,8 @@ impl Stored<'_> {
         let (mut place, mut level) = (self.root, record::top_level(self.state.size));
         while let Some(layer) = self.store.shelf.holder(place).map_err(|e| self.fault(e.message))? {
             if level == at.level {
-                return Ok(Holder::Layer(layer, place.ordinal));
+                let whole = Holder::Layer(layer, place.ordinal);
+                return Ok(if layer.is_hollow() { Holder::Hollow } else { whole });
             }
             level -= 1;
             place = layer.children(self.layout.tree, place.ordinal)?
