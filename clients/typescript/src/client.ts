@@ -56,7 +56,8 @@ export class Client implements AsyncDisposable {
   /** An unwritten fork is also how to pin a snapshot. */
   async fork({ block, server, keepAliveMs }: ForkOptions = {}): Promise<Fork> {
     if (block !== undefined) whole('block', block);
-    const open = (link: Link) => Pipeline.open(link, block, (attempt) => this.#outcome(attempt));
+    const open = (link: Link, maxLagMs?: number) =>
+      Pipeline.open(link, block, (attempt) => this.#outcome(attempt), maxLagMs);
     const pipeline = await this.#cluster.onFirst(open, { forFork: true, server });
     const fork = new Fork(this.genesis, pipeline);
     const renew = () => void fork.sizes().catch(() => {});
@@ -92,9 +93,9 @@ export class Client implements AsyncDisposable {
 
   /** The ends of the chain, linearizably. */
   async chain(): Promise<ChainSummary> {
-    const status = await this.#cluster.onFirst(async (link) => {
+    const status = await this.#cluster.onFirst(async (link, maxLagMs) => {
       // A status is the server's own, and this makes the server catch up first.
-      await link.unary('Tip', [], proto.Header);
+      await link.unary('Tip', [], proto.Header, maxLagMs);
       return link.unary('Status', [], proto.ServerStatus);
     });
     const [tip, finalized, oldestReadable] = await Promise.all([
@@ -132,7 +133,8 @@ export class Client implements AsyncDisposable {
   /** Forbids rewinds to below this block. */
   async finalize(block: number): Promise<void> {
     const request = blockRequest(block);
-    const send = (link: Link) => link.unary('Finalize', request, proto.Empty);
+    const send = (link: Link, maxLagMs?: number) =>
+      link.unary('Finalize', request, proto.Empty, maxLagMs);
     await this.#cluster.onFirst(send, { change: 'new' });
   }
 
@@ -170,7 +172,9 @@ export class Client implements AsyncDisposable {
   }
 
   #askHeader(method: string, request: Uint8Array[], routing?: Routing): Promise<proto.Header> {
-    return this.#cluster.onFirst((link) => link.unary(method, request, proto.Header), routing);
+    const ask = (link: Link, maxLagMs?: number) =>
+      link.unary(method, request, proto.Header, maxLagMs);
+    return this.#cluster.onFirst(ask, routing);
   }
 }
 

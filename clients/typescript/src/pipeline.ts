@@ -67,11 +67,16 @@ export class Pipeline {
     this.ended = this.#run();
   }
 
-  static async open(link: Link, block: number | undefined, ask: AskOutcome): Promise<Pipeline> {
+  static async open(
+    link: Link,
+    block: number | undefined,
+    ask: AskOutcome,
+    maxLagMs?: number,
+  ): Promise<Pipeline> {
     // Counted before the wait, so that forks that are opened at once spread too.
     link.forks += 1;
     try {
-      return new Pipeline(link, ask, await attach(link, { open: { block } }));
+      return new Pipeline(link, ask, await attach(link, { open: { block } }, maxLagMs));
     } catch (error) {
       link.forks -= 1;
       throw error;
@@ -252,8 +257,12 @@ export class Pipeline {
 }
 
 /** Starts a fork's stream. */
-async function attach(link: Link, first: proto.DeepPartial<proto.ForkRequest>): Promise<Attached> {
-  const call = await link.call('Fork');
+async function attach(
+  link: Link,
+  first: proto.DeepPartial<proto.ForkRequest>,
+  maxLagMs?: number,
+): Promise<Attached> {
+  const call = await link.call('Fork', maxLagMs);
   call.send([encode(proto.ForkRequest, first)]);
   try {
     const { seq, opened } = decode(proto.ForkResponse, await call.expect());

@@ -21,11 +21,12 @@ export class Snapshot extends View {
     const head = encode(proto.ReadRequest, { block });
     const send = (request: Request) =>
       cluster.onFirst(
-        async (link) => {
+        async (link, maxLagMs) => {
           const { answers } = await link.unary(
             'Read',
             [head, ...request.parts],
             proto.ReadResponse,
+            maxLagMs,
           );
           if (!request.settle(answers)) {
             throw new Unreachable('the response does not fit the reads', true, false);

@@ -14,8 +14,8 @@ export async function* watchTip(
 ): AsyncGenerator<proto.Header> {
   let last: number | undefined;
   while (!signal?.aborted) {
-    const { call, first } = await cluster.onFirst(async (link) => {
-      const call = await link.call('WatchTip');
+    const { call, first } = await cluster.onFirst(async (link, maxLagMs) => {
+      const call = await link.call('WatchTip', maxLagMs);
       call.send([], true);
       return { call, first: await call.expect() };
     });

@@ -33,3 +33,16 @@ test('a server that takes no clients gets them only when no other answers', asyn
   await cluster.signal(3, 'SIGKILL');
   assert.ok((await serversOfForks(client)).every((server) => server < 3));
 });
+
+test('servers without a majority send a fork on, and one of them takes it in the end', async () => {
+  await using cluster = await LocalCluster.start('--voters', '1', '--followers', '2');
+  await using client = await cluster.connect({ retryMs: 0 });
+  assert.equal(client.servers.length, 3);
+  await cluster.signal(1, 'SIGKILL');
+  await assert.rejects(client.fork({ server: 2 }), { code: 'unavailable' });
+
+  await using fork = await client.fork({ block: 0 });
+  assert.notEqual(fork.server, 1);
+  const statuses = await Promise.all([2, 3].map((server) => client.status(server)));
+  assert.ok(statuses.some(({ counters }) => counters.calls_sent_on));
+});

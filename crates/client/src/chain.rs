@@ -2,15 +2,15 @@
 
 use crate::{
     Client,
-    client::{Failed, path_of},
+    client::path_of,
     connection::Call,
     proto,
-    servers::{Link, Purpose},
+    servers::Purpose,
+    turns::{Failed, Turn},
     wire,
 };
 use forkwood_trees::{AttemptId, BlockNumber, Code, Error, Header, Height, Result};
 use prost::Message;
-use std::sync::Arc;
 
 impl Client {
     /// The tip, linearizably.
@@ -109,9 +109,9 @@ impl TipSubscription {
             let message = match &mut self.call {
                 Some(call) => call.expect().await,
                 None => {
-                    let watch = |link: Arc<Link>| async move {
+                    let watch = |turn: Turn| async move {
                         let (path, request) = (path_of("WatchTip"), wire::frame(&proto::Empty {}));
-                        let mut call = link.connection().await?.call(&path, request, true).await?;
+                        let mut call = turn.connection().await?.call(&path, request, true).await?;
                         Ok((call.expect().await?, call))
                     };
                     let watched = self.client.on_first(Purpose::Call, watch).await;

@@ -4,10 +4,11 @@ use crate::{
     ClientConfig, Server,
     connection::{Dialer, Failure},
     pipeline, proto,
-    servers::{self, Link, Purpose},
+    servers::{Link, Purpose},
+    turns::{Failed, Turn, first_answer},
     wire::{self, Broken, Response, ResponseBody},
 };
-use forkwood_trees::{Answer, AttemptId, BlockNumber, Code, Error, Genesis, Op, Read, Result};
+use forkwood_trees::{Answer, AttemptId, BlockNumber, Code, Genesis, Op, Read, Result};
 use parking_lot::{Mutex, RwLock};
 use prost::Message;
 use std::{
@@ -109,7 +110,7 @@ impl Client {
             let asked = async {
                 weight.check()?;
                 let request = wire::encode_ops(block.0, 0, &ops, weight.request_bytes, false);
-                let read = |link| read_on(link, request.clone(), ops.len());
+                let read = |turn| read_on(turn, request.clone(), ops.len());
                 self.on_first(Purpose::Call, read).await.map_err(|failed| failed.0)
             };
             answers.extend(asked.await.unwrap_or_else(|error| vec![Err(error); ops.len()]));
@@ -141,14 +142,14 @@ impl Client {
         method: &str,
         request: &impl Message,
     ) -> Result<T, Failed> {
-        self.on_first(Purpose::Call, |link| async move { unary(&link, method, request).await })
-            .await
+        let purpose = if method == "Administer" { Purpose::Admin } else { Purpose::Call };
+        self.on_first(purpose, |turn| unary(turn, method, request)).await
     }
 
     pub(crate) async fn on_first<T, F: Future<Output = Result<T, Failure>>>(
         &self,
         purpose: Purpose,
-        call: impl Fn(Arc<Link>) -> F,
+        call: impl Fn(Turn) -> F,
     ) -> Result<T, Failed> {
         let retry_ms = if self.only.is_some() { 0 } else { self.cluster.dialer.config.retry_ms };
         first_answer(|| self.links(), purpose, Duration::from_millis(retry_ms), call).await
@@ -185,55 +186,10 @@ async fn describe_by_settings(dialer: &Arc<Dialer>) -> Result<proto::Description
     };
     let links: Vec<_> = dialer.config.servers.iter().map(link).collect();
     let patience = Duration::from_millis(dialer.config.retry_ms);
-    let describe = async |link: Arc<Link>| unary(&link, "Describe", &proto::Empty {}).await;
+    let describe = |turn| unary(turn, "Describe", &proto::Empty {});
     first_answer(|| links.clone(), Purpose::Call, patience, describe)
         .await
         .map_err(|failed| failed.0)
-}
-
-/// A call's error, and whether some server may have acted on the call all the same.
-pub(crate) struct Failed(pub Error, pub bool);
-
-/// Tries each server in turn, and goes round again until `patience` runs out.
-async fn first_answer<T, F: Future<Output = Result<T, Failure>>>(
-    links: impl Fn() -> Vec<Arc<Link>>,
-    purpose: Purpose,
-    patience: Duration,
-    call: impl Fn(Arc<Link>) -> F,
-) -> Result<T, Failed> {
-    let started = Instant::now();
-    let mut failed = Failed(Code::InvalidArgument.because("the cluster has no such server"), false);
-    let mut pause_ms = 20;
-    loop {
-        let mut links = links();
-        servers::rank(&mut links, purpose);
-        let mut worth_repeating = false;
-        for link in links {
-            let failure = match call(link.clone()).await {
-                Ok(answer) => {
-                    link.forgive();
-                    return Ok(answer);
-                }
-                Err(failure) => failure,
-            };
-            failed.1 |= matches!(failure, Failure::Cut { .. });
-            failed.0 = failure.into();
-            failed.1 |= failed.0.code == Code::OutcomeUnknown;
-            match failed.0.code {
-                Code::Unavailable | Code::Overloaded | Code::OutcomeUnknown => {
-                    worth_repeating = true
-                }
-                Code::Corrupt | Code::Storage => {}
-                _ => return Err(failed),
-            }
-            link.shun();
-        }
-        if !worth_repeating || started.elapsed() >= patience {
-            return Err(failed);
-        }
-        tokio::time::sleep(Duration::from_millis(rand::random_range(pause_ms / 2..pause_ms))).await;
-        pause_ms = (pause_ms * 2).min(400);
-    }
 }
 
 pub(crate) fn path_of(method: &str) -> String {
@@ -241,21 +197,21 @@ pub(crate) fn path_of(method: &str) -> String {
 }
 
 async fn unary<T: Message + Default>(
-    link: &Link,
+    turn: Turn,
     method: &str,
     request: &impl Message,
 ) -> Result<T, Failure> {
-    let connection = link.connection().await?;
+    let connection = turn.connection().await?;
     let response = connection.unary(&path_of(method), wire::frame(request)).await?;
     T::decode(response).map_err(|error| connection.cut(Broken::Protocol(error.to_string())))
 }
 
 async fn read_on(
-    link: Arc<Link>,
+    turn: Turn,
     request: bytes::Bytes,
     count: usize,
 ) -> Result<Vec<Result<Answer>>, Failure> {
-    let connection = link.connection().await?;
+    let connection = turn.connection().await?;
     let response = connection.unary(wire::READ_PATH, request).await?;
     match Response::decode(&response).map(|response| response.body) {
         Ok(ResponseBody::Answers { answers, .. }) if answers.len() == count => Ok(answers),

@@ -27,6 +27,7 @@ mod placement;
 mod replay;
 mod servers;
 mod tls;
+mod turns;
 pub mod wire;
 
 /// The messages and tonic stubs that are generated from `forkwood.proto`.

@@ -10,11 +10,12 @@ use crate::{
     connection::Failure,
     pipeline::{Pipeline, attach},
     proto,
-    servers::{self, Link, Purpose, Seat},
+    servers::{self, Purpose, Seat},
+    turns::Turn,
     wire::ResponseBody,
 };
 use forkwood_trees::{BlockNumber, Code, Result};
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
 /// Servers that are asked, and how often in all. Each time costs a round trip.
 const CANDIDATES: usize = 8;
@@ -38,7 +39,7 @@ impl Client {
         {
             return Ok(fork);
         }
-        let open = async |link: Arc<Link>| match self.offer(&link, block, None).await? {
+        let open = async |turn: Turn| match self.offer(&turn, block, None).await? {
             Offer::Taken(fork) => Ok(fork),
             Offer::Busy { .. } => Err(Failure::Refused(Code::Overloaded.because("it is busy"))),
         };
@@ -59,7 +60,8 @@ impl Client {
             if link.is_shunned() {
                 continue;
             }
-            match self.offer(link, block, Some(too_busy_percent)).await {
+            let turn = Turn::after_detours(link, 0);
+            match self.offer(&turn, block, Some(too_busy_percent)).await {
                 Ok(Offer::Taken(fork)) => {
                     link.favour();
                     return Some(fork);
@@ -76,7 +78,7 @@ impl Client {
                 {
                     return None;
                 }
-                Err(_) => link.shun(),
+                Err(failure) => _ = turn.failed(&failure),
             }
         }
         None
@@ -84,13 +86,13 @@ impl Client {
 
     async fn offer(
         &self,
-        link: &Arc<Link>,
+        turn: &Turn,
         block: Option<BlockNumber>,
         too_busy_percent: Option<u64>,
     ) -> Result<Offer, Failure> {
-        let seat = Seat::take(link);
+        let seat = Seat::take(&turn.link);
         let open = Some(proto::Open { block: block.map(|block| block.0), too_busy_percent });
-        let (call, response) = attach(link, proto::ForkRequest { open, ..<_>::default() }).await?;
+        let (call, response) = attach(turn, proto::ForkRequest { open, ..<_>::default() }).await?;
         Ok(match response.body {
             ResponseBody::Opened { fork, base } => {
                 Offer::Taken(Pipeline::spawn(self.on_any(), seat, call, fork, base))

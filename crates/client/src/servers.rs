@@ -17,7 +17,7 @@ use std::{
 /// The way to one server. Its connection is opened when first needed.
 pub(crate) struct Link {
     pub server: Server,
-    dialer: Arc<Dialer>,
+    pub dialer: Arc<Dialer>,
     /// Held while dialling, so that callers share one dial. Keeps the last dial's end and result.
     dialled: tokio::sync::Mutex<Option<(Instant, Result<Connection, Failure>)>>,
     shunned_until: Mutex<Option<Instant>>,
@@ -55,7 +55,15 @@ impl Link {
 
     /// Puts the server last for a while, which varies so that its clients return one by one.
     pub fn shun(&self) {
-        let pause = Duration::from_millis(rand::random_range(5000..15_000));
+        self.shun_for_about(Duration::from_secs(10));
+    }
+
+    pub fn shun_briefly(&self) {
+        self.shun_for_about(Duration::from_secs(1));
+    }
+
+    fn shun_for_about(&self, mean: Duration) {
+        let pause = mean.mul_f64(rand::random_range(0.5..1.5));
         *self.shunned_until.lock() = Some(Instant::now() + pause);
     }
 
@@ -85,6 +93,8 @@ pub(crate) enum Purpose {
     Fork,
     /// Stays with one server, and so with one connection.
     Call,
+    /// Likewise, and waits there however far it lags.
+    Admin,
 }
 
 /// Sorts the servers into the order in which to try them.

@@ -4,6 +4,7 @@ use crate::{
     budget::Permit,
     credentials::Access,
     intake::Body,
+    lag::MaxLag,
     node::{Caller, Node},
     outbox::{Outbox, holding},
     reads,
@@ -90,12 +91,13 @@ impl Router {
         };
         let (is_fork, is_read) = (path == wire::FORK_PATH, path == wire::READ_PATH);
         if is_fork || is_read {
+            let max_lag = MaxLag::of(request.headers());
             let Ok(stream) = Stream::accept(request.into_body(), respond) else { return };
             let (node, caller) = (self.node.clone(), caller.clone());
             if is_fork {
-                return self.node.spawn(session::serve(node, caller, stream, call));
+                return self.node.spawn(session::serve(node, caller, max_lag, stream, call));
             }
-            let mut read = Box::pin(reads::serve(node, caller, stream));
+            let mut read = Box::pin(reads::serve(node, caller, max_lag, stream));
             if !may_run_here || (&mut read).now_or_never().is_none() {
                 self.node.spawn(read);
             }
@@ -134,7 +136,9 @@ async fn through_tonic(
             body.poll_piece(cx).map_ok(Frame::data).map_err(broken)
         }))
     });
-    // No call uses them, and decoded they can take as much memory as all the rest of it.
+    let max_lag = MaxLag::of(request.headers());
+    request.extensions_mut().insert(max_lag);
+    // No call uses the others, and decoded they can take as much memory as all the rest of it.
     *request.headers_mut() = <_>::default();
     let (head, mut body) = tokio::select! {
         Ok(response) = routes.call(request) => response.into_parts(),

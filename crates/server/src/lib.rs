@@ -12,6 +12,7 @@ mod cork;
 pub mod credentials;
 mod forks;
 mod intake;
+mod lag;
 pub mod layout;
 mod listener;
 mod load;

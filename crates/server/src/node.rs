@@ -5,6 +5,7 @@ use crate::{
     budget::{Account, Budgets},
     credentials::Identity,
     forks::Forks,
+    lag::Lag,
     memory::Memory,
     monitor::Timings,
     status::Counters,
@@ -40,6 +41,7 @@ pub(crate) struct Node {
     pub traffic: Arc<Traffic>,
     pub memory: Memory,
     pub draining: AtomicBool,
+    pub lag: Lag,
     pub started: Instant,
     tasks: Tasks,
 }
@@ -78,6 +80,7 @@ impl Node {
             traffic: Arc::default(),
             memory,
             draining: AtomicBool::new(false),
+            lag: Lag::default(),
             started: Instant::now(),
             tasks,
             config,

@@ -2,6 +2,7 @@
 
 use crate::{
     budget::Place,
+    lag::MaxLag,
     node::{Caller, Node},
     stream::{self, MEMORY_PER_REQUEST_BYTE, Stream, refusal},
 };
@@ -10,14 +11,19 @@ use forkwood_trees::{BlockNumber, Code, Op, Result};
 use std::{sync::Arc, time::Instant};
 use tokio::time::timeout;
 
-pub(crate) async fn serve(node: Arc<Node>, caller: Caller, mut stream: Stream) {
+pub(crate) async fn serve(node: Arc<Node>, caller: Caller, max_lag: MaxLag, mut stream: Stream) {
     // A caller that stalls gets as long as a fork would.
-    if let Ok(result) = timeout(node.lease, answer(&node, &caller, &mut stream)).await {
+    if let Ok(result) = timeout(node.lease, answer(&node, &caller, max_lag, &mut stream)).await {
         stream.finish(result);
     }
 }
 
-async fn answer(node: &Arc<Node>, caller: &Caller, stream: &mut Stream) -> Result<()> {
+async fn answer(
+    node: &Arc<Node>,
+    caller: &Caller,
+    max_lag: MaxLag,
+    stream: &mut Stream,
+) -> Result<()> {
     let place = Place::take(&caller.account)?;
     let not_reads = || Code::InvalidArgument.because("`Read` takes one request, of reads only");
     let length = stream.next_length().await.map_err(refusal)?.ok_or_else(not_reads)?;
@@ -32,7 +38,7 @@ async fn answer(node: &Arc<Node>, caller: &Caller, stream: &mut Stream) -> Resul
 
     let block = BlockNumber(block);
     let started = Instant::now();
-    let store = node.replica.with_block(block).await?;
+    let store = node.with_block(block, max_lag).await?;
     let memory =
         place.reserve(&caller.account.responses, batch.working_bytes()).await.map_err(refusal)?;
     let answers = store.snapshot(block)?.read_as(&caller.cpu, reads).await;

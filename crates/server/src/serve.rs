@@ -1,8 +1,8 @@
 //! A server's life: founding its data, starting, and stopping without cutting a slot short.
 
 use crate::{
-    ServerConfig, calls::Router, forks::LiveFork, listener::Listener, load, monitor, node::Node,
-    tasks::Tasks, upkeep,
+    ServerConfig, calls::Router, forks::LiveFork, lag, listener::Listener, load, monitor,
+    node::Node, tasks::Tasks, upkeep,
 };
 use forkwood_replica::Replica;
 use forkwood_trees::{Genesis, Result};
@@ -36,6 +36,7 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     let (router, health) = Router::new(node.clone());
     health.set_service_status("", tonic_health::ServingStatus::NotServing).await;
     node.spawn(upkeep::run(node.clone(), health));
+    node.spawn(lag::run(node.clone()));
     node.spawn(listener.run(router));
     node.spawn(monitor.run(node.clone()));
     let (id, address) = (node.config.id, &node.config.member()?.address);

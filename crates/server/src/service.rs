@@ -1,6 +1,6 @@
 //! The calls that carry no operations. The connection has checked the caller's role already.
 
-use crate::node::Node;
+use crate::{lag::MaxLag, node::Node};
 use forkwood_client::{
     proto::{self, Empty, admin_request, forkwood_server::Forkwood},
     wire::{id_from_bytes, to_status},
@@ -19,6 +19,10 @@ async fn reply<T>(work: impl Future<Output = Result<T>>) -> Reply<T> {
     work.await.map(Response::new).map_err(to_status)
 }
 
+fn max_lag<T>(request: &Request<T>) -> MaxLag {
+    request.extensions().get().copied().unwrap_or_default()
+}
+
 async fn from_disk<T: Send + 'static>(
     read: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
@@ -27,8 +31,8 @@ async fn from_disk<T: Send + 'static>(
 }
 
 impl Service {
-    async fn submit(&self, command: Command) -> Result<proto::Header> {
-        Ok((&*self.0.replica.submit(command).await?).into())
+    async fn submit(&self, command: Command, max_lag: MaxLag) -> Result<proto::Header> {
+        Ok((&*self.0.submit(command, max_lag).await?).into())
     }
 
     async fn administer(&self, command: Option<admin_request::Command>) -> Result<()> {
@@ -45,7 +49,10 @@ impl Service {
             Some(Asked::HandOver(id)) => AdminCommand::HandOver { to: (id != 0).then_some(id) },
             Some(Asked::SkipCatchUp(_)) => AdminCommand::SkipCatchUp,
             Some(Asked::SetHistoryBlocks(blocks)) => {
-                return self.submit(Command::SetHistory { blocks }).await.map(drop);
+                return self
+                    .submit(Command::SetHistory { blocks }, MaxLag::default())
+                    .await
+                    .map(drop);
             }
             Some(Asked::Drain(draining)) => {
                 self.0.draining.store(draining, Relaxed);
@@ -88,14 +95,14 @@ impl Forkwood for Service {
         }))
     }
 
-    async fn tip(&self, _: Request<Empty>) -> Reply<proto::Header> {
-        reply(async { Ok((&*self.0.replica.current().await?.tip()).into()) }).await
+    async fn tip(&self, request: Request<Empty>) -> Reply<proto::Header> {
+        reply(async { Ok((&*self.0.current(max_lag(&request)).await?.tip()).into()) }).await
     }
 
     async fn get_header(&self, request: Request<proto::Block>) -> Reply<proto::Header> {
         let block = BlockNumber(request.get_ref().number);
         reply(async {
-            let store = self.0.replica.with_block(block).await?;
+            let store = self.0.with_block(block, max_lag(&request)).await?;
             Ok((&*from_disk(move || store.header(block)).await?).into())
         })
         .await
@@ -105,32 +112,32 @@ impl Forkwood for Service {
         let height = Height(request.get_ref().height);
         let above_tip = || Code::BlockNotFound.because(format!("the tip is below height {height}"));
         reply(async {
-            let store = self.0.replica.current().await?;
+            let store = self.0.current(max_lag(&request)).await?;
             let header = from_disk(move || store.canonical_at(height)).await?;
             Ok((&*header.ok_or_else(above_tip)?).into())
         })
         .await
     }
 
-    async fn watch_tip(&self, _: Request<Empty>) -> Reply<BoxStream<proto::Header>> {
-        reply(crate::tips::watch(self.0.replica.clone())).await
+    async fn watch_tip(&self, request: Request<Empty>) -> Reply<BoxStream<proto::Header>> {
+        reply(crate::tips::watch(self.0.clone(), max_lag(&request))).await
     }
 
     async fn rewind(&self, request: Request<proto::RewindRequest>) -> Reply<proto::Header> {
-        let proto::RewindRequest { attempt, from, to } = request.into_inner();
-        let attempt = AttemptId(id_from_bytes(&attempt).map_err(to_status)?);
-        let (from, to) = (BlockNumber(from), BlockNumber(to));
-        reply(self.submit(Command::Rewind { attempt, from, to })).await
+        let proto::RewindRequest { attempt, from, to } = request.get_ref();
+        let attempt = AttemptId(id_from_bytes(attempt).map_err(to_status)?);
+        let (from, to) = (BlockNumber(*from), BlockNumber(*to));
+        reply(self.submit(Command::Rewind { attempt, from, to }, max_lag(&request))).await
     }
 
     async fn finalize(&self, request: Request<proto::Block>) -> Reply<Empty> {
         let command = Command::Finalize { block: BlockNumber(request.get_ref().number) };
-        reply(async { self.submit(command).await.map(|_| Empty {}) }).await
+        reply(async { self.submit(command, max_lag(&request)).await.map(|_| Empty {}) }).await
     }
 
     async fn outcome(&self, request: Request<proto::Attempt>) -> Reply<proto::Header> {
         let attempt = AttemptId(id_from_bytes(&request.get_ref().id).map_err(to_status)?);
-        reply(self.submit(Command::Fence { attempt })).await
+        reply(self.submit(Command::Fence { attempt }, max_lag(&request))).await
     }
 
     async fn status(&self, _: Request<Empty>) -> Reply<proto::ServerStatus> {

@@ -18,6 +18,8 @@ pub(crate) struct Counters {
     pub forks_opened: AtomicU64,
     pub forks_resumed: AtomicU64,
     pub forks_lost: AtomicU64,
+    /// Refused because this server was behind.
+    pub calls_sent_on: AtomicU64,
 }
 
 impl Counters {
@@ -44,6 +46,7 @@ impl Node {
             ("forks_opened", self.counters.forks_opened.load(Relaxed)),
             ("forks_resumed", self.counters.forks_resumed.load(Relaxed)),
             ("forks_lost", self.counters.forks_lost.load(Relaxed)),
+            ("calls_sent_on", self.counters.calls_sent_on.load(Relaxed)),
             ("hash_ns", self.forks.load.hash_ns.load(Relaxed)),
             ("log_bytes", replica.log_bytes),
             ("peer_bytes_sent", replica.peer_bytes_sent),

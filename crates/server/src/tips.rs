@@ -1,7 +1,7 @@
 //! The `WatchTip` call.
 
+use crate::{lag::MaxLag, node::Node};
 use forkwood_client::{proto, wire::to_status};
-use forkwood_replica::Replica;
 use forkwood_trees::{Header, Result};
 use futures::stream;
 use std::{sync::Arc, time::Duration};
@@ -11,22 +11,26 @@ use tonic::codegen::BoxStream;
 /// A server that is cut off sees no new tips, and its subscribers must not take that for calm.
 const QUIET_CHECK: Duration = Duration::from_secs(2);
 
-pub(crate) async fn watch(replica: Replica) -> Result<BoxStream<proto::Header>> {
-    let mut tips = replica.current().await?.watch_tip();
+pub(crate) async fn watch(node: Arc<Node>, max_lag: MaxLag) -> Result<BoxStream<proto::Header>> {
+    let mut tips = node.current(max_lag).await?.watch_tip();
     tips.mark_changed();
-    let step = |(replica, mut tips)| async move {
-        let tip = next(&replica, &mut tips).await.map_err(to_status)?;
-        Ok(Some(((&*tip).into(), (replica, tips))))
+    let step = move |(node, mut tips): (Arc<Node>, _)| async move {
+        let tip = next(&node, max_lag, &mut tips).await.map_err(to_status)?;
+        Ok(Some(((&*tip).into(), (node, tips))))
     };
-    Ok(Box::pin(stream::try_unfold((replica, tips), step)))
+    Ok(Box::pin(stream::try_unfold((node, tips), step)))
 }
 
-async fn next(replica: &Replica, tips: &mut watch::Receiver<Arc<Header>>) -> Result<Arc<Header>> {
+async fn next(
+    node: &Node,
+    max_lag: MaxLag,
+    tips: &mut watch::Receiver<Arc<Header>>,
+) -> Result<Arc<Header>> {
     loop {
         if let Ok(Ok(())) = timeout(QUIET_CHECK, tips.changed()).await {
             return Ok(tips.borrow_and_update().clone());
         }
-        let current = replica.current().await?.watch_tip();
+        let current = node.current(max_lag).await?.watch_tip();
         if !current.same_channel(tips) {
             // The store has been replaced by a copy.
             *tips = current;

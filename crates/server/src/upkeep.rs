@@ -2,11 +2,13 @@
 
 use crate::{forks::Signal, load, node::Node, service::Service};
 use forkwood_client::proto::forkwood_server::ForkwoodServer;
+use forkwood_replica::Phase;
 use std::{
     collections::HashMap,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
+use tokio::time::Instant;
 use tonic::server::NamedService;
 use tonic_health::{ServingStatus, server::HealthReporter};
 
@@ -19,6 +21,9 @@ pub(crate) async fn run(node: Arc<Node>, health: HealthReporter) {
         node.forks.load.sample_speed();
         sweep_forks(&node);
         node.writes.forget_old();
+        if node.replica.status().phase != Phase::Serving {
+            node.lag.note(Instant::now());
+        }
         let is_ready = node.is_ready();
         if reported.replace(is_ready) != Some(is_ready) {
             let status = if is_ready { ServingStatus::Serving } else { ServingStatus::NotServing };

@@ -11,6 +11,12 @@ import { Link } from './link.js';
 const SERVER_LIST_LIFE_MS = 30_000;
 /** For a first list from a server that has just started, and does not know what all others offer. */
 const PARTIAL_LIST_LIFE_MS = 1000;
+/** After this many servers have sent a call on, all may be behind, so it waits where it is. */
+const MOST_DETOURS = 5;
+/** A server gives up waiting by itself after this. */
+const SERVER_PATIENCE_MS = 5000;
+/** Asking a server that sent a call on costs one round trip, and after an election it is well. */
+const BRIEF_SHUN_MS = 1000;
 
 export interface Routing {
   /** Goes where this client has the fewest forks. Other calls stay with one server. */
@@ -67,8 +73,14 @@ export class Cluster {
     for (const link of left) if (link.forks === 0) link.close();
   }
 
-  /** Tries each server in turn, and goes round again until the retry time is over. */
-  async onFirst<T>(call: (link: Link) => Promise<T>, routing: Routing = {}): Promise<T> {
+  /**
+   * Goes round the servers until the retry time is over, but never ends on a round in which one
+   * might have answered had the call waited.
+   */
+  async onFirst<T>(
+    call: (link: Link, maxLagMs?: number) => Promise<T>,
+    routing: Routing = {},
+  ): Promise<T> {
     if (performance.now() > this.#listExpiresMs) this.describe().catch(() => {});
     const deadlineMs =
       performance.now() + (routing.server === undefined ? this.settings.retryMs : 0);
@@ -76,11 +88,15 @@ export class Cluster {
     let last = this.#closed
       ? new ForkwoodError('unavailable', 'the client is closed')
       : new ForkwoodError('invalid_argument', 'the cluster has no such server');
+    let detours = 0;
     for (let pauseMs = 20; !this.#closed; pauseMs = Math.min(2 * pauseMs, 400)) {
       let worthRepeating = false;
-      for (const link of this.#ranked(routing)) {
+      const detoursBefore = detours;
+      const links = this.#ranked(routing);
+      for (const link of links) {
+        const maxLagMs = links.length > 1 ? this.#maxLagMs(detours) : undefined;
         try {
-          const answer = await call(link);
+          const answer = await call(link, maxLagMs);
           link.forgive();
           return answer;
         } catch (error) {
@@ -90,16 +106,25 @@ export class Cluster {
           worthRepeating ||= passing;
           mayHaveHappened ||=
             last instanceof Unreachable ? last.sent : last.code === 'outcome_unknown';
-          link.shun();
+          const declined = last.code === 'unavailable' && !(last instanceof Unreachable);
+          const sentOn = declined && maxLagMs !== undefined;
+          if (sentOn) detours += 1;
+          link.shun(sentOn ? BRIEF_SHUN_MS : undefined);
         }
       }
-      if (!worthRepeating || performance.now() >= deadlineMs) break;
+      if (!worthRepeating || (performance.now() >= deadlineMs && detours === detoursBefore)) break;
       await sleep((pauseMs * (1 + Math.random())) / 2);
     }
     // Once a change may have reached a server, only a verdict can say that it did not happen.
     throw routing.change && mayHaveHappened
       ? new ForkwoodError('outcome_unknown', last.reason)
       : last;
+  }
+
+  /** Each detour allows more lag, so that an election does not use them all up at once. */
+  #maxLagMs(detours: number): number | undefined {
+    const ms = Math.ceil(this.settings.livenessMs * (detours + 1));
+    return detours < MOST_DETOURS && ms < SERVER_PATIENCE_MS ? ms : undefined;
   }
 
   #ranked({ forFork, server }: Routing): Link[] {

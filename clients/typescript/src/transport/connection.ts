@@ -70,13 +70,14 @@ export class Connection {
     return !this.#ended && !this.#session.closed && !this.#session.destroyed;
   }
 
-  call(method: string): Call {
+  call(method: string, maxLagMs?: number): Call {
     if (!this.isOpen) throw new Unreachable(`${this.address} has hung up`, false, false);
     const stream = this.#session.request({
       ':method': 'POST',
       ':path': `/forkwood.v1.Forkwood/${method}`,
       'content-type': 'application/grpc',
       te: 'trailers',
+      ...(maxLagMs && { 'forkwood-max-lag-ms': maxLagMs }),
     });
     const watch = (waiting: boolean) => {
       if (waiting) this.#waiting.add(call);

@@ -1,6 +1,5 @@
 // The way to one server. Its connection is opened when first needed.
 
-import { randomInt } from 'node:crypto';
 import type { Settings } from '../config.js';
 import type { ForkwoodError } from '../errors.js';
 import type * as proto from '../generated/forkwood.js';
@@ -32,25 +31,31 @@ export class Link {
     return this.#draw / Math.max(this.cores, 1);
   }
 
-  async call(method: string): Promise<Call> {
+  /** With `maxLagMs`, a server that has been behind for that long refuses the call. */
+  async call(method: string, maxLagMs?: number): Promise<Call> {
     if (this.#closed) throw this.#closed;
     if (!this.#connection?.isOpen) {
       this.#connection = new Connection(this.server.address, this.settings);
     }
     const connection = this.#connection;
     await connection.greeted;
-    return connection.call(method);
+    return connection.call(method, maxLagMs);
   }
 
-  async unary<T>(method: string, request: Uint8Array[], reply: proto.MessageFns<T>): Promise<T> {
-    const call = await this.call(method);
+  async unary<T>(
+    method: string,
+    request: Uint8Array[],
+    reply: proto.MessageFns<T>,
+    maxLagMs?: number,
+  ): Promise<T> {
+    const call = await this.call(method, maxLagMs);
     call.send(request, true);
     return decode(reply, await call.expect());
   }
 
   /** Puts the server last for a while, which varies so that its clients return one by one. */
-  shun(): void {
-    this.#shunnedUntilMs = performance.now() + randomInt(5000, 15_000);
+  shun(meanMs = 10_000): void {
+    this.#shunnedUntilMs = performance.now() + meanMs * (0.5 + Math.random());
   }
 
   forgive(): void {

@@ -57,8 +57,12 @@ impl Dialer {
         }
         .map_err(|error| dial_failure(address, &error))?;
 
-        let connection =
-            Connection { requests, authority: authority.clone(), watch: watch.clone() };
+        let connection = Connection {
+            requests,
+            authority: authority.clone(),
+            watch: watch.clone(),
+            max_lag_ms: None,
+        };
         let dialer = self.clone();
         tokio::spawn(async move {
             let silent = tokio::select! {

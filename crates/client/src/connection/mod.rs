@@ -61,6 +61,8 @@ pub(crate) struct Connection {
     requests: SendRequest<Bytes>,
     authority: Authority,
     watch: Arc<Watch>,
+    /// For the calls of this clone.
+    max_lag_ms: Option<u64>,
 }
 
 impl Connection {
@@ -68,14 +70,22 @@ impl Connection {
         self.watch.ended_silent.get().is_none()
     }
 
+    pub fn with_max_lag(self, max_lag_ms: Option<u64>) -> Self {
+        Self { max_lag_ms, ..self }
+    }
+
     /// Starts a call with its first message, which is also its `last` unless it streams requests.
     pub async fn call(&self, path: &str, first: Bytes, last: bool) -> Result<Call, Failure> {
         let uri = http::Uri::builder().scheme("http").authority(self.authority.clone());
-        let request = http::Request::post(uri.path_and_query(path).build().expect("a valid path"))
-            .header("content-type", "application/grpc")
-            .header("te", "trailers")
-            .body(())
-            .expect("constant headers are valid");
+        let mut request =
+            http::Request::post(uri.path_and_query(path).build().expect("a valid path"))
+                .header("content-type", "application/grpc")
+                .header("te", "trailers")
+                .body(())
+                .expect("constant headers are valid");
+        if let Some(ms) = self.max_lag_ms {
+            request.headers_mut().insert(wire::MAX_LAG_HEADER, ms.into());
+        }
         let _waiting = self.waiting();
         let started = async { self.requests.clone().ready().await?.send_request(request, false) };
         let (response, mut outbox) = started.await.map_err(|error| {

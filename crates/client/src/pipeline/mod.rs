@@ -6,7 +6,8 @@ use crate::{
     Client, Fork,
     connection::{Call, Failure},
     proto,
-    servers::{Link, Seat},
+    servers::Seat,
+    turns::Turn,
     wire::{self, Response, ResponseBody, Weight},
 };
 use forkwood_trees::{Answer, AttemptId, Code, Error, ForkId, Header, Op, Result};
@@ -304,10 +305,10 @@ fn misfit() -> Failure {
 
 /// Starts a fork's stream, and gives its first response.
 pub(crate) async fn attach(
-    link: &Link,
+    turn: &Turn,
     first: proto::ForkRequest,
 ) -> Result<(Call, Response), Failure> {
-    let connection = link.connection().await?;
+    let connection = turn.connection().await?;
     let mut call = connection.call(wire::FORK_PATH, wire::frame(&first), false).await?;
     let response = Response::decode(&call.expect().await?).map_err(|_| misfit())?;
     Ok((call, response))

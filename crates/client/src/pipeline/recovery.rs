@@ -4,6 +4,7 @@ use super::{End, Job, Pipeline, attach, misfit};
 use crate::{
     connection::Failure,
     proto,
+    turns::Turn,
     wire::{Response, ResponseBody},
 };
 use forkwood_trees::{Code, Error, Result};
@@ -26,7 +27,7 @@ impl Pipeline {
             tokio::time::sleep(if tries == 0 { Duration::ZERO } else { pause }).await;
             let resume = Some(proto::Resume { fork: self.id.0.to_be_bytes().into() });
             let request = proto::ForkRequest { acked: self.acked, resume, ..<_>::default() };
-            match attach(&self.seat.0, request).await {
+            match attach(&Turn::patient(&self.seat.0), request).await {
                 Ok((call, Response { seq: last_run, body: ResponseBody::Opened { .. } })) => {
                     self.call = call;
                     self.resend_after(last_run).await;

@@ -22,6 +22,8 @@ use std::ops::Add;
 
 pub const FORK_PATH: &str = "/forkwood.v1.Forkwood/Fork";
 pub const READ_PATH: &str = "/forkwood.v1.Forkwood/Read";
+/// On a request: refuse it if you have been behind for this long, as other servers may not be.
+pub const MAX_LAG_HEADER: &str = "forkwood-max-lag-ms";
 
 /// Four million leaves, or two million key-value pairs.
 pub const MAX_REQUEST_BYTES: usize = 128 << 20;

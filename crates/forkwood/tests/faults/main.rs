@@ -16,4 +16,5 @@ mod pruning;
 mod racing_commits;
 mod random_faults;
 mod rig;
+mod sending_on;
 mod simulated;

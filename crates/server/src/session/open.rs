@@ -4,6 +4,7 @@ use super::{Sent, Session};
 use crate::{
     budget::{Permit, Place},
     forks::{LiveFork, Signal},
+    lag::MaxLag,
     load::Busy,
     node::{Caller, Node},
     outbox::holding,
@@ -27,8 +28,14 @@ enum Start {
 }
 
 /// `call` covers the stream until a fork's place does.
-pub(crate) async fn serve(node: Arc<Node>, caller: Caller, mut stream: Stream, call: Permit) {
-    match start(&node, &caller, &mut stream).await {
+pub(crate) async fn serve(
+    node: Arc<Node>,
+    caller: Caller,
+    max_lag: MaxLag,
+    mut stream: Stream,
+    call: Permit,
+) {
+    match start(&node, &caller, max_lag, &mut stream).await {
         Ok(Start::Open(session)) => {
             drop(call);
             session.run(stream).await;
@@ -52,13 +59,21 @@ pub(crate) async fn serve(node: Arc<Node>, caller: Caller, mut stream: Stream, c
     }
 }
 
-async fn start(node: &Arc<Node>, caller: &Caller, stream: &mut Stream) -> Result<Start> {
+async fn start(
+    node: &Arc<Node>,
+    caller: &Caller,
+    max_lag: MaxLag,
+    stream: &mut Stream,
+) -> Result<Start> {
     let first = timeout(FIRST_REQUEST_PATIENCE, stream.receive_short(FIRST_REQUEST_BYTES)).await;
     match first.unwrap_or(Ok(None)).map_err(refusal)? {
         Some(Request { body: RequestBody::Open { block, too_busy_percent }, .. }) => {
             node.check_takes_forks()?;
+            node.check_lag(max_lag)?;
             match node.forks.load.begin(too_busy_percent) {
-                Ok(busy) => Ok(Start::Open(Box::new(open(node, caller, block, busy).await?))),
+                Ok(busy) => {
+                    Ok(Start::Open(Box::new(open(node, caller, max_lag, block, busy).await?)))
+                }
                 Err(load_percent) => Ok(Start::Busy { load_percent }),
             }
         }
@@ -72,14 +87,15 @@ async fn start(node: &Arc<Node>, caller: &Caller, stream: &mut Stream) -> Result
 async fn open(
     node: &Arc<Node>,
     caller: &Caller,
+    max_lag: MaxLag,
     block: Option<BlockNumber>,
     busy: Busy,
 ) -> Result<Session> {
     let place = Place::take(&caller.account)?;
     let started = Instant::now();
     let store = match block {
-        Some(block) => node.replica.with_block(block).await?,
-        None => node.replica.current().await?,
+        Some(block) => node.with_block(block, max_lag).await?,
+        None => node.current(max_lag).await?,
     };
     let fork = store.fork(block)?;
     let (sender, signals) = mpsc::channel(1);
