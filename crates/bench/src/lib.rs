@@ -8,8 +8,10 @@ mod audit;
 mod cast;
 mod chain;
 mod coordinator;
+mod deal;
 mod dice;
 mod history;
+mod line;
 mod meeting;
 mod message;
 mod recipe;
@@ -37,10 +39,11 @@ use coordinator::Coordinator;
 use forkwood_client::{Client, ClientConfig};
 use forkwood_trees::Answer;
 use history::History;
+use message::Assignment;
 use recipe::Origin;
-use std::{path::PathBuf, sync::Arc};
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 use tokio::{sync::mpsc, task::JoinSet};
-use worker::Worker;
+use worker::{Worker, connect_patiently};
 
 /// News that waits for the coordinator, or for the connection to it, before its sender does.
 const NEWS_BACKLOG: usize = 4096;
@@ -69,57 +72,74 @@ impl Default for Options {
     }
 }
 
+impl Options {
+    fn validate(&self, workload: &Workload) -> Result<()> {
+        workload.validate()?;
+        self.team.iter().try_for_each(Team::validate)
+    }
+}
+
 /// Runs the workload, alone or as process 0 of a team, and reports on the whole run.
 pub async fn run(workload: &Workload, config: &ClientConfig, options: &Options) -> Result<Report> {
-    let (client, origin) = connect(workload, config, options).await?;
-    let history = History::new(0)?;
+    options.validate(workload)?;
+    let client = Client::connect(config).await.context("connecting to the cluster")?;
+    let (origin, history) = (Arc::new(Origin::new(client.genesis())?), History::new(0)?);
     let coordinator = Coordinator::new(workload, options, client, origin.clone(), history.clone());
     let coordinator = Arc::new(coordinator?);
-    let (news, heard) = mpsc::channel(NEWS_BACKLOG);
-    let mut tasks = JoinSet::new();
-    tasks.spawn(coordinator.clone().listen(heard));
+    let mut lines = BTreeMap::new();
     if let Some(team) = &options.team {
         ensure!(team.process == 0, "only process 0 coordinates; the others call `assist`");
         (options.progress)(&format!("waiting for {} processes at {}", team.processes, team.meet));
-        for (process, line) in team.gather(workload).await? {
-            let (relayed, coordinator) =
-                (line.relay(coordinator.subscribe(), news.clone()), coordinator.clone());
-            tasks.spawn(async move {
-                relayed.await.unwrap_or_else(|why| coordinator.lost(process, &why))
-            });
+        lines = team.gather(workload).await?;
+        if let Some(absent) = team.absent(&lines) {
+            coordinator.note(format!("{absent}, so the others played their clients"));
         }
     }
-    let worker = Worker::connect(workload, config, origin, history, options, news).await?;
-    let notices = futures::stream::unfold(coordinator.subscribe(), |mut notices| async {
-        Some((notices.recv().await.map_err(anyhow::Error::from), notices))
+
+    let (news, heard) = mpsc::channel(NEWS_BACKLOG);
+    let mut tasks = JoinSet::new();
+    tasks.spawn(coordinator.clone().listen(heard));
+    let processes = 1 + lines.len();
+    let mut hands = deal::deal(workload, processes);
+    let assign =
+        |actors: &Vec<_>| Assignment { actors: actors.clone(), records: options.record.is_some() };
+    let own = hands.remove(0);
+    let mut own_notices = coordinator.crew.enlist(0, own.clone());
+    for ((process, line), actors) in lines.into_iter().zip(hands) {
+        let notices = coordinator.crew.enlist(process, actors.clone());
+        let relayed = line.relay(assign(&actors), notices, news.clone());
+        let coordinator = coordinator.clone();
+        tasks.spawn(async move {
+            relayed.await.unwrap_or_else(|why| coordinator.lost(process, &actors, &why))
+        });
+    }
+    let worker =
+        Worker::connect(workload, config, origin, history, options, assign(&own), news).await?;
+    let notices = futures::stream::poll_fn(move |cx| own_notices.poll_recv(cx).map(|n| n.map(Ok)));
+    let this = coordinator.clone();
+    tasks.spawn(async move {
+        worker.follow(notices).await.unwrap_or_else(|why| this.lost(0, &own, &why))
     });
-    let own = coordinator.clone();
-    tasks
-        .spawn(async move { worker.follow(notices).await.unwrap_or_else(|why| own.lost(0, &why)) });
-    coordinator.run().await
+    coordinator.run(processes as u32).await
 }
 
 /// Plays one process's clients in a team's run. Process 0 has the report.
 pub async fn assist(workload: &Workload, config: &ClientConfig, options: &Options) -> Result<()> {
+    options.validate(workload)?;
     let team = options.team.as_ref().filter(|team| team.process > 0);
     let team = team.context("only a team's processes after the first assist")?;
-    let (_, origin) = connect(workload, config, options).await?;
+    let client = connect_patiently(config).await.context("connecting to the cluster")?;
+    let (origin, history) = (Arc::new(Origin::new(client.genesis())?), History::new(team.process)?);
+    drop(client);
+    let (line, assignment) = team.join(workload).await?;
+    let clients = assignment.actors.len();
+    (options.progress)(&format!(
+        "process {} has joined the run with {clients} clients",
+        team.process
+    ));
     let (news, to_send) = mpsc::channel(NEWS_BACKLOG);
-    let history = History::new(team.process)?;
-    let worker = Worker::connect(workload, config, origin, history, options, news).await?;
-    let (notices, sending) = team.join(workload).await?.split(to_send);
-    (options.progress)(&format!("process {} has joined the run", team.process));
+    let worker =
+        Worker::connect(workload, config, origin, history, options, assignment, news).await?;
+    let (notices, sending) = line.split(to_send);
     tokio::try_join!(worker.follow(notices), sending).map(drop)
-}
-
-async fn connect(
-    workload: &Workload,
-    config: &ClientConfig,
-    options: &Options,
-) -> Result<(Client, Arc<Origin>)> {
-    workload.validate()?;
-    options.team.iter().try_for_each(Team::validate)?;
-    let client = Client::connect(config).await.context("connecting to the cluster")?;
-    let origin = Origin::new(client.genesis())?;
-    Ok((client, Arc::new(origin)))
 }

@@ -2,7 +2,7 @@
 //!
 //! Only a history carries points in time, so the report does not need the hosts' clocks to agree.
 
-use crate::{chain::Advance, recipe::Recipe, tally::Tally};
+use crate::{chain::Advance, deal::Actor, recipe::Recipe, tally::Tally};
 use forkwood_trees::{BlockNumber, Code, TreeState};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -20,7 +20,15 @@ pub struct Proposal {
     pub roots: Vec<TreeState>,
 }
 
-/// From the coordinator to every process.
+/// The coordinator's first word to a process, once it knows who has come.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Assignment {
+    pub actors: Vec<Actor>,
+    /// Whether to send its history.
+    pub records: bool,
+}
+
+/// From the coordinator to the processes that need it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Notice {
     Chain(Advance),
@@ -38,14 +46,14 @@ pub enum Notice {
 /// From a process to the coordinator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum News {
-    /// All its clients are connected.
-    Ready,
+    /// All of this process's clients are connected.
+    Ready(u32),
     Round(Round, Progress),
     Tally(u32, Box<Tally>),
     /// More lines of its history.
     Recorded(Vec<u8>),
-    /// Its last tally has been sent.
-    Done,
+    /// This process's last tally has been sent.
+    Done(u32),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

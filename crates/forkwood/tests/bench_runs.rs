@@ -2,7 +2,7 @@
 
 mod support;
 
-use forkwood_bench::{Options, Workload};
+use forkwood_bench::{Options, Team, Workload};
 use forkwood_client::ClientConfig;
 use forkwood_trees::{Answer, Field};
 use serde_json::Value;
@@ -126,6 +126,35 @@ fn several_processes_give_one_merged_report() {
         scope.spawn(|| shell.fails(&line(1, "--set seed=2"), &["another workload"]));
         shell.fails(&line(0, ""), &["process 1", "another workload"]);
     });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_goes_on_without_a_lost_builder_and_a_lost_validator() {
+    let shell = shell();
+    let config = ClientConfig::load(shell.path("c/client.toml")).unwrap();
+    let workload: Workload = toml::from_str(SMALL).unwrap();
+    let meet = forkwood_server::local::free_address().unwrap().to_string();
+    let options = |process| {
+        let team = Some(Team { meet: meet.clone(), processes: 13, process });
+        Options { team, ..Options::default() }
+    };
+    let assist = async |process| {
+        let joined = Arc::new(tokio::sync::Notify::new());
+        let told = joined.clone();
+        let options =
+            Options { progress: Arc::new(move |_| told.notify_one()), ..options(process) };
+        tokio::select! {
+            // Each client has a process of its own, the two builders first.
+            () = joined.notified(), if [1, 8].contains(&process) => {}
+            ended = forkwood_bench::assist(&workload, &config, &options) => ended.unwrap(),
+        }
+    };
+    let (first, others) = (options(0), futures::future::join_all((1..13).map(assist)));
+    let (report, _) = tokio::join!(forkwood_bench::run(&workload, &config, &first), others);
+    let report = report.unwrap();
+    assert_eq!((report.wrong, report.missed_slots, report.late_validators), (0, 0, 4), "{report}");
+    assert!(report.restarts > 0, "the lost builder was drawn to propose: {report}");
+    assert_eq!(report.notes.iter().filter(|note| note.contains("was lost")).count(), 2, "{report}");
 }
 
 #[test]

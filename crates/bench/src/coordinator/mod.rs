@@ -1,5 +1,6 @@
 //! The one process that keeps the clock: it starts slots, counts votes and gathers the results.
 
+mod crew;
 mod fill;
 mod reorg;
 mod results;
@@ -9,6 +10,7 @@ mod tip;
 pub use results::Results;
 pub use slot::SlotTimes;
 
+use crate::deal::Actor;
 use crate::history::History;
 use crate::message::{News, Notice, Progress, Round};
 use crate::recipe::Origin;
@@ -16,6 +18,7 @@ use crate::report::{Report, cost::Reading};
 use crate::workload::WARM_UP_SLOTS;
 use crate::{Options, Pace, Workload, audit::audit, chain::Chain, dice::Dice};
 use anyhow::{Context, Result};
+use crew::Crew;
 use forkwood_chaos::history::Call;
 use forkwood_client::Client;
 use forkwood_trees::{BlockNumber, Error};
@@ -23,12 +26,10 @@ use futures::{StreamExt, stream::FuturesOrdered};
 use parking_lot::Mutex;
 use std::sync::{Arc, atomic::AtomicU64};
 use std::{collections::HashMap, fs::File, io::Write, time::Duration};
-use tokio::sync::{broadcast, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-/// Notices that a slow process may fall behind by before it counts as lost.
-const NOTICE_BACKLOG: usize = 1 << 14;
 const CONNECT_WAIT: Duration = Duration::from_secs(300);
 const LAST_TALLY_WAIT: Duration = Duration::from_secs(30);
 
@@ -41,22 +42,14 @@ pub struct Coordinator {
     history: Arc<History>,
     /// Where the histories of all processes go.
     record: Option<File>,
-    notices: broadcast::Sender<Notice>,
+    pub crew: Crew,
     chain: tokio::sync::Mutex<Chain>,
     tip: watch::Sender<BlockNumber>,
     /// Odd while a rewind is under way.
     rewind_epoch: AtomicU64,
     /// Where each open round takes its news, stamped on arrival.
     rounds: Mutex<HashMap<Round, mpsc::Sender<(Instant, Progress)>>>,
-    processes: watch::Sender<Processes>,
     results: Mutex<Results>,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Processes {
-    ready: u32,
-    done: u32,
-    lost: u32,
 }
 
 impl Coordinator {
@@ -76,26 +69,26 @@ impl Coordinator {
             origin,
             history,
             record: options.record.as_ref().map(create).transpose()?,
-            notices: broadcast::Sender::new(NOTICE_BACKLOG),
+            crew: Crew::default(),
             chain: Default::default(),
             tip: Default::default(),
             rewind_epoch: Default::default(),
             rounds: Default::default(),
-            processes: Default::default(),
             results: Default::default(),
         })
     }
 
-    pub fn subscribe(&self) -> broadcast::Receiver<Notice> {
-        self.notices.subscribe()
-    }
-
     /// Takes in the news of all processes.
     pub async fn listen(self: Arc<Self>, mut news: mpsc::Receiver<News>) {
+        let attendance = &self.crew.attendance;
         while let Some(news) = news.recv().await {
             match news {
-                News::Ready => self.processes.send_modify(|processes| processes.ready += 1),
-                News::Done => self.processes.send_modify(|processes| processes.done += 1),
+                News::Ready(process) => {
+                    attendance.send_modify(|all| _ = all.connecting.remove(&process))
+                }
+                News::Done(process) => {
+                    attendance.send_modify(|all| _ = all.working.remove(&process))
+                }
                 News::Tally(slot, tally) => self.results.lock().add(slot, *tally),
                 News::Recorded(lines) => {
                     if let Some(Err(why)) = self.record.as_ref().map(|mut to| to.write_all(&lines))
@@ -114,15 +107,18 @@ impl Coordinator {
     }
 
     /// The run goes on without that process's clients, and the report says so.
-    pub fn lost(&self, process: u32, why: &anyhow::Error) {
+    pub fn lost(&self, process: u32, actors: &[Actor], why: &anyhow::Error) {
         self.note(format!("generator process {process} was lost, with its clients: {why:#}"));
-        self.processes.send_modify(|processes| processes.lost += 1);
+        self.crew.attendance.send_modify(|all| {
+            all.connecting.remove(&process);
+            all.working.remove(&process);
+            all.lost.extend(actors);
+        });
     }
 
-    pub async fn run(self: &Arc<Self>) -> Result<Report> {
-        let count = self.options.team.as_ref().map_or(1, |team| team.processes);
-        let mut processes = self.processes.subscribe();
-        let ready = processes.wait_for(|all| all.ready + all.lost >= count);
+    pub async fn run(self: &Arc<Self>, processes: u32) -> Result<Report> {
+        let mut attendance = self.crew.attendance.subscribe();
+        let ready = attendance.wait_for(|all| all.connecting.is_empty());
         timeout(CONNECT_WAIT, ready).await.context("the generator's clients did not connect")??;
         let mut statuses = self.client.status().await.into_iter().flat_map(|(_, status)| status);
         let history_blocks = statuses.next().context("no server gave its status")?.history_blocks;
@@ -136,7 +132,7 @@ impl Coordinator {
 
         let (readings, measured) = self.run_slots().await?;
         self.announce(Notice::End);
-        let done = processes.wait_for(|all| all.done + all.lost >= count);
+        let done = attendance.wait_for(|all| all.working.is_empty());
         if timeout(LAST_TALLY_WAIT, done).await.is_err() {
             self.note("some generator processes sent no last tally".into());
         }
@@ -147,7 +143,7 @@ impl Coordinator {
             (results.take_samples(), Dice::new(self.workload.seed).named("audit"));
         let (committed, tally) = (&results.committed, &mut results.unmeasured);
         let audited = audit(&self.client, &self.origin, samples, committed, dice, tally).await;
-        let run = crate::report::Run { processes: count, first_tip, measured, readings, audited };
+        let run = crate::report::Run { processes, first_tip, measured, readings, audited };
         Ok(Report::new(&self.workload, &self.client, run, results).await)
     }
 
@@ -205,15 +201,14 @@ impl Coordinator {
     }
 
     fn announce(&self, notice: Notice) {
-        // With no process left to hear it, the slot is missed and reported as such.
-        _ = self.notices.send(notice);
+        self.crew.announce(&self.workload, &notice);
     }
 
     fn say(&self, line: &str) {
         (self.options.progress)(line);
     }
 
-    fn note(&self, note: String) {
+    pub fn note(&self, note: String) {
         self.say(&note);
         self.results.lock().notes.push(note);
     }

@@ -2,11 +2,11 @@
 
 use super::Coordinator;
 use crate::message::{Entry, Notice, Progress, Proposal, Round};
-use crate::{Workload, tally::millis, worker::RETRY_PAUSE};
+use crate::{Workload, deal::Role, tally::millis, worker::RETRY_PAUSE};
 use forkwood_trees::{BlockNumber, Code, TreeState};
 use futures::future::{Fuse, FusedFuture, FutureExt, join_all};
 use std::sync::atomic::Ordering::SeqCst;
-use std::{fmt, pin::pin, time::Duration};
+use std::{collections::HashSet, fmt, pin::pin, time::Duration};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -45,6 +45,7 @@ struct RoundState {
     /// The matching votes that let the proposer commit.
     quorum: usize,
     votes: Vec<Instant>,
+    yet_to_vote: HashSet<u32>,
     matching: Vec<u32>,
     /// How many forks were told to commit, once they were.
     racers: Option<usize>,
@@ -94,7 +95,11 @@ impl Coordinator {
         let (mut tip, epoch) = (self.tip.subscribe(), self.rewind_epoch.load(SeqCst));
         self.announce(Notice::Build(round));
 
-        let (mut state, mut settling) = (RoundState::default(), pin!(Fuse::terminated()));
+        let mut state = RoundState { yet_to_vote: (0..validators).collect(), ..<_>::default() };
+        let mut settling = pin!(Fuse::terminated());
+        let mut attendance = self.crew.attendance.subscribe();
+        attendance.mark_changed();
+        let proposer = (Role::Builder, round.proposer(&self.workload));
         loop {
             tokio::select! {
                 Some((at, progress)) = news.recv() => match progress {
@@ -118,12 +123,21 @@ impl Coordinator {
                         return state;
                     }
                 }
+                Ok(()) = attendance.changed() => {
+                    if state.committed.is_none() && attendance.borrow().lost.contains(&proposer) {
+                        // The next attempt draws another.
+                        sleep(RETRY_PAUSE).await;
+                        return state;
+                    }
+                }
                 () = sleep_until(give_up) => break,
             }
             self.agree_if_due(round, &mut state);
             let raced = state.racers == Some(state.entries.len());
+            let is_lost =
+                |&number: &u32| attendance.borrow().lost.contains(&(Role::Validator, number));
             open.complete =
-                raced && state.forkable.is_some() && state.votes.len() >= validators as usize;
+                raced && state.forkable.is_some() && state.yet_to_vote.iter().all(is_lost);
             if open.complete || (raced && state.committed.is_none()) {
                 break;
             }
@@ -156,6 +170,7 @@ impl Coordinator {
         roots: &[TreeState],
     ) {
         state.votes.push(at);
+        state.yet_to_vote.remove(&validator);
         let Some((_, proposal)) = &state.proposal else { return };
         if round.block_of(&self.workload, validator, &proposal.recipe) != proposal.recipe {
             return;

@@ -8,30 +8,24 @@ mod stage;
 
 pub use stage::RETRY_PAUSE;
 
-use crate::message::{News, Notice, Round};
+use crate::deal::Role;
+use crate::message::{Assignment, News, Notice, Round};
 use crate::{Options, Workload, history::History, recipe::Origin, tally::process_cpu};
 use anyhow::{Context, Result};
 use forkwood_client::{Client, ClientConfig};
+use forkwood_trees::Code;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use roles::Turn;
 use stage::Stage;
 use std::{collections::HashMap, pin::pin, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 const CONNECTING_AT_ONCE: usize = 32;
+const CONNECT_PATIENCE: Duration = Duration::from_secs(120);
 /// How long the held forks get for their last read when the run ends.
 const LAST_READS: Duration = Duration::from_secs(10);
-
-#[derive(Clone, Copy, PartialEq)]
-enum Role {
-    Builder,
-    Validator,
-    Replayer,
-    BulkWriter,
-    HistoryReader,
-}
 
 pub struct Worker {
     stage: Arc<Stage>,
@@ -39,6 +33,7 @@ pub struct Worker {
     clients: Vec<(Role, u32, Client)>,
     rounds: HashMap<Round, OpenRound>,
     slot: Option<u32>,
+    records: bool,
     _ends_on_drop: DropGuard,
 }
 
@@ -63,25 +58,13 @@ impl Worker {
         origin: Arc<Origin>,
         history: Arc<History>,
         options: &Options,
+        Assignment { actors, records }: Assignment,
         news: mpsc::Sender<News>,
     ) -> Result<Self> {
-        let (process, processes) =
-            options.team.as_ref().map_or((0, 1), |t| (t.process, t.processes));
-        let cast = [
-            (Role::Builder, workload.builders),
-            (Role::Validator, workload.validators),
-            (Role::Replayer, workload.replayers),
-            (Role::BulkWriter, workload.bulk_forks),
-            (Role::HistoryReader, workload.history_readers),
-        ];
-        let cast = cast.into_iter().flat_map(|(role, count)| (0..count).map(move |n| (role, n)));
-        // Dealing starts after the coordinator, which so gets the fewest.
-        let dealt = cast.zip(1..).filter(|(_, place)| place % processes == process);
-        let dealt: Vec<_> = dealt.map(|(part, _)| part).collect();
         let connect = |(role, number)| async move {
-            anyhow::Ok((role, number, Client::connect(config).await?))
+            anyhow::Ok((role, number, connect_patiently(config).await?))
         };
-        let clients = stream::iter(dealt).map(connect).buffered(CONNECTING_AT_ONCE);
+        let clients = stream::iter(actors).map(connect).buffered(CONNECTING_AT_ONCE);
         let clients = clients.try_collect().await.context("connecting the workload's clients")?;
         let stage = Arc::new(Stage {
             workload: workload.clone(),
@@ -97,11 +80,13 @@ impl Worker {
             cpu_tallied: process_cpu().into(),
         });
         let _ends_on_drop = stage.ending.clone().drop_guard();
-        Ok(Self { stage, clients, rounds: HashMap::new(), slot: None, _ends_on_drop })
+        Ok(Self { stage, clients, rounds: HashMap::new(), slot: None, records, _ends_on_drop })
     }
 
-    pub async fn follow(mut self, notices: impl Stream<Item = Result<Notice>>) -> Result<()> {
-        self.stage.tell(News::Ready).await;
+    pub async fn follow(mut self, batches: impl Stream<Item = Result<Vec<Notice>>>) -> Result<()> {
+        let process = self.stage.history.recorder.host();
+        self.stage.tell(News::Ready(process)).await;
+        let notices = batches.map_ok(|batch| stream::iter(batch).map(anyhow::Ok)).try_flatten();
         let mut notices = pin!(notices);
         loop {
             match notices.next().await.context("the coordinator left before the run ended")?? {
@@ -125,7 +110,7 @@ impl Worker {
         self.stage.holds.close();
         _ = timeout(LAST_READS, self.stage.holds.wait()).await;
         self.send_tally().await;
-        self.stage.tell(News::Done).await;
+        self.stage.tell(News::Done(process)).await;
         Ok(())
     }
 
@@ -152,7 +137,10 @@ impl Worker {
     }
 
     async fn send_tally(&self) {
-        self.stage.tell(News::Recorded(self.stage.history.recorder.take())).await;
+        let lines = self.stage.history.recorder.take();
+        if self.records && !lines.is_empty() {
+            self.stage.tell(News::Recorded(lines)).await;
+        }
         let tally = Box::new(self.stage.take_tally());
         if let Some(slot) = self.slot {
             self.stage.tell(News::Tally(slot, tally)).await;
@@ -177,6 +165,22 @@ impl Worker {
             let (stage, client, racers) =
                 (self.stage.clone(), client.clone(), open.racers.subscribe());
             spawn(&open.stop, act(Turn { stage, client, number: *number, round, racers }));
+        }
+    }
+}
+
+/// Thousands of clients connect at once, which can take longer than a client keeps trying.
+pub async fn connect_patiently(config: &ClientConfig) -> forkwood_trees::Result<Client> {
+    let deadline = Instant::now() + CONNECT_PATIENCE;
+    loop {
+        match Client::connect(config).await {
+            Err(error)
+                if matches!(error.code, Code::Unavailable | Code::Overloaded)
+                    && Instant::now() < deadline =>
+            {
+                sleep(RETRY_PAUSE).await
+            }
+            connected => return connected,
         }
     }
 }

@@ -45,11 +45,15 @@ pub async fn read_history(stage: Arc<Stage>, client: Client, number: u32) {
     let gap = Duration::from_secs_f64((1.0 / workload.history_reads_per_s).min(1e6));
     let due = Instant::now() + gap.mul_f64(dice.unit());
     let mut reader = HistoryReader { stage: &stage, client, pins: number % 2 == 1, dice, gap, due };
+    // Or all readers would move at once, and with the defaults just as a slot starts.
+    let mut share_of_stay = reader.dice.unit();
     loop {
         let chain = stage.chain();
         let blocks = chain.newest(workload.history_depth as usize);
         let block = blocks[reader.dice.below(blocks.len() as u64) as usize].number;
-        if let Err(error) = reader.stay_at(block).await {
+        let stay = Duration::from_millis(reader.dice.whole(workload.hold_ms).max(1));
+        let stay = stay.mul_f64(std::mem::replace(&mut share_of_stay, 1.0));
+        if let Err(error) = reader.stay_at(block, stay).await {
             stage.refused(&error);
             sleep(RETRY_PAUSE).await;
         }
@@ -68,7 +72,7 @@ struct HistoryReader<'a> {
 }
 
 impl HistoryReader<'_> {
-    async fn stay_at(&mut self, block: BlockNumber) -> Result<()> {
+    async fn stay_at(&mut self, block: BlockNumber, stay: Duration) -> Result<()> {
         let Stage { workload, origin, .. } = self.stage;
         let base = self.stage.history.header(&self.client, block).await?;
         let pin = match self.pins {
@@ -78,7 +82,7 @@ impl HistoryReader<'_> {
         let recipe = Recipe { id: 0, txs: 0, ..Recipe::new(workload, block, &mut self.dice) };
         let chain = self.stage.chain();
         let targets = Targets { workload, origin, chain: &chain, base: &base, recipe: &recipe };
-        let leave = self.due + Duration::from_millis(self.dice.whole(workload.hold_ms).max(1));
+        let leave = self.due + stay;
         let client = self.client.clone();
         let mut in_flight = FuturesUnordered::new();
         while self.due < leave || !in_flight.is_empty() {
