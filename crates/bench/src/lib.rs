@@ -41,12 +41,16 @@ use forkwood_trees::Answer;
 use history::History;
 use message::Assignment;
 use recipe::Origin;
-use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 use tokio::{sync::mpsc, task::JoinSet};
 use worker::{Worker, connect_patiently};
 
 /// News that waits for the coordinator, or for the connection to it, before its sender does.
 const NEWS_BACKLOG: usize = 4096;
+/// The processes connect their clients in turn. Thousands of handshakes at once would all time out
+/// in the servers' queues, and so would their repeats.
+const CONNECT_GAP: Duration = Duration::from_millis(3);
+const MOST_GAPS: u32 = 30_000;
 
 /// Changes a fork's answer before the generator sees it, to show that the checks notice.
 pub type Tamper = Arc<dyn Fn(&mut Answer) + Send + Sync>;
@@ -101,9 +105,14 @@ pub async fn run(workload: &Workload, config: &ClientConfig, options: &Options) 
     tasks.spawn(coordinator.clone().listen(heard));
     let processes = 1 + lines.len();
     let mut hands = deal::deal(workload, processes);
-    let assign =
-        |actors: &Vec<_>| Assignment { actors: actors.clone(), records: options.record.is_some() };
+    let mut clients_before = 0;
+    let mut assign = |actors: &Vec<_>| {
+        let pause = CONNECT_GAP * clients_before.min(MOST_GAPS);
+        clients_before += actors.len() as u32;
+        Assignment { actors: actors.clone(), pause, records: options.record.is_some() }
+    };
     let own = hands.remove(0);
+    let own_assignment = assign(&own);
     let mut own_notices = coordinator.crew.enlist(0, own.clone());
     for ((process, line), actors) in lines.into_iter().zip(hands) {
         let notices = coordinator.crew.enlist(process, actors.clone());
@@ -114,7 +123,7 @@ pub async fn run(workload: &Workload, config: &ClientConfig, options: &Options) 
         });
     }
     let worker =
-        Worker::connect(workload, config, origin, history, options, assign(&own), news).await?;
+        Worker::connect(workload, config, origin, history, options, own_assignment, news).await?;
     let notices = futures::stream::poll_fn(move |cx| own_notices.poll_recv(cx).map(|n| n.map(Ok)));
     let this = coordinator.clone();
     tasks.spawn(async move {

@@ -24,6 +24,8 @@ pub struct Proposal {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Assignment {
     pub actors: Vec<Actor>,
+    /// How long to wait before connecting them.
+    pub pause: Duration,
     /// Whether to send its history.
     pub records: bool,
 }

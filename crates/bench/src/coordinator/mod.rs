@@ -10,14 +10,14 @@ mod tip;
 pub use results::Results;
 pub use slot::SlotTimes;
 
-use crate::deal::Actor;
+use crate::deal::{Actor, Role};
 use crate::history::History;
 use crate::message::{News, Notice, Progress, Round};
 use crate::recipe::Origin;
 use crate::report::{Report, cost::Reading};
 use crate::workload::WARM_UP_SLOTS;
 use crate::{Options, Pace, Workload, audit::audit, chain::Chain, dice::Dice};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use crew::Crew;
 use forkwood_chaos::history::Call;
 use forkwood_client::Client;
@@ -120,6 +120,8 @@ impl Coordinator {
         let mut attendance = self.crew.attendance.subscribe();
         let ready = attendance.wait_for(|all| all.connecting.is_empty());
         timeout(CONNECT_WAIT, ready).await.context("the generator's clients did not connect")??;
+        let lost = attendance.borrow().lost.iter().filter(|of| of.0 == Role::Validator).count();
+        ensure!(3 * lost <= self.workload.validators as usize, "{lost} validators did not connect");
         let mut statuses = self.client.status().await.into_iter().flat_map(|(_, status)| status);
         let history_blocks = statuses.next().context("no server gave its status")?.history_blocks;
         let (genesis, header) = (self.origin.genesis.clone(), self.client.tip().await?);

@@ -23,7 +23,6 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 const CONNECTING_AT_ONCE: usize = 32;
-const CONNECT_PATIENCE: Duration = Duration::from_secs(120);
 /// How long the held forks get for their last read when the run ends.
 const LAST_READS: Duration = Duration::from_secs(10);
 
@@ -58,11 +57,15 @@ impl Worker {
         origin: Arc<Origin>,
         history: Arc<History>,
         options: &Options,
-        Assignment { actors, records }: Assignment,
+        Assignment { actors, pause, records }: Assignment,
         news: mpsc::Sender<News>,
     ) -> Result<Self> {
+        sleep(pause).await;
         let connect = |(role, number)| async move {
-            anyhow::Ok((role, number, connect_patiently(config).await?))
+            let client = connect_patiently(config).await?;
+            // Dials its favourite, which all validators would otherwise do in the same instant.
+            _ = client.tip().await;
+            anyhow::Ok((role, number, client))
         };
         let clients = stream::iter(actors).map(connect).buffered(CONNECTING_AT_ONCE);
         let clients = clients.try_collect().await.context("connecting the workload's clients")?;
@@ -169,20 +172,17 @@ impl Worker {
     }
 }
 
-/// Thousands of clients connect at once, which can take longer than a client keeps trying.
+/// A thousand processes start at once, which can take longer than a client keeps trying.
 pub async fn connect_patiently(config: &ClientConfig) -> forkwood_trees::Result<Client> {
-    let deadline = Instant::now() + CONNECT_PATIENCE;
-    loop {
+    for pause_s in [2, 4, 8, 16, 32] {
         match Client::connect(config).await {
-            Err(error)
-                if matches!(error.code, Code::Unavailable | Code::Overloaded)
-                    && Instant::now() < deadline =>
-            {
-                sleep(RETRY_PAUSE).await
+            Err(error) if matches!(error.code, Code::Unavailable | Code::Overloaded) => {
+                sleep(Duration::from_secs(pause_s)).await;
             }
             connected => return connected,
         }
     }
+    Client::connect(config).await
 }
 
 fn spawn(until: &CancellationToken, work: impl Future<Output = ()> + Send + 'static) {
