@@ -33,6 +33,16 @@ fn voters_are_added_replaced_and_removed_and_the_leader_moved() {
 }
 
 #[test]
+fn a_local_cluster_comes_up_again_without_a_removed_voter() {
+    let shell = Shell::with_cluster("");
+    shell.ok("cluster add --dir c --voter");
+    shell.ok(&format!("admin remove 1 {CLUSTER}"));
+    shell.ok("cluster down --dir c");
+    assert!(shell.ok("cluster up --dir c").contains("3 server(s) are up"));
+    shell.commit_blocks(CLUSTER, 1..=1);
+}
+
+#[test]
 fn a_follower_joins_and_leaves() {
     let shell = Shell::with_cluster("--voters 1 --followers 1");
     shell.commit_blocks(CLUSTER, 1..=2);

@@ -79,14 +79,14 @@ impl Up {
         };
         cluster.detach();
         let starting = progress::spinner("Starting the servers");
-        cluster.up().await?;
+        let up = cluster.up().await?;
         drop(starting);
         let config = cluster.client_config_path();
         if reopened {
             self.check_history(&connect(&config).await?).await?;
         }
-        let servers = cluster.servers().len();
-        if let Some(monitor) = cluster.config(1)?.monitor {
+        let servers = up.len();
+        if let Some(monitor) = cluster.config(up[0])?.monitor {
             output::line(format_args!("Status page: http://{monitor}/"))?;
         }
         output::line(format_args!("{servers} server(s) are up. Use --cluster {}", config.display()))

@@ -12,7 +12,7 @@ use crate::layout::{self, CLIENT_FILE, Holding, Layout};
 use crate::{Member, Role, ServerConfig, ServerId};
 use anyhow::{Result, bail, ensure};
 use forkwood_client::{Client, ClientConfig, read_settings};
-use futures::future::join_all;
+use futures::future::{join_all, select_all, try_join_all};
 use parking_lot::Mutex;
 use process::Process;
 use rustix::process::Signal;
@@ -91,12 +91,26 @@ impl LocalCluster {
         self.layout.add_server(ports::free_address()?.to_string(), role, holding, create::localize)
     }
 
-    /// Starts the servers that are not running, and returns when all of them serve.
-    pub async fn up(&self) -> Result<()> {
-        self.servers().into_iter().try_for_each(|id| self.start(id))?;
-        futures::future::try_join_all(self.servers().into_iter().map(|id| self.serving(id)))
-            .await?;
-        Ok(())
+    /// Starts the servers that are not running, and returns those that serve. That is all of them
+    /// but the voters that are out of the cluster, which stay stopped.
+    pub async fn up(&self) -> Result<Vec<ServerId>> {
+        let ids = self.servers();
+        ids.iter().try_for_each(|&id| self.start(id))?;
+        let serving = |&id| Box::pin(async move { self.serving(id).await.map(|()| id) });
+        let first = select_all(ids.iter().map(serving)).await.0?;
+        let listed = Client::connect(&self.direct_config(first)?).await?.servers();
+        let mut members = Vec::new();
+        for id in ids {
+            // A follower joins by itself.
+            let joins = self.config(id)?.member()?.role == Role::Follower;
+            if joins || listed.iter().any(|server| server.id == id) {
+                members.push(id);
+            } else {
+                self.stop(id).await?;
+            }
+        }
+        try_join_all(members.iter().map(|&id| self.serving(id))).await?;
+        Ok(members)
     }
 
     /// Stops every server, whoever started it.
@@ -111,8 +125,7 @@ impl LocalCluster {
 
     /// Waits until this server is caught up and can tell the tip.
     pub async fn serving(&self, id: ServerId) -> Result<()> {
-        let own = self.config(id)?.member()?.address.clone();
-        let config = ClientConfig { servers: vec![own], retry_ms: 0, ..self.client_config()? };
+        let config = self.direct_config(id)?;
         let (mut last_reason, mut since) = (String::new(), Instant::now());
         let mut pause = Duration::from_millis(10);
         while let Err(reason) = probe(&config, id).await {
@@ -150,6 +163,11 @@ impl LocalCluster {
     /// `None` unless the server runs.
     pub fn pid(&self, id: ServerId) -> Option<u32> {
         Some(self.process(id).pid().ok()??.as_raw_nonzero().get().unsigned_abs())
+    }
+
+    fn direct_config(&self, id: ServerId) -> Result<ClientConfig> {
+        let servers = vec![self.config(id)?.member()?.address.clone()];
+        Ok(ClientConfig { servers, retry_ms: 0, ..self.client_config()? })
     }
 
     fn process(&self, id: ServerId) -> Arc<Process> {
