@@ -6,13 +6,11 @@ use crate::{recipe::Recipe, worker::RETRY_PAUSE};
 use forkwood_chaos::history::{Call, Label, Recorder, metadata_of};
 use forkwood_client::{Client, Fork};
 use forkwood_trees::{BlockNumber, Code, Error, Header, Result};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{ops::Deref, sync::Arc};
 
 /// One process's record, which goes to the coordinator with each tally.
 pub struct History {
     pub recorder: Recorder<Vec<u8>>,
-    labels: AtomicU64,
 }
 
 pub struct RecordedFork {
@@ -38,8 +36,7 @@ impl<F: Fn() -> Call> Drop for Pending<'_, F> {
 
 impl History {
     pub fn new(process: u32) -> anyhow::Result<Arc<Self>> {
-        let labels = (u64::from(process) << 32).into();
-        Ok(Arc::new(Self { recorder: Recorder::new(Vec::new(), process)?, labels }))
+        Ok(Arc::new(Self { recorder: Recorder::new(Vec::new(), process)? }))
     }
 
     pub async fn tip(&self, client: &Client) -> Result<Header> {
@@ -59,7 +56,7 @@ impl History {
         client: &Client,
         block: Option<BlockNumber>,
     ) -> Result<RecordedFork> {
-        let label = self.label();
+        let label = self.recorder.label();
         let call = |got: Result<&Fork>| {
             let got = got.map(|fork| (fork.id().to_string(), fork.base().clone()));
             Call::Fork { fork: label, block, got }
@@ -85,14 +82,14 @@ impl History {
         call: impl Fn(Label, Result<Header>) -> Call,
         refused: impl Fn(&Error),
     ) -> Result<Header> {
-        let mut attempt = self.label();
+        let mut attempt = self.recorder.label();
         loop {
             let asked = async { ask(attempt).await };
             let got = self.record(asked, |got| call(attempt, got.cloned())).await;
             match got.as_ref().inspect_err(|error| refused(error)).map_err(|error| error.code) {
                 Err(Code::OutcomeUnknown) => {}
                 // These say that the attempt did not happen, so the next one is another.
-                Err(Code::Unavailable | Code::Overloaded) => attempt = self.label(),
+                Err(Code::Unavailable | Code::Overloaded) => attempt = self.recorder.label(),
                 _ => return got,
             }
             tokio::time::sleep(RETRY_PAUSE).await;
@@ -111,10 +108,6 @@ impl History {
         let got = asked.await;
         pending.answered.replace(call(got.as_ref().map_err(Clone::clone)));
         got
-    }
-
-    fn label(&self) -> Label {
-        self.labels.fetch_add(1, Relaxed)
     }
 }
 

@@ -101,7 +101,11 @@ impl Genesis {
 
     pub fn tree_named(&self, name: &str) -> Result<TreeId> {
         let found = self.iter().find(|(_, tree)| tree.name == name);
-        found.map_or_else(|| invalid(format!("there is no tree {name:?}")), |(id, _)| Ok(id))
+        let unknown = || {
+            let names: Vec<_> = self.trees.iter().map(|tree| tree.name.as_str()).collect();
+            invalid(format!("there is no tree {name:?}; the trees are {}", names.join(", ")))
+        };
+        found.map_or_else(unknown, |(id, _)| Ok(id))
     }
 }
 

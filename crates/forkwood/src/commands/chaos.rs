@@ -1,5 +1,6 @@
 //! `forkwood chaos`: load and faults, a recorded history, and its check.
 
+use crate::output;
 use anyhow::{Result, ensure};
 use forkwood_chaos::{
     Options,
@@ -69,7 +70,7 @@ struct Local {
 #[command(next_help_heading = "A cluster whose faults you make")]
 struct Elsewhere {
     /// Only run the load, on this test cluster, and record it. Commits junk and rewinds
-    #[arg(long, value_name = "client.toml", requires = "record")]
+    #[arg(long, value_name = "CLIENT.TOML", requires = "record")]
     cluster: Option<PathBuf>,
     /// The history file to create
     #[arg(long, value_name = "FILE", requires = "cluster")]
@@ -108,11 +109,7 @@ impl Args {
         } else {
             check(&read_histories(histories)?, Duration::from_millis(*clock_error_ms))?
         };
-        if self.json {
-            println!("{}", serde_json::to_string(&report)?);
-        } else {
-            println!("{report}");
-        }
+        if self.json { output::json(&report) } else { output::line(&report) }?;
         ensure!(report.passed(), "the history breaks the guarantees");
         Ok(())
     }

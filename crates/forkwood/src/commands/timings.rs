@@ -1,6 +1,6 @@
 //! `forkwood timings`.
 
-use crate::timings::{Figure, Setup, lifecycle, operations, peer, three_digits};
+use crate::timings::{Figure, Setup, aztec, lifecycle, operations, three_digits};
 use crate::{arguments::history_blocks, output, signals::until_stopped};
 use anyhow::Result;
 use std::time::Duration;
@@ -53,7 +53,7 @@ impl Args {
         match self.suite {
             Suite::Aztec { duration_ms } => {
                 let duration = Duration::from_millis(duration_ms);
-                self.print_figures(until_stopped(peer::run(&setup, dir, duration)).await?)
+                self.print_figures(until_stopped(aztec::run(&setup, dir, duration)).await?)
             }
             Suite::Operations => {
                 self.print_rows(until_stopped(operations::run(&setup, dir)).await?)

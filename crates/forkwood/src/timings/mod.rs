@@ -1,9 +1,9 @@
 //! Timings of single operations, on states that they create and remove themselves.
 
+pub mod aztec;
 mod door;
 pub mod lifecycle;
 pub mod operations;
-pub mod peer;
 mod script_pipe;
 
 use anyhow::Result;

@@ -51,8 +51,13 @@ pub(crate) struct Trail {
     lingering: Mutex<VecDeque<(Instant, Cursor)>>,
 }
 
-/// A cursor that does not keep its trail alive, with its tree's state and its padding.
-type Rooted = (TreeState, Weak<Segment>, Weak<Hashed>, u32);
+/// A hashed cursor that does not keep its trail alive.
+struct Rooted {
+    state: TreeState,
+    segment: Weak<Segment>,
+    hashed: Weak<Hashed>,
+    padding: u32,
+}
 
 /// One tree of one fork.
 #[derive(Clone)]
@@ -81,7 +86,7 @@ impl Trail {
     /// A hashed cursor with this root and size, if some fork here has or lately had one.
     pub fn with_state(&self, tree: TreeId, state: TreeState) -> Option<Cursor> {
         let rooted = self.rooted.lock();
-        rooted.iter().filter(|entry| entry.0 == state).find_map(|entry| Cursor::at(tree, entry))
+        rooted.iter().filter(|entry| entry.state == state).find_map(|entry| Cursor::at(tree, entry))
     }
 
     /// All the cursors that [`Trail::with_state`] can find.
@@ -92,11 +97,11 @@ impl Trail {
     fn note_root(&self, cursor: &Cursor, hashed: &Arc<Hashed>, state: TreeState) {
         let mut rooted = self.rooted.lock();
         let (segment, hashed) = (Arc::downgrade(&cursor.segment), Arc::downgrade(hashed));
-        rooted.retain(|entry| entry.2.strong_count() > 0 && !entry.2.ptr_eq(&hashed));
+        rooted.retain(|entry| entry.hashed.strong_count() > 0 && !entry.hashed.ptr_eq(&hashed));
         if rooted.len() == MAX_ROOTED {
             rooted.pop_front();
         }
-        rooted.push_back((state, segment, hashed, cursor.padding));
+        rooted.push_back(Rooted { state, segment, hashed, padding: cursor.padding });
         drop(rooted);
 
         if cursor.segment.is_followed() {
@@ -119,7 +124,7 @@ impl Cursor {
         Self::on(block.trails[tree.at()].start.clone(), tree, block.size(tree))
     }
 
-    fn at(tree: TreeId, (state, segment, hashed, padding): &Rooted) -> Option<Self> {
+    fn at(tree: TreeId, Rooted { state, segment, hashed, padding }: &Rooted) -> Option<Self> {
         let (start, hashed) = (Self::on(segment.upgrade()?, tree, state.size), hashed.upgrade()?);
         Some(Self { count: hashed.count, padding: *padding, hashed: Some(hashed), ..start })
     }
@@ -160,7 +165,7 @@ impl Cursor {
     pub fn bytes_left_behind(&self) -> u64 {
         let segments = std::iter::successors(Some(&self.segment), |at| at.parent.as_ref());
         let held: u64 = segments.map(|segment| segment.charged_bytes()).sum();
-        held.saturating_sub(u64::from(self.count - self.padding) * log::CHANGE_BYTES)
+        held.saturating_sub(u64::from(self.change_count()) * log::CHANGE_BYTES)
     }
 
     pub fn padding(&self) -> u32 {

@@ -3,27 +3,23 @@
 //! A block is 8,000 transactions; 70% of its public writes go to existing slots, with Zipf
 //! popularity. Requests are generated before the clock starts, and encoded after it has.
 
+mod paths;
+mod requests;
+
 use super::{Blocks, Figure, Setup, accepted, timed};
 use anyhow::Result;
-use forkwood_bench::data::{Dice, Origin, process_cpu};
-use forkwood_bench::{Percentiles, Workload};
+use forkwood_bench::{Percentiles, Workload, data::process_cpu};
 use forkwood_client::{Client, Fork};
 use forkwood_server::local::LocalCluster;
-use forkwood_trees::{BlockNumber, Field, HashKernel, LeafIndex, Op, Read, TreeId};
-use futures::future::try_join_all;
-use std::{path::Path, sync::Arc, time::Duration};
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until};
+use forkwood_trees::{BlockNumber, HashKernel, Op};
+use std::{path::Path, time::Duration};
+use tokio::time::{Instant, sleep};
 
-const TXS_A_WRITE: u64 = 20;
 /// The server whose forks are measured.
 const SERVER: u64 = 1;
 const DEEP_REWIND: u32 = 32;
-const PACED_GAP: Duration = Duration::from_micros(1250);
-/// Flat out, this many forks each keep two requests of this many paths in flight.
-const FLAT_OUT: (u32, usize) = (32, 128);
 
-struct Peer<'a> {
+struct Suite<'a> {
     setup: &'a Setup,
     /// Of each throughput or latency measurement.
     duration: Duration,
@@ -37,22 +33,22 @@ pub async fn run(setup: &Setup, dir: &Path, duration: Duration) -> Result<Vec<Fi
     let cluster = setup.cluster(dir, 256).await?;
     let client = Client::connect(&cluster.client_config()?).await?;
     let blocks = Blocks::new(setup, workload(), "peer")?;
-    let mut peer = Peer { setup, duration, cluster, client, blocks, figures: vec![one_hash()] };
+    let mut suite = Suite { setup, duration, cluster, client, blocks, figures: vec![one_hash()] };
     // In a fresh process and with no cache, so that all growth is the forks' and none is hidden.
-    peer.restart_on(16, Some(0)).await?;
-    peer.fork_memory().await?;
-    peer.restart_on(16, None).await?;
-    peer.execution("").await?;
-    peer.path_reads("").await?;
-    peer.paths_beside_writers("").await?;
-    peer.restart_on(16, Some(0)).await?;
-    peer.path_reads(", no hash cache").await?;
-    peer.restart_on(1, None).await?;
-    peer.execution(", one-core server").await?;
-    peer.paths_beside_writers(", one-core server").await?;
-    peer.restart_on(16, None).await?;
-    peer.chain().await?;
-    Ok(peer.figures)
+    suite.restart_on(16, Some(0)).await?;
+    suite.fork_memory().await?;
+    suite.restart_on(16, None).await?;
+    suite.execution("").await?;
+    suite.path_reads("").await?;
+    suite.paths_beside_writers("").await?;
+    suite.restart_on(16, Some(0)).await?;
+    suite.path_reads(", no hash cache").await?;
+    suite.restart_on(1, None).await?;
+    suite.execution(", one-core server").await?;
+    suite.paths_beside_writers(", one-core server").await?;
+    suite.restart_on(16, None).await?;
+    suite.chain().await?;
+    Ok(suite.figures)
 }
 
 fn workload() -> Workload {
@@ -71,7 +67,7 @@ fn one_hash() -> Figure {
     Figure::new(format!("a hash in a batch, {kernel:?} kernel"), batch_ms * 1e6 / 1024.0, "ns")
 }
 
-impl Peer<'_> {
+impl Suite<'_> {
     async fn fork_memory(&mut self) -> Result<()> {
         let shared = self.block_in_steps(BlockNumber(0));
         let mut held = vec![self.executed(&shared).await?];
@@ -155,87 +151,6 @@ impl Peer<'_> {
         Ok(())
     }
 
-    async fn path_reads(&mut self, variant: &str) -> Result<()> {
-        for (load, (forks, paths)) in
-            [("64 in flight on one fork", (1, 32)), ("flat out", FLAT_OUT)]
-        {
-            let mut readers = JoinSet::new();
-            let (started, end) = (Instant::now(), Instant::now() + self.duration);
-            for _ in 0..forks {
-                let client = Client::connect(&self.cluster.client_config()?).await?;
-                let fork = Arc::new(client.on(SERVER).fork(None).await?);
-                for _ in 0..2 {
-                    let (fork, mut dice) = (fork.clone(), Dice::new(self.blocks.dice.word()));
-                    readers.spawn(async move {
-                        let mut read = 0;
-                        while Instant::now() < end {
-                            let reads = (0..paths).map(|_| random_path(&fork, &mut dice)).collect();
-                            read += accepted(fork.submit(reads).await)?.len();
-                        }
-                        anyhow::Ok(read)
-                    });
-                }
-            }
-            let read = readers.join_all().await.into_iter().sum::<Result<usize>>()?;
-            let per_s = read as f64 / started.elapsed().as_secs_f64();
-            let what = format!("path reads on 16 cores, {load}{variant}");
-            self.figures.push(Figure::new(what, per_s, "/s"));
-        }
-        Ok(())
-    }
-
-    async fn paths_beside_writers(&mut self, variant: &str) -> Result<()> {
-        let mut writers = JoinSet::new();
-        for _ in 0..4 {
-            let client = Client::connect(&self.cluster.client_config()?).await?.on(SERVER);
-            let name = self.blocks.dice.word().to_string();
-            let (mut blocks, txs) = (Blocks::new(self.setup, workload(), &name)?, self.setup.txs);
-            let end = Instant::now() + self.duration;
-            writers.spawn(async move {
-                while Instant::now() < end {
-                    let fork = client.fork(None).await?;
-                    let write = blocks.next_write(fork.base().number, txs);
-                    accepted(fork.submit(vec![write, Read::Roots.into()]).await)?;
-                }
-                anyhow::Ok(())
-            });
-        }
-        let (quiet, mut reads) = (self.fork().await?, Vec::new());
-        let (mut due, end) = (Instant::now(), Instant::now() + self.duration);
-        while due < end {
-            sleep_until(due).await;
-            // From when it is sent, as for Aztec: the timer's own lateness is a millisecond.
-            let sent = Instant::now();
-            let answers = quiet.submit(vec![random_path(&quiet, &mut self.blocks.dice)]);
-            reads
-                .push(tokio::spawn(async move { accepted(answers.await).map(|_| sent.elapsed()) }));
-            due += PACED_GAP;
-        }
-        let waits = try_join_all(reads).await?.into_iter().collect::<Result<Vec<_>>>()?;
-        writers.join_all().await.into_iter().collect::<Result<()>>()?;
-        let Percentiles { p50, p99, .. } = Percentiles::of(waits);
-        for (rank, ms) in [("p50", p50), ("p99", p99)] {
-            let what = format!("{rank} of a path read beside four bulk writers{variant}");
-            self.figures.push(Figure::new(what, ms, "ms"));
-        }
-        Ok(())
-    }
-
-    fn block_at_once(&mut self, base: BlockNumber) -> Vec<Op> {
-        vec![self.blocks.next_write(base, self.setup.txs), Read::Roots.into()]
-    }
-
-    fn block_in_steps(&mut self, base: BlockNumber) -> Vec<Vec<Op>> {
-        let recipe = self.blocks.next(base, self.setup.txs);
-        let Blocks { origin, dice, .. } = &mut self.blocks;
-        let step = |first: u64| {
-            let write = recipe.write(origin, first..recipe.txs.min(first + TXS_A_WRITE));
-            [write.into()].into_iter().chain(ten_reads(origin, dice).map(Op::Read)).collect()
-        };
-        let steps = (0..recipe.txs).step_by(TXS_A_WRITE as usize).map(step);
-        steps.chain([vec![Read::Roots.into()]]).collect()
-    }
-
     async fn fork(&self) -> forkwood_trees::Result<Fork> {
         self.client.on(SERVER).fork(None).await
     }
@@ -288,24 +203,4 @@ fn on_cores(cores: usize, spawn: impl FnOnce() -> Result<()>) -> Result<()> {
 #[cfg(not(target_os = "linux"))]
 fn on_cores(_: usize, _: impl FnOnce() -> Result<()>) -> Result<()> {
     anyhow::bail!("these timings need Linux, to hold a server to a number of cores")
-}
-
-fn ten_reads(origin: &Origin, dice: &mut Dice) -> impl Iterator<Item = Read> + use<> {
-    const NOTES: TreeId = TreeId::NOTES;
-    const NULLIFIERS: TreeId = TreeId::NULLIFIERS;
-    const PUBLIC_DATA: TreeId = TreeId::PUBLIC_DATA;
-    let lows = [NULLIFIERS, NULLIFIERS, PUBLIC_DATA, PUBLIC_DATA]
-        .map(|tree| Read::LowLeaf { tree, key: Field::from_noise(dice.word()) });
-    let mut index = |tree| LeafIndex(dice.below(origin.seeded(tree).size()));
-    let leaves =
-        [NOTES, NULLIFIERS, PUBLIC_DATA].map(|tree| Read::Leaf { tree, index: index(tree) });
-    let paths = [NOTES, NULLIFIERS].map(|tree| Read::Path { tree, index: index(tree) });
-    let values = vec![origin.seeded(NOTES).key(index(NOTES))];
-    let find = Read::Find { tree: NOTES, values, from: LeafIndex(0) };
-    lows.into_iter().chain(leaves).chain(paths).chain([find])
-}
-
-fn random_path(fork: &Fork, dice: &mut Dice) -> Op {
-    let tree = if dice.chance(0.5) { TreeId::NOTES } else { TreeId::NULLIFIERS };
-    Read::Path { tree, index: LeafIndex(dice.below(fork.base().trees[tree.at()].size)) }.into()
 }

@@ -1,13 +1,16 @@
 //! The public client, with every call written to the history.
 
+mod fork;
+
+pub use fork::RecordedFork;
+
 use crate::{
     ServerId,
-    history::{Call, Got, Label, Recorder, find_all, metadata_of},
-    load::Traffic,
+    history::{Call, Got, Label, Recorder, find_all},
 };
-use forkwood_client::{Client, Fork};
+use forkwood_client::Client;
 use forkwood_trees::{
-    AttemptId, BlockNumber, Code, Header, Height, LeafIndex, Op, Read, Result, TreeId,
+    AttemptId, BlockNumber, Code, Header, Height, LeafIndex, Read, Result, TreeId,
 };
 use rand::{Rng, seq::IndexedRandom};
 use std::{
@@ -34,16 +37,14 @@ struct Shared {
     /// Not tied to a server.
     client: Client,
     recorder: Recorder,
-    labels: AtomicU64,
     newest_seen: AtomicU64,
     rewinds_won: AtomicU64,
 }
 
 impl Probe {
     pub fn new(client: Client, recorder: Recorder) -> Self {
-        let labels = (u64::from(recorder.host()) << 32).into();
         let (newest_seen, rewinds_won) = Default::default();
-        let shared = Shared { client: client.clone(), recorder, labels, newest_seen, rewinds_won };
+        let shared = Shared { client: client.clone(), recorder, newest_seen, rewinds_won };
         Self { client, server: None, shared: Arc::new(shared) }
     }
 
@@ -136,19 +137,9 @@ impl Probe {
         self.record(asked, |got| Call::Scan { block, tree, indices: run.clone(), got }).await
     }
 
-    pub async fn fork(&self, block: Option<BlockNumber>) -> Result<RecordedFork> {
-        let (label, sent_us) = (self.label(), self.recorder().now_us());
-        let fork = self.client.fork(block).await;
-        let got = fork.as_ref().map(|fork| (fork.id().to_string(), fork.base().clone()));
-        let server = fork.as_ref().map(Fork::server).ok().or(self.server);
-        let call = Call::Fork { fork: label, block, got: got.map_err(Clone::clone) };
-        self.recorder().record(sent_us, server, call);
-        fork.map(|fork| RecordedFork { probe: self.on(fork.server()), fork, label, turns: 0 })
-    }
-
     /// Asks until the verdict is known.
     pub async fn rewind(&self, from: BlockNumber, to: BlockNumber) -> Result<Header> {
-        let (attempt, id) = (self.label(), AttemptId(rand::random()));
+        let (attempt, id) = (self.recorder().label(), AttemptId(rand::random()));
         let asked = self.client.rewind_as(id, from, to);
         let mut verdict = self.record(asked, |got| Call::Rewind { attempt, from, to, got }).await;
         if attempt % 4 == 0 {
@@ -177,10 +168,6 @@ impl Probe {
         other.record(other.client.outcome(id), |got| Call::Outcome { attempt, got }).await
     }
 
-    fn label(&self) -> Label {
-        self.shared.labels.fetch_add(1, Relaxed)
-    }
-
     /// `asked` must not have been sent before it is first polled.
     async fn record<T: Clone>(
         &self,
@@ -193,71 +180,6 @@ impl Probe {
         self.shared.newest_seen.fetch_max(call.header().map_or(0, |h| h.number.0), Relaxed);
         self.recorder().record(sent_us, self.server, call);
         got
-    }
-}
-
-pub struct RecordedFork {
-    fork: Fork,
-    probe: Probe,
-    label: Label,
-    turns: u32,
-}
-
-impl RecordedFork {
-    pub fn base(&self) -> &Header {
-        self.fork.base()
-    }
-
-    /// Submits at the call. The future records the answers, and says whether the fork still lives.
-    pub fn submit(&mut self, ops: Vec<Op>) -> impl Future<Output = bool> + use<> {
-        let (fork, turn, probe) = (self.label, self.turn(), self.probe.clone());
-        let (sent_us, answers) = (probe.recorder().now_us(), self.fork.submit(ops.clone()));
-        async move {
-            let got = digests(answers.await);
-            let lives =
-                got.iter().all(|got| got.as_ref().err().is_none_or(|e| e.code.is_about_content()));
-            probe.recorder().record(sent_us, probe.server, Call::Ops { fork, turn, ops, got });
-            lives
-        }
-    }
-
-    pub async fn read_some(&mut self, traffic: &mut Traffic) -> bool {
-        let reads = traffic.reads(6, &self.base().trees);
-        self.submit(reads.into_iter().map(Op::Read).collect()).await
-    }
-
-    /// Asks until the verdict is known. Some attempts are also asked about elsewhere, after the
-    /// commit or in a race with it.
-    pub async fn commit(&mut self) -> Result<Header> {
-        let (attempt, id, probe) = (self.probe.label(), self.fork.attempt(), self.probe.clone());
-        let racing_question = async {
-            if attempt % 16 == 0 {
-                tokio::time::sleep(Duration::from_micros(1)).await;
-                drop(probe.outcome(attempt, id).await);
-            }
-        };
-        let (mut verdict, ()) = tokio::join!(biased; self.send_commit(attempt), racing_question);
-        if attempt % 4 == 1 {
-            drop(probe.outcome(attempt, id).await);
-        }
-        while is_unknown(&verdict) {
-            // If this ran and the commit then won, the fork was not frozen.
-            self.submit(vec![Op::Checkpoint]).await;
-            tokio::time::sleep(RETRY_PAUSE).await;
-            verdict = self.send_commit(attempt).await;
-        }
-        verdict
-    }
-
-    async fn send_commit(&mut self, attempt: Label) -> Result<Header> {
-        let (fork, turn) = (self.label, self.turn());
-        let asked = async { self.fork.commit(metadata_of(attempt)).await };
-        self.probe.record(asked, |got| Call::Commit { fork, turn, attempt, got }).await
-    }
-
-    fn turn(&mut self) -> u32 {
-        self.turns += 1;
-        self.turns
     }
 }
 

@@ -1,0 +1,94 @@
+//! Writing a history, and reading several as one.
+
+use super::{Call, Event, Label};
+use anyhow::Context;
+use parking_lot::Mutex;
+use std::{
+    fs::File,
+    io::{BufRead, BufReader, BufWriter, Write},
+    path::Path,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::{Instant, SystemTime},
+};
+
+/// Appends one host's events to a file, or to memory.
+pub struct Recorder<W = BufWriter<File>> {
+    host: u32,
+    labels: AtomicU64,
+    /// The wall clock is read once, so that a step in it cannot reorder this host's events.
+    origin: (Instant, u64),
+    /// The first failure to write is kept for [`Recorder::flush`].
+    file: Mutex<std::io::Result<W>>,
+}
+
+impl Recorder {
+    pub fn create(path: &Path, host: u32) -> anyhow::Result<Self> {
+        let file =
+            File::create_new(path).with_context(|| format!("creating {}", path.display()))?;
+        Self::new(BufWriter::new(file), host)
+    }
+}
+
+impl Recorder<Vec<u8>> {
+    /// The lines since the last call.
+    pub fn take(&self) -> Vec<u8> {
+        self.file.lock().as_mut().map(std::mem::take).unwrap_or_default()
+    }
+}
+
+impl<W: Write> Recorder<W> {
+    pub fn new(file: W, host: u32) -> anyhow::Result<Self> {
+        let origin = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64);
+        let labels = (u64::from(host) << 32).into();
+        Ok(Self { host, labels, origin, file: Mutex::new(Ok(file)) })
+    }
+
+    pub fn host(&self) -> u32 {
+        self.host
+    }
+
+    /// A new name for a fork or an attempt.
+    pub fn label(&self) -> Label {
+        self.labels.fetch_add(1, Relaxed)
+    }
+
+    pub fn now_us(&self) -> u64 {
+        self.origin.1 + self.origin.0.elapsed().as_micros() as u64
+    }
+
+    /// Records a call that was sent at `sent_us` and has just been answered.
+    pub fn record(&self, sent_us: u64, server: Option<u64>, call: Call) {
+        let event = Event { host: self.host, sent_us, got_us: self.now_us(), server, call };
+        let mut line = serde_json::to_vec(&event).expect("an event has no map with odd keys");
+        line.push(b'\n');
+        let mut file = self.file.lock();
+        if let Ok(Err(error)) = file.as_mut().map(|file| file.write_all(&line)) {
+            *file = Err(error);
+        }
+    }
+
+    pub fn note(&self, call: Call) {
+        self.record(self.now_us(), None, call);
+    }
+
+    pub fn flush(&self) -> anyhow::Result<()> {
+        match &mut *self.file.lock() {
+            Ok(file) => Ok(file.flush()?),
+            Err(error) => anyhow::bail!("writing the history: {error}"),
+        }
+    }
+}
+
+/// Merges histories, in the order of sending.
+pub fn read_histories(paths: &[impl AsRef<Path>]) -> anyhow::Result<Vec<Event>> {
+    let mut events: Vec<Event> = Vec::new();
+    for path in paths.iter().map(AsRef::as_ref) {
+        let file = File::open(path).with_context(|| format!("opening {}", path.display()))?;
+        for (at, line) in BufReader::new(file).lines().enumerate() {
+            let event = serde_json::from_str(&line?);
+            events.push(event.with_context(|| format!("{}, line {}", path.display(), at + 1))?);
+        }
+    }
+    events.sort_by_key(|event| event.sent_us);
+    Ok(events)
+}

@@ -1,0 +1,40 @@
+//! A block's requests, all at once or in steps with reads between them.
+
+use super::Suite;
+use crate::timings::Blocks;
+use forkwood_bench::data::{Dice, Origin};
+use forkwood_trees::{BlockNumber, Field, LeafIndex, Op, Read, TreeId};
+
+const TXS_A_WRITE: u64 = 20;
+
+impl Suite<'_> {
+    pub(super) fn block_at_once(&mut self, base: BlockNumber) -> Vec<Op> {
+        vec![self.blocks.next_write(base, self.setup.txs), Read::Roots.into()]
+    }
+
+    pub(super) fn block_in_steps(&mut self, base: BlockNumber) -> Vec<Vec<Op>> {
+        let recipe = self.blocks.next(base, self.setup.txs);
+        let Blocks { origin, dice, .. } = &mut self.blocks;
+        let step = |first: u64| {
+            let write = recipe.write(origin, first..recipe.txs.min(first + TXS_A_WRITE));
+            [write.into()].into_iter().chain(ten_reads(origin, dice).map(Op::Read)).collect()
+        };
+        let steps = (0..recipe.txs).step_by(TXS_A_WRITE as usize).map(step);
+        steps.chain([vec![Read::Roots.into()]]).collect()
+    }
+}
+
+fn ten_reads(origin: &Origin, dice: &mut Dice) -> impl Iterator<Item = Read> + use<> {
+    const NOTES: TreeId = TreeId::NOTES;
+    const NULLIFIERS: TreeId = TreeId::NULLIFIERS;
+    const PUBLIC_DATA: TreeId = TreeId::PUBLIC_DATA;
+    let lows = [NULLIFIERS, NULLIFIERS, PUBLIC_DATA, PUBLIC_DATA]
+        .map(|tree| Read::LowLeaf { tree, key: Field::from_noise(dice.word()) });
+    let mut index = |tree| LeafIndex(dice.below(origin.seeded(tree).size()));
+    let leaves =
+        [NOTES, NULLIFIERS, PUBLIC_DATA].map(|tree| Read::Leaf { tree, index: index(tree) });
+    let paths = [NOTES, NULLIFIERS].map(|tree| Read::Path { tree, index: index(tree) });
+    let values = vec![origin.seeded(NOTES).key(index(NOTES))];
+    let find = Read::Find { tree: NOTES, values, from: LeafIndex(0) };
+    lows.into_iter().chain(leaves).chain(paths).chain([find])
+}
