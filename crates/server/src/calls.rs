@@ -85,8 +85,8 @@ impl Router {
         let call = match admit(caller, role) {
             Ok(call) => call,
             Err(error) => {
-                let (head, entry) = (wire::to_status(error).into_http(), request.into_body().entry);
-                return drop(Outbox::open(&mut respond, head, true, entry));
+                let head = wire::to_status(error).into_http();
+                return drop(Outbox::open(&mut respond, head, true, request.body().entry.clone()));
             }
         };
         let (is_fork, is_read) = (path == wire::FORK_PATH, path == wire::READ_PATH);

@@ -5,7 +5,7 @@
 
 use crate::budget::{Account, Permit};
 use bytes::Bytes;
-use forkwood_client::wire::{Broken, Source};
+use forkwood_client::wire::{Broken, MAX_STREAMS, Source};
 use forkwood_trees::Result;
 use h2::RecvStream;
 use parking_lot::Mutex;
@@ -13,6 +13,7 @@ use std::{
     collections::VecDeque,
     sync::{Arc, Weak},
     task::{Context, Poll, Wake, Waker},
+    time::{Duration, Instant},
 };
 
 /// Of a queue, and of a connection's bookkeeping, this much comes with the call or connection.
@@ -23,10 +24,17 @@ const SMALL_PIECE_BYTES: usize = 4 << 10;
 const FRAME_BYTES: usize = 512;
 const ENTRY_BYTES: usize = 1024;
 
+/// How many streams that this end has reset stay in the tables, and for how long. A frame that was
+/// on its way to a forgotten one is a strike, and the library closes a connection at its 1,025th.
+pub(crate) const RESET_STREAMS: usize = MAX_STREAMS as usize;
+pub(crate) const RESET_STREAM_LIFE: Duration = Duration::from_secs(5);
+
 /// Stands for one stream or outgoing frame in a connection's tables, for as long as it is held.
 pub(crate) type Entry = Arc<()>;
 
 type Stirred = Mutex<Vec<Weak<Mutex<Queue>>>>;
+/// When each of the streams was reset that the library still knows, oldest first.
+type Resets = Mutex<VecDeque<Instant>>;
 
 /// One connection's side of it. Drop it after the connection, so that the queues learn of the end.
 pub(crate) struct Intake {
@@ -34,6 +42,7 @@ pub(crate) struct Intake {
     account: Option<Arc<Account>>,
     stirred: Arc<Stirred>,
     entries: Entry,
+    resets: Arc<Resets>,
     /// Taken since the last [`Intake::settle`].
     frames: usize,
     /// The library's tables never shrink, so their largest size is charged for good.
@@ -43,8 +52,8 @@ pub(crate) struct Intake {
 
 impl Intake {
     pub fn new(account: Option<Arc<Account>>) -> Self {
-        let (stirred, entries, frames, tables_bytes, tables) = Default::default();
-        Self { account, stirred, entries, frames, tables_bytes, tables }
+        let (stirred, entries, resets, frames, tables_bytes, tables) = Default::default();
+        Self { account, stirred, entries, resets, frames, tables_bytes, tables }
     }
 
     pub fn take_on(&mut self, stream: RecvStream) -> Body {
@@ -61,19 +70,30 @@ impl Intake {
             })
         });
         self.frames += queue.lock().fill();
-        Body { queue, entry: self.entries.clone() }
+        Body { queue, entry: self.entries.clone(), resets: self.resets.clone() }
     }
 
     /// Call it whenever the connection has been polled. After an error, close the connection.
     pub fn settle(&mut self) -> Result<()> {
         self.fill_queues();
         let frames = std::mem::take(&mut self.frames);
-        let bytes = frames * FRAME_BYTES + Arc::strong_count(&self.entries) * ENTRY_BYTES;
+        let entries = Arc::strong_count(&self.entries) + self.count_resets();
+        let bytes = frames * FRAME_BYTES + entries * ENTRY_BYTES;
         if bytes <= self.tables_bytes {
             return Ok(());
         }
         self.tables_bytes = bytes;
         charge(&self.account, &mut self.tables, bytes)
+    }
+
+    fn count_resets(&self) -> usize {
+        let mut resets = self.resets.lock();
+        while resets.len() > RESET_STREAMS
+            || resets.front().is_some_and(|at| at.elapsed() > RESET_STREAM_LIFE)
+        {
+            resets.pop_front();
+        }
+        resets.len()
     }
 
     fn fill_queues(&mut self) {
@@ -174,6 +194,16 @@ impl Queue {
 pub(crate) struct Body {
     queue: Arc<Mutex<Queue>>,
     pub entry: Entry,
+    resets: Arc<Resets>,
+}
+
+impl Drop for Body {
+    /// The library resets a stream that is let go before the client has ended it.
+    fn drop(&mut self) {
+        if self.queue.lock().stream.is_ok() {
+            self.resets.lock().push_back(Instant::now());
+        }
+    }
 }
 
 impl Source for Body {

@@ -5,7 +5,7 @@ use crate::{
     calls::Router,
     cork::Corked,
     credentials::{Access, Identity},
-    intake::Intake,
+    intake::{Intake, RESET_STREAM_LIFE, RESET_STREAMS},
     node::{Caller, Node},
 };
 use bytes::Bytes;
@@ -38,8 +38,6 @@ const PEER_STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const SMALL_FRAMES_BYTES: usize = 16 << 20;
 /// What TLS may hold for a client that does not read.
 const TLS_BUFFER_BYTES: usize = 32 << 10;
-/// Streams that this end has reset and still knows, so as to ignore what was on its way.
-const RESET_STREAMS: usize = 32;
 
 type Failure = Box<dyn Error + Send + Sync>;
 
@@ -178,10 +176,11 @@ async fn converse(router: Arc<Router>, caller: Caller, socket: Box<dyn Socket>, 
             .max_concurrent_streams(wire::MAX_STREAMS)
             .max_send_buffer_size(window_bytes as usize)
             .max_concurrent_reset_streams(RESET_STREAMS)
+            .reset_stream_duration(RESET_STREAM_LIFE)
             .max_header_list_size(8 << 10)
             .data_frame_budget(SMALL_FRAMES_BYTES)
-            // A client may well cancel many calls at once.
-            .max_pending_accept_reset_streams(1024)
+            // A client may well cancel all its calls at once.
+            .max_pending_accept_reset_streams(wire::MAX_STREAMS as usize)
             .handshake::<_, Bytes>(socket.clone());
         let mut connection = timeout(HANDSHAKE_PATIENCE, handshake).await??;
         let pings = connection.ping_pong().expect("the pings are taken only here");

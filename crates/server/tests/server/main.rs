@@ -14,5 +14,6 @@ mod placement;
 mod proxy;
 mod replay;
 mod resume;
+mod shared_connection;
 mod standard_grpc;
 mod support;
