@@ -3,6 +3,7 @@
 use crate::{File, Simulator, at, sim::Change};
 use std::{
     fs, io,
+    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
 };
@@ -37,13 +38,14 @@ impl Disk {
         self.sync_dir(parent(path))
     }
 
-    /// Creates an empty file, in place of any other. Its name is durable after [`Disk::sync_dir`].
+    /// Creates an empty file, in place of any other, that only its owner can read. Its name is
+    /// durable after [`Disk::sync_dir`].
     pub fn create(&self, path: &Path) -> io::Result<File> {
         // To truncate the old one would end the process at the next touch of a mapping of it.
         if path.is_file() {
             self.remove(path)?;
         }
-        let create = || read_write().create_new(true).open(path);
+        let create = || read_write().create_new(true).mode(0o600).open(path);
         let file = self.change(path, Change::Create, create)?;
         Ok(File::new(self, path, file))
     }
