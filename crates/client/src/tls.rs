@@ -38,6 +38,7 @@ impl TlsFiles {
             .with_protocol_versions(&[&rustls::version::TLS13])
             .and_then(|b| b.with_root_certificates(roots).with_client_auth_cert(chain, key))
             .map_err(in_file(&self.cert))?;
+        config.resumption = rustls::client::Resumption::disabled();
         config.alpn_protocols = vec![b"h2".into()];
         Ok(config)
     }
@@ -50,6 +51,8 @@ impl TlsFiles {
             .with_protocol_versions(&[&rustls::version::TLS13])
             .and_then(|b| b.with_client_cert_verifier(clients).with_single_cert(chain, key))
             .map_err(in_file(&self.cert))?;
+        // A resumed session skips the certificates' dates, and is given tickets for the next.
+        config.send_tls13_tickets = 0;
         config.alpn_protocols = vec![b"h2".into()];
         Ok(config)
     }

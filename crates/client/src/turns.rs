@@ -84,7 +84,11 @@ pub(crate) async fn first_answer<T, F: Future<Output = Result<T, Failure>>>(
                 }
                 Err(failure) => failure,
             };
-            failed.0 = failure.clone().into();
+            // One server's bad certificate must not hide that the others are worth trying later.
+            let is_distrusted = matches!(failure, Failure::Distrusted(_));
+            if !(is_distrusted && worth_repeating) {
+                failed.0 = failure.clone().into();
+            }
             failed.1 |= matches!(failure, Failure::Cut { .. });
             failed.1 |= failed.0.code == Code::OutcomeUnknown;
             match failed.0.code {
@@ -92,6 +96,7 @@ pub(crate) async fn first_answer<T, F: Future<Output = Result<T, Failure>>>(
                     worth_repeating = true
                 }
                 Code::Corrupt | Code::Storage => {}
+                _ if is_distrusted => {}
                 _ => return Err(failed),
             }
             detours += u64::from(turn.failed(&failure));

@@ -1,6 +1,6 @@
 //! One request's operations: decoded, held to the limits, and matched with their answers.
 
-use crate::writes::{self, RecentWrites};
+use crate::writes::{self, Audience, RecentWrites};
 use forkwood_client::wire::{self, Weight, WireOp};
 use forkwood_trees::{Answer, Error, Op, Result};
 
@@ -18,17 +18,19 @@ pub(crate) struct Batch {
 
 impl Batch {
     /// `None` if the request names a write that is not known.
-    pub fn decode(encoded: &[&[u8]], writes: &RecentWrites) -> Option<Self> {
+    pub fn decode(encoded: &[&[u8]], writes: &RecentWrites, audience: Audience) -> Option<Self> {
         let mut batch = Self { ops: Vec::with_capacity(encoded.len()), ..Self::default() };
         for (place, op) in encoded.iter().enumerate() {
             let op = match wire::decode_op(op) {
                 Ok(WireOp::Op(op)) => Ok(op),
-                Ok(WireOp::Write(write)) => writes.decode(write).map(|(write, was_known)| {
-                    batch.write_was_known = was_known;
-                    Op::Write(write)
-                }),
+                Ok(WireOp::Write(write)) => {
+                    writes.decode(write, audience).map(|(write, was_known)| {
+                        batch.write_was_known = was_known;
+                        Op::Write(write)
+                    })
+                }
                 Ok(WireOp::KnownWrite(digest)) => {
-                    let write = writes.get(&digest)?;
+                    let write = writes.get(digest, audience)?;
                     batch.write_was_known = true;
                     batch.known_write_bytes =
                         batch.known_write_bytes.max(writes::memory_bytes(&write));

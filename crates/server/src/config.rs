@@ -40,6 +40,9 @@ pub struct ServerConfig {
     pub dial: BTreeMap<ServerId, String>,
     /// Without it the server listens on loopback only, and every caller has every role.
     pub tls: Option<TlsFiles>,
+    /// Identities whose certificates this server refuses, such as those of removed servers.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub revoked: BTreeSet<String>,
     /// Without it the server holds the whole base.
     pub spread: Option<Spread>,
     #[serde(default)]
@@ -102,6 +105,7 @@ impl ServerConfig {
             members,
             dial: BTreeMap::new(),
             tls: None,
+            revoked: BTreeSet::new(),
             spread: None,
             limits: Limits::default(),
             disk: Disk::default(),

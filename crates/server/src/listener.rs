@@ -4,9 +4,10 @@ use crate::{
     ServerConfig,
     calls::Router,
     cork::Corked,
-    credentials::{Access, Identity},
+    credentials::{Access, Gate, Identity},
     intake::{Intake, RESET_STREAM_LIFE, RESET_STREAMS},
     node::{Caller, Node},
+    writes::Audience,
 };
 use bytes::Bytes;
 use forkwood_client::wire::{self, Counted, Socket};
@@ -19,7 +20,7 @@ use std::{
     net::SocketAddr,
     sync::Arc,
     task::{Poll, ready},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
@@ -27,7 +28,6 @@ use tokio::{
     sync::Semaphore,
     time::{sleep, timeout},
 };
-use tokio_rustls::TlsAcceptor;
 
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
 /// While handshakes queue, so that strangers who say nothing keep nobody waiting for long.
@@ -43,15 +43,13 @@ type Failure = Box<dyn Error + Send + Sync>;
 
 pub(crate) struct Listener {
     tcp: TcpListener,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Arc<Gate>>,
 }
 
 impl Listener {
     pub async fn bind(config: &ServerConfig) -> Result<Self> {
         let address = config.listen.as_ref().unwrap_or(&config.member()?.address);
-        let tcp = bind(address, config).await?;
-        let tls = config.tls.as_ref().map(|files| files.for_server()).transpose()?;
-        Ok(Self { tcp, tls: tls.map(|tls| Arc::new(tls).into()) })
+        Ok(Self { tcp: bind(address, config).await?, tls: Gate::new(config, "h2")? })
     }
 
     pub async fn run(self, router: Arc<Router>) {
@@ -113,22 +111,17 @@ fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.listen(4096)
 }
 
-async fn admit(
-    router: Arc<Router>,
-    tls: Option<TlsAcceptor>,
-    tcp: TcpStream,
-) -> Result<(), Failure> {
+async fn admit(router: Arc<Router>, tls: Option<Arc<Gate>>, tcp: TcpStream) -> Result<(), Failure> {
     let node = router.node.clone();
     let tcp = Counted::new(tcp, node.traffic.clone())?;
     let Some(tls) = tls else {
-        return admit_client(router, Identity::local(), Box::new(tcp));
+        return admit_client(router, Identity::local(), None, Box::new(tcp));
     };
-    let mut socket = tls.accept(tcp).await?;
-    let certificate = socket.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    let identity = Identity::from_certificate(certificate.ok_or("no certificate")?);
+    let (identity, mut socket) = tls.admit(tcp).await?;
+    let expiry = tls.expiry(&identity);
     if !identity.roles.contains(&Access::Peer) {
         socket.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES));
-        return admit_client(router, identity, Box::new(socket));
+        return admit_client(router, identity, expiry, Box::new(socket));
     }
     // On the replica's runtime, so that heartbeats never wait behind forks.
     let runtime = node.replica.runtime();
@@ -136,20 +129,22 @@ async fn admit(
     socket.get_mut().0.move_to_this_runtime()?;
     drop(moved);
     let caller = caller(&node, identity);
-    node.spawn_on(runtime, converse(router, caller, Box::new(socket), PEER_STREAM_WINDOW_BYTES));
+    let conversation = converse(router, caller, expiry, Box::new(socket), PEER_STREAM_WINDOW_BYTES);
+    node.spawn_on(runtime, conversation);
     Ok(())
 }
 
 fn admit_client(
     router: Arc<Router>,
     who: Identity,
+    expiry: Option<SystemTime>,
     socket: Box<dyn Socket>,
 ) -> Result<(), Failure> {
     let node = router.node.clone();
     let caller = caller(&node, who);
     let place = caller.account.connections.admit()?;
     node.spawn(async move {
-        converse(router, caller, socket, wire::STREAM_WINDOW_BYTES).await;
+        converse(router, caller, expiry, socket, wire::STREAM_WINDOW_BYTES).await;
         drop(place);
     });
     Ok(())
@@ -157,10 +152,17 @@ fn admit_client(
 
 fn caller(node: &Node, identity: Identity) -> Caller {
     let account = node.budgets.account(&identity.name);
-    Caller { account, identity: Arc::new(identity), cpu: <_>::default() }
+    let audience = Audience::of(&identity);
+    Caller { account, audience, identity: Arc::new(identity), cpu: <_>::default() }
 }
 
-async fn converse(router: Arc<Router>, caller: Caller, socket: Box<dyn Socket>, window_bytes: u32) {
+async fn converse(
+    router: Arc<Router>,
+    caller: Caller,
+    expiry: Option<SystemTime>,
+    socket: Box<dyn Socket>,
+    window_bytes: u32,
+) {
     let is_peer = caller.identity.roles.contains(&Access::Peer);
     let mut intake = Intake::new((!is_peer).then(|| caller.account.clone()));
     let conversation = async {
@@ -202,9 +204,24 @@ async fn converse(router: Arc<Router>, caller: Caller, socket: Box<dyn Socket>, 
             dead = until_dead(pings, router.node.lease) => Err(dead),
         }
     };
-    if let Err(error) = conversation.await {
+    let ended = tokio::select! {
+        biased;
+        ended = conversation => ended,
+        () = until_expired(expiry, router.node.lease) => Err("a certificate has expired".into()),
+    };
+    if let Err(error) = ended {
         tracing::debug!(client = caller.identity.name, "connection ended: {error}");
     }
+}
+
+/// A call that never ends would otherwise outlast its certificate. For at least one `grace`, calls
+/// can finish, and new ones are told why they are refused.
+async fn until_expired(expiry: Option<SystemTime>, grace: Duration) {
+    // Timers follow neither a clock that is set nor a machine that is suspended.
+    while expiry.is_none_or(|expiry| SystemTime::now() <= expiry) {
+        sleep(grace).await;
+    }
+    sleep(grace).await;
 }
 
 /// Returns once the other end has been deaf for so long that its forks are gone anyway.

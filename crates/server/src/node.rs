@@ -10,7 +10,7 @@ use crate::{
     monitor::Timings,
     status::Counters,
     tasks::Tasks,
-    writes::RecentWrites,
+    writes::{Audience, RecentWrites},
 };
 use forkwood_client::wire::Traffic;
 use forkwood_replica::{Advert, Replica};
@@ -51,6 +51,7 @@ pub(crate) struct Node {
 pub(crate) struct Caller {
     pub identity: Arc<Identity>,
     pub account: Arc<Account>,
+    pub audience: Audience,
     /// One for each connection, since many clients may have the same identity.
     pub cpu: Share,
 }

@@ -28,7 +28,8 @@ async fn answer(
     let not_reads = || Code::InvalidArgument.because("`Read` takes one request, of reads only");
     let length = stream.next_length().await.map_err(refusal)?.ok_or_else(not_reads)?;
     let memory = place.reserve(&caller.account.requests, MEMORY_PER_REQUEST_BYTE * length).await;
-    let received = stream.receive(node, &place, length, memory.map_err(refusal)?).await;
+    let received =
+        stream.receive(node, caller.audience, &place, length, memory.map_err(refusal)?).await;
     let (request, _memory) = received.map_err(refusal)?;
     let Request { seq: block, body: RequestBody::Ops(Some(mut batch)), .. } = request else {
         return Err(not_reads());

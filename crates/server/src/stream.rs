@@ -6,6 +6,7 @@ use crate::{
     intake::Body,
     node::Node,
     outbox::{Outbox, holding},
+    writes::Audience,
 };
 use bytes::Bytes;
 use forkwood_client::wire::{self, Broken, Inbox, Request, RequestBody, Response};
@@ -53,6 +54,7 @@ impl Stream {
     pub async fn receive(
         &mut self,
         node: &Node,
+        audience: Audience,
         place: &Place,
         length: usize,
         memory: Permit,
@@ -67,7 +69,9 @@ impl Stream {
         };
         let message = message.expect("a message whose length is known comes whole, or fails");
         let writes = node.writes.clone();
-        let decode = move || (Request::decode(&message, |ops| Batch::decode(ops, &writes)), memory);
+        let decode = move || {
+            (Request::decode(&message, |ops| Batch::decode(ops, &writes, audience)), memory)
+        };
         let (request, memory) = wire::off_thread_if_large(length, decode).await;
         let (request, mut for_ops) = (request.map_err(malformed)?, Permit::default());
         if let RequestBody::Ops(Some(batch)) = &request.body {

@@ -1,5 +1,9 @@
 //! Recent writes by digest, so that the validators of a block need not each upload it.
+//!
+//! Whoever guesses a write learns whether it is known. A committer's writes are blocks that are
+//! not proposed yet, so they are known to its own identity only.
 
+use crate::credentials::{Access, Identity};
 use forkwood_client::wire::{self, WriteDigest};
 use forkwood_trees::{Item, Result, Write};
 use parking_lot::RwLock;
@@ -14,6 +18,19 @@ const MOST_PASSED_OVER: usize = 64;
 /// Several slots, so that the cache follows the load and not the server's age.
 const LIFE: Duration = Duration::from_secs(30);
 
+/// Who may name a write: one identity, by the hash of its name, or everyone.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Audience(Option<blake3::Hash>);
+
+impl Audience {
+    pub fn of(writer: &Identity) -> Self {
+        let commits = writer.roles.iter().any(|role| role.includes(Access::Committer));
+        Self(commits.then(|| blake3::hash(writer.name.as_bytes())))
+    }
+}
+
+type Key = (WriteDigest, Audience);
+
 /// Forgets the oldest first: a write is wanted for about a slot, however often it is used. One
 /// that a request still holds is not forgotten, since that would free nothing.
 pub(crate) struct RecentWrites {
@@ -23,8 +40,8 @@ pub(crate) struct RecentWrites {
 
 #[derive(Default)]
 struct Kept {
-    writes: HashMap<WriteDigest, Arc<Write>>,
-    oldest_first: VecDeque<(WriteDigest, Instant)>,
+    writes: HashMap<Key, Arc<Write>>,
+    oldest_first: VecDeque<(Key, Instant)>,
     bytes: usize,
 }
 
@@ -33,8 +50,9 @@ impl RecentWrites {
         Self { budget_bytes: budget_bytes as usize, kept: RwLock::default() }
     }
 
-    pub fn get(&self, digest: &WriteDigest) -> Option<Arc<Write>> {
-        self.kept.read().writes.get(digest).cloned()
+    pub fn get(&self, digest: WriteDigest, own: Audience) -> Option<Arc<Write>> {
+        let kept = self.kept.read();
+        [own, Audience::default()].iter().find_map(|it| kept.writes.get(&(digest, *it))).cloned()
     }
 
     pub fn forget_old(&self) {
@@ -47,28 +65,28 @@ impl RecentWrites {
 
     /// Decodes a write and keeps it, and says whether it was known already. The digest is always
     /// this server's own work, so no client can plant a write under another's name.
-    pub fn decode(&self, encoded: &[u8]) -> Result<(Arc<Write>, bool)> {
+    pub fn decode(&self, encoded: &[u8], own: Audience) -> Result<(Arc<Write>, bool)> {
         if self.budget_bytes == 0 || !wire::is_worth_a_digest(encoded.len()) {
             return Ok((Arc::new(wire::decode_write(encoded)?), false));
         }
         let digest = blake3::hash(encoded).into();
-        if let Some(write) = self.get(&digest) {
+        if let Some(write) = self.get(digest, own) {
             return Ok((write, true));
         }
         let write = Arc::new(wire::decode_write(encoded)?);
         // Dropped after the lock is released.
-        let _forgotten = self.kept.write().add(digest, write.clone(), self.budget_bytes);
+        let _forgotten = self.kept.write().add((digest, own), write.clone(), self.budget_bytes);
         Ok((write, false))
     }
 }
 
 impl Kept {
-    fn add(&mut self, digest: WriteDigest, write: Arc<Write>, budget: usize) -> Vec<Arc<Write>> {
+    fn add(&mut self, key: Key, write: Arc<Write>, budget: usize) -> Vec<Arc<Write>> {
         let bytes = memory_bytes(&write);
         let forgotten = self.forget_while(|kept| kept.bytes + bytes > budget);
-        if self.bytes + bytes <= budget && !self.writes.contains_key(&digest) {
-            self.writes.insert(digest, write);
-            self.oldest_first.push_back((digest, Instant::now() + LIFE));
+        if self.bytes + bytes <= budget && !self.writes.contains_key(&key) {
+            self.writes.insert(key, write);
+            self.oldest_first.push_back((key, Instant::now() + LIFE));
             self.bytes += bytes;
         }
         forgotten
@@ -105,14 +123,15 @@ mod tests {
     fn writes_that_requests_hold_count_against_the_budget() {
         let write = || Arc::new(Write::default().with(TreeId::NOTES, [Field::ZERO; 100]));
         let (mut kept, budget) = (Kept::default(), 2 * memory_bytes(&write()));
+        let key = |n| ([n; 32], Audience::default());
         let (first, second) = (write(), write());
-        kept.add([1; 32], first.clone(), budget);
-        kept.add([2; 32], second.clone(), budget);
-        assert!(kept.add([3; 32], write(), budget).is_empty());
-        assert!(!kept.writes.contains_key(&[3; 32]));
+        kept.add(key(1), first.clone(), budget);
+        kept.add(key(2), second.clone(), budget);
+        assert!(kept.add(key(3), write(), budget).is_empty());
+        assert!(!kept.writes.contains_key(&key(3)));
 
         drop(second);
-        assert_eq!(kept.add([3; 32], write(), budget).len(), 1);
-        assert!(kept.writes.contains_key(&[1; 32]) && kept.writes.contains_key(&[3; 32]));
+        assert_eq!(kept.add(key(3), write(), budget).len(), 1);
+        assert!(kept.writes.contains_key(&key(1)) && kept.writes.contains_key(&key(3)));
     }
 }

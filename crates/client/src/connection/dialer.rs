@@ -168,7 +168,7 @@ fn dial_failure(address: &str, error: &io::Error) -> Failure {
     let why = format!("cannot reach {address}: {error}");
     let is_tls = error.get_ref().is_some_and(|inner| inner.is::<rustls::Error>());
     if is_tls || matches!(error.kind(), InvalidData | PermissionDenied) {
-        return Failure::Refused(Code::PermissionDenied.because(why));
+        return Failure::Distrusted(Code::PermissionDenied.because(why));
     }
     Failure::NotSent { why, gone: matches!(error.kind(), ConnectionRefused | TimedOut) }
 }

@@ -20,6 +20,8 @@ use tokio::sync::Notify;
 pub(crate) enum Failure {
     /// The server's own word.
     Refused(Error),
+    /// No connection was made, as one end does not trust the other. Another server's may differ.
+    Distrusted(Error),
     /// The call was not sent. `gone` if the server is dead or frozen, not just out of reach once.
     NotSent { why: String, gone: bool },
     /// The call may have arrived.
@@ -29,7 +31,7 @@ pub(crate) enum Failure {
 impl From<Failure> for Error {
     fn from(failure: Failure) -> Self {
         match failure {
-            Failure::Refused(error) => error,
+            Failure::Refused(error) | Failure::Distrusted(error) => error,
             Failure::NotSent { why, .. } | Failure::Cut { why, .. } => {
                 Code::Unavailable.because(why)
             }

@@ -20,6 +20,7 @@ impl Pipeline {
             let may_be_there = match &failure {
                 Failure::NotSent { gone, .. } | Failure::Cut { gone, .. } => !gone,
                 Failure::Refused(error) => error.code == Code::Overloaded,
+                Failure::Distrusted(_) => false,
             };
             if !may_be_there {
                 break;

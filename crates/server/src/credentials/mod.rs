@@ -4,8 +4,10 @@
 //! authority can issue them.
 
 mod authority;
+mod gate;
 
 pub use authority::{Authority, DEFAULT_DAYS};
+pub(crate) use gate::Gate;
 
 use forkwood_trees::{Code, Error, Result};
 use std::{
@@ -88,11 +90,9 @@ impl Identity {
         named().unwrap_or(Self { name: String::new(), roles: Vec::new(), expires: None })
     }
 
-    /// TLS checks the certificate's dates only in a full handshake: not for as long as a
-    /// connection lasts, nor when a session is resumed. Without a revocation list, they must hold.
+    /// TLS checks the certificate's dates only in the handshake, so each call checks them again.
     pub fn require(&self, needed: Access) -> Result<()> {
-        // Servers do not load new certificates while they run, and must not all fall silent.
-        if needed != Access::Peer && self.expires.is_some_and(|end| end < SystemTime::now()) {
+        if self.expires.is_some_and(|end| end < SystemTime::now()) {
             let why = format!("the certificate of {:?} has expired", self.name);
             return Err(Code::PermissionDenied.because(why));
         }

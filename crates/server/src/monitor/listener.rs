@@ -3,7 +3,7 @@
 use super::{Monitor, TEXT, response};
 use crate::{
     ServerConfig,
-    credentials::{Access, Identity},
+    credentials::{Access, Gate},
     listener::{accept, bind},
     node::Node,
 };
@@ -24,7 +24,6 @@ use tokio::{
     sync::Semaphore,
     time::timeout,
 };
-use tokio_rustls::TlsAcceptor;
 
 const DEFAULT_ADDRESS: &str = "127.0.0.1:0";
 const CONNECTIONS: usize = 256;
@@ -35,18 +34,14 @@ const TLS_FIRST_BYTE: u8 = 0x16;
 
 pub(crate) struct Listener {
     tcp: TcpListener,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Arc<Gate>>,
     pub address: SocketAddr,
 }
 
 impl Listener {
     pub async fn bind(config: &ServerConfig) -> Result<Self> {
         let tcp = bind(config.monitor.as_deref().unwrap_or(DEFAULT_ADDRESS), config).await?;
-        let mut tls = config.tls.as_ref().map(|files| files.for_server()).transpose()?;
-        if let Some(tls) = &mut tls {
-            tls.alpn_protocols = vec![b"http/1.1".into()];
-        }
-        Ok(Self { address: tcp.local_addr()?, tcp, tls: tls.map(|tls| Arc::new(tls).into()) })
+        Ok(Self { address: tcp.local_addr()?, tcp, tls: Gate::new(config, "http/1.1")? })
     }
 
     pub async fn run(self, node: Arc<Node>) {
@@ -68,7 +63,7 @@ impl Listener {
 
 async fn converse(
     monitor: Arc<Monitor>,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Arc<Gate>>,
     tcp: TcpStream,
     from: IpAddr,
 ) -> Result<(), Box<dyn Error + Send + Sync>> {
@@ -76,10 +71,8 @@ async fn converse(
     tcp.peek(&mut first).await?;
     let (socket, is_certified): (Box<dyn Socket>, _) = match tls {
         Some(tls) if first == [TLS_FIRST_BYTE] => {
-            let socket = tls.accept(tcp).await?;
-            let certificate = socket.get_ref().1.peer_certificates().and_then(<[_]>::first);
-            Identity::from_certificate(certificate.ok_or("no certificate")?)
-                .require(Access::Reader)?;
+            let (identity, socket) = tls.admit(tcp).await?;
+            identity.require(Access::Reader)?;
             (Box::new(socket), true)
         }
         _ => (Box::new(tcp), false),

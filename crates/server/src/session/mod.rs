@@ -144,7 +144,7 @@ impl Session {
         }
         let length = self.next_length(stream).await?.ok_or(Stop::Closed)?;
         let memory = self.reserve(|own| &own.requests, MEMORY_PER_REQUEST_BYTE * length).await?;
-        let request = stream.receive(&self.node, &self.place, length, memory);
+        let request = stream.receive(&self.node, self.caller.audience, &self.place, length, memory);
         Ok(unless_signalled(&mut self.signals, request).await??)
     }
 

@@ -73,6 +73,19 @@ async fn a_client_without_the_clusters_certificate_is_turned_away() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_revoked_identity_is_turned_away_whatever_its_role() {
+    let mut cluster = Cluster::of(1).await;
+    cluster.stop(1).await;
+    cluster.configs[0].revoked.insert("gone".into());
+    cluster.start(1);
+    for role in Access::ALL {
+        cluster.client("stays", role).await;
+        let config = ClientConfig { retry_ms: 0, ..cluster.client_config("gone", role) };
+        assert!(Client::connect(&config).await.is_err(), "{role}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_server_without_tls_refuses_to_listen_beyond_loopback() {
     let mut config = Cluster::of(1).await.configs[0].clone();
     (config.tls, config.listen) = (None, Some("0.0.0.0:0".into()));

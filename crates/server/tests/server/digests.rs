@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use forkwood_client::{Client, Fork};
-use forkwood_server::Limits;
+use forkwood_server::{Limits, credentials::Access};
 use forkwood_trees::*;
 
 fn write(n: u64) -> Write {
@@ -43,4 +43,20 @@ async fn an_unknown_digest_in_mid_pipeline_keeps_the_order() {
     }
     assert!(counter(&client, 1, "digests_missed").await > 0);
     assert_eq!(fork.roots().await, replay(&client, 0..200).await.0.roots().await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nobody_else_learns_what_a_committer_has_written() {
+    let cluster = Cluster::of(1).await;
+    let was_known = async |name, role| {
+        let (mut fork, _) = RawFork::open(&cluster.channel(name, role).await).await;
+        fork.send(1, [raw_notes(vec![1; 3200])]);
+        fork.next().await.unwrap().write_was_known
+    };
+    assert!(!was_known("builder", Access::Committer).await);
+    assert!(was_known("builder", Access::Committer).await);
+    assert!(!was_known("rival", Access::Committer).await);
+    assert!(!was_known("validator", Access::Reader).await);
+    assert!(was_known("another-validator", Access::Reader).await);
+    assert!(was_known("another-builder", Access::Committer).await);
 }

@@ -2,6 +2,7 @@
 
 use crate::support::*;
 use forkwood_client::{Client, ClientConfig, TlsFiles};
+use forkwood_server::{Limits, ServerConfig};
 use forkwood_trees::*;
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DistinguishedName, DnType,
@@ -11,8 +12,14 @@ use rcgen::{
 use std::{
     fs,
     path::PathBuf,
+    sync::Arc,
     time::{Duration, SystemTime},
 };
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+use tokio_rustls::{TlsConnector, client::TlsStream, rustls};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
@@ -59,17 +66,24 @@ impl Company {
 
 /// Restarts a cluster under the company's authority. Also gives a client's settings from before.
 async fn cluster_of_a_company(servers: u64) -> (Cluster, Company, ClientConfig) {
-    let mut cluster = Cluster::of(servers).await;
+    move_to_a_company(Cluster::of(servers).await).await
+}
+
+async fn move_to_a_company(mut cluster: Cluster) -> (Cluster, Company, ClientConfig) {
+    let servers = cluster.configs.len() as u64;
     let company = Company::new(cluster.dir.path().join("company"));
     for id in 1..=servers {
         cluster.stop(id).await;
         let config = &mut cluster.configs[id as usize - 1];
-        let host = config.member().unwrap().address.rsplit_once(':').unwrap().0.to_owned();
-        config.tls = Some(company.issue(&format!("db {id}"), "peer", &[host], DAY));
+        config.tls = Some(company.issue(&format!("db {id}"), "peer", &[host_of(config)], DAY));
     }
     (1..=servers).for_each(|id| cluster.start(id));
     let old = cluster.client_config("old", forkwood_server::credentials::Access::Admin);
     (cluster, company, old)
+}
+
+fn host_of(server: &ServerConfig) -> String {
+    server.member().unwrap().address.rsplit_once(':').unwrap().0.to_owned()
 }
 
 async fn connect(config: &ClientConfig, tls: TlsFiles) -> Result<Client> {
@@ -113,4 +127,97 @@ async fn a_certificate_that_runs_out_stops_working_on_a_connection_that_is_open(
     };
     until(async || client.tip().await.is_err_and(|e| e.message.contains("expired"))).await;
     assert_eq!(fork.commit(vec![]).await.unwrap_err().code, Code::PermissionDenied);
+}
+
+/// Gives a connection on which the server has spoken HTTP/2, unless it refuses the certificate.
+async fn greet(server: &str, tls: &Arc<rustls::ClientConfig>) -> Option<TlsStream<TcpStream>> {
+    let tcp = TcpStream::connect(server).await.ok()?;
+    let name = tcp.peer_addr().ok()?.ip().into();
+    let mut socket = TlsConnector::from(tls.clone()).connect(name, tcp).await.ok()?;
+    socket.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await.ok()?;
+    socket.read_u8().await.ok().map(|_| socket)
+}
+
+/// Answers the server's pings, so that only the certificate can end the connection.
+async fn stay_connected(server: &str, tls: TlsFiles) -> Option<tokio::task::JoinHandle<()>> {
+    let tcp = TcpStream::connect(server).await.ok()?;
+    let name = tcp.peer_addr().ok()?.ip().into();
+    let tls = TlsConnector::from(Arc::new(tls.for_client().unwrap()));
+    let (calls, mut connection) =
+        h2::client::handshake(tls.connect(name, tcp).await.ok()?).await.ok()?;
+    let mut pings = connection.ping_pong().unwrap();
+    let open = tokio::spawn(async move { drop((connection.await, calls)) });
+    pings.ping(h2::Ping::opaque()).await.ok().map(|_| open)
+}
+
+/// However slow the machine, one of these lives is long enough for `start`.
+async fn with_a_short_life<T>(mut start: impl AsyncFnMut(Duration) -> Option<T>) -> T {
+    for life in [2, 4, 8, 16, 32, 64].map(Duration::from_secs) {
+        if let Some(started) = start(life).await {
+            return started;
+        }
+    }
+    panic!("no certificate lived long enough");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_connection_ends_after_the_certificate_of_either_end() {
+    let limits = Limits { lease_ms: Some(200), ..Limits::default() };
+    let (mut cluster, company, config) =
+        move_to_a_company(Cluster::with_limits(1, limits).await).await;
+    let server = &config.servers[0];
+    let lasting = async || {
+        let tls = company.issue("Lasting", "reader", &[], DAY);
+        connect(&config, tls.clone()).await.ok()?;
+        stay_connected(server, tls).await
+    };
+    let stays = lasting().await.unwrap();
+    for role in ["reader", "peer"] {
+        let start =
+            async |life| stay_connected(server, company.issue("Temp", role, &[], life)).await;
+        let open = with_a_short_life(start).await;
+        until(async || open.is_finished()).await;
+    }
+    assert!(!stays.is_finished());
+
+    let open = with_a_short_life(async |life| {
+        cluster.stop(1).await;
+        let host = host_of(&cluster.configs[0]);
+        cluster.configs[0].tls = Some(company.issue("db 1", "peer", &[host], life));
+        cluster.start(1);
+        lasting().await
+    });
+    let open = open.await;
+    until(async || open.is_finished()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_expired_certificate_cannot_come_back_by_resuming_its_session() {
+    let (_cluster, company, config) = cluster_of_a_company(1).await;
+    connect(&config, company.issue("Explorer", "reader", &[], DAY)).await.unwrap();
+    let tls = with_a_short_life(async |life| {
+        let mut tls = company.issue("Temp", "peer", &[], life).for_client().unwrap();
+        tls.resumption = rustls::client::Resumption::default();
+        let tls = Arc::new(tls);
+        greet(&config.servers[0], &tls).await.map(|_| tls)
+    });
+    let tls = tls.await;
+    until(async || greet(&config.servers[0], &tls).await.is_none()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clients_pass_over_a_server_whose_certificate_has_run_out() {
+    let (mut cluster, company, config) = cluster_of_a_company(3).await;
+    let reader = company.issue("Explorer", "reader", &[], DAY);
+    connect(&config, reader.clone()).await.unwrap().tip().await.unwrap();
+    cluster.stop(1).await;
+    let host = host_of(&cluster.configs[0]);
+    cluster.configs[0].tls = Some(company.issue("db 1", "peer", &[host], Duration::ZERO));
+    cluster.start(1);
+    let ask_it = async || connect(&config, reader.clone()).await?.on(1).tip().await;
+    until(async || ask_it().await.is_err_and(|error| error.code == Code::PermissionDenied)).await;
+    // Each client has its own random order of the servers.
+    for _ in 0..30 {
+        connect(&config, reader.clone()).await.unwrap().tip().await.unwrap();
+    }
 }
