@@ -1,5 +1,7 @@
 //! Clients that take all they can get leave a server within its memory, and a modest fork at work.
 
+mod support;
+
 use forkwood_chaos::probe::eventually;
 use forkwood_client::{Client, ClientConfig, Fork, wire};
 use forkwood_server::Limits;
@@ -236,4 +238,29 @@ async fn until_calm(client: &Client) {
     while std::mem::replace(&mut before, received().await) + 1000 < before {
         tokio::time::sleep(Duration::from_millis(300)).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn connections_cannot_take_the_descriptors_that_the_files_need() {
+    let shell = support::Shell::with_cluster("--voters 1 --leaves 100");
+    shell.ok("cluster down --dir c");
+    let serve = "ulimit -n 256 && exec \"$0\" serve --config \"$1\" --stop-with-stdin";
+    let mut command = tokio::process::Command::new("sh");
+    command.args(["-c", serve, support::FORKWOOD]).arg(shell.path("c/node-1/server.toml"));
+    let _server = command.stdin(std::process::Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let own = ClientConfig::load(shell.path("c/client.toml")).unwrap();
+    let client = eventually(|| Client::connect(&own)).await.unwrap();
+    let fork = eventually(|| fork_with_notes(client.clone(), 1, 10)).await.unwrap();
+
+    let mut held = Vec::new();
+    for config in two_readers(&shell.path("c"), &own) {
+        let config = ClientConfig { retry_ms: 1000, liveness_ms: 10_000, ..config };
+        while let Ok(idle) = Client::connect(&config).await
+            && idle.tip().await.is_ok()
+        {
+            held.push(idle);
+        }
+    }
+    assert!(held.len() > 100, "only {} clients got in", held.len());
+    fork.commit(vec![]).await.unwrap();
 }

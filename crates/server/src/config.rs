@@ -169,7 +169,8 @@ impl ServerConfig {
     }
 
     pub(crate) fn sizes(&self) -> Sizes {
-        Sizes::new(&self.limits, self.memory_bytes())
+        let open_files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+        Sizes::new(&self.limits, self.memory_bytes(), open_files.unwrap_or(u64::MAX))
     }
 
     pub fn store_options(&self) -> Options {

@@ -34,9 +34,10 @@ pub(crate) struct Sizes {
 }
 
 impl Sizes {
-    pub fn new(limits: &Limits, memory_bytes: u64) -> Self {
+    pub fn new(limits: &Limits, memory_bytes: u64, open_files: u64) -> Self {
         let one_for = |mib: u64| ((memory_bytes >> 20) / mib).clamp(16, 1 << 16);
-        let connections = limits.connections.unwrap_or(one_for(1));
+        // The rest is for files and peers: without a descriptor, no block can be saved.
+        let connections = limits.connections.unwrap_or(one_for(1).min(open_files / 2));
         let forks = limits.forks.unwrap_or(one_for(2));
         let large_messages_bytes = limits.message_budget_bytes.unwrap_or(memory_bytes / 16);
         let hash_cache_bytes = Options::for_memory(memory_bytes).hash_cache_bytes;
@@ -84,7 +85,7 @@ mod tests {
     #[test]
     fn the_defaults_leave_a_twelfth_of_any_machine_to_the_replica() {
         for memory in [256 << 20, 1 << 30, 3800 << 20, 4 << 30, 32 << 30, 1 << 40] {
-            let sum = Sizes::new(&Limits::default(), memory).sum_bytes();
+            let sum = Sizes::new(&Limits::default(), memory, u64::MAX).sum_bytes();
             assert!(sum <= memory - memory / 12, "{sum} of {memory}");
         }
     }
@@ -93,7 +94,7 @@ mod tests {
     fn four_thousand_validators_of_one_identity_fit_on_six_cores_of_4_gib() {
         for servers in [3, 6] {
             // The kernel keeps a little.
-            let sizes = Sizes::new(&Limits::default(), (3900 << 20) * 6 / servers);
+            let sizes = Sizes::new(&Limits::default(), (3900 << 20) * 6 / servers, 1 << 16);
             let room = |each: u64| servers * each * sizes.share_percent / 100;
             assert!(room(sizes.forks) >= 2 * 4000, "this slot's forks, and the last one's");
             assert!(room(sizes.calls) >= 2 * 4000, "a subscription, and a fork that is opening");
