@@ -8,12 +8,12 @@ use bytes::Bytes;
 use futures::{Sink, Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use prost::Message;
-use std::{collections::HashMap, io, pin::pin, sync::Arc, time::Duration};
+use std::{collections::HashMap, io, pin::pin, sync::Arc, task::Poll, time::Duration};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     runtime::Handle,
     sync::{mpsc, oneshot},
-    time::timeout,
+    time::{Instant, MissedTickBehavior, interval_at, timeout},
 };
 use tokio_util::{codec::LengthDelimitedCodec, sync::CancellationToken};
 
@@ -23,6 +23,9 @@ const QUESTIONS_AT_ONCE: usize = 64;
 const MAX_FRAME_BYTES: usize = 64 << 20;
 /// The asker hangs up after this long without an answer, and so notices a dead peer too.
 const SILENCE: Duration = Duration::from_secs(20);
+/// An idle asker sends an empty question this often, which is refused. It would otherwise hang up on
+/// a peer that is well, failing what it had just asked and making the next wait for a handshake.
+const KEEP_ALIVE: Duration = Duration::from_secs(5);
 
 /// The connection ends when it breaks, or when the last clone is dropped.
 #[derive(Clone)]
@@ -94,7 +97,16 @@ async fn talk(
     let mut socket = dialer.connect().await?;
     socket.write_u8(CONVERSATION_MARK).await?;
     let (sink, answers) = frames::<Answer>(socket, SILENCE);
-    let questions = stream::poll_fn(|cx| queue.poll_recv(cx));
+    let mut ticks = interval_at(Instant::now() + KEEP_ALIVE, KEEP_ALIVE);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let questions = stream::poll_fn(|cx| {
+        while ticks.poll_tick(cx).is_ready() {
+            if waiting.lock().askers.is_empty() {
+                return Poll::Ready(Some(Question::default()));
+            }
+        }
+        queue.poll_recv(cx)
+    });
     let hand_out = async |answer: Answer| {
         if let Some(asker) = waiting.lock().askers.remove(&answer.number) {
             let _ = asker.send(answer);
@@ -142,4 +154,21 @@ fn frames<M: Message + Default>(
         Ok(Some((M::decode(frame.freeze())?, frames)))
     });
     (sink, messages)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_idle_asker_asks_for_a_sign_of_life_and_does_not_hang_up() {
+        let peer = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let dialer = Dialer { address: peer.local_addr().unwrap().to_string(), tls: None };
+        let _idle = Conversation::start(dialer, <_>::default(), &Handle::current());
+        let (mut socket, _) = peer.accept().await.unwrap();
+        assert_eq!(socket.read_u8().await.unwrap(), CONVERSATION_MARK);
+        let (_answers, questions) = frames::<Question>(socket, 3 * SILENCE);
+        let first = pin!(questions).try_next().await.unwrap();
+        assert_eq!(first, Some(Question::default()), "it hung up on a peer that was well");
+    }
 }
