@@ -114,3 +114,25 @@ fn canonical_means_below_the_modulus() {
     assert!(is_canonical(&[0; 32]) && is_canonical(&bytes(-Fr::ONE)));
     assert!(!is_canonical(&modulus()) && !is_canonical(&[0xff; 32]));
 }
+
+/// The AVX2 kernel cuts a value into signed limbs of 51 bits, and picks its sign by the top word.
+#[test]
+fn values_at_the_seams_of_signed_limbs_and_of_each_multiple_of_the_modulus() {
+    let power = |bits: u64| Fr::from(2).pow([bits]);
+    let limbs = [Fr::from(0), -Fr::ONE, power(50) - Fr::ONE, power(50), -power(50) - Fr::ONE];
+    let low =
+        |i: usize| (0..4).map(move |at| limbs[i / 5_usize.pow(at) % 5] * power(51 * at as u64));
+    let mut values = Vec::new();
+    for top in [Fr::from(0), power(252), -power(252)] {
+        values.extend((0..625).map(|i| bytes(top + low(i).sum::<Fr>())));
+    }
+    let top_of_p = u64::from_be_bytes(modulus()[..8].try_into().unwrap());
+    for halves in 0..=10 {
+        let seam = (u128::from(top_of_p) * halves / 2) as u64;
+        for (top, rest) in (seam.saturating_sub(2)..seam + 7).flat_map(|t| [(t, 0), (t, 0xff)]) {
+            values.push([&top.to_be_bytes()[..], &[rest; 24]].concat().try_into().unwrap());
+        }
+    }
+    let around = values.windows(4).map(|state| state.try_into().unwrap());
+    check(&values.iter().map(|x| [*x; 4]).chain(around).collect::<Vec<_>>());
+}
