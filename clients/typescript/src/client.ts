@@ -59,6 +59,7 @@ export class Client implements AsyncDisposable {
     const open = (link: Link, maxLagMs?: number) =>
       Pipeline.open(link, block, (attempt) => this.#outcome(attempt), maxLagMs);
     const pipeline = await this.#cluster.onFirst(open, { forFork: true, server });
+    if (pipeline.isCrowded) this.#cluster.chooseFavouriteAnew();
     const fork = new Fork(this.genesis, pipeline);
     const renew = () => void fork.sizes().catch(() => {});
     const timer = keepAliveMs ? setInterval(renew, keepAliveMs).unref() : undefined;

@@ -38,6 +38,8 @@ interface Attached extends Required<proto.Opened> {
 export class Pipeline {
   readonly id: Buffer;
   readonly base: proto.Header;
+  /** The server would have the next fork go elsewhere. */
+  readonly isCrowded: boolean;
   /** Resolves when the server no longer has the fork, or cannot be reached. */
   readonly ended: Promise<void>;
   attempt = randomBytes(16);
@@ -63,7 +65,7 @@ export class Pipeline {
     private readonly askOutcome: AskOutcome,
     attached: Attached,
   ) {
-    ({ call: this.#call, fork: this.id, base: this.base } = attached);
+    ({ call: this.#call, fork: this.id, base: this.base, crowded: this.isCrowded } = attached);
     this.ended = this.#run();
   }
 
@@ -267,7 +269,7 @@ async function attach(
   try {
     const { seq, opened } = decode(proto.ForkResponse, await call.expect());
     if (!opened?.base) throw new Unreachable('the fork did not open', true, false);
-    return { call, fork: opened.fork, base: opened.base, lastRun: seq };
+    return { ...opened, call, base: opened.base, lastRun: seq };
   } catch (error) {
     call.cancel();
     throw error;

@@ -46,3 +46,18 @@ test('servers without a majority send a fork on, and one of them takes it in the
   const statuses = await Promise.all([2, 3].map((server) => client.status(server)));
   assert.ok(statuses.some(({ counters }) => counters.calls_sent_on));
 });
+
+test('a client leaves a favourite that has far more than its share', async () => {
+  await using cluster = await LocalCluster.start();
+  const connect = () => cluster.connect({ livenessMs: 10_000 });
+  const [client, ...crowd] = await Promise.all(Array.from({ length: 12 }, connect));
+  assert.ok(client);
+  const serverOfFork = async (of: Client, server?: number) => {
+    await using fork = await of.fork({ server });
+    return fork.server;
+  };
+  const favourite = await serverOfFork(client);
+  await Promise.all(crowd.map((other) => serverOfFork(other, favourite)));
+  await until(async () => (await serverOfFork(client)) !== favourite);
+  await Promise.all([client, ...crowd].map((each) => each.close()));
+});

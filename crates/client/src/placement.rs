@@ -1,7 +1,8 @@
 //! Choosing a server for a new fork.
 //!
 //! A fork that re-executes a block shares its work with all the others on its server, so it stays
-//! with its client's random favourite. A fork that builds wants a core of its own, so it goes round
+//! with its client's random favourite, until that says that it is crowded.
+//! A fork that builds wants a core of its own, so it goes round
 //! a few servers with a limit on how busy they may be, which it raises until one takes it. The
 //! server checks the limit as it counts the fork, which holds even when all builders ask at once.
 
@@ -94,7 +95,10 @@ impl Client {
         let open = Some(proto::Open { block: block.map(|block| block.0), too_busy_percent });
         let (call, response) = attach(turn, proto::ForkRequest { open, ..<_>::default() }).await?;
         Ok(match response.body {
-            ResponseBody::Opened { fork, base } => {
+            ResponseBody::Opened { fork, base, is_crowded } => {
+                if is_crowded {
+                    self.links().iter().for_each(|link| link.draw_again());
+                }
                 Offer::Taken(Pipeline::spawn(self.on_any(), seat, call, fork, base))
             }
             ResponseBody::Busy { load_percent } => Offer::Busy { load_percent },

@@ -27,7 +27,7 @@ pub(crate) struct Link {
     pub cores: AtomicU32,
     /// Random, so that a dead server's clients scatter. The lowest for each core is the favourite,
     /// and since it is exponential, each server's chance is in proportion to its cores.
-    draw: u64,
+    draw: AtomicU64,
     /// Higher for the server that was favoured later, and 0 for one that never was.
     favoured: AtomicU64,
 }
@@ -35,7 +35,7 @@ pub(crate) struct Link {
 impl Link {
     pub fn new(server: Server, dialer: Arc<Dialer>) -> Arc<Self> {
         let (dialled, shunned_until, forks, favoured) = Default::default();
-        let (cores, draw) = (1.into(), (-(1.0 - rand::random::<f64>()).ln() * 1e15) as u64);
+        let (cores, draw) = (1.into(), draw().into());
         Arc::new(Self { server, dialer, dialled, shunned_until, forks, cores, draw, favoured })
     }
 
@@ -81,10 +81,19 @@ impl Link {
         self.favoured.store(FAVOURS.fetch_add(1, Relaxed), Relaxed);
     }
 
+    pub fn draw_again(&self) {
+        self.draw.store(draw(), Relaxed);
+        self.favoured.store(0, Relaxed);
+    }
+
     /// A server is tried only after all of a lower tier.
     pub fn tier(&self) -> impl Ord + use<> {
         (self.is_shunned(), self.cores.load(Relaxed) == 0)
     }
+}
+
+fn draw() -> u64 {
+    (-(1.0 - rand::random::<f64>()).ln() * 1e15) as u64
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -101,7 +110,7 @@ pub(crate) enum Purpose {
 pub(crate) fn rank(links: &mut [Arc<Link>], purpose: Purpose) {
     links.sort_by_cached_key(|link| {
         let forks = if purpose == Purpose::Fork { link.forks.load(Relaxed) } else { 0 };
-        let draw = link.draw / u64::from(link.cores.load(Relaxed).max(1));
+        let draw = link.draw.load(Relaxed) / u64::from(link.cores.load(Relaxed).max(1));
         (link.tier(), forks, Reverse(link.favoured.load(Relaxed)), draw)
     });
 }

@@ -113,7 +113,11 @@ impl Draw {
             metadata: self.many(|d| d.0.random()),
         };
         let body = match self.below(12) {
-            0 => ResponseBody::Opened { fork: ForkId(self.0.random()), base: header },
+            0 => ResponseBody::Opened {
+                fork: ForkId(self.0.random()),
+                base: header,
+                is_crowded: self.0.random(),
+            },
             1 => ResponseBody::Verdict(Ok(header)),
             2 => ResponseBody::Verdict(Err(Code::StaleBase.because("late"))),
             3 => ResponseBody::Resend,

@@ -12,7 +12,11 @@ use crate::{
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 /// The pause between swaps starts short, so that a new cluster knows itself when clients come.
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
@@ -24,36 +28,48 @@ const PATIENCE: Duration = Duration::from_millis(500);
 pub struct Advert {
     /// The cores that it offers to clients. 0 if it takes none.
     pub cores: u32,
+    /// The work that it can do for them just now, where a fast core is 100.
+    pub capacity: u32,
+    /// The clients that bring all their forks to it.
+    pub regulars: u32,
 }
 
 /// Each advert with its version. The greater pair is the newer.
 pub type Board = BTreeMap<ServerId, (u64, Advert)>;
 
 #[derive(Default)]
-pub struct Adverts(Mutex<Board>);
+pub struct Adverts(Mutex<BTreeMap<ServerId, Posted>>);
+
+struct Posted {
+    version: u64,
+    advert: Advert,
+    heard: Instant,
+}
 
 impl Adverts {
     pub fn post(&self, me: ServerId, advert: Advert) {
         let mut board = self.0.lock();
-        let own = board.entry(me).or_insert((0, advert));
-        if own.1 != advert {
-            *own = (own.0.saturating_add(1), advert);
-        }
+        let version = board.get(&me).map_or(0, |own| own.version.saturating_add(1));
+        board.insert(me, Posted { version, advert, heard: Instant::now() });
     }
 
     pub fn board(&self) -> Board {
-        self.0.lock().clone()
+        self.0.lock().iter().map(|(id, posted)| (*id, (posted.version, posted.advert))).collect()
+    }
+
+    pub fn of(&self, id: ServerId, max_age: Duration) -> Option<Advert> {
+        self.0.lock().get(&id).filter(|it| it.heard.elapsed() < max_age).map(|it| it.advert)
     }
 
     pub fn merge(&self, me: ServerId, heard: Board) {
         let mut board = self.0.lock();
-        for (id, theirs) in heard {
+        for (id, (version, advert)) in heard {
             match board.get_mut(&id) {
-                Some(known) if *known >= theirs => {}
+                Some(known) if (known.version, known.advert) >= (version, advert) => {}
                 // From before a restart. Outbidding it needs neither a clock nor a file.
-                Some(own) if id == me => own.0 = theirs.0.saturating_add(1),
+                Some(own) if id == me => own.version = version.saturating_add(1),
                 None if id == me => {}
-                _ => drop(board.insert(id, theirs)),
+                _ => drop(board.insert(id, Posted { version, advert, heard: Instant::now() })),
             }
         }
     }
@@ -87,7 +103,7 @@ mod tests {
     #[test]
     fn a_restarted_server_replaces_its_old_advert_whichever_sorts_higher() {
         for (old, new) in [(0, 8), (8, 0)] {
-            let advert = |cores| Advert { cores };
+            let advert = |cores| Advert { cores, ..Advert::default() };
             let (before, after, peer) = <(Adverts, Adverts, Adverts)>::default();
             [4, old].into_iter().for_each(|cores| before.post(1, advert(cores)));
             peer.merge(2, before.board());

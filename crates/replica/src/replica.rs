@@ -136,10 +136,9 @@ impl Replica {
         self.node.adverts.post(self.node.me.id, advert);
     }
 
-    /// The last advert of each member that this server has heard of since it started.
-    pub fn adverts(&self) -> BTreeMap<ServerId, Advert> {
-        let board = self.node.adverts.board();
-        let advert = |member: Member| Some((member.id, board.get(&member.id)?.1));
+    /// The last advert of each member that this server has heard anew within `max_age`.
+    pub fn adverts(&self, max_age: Duration) -> BTreeMap<ServerId, Advert> {
+        let advert = |member: Member| Some((member.id, self.node.adverts.of(member.id, max_age)?));
         self.members().into_iter().filter_map(advert).collect()
     }
 

@@ -2,6 +2,7 @@
 
 use crate::{
     budget::Account,
+    crowding::Crowding,
     load::{Busy, Load},
     stream::Stream,
 };
@@ -35,6 +36,7 @@ pub(crate) struct LiveFork {
 #[derive(Default)]
 pub(crate) struct Forks {
     pub load: Load,
+    pub crowding: Crowding,
     live: Mutex<HashMap<ForkId, Arc<LiveFork>>>,
     /// Each with its owner's name.
     ended: Mutex<VecDeque<(ForkId, String, Error)>>,

@@ -10,6 +10,7 @@ mod calls;
 mod config;
 mod cork;
 pub mod credentials;
+mod crowding;
 mod forks;
 mod intake;
 mod lag;

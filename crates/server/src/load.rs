@@ -48,7 +48,7 @@ impl Load {
     /// Counts a new fork, or turns it away with the busy forks for every 100 cores. On slow cores
     /// each fork counts for more, and so does the one that asks.
     pub fn begin(&self, too_busy_percent: Option<u64>) -> Result<Busy, u64> {
-        let weight_percent = (100 * self.hash_ns.load(Relaxed) / FAST_HASH_NS).max(100);
+        let weight_percent = self.weight_percent();
         let percent = |busy: u64| ((busy + 1) * weight_percent - 100) / self.cores;
         let has_room = |busy| too_busy_percent.is_none_or(|limit| percent(busy) < limit.max(1));
         let admit = |busy| has_room(busy).then_some(busy + 1);
@@ -60,6 +60,15 @@ impl Load {
             }),
             Err(busy) => Err(percent(busy)),
         }
+    }
+
+    /// The work that the cores can do, where a fast one is 100.
+    pub fn capacity(&self) -> u64 {
+        self.cores * 100 * 100 / self.weight_percent()
+    }
+
+    fn weight_percent(&self) -> u64 {
+        (100 * self.hash_ns.load(Relaxed) / FAST_HASH_NS).max(100)
     }
 
     /// Times a few hashes, if forks are at work: an idle machine is faster than it will be.

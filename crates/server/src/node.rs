@@ -13,7 +13,7 @@ use crate::{
     writes::{Audience, RecentWrites},
 };
 use forkwood_client::wire::Traffic;
-use forkwood_replica::{Advert, Replica};
+use forkwood_replica::Replica;
 use forkwood_store::Share;
 use forkwood_trees::{Code, Result};
 use std::{
@@ -94,11 +94,6 @@ impl Node {
 
     pub fn spawn_on(&self, runtime: &Handle, task: impl Future<Output = ()> + Send + 'static) {
         self.tasks.spawn_on(runtime, task);
-    }
-
-    pub fn advertise(&self) {
-        let cores = if self.config.takes_clients { self.forks.load.cores as u32 } else { 0 };
-        self.replica.advertise(Advert { cores });
     }
 
     pub fn check_takes_forks(&self) -> Result<()> {

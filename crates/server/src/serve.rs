@@ -1,7 +1,7 @@
 //! A server's life: founding its data, starting, and stopping without cutting a slot short.
 
 use crate::{
-    ServerConfig, calls::Router, forks::LiveFork, lag, listener::Listener, load, monitor,
+    ServerConfig, calls::Router, crowding, forks::LiveFork, lag, listener::Listener, load, monitor,
     node::Node, tasks::Tasks, upkeep,
 };
 use forkwood_replica::Replica;
@@ -32,10 +32,11 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     let replica = Replica::start(config.replica_config()?).await?;
     let (tasks, owner) = Tasks::new();
     let node = Node::new(config, replica, tasks, monitor.address);
-    node.advertise();
+    crowding::advertise(&node);
     let (router, health) = Router::new(node.clone());
     health.set_service_status("", tonic_health::ServingStatus::NotServing).await;
     node.spawn(upkeep::run(node.clone(), health));
+    node.spawn(crowding::run(node.clone()));
     node.spawn(lag::run(node.clone()));
     node.spawn(listener.run(router));
     node.spawn(monitor.run(node.clone()));

@@ -8,7 +8,10 @@ use forkwood_client::{
 use forkwood_replica::{AdminCommand, Member, Role};
 use forkwood_store::Command;
 use forkwood_trees::{AttemptId, BlockNumber, Code, Height, Result, TreeKind};
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 use tonic::{Request, Response, Status, codegen::BoxStream};
 
 pub(crate) struct Service(pub Arc<Node>);
@@ -84,7 +87,7 @@ impl Forkwood for Service {
             }),
             height: tree.height.into(),
         };
-        let adverts = self.0.replica.adverts().into_iter();
+        let adverts = self.0.replica.adverts(Duration::MAX).into_iter();
         Ok(Response::new(proto::Description {
             cluster_id: self.0.config.cluster.clone(),
             server_id: self.0.config.id,

@@ -138,6 +138,10 @@ export class Cluster {
     );
   }
 
+  chooseFavouriteAnew(): void {
+    for (const link of this.#links) link.drawAgain();
+  }
+
   close(): void {
     this.#closed = true;
     for (const link of [...this.#links, ...this.#retired]) link.close();

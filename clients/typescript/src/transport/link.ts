@@ -13,7 +13,7 @@ export class Link {
   forks = 0;
   /** What the server offers to clients. One that nobody has heard from yet counts as small. */
   cores = 1;
-  readonly #draw = -Math.log(1 - Math.random());
+  #draw = Math.random();
   #connection: Connection | undefined;
   #shunnedUntilMs = 0;
   #closed: ForkwoodError | undefined;
@@ -28,7 +28,11 @@ export class Link {
    * chance to be the lowest is in proportion to its cores.
    */
   get rank(): number {
-    return this.#draw / Math.max(this.cores, 1);
+    return -Math.log(1 - this.#draw) / Math.max(this.cores, 1);
+  }
+
+  drawAgain(): void {
+    this.#draw = Math.random();
   }
 
   /** With `maxLagMs`, a server that has been behind for that long refuses the call. */

@@ -96,7 +96,7 @@ pub struct Response {
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum ResponseBody {
-    Opened { fork: ForkId, base: Header },
+    Opened { fork: ForkId, base: Header, is_crowded: bool },
     Answers { answers: Vec<Result<Answer>>, write_was_known: bool },
     Verdict(Result<Header>),
     Resend,
@@ -120,9 +120,12 @@ impl Response {
             w.uint(1, self.seq);
         }
         match &self.body {
-            ResponseBody::Opened { fork, base } => {
+            ResponseBody::Opened { fork, base, is_crowded } => {
                 let fork = fork.0.to_be_bytes().into();
-                w.message(2, &proto::Opened { fork, base: Some(base.into()) });
+                w.message(
+                    2,
+                    &proto::Opened { fork, base: Some(base.into()), crowded: *is_crowded },
+                );
             }
             ResponseBody::Answers { answers, write_was_known } => {
                 answers.iter().for_each(|answer| w.nested(3, |w| encode_answer(w, answer)));
@@ -146,9 +149,9 @@ impl Response {
     pub fn decode(message: &[u8]) -> Result<Self> {
         let [seq, opened, _, verdict, resend, write_was_known, busy] = parse(message)?;
         let body = if opened.is_present() {
-            let proto::Opened { fork, base } = opened.message()?;
+            let proto::Opened { fork, base, crowded } = opened.message()?;
             let base = base.ok_or_else(|| malformed("a fork needs a base"))?.try_into()?;
-            ResponseBody::Opened { fork: ForkId(id_from_bytes(&fork)?), base }
+            ResponseBody::Opened { fork: ForkId(id_from_bytes(&fork)?), base, is_crowded: crowded }
         } else if verdict.is_present() {
             ResponseBody::Verdict(match verdict.message::<proto::Verdict>()?.verdict {
                 Some(Verdict::Block(header)) => Ok(header.try_into()?),

@@ -45,6 +45,8 @@ struct Session {
     place: Arc<Place>,
     fork: Fork,
     busy: Arc<Busy>,
+    /// The client should take its next fork elsewhere.
+    is_crowded: bool,
     signals: mpsc::Receiver<Signal>,
     /// The number of the last request that ran.
     last_run: u64,
@@ -124,7 +126,8 @@ impl Session {
         let forgotten = || lost(self.fork.revoke("responses that its client missed are forgotten"));
         let missed = self.sent.after(acked, self.last_run).ok_or_else(forgotten)?;
         let base = Header::clone(self.fork.base());
-        let opened = ResponseBody::Opened { fork: self.fork.id(), base };
+        let opened =
+            ResponseBody::Opened { fork: self.fork.id(), base, is_crowded: self.is_crowded };
         self.tell(stream, self.last_run, opened).await?;
         for response in missed {
             self.send(stream, response).await?;

@@ -72,7 +72,12 @@ async fn start(
             node.check_lag(max_lag)?;
             match node.forks.load.begin(too_busy_percent) {
                 Ok(busy) => {
-                    Ok(Start::Open(Box::new(open(node, caller, max_lag, block, busy).await?)))
+                    let mut session = open(node, caller, max_lag, block, busy).await?;
+                    let (base, minds_load) =
+                        (session.fork.base().number, too_busy_percent.is_some());
+                    session.is_crowded =
+                        node.forks.crowding.admit(&caller.identity, base, minds_load);
+                    Ok(Start::Open(Box::new(session)))
                 }
                 Err(load_percent) => Ok(Start::Busy { load_percent }),
             }
@@ -110,6 +115,7 @@ async fn open(
         place,
         fork,
         busy,
+        is_crowded: false,
         signals,
         last_run: 0,
         sent: Sent::default(),
