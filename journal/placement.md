@@ -22,8 +22,7 @@ The guess that "the least busy of three" would do once no core is idle was wrong
 refused clients all held the same old figures. What works is a limit that the server checks as it counts the fork.
 
 It costs up to seven round trips, so only builders do it. A client counts as one unless the server already knew most of its
-last fork's writes. Validators stay at a random server of their own choosing, which is even enough for 400 of them, and
-which also scatters the clients of a dead server.
+last fork's writes. Validators stay with a favourite, and each has its own next choice, which scatters the clients of a dead server.
 
 ## When every core is busy
 
@@ -48,3 +47,62 @@ Moving a fork in mid-slot would do the rest, and was not built.
 **Held forks looked busy.** With `pace = "flat"`, one build in four took 3 s in place of 1.5, and none did on the clock. A fork
 counted as at work for a second after its last use, so the last slot's held forks, 28 to a server, swamped the 6 builders. A late
 slot would have done the same to the next. A fork now stops counting when a request ends by asking for its roots (`68f67e3`).
+
+**Nothing else was worth landing.** We simulated racing offers on two-core servers whose executions take 1.1 to 2.1 s, with 7% of error in
+the measured speed. The figure is the executions that fit in 4 s, at the median of 600 draws of 5 servers and 120 of 40.
+
+| Rule | 5 servers | 40 servers | Of linear | Offers a fork, on 40 |
+|---|---|---|---|---|
+| As it is | 22.0 | 148 | 84% | 5.1 |
+| Four refusals a step, over 16 servers | 22.4 | 158 | 88% | 11.8 |
+| The limit rises by the least possible | 21.0 | 145 | 86% | 6.4 |
+| Start from the last slot's limit, known exactly | 21.5 | 139 | 81% | 1.4 |
+| The same, with eight refusals a step over 16 servers | 22.8 | 157 | 86% | 1.7 |
+| As it is, with speeds known exactly | 22.5 | 156 | 86% | 5.3 |
+| One central placer | 22.8 | 169 | 92% | |
+| The same, with speeds known exactly | 23.9 | 188 | 98% | |
+
+No rule that clients can follow alone gains over 7%, which is less than one set of machines differs from the next. The simulation also gives
+84% where the machines gave 62 to 77%, so it lacks part of the cause. We suspect the rest of the slot, the wait for every server to have
+the block, but did not measure it.
+
+## Evening out validators
+
+Simulated, for 400 validators on 24 servers: the fullest server's load over the mean, each against its capacity, in 60 draws.
+
+| Favourite | Servers alike | Half have 4 cores, half 8 | And speeds differ by up to 1.9 times |
+|---|---|---|---|
+| Uniformly random | 1.50 | 2.14 | 2.39 |
+| In proportion to cores (`b23e21d`) | 1.47 | 1.57 | 1.78 |
+| And a server sends away what is over 110% of its share by cores: after 1 slot, after 7 | 1.27, 1.14 | 1.27, 1.17 | 1.57, 1.50 |
+| The same, by cores and speed | 1.26, 1.14 | 1.29, 1.17 | 1.36, 1.19 |
+
+The last moves about 50 validators in all, and adds no round trip. Speed goes into the shares and not into the draw, because a server samples it only under load.
+
+**Wrong guess: that real validators were placed at random.** A new client counts as a builder, so its first fork goes by load, and it
+stays there. On 24 real servers the fullest had 1.2 times the mean, with or without sending any away. What was really missing is that
+they never left: 8 servers that came late had still not relieved the fullest after ten slots (1.68). Now it goes 1.56, 1.50, 1.32, 1.20, 1.14.
+
+The first version counted a client for 60 s after its last fork. Each slot the first validator on a server is taken for a builder and may
+move, so the servers counted 528 of 400, and the shares were a third too large. A client now counts until it misses a slot.
+
+## What servers know of each other
+
+A new client must learn from any one server which others take no clients. In the log, that would change the stored position's format,
+and could not carry counts that change every slot. Asking every server costs the connections that the setting is meant to save. So each server
+swaps a table of adverts once a second with its relay, or with the other voters. The price is that a server which has just started knows only itself,
+so a client that gets such a list asks again after a second.
+
+## A server that lags
+
+A fork on a server that was cut off, or catching up, waited up to 5 s there, and again each time that its client came back.
+
+| Option | Verdict |
+|---|---|
+| Refuse when over two entries behind | Thirty racing commits are thirty entries, and a server that is cut off cannot count |
+| Always refuse while behind | If all are behind, nobody is served |
+| The client tries a second server beside the first | Every client pays the delay on each return, and an overloaded cluster gets twice the forks |
+| The caller says how long a lag it allows, and the server remembers since when it has lagged | Built |
+
+With a follower or the leader cut off, the first forks took 908 ms, and later ones 4 to 10 ms. Each detour allows more lag: with a fixed limit, an election
+would make every server refuse at once, and the call could end up waiting at the deposed leader.

@@ -28,6 +28,4 @@ that its client gave up on may still win.
 
 ## Next
 
-1. A server that was cut off takes forks as soon as the network heals, and they wait until it has caught up. One slot took 16.6 s. It should send them on while it lags.
-2. Validators pick a server at random, so a four-core server gets as many as an eight-core one.
-3. A slot that overruns should not make the next one build twice. That is the rollup's rule and not the database's, but it turns a miss of 20% into one of 80%.
+A slot that overruns should not make the next one build twice. That is the rollup's rule and not the database's, but it turns a miss of 20% into one of 80%.

@@ -22,6 +22,8 @@ const COUNTED: &[(&str, MetricType, &str, &str)] = &[
     ("forks_opened", Counter, "forks_opened", "Forks that were opened"),
     ("forks_resumed", Counter, "forks_resumed", "Forks that were taken up on a new stream"),
     ("forks_lost", Counter, "forks_lost", "Forks ended by a lease, a budget or a fault"),
+    ("calls_sent_on", Counter, "calls_sent_on", "Calls refused because this server was behind"),
+    ("regulars", Gauge, "regulars", "Clients that bring their forks here whatever the load"),
     ("blocks_adopted", Counter, "blocks_adopted", "Blocks whose hashes came from a fork here"),
     ("blocks_pulled", Counter, "blocks_pulled", "Blocks whose hashes came from a peer"),
     ("blocks_rehashed", Counter, "blocks_rehashed", "Blocks that had to be hashed again"),
