@@ -47,6 +47,12 @@ impl Client {
         self.on_first(Purpose::Fork, open).await.map_err(|failed| failed.0)
     }
 
+    /// Says that this client validates or reads, which it would otherwise learn from its first
+    /// writes. Its forks then go to its favourite without dialling others in search of a core.
+    pub fn expect_no_building(&self) {
+        self.cluster.builds.store(false, Relaxed);
+    }
+
     async fn fork_where_there_is_room(&self, block: Option<BlockNumber>) -> Option<Fork> {
         let mut links = self.links();
         servers::rank(&mut links, Purpose::Fork);

@@ -23,6 +23,9 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 const CONNECTING_AT_ONCE: usize = 32;
+/// A new client dials several servers to find room, which spreads a few validators well. More than
+/// this many are spread well by chance, and their handshakes would time each other out.
+const CROWD: u32 = 1000;
 /// How long the held forks get for their last read when the run ends.
 const LAST_READS: Duration = Duration::from_secs(10);
 
@@ -63,6 +66,10 @@ impl Worker {
         sleep(pause).await;
         let connect = |(role, number)| async move {
             let client = connect_patiently(config).await?;
+            let is_in_a_crowd = role == Role::Validator && workload.validators > CROWD;
+            if is_in_a_crowd || role == Role::HistoryReader {
+                client.expect_no_building();
+            }
             // Dials its favourite, which all validators would otherwise do in the same instant.
             _ = client.tip().await;
             anyhow::Ok((role, number, client))
