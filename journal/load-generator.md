@@ -40,6 +40,25 @@ allocator.
 - **Updates** pick only among the genesis's slots. Picking among later ones would make a block depend on which ancestors the
   process happens to know.
 
+## A thousand processes
+
+Rehearsed as 950 processes on five cores, with blocks of 54 transactions and 500 history readers at 4 reads a second. That tests the plumbing and not the
+servers. Each figure is one run.
+
+| Problem | Before | Now |
+|---|---|---|
+| Clients were dealt in turn, so with 4,000 validators every builder shared a core with four others | | Process 0 deals, and keeps the roles apart |
+| Each of a slot's five or six notices went to every process, ahead of the ones that the clock waits for | Slot p50 494 ms, with 400 validators | One packet to all, builders first, and the rest only to whom it concerns: 374 ms |
+| One host that never started ended the run, and one that died held every later slot open | | The run starts without the first, and does not wait for the second |
+| All history readers changed blocks together, just as a slot began | | The first stay is cut short at random |
+
+**Wrong guess: that patience would get 4,500 clients connected.** They all dialled at once, gave up after 900 ms and dialled again, and after two minutes
+most had not got through. They now connect in turn.
+
+**Wrong guess: that the next stall was the validators' search for an idle server.** With 4,000 validators no slot committed, and none did once they dialled
+only their favourite, nor once the six servers had two cores to themselves. A client whose server is slow to answer dials it again to see if it lives, and
+those handshakes kept the servers slow for good. With `liveness_ms = 20000` the same run took 2.0 s a slot, and lost no fork.
+
 ## Wrong guess: that two machines of one name are alike
 
 The first timings on an idle machine were four to six times slower than those on the busy one. Both report "AMD EPYC", but the idle

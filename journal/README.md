@@ -1,0 +1,33 @@
+# The journal
+
+Why Forkwood is built as it is: one file for each decision, with the options, their numbers and the wrong guesses. A figure here is of the code
+at that time. [docs/](../README.md#documentation) describes the product as it is today.
+
+| Area | File | Question |
+|---|---|---|
+| Hashing | [hash-kernel](hash-kernel.md) | How to make 440,000 Poseidon2 hashes a block cheap |
+| | [stored-levels](stored-levels.md) | Which levels to store, and which to recompute |
+| | [padding](padding.md) | How to make Aztec's empty leaves nearly free |
+| Forks | [trails](trails.md) | How validators share one execution |
+| | [previews](previews.md) | How a server runs a block before its validators do |
+| | [scheduling](scheduling.md) | How bulk work gives way to reads |
+| | [memory-budgets](memory-budgets.md) | How no client can run a server out of memory |
+| Storage | [layers-and-links](layers-and-links.md) | How a layer is the same bytes on every server |
+| | [shortcuts](shortcuts.md) | How to find a node's layer without following links |
+| | [base-layout](base-layout.md) | How to lay out the base, and fold into it in place |
+| | [folded-key-index](folded-key-index.md), [window-key-index](window-key-index.md) | How to find a low leaf in the base, and in 256 layers |
+| | [chain-archive](chain-archive.md) | Where headers and verdicts are kept for good |
+| Replication | [delivering-blocks](delivering-blocks.md) | How a block's hashes reach every server |
+| | [catching-up](catching-up.md) | When a restarted voter may vote |
+| | [state-copy](state-copy.md) | How to copy a state from a peer that keeps folding |
+| | [spread-base](spread-base.md) | How several servers share one copy of the base |
+| Clients | [transport](transport.md), [typescript-transport](typescript-transport.md) | How forks travel over gRPC, and survive a broken connection |
+| | [write-digests](write-digests.md) | How validators avoid uploading the same block |
+| | [placement](placement.md) | Which server takes a fork |
+| Checking | [conformance](conformance.md), [model-tests](model-tests.md) | Whether the answers are Aztec's, and a naive model's |
+| | [chaos](chaos.md) | Whether the guarantees hold under faults, and the bugs found |
+| | [library-assumptions](library-assumptions.md) | Whether the libraries do what we assume |
+| | [local-clusters](local-clusters.md) | How tests start and stop real servers |
+| Measuring | [load-generator](load-generator.md) | How to load a cluster and check its answers |
+| | [baseline](baseline.md) | What the first version did |
+| | [slot-on-separate-machines](slot-on-separate-machines.md), [scaling-out](scaling-out.md) | Where a slot's time goes on five machines, and on many |
