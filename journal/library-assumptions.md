@@ -1,7 +1,7 @@
 # What we assume of our libraries
 
 We read our use of each library against its source at the locked version, and each default against the caveats in the manual.
-Every fault below has a test. All but that of `revoked`, which is a new setting, were seen to fail before the fix.
+Every fault in the first table has a test. All but that of `revoked`, which is a new setting, were seen to fail before the fix.
 
 ## Faults
 
@@ -17,6 +17,19 @@ Every fault below has a test. All but that of `revoked`, which is a new setting,
 | 20 s without an answer means a dead peer | Or an idle link to a holder. It was closed under whatever had just been asked | An empty question every 5 s |
 | The umask protects the data | A backup was readable by every local user | Mode 600 |
 | That a write is known is harmless | A rival could test guesses at a builder's block | A committer's writes are known to its own identity only |
+
+## A rush of connections
+
+7,000 clients dialled one server at once, and none was in after 30 s. The server was a debug build on one shared core, at about 2 ms a handshake; each row is one run, and adds to those above.
+
+| Change | Clients in |
+|---|---|
+| A dial is given up after a silence, not after a fixed time; no handshake for a caller that has hung up | 0 |
+| After a round that reached no server, a client waits longer for each; the server counts its patience in turns of its own | 2,100 to 3,400 in 54 s |
+| The server accepts 16 connections a thread, and then lets all other tasks run | 4,052 in 37 s |
+| It really asks whether the caller has hung up. Tokio 1.55 takes an accepted socket for ready, so the first row's check saw almost nothing | 7,000 in 26 s |
+
+Three such servers on one core still took in only 3,956 of 9,000 in 40 s. Only the last row has a test.
 
 ## Read and found sound
 

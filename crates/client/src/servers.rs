@@ -39,14 +39,14 @@ impl Link {
         Arc::new(Self { server, dialer, dialled, shunned_until, forks, cores, draw, favoured })
     }
 
-    pub async fn connection(&self) -> Result<Connection, Failure> {
+    pub async fn connection(&self, dial_patience: u32) -> Result<Connection, Failure> {
         let asked = Instant::now();
         let mut dialled = self.dialled.lock().await;
         match &*dialled {
             Some((_, Ok(connection))) if connection.is_open() => Ok(connection.clone()),
             Some((ended, Err(failure))) if *ended > asked => Err(failure.clone()),
             _ => {
-                let result = self.dialer.dial(&self.server.address).await;
+                let result = self.dialer.dial(&self.server.address, dial_patience).await;
                 *dialled = Some((Instant::now(), result.clone()));
                 result
             }

@@ -14,6 +14,7 @@ use std::{
 const MOST_DETOURS: u64 = 5;
 /// A server gives up waiting by itself after this.
 const SERVER_PATIENCE_MS: u64 = 5000;
+const RUSH_DIAL_PATIENCE: u32 = 4;
 
 /// One try at one server.
 #[derive(Clone)]
@@ -21,22 +22,24 @@ pub(crate) struct Turn {
     pub link: Arc<Link>,
     /// If set, a server that has been behind for this long refuses the call.
     max_lag_ms: Option<u64>,
+    /// In multiples of the client's liveness.
+    dial_patience: u32,
 }
 
 impl Turn {
     pub fn patient(link: &Arc<Link>) -> Self {
-        Self { link: link.clone(), max_lag_ms: None }
+        Self { link: link.clone(), max_lag_ms: None, dial_patience: 1 }
     }
 
     /// Each detour allows more lag, so that an election does not use them all up at once.
     pub fn after_detours(link: &Arc<Link>, detours: u64) -> Self {
         let ms = link.dialer.config.liveness_ms.saturating_mul(detours + 1);
         let max_lag_ms = (detours < MOST_DETOURS && ms < SERVER_PATIENCE_MS).then_some(ms);
-        Self { link: link.clone(), max_lag_ms }
+        Self { max_lag_ms, ..Self::patient(link) }
     }
 
     pub async fn connection(&self) -> Result<Connection, Failure> {
-        Ok(self.link.connection().await?.with_max_lag(self.max_lag_ms))
+        Ok(self.link.connection(self.dial_patience).await?.with_max_lag(self.max_lag_ms))
     }
 
     /// Shuns the server, and says whether it only sent the call on. Asking such a server again
@@ -66,24 +69,26 @@ pub(crate) async fn first_answer<T, F: Future<Output = Result<T, Failure>>>(
 ) -> Result<T, Failed> {
     let started = Instant::now();
     let mut failed = Failed(Code::InvalidArgument.because("the cluster has no such server"), false);
-    let (mut pause_ms, mut detours) = (20, 0);
+    let (mut pause_ms, mut detours, mut dial_patience) = (20, 0, 1);
     loop {
         let mut links = links();
         servers::rank(&mut links, purpose);
         let may_move_on = links.len() > 1 && purpose != Purpose::Admin;
         let (mut worth_repeating, detours_before) = (false, detours);
+        let mut reached_none = true;
         for link in &links {
             let turn = match may_move_on {
                 true => Turn::after_detours(link, detours),
                 false => Turn::patient(link),
             };
-            let failure = match call(turn.clone()).await {
+            let failure = match call(Turn { dial_patience, ..turn.clone() }).await {
                 Ok(answer) => {
                     link.forgive();
                     return Ok(answer);
                 }
                 Err(failure) => failure,
             };
+            reached_none &= matches!(failure, Failure::NotSent { .. });
             // One server's bad certificate must not hide that the others are worth trying later.
             let is_distrusted = matches!(failure, Failure::Distrusted(_));
             if !(is_distrusted && worth_repeating) {
@@ -106,5 +111,8 @@ pub(crate) async fn first_answer<T, F: Future<Output = Result<T, Failure>>>(
         }
         tokio::time::sleep(Duration::from_millis(rand::random_range(pause_ms / 2..pause_ms))).await;
         pause_ms = (pause_ms * 2).min(400);
+        // In a rush of connections every server seems silent, and to dial again loses one's place
+        // in its queue. While any server answers, a silent one is not worth the wait.
+        dial_patience = if reached_none { RUSH_DIAL_PATIENCE } else { 1 };
     }
 }

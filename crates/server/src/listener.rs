@@ -23,7 +23,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 use tokio::{
-    io::{AsyncBufReadExt, BufReader},
+    io::{AsyncBufReadExt, BufReader, Interest},
     net::{TcpListener, TcpSocket, TcpStream, lookup_host},
     sync::Semaphore,
     time::{sleep, timeout},
@@ -32,6 +32,9 @@ use tokio::{
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
 /// While handshakes queue, so that strangers who say nothing keep nobody waiting for long.
 const CROWDED_PATIENCE: Duration = Duration::from_secs(1);
+/// For each thread, before all other tasks get a turn. A rush then waits in the kernel's queue, and
+/// not in front of the open connections, whose clients would take the server for dead.
+const ACCEPTS_A_ROUND: usize = 16;
 /// Peers move whole layers, and are trusted with the memory.
 const PEER_STREAM_WINDOW_BYTES: u32 = 8 << 20;
 /// HTTP/2's own bookkeeping for the small frames of one poll, after which the intake takes them.
@@ -54,7 +57,11 @@ impl Listener {
 
     pub async fn run(self, router: Arc<Router>) {
         let handshakes = Arc::new(Semaphore::new(router.node.budgets.sizes.handshakes as usize));
-        loop {
+        let round = ACCEPTS_A_ROUND * router.node.runtime.metrics().num_workers();
+        for accepted in (0..round).cycle() {
+            if accepted == 0 {
+                tokio::task::yield_now().await;
+            }
             let turn = handshakes.clone().acquire_owned().await.expect("it is never closed");
             let (tcp, from) = accept(&self.tcp).await;
             let (tls, shared, handshakes) = (self.tls.clone(), router.clone(), handshakes.clone());
@@ -74,8 +81,12 @@ impl Listener {
 }
 
 async fn until_overdue(handshakes: &Semaphore) {
+    const TICKS: u32 = 8;
     for _ in 0..HANDSHAKE_PATIENCE.div_duration_f32(CROWDED_PATIENCE) as u32 {
-        sleep(CROWDED_PATIENCE).await;
+        // Each tick waits its turn as the handshake does, so a busy server blames no caller.
+        for _ in 0..TICKS {
+            sleep(CROWDED_PATIENCE / TICKS).await;
+        }
         if handshakes.available_permits() == 0 {
             return;
         }
@@ -112,6 +123,13 @@ fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
 }
 
 async fn admit(router: Arc<Router>, tls: Option<Arc<Gate>>, tcp: TcpStream) -> Result<(), Failure> {
+    // After a rush, the queue is full of callers who have given up. To spend a handshake on each
+    // would keep those behind them waiting until they give up too. Tokio takes an accepted socket
+    // for ready without asking the kernel, so it is registered afresh.
+    let tcp = TcpStream::from_std(tcp.into_std()?)?;
+    if tcp.ready(Interest::READABLE).await?.is_read_closed() {
+        return Err("it has hung up".into());
+    }
     let node = router.node.clone();
     let tcp = Counted::new(tcp, node.traffic.clone())?;
     let Some(tls) = tls else {

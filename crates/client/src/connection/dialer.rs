@@ -39,21 +39,25 @@ impl Dialer {
         Duration::from_millis(self.config.liveness_ms)
     }
 
-    pub async fn dial(self: &Arc<Self>, address: &str) -> Result<Connection, Failure> {
+    /// Gives up after a silence of `patience` times the liveness.
+    pub async fn dial(
+        self: &Arc<Self>,
+        address: &str,
+        patience: u32,
+    ) -> Result<Connection, Failure> {
         let invalid = format!("{address:?} is not host:port");
         let authority = address.parse::<Authority>().ok().filter(|parsed| parsed.port().is_some());
         let authority =
             authority.ok_or(Failure::Refused(Code::InvalidArgument.because(invalid)))?;
         let watch = Arc::new(Watch::default());
-        let patience = async {
-            for _ in 0..TICKS {
-                sleep(self.liveness() / TICKS).await;
-            }
-        };
+        // A server that has begun a handshake is not left in the middle of it, or in a rush all
+        // its work would go to handshakes that are never finished.
+        let silence =
+            async { while !self.is_silent_for(patience * TICKS, &watch.traffic).await {} };
         let (requests, mut driver, pings) = tokio::select! {
             biased;
             greeted = self.greet(&authority, watch.traffic.clone()) => greeted,
-            () = patience => Err(io::ErrorKind::TimedOut.into()),
+            () = silence => Err(io::ErrorKind::TimedOut.into()),
         }
         .map_err(|error| dial_failure(address, &error))?;
 
@@ -115,10 +119,21 @@ impl Dialer {
         Ok((requests, driver, pings))
     }
 
+    /// False as soon as a tick has brought any bytes.
+    async fn is_silent_for(&self, ticks: u32, traffic: &Traffic) -> bool {
+        let before = traffic.bytes_received.load(Relaxed);
+        for _ in 0..ticks {
+            sleep(self.liveness() / TICKS).await;
+            if traffic.bytes_received.load(Relaxed) != before {
+                return false;
+            }
+        }
+        true
+    }
+
     /// Returns when the connection must be given up: true if the server is silent, and false if
     /// only this connection is.
     async fn watch(&self, server: &Authority, watch: &Watch, mut pings: PingPong) -> bool {
-        let tick = self.liveness() / TICKS;
         let received = || watch.traffic.bytes_received.load(Relaxed);
         loop {
             if watch.waiting.load(Relaxed) == 0 {
@@ -126,13 +141,7 @@ impl Dialer {
             }
             let before = received();
             let silent_for = async |ticks| {
-                for _ in 0..ticks {
-                    sleep(tick).await;
-                    if received() != before {
-                        return false;
-                    }
-                }
-                true
+                self.is_silent_for(ticks, &watch.traffic).await && received() == before
             };
             if !silent_for(1).await || watch.waiting.load(Relaxed) == 0 {
                 continue;

@@ -161,3 +161,18 @@ async fn a_window_that_is_full_of_keys_takes_only_ordinary_blocks_until_it_has_m
     client.administer(forkwood_client::AdminCommand::SetHistoryBlocks(1)).await.unwrap();
     until(async || commit(70_000).await.is_ok()).await;
 }
+
+/// On one thread, so that the server cannot accept before the caller has hung up.
+#[tokio::test]
+async fn no_handshake_is_spent_on_a_caller_that_has_given_up() {
+    let cluster = Cluster::of(1).await;
+    let config = cluster.client_config("a", Access::Reader);
+    let mut tcp = std::net::TcpStream::connect(&config.servers[0]).unwrap();
+    let (tls, name) = (config.tls.unwrap().for_client().unwrap(), tcp.peer_addr().unwrap().ip());
+    let mut tls = tokio_rustls::rustls::ClientConnection::new(tls.into(), name.into()).unwrap();
+    tls.write_tls(&mut tcp).unwrap();
+    tcp.shutdown(std::net::Shutdown::Write).unwrap();
+    let first_byte =
+        tokio::task::spawn_blocking(move || std::io::Read::read_exact(&mut tcp, &mut [0]));
+    assert!(first_byte.await.unwrap().is_err());
+}
