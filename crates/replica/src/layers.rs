@@ -27,8 +27,8 @@ const MOST_PEERS: usize = 4;
 /// The source of one entry's layer.
 pub struct Peers<'a> {
     node: &'a Node,
-    /// The relay that brought the entry, or else the server whose fork became the block.
-    first: Option<ServerId>,
+    /// Those that will have the layer without waiting for this server, best first.
+    sources: Vec<ServerId>,
     wait: Duration,
 }
 
@@ -36,14 +36,17 @@ impl<'a> Peers<'a> {
     pub fn new(node: &'a Node, entry: &Entry, relay: Option<ServerId>) -> Self {
         let origin = consensus::submission(entry).map(|submission| submission.origin);
         // If the origin has lost its fork, all the others are waiting for it.
-        let first = origin.filter(|origin| *origin != node.me.id).map(|id| relay.unwrap_or(id));
-        let hops = if node.me.role == Role::Follower { 2 } else { 1 };
+        let origin = origin.filter(|origin| *origin != node.me.id);
+        let with_forks = origin.and_then(|origin| relay::layer_sources(node, origin));
+        let hops = if node.me.role == Role::Follower || with_forks.is_some() { 2 } else { 1 };
+        let sources =
+            with_forks.unwrap_or_else(|| Vec::from_iter(origin.map(|id| relay.unwrap_or(id))));
         let per_mib = Duration::from_millis(100 * (consensus::weight_bytes(entry) >> 20));
-        Self { node, first, wait: (WAIT + per_mib) * hops }
+        Self { node, sources, wait: (WAIT + per_mib) * hops }
     }
 
     async fn ask(&self, peer: ServerId, block: BlockNumber) -> Result<Incoming> {
-        let wait = if Some(peer) == self.first { self.wait } else { BRIEF_WAIT };
+        let wait = if self.sources.contains(&peer) { self.wait } else { BRIEF_WAIT };
         let request = Request::Layer { block, wait_ms: wait.as_millis() as u64 };
         self.node.links.fetch(peer, Lane::Layers, &request, wait + SLACK).await
     }
@@ -51,8 +54,8 @@ impl<'a> Peers<'a> {
     async fn download(&self, block: BlockNumber) -> Option<Bytes> {
         let others = relay::upstream(self.node).into_iter();
         let others =
-            others.filter(|id| Some(*id) != self.first && !self.node.links.is_suspect(*id));
-        let mut peers = self.first.into_iter().chain(others).take(MOST_PEERS).peekable();
+            others.filter(|id| !self.sources.contains(id) && !self.node.links.is_suspect(*id));
+        let mut peers = self.sources.iter().copied().chain(others).take(MOST_PEERS).peekable();
         let mut asked = FuturesUnordered::new();
         loop {
             let peer = peers.next();

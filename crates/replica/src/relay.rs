@@ -64,6 +64,38 @@ fn rank(
     order
 }
 
+/// Whom to ask for the layer of a block from `origin`, if some servers take no clients. Only the
+/// others can have it from a fork of their own, so it comes from them and not down the tree.
+pub fn layer_sources(node: &Node, origin: ServerId) -> Option<Vec<ServerId>> {
+    let (position, board) = (node.machine.position(), node.adverts.board());
+    let members = position.voters.voter_ids().chain(position.followers.keys().copied());
+    let takes_clients = |id: &ServerId| board.get(id).is_some_and(|(_, offer)| offer.cores > 0);
+    let (takers, rest): (Vec<_>, Vec<_>) =
+        members.filter(|id| *id != origin).partition(takes_clients);
+    let is_set_apart = |id: &ServerId| board.contains_key(id);
+    rest.iter().any(is_set_apart).then(|| rank_sources(node.me.id, origin, takers, &rest))
+}
+
+/// The takers form a tree under `origin`, and the rest share them evenly. Gives a first choice and
+/// a second, neither of which turns to `me`.
+fn rank_sources(
+    me: ServerId,
+    origin: ServerId,
+    mut takers: Vec<ServerId>,
+    rest: &[ServerId],
+) -> Vec<ServerId> {
+    takers.push(origin);
+    takers.sort_unstable_by_key(|id| id.wrapping_sub(origin));
+    let parent = |place: usize| place.saturating_sub(1) / FAN_OUT;
+    let first = match takers.iter().position(|id| *id == me) {
+        Some(place) => parent(place),
+        None => rest.iter().filter(|id| **id < me).count() % takers.len(),
+    };
+    let mut sources = vec![takers[first], takers[parent(first)]];
+    sources.dedup();
+    sources
+}
+
 /// Pings a follower's suspects, so that it returns to one without betting a block on it.
 pub async fn recheck_suspects(node: Arc<Node>) {
     loop {
@@ -96,6 +128,20 @@ mod tests {
         let fed_by = |relay| ranks.iter().filter(|(_, order)| order[0] == relay).count();
         assert_eq!(fed_by(3), 0);
         assert_eq!((1..206).map(fed_by).max(), Some(FAN_OUT));
+    }
+
+    #[test]
+    fn layers_come_from_servers_with_clients_evenly_and_without_a_cycle() {
+        let (origin, rest) = (50, Vec::from_iter(1..=40));
+        let sources =
+            |me| rank_sources(me, origin, (41..=60).filter(|id| *id != 50).collect(), &rest);
+        for taker in 41..=60 {
+            assert_eq!(rest.iter().filter(|id| sources(**id)[0] == taker).count(), 2);
+        }
+        for me in (41..=60).filter(|id| *id != origin) {
+            let distance = |id: ServerId| id.wrapping_sub(origin);
+            assert!(sources(me).iter().all(|id| *id > 40 && distance(*id) < distance(me)));
+        }
     }
 
     #[test]
