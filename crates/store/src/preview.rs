@@ -54,6 +54,7 @@ pub(crate) struct Previews {
 struct Known {
     offer: Offer,
     since: Instant,
+    /// Whether it counts against [`MAX_FETCHED`], as it does from before its steps are here.
     is_fetched: AtomicBool,
     steps: OnceCell<Bytes>,
     /// Whether the trail is here, or is being run.

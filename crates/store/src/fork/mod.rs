@@ -1,0 +1,126 @@
+//! A fork: a view that takes operations in order, with checkpoints, a lease and a budget.
+
+mod state;
+mod watcher;
+
+pub use watcher::ForkWatcher;
+
+use crate::command::Proposal;
+use crate::forest::Forest;
+use crate::pace::Share;
+use crate::spread::ahead;
+use crate::view::{Extent, View, encode_steps};
+use forkwood_trees::{Answer, AttemptId, Code, MAX_METADATA_BYTES, Op, Result};
+use state::{State, as_read};
+use std::pin::pin;
+use std::sync::{Arc, Weak};
+
+/// More items than this are bulk work from the start.
+const LONG_REQUEST_ITEMS: usize = 8192;
+
+/// Its base and its own writes, and nothing else. Dropping it closes it.
+pub struct Fork {
+    watcher: ForkWatcher,
+    forest: Weak<Forest>,
+}
+
+impl Fork {
+    pub(crate) fn new(view: View) -> Self {
+        let forest = Arc::downgrade(&view.block.forest);
+        Self { watcher: ForkWatcher::new(State::new(view)), forest }
+    }
+
+    pub(crate) fn belongs_to(&self, forest: &Arc<Forest>) -> bool {
+        self.forest.ptr_eq(&Arc::downgrade(forest))
+    }
+
+    pub fn watcher(&self) -> ForkWatcher {
+        self.watcher.clone()
+    }
+
+    /// Runs `ops` in order and gives one answer for each. Adjacent reads run as one batch.
+    ///
+    /// A refused write changes nothing. One that fails for any reason but its content ends the
+    /// fork, so that nothing behind it runs. So does dropping this future before it is done.
+    pub async fn run(&mut self, ops: &[Op]) -> Vec<Result<Answer>> {
+        self.run_as(&Share::default(), ops.to_vec()).await
+    }
+
+    /// [`Fork::run`] on a client's share of the CPU.
+    pub async fn run_as(&mut self, share: &Share, ops: Vec<Op>) -> Vec<Result<Answer>> {
+        let (state, count) = (self.watcher.take(), ops.len());
+        let is_long = ops.iter().map(item_count).sum::<usize>() > LONG_REQUEST_ITEMS;
+        let run = async move {
+            let mut answers = Vec::with_capacity(count);
+            let ran = async {
+                let mut state = state?;
+                let forest = state.view.block.forest.clone();
+                for stretch in ahead::stretches(count) {
+                    let reads = ops[stretch.clone()].iter().filter_map(as_read);
+                    let work = pin!(state.run(&ops[..stretch.end], &mut answers));
+                    ahead::of_reads(&forest.base, reads, work).await?;
+                }
+                state.view.cursors.iter().for_each(|cursor| cursor.hash_early(&state.view.block));
+                Ok(state)
+            };
+            (ran.await, answers)
+        };
+        let run = Box::pin(run);
+        let (ran, mut answers) =
+            if is_long { share.run_in_bulk(run).await } else { share.run(run).await };
+        match ran {
+            Ok(state) => self.watcher.put_back(state),
+            Err(error) => answers.resize(count, Err(self.watcher.end(error))),
+        }
+        answers
+    }
+
+    /// [`Fork::run`] for one operation.
+    pub async fn run_one(&mut self, op: impl Into<Op>) -> Result<Answer> {
+        self.run(&[op.into()]).await.pop().expect("one answer an operation")
+    }
+
+    /// How large a block it would make.
+    pub fn extent(&mut self) -> Result<Extent> {
+        let state = self.watcher.take()?;
+        let extent = state.view.extent();
+        self.watcher.put_back(state);
+        Ok(extent)
+    }
+
+    /// The fork's content as a block. Keep the fork until the verdict, so that it is adopted.
+    pub async fn propose(&mut self, attempt: AttemptId, metadata: Vec<u8>) -> Result<Proposal> {
+        if metadata.len() > MAX_METADATA_BYTES {
+            let message = format!("a block's metadata is at most {MAX_METADATA_BYTES} bytes");
+            return Err(Code::InvalidArgument.because(message));
+        }
+        let mut state = self.watcher.take()?;
+        let trees = state.view.roots().await;
+        let steps = encode_steps(&state.view.block, &state.view.cursors).await;
+        self.watcher.put_back(state);
+        self.touch()?;
+        Ok(Proposal { attempt, base: self.base().number, trees: trees?, metadata, steps })
+    }
+}
+
+impl std::ops::Deref for Fork {
+    type Target = ForkWatcher;
+
+    fn deref(&self) -> &ForkWatcher {
+        &self.watcher
+    }
+}
+
+impl Drop for Fork {
+    fn drop(&mut self) {
+        self.revoke("it was closed");
+    }
+}
+
+fn item_count(op: &Op) -> usize {
+    match op {
+        Op::Write(write) => write.item_count(),
+        Op::Insert { items, .. } => items.len(),
+        _ => 0,
+    }
+}

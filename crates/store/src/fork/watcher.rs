@@ -1,0 +1,110 @@
+//! A fork's life: its lease, and the reason that it ended.
+
+use super::state::State;
+use forkwood_trees::{Code, Error, ForkId, Header, Result};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+/// Observes a fork, or ends it, while something else is running it.
+#[derive(Clone)]
+pub struct ForkWatcher(Arc<Shared>);
+
+struct Shared {
+    id: ForkId,
+    base: Arc<Header>,
+    slot: Mutex<Slot>,
+}
+
+struct Slot {
+    /// Taken out while operations run, and when the fork is lost.
+    state: Option<State>,
+    lost: Option<Error>,
+    last_use: Instant,
+    bytes: u64,
+}
+
+impl ForkWatcher {
+    pub(super) fn new(state: State) -> Self {
+        let (base, last_use) = (state.view.block.header.clone(), Instant::now());
+        let slot = Mutex::new(Slot { state: Some(state), lost: None, last_use, bytes: 0 });
+        Self(Arc::new(Shared { id: ForkId(rand::random()), base, slot }))
+    }
+
+    pub fn id(&self) -> ForkId {
+        self.0.id
+    }
+
+    pub fn base(&self) -> &Arc<Header> {
+        &self.0.base
+    }
+
+    /// About the memory that the fork would hold if it shared nothing.
+    pub fn bytes(&self) -> u64 {
+        self.0.slot.lock().bytes
+    }
+
+    pub fn idle(&self) -> Duration {
+        self.0.slot.lock().last_use.elapsed()
+    }
+
+    /// `fork_not_found` with the reason, once the fork is gone.
+    pub fn lost(&self) -> Option<Error> {
+        let slot = self.0.slot.lock();
+        let revoked = slot.state.as_ref().and_then(|state| state.view.block.revoked());
+        match revoked.map(str::to_owned) {
+            None => slot.lost.clone(),
+            Some(reason) => {
+                drop(slot);
+                Some(self.revoke(&reason))
+            }
+        }
+    }
+
+    /// Renews the lease.
+    pub fn touch(&self) -> Result<()> {
+        self.0.slot.lock().last_use = Instant::now();
+        self.lost().map_or(Ok(()), Err)
+    }
+
+    /// Ends the fork, and returns what it answers from now on. The first reason stays.
+    pub fn revoke(&self, reason: &str) -> Error {
+        self.end(Code::ForkNotFound.because(format!("the fork is gone: {reason}")))
+    }
+
+    /// Ends the fork if its lease has run out. Returns whether it is still alive.
+    pub(crate) fn sweep(&self, lease: Duration) -> bool {
+        let slot = self.0.slot.lock();
+        let expired = slot.state.is_some() && slot.last_use.elapsed() > lease;
+        drop(slot);
+        if expired {
+            self.revoke(&format!("its lease ran out after {lease:?} without use"));
+        }
+        self.lost().is_none()
+    }
+
+    pub(super) fn end(&self, cause: Error) -> Error {
+        if cause.code != Code::ForkNotFound {
+            return self.revoke(&cause.message);
+        }
+        let mut slot = self.0.slot.lock();
+        slot.bytes = 0;
+        let (_state, lost) = (slot.state.take(), slot.lost.get_or_insert(cause).clone());
+        drop(slot);
+        lost
+    }
+
+    pub(super) fn take(&self) -> Result<State> {
+        self.touch()?;
+        let state = self.0.slot.lock().state.take();
+        state.ok_or_else(|| self.revoke("an operation on it was abandoned half way"))
+    }
+
+    pub(super) fn put_back(&self, state: State) {
+        let mut slot = self.0.slot.lock();
+        if slot.lost.is_none() {
+            (slot.bytes, slot.last_use) = (state.bytes(), Instant::now());
+            slot.state = Some(state);
+        }
+    }
+}
