@@ -20,9 +20,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 /// Servers that are asked, and how often in all. Each time costs a round trip.
 const CANDIDATES: usize = 8;
-const OFFERS: usize = 16;
-/// The first offers hold out for a server with half of its cores idle.
-const FIRST_LIMIT_PERCENT: u64 = 50;
+const OFFERS: usize = 22;
+/// The first offer to each holds out for four idle cores, on which a builder hashes side by side.
+const FIRST_LIMIT_PERCENT: u64 = 25;
 /// Refusals after which the limit rises, to just above the least load that they showed. All who ask
 /// at once then raise it in step, and the servers fill evenly.
 const OFFERS_A_LIMIT: usize = 2;
@@ -63,7 +63,7 @@ impl Client {
         }
         links.truncate(CANDIDATES);
         let (mut too_busy_percent, mut refusals) = (FIRST_LIMIT_PERCENT, Vec::new());
-        for link in links.iter().cycle().take(OFFERS) {
+        for (link, offers) in links.iter().cycle().zip(1..=OFFERS) {
             if link.is_shunned() {
                 continue;
             }
@@ -75,7 +75,7 @@ impl Client {
                 }
                 Ok(Offer::Busy { load_percent }) => {
                     refusals.push(load_percent);
-                    if refusals.len() == OFFERS_A_LIMIT {
+                    if refusals.len() >= OFFERS_A_LIMIT && offers >= links.len() {
                         let least = refusals.drain(..).fold(load_percent, u64::min);
                         too_busy_percent = least.saturating_add(least / 8 + 1);
                     }

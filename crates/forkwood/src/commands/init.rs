@@ -32,7 +32,7 @@ pub struct Args {
     #[arg(long)]
     whole_keys: bool,
     /// With --parts: the followers past those that hold parts each keep a copy of the key indexes,
-    /// at about 6 bytes a leaf, and take all the clients. It makes a spread base much faster
+    /// at about 10 bytes a leaf, and take all the clients. It makes a spread base much faster
     #[arg(long)]
     all_keys: bool,
     #[command(flatten)]

@@ -1,7 +1,7 @@
 //! Reading the parts of a spread base that other servers hold.
 
 use super::query::{Query, Reply, Wanted};
-use super::{Base, Record};
+use super::{Base, Record, layout::Layout};
 use crate::keys::{Search, Suggestion};
 use crate::record::group_level;
 use crate::spread::{Remote, ahead};
@@ -52,10 +52,10 @@ impl Base {
             let reply = ahead.as_ref()?.searches.get(query)?;
             (reply.folding.folded >= folded).then(|| reply.suggestion.clone())
         };
-        if let Some(found) = queries.iter().map(known).collect() {
-            return Ok(found);
-        }
-        let found: Vec<_> = self.ask(&queries).await?.into_iter().map(|r| r.suggestion).collect();
+        let found: Vec<_> = match queries.iter().map(known).collect() {
+            Some(found) => found,
+            None => self.ask(&queries).await?.into_iter().map(|reply| reply.suggestion).collect(),
+        };
         if ahead::is_for_a_write() {
             self.keep_paths(tree, &found).await?;
         }
@@ -76,8 +76,15 @@ impl Base {
         }
         let queries: Vec<_> = groups.iter().map(|&group| Query::path(layout, group)).collect();
         let replies = self.ask_holders(&queries).await?;
-        let mut recent = recent.write();
-        groups.into_iter().zip(replies).for_each(|(at, reply)| recent.keep(layout, at, reply));
+        self.keep_recent(groups.into_iter().zip(replies).map(|(at, r)| (layout, at, r)).collect())
+    }
+
+    /// For the replies to queries for the paths of these groups.
+    pub(crate) fn keep_recent(&self, paths: Vec<(&Layout, u64, Reply)>) -> Result<()> {
+        if !paths.is_empty() {
+            let mut recent = self.remote()?.recent_paths.write();
+            paths.into_iter().for_each(|(layout, group, reply)| recent.keep(layout, group, reply));
+        }
         Ok(())
     }
 

@@ -7,8 +7,7 @@ use super::short;
 use crate::keys::FoldedKeys;
 use arc_swap::ArcSwapOption;
 use forkwood_disk::{Disk, File};
-use forkwood_trees::{BlockNumber, Code, Field, Genesis, Result};
-use forkwood_trees::{TreeHasher, TreeId, TreeKind, TreeSpec};
+use forkwood_trees::{BlockNumber, Code, Field, Genesis, Result, TreeHasher, TreeId, TreeSpec};
 use parking_lot::Mutex;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -17,7 +16,7 @@ use std::sync::Arc;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Portion {
     Whole,
-    /// Only the key indexes of the indexed trees. They speed up this server's own look-ups, and
+    /// Only its key indexes. They speed up this server's own look-ups, and
     /// count as no copy of the part.
     Keys,
 }
@@ -37,10 +36,6 @@ impl Portion {
             Self::Whole => &Column::ALL,
             Self::Keys => &[],
         }
-    }
-
-    pub fn has_keys(self, id: PartId, kind: TreeKind) -> bool {
-        id != PartId::TOP && (self == Self::Whole || kind.is_indexed())
     }
 }
 
@@ -73,11 +68,11 @@ impl Part {
             return Err(Code::Corrupt.because(format!("{} is of another genesis", dir.display())));
         }
         let (mut files, mut keys) = (Vec::new(), Vec::new());
-        for (tree, spec) in genesis.iter() {
+        for (tree, _) in genesis.iter() {
             for &column in portion.columns(id) {
                 files.push(ColumnFile::new(disk.open(&column_path(dir, tree, column))?)?);
             }
-            let index = portion.has_keys(id, spec.kind).then(|| open_keys(disk, dir, tree));
+            let index = (id != PartId::TOP).then(|| open_keys(disk, dir, tree));
             keys.push(ArcSwapOption::from_pointee(index.transpose()?));
         }
         let zeros = |spec: &TreeSpec| {

@@ -101,20 +101,17 @@ pub fn decode_replies(message: &Bytes) -> Result<Vec<Result<Reply>>> {
 }
 
 /// What can be read on this server at one moment.
-pub(crate) struct Sources<'a> {
-    layouts: &'a [Layout],
+pub(crate) struct Sources {
     parts: Arc<Vec<Option<Arc<Part>>>>,
     key_copies: Arc<Vec<Option<Arc<Part>>>>,
 }
 
-impl Sources<'_> {
+impl Sources {
     /// What here can answer the query.
     pub fn of(&self, query: &Query) -> Option<&Part> {
-        self.parts.get(query.part.at())?.as_deref().or_else(|| {
-            let copy = self.key_copies[query.part.at()].as_deref()?;
-            let has_keys = copy.portion.has_keys(copy.id, self.layouts.get(query.tree.at())?.kind);
-            (has_keys && query.first_record().is_none()).then_some(copy)
-        })
+        let keys = || self.key_copies[query.part.at()].as_deref();
+        let whole = self.parts.get(query.part.at())?.as_deref();
+        whole.or_else(|| keys().filter(|_| query.first_record().is_none()))
     }
 }
 
@@ -128,9 +125,8 @@ struct Accepted<'a> {
 }
 
 impl Base {
-    pub(crate) fn sources(&self) -> Sources<'_> {
-        let (parts, key_copies) = (self.parts.load_full(), self.key_copies.load_full());
-        Sources { layouts: &self.layouts, parts, key_copies }
+    pub(crate) fn sources(&self) -> Sources {
+        Sources { parts: self.parts.load_full(), key_copies: self.key_copies.load_full() }
     }
 
     /// One reply for each query. All of them wait for the disk together.

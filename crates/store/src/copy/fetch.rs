@@ -165,8 +165,9 @@ pub(crate) fn read_progress<T: DeserializeOwned>(disk: &Disk, path: &Path) -> Op
 
 impl PartProgress {
     /// For a copy that has not begun.
-    pub fn take_only_keys(&mut self, trees: impl Iterator<Item = TreeId>) {
-        self.pieces = trees.map(|tree| (tree, None)).collect();
+    pub fn of(mut self, portion: Portion) -> Self {
+        self.pieces.retain(|(_, column)| portion == Portion::Whole || column.is_none());
+        self
     }
 
     fn saw(&mut self, donors: Folding) -> Result<()> {

@@ -11,7 +11,7 @@ use crate::pace::Share;
 use crate::spread::ahead;
 use crate::view::{Extent, View, encode_steps};
 use forkwood_trees::{Answer, AttemptId, Code, MAX_METADATA_BYTES, Op, Result};
-use state::{State, as_read};
+use state::State;
 use std::pin::pin;
 use std::sync::{Arc, Weak};
 
@@ -56,9 +56,9 @@ impl Fork {
                 let mut state = state?;
                 let forest = state.view.block.forest.clone();
                 for stretch in ahead::stretches(count) {
-                    let reads = ops[stretch.clone()].iter().filter_map(as_read);
+                    let foreseen = state.foresee(&ops[stretch.clone()]);
                     let work = pin!(state.run(&ops[..stretch.end], &mut answers));
-                    ahead::of_reads(&forest.base, reads, work).await?;
+                    ahead::beside(&forest.base, foreseen, work).await?;
                 }
                 state.view.cursors.iter().for_each(|cursor| cursor.hash_early(&state.view.block));
                 Ok(state)

@@ -1,6 +1,7 @@
 //! What a fork holds, and how each operation changes it.
 
 use crate::pace::Pace;
+use crate::spread::ahead::Foreseen;
 use crate::trail::Cursor;
 use crate::view::{MAX_CHANGES, View};
 use forkwood_trees::{Answer, Code, Op, Read, Result};
@@ -44,6 +45,13 @@ impl State {
     pub fn new(mut view: View) -> Self {
         view.cursors.iter_mut().for_each(|cursor| cursor.is_budgeted = true);
         Self { view, checkpoints: Vec::new(), undone_bytes: 0 }
+    }
+
+    pub fn foresee(&self, ops: &[Op]) -> Option<Foreseen> {
+        let writes =
+            ops.iter().filter_map(|op| if let Op::Write(it) = op { Some(it) } else { None });
+        let written = writes.flat_map(|write| self.view.keys_to_look_up(write));
+        Foreseen::of(&self.view.block.forest.base, ops.iter().filter_map(as_read), written)
     }
 
     /// An error ends the fork. The operations that have no answer by then did not run.
@@ -133,6 +141,6 @@ impl State {
     }
 }
 
-pub(super) fn as_read(op: &Op) -> Option<&Read> {
+fn as_read(op: &Op) -> Option<&Read> {
     if let Op::Read(read) = op { Some(read) } else { None }
 }

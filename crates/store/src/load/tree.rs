@@ -51,10 +51,8 @@ impl<'a> TreeLoader<'a> {
             for &column in portion.columns(id) {
                 files.entry(id).or_default().push(create(id, column)?);
             }
-            if portion.has_keys(id, layout.kind) {
-                let keys_dir = part::keys_path(&portion.dir(dir, id), tree);
-                keys.insert(id, KeysBuilder::shaped(disk, &keys_dir, shape)?);
-            }
+            let keys_dir = part::keys_path(&portion.dir(dir, id), tree);
+            keys.insert(id, KeysBuilder::shaped(disk, &keys_dir, shape)?);
         }
         routes.add(&first_cuts(&layout, source)?)?;
         Ok(Self {

@@ -48,8 +48,8 @@ pub struct Spread {
     /// take one round trip and not two, for about 35 bytes a key.
     #[serde(default)]
     pub whole_keys: bool,
-    /// Whether this server also keeps the key indexes of the indexed trees of every other part, at
-    /// about 10 bytes a key. Then its forks wait for other servers once a request, and not twice.
+    /// Whether this server also keeps the key indexes of every other part, at about 10 bytes a
+    /// leaf. Then its forks wait for other servers once a request, and not twice.
     #[serde(default)]
     pub all_keys: bool,
 }

@@ -80,12 +80,7 @@ impl Remote {
                 disk.remove_all(&progress_path)?;
                 disk.create_dir(&incoming)?;
                 disk.sync_dir(&incoming)?;
-                let mut progress = fetcher.start_part(part)?;
-                if portion == Portion::Keys {
-                    let kept = base.layouts.iter().filter(|l| portion.has_keys(part, l.kind));
-                    progress.take_only_keys(kept.map(|layout| layout.tree));
-                }
-                progress
+                fetcher.start_part(part)?.of(portion)
             }
         };
         tracing::info!(%part, ?portion, donor, "fetching a part");

@@ -40,6 +40,15 @@ impl Cursor {
         Ok(())
     }
 
+    /// Whether the low leaves of these steps are likely to be looked up next, in one job, and for
+    /// this fork alone.
+    pub fn will_look_up(&self, steps: &[Item]) -> bool {
+        steps.len() <= STEPS_A_SLICE
+            && self.count > 0
+            && !self.segment.is_followed()
+            && self.segment.ends_at(self.count)
+    }
+
     /// Moves over the first steps that this segment already has next, and counts them.
     fn follow(&mut self, steps: &[Item]) -> usize {
         let log = self.segment.log.read();

@@ -11,7 +11,7 @@ pub use {insert::MAX_INSERT_ITEMS, write::MAX_WRITE_ITEMS};
 use crate::block::Block;
 use crate::chain::Chain;
 use crate::pace::Share;
-use crate::spread::ahead;
+use crate::spread::ahead::{self, Foreseen};
 use crate::trail::Cursor;
 use forkwood_trees::{Answer, Code, Read, Result, TreeId, TreeSpec, TreeState};
 use futures::future::try_join_all;
@@ -100,7 +100,8 @@ impl Snapshot {
             let forest = self.0.block.forest.clone();
             for reads in ahead::stretches(reads.len()).map(|stretch| &reads[stretch]) {
                 let work = async { self.0.read(&Vec::from_iter(reads), &mut answers).await };
-                ahead::of_reads(&forest.base, reads, std::pin::pin!(work)).await;
+                let foreseen = Foreseen::of(&forest.base, reads, []);
+                ahead::beside(&forest.base, foreseen, std::pin::pin!(work)).await;
             }
             answers
         };

@@ -70,6 +70,17 @@ impl View {
         self.take_steps(steps).await
     }
 
+    /// The keys of `write` whose low leaves are worth fetching before it runs.
+    pub fn keys_to_look_up(&self, write: &Write) -> impl Iterator<Item = (TreeId, Field)> {
+        let lists = write.trees.iter().filter(|(tree, items)| {
+            self.spec(*tree).is_ok_and(|spec| spec.kind.is_indexed())
+                && self.cursors[tree.at()].will_look_up(items)
+        });
+        lists.flat_map(|(tree, items)| {
+            items.iter().filter(|item| !item.is_empty()).map(|item| (*tree, item.key))
+        })
+    }
+
     /// One list for each tree. After an error the view must be thrown away.
     pub async fn take_steps(&mut self, steps: Vec<Steps>) -> Result<()> {
         let extended = if steps.iter().map(|s| s.items().len()).sum::<usize>() < PARALLEL_STEPS {
