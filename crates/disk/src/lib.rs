@@ -14,7 +14,7 @@ mod sim;
 pub use disk::Disk;
 pub use file::File;
 pub use journal::Journal;
-pub use map::{Map, PAGE_BYTES};
+pub use map::{Map, PAGE_BYTES, read_ahead};
 pub use prefetch::Prefetch;
 pub use sim::Simulator;
 

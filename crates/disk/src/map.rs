@@ -1,6 +1,7 @@
 //! A read-only file mapping that knows which of its pages are in memory.
 #![allow(unsafe_code)]
 
+use crate::prefetch::MAX_READ_PAGES;
 use memmap2::{Advice, Mmap, MmapOptions};
 use std::{
     fs, io,
@@ -130,6 +131,18 @@ impl Map {
 
     fn bytes_of(&self, pages: &Range<usize>) -> Range<usize> {
         pages.start * PAGE_BYTES..self.len().min(pages.end * PAGE_BYTES)
+    }
+}
+
+/// Queues reads of whichever of `bytes` are mapped and cold. A copy would wait for each page in turn.
+pub fn read_ahead(bytes: &[u8]) {
+    // SAFETY: it only reads a constant.
+    let system_page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) as usize };
+    for run in bytes.chunks(MAX_READ_PAGES * PAGE_BYTES) {
+        let into_page = run.as_ptr().addr() % system_page_bytes;
+        let page = run.as_ptr().wrapping_sub(into_page).cast_mut().cast();
+        // SAFETY: this advice changes no memory, of any kind. If it fails, the copy is only slower.
+        unsafe { libc::madvise(page, into_page + run.len(), libc::MADV_WILLNEED) };
     }
 }
 

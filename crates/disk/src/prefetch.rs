@@ -6,7 +6,7 @@ use std::{io, ops::Range, sync::LazyLock, time::Instant};
 /// Reads that one batch keeps in the disk's queue, so that another's wait behind few.
 const READS_IN_FLIGHT: usize = 128;
 /// The kernel cuts a longer request short.
-const MAX_READ_PAGES: usize = 32;
+pub(crate) const MAX_READ_PAGES: usize = 32;
 const CACHE_LINE_BYTES: usize = 64;
 /// Enough for the largest record, all of which its checksum reads.
 const HINTED_BYTES: usize = 9 * CACHE_LINE_BYTES;
