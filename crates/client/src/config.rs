@@ -11,6 +11,8 @@ use std::{collections::BTreeMap, fmt::Display, fs, path::Path};
 pub struct ClientConfig {
     /// `host:port` of one or more servers. The client learns the others from them.
     pub servers: Vec<String>,
+    /// The address of a server that takes everything while it answers, such as one on this host.
+    pub prefer: Option<String>,
     /// A server that is silent for this long, pings included, counts as dead.
     pub liveness_ms: u64,
     /// For how long a call tries the servers again when none can take it.
@@ -26,8 +28,8 @@ pub struct ClientConfig {
 
 impl Default for ClientConfig {
     fn default() -> Self {
-        let (servers, via) = Default::default();
-        Self { servers, liveness_ms: 900, retry_ms: 5000, digests: true, tls: None, via }
+        let (servers, prefer, via) = Default::default();
+        Self { servers, prefer, liveness_ms: 900, retry_ms: 5000, digests: true, tls: None, via }
     }
 }
 

@@ -88,7 +88,8 @@ impl Link {
 
     /// A server is tried only after all of a lower tier.
     pub fn tier(&self) -> impl Ord + use<> {
-        (self.is_shunned(), self.cores.load(Relaxed) == 0)
+        let is_preferred = self.dialer.config.prefer.as_ref() == Some(&self.server.address);
+        (self.is_shunned(), !is_preferred, self.cores.load(Relaxed) == 0)
     }
 }
 

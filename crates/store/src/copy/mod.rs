@@ -64,7 +64,9 @@ pub(crate) fn chunk<'a>(pieces: impl IntoIterator<Item = &'a [u8]>, offset: u64)
     let (mut chunk, mut to_skip) = (Vec::new(), offset as usize);
     for piece in pieces {
         let rest = piece.get(to_skip..).unwrap_or_default();
-        chunk.extend_from_slice(&rest[..rest.len().min(CHUNK_BYTES - chunk.len())]);
+        let taken = &rest[..rest.len().min(CHUNK_BYTES - chunk.len())];
+        forkwood_disk::read_ahead(taken);
+        chunk.extend_from_slice(taken);
         to_skip = to_skip.saturating_sub(piece.len());
     }
     chunk.into()
