@@ -2,13 +2,9 @@
 
 use crate::{Map, PAGE_BYTES};
 use std::{io, ops::Range, sync::LazyLock, time::Instant};
-use tokio::runtime::Handle;
 
 /// Reads that one batch keeps in the disk's queue, so that another's wait behind few.
 const READS_IN_FLIGHT: usize = 128;
-/// Queueing a read costs up to 30 µs of CPU, about as long as the disk takes over it.
-const READS_A_THREAD: usize = 12;
-const MOST_THREADS: usize = 4;
 /// The kernel cuts a longer request short.
 pub(crate) const MAX_READ_PAGES: usize = 32;
 const CACHE_LINE_BYTES: usize = 64;
@@ -67,24 +63,10 @@ impl Prefetch {
         if self.is_warm() {
             return Ok(());
         }
-        match Handle::try_current() {
-            Ok(runtime) => self.wait_on(&runtime).await,
+        match tokio::runtime::Handle::try_current() {
+            Ok(runtime) => runtime.spawn_blocking(|| self.wait_blocking()).await?,
             Err(_) => self.wait_blocking(),
         }
-    }
-
-    async fn wait_on(mut self, runtime: &Handle) -> io::Result<()> {
-        let threads = self.cold.len().div_ceil(READS_A_THREAD);
-        // A long batch is bulk work, and gets no more than its place in the disk's queue.
-        let threads = if self.cold.len() > READS_IN_FLIGHT { 1 } else { threads.min(MOST_THREADS) };
-        let start = |left: usize| {
-            let cold = self.cold.split_off(self.cold.len() - self.cold.len() / left);
-            runtime.spawn_blocking(move || Self { now_s: self.now_s, cold }.wait_blocking())
-        };
-        for share in Vec::from_iter((1..=threads).rev().map(start)) {
-            share.await??;
-        }
-        Ok(())
     }
 
     pub fn wait_blocking(self) -> io::Result<()> {
