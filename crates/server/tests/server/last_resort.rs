@@ -85,3 +85,14 @@ async fn a_restart_keeps_the_setting_or_changes_it() {
     until_all_describe(&cluster, &[5]).await;
     assert_eq!(use_fully(&client_that_knows_only(&cluster, 4).await).await, [5; 6]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_preferred_server_takes_everything_while_it_answers() {
+    let mut cluster = cluster_where_clients_go_to(&[3, 4, 5]).await;
+    let config = cluster.client_config("near", Access::Committer);
+    let prefer = Some(cluster.admin().await.servers()[3].address.clone());
+    let client = Client::connect(&ClientConfig { prefer, ..config }).await.unwrap();
+    assert_eq!(use_fully(&client).await, [4; 6]);
+    cluster.stop(4).await;
+    assert!(use_fully(&client).await.iter().all(|id| [3, 5].contains(id)));
+}
