@@ -7,7 +7,7 @@ use forkwood_chaos::{
     network::Party,
     probe::eventually,
 };
-use forkwood_server::local::LocalOptions;
+use forkwood_server::local::{LocalOptions, copy_tree};
 use forkwood_trees::Code;
 use std::time::Duration;
 
@@ -83,8 +83,15 @@ async fn a_follower_of_a_spread_base_serves_and_restarts_before_it_has_the_layer
         commit(&rig.probe.on(joiner), traffic.block(8)).await?;
         assert!(rig.status_when(joiner, |_| true).await?.counters["hollow_layers"] > 0);
     }
+
+    // A voter that is given such a directory does not use it.
+    rig.cluster.kill(joiner).await?;
+    rig.empty_disk(3).await?;
+    copy_tree(&rig.cluster.data_dir(joiner), &rig.cluster.data_dir(3))?;
     rig.heal()?;
-    rig.status_when(joiner, |status| status.counters["hollow_layers"] == 0).await?;
+    let voter = rig.status_when(3, |status| status.ready).await?;
+    assert!(voter.counters["copied_bytes"] > window_bytes / 2);
+    rig.status_when(joiner, |status| status.ready && status.counters["hollow_layers"] == 0).await?;
     rig.finish(None).await.map(drop)
 }
 

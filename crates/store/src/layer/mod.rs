@@ -152,37 +152,12 @@ impl Layer {
         Err(Code::Corrupt.because(format!("the layer of block {} is another's", header.number)))
     }
 
-    /// Checks every record of one tree in the body.
-    pub fn check_tree(&self, tree: TreeId) -> Result<()> {
-        self.groups(tree).try_for_each(|group| group.map(drop))?;
-        self.nodes(tree).try_for_each(|node| node.map(drop))?;
-        self.check_outline(tree)
-    }
-
     /// The changed groups' positions, ascending.
     pub fn positions(&self, tree: TreeId) -> Result<Vec<u64>> {
         let section = &self.sections[tree.at()];
         let list = record::open(&self.bytes[section.positions..section.groups], 0);
         let list = list.ok_or_else(|| self.damaged("the list of groups"))?;
         Ok(list.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect())
-    }
-
-    /// Each changed group's position and checked record, ascending.
-    pub fn groups(&self, tree: TreeId) -> impl Iterator<Item = Result<(u64, &[u8])>> {
-        flatten(self.positions(tree)).enumerate().map(move |(ordinal, position)| {
-            let position = position?;
-            self.group(tree, ordinal as u32, position)?;
-            Ok((position, self.group_record(tree, ordinal as u32)))
-        })
-    }
-
-    /// Each changed node's place and checked record, level by level from the bottom.
-    pub fn nodes(&self, tree: TreeId) -> impl Iterator<Item = Result<(NodeAt, &[u8])>> {
-        flatten(self.places(tree)).enumerate().map(move |(ordinal, at)| {
-            let at = at?;
-            self.node(tree, ordinal as u32, at)?;
-            Ok((at, self.node_record(tree, ordinal as u32)))
-        })
     }
 
     /// The block's new leaves that are not padding, by key and then index.
@@ -275,11 +250,6 @@ pub(crate) fn levels(kind: TreeKind, groups: Vec<u64>, size: u64) -> Vec<Vec<u64
         rows.push(below.map(|siblings| siblings[0] >> 1).collect());
     }
     rows
-}
-
-fn flatten<I: IntoIterator>(list: Result<I>) -> impl Iterator<Item = Result<I::Item>> {
-    let error = list.as_ref().err().cloned();
-    list.into_iter().flatten().map(Ok).chain(error.map(Err))
 }
 
 #[inline]

@@ -1,12 +1,30 @@
 //! A layer as the records that it has in common with the base, for folding and repair.
 
-use super::{Layer, flatten, levels};
+use super::{Layer, levels};
 use crate::base::Record;
 use crate::record::{NodeAt, group_level};
 use bytes::Bytes;
 use forkwood_trees::{Code, Result, TreeId};
 
 impl Layer {
+    /// Each changed group's position and checked record, ascending.
+    pub fn groups(&self, tree: TreeId) -> impl Iterator<Item = Result<(u64, &[u8])>> {
+        flatten(self.positions(tree)).enumerate().map(move |(ordinal, position)| {
+            let position = position?;
+            self.group(tree, ordinal as u32, position)?;
+            Ok((position, self.group_record(tree, ordinal as u32)))
+        })
+    }
+
+    /// Each changed node's place and checked record, level by level from the bottom.
+    pub fn nodes(&self, tree: TreeId) -> impl Iterator<Item = Result<(NodeAt, &[u8])>> {
+        flatten(self.places(tree)).enumerate().map(move |(ordinal, at)| {
+            let at = at?;
+            self.node(tree, ordinal as u32, at)?;
+            Ok((at, self.node_record(tree, ordinal as u32)))
+        })
+    }
+
     /// The checked records from `lowest_level` up, with the groups if that is level 0.
     pub(crate) fn records(
         &self,
@@ -58,6 +76,13 @@ impl Layer {
         self.bytes.clone()
     }
 
+    /// Checks every record of one tree in the body.
+    pub fn check_tree(&self, tree: TreeId) -> Result<()> {
+        self.groups(tree).try_for_each(|group| group.map(drop))?;
+        self.nodes(tree).try_for_each(|node| node.map(drop))?;
+        self.check_outline(tree)
+    }
+
     /// Checks as much of the body as is here.
     pub(crate) fn check_body(&self) -> Result<()> {
         Self::parse(self.body())?;
@@ -68,4 +93,9 @@ impl Layer {
     pub(crate) fn check_all_links(&self) -> Result<()> {
         self.trees().try_for_each(|tree| self.check_links(tree))
     }
+}
+
+fn flatten<I: IntoIterator>(list: Result<I>) -> impl Iterator<Item = Result<I::Item>> {
+    let error = list.as_ref().err().cloned();
+    list.into_iter().flatten().map(Ok).chain(error.map(Err))
 }
