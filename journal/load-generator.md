@@ -58,6 +58,7 @@ most had not got through. They now connect in turn.
 **Wrong guess: that the next stall was the validators' search for an idle server.** With 4,000 validators no slot committed, and none did once they dialled
 only their favourite, nor once the six servers had two cores to themselves. A client whose server is slow to answer dials it again to see if it lives, and
 those handshakes kept the servers slow for good. With `liveness_ms = 20000` the same run took 2.0 s a slot, and lost no fork.
+After the client and the listener had been changed to end such storms (`41d5842`), it took 2.3 s with the default of 900, and lost none either.
 
 ## Wrong guess: that two machines of one name are alike
 
