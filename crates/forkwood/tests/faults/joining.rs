@@ -7,6 +7,7 @@ use forkwood_chaos::{
     network::Party,
     probe::eventually,
 };
+use forkwood_client::ServerStatus;
 use forkwood_server::local::{LocalOptions, copy_tree};
 use forkwood_trees::Code;
 use std::time::Duration;
@@ -92,6 +93,40 @@ async fn a_follower_of_a_spread_base_serves_and_restarts_before_it_has_the_layer
     let voter = rig.status_when(3, |status| status.ready).await?;
     assert!(voter.counters["copied_bytes"] > window_bytes / 2);
     rig.status_when(joiner, |status| status.ready && status.counters["hollow_layers"] == 0).await?;
+    rig.finish(None).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_whose_hollow_layers_every_peer_has_pruned_copies_the_state_again() -> Result<()>
+{
+    const BLOCKS: u64 = 40;
+    let options = LocalOptions { parts: 2, followers: 1, history_blocks: BLOCKS, ..seeded(20_000) };
+    let rig = Rig::configured(options, |config| config.limits.lease_ms = Some(4000)).await?;
+    let joiner = *rig.members().others.last().expect("one follower holds no part");
+    let mut traffic = Traffic::new(8, 0);
+    for _ in 0..BLOCKS {
+        commit(&rig.probe.on(1), traffic.block(400)).await?;
+    }
+    let window_bytes = rig.status_when(joiner, |status| status.tip >= BLOCKS).await?.disk_bytes;
+    rig.empty_disk(joiner).await?;
+    rig.network.throttle(|a, b| [a, b].contains(&Party::Server(joiner)), window_bytes / 120);
+    rig.cluster.start(joiner)?;
+    rig.status_when(joiner, |status| status.ready && status.counters["hollow_layers"] > 0).await?;
+    rig.cluster.kill(joiner).await?;
+
+    for block in 0..=BLOCKS {
+        commit(&rig.probe.on(1), small_block(block)).await?;
+    }
+    for id in rig.members().all().into_iter().filter(|&id| id != joiner) {
+        rig.status_when(id, |status| status.folded > BLOCKS).await?;
+        // The donor forgets what it lent.
+        rig.cluster.kill(id).await?;
+    }
+    rig.heal()?;
+    let is_whole_again = |status: &ServerStatus| {
+        status.ready && status.counters["copied_bytes"] > 0 && status.counters["hollow_layers"] == 0
+    };
+    rig.status_when(joiner, is_whole_again).await?;
     rig.finish(None).await.map(drop)
 }
 

@@ -17,4 +17,5 @@ mod racing_commits;
 mod random_faults;
 mod rig;
 mod sending_on;
+mod set_apart;
 mod simulated;

@@ -21,6 +21,12 @@ async fn so_does_every_holder_of_a_spread_base() -> Result<()> {
     cut_power_to_all(Rig::new(LocalOptions { parts: 2, ..seeded(20_000) }).await?).await
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn and_every_follower_with_all_keys() -> Result<()> {
+    let options = LocalOptions { parts: 2, followers: 1, all_keys: true, ..seeded(20_000) };
+    cut_power_to_all(Rig::new(options).await?).await
+}
+
 /// All servers lose power together, so none can be repaired from a disk that kept more.
 async fn cut_power_to_all(rig: Rig) -> Result<()> {
     let slot_period = Duration::from_millis(40);

@@ -269,7 +269,8 @@ async fn a_power_cut_at_any_point_of_copying_or_filling_loses_nothing() {
             assert!(!copied);
             peers.copy(image.path(), quick_options(image.path()).disk).await.unwrap();
         }
-        Store::verify(image.path(), &|_, _| ()).unwrap();
+        let hollow = Store::verify(image.path(), &|_, _| ()).unwrap().hollow_layers;
+        assert!(hollow == 0 || !is_whole, "the peers may drop a layer once it counts as filled");
         peers.finish(peers.open(JOINER, image.path()), image.path()).await;
         if is_whole {
             break;
