@@ -195,6 +195,20 @@ async fn layers_pruned_before_it_opens_come_from_the_donor_or_are_reported_lost(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn layers_that_the_copy_permits_its_peers_to_prune_are_not_left_hollow() {
+    let peers = Peers::new(History::new(38, 5000, 32, 50, Field::from_noise).await).await;
+    let pinned = peers.stores[2].snapshot(peers.stores[2].chain().oldest.number).unwrap();
+    peers.run_to(32).await;
+    assert!(!is_folded(&peers.stores[0]));
+    let dir = peers.copied().await;
+    drop(pinned);
+    peers.folded().await;
+    peers.net.leave(1).await;
+    peers.finish(peers.open(JOINER, dir.path()), dir.path()).await;
+    peers.net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_damaged_outline_on_the_donor_does_not_reach_the_copy() {
     let peers = Peers::new(History::new(35, 5000, START, 50, Field::from_noise).await).await;
     let oldest = peers.stores[0].chain().oldest.number.0;

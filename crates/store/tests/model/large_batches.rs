@@ -1,4 +1,5 @@
-//! Batches large enough to be cut into slices and parallel jobs give the model's answers.
+//! Batches large enough to be cut into slices and parallel jobs give the model's answers, and let
+//! other forks run.
 
 use crate::draw::Draw;
 use crate::seeds;
@@ -60,4 +61,24 @@ async fn a_tree_that_was_far_larger_in_a_dropped_block_reads_true_once_that_is_p
         world.store().prune().await.unwrap();
         world.read_all_blocks().await;
     }
+}
+
+#[tokio::test(flavor = "current_thread")]
+async fn a_fork_on_the_same_block_and_thread_goes_on_during_a_large_write() {
+    let world = World::new(&Genesis::default(), 2);
+    let (mut large, mut small) = (world.fork_tip().fork, world.fork_tip());
+    let keys = (0..400_000).map(Field::from_noise);
+    let ops = [Write::default().with(TreeId::NULLIFIERS, keys).into(), Read::Roots.into()];
+    let mut writing = std::pin::pin!(large.run(&ops));
+    for round in 0..10 {
+        assert!(futures::poll!(&mut writing).is_pending(), "round {round} waited for the write");
+        let write = Write::default().with(TreeId::NULLIFIERS, [Field::from(1000 + round)]);
+        let others = [write.into(), Read::Roots.into()];
+        tokio::select! {
+            biased;
+            () = small.run(&others) => {}
+            _ = &mut writing => panic!("round {round} waited for the write"),
+        }
+    }
+    assert!(writing.await.iter().all(Result::is_ok));
 }

@@ -140,7 +140,7 @@ async fn a_power_cut_while_keys_are_fetched_or_folded_loses_nothing() {
     let all_are_held = async || cluster.up.values().all(|store| store.stats().folded == held);
     eventually("folding reaches the pin", all_are_held).await;
 
-    let (mut calls, mut cuts_before_and_after_fetching) = (0, [0, 0]);
+    let (mut calls, mut images, mut cuts_before_and_after_fetching) = (0, Vec::new(), [0, 0]);
     loop {
         let (dir, image) = (tempdir().unwrap(), tempdir().unwrap());
         start.crash_image(dir.path(), 0).unwrap();
@@ -155,16 +155,7 @@ async fn a_power_cut_while_keys_are_fetched_or_folded_loses_nothing() {
             eventually("it has folded", async || is_cut() || is_done().await).await;
         }
         simulator.crash_image(image.path(), calls).unwrap();
-        Store::verify(image.path(), &|_, _| ()).unwrap();
-
-        let keeper = Store::open(image.path(), placed(quick_options(image.path()))).unwrap();
-        keeper.connect(KEEPER, cluster.net.peers_of(KEEPER));
-        cluster.catch_up(&keeper).await;
-        eventually("it has folded", async || keeper.stats().folded == held).await;
-        cluster.history.check(&keeper, 7).await;
-        assert_eq!((keeper.damage(), keeper.stats().repairs), (None, 0));
-        drop(keeper);
-        Store::verify(image.path(), &|_, _| ()).unwrap();
+        images.push(image);
         if !is_cut() {
             break;
         }
@@ -172,6 +163,23 @@ async fn a_power_cut_while_keys_are_fetched_or_folded_loses_nothing() {
         calls += 37;
     }
     assert!(cuts_before_and_after_fetching.iter().all(|&cuts| cuts > 0));
+
+    // A key that an index lacks is missed only once its layer is gone.
     drop(pinned);
+    cluster.start(KEEPER);
+    cluster.catch_up(&cluster.up[&KEEPER]).await;
+    cluster.folded().await;
+    for image in images {
+        cluster.stop(KEEPER).await;
+        Store::verify(image.path(), &|_, _| ()).unwrap();
+        let options = placed(quick_options(image.path()));
+        cluster.disks.insert(KEEPER, (image, options));
+        cluster.start(KEEPER);
+        let keeper = &cluster.up[&KEEPER];
+        cluster.catch_up(keeper).await;
+        cluster.folded().await;
+        cluster.history.check(keeper, 7).await;
+        assert_eq!((keeper.damage(), keeper.stats().repairs), (None, 0));
+    }
     cluster.stop_and_verify().await;
 }
