@@ -147,7 +147,7 @@ export class Client implements AsyncDisposable {
     if (!/^[0-9a-f]{32}$/i.test(attempt)) {
       throw new ForkwoodError('invalid_argument', 'an attempt id is 32 hex digits');
     }
-    return this.genesis.header(await this.#outcome(Buffer.from(attempt, 'hex')));
+    return this.genesis.header(await this.#outcome(Buffer.from(attempt, 'hex'), true));
   }
 
   /** One server's own state. */
@@ -166,9 +166,10 @@ export class Client implements AsyncDisposable {
     return this.close();
   }
 
-  #outcome(id: Buffer): Promise<proto.Header> {
+  #outcome(id: Buffer, isQuestion = false): Promise<proto.Header> {
     return this.#askHeader('Outcome', [encode(proto.Attempt, { id })], {
       change: 'in_doubt',
+      isQuestion,
     });
   }
 

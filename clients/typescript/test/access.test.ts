@@ -6,6 +6,7 @@ import { join } from 'node:path';
 import { after, test } from 'node:test';
 import { Client, loadConfig } from '../src/index.js';
 import { forkwood, LocalCluster } from './support/cluster.js';
+import { Network } from './support/proxy.js';
 
 const cluster = await LocalCluster.start('--voters', '1');
 after(() => cluster[Symbol.asyncDispose]());
@@ -45,6 +46,19 @@ test('a reader forks but cannot commit or rewind', async () => {
   await assert.rejects(fork.commit(), DENIED);
   await assert.rejects(client.rewind(0, 0), DENIED);
   assert.deepEqual(await fork.roots(), fork.base.trees);
+});
+
+test('a client that is locked out does not take that for a verdict', async () => {
+  await using stranger = await LocalCluster.start('--voters', '1');
+  await using network = await Network.before(cluster, { retryMs: 100 });
+  const fork = await network.client.fork();
+  network.divertedTo = (await loadConfig(stranger.configPath)).servers[0];
+  network.loseReplies();
+  const changes = [fork.commit(), network.client.rewind(0, 0)];
+  await Promise.all(changes.map((change) => assert.rejects(change, { code: 'outcome_unknown' })));
+  await assert.rejects(network.client.outcome(fork.attempt), DENIED);
+  network.divertedTo = undefined;
+  assert.equal((await fork.commit()).parent, fork.base.number);
 });
 
 test('settings read the same with a byte-order mark and CRLF', async () => {

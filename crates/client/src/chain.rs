@@ -72,7 +72,12 @@ impl Client {
     pub async fn outcome(&self, attempt: AttemptId) -> Result<Header> {
         let request = proto::Attempt { id: attempt.0.to_be_bytes().into() };
         let verdict = self.send::<proto::Header>("Outcome", &request).await;
-        verdict.map_err(|failed| settle(Failed(failed.0, true)))?.try_into()
+        // Whoever may not ask is told so. That is no verdict either.
+        let unless_denied = |Failed(error, _)| match error.code {
+            Code::PermissionDenied => error,
+            _ => wire::verdict_or_unknown(error),
+        };
+        verdict.map_err(unless_denied)?.try_into()
     }
 }
 

@@ -25,6 +25,8 @@ export interface Routing {
   server?: number;
   /** Whether the call changes the chain, and if so whether an earlier one may have done it. */
   change?: 'new' | 'in_doubt';
+  /** The caller asks for a verdict itself, and is told if it may not. */
+  isQuestion?: boolean;
 }
 
 export class Cluster {
@@ -101,6 +103,10 @@ export class Cluster {
           return answer;
         } catch (error) {
           const passing = hasCode(error, 'unavailable', 'overloaded', 'outcome_unknown');
+          const isInDoubt = routing.change && mayHaveHappened && !routing.isQuestion;
+          if (isInDoubt && hasCode(error, 'permission_denied')) {
+            throw new ForkwoodError('outcome_unknown', error.reason);
+          }
           if (!passing && !hasCode(error, 'corrupt', 'storage')) throw error;
           last = error;
           worthRepeating ||= passing;

@@ -14,6 +14,8 @@ export class Network implements AsyncDisposable {
   client!: Client;
   /** While set, new connections are hung up on. */
   down = false;
+  /** While set, new connections go to this address. */
+  divertedTo: string | undefined;
   readonly #listeners: Server[] = [];
   readonly #pairs = new Set<Pair>();
 
@@ -27,9 +29,9 @@ export class Network implements AsyncDisposable {
   }
 
   async #listen(address: string): Promise<string> {
-    const { hostname, port } = new URL(`tcp://${address}`);
     const listener = createServer({ noDelay: true }, (client) => {
       if (this.down) return void client.destroy();
+      const { hostname, port } = new URL(`tcp://${this.divertedTo ?? address}`);
       const pair = { client, server: connect({ host: hostname, port: +port, noDelay: true }) };
       this.#pairs.add(pair);
       for (const socket of Object.values(pair)) {

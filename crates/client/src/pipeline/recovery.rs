@@ -5,7 +5,7 @@ use crate::{
     connection::Failure,
     proto,
     turns::Turn,
-    wire::{Response, ResponseBody},
+    wire::{Response, ResponseBody, verdict_or_unknown},
 };
 use forkwood_trees::{Code, Error, Result};
 use std::time::Duration;
@@ -74,7 +74,9 @@ impl Pipeline {
                 Some(Job::Commit { reply, .. }) => {
                     let verdict = match &won {
                         Some(block) => Ok(block.clone()),
-                        None if in_doubt => client.outcome(attempt).await,
+                        None if in_doubt => {
+                            client.outcome(attempt).await.map_err(verdict_or_unknown)
+                        }
                         None => Err(lost.clone()),
                     };
                     won = verdict.as_ref().ok().cloned();

@@ -47,9 +47,11 @@ pub fn from_status(status: &Status) -> Option<Error> {
 /// Once a change may have reached the log, only a verdict can say that it did not happen.
 pub fn verdict_or_unknown(error: Error) -> Error {
     match error.code {
-        Code::Unavailable | Code::Overloaded | Code::Corrupt | Code::Storage => {
-            Code::OutcomeUnknown.because(error.message)
-        }
+        Code::Unavailable
+        | Code::Overloaded
+        | Code::Corrupt
+        | Code::Storage
+        | Code::PermissionDenied => Code::OutcomeUnknown.because(error.message),
         _ => error,
     }
 }

@@ -221,3 +221,23 @@ async fn clients_pass_over_a_server_whose_certificate_has_run_out() {
         connect(&config, reader.clone()).await.unwrap().tip().await.unwrap();
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_is_locked_out_does_not_take_that_for_a_verdict() {
+    let mut cluster = Cluster::of(3).await;
+    let (client, zero) = (cluster.admin().await, BlockNumber(0));
+    let (first, fork) = (client.on(1), client.on(1).fork(None).await.unwrap());
+    cluster.stop(2).await;
+    cluster.stop(3).await;
+    let (committed, rewound) = tokio::join!(fork.commit(vec![]), first.rewind(zero, zero));
+    assert_eq!([committed, rewound].map(|it| it.unwrap_err().code), [Code::OutcomeUnknown; 2]);
+
+    cluster.start(2);
+    cluster.start(3);
+    until(async || first.tip().await.is_ok()).await;
+    let _servers = move_to_a_company(cluster).await;
+    until(async || client.tip().await.is_err_and(|e| e.code == Code::PermissionDenied)).await;
+    let (committed, rewound) = tokio::join!(fork.commit(vec![]), client.rewind(zero, zero));
+    assert_eq!([committed, rewound].map(|it| it.unwrap_err().code), [Code::OutcomeUnknown; 2]);
+    assert_eq!(client.finalize(zero).await.unwrap_err().code, Code::PermissionDenied);
+}
