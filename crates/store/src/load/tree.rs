@@ -17,6 +17,8 @@ use std::{collections::BTreeMap, ops::Range, path::Path};
 
 /// Sorted keys handed to an index at a time.
 const SORTED_KEYS: u64 = 1 << 19;
+/// About how many of those are in memory on all threads together, at 21 MB each.
+const SHARES_AT_ONCE: usize = 64;
 /// Keys drawn for each part, to cut the first ranges to within a few percent of even.
 const SAMPLES_A_PART: u64 = 1024;
 
@@ -159,7 +161,9 @@ impl<'a> TreeLoader<'a> {
         let places =
             self.source.sorted_from(tree)..if self.keys.is_empty() { 0 } else { self.size };
         let batches: Vec<u64> = places.step_by((pieces * SORTED_KEYS) as usize).collect();
-        batches.into_par_iter().try_for_each(|first| {
+        let shares_a_batch = pieces.min(self.keys.len() as u64).max(1) as usize;
+        let batches_a_thread = batches.len().div_ceil(SHARES_AT_ONCE.div_ceil(shares_a_batch));
+        batches.into_par_iter().with_min_len(batches_a_thread).try_for_each(|first| {
             let starts = (0..pieces).map(|piece| first + piece * SORTED_KEYS);
             let sorted =
                 |start| self.source.sorted(tree, start..self.size.min(start + SORTED_KEYS));
