@@ -8,6 +8,8 @@ import { ForkwoodError } from './errors.js';
 export interface ClientConfig {
   /** `host:port` of one or more servers. The client learns the others from them. */
   servers: string[];
+  /** The address of a server that takes everything while it answers, such as one on this host. */
+  prefer?: string;
   /** PEM contents. Without them, only loopback servers can be reached. */
   tls?: { ca: Buffer | string; cert: Buffer | string; key: Buffer | string };
   /** A server that is silent for this long, pings included, counts as dead. Default 900. */
@@ -18,15 +20,15 @@ export interface ClientConfig {
   via?: Record<string, string>;
 }
 
-export type Settings = ClientConfig & Required<Omit<ClientConfig, 'tls'>>;
+export type Settings = ClientConfig & Required<Omit<ClientConfig, 'tls' | 'prefer'>>;
 
 export function withDefaults(config: ClientConfig): Settings {
-  const { servers, tls, livenessMs = 900, retryMs = 5000, via = {} } = config;
+  const { servers, prefer, tls, livenessMs = 900, retryMs = 5000, via = {} } = config;
   if (!servers?.length || !(livenessMs > 0) || !(retryMs >= 0)) {
     const needs = '`servers`, a liveness above 0 and a retry time of at least 0';
     throw new ForkwoodError('invalid_argument', `the client's settings need ${needs}`);
   }
-  return { servers, tls, livenessMs, retryMs, via };
+  return { servers, prefer, tls, livenessMs, retryMs, via };
 }
 
 const isString = (value: unknown) => typeof value === 'string';
@@ -35,6 +37,7 @@ const isTableOfStrings = (value: unknown) =>
 
 const KEYS = new Map<string, (value: unknown) => boolean>([
   ['servers', (value) => Array.isArray(value) && value.every(isString)],
+  ['prefer', isString],
   ['liveness_ms', Number.isSafeInteger],
   ['retry_ms', Number.isSafeInteger],
   // The Rust client's. This one always sends whole writes.
@@ -51,6 +54,7 @@ function keysOf(table: unknown): string {
 
 interface File {
   servers: string[];
+  prefer?: string;
   liveness_ms?: number;
   retry_ms?: number;
   via?: Record<string, string>;
@@ -66,14 +70,14 @@ export async function loadConfig(path: string): Promise<ClientConfig> {
       if (!fits) throw new Error(`unknown key \`${key}\``);
       if (!fits(value)) throw new Error(`\`${key}\` has the wrong form`);
     }
-    const { servers, liveness_ms, retry_ms, via, tls } = table as unknown as File;
+    const { servers, prefer, liveness_ms, retry_ms, via, tls } = table as unknown as File;
     const read = (file: string) => readFile(resolve(dirname(path), file));
     const pem = tls && {
       ca: await read(tls.ca),
       cert: await read(tls.cert),
       key: await read(tls.key),
     };
-    return { servers, livenessMs: liveness_ms, retryMs: retry_ms, via, tls: pem };
+    return { servers, prefer, livenessMs: liveness_ms, retryMs: retry_ms, via, tls: pem };
   } catch (error) {
     throw new ForkwoodError('invalid_argument', `${path}: ${(error as Error).message}`);
   }

@@ -34,6 +34,15 @@ test('a server that takes no clients gets them only when no other answers', asyn
   assert.ok((await serversOfForks(client)).every((server) => server < 3));
 });
 
+test('a preferred server takes every fork while it answers', async () => {
+  await using cluster = await LocalCluster.start();
+  const { servers } = await loadConfig(cluster.configPath);
+  await using client = await cluster.connect({ prefer: String(servers[1]), livenessMs: 10_000 });
+  assert.deepEqual(await serversOfForks(client), [2, 2, 2, 2]);
+  await cluster.signal(2, 'SIGKILL');
+  assert.ok((await serversOfForks(client)).every((server) => server !== 2));
+});
+
 test('servers without a majority send a fork on, and one of them takes it in the end', async () => {
   await using cluster = await LocalCluster.start('--voters', '1', '--followers', '2');
   await using client = await cluster.connect({ retryMs: 0 });

@@ -135,9 +135,11 @@ export class Cluster {
 
   #ranked({ forFork, server }: Routing): Link[] {
     const allowed = this.#links.filter((link) => server === undefined || link.server.id === server);
+    const isPreferred = (link: Link) => link.server.address === this.settings.prefer;
     return allowed.sort(
       (a, b) =>
         Number(a.isShunned) - Number(b.isShunned) ||
+        Number(isPreferred(b)) - Number(isPreferred(a)) ||
         Number(a.cores === 0) - Number(b.cores === 0) ||
         (forFork ? a.forks - b.forks : 0) ||
         a.rank - b.rank,
