@@ -21,6 +21,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [catching-up](catching-up.md) | When a restarted voter may vote |
 | | [state-copy](state-copy.md) | How to copy a state from a peer that keeps folding |
 | | [spread-base](spread-base.md) | How several servers share one copy of the base |
+| | [all-keys](all-keys.md) | How a request waits for the holders once and not twice |
 | | [lazy-layers](lazy-layers.md) | How a new follower serves before it has the layers |
 | Clients | [transport](transport.md), [typescript-transport](typescript-transport.md) | How forks travel over gRPC, and survive a broken connection |
 | | [write-digests](write-digests.md) | How validators avoid uploading the same block |

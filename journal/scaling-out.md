@@ -1,10 +1,18 @@
 # Scaling out
 
-## Why there was no run on 1,000 machines
+## The run on 998 machines
 
-The plan was one run, after a clean rehearsal on about 100. The rehearsal was clean, but with 2 billion leaves the servers need over 7 s for a slot of 6. Nine hundred more
-client machines would have measured the same miss. Nor could we have had them: three requests for machines were refused outright, and of 80 and then 49
-asked for, 53 and 31 came. So the three scenarios ran on about 100, with a longer period. [scaling.md](../docs/scaling.md) has the figures.
+The first rehearsal, on about 100 machines at `a5e5b0d`, had 65 servers with `--whole-keys` and 60 history readers. Its slots took 7.3 / 8.1 s (p50 / max) on a 9 s clock, 10.8 / 13.2 s on the 6 s one,
+8.3 / 16.6 s with failures, and 14.3 s with 4,000 validators. We put the large run off, since more clients would only have measured the same miss, and made [a request wait once](all-keys.md) in place of twice.
+That did not bring the slot under 6 s either, and we ran it anyway. [scaling.md](../docs/scaling.md) has the figures.
+
+**Wrong guess: that machines cost nothing much until they run.** The plan was 30 slots of each scenario. Adding 880 machines and copying the program to them took 16 minutes, all paid for, with the 79 servers
+idle meanwhile. That was three quarters of what we could still spend, and left under six minutes: 10 slots, 9 slots and 2. Start the clients' machines while the servers are seeding, not afterwards.
+
+**Wrong guess: that a thousand machines would be slower than a hundred.** The same servers took 8.1 s with the generator on 37 machines and no history readers, and 7.0 s with it on 917 and 480 of them.
+Eleven validators no longer shared a core, but that does not explain the quicker builds, and the hosts' load drifts. So the figures from small generators may understate the servers, those of the three-copy runs too.
+
+A healed partition still makes the slowest slot, 14 s. No client is on those servers any more, but the slot waits until each can fork the block, and they fetch their missed layers from the servers that have the clients.
 
 ## A history for a state that the checker cannot hold
 
@@ -19,7 +27,7 @@ that its client gave up on may still win.
 ## Surprises
 
 - **History readers cost the generator more than validators do.** Each read is its own request and packet. 500 readers kept 27 one-core machines 35 to 96% busy,
-  and the validators beside them made slots of 9 to 13 s where the servers needed 7.3. The scenarios ran with 60.
+  and the validators beside them made slots of 9 to 13 s where the servers needed 7.3. That rehearsal ran with 60.
 - **An idle spread cluster is not free.** 200 servers with 15 holders, as processes on three cores, took over ten minutes to start, at a load average of 400, and we gave up. We suspect the
   reports between every server and every holder, but took no profile. With a whole base, 200 had run on 32 cores
   ([delivering-blocks.md](delivering-blocks.md#followers)).
@@ -28,4 +36,6 @@ that its client gave up on may still win.
 
 ## Next
 
-A slot that overruns should not make the next one build twice. That is the rollup's rule and not the database's, but it turns a miss of 20% into one of 80%.
+1. A holder needs only its own share of a layer, and not until it folds. Taking [outlines](lazy-layers.md) for new blocks would shorten the slot's tail, and the slot after a partition.
+2. A round to the holders takes twice as long as the network needs, and we do not know why.
+3. A slot that overruns should not make the next one build twice. That is the rollup's rule and not the database's, but it turns a miss of 20% into one of 80%.

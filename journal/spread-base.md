@@ -103,7 +103,7 @@ about 7. **That is a floor of over 5 s on these machines, so the target of 3.5 s
 | A salted fingerprint of the key | 8 bytes a leaf, but then an answer is only probably right |
 | The index's holder forwards to the leaf's | Three hops for four, but a write takes about 90 packets and not 32. Not built |
 | Each part indexes its own leaves | One round for writes too, but each key is searched in every part. Not built |
-| Every server has a short map from keys to parts | The same round, for about 1.4 bytes a leaf on every server. Not built, and the most promising next step |
+| Every server has a short map from keys to parts | The same round, for about 1.4 bytes a leaf on every server. Not built. [all-keys.md](all-keys.md) does the same with the index as it is |
 
 ### Fewer and cheaper messages
 
@@ -120,7 +120,6 @@ about 7. **That is a floor of over 5 s on these machines, so the target of 3.5 s
 ### Not done
 
 - `init` still hashes the whole seed on one machine, at the speed of the hash. Only sharing that between the hosts would be quicker.
-- A follower does not fetch old layers lazily. The window's key index needs all of them before the first look-up by key.
 
 ## At 2 billion leaves again
 
