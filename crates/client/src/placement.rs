@@ -1,10 +1,10 @@
 //! Choosing a server for a new fork.
 //!
 //! A fork that re-executes a block shares its work with all the others on its server, so it stays
-//! with its client's random favourite, until that says that it is crowded.
-//! A fork that builds wants a core of its own, so it goes round
-//! a few servers with a limit on how busy they may be, which it raises until one takes it. The
-//! server checks the limit as it counts the fork, which holds even when all builders ask at once.
+//! with its client's random favourite, until that says that it is crowded. A fork that builds wants
+//! cores of its own, so it goes round a few servers with a limit on how busy they may be, which it
+//! raises until one takes it. The server checks the limit as it counts the fork, which holds even
+//! when all builders ask at once.
 
 use crate::{
     Client, Fork,
