@@ -62,6 +62,17 @@ At full size it gave 7.6 s against 8.0 s for `--whole-keys` on another day, with
 the clients had machines of their own; there 8 of 10 slots committed within 6 s ([scaling.md](../docs/scaling.md)). **The two designs were never run on the same machines at the same time.**
 `--whole-keys` stays, for a state whose keys fit no one machine.
 
+**Elsewhere it costs nothing that we could see.** On one idle 32-core machine with 8 million leaves, `cf5c1bb` and `0fa60dd` ran in turn, three times each, with blocks of 2,000 transactions,
+12 builders and 120 validators. The first run of the older commit shared its host. Each run's median slot, in ms:
+
+| | Before | After |
+|---|---|---|
+| A whole base | 928, 836, 762 | 811, 801, 765 |
+| With skewed, clustered keys, jitter and a fifth diverging | 1,013, 879, 874 | 907, 868, 902 |
+| `--parts 5` | 1,185, 1,140, 1,167 | 1,132, 1,089, 1,146 |
+| With skewed, ascending keys and reverts | 921, 827, 841 | 848, 810, 823 |
+| With `pipeline = 0` | 1,221, 1,081, 1,108 | 1,137, 1,089, 1,099 |
+
 ## Wrong guesses
 
 - **That a round costs 3.5 ms, so that the slot would take 4.7 s.** Under load it costs 5 to 6, twice the bare network's. One message takes 3 to 3.5 ms, and a round waits for the last of 11.
