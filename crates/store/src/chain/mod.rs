@@ -239,6 +239,10 @@ impl Chain {
             let parent = self.headers[&block].parent;
             if !self.headers.contains_key(&parent) {
                 self.headers.insert(parent, self.header(parent).read()?);
+            }
+            // Also if its header was here already, which says nothing about its own parent's.
+            if parent > folded && !self.is_canonical(parent) && !self.dropped.contains_key(&parent)
+            {
                 starts.push(parent);
             }
         }

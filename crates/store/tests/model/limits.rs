@@ -206,3 +206,23 @@ async fn forks_that_grow_all_at_once_stop_at_the_budget_for_all() {
         assert!(store.stats().fork_bytes < BUDGET + BUDGET / 8, "{:?}", store.stats());
     }
 }
+
+#[tokio::test]
+async fn a_dropped_block_outlasts_its_ancestors_through_restarts() {
+    const WINDOW: usize = 5;
+    // The headers of some of those ancestors are then in the archive alone, and some are not.
+    for archive_every_events in 1..=6 {
+        let options = Options { archive_every_events, ..Options::default() };
+        let (mut world, mut draw) =
+            (World::with(&Genesis::default(), WINDOW, options), Draw::new(9));
+        for branch_blocks in [4, 1, 1, 1, 1] {
+            for _ in 0..branch_blocks {
+                rewrite(&mut world, &mut draw).await;
+            }
+            world.rewind(world.tip(), BlockNumber(0)).await;
+            world.store().prune().await.unwrap();
+            world.restart();
+            world.read_all_blocks().await;
+        }
+    }
+}
