@@ -148,6 +148,23 @@ In the last two runs, two holders of one copy shared a machine, which lost power
 In the last, three holders were passed over, logged an error, and copied the state within two seconds. `forkwood verify` passed on every disk that was left.
 In the first run the longest gap between commits was 14.4 s, after all servers lost power on capped disks.
 
+### With copies of all keys
+
+Nine virtual machines of two cores (AMD EPYC) in three zones: three voters, three more holders, and three followers with all keys, on 120,000 seeded leaves. Two more recorded,
+one with blocks of 12 transactions and one with 100. Each run also had a voter's machine replaced by an empty one. `forkwood verify` passed on every disk.
+
+| Commit | Window, leases | Seconds | Power losses (on all) | Partitions, pauses, wiped followers | Blocks | Answers compared | Violations |
+|---|---|---|---|---|---|---|---|
+| 0fa60dd | 8, 4 s | 335 | 7 (3) | 5, 3, 3 | 1,731 | 8,761,019 | None |
+| c79bc7b | 48, default | 255 | 5 (2) | 4, 2, 2 | 1,321 | 7,638,617 | **`blocks_never_change`, once** |
+| b031cd1 | 48, default | 265 | 7 (4) | 4, 2, 2 | 1,328 | 7,873,424 | None |
+
+**The wrong answer** was a low leaf at a dropped block, a second after a restart. A dropped block can stay readable longer than its dropped ancestors. A start gets their headers back from
+the archive, but it stopped at the first one that it had already. The block then seemed to have no older ancestors: their keys were left out, and their layers deleted.
+Canonical blocks were not affected. In the same minutes a local fault test left two disks that failed `verify` in that way, which is how the cause was found. Both verify with
+the fix (b031cd1), and `store::model::limits` has the case. The bug was older than the key copies. It needs a restart just as a branch of three or more blocks expires, which is why a clean
+repeat proves less than that test.
+
 ## A review of the code that only its authors had read
 
 | Found | Fix |
@@ -173,3 +190,18 @@ Runs of 100 s with fresh seeds, on the code of 4635bdd.
 | Spread, whole keys, blocks of 700 transactions | 28 | 76 | 1,459,267 | None |
 
 All five planted bugs were caught. One earlier run failed `recovery` before any fault, at a load average of about 300; its seed passed once that load was gone.
+
+## A review of key copies, hollow layers and sending on
+
+Reading found no wrong answer in them. Eight local runs of 41d5842 with fresh seeds, seven with `--all-keys`, had 387 faults and 14 million answers, and no violation.
+No older test had been loosened. Eight bugs were then planted, one at a time, to try the store's tests.
+
+| Found | Change |
+|---|---|
+| A client whose certificate stopped working while its commit or rewind was in doubt reported `permission_denied`, which says that nothing happened | Both clients say `outcome_unknown` (0fa60dd) |
+| No test had a key copy that was ahead of its server, passed over, or torn | `store::faults::spread::key_copies` |
+| The first such test missed an index that was never synced, since the layers still had the keys | It now folds those layers away first |
+| The hollow tests did not assert that a filled layer is durable, and missed hollow layers that the copy itself permits its peers to prune | Both are asserted, and all eight bugs are caught |
+
+Two things were seen and left. A server that must copy the state waited up to 6 s for its old store to be let go. And if both followers that a holder asks for a layer are
+dead, it asks the voters only briefly and may hash the block again, though the block's origin has the layer.
