@@ -205,3 +205,10 @@ No older test had been loosened. Eight bugs were then planted, one at a time, to
 
 Two things were seen and left. A server that must copy the state waited up to 6 s for its old store to be let go. And if both followers that a holder asks for a layer are
 dead, it asks the voters only briefly and may hash the block again, though the block's origin has the layer.
+
+## A slow server named no leader
+
+`faults::large_blocks` failed once, in a run beside a compiler: a voter that had the last block reported no leader, though the term had not moved and no log showed an election.
+The voters had each waited 8.5 s for a layer, and `status` hid the leader from any server that had been applying one entry for 1.5 s. The test saw it only when its sample fell just as
+the block arrived. A leader that was slow in that way would also have shown `is_leader` as 0. `status` now names the leader for as long as the server hears it. The test now checks every
+sample, and fails at once without the fix.

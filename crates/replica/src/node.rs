@@ -102,8 +102,12 @@ impl Node {
 
     /// Whether a block that is committed now would soon be applied here.
     pub fn in_touch(&self) -> bool {
-        let is_applying = self.machine.busy_for() < self.touch_limit();
-        self.hears_leader() && is_applying && self.machine.applied() > 0
+        self.follows_leader() && self.machine.busy_for() < self.touch_limit()
+    }
+
+    /// However long the entry in hand is taking.
+    fn follows_leader(&self) -> bool {
+        self.hears_leader() && self.machine.applied() > 0
     }
 
     fn hears_leader(&self) -> bool {
@@ -182,7 +186,7 @@ impl Node {
             role: self.me.role,
             phase,
             reason,
-            leader: leader.map(|leader| leader.node_id).filter(|_| self.in_touch()),
+            leader: leader.map(|leader| leader.node_id).filter(|_| self.follows_leader()),
             term: leader.map_or(0, |leader| leader.term),
             applied_entries: self.machine.applied(),
             log_bytes: run.map_or(0, |run| run.log.index().bytes()),

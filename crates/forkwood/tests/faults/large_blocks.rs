@@ -5,7 +5,7 @@ use crate::simulated::Simulated;
 use anyhow::Result;
 use forkwood_chaos::network::Party;
 use forkwood_chaos::probe::eventually;
-use forkwood_client::{Client, ClientConfig};
+use forkwood_client::{Client, ClientConfig, ServerStatus};
 use forkwood_trees::{Code, Field, LeafIndex, Op, TreeId, Write};
 use std::time::Duration;
 
@@ -46,8 +46,12 @@ async fn the_leader_stays_while_large_blocks_cross_a_slow_link() -> Result<()> {
         commit(&rig.probe.on(leader), vec![write.into()]).await?;
     }
     for id in rig.members().voters {
-        let status = rig.status_when(id, |status| status.tip == 2).await?;
-        assert_eq!((status.leader, status.term), (Some(leader), term));
+        let has_both = |status: &ServerStatus| {
+            // Also while it is still waiting for a layer.
+            assert_eq!((status.leader, status.term), (Some(leader), term));
+            status.tip == 2
+        };
+        rig.status_when(id, has_both).await?;
     }
     rig.finish(None).await.map(drop)
 }
