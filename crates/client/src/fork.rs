@@ -1,9 +1,10 @@
 //! The handle to a fork, and its typed operations.
 
-use crate::pipeline::{self, Job};
+use crate::pipeline::{self, Commit, Job};
 use forkwood_trees::{
-    Answer, AttemptId, BatchWitness, BlockNumber, Code, Error, Field, ForkId, Header, Item, Leaf,
-    LeafIndex, LowLeaf, Op, Read, Result, SequentialWitness, TreeId, TreeState, WitnessKind, Write,
+    Answer, AttemptId, BatchWitness, BlockNumber, Code, Error, ExpectedRoots, Field, ForkId,
+    Header, Item, Leaf, LeafIndex, LowLeaf, Op, Read, Result, SequentialWitness, TreeId, TreeState,
+    WitnessKind, Write,
 };
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -119,6 +120,9 @@ impl Fork {
         fn checkpoint() -> u32 { Op::Checkpoint, Answer::Depth(depth) => depth }
         fn revert() -> u32 { Op::Revert, Answer::Depth(depth) => depth }
         fn keep() -> u32 { Op::Keep, Answer::Depth(depth) => depth }
+        /// Lets every client's forks share the work of this fork as it now stands. A proposer calls
+        /// it when its block is final. It changes no answer.
+        fn publish() -> () { Op::Publish, Answer::Written => () }
         /// Renews the lease once, as any operation does.
         fn keep_alive() -> () { Read::Sizes, Answer::Sizes(_) => () }
     }
@@ -128,8 +132,17 @@ impl Fork {
     /// After `outcome_unknown` the fork is frozen, and calling this again gives the true outcome,
     /// even if the fork's server has died. Once it has succeeded it keeps giving that block.
     pub fn commit(&self, metadata: Vec<u8>) -> impl Future<Output = Result<Header>> + Send + use<> {
+        self.commit_expecting(metadata, ExpectedRoots::default())
+    }
+
+    /// Like [`commit`](Self::commit), but refused as `invalid_argument` unless the fork has `roots`.
+    pub fn commit_expecting(
+        &self,
+        metadata: Vec<u8>,
+        roots: ExpectedRoots,
+    ) -> impl Future<Output = Result<Header>> + Send + use<> {
         let (reply, replied) = oneshot::channel();
-        self.send(Job::Commit { metadata, reply });
+        self.send(Job::Commit(Commit { metadata, roots, reply }));
         async {
             replied.await.unwrap_or_else(|_| Err(Code::OutcomeUnknown.because(stopped().message)))
         }

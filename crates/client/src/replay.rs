@@ -1,7 +1,7 @@
 //! A fork that keeps a record of its writes, from which it can be rebuilt on another server.
 
 use crate::{Client, Fork};
-use forkwood_trees::{Answer, BlockNumber, Code, Header, Op, Read, Result};
+use forkwood_trees::{Answer, BlockNumber, Code, ExpectedRoots, Header, Op, Read, Result};
 
 /// A loss is still reported, as `fork_not_found`; it is the caller that then asks for a
 /// [`rebuild`](Self::rebuild). Calls do not overlap, so batch the ops that may share a round trip.
@@ -56,9 +56,18 @@ impl ReplayableFork {
 
     /// Like [`Fork::commit`].
     pub async fn commit(&mut self, metadata: Vec<u8>) -> Result<Header> {
+        self.commit_expecting(metadata, ExpectedRoots::default()).await
+    }
+
+    /// Like [`Fork::commit_expecting`].
+    pub async fn commit_expecting(
+        &mut self,
+        metadata: Vec<u8>,
+        roots: ExpectedRoots,
+    ) -> Result<Header> {
         self.check_in_step()?;
         self.commit_in_doubt = true;
-        let verdict = self.fork.commit(metadata).await;
+        let verdict = self.fork.commit_expecting(metadata, roots).await;
         self.commit_in_doubt = verdict.as_ref().is_err_and(|e| e.code == Code::OutcomeUnknown);
         verdict
     }

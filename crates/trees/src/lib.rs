@@ -5,6 +5,7 @@
 
 mod block;
 mod error;
+mod expected_roots;
 mod field;
 mod genesis;
 mod hasher;
@@ -17,6 +18,7 @@ mod settings;
 
 pub use block::{Header, MAX_METADATA_BYTES, TreeState};
 pub use error::{Code, Error, Result};
+pub use expected_roots::ExpectedRoots;
 pub use field::Field;
 pub use forkwood_hash::Kernel as HashKernel;
 pub use genesis::{Genesis, MAX_TREE_SIZE, Seed, TreeKind, TreeSpec};

@@ -76,6 +76,9 @@ pub enum Op {
     Checkpoint,
     Revert,
     Keep,
+    /// Lets every client's forks share the work of this fork as it now stands. It changes no
+    /// answer, and is answered by [`Answer::Written`].
+    Publish,
 }
 
 impl From<Read> for Op {

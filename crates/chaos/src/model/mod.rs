@@ -71,6 +71,7 @@ impl View {
                     }
                 }
             }
+            Op::Publish => Answer::Written,
             Op::Checkpoint => {
                 self.checkpoints.push(trees.clone());
                 self.depth()

@@ -10,7 +10,9 @@ use crate::{
     turns::Turn,
     wire::{self, Response, ResponseBody, Weight},
 };
-use forkwood_trees::{Answer, AttemptId, Code, Error, ForkId, Header, Op, Result};
+use forkwood_trees::{
+    Answer, AttemptId, Code, Error, ExpectedRoots, Field, ForkId, Header, Op, Result, TreeId,
+};
 use parking_lot::Mutex;
 use smallvec::{SmallVec, smallvec};
 use std::{
@@ -27,16 +29,19 @@ const SHARED_REQUEST_BYTES: usize = 32 << 10;
 
 type Reply = oneshot::Sender<Vec<Result<Answer>>>;
 
+pub(crate) struct Commit {
+    pub metadata: Vec<u8>,
+    pub roots: ExpectedRoots,
+    pub reply: oneshot::Sender<Result<Header>>,
+}
+
 pub(crate) enum Job {
     Ops {
         ops: Vec<Op>,
         weight: Weight,
         reply: Reply,
     },
-    Commit {
-        metadata: Vec<u8>,
-        reply: oneshot::Sender<Result<Header>>,
-    },
+    Commit(Commit),
     /// Answered by being dropped.
     Close {
         _done: oneshot::Sender<()>,
@@ -84,7 +89,7 @@ pub(crate) struct Pipeline {
     unanswered: VecDeque<Unanswered>,
     unanswered_bytes: usize,
     /// No job is started behind a commit until it is answered.
-    commit: Option<(Vec<u8>, oneshot::Sender<Result<Header>>)>,
+    commit: Option<Commit>,
     attempt: Arc<Mutex<AttemptId>>,
     attempt_in_doubt: bool,
     /// Whether the server knew the last write, as it will when this fork re-executes a block.
@@ -148,7 +153,7 @@ impl Pipeline {
         let waiting = !self.unanswered.is_empty() || self.commit.is_some();
         // Were a commit to win while the answers before it are lost with the fork, writes that the
         // block holds would have to be reported as failed.
-        let commit_waits = waiting && matches!(self.next_job, Some(Job::Commit { .. }));
+        let commit_waits = waiting && matches!(self.next_job, Some(Job::Commit(_)));
         let has_room = self.commit.is_none()
             && !commit_waits
             && self.unanswered.len() < WINDOW_REQUESTS
@@ -163,9 +168,9 @@ impl Pipeline {
         };
         match job {
             Some(Job::Ops { ops, weight, reply }) => self.start(ops, weight, reply).await,
-            Some(Job::Commit { .. }) if waiting => self.next_job = job,
-            Some(Job::Commit { metadata, reply }) => {
-                self.commit = Some((metadata, reply));
+            Some(Job::Commit(_)) if waiting => self.next_job = job,
+            Some(Job::Commit(commit)) => {
+                self.commit = Some(commit);
                 self.send_commit();
             }
             Some(Job::Close { .. }) | None => {
@@ -222,12 +227,17 @@ impl Pipeline {
     }
 
     fn send_commit(&mut self) {
-        let Some((metadata, _)) = &self.commit else { return };
+        let Some(Commit { metadata, roots, .. }) = &self.commit else { return };
+        let expected = |(tree, root): &(TreeId, Field)| proto::ExpectedRoot {
+            tree: tree.0.into(),
+            root: root.to_bytes().into(),
+        };
+        let roots = roots.0.iter().map(expected).collect();
         let attempt = self.attempt.lock().0.to_be_bytes().into();
         self.call.send(wire::frame(&proto::ForkRequest {
             seq: self.acked + 1,
             acked: self.acked,
-            commit: Some(proto::Commit { attempt, metadata: metadata.clone() }),
+            commit: Some(proto::Commit { attempt, metadata: metadata.clone(), roots }),
             ..<_>::default()
         }));
     }
@@ -276,7 +286,7 @@ impl Pipeline {
                 }
             }
             ResponseBody::Verdict(verdict) if self.unanswered.is_empty() => {
-                let (_, reply) = self.commit.take().ok_or_else(misfit)?;
+                let Commit { reply, .. } = self.commit.take().ok_or_else(misfit)?;
                 self.acked = seq;
                 return Ok(self.take_verdict(verdict, reply));
             }

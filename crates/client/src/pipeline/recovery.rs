@@ -1,6 +1,6 @@
 //! What a pipeline does when its stream fails: resume the fork, or report its loss truthfully.
 
-use super::{End, Job, Pipeline, attach, misfit};
+use super::{Commit, End, Job, Pipeline, attach, misfit};
 use crate::{
     connection::Failure,
     proto,
@@ -61,7 +61,7 @@ impl Pipeline {
         }
         let attempt = *attempt.lock();
         let mut in_doubt = self.attempt_in_doubt || commit.is_some();
-        let mut commit = commit.map(|(metadata, reply)| Job::Commit { metadata, reply });
+        let mut commit = commit.map(Job::Commit);
         loop {
             let job = match commit.take().or_else(|| next_job.take()) {
                 Some(job) => Some(job),
@@ -71,7 +71,7 @@ impl Pipeline {
                 Some(Job::Ops { ops, reply, .. }) => {
                     drop(reply.send(vec![Err(lost.clone()); ops.len()]))
                 }
-                Some(Job::Commit { reply, .. }) => {
+                Some(Job::Commit(Commit { reply, .. })) => {
                     let verdict = match &won {
                         Some(block) => Ok(block.clone()),
                         None if in_doubt => {

@@ -5,12 +5,14 @@ use super::{
     answers::{answer_bytes, decode_answer, encode_answer},
     convert::id_from_bytes,
     framing::PREFIX_BYTES,
-    ops::encode_op,
+    ops::{encode_op, small},
     protobuf::{Writer, list, malformed, parse},
 };
 use crate::proto::{self, verdict::Verdict};
 use bytes::Bytes;
-use forkwood_trees::{Answer, AttemptId, BlockNumber, ForkId, Header, Op, Result};
+use forkwood_trees::{
+    Answer, AttemptId, BlockNumber, ExpectedRoots, ForkId, Header, Op, Result, TreeId,
+};
 
 /// Builds one message behind its gRPC prefix.
 struct Encoder(Writer);
@@ -62,7 +64,7 @@ pub enum RequestBody<T> {
     Open { block: Option<BlockNumber>, too_busy_percent: Option<u64> },
     Resume(ForkId),
     Ops(T),
-    Commit { attempt: AttemptId, metadata: Vec<u8> },
+    Commit { attempt: AttemptId, metadata: Vec<u8>, roots: ExpectedRoots },
 }
 
 impl<T> Request<T> {
@@ -78,13 +80,25 @@ impl<T> Request<T> {
         } else if resume.is_present() {
             RequestBody::Resume(ForkId(id_from_bytes(&resume.message::<proto::Resume>()?.fork)?))
         } else if commit.is_present() {
-            let proto::Commit { attempt, metadata } = commit.message()?;
-            RequestBody::Commit { attempt: AttemptId(id_from_bytes(&attempt)?), metadata }
+            decode_commit(commit.bytes()?)?
         } else {
             RequestBody::Ops(decode_ops(&list(message, 5, MAX_OPS, Ok)?))
         };
         Ok(Self { seq: seq.uint()?, acked: acked.uint()?, body })
     }
+}
+
+fn decode_commit<T>(message: &[u8]) -> Result<RequestBody<T>> {
+    let [attempt, metadata, _] = parse(message)?;
+    let roots = list(message, 3, usize::from(u8::MAX) + 1, |expected| {
+        let [tree, root] = parse(expected)?;
+        Ok((TreeId(small(tree, "tree")?), root.field()?))
+    })?;
+    Ok(RequestBody::Commit {
+        attempt: AttemptId(id_from_bytes(attempt.bytes()?)?),
+        metadata: metadata.bytes()?.to_vec(),
+        roots: ExpectedRoots(roots),
+    })
 }
 
 /// A `ForkResponse`, or with no `seq` a `ReadResponse`.

@@ -46,6 +46,7 @@ pub fn decode_op(message: &[u8]) -> Result<WireOp<'_>> {
             let digest = body.try_into().map_err(|_| malformed("a digest takes 32 bytes"));
             return digest.map(WireOp::KnownWrite);
         }
+        14 => Op::Publish,
         _ => return Err(malformed("unknown op")),
     }))
 }
@@ -82,7 +83,7 @@ pub(super) fn decode_items(message: &[u8]) -> Result<(TreeId, Vec<Item>)> {
     Ok((TreeId(small(tree, "tree")?), items))
 }
 
-fn small(value: Value, what: &str) -> Result<u8> {
+pub(super) fn small(value: Value, what: &str) -> Result<u8> {
     let value = value.uint()?;
     let out_of_range = |_| Code::InvalidArgument.because(format!("{what} {value} is out of range"));
     value.try_into().map_err(out_of_range)
@@ -132,6 +133,7 @@ pub(super) fn encode_op(w: &mut Writer, op: &Op, by_digest: bool) {
         Op::Checkpoint => w.bytes(10, &[]),
         Op::Revert => w.bytes(11, &[]),
         Op::Keep => w.bytes(12, &[]),
+        Op::Publish => w.bytes(14, &[]),
     }
 }
 

@@ -1,8 +1,8 @@
 //! Reads one line of a script.
 
 use forkwood_trees::{
-    BlockNumber, Code, Error, Field, Genesis, Item, LeafIndex, Op, Read, Result, TreeId, TreeKind,
-    WitnessKind, Write,
+    BlockNumber, Code, Error, ExpectedRoots, Field, Genesis, Item, LeafIndex, Op, Read, Result,
+    TreeId, TreeKind, WitnessKind, Write,
 };
 use serde::{Deserialize, Deserializer, de};
 use serde_json::value::RawValue;
@@ -21,7 +21,7 @@ pub enum Request {
 /// The requests that change the chain, or whose answers depend on it.
 pub enum Control {
     Fork { name: String, block: Option<BlockNumber> },
-    Commit { fork: String },
+    Commit { fork: String, roots: ExpectedRoots },
     Tip,
     Rewind { from: BlockNumber, to: BlockNumber },
     Finalize { block: BlockNumber },
@@ -37,7 +37,7 @@ impl Request {
         if name == "close" {
             return Ok(Self::Close { fork: fields.get("fork")? });
         }
-        if let Some(control) = fields.control(&name)? {
+        if let Some(control) = fields.control(&name, genesis)? {
             return Ok(Self::Control(control));
         }
         if let Some(op) = fields.change(&name, genesis)? {
@@ -60,7 +60,7 @@ impl Request {
 struct Object<'a>(Vec<(String, &'a RawValue)>);
 
 impl<'a> Object<'a> {
-    fn control(&self, op: &str) -> Result<Option<Control>> {
+    fn control(&self, op: &str, genesis: &Genesis) -> Result<Option<Control>> {
         Ok(Some(match op {
             "fork" => {
                 let name: String = self.get("name")?;
@@ -69,7 +69,7 @@ impl<'a> Object<'a> {
                 }
                 Control::Fork { name, block: self.optional_block()? }
             }
-            "commit" => Control::Commit { fork: self.get("fork")? },
+            "commit" => Control::Commit { fork: self.get("fork")?, roots: self.roots(genesis)? },
             "tip" => Control::Tip,
             "rewind" => Control::Rewind { from: self.block("from")?, to: self.block("to")? },
             "finalize" => Control::Finalize { block: self.block("block")? },
@@ -101,6 +101,7 @@ impl<'a> Object<'a> {
             "checkpoint" => Op::Checkpoint,
             "revert" => Op::Revert,
             "keep" => Op::Keep,
+            "publish" => Op::Publish,
             _ => return Ok(None),
         }))
     }
@@ -133,6 +134,17 @@ impl<'a> Object<'a> {
         } else {
             self.get::<Vec<Field>>(key)?.into_iter().map(Item::from).collect()
         })
+    }
+
+    fn roots(&self, genesis: &Genesis) -> Result<ExpectedRoots> {
+        let mut expected = ExpectedRoots::default();
+        if let Some(roots) = self.optional::<Object>("roots")? {
+            for (name, _) in &roots.0 {
+                let tree = genesis.tree_named(name).map_err(|e| invalid("roots", e.message))?;
+                expected.0.push((tree, roots.get(name)?));
+            }
+        }
+        Ok(expected)
     }
 
     fn tree(&self, genesis: &Genesis) -> Result<TreeId> {

@@ -118,8 +118,8 @@ impl Session {
                 self.forks.insert(name, fork);
                 Ok(Reply::Forked { base })
             }
-            Commit { fork } => {
-                let block = self.forks.get(&fork)?.commit().await?;
+            Commit { fork, roots } => {
+                let block = self.forks.get(&fork)?.commit(roots).await?;
                 self.forks.forget(&fork);
                 Ok(Reply::tip(&block))
             }

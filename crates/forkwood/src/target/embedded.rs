@@ -1,7 +1,7 @@
 //! A fork of an embedded store, with the queue that a server would give it.
 
-use forkwood_store::{self as store, ForkWatcher, Store};
-use forkwood_trees::{Answer, Header, Op, Result};
+use forkwood_store::{self as store, ForkWatcher, Share, Store};
+use forkwood_trees::{Answer, ExpectedRoots, Header, Op, Result};
 use futures::future::{BoxFuture, FutureExt};
 use std::sync::Arc;
 use tokio::sync::{mpsc, oneshot};
@@ -18,7 +18,7 @@ pub struct Fork {
 
 enum Job {
     Run(Vec<Op>, oneshot::Sender<Vec<Result<Answer>>>),
-    Commit(oneshot::Sender<Result<Arc<Header>>>),
+    Commit(ExpectedRoots, oneshot::Sender<Result<Arc<Header>>>),
 }
 
 impl Fork {
@@ -30,7 +30,13 @@ impl Fork {
                 // A send fails only if nobody wants the answer any more.
                 match job {
                     Job::Run(ops, answers) => drop(answers.send(fork.run(&ops).await)),
-                    Job::Commit(block) => drop(block.send(store.commit(&mut fork, vec![]).await)),
+                    Job::Commit(roots, block) => {
+                        let commit = async {
+                            fork.check_roots(&Share::default(), &roots).await?;
+                            store.commit(&mut fork, vec![]).await
+                        };
+                        drop(block.send(commit.await));
+                    }
                 }
             }
         });
@@ -45,8 +51,8 @@ impl Fork {
         let _ = self.watcher.touch();
     }
 
-    pub async fn commit(&self) -> Result<Header> {
-        self.queue(Job::Commit).await.await.map(Arc::unwrap_or_clone)
+    pub async fn commit(&self, roots: ExpectedRoots) -> Result<Header> {
+        self.queue(|block| Job::Commit(roots, block)).await.await.map(Arc::unwrap_or_clone)
     }
 
     pub async fn close(self) {

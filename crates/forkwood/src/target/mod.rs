@@ -4,7 +4,7 @@ mod embedded;
 
 use forkwood_client::Client;
 use forkwood_store::{Options, Store};
-use forkwood_trees::{Answer, BlockNumber, Code, Genesis, Header, Op, Read, Result};
+use forkwood_trees::{Answer, BlockNumber, Code, ExpectedRoots, Genesis, Header, Op, Read, Result};
 use futures::future::{BoxFuture, FutureExt};
 use std::{path::Path, sync::Arc};
 
@@ -109,10 +109,10 @@ impl Fork {
         }
     }
 
-    pub async fn commit(&self) -> Result<Header> {
+    pub async fn commit(&self, roots: ExpectedRoots) -> Result<Header> {
         match self {
-            Self::Embedded(fork) => fork.commit().await,
-            Self::Cluster(fork) => fork.commit(Vec::new()).await,
+            Self::Embedded(fork) => fork.commit(roots).await,
+            Self::Cluster(fork) => fork.commit_expecting(Vec::new(), roots).await,
         }
     }
 

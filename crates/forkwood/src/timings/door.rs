@@ -66,7 +66,7 @@ impl Door {
         match self {
             Self::Direct(_, open) => {
                 let fork = open.take().context("no fork is open")?;
-                timed(async { Ok(fork.commit().await?.number) }).await
+                timed(async { Ok(fork.commit(<_>::default()).await?.number) }).await
             }
             Self::Script(pipe) => {
                 let (time, answer) = ask(pipe, json!({"op": "commit", "fork": "f"})).await?;

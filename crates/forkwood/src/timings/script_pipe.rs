@@ -75,6 +75,7 @@ impl ScriptPipe {
             Op::Checkpoint => json!({"op": "checkpoint"}),
             Op::Revert => json!({"op": "revert"}),
             Op::Keep => json!({"op": "keep"}),
+            Op::Publish => json!({"op": "publish"}),
             Op::Read(read) => match read {
                 Read::Roots => json!({"op": "roots"}),
                 Read::Sizes => bail!("a script cannot ask for sizes alone"),

@@ -4,7 +4,7 @@ use super::Session;
 use crate::credentials::Access;
 use forkwood_client::wire::verdict_or_unknown;
 use forkwood_store::{Command, Verdict};
-use forkwood_trees::{AttemptId, Code, Error, Header, Op, Result};
+use forkwood_trees::{AttemptId, Code, Error, ExpectedRoots, Header, Op, Result};
 
 /// A commit that may or may not be in the log. The fork is frozen, so it can propose the same again.
 pub(super) struct Doubt {
@@ -24,12 +24,18 @@ impl Doubt {
 }
 
 impl Session {
-    pub(super) async fn commit(&mut self, attempt: AttemptId, metadata: Vec<u8>) -> Result<Header> {
+    pub(super) async fn commit(
+        &mut self,
+        attempt: AttemptId,
+        metadata: Vec<u8>,
+        roots: &ExpectedRoots,
+    ) -> Result<Header> {
         let metadata = match &self.doubt {
             // Only here: to refuse an attempt that is in doubt would pass for its verdict.
             None => {
                 self.caller.identity.require(Access::Committer)?;
                 self.node.admit_block(self.fork.extent()?)?;
+                self.fork.check_roots(&self.caller.cpu, roots).await?;
                 metadata
             }
             Some(doubt) if doubt.attempt == attempt => doubt.metadata.clone(),

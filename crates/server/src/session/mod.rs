@@ -191,10 +191,10 @@ impl Session {
                 self.node.counters.digests_missed.fetch_add(1, Relaxed);
                 return self.tell(stream, seq, ResponseBody::Resend).await;
             }
-            RequestBody::Commit { attempt, metadata } => {
+            RequestBody::Commit { attempt, metadata, roots } => {
                 let memory = self.reserve(|own| &own.responses, HEADER_RESPONSE_BYTES).await?;
                 let started = Instant::now();
-                let verdict = self.commit(attempt, metadata).await;
+                let verdict = self.commit(attempt, metadata, &roots).await;
                 self.node.timings.commit.observe(started.elapsed());
                 (ResponseBody::Verdict(verdict), memory)
             }

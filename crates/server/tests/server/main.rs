@@ -5,6 +5,7 @@ mod chain;
 mod commit_outcome;
 mod digests;
 mod draining;
+mod expected_roots;
 mod fork_order;
 mod last_resort;
 mod limits;

@@ -10,7 +10,9 @@ use crate::forest::Forest;
 use crate::pace::Share;
 use crate::spread::ahead;
 use crate::view::{Extent, View, encode_steps};
-use forkwood_trees::{Answer, AttemptId, Code, MAX_METADATA_BYTES, Op, Result};
+use forkwood_trees::{
+    Answer, AttemptId, Code, ExpectedRoots, MAX_METADATA_BYTES, Op, Read, Result,
+};
 use state::State;
 use std::pin::pin;
 use std::sync::{Arc, Weak};
@@ -78,6 +80,23 @@ impl Fork {
     /// [`Fork::run`] for one operation.
     pub async fn run_one(&mut self, op: impl Into<Op>) -> Result<Answer> {
         self.run(&[op.into()]).await.pop().expect("one answer an operation")
+    }
+
+    /// Lets every client's forks share the work of this fork as it now stands.
+    pub async fn publish(&mut self) -> Result<()> {
+        self.run_one(Op::Publish).await.map(drop)
+    }
+
+    /// Refuses as `invalid_argument` unless the fork has these roots. Call it before a commit.
+    pub async fn check_roots(&mut self, share: &Share, expected: &ExpectedRoots) -> Result<()> {
+        if expected.0.is_empty() {
+            return Ok(());
+        }
+        let mut answers = self.run_as(share, vec![Read::Roots.into()]).await;
+        let Answer::Roots(trees) = answers.pop().expect("one answer an operation")? else {
+            unreachable!("a read has the answer of its name");
+        };
+        expected.check(&trees)
     }
 
     /// How large a block it would make.

@@ -107,8 +107,14 @@ impl State {
                 }
                 Ok(self.depth())
             }
+            Op::Publish => self.publish().await.map(|()| Answer::Written),
             Op::Read(_) => unreachable!("reads are run in batches"),
         }
+    }
+
+    /// Hashing a fork's trails is what offers them to the other servers.
+    async fn publish(&mut self) -> Result<()> {
+        self.view.roots().await.map(drop)
     }
 
     fn go_back(&mut self, cursors: Vec<Cursor>) {

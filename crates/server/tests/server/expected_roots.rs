@@ -1,0 +1,26 @@
+//! A commit may name the roots that it means, and publishing changes none of them.
+
+use crate::support::*;
+use forkwood_trees::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commit_is_refused_unless_the_fork_has_the_roots_that_it_names() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.admin().await;
+    let fork = client.fork(None).await.unwrap();
+    fork.write(notes(1..9)).await.unwrap();
+    let earlier = fork.roots().await.unwrap();
+    fork.write(notes(9..10)).await.unwrap();
+    let roots = fork.roots().await.unwrap();
+
+    let no_such_tree = ExpectedRoots(vec![(TreeId(9), Field::ZERO)]);
+    for wrong in [ExpectedRoots::of(&earlier), no_such_tree] {
+        let refusal = fork.commit_expecting(vec![], wrong).await.unwrap_err();
+        assert_eq!(refusal.code, Code::InvalidArgument);
+    }
+    assert_eq!(client.tip().await.unwrap().number, BlockNumber(0));
+
+    fork.publish().await.unwrap();
+    let block = fork.commit_expecting(vec![], ExpectedRoots::of(&roots)).await.unwrap();
+    assert_eq!((block.number, block.trees), (BlockNumber(1), roots));
+}
