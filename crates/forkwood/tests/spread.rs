@@ -85,19 +85,13 @@ fn it_answers_as_a_whole_base_does_throughout() {
 fn init_deals_the_parts_and_each_host_seeds_its_own() {
     let shell = Shell::new();
     shell.fails("init --dir c --voters a,b,c --followers d,e --parts 2", &["3 followers"]);
-    shell.fails("init --dir c --voters a,b,c --whole-keys", &["--parts"]);
-    shell.fails("init --dir c --voters a --followers b --parts 2 --all-keys", &["holds no part"]);
     let hosts = "--voters a,b,c --followers d,e,f,g";
-    shell.ok(&format!("init --dir c {hosts} --parts 2 --whole-keys --all-keys --leaves 60000"));
+    shell.ok(&format!("init --dir c {hosts} --parts 2 --leaves 60000"));
     shell.ok("issue server h --dir c --copy 1 --holds 1");
     shell.ok("issue server i --dir c");
-    for (id, holds_parts) in [(1, true), (7, false), (8, true), (9, false)] {
-        let config = shell.read(&format!("c/node-{id}/server.toml"));
-        assert_eq!(config.contains("takes_clients = false"), holds_parts, "{config}");
-        assert_eq!(config.contains("all_keys = false"), holds_parts, "{config}");
-    }
+    assert!(shell.read("c/node-8/server.toml").contains("holds = [1]"));
+    assert!(shell.read("c/node-9/server.toml").contains("holds = []"));
     let config = shell.read("c/node-5/server.toml");
-    assert!(config.contains("whole_keys = true"), "{config}");
     assert!(config.contains("copy = 2") && config.contains("holds = [2, 4, 6, 8]"), "{config}");
     assert!(shell.read("c/node-7/server.toml").contains("holds = []"));
 

@@ -1,12 +1,11 @@
 //! Replaces the store with a copy of a peer's, when it is missing, too far behind or beyond repair.
 
 use crate::{
-    Role, ServerId, lifecycle,
+    ServerId, lifecycle,
     node::{Node, blocking},
     peer::{Health, Lane, Request, StorePeers},
     relay,
 };
-use forkwood_store::Options;
 use forkwood_trees::{Code, Result};
 use futures::future::join_all;
 use std::{
@@ -68,9 +67,7 @@ async fn copy(node: &Arc<Node>) -> Result<()> {
     let (config, counter) = (&node.config, node.clone());
     let fetched = move |bytes| counter.progress.lock().copied_bytes += bytes;
     let peers = StorePeers::new(node);
-    // A voter counts as having every block that it has applied.
-    let options = Options { copy_hollow: node.me.role == Role::Follower, ..config.store.clone() };
-    forkwood_store::copy_state(&config.data_dir, &options, peers, donor, fetched).await?;
+    forkwood_store::copy_state(&config.data_dir, &config.store, peers, donor, fetched).await?;
     lifecycle::open_store(node).await?;
     tracing::info!(donor, applied = node.machine.applied(), "copied the state");
     let mut progress = node.progress.lock();

@@ -55,10 +55,6 @@ pub async fn start(node: Arc<Node>) -> Result<()> {
 pub async fn open_store(node: &Arc<Node>) -> Result<()> {
     let config = node.config.clone();
     let store = blocking(move || Store::open(&config.data_dir, config.store.clone())).await??;
-    if node.me.role == Role::Voter && store.has_hollow_layers() {
-        blocking(move || drop(store)).await?;
-        return Err(Code::Corrupt.because("a voter cannot use a follower's hollow layers"));
-    }
     let position = Position::of(&store, &node.config)?;
     store.connect(node.me.id, StorePeers::new(node));
     node.machine.install(store, position);
@@ -93,9 +89,6 @@ async fn become_current(node: Arc<Node>) {
         node.machine.reach(1).await;
         stores.mark_unchanged();
         node.machine.reach(node.barrier.count().await).await;
-        while node.machine.store().is_ok_and(|store| store.waits_for_a_layer()) {
-            sleep(DISK_CHECK_EVERY).await;
-        }
         while !listed {
             listed = enlist(&node).await;
         }

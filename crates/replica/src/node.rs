@@ -137,8 +137,7 @@ impl Node {
 
     pub fn health(&self) -> Health {
         let (in_touch, applied) = (self.in_touch(), self.machine.applied());
-        let is_hollow = self.machine.store().is_ok_and(|store| store.has_hollow_layers());
-        Health { in_touch, applied, damaged: is_hollow || self.damage().is_some() }
+        Health { in_touch, applied, damaged: self.damage().is_some() }
     }
 
     /// Runs `task` on the replica's runtime until the replica stops.

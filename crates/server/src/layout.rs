@@ -34,28 +34,19 @@ pub struct Holding {
 pub struct Spreading {
     /// How many servers share one copy: a voter and some followers. With 1, the base is whole.
     pub parts: u64,
-    /// [`Spread::whole_keys`], on every server.
-    pub whole_keys: bool,
-    /// [`Spread::all_keys`], on the followers that hold no part. They then take all the clients.
-    pub all_keys: bool,
 }
 
 impl Spreading {
     pub(crate) fn check(&self, voters: u64, followers: u64) -> Result<()> {
-        let Self { parts, whole_keys, all_keys } = *self;
+        let parts = self.parts;
         ensure!(parts > 0, "a copy of the base needs a server");
-        ensure!(parts > 1 || !whole_keys, "--whole-keys needs --parts of 2 or more");
-        ensure!(parts > 1 || !all_keys, "--all-keys needs --parts of 2 or more");
         let needed = voters * (parts - 1);
         ensure!(followers >= needed, "{parts} parts need {needed} followers, not {followers}");
-        ensure!(followers > needed || !all_keys, "--all-keys needs a follower that holds no part");
         Ok(())
     }
 
     pub(crate) fn place(&self, id: ServerId, voters: u64) -> Result<Option<Spread>> {
-        let mut spread = Spread::dealt(id, voters.try_into()?, self.parts.try_into()?);
-        spread.whole_keys = self.whole_keys;
-        spread.all_keys = self.all_keys && spread.holds.is_empty();
+        let spread = Spread::dealt(id, voters.try_into()?, self.parts.try_into()?);
         spread.validate()?;
         Ok((self.parts > 1).then_some(spread))
     }
@@ -118,8 +109,6 @@ impl Layout {
             let mut config =
                 ServerConfig::new(cluster.clone(), own.id, "data".into(), known.cloned().collect());
             config.spread = spreading.place(own.id, voters)?;
-            config.takes_clients =
-                config.spread.as_ref().is_none_or(|s| s.all_keys == spreading.all_keys);
             adjust(&mut config)?;
             self.write_server(&authority, config)?;
             write(&self.server_dir(own.id).join(GENESIS_FILE), &genesis.to_toml())?;
@@ -161,9 +150,6 @@ impl Layout {
                 let by_id = Spread::dealt(member.id, spread.copies, 1).copy;
                 spread.copy = holding.copy.unwrap_or(by_id);
                 spread.holds = holding.parts.iter().copied().map(PartId).collect();
-                let is_set_apart = !config.takes_clients || spread.all_keys;
-                spread.all_keys = is_set_apart && spread.holds.is_empty();
-                config.takes_clients = spread.all_keys == is_set_apart;
             }
             None => ensure!(*holding == Holding::default(), "this cluster's base is not spread"),
         }

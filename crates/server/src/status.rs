@@ -96,7 +96,6 @@ impl Node {
             }
             counters.extend([
                 ("layers", stats.layers),
-                ("hollow_layers", stats.hollow_layers),
                 ("window_keys", stats.window_keys),
                 ("hash_cache_bytes", stats.hash_cache_bytes),
                 ("repairs", stats.repairs),

@@ -2,7 +2,6 @@
 
 use crate::base::Base;
 use crate::block::{GroupHashes, Shortcuts};
-use crate::hollow::Filling;
 use crate::keys::WindowKeys;
 use crate::layer::{Layer, links::Place};
 use crate::options::Options;
@@ -22,7 +21,6 @@ pub(crate) struct Forest {
     pub shelf: ArcSwap<Shelf>,
     pub group_hashes: GroupHashes,
     pub previews: Previews,
-    pub filling: Filling,
     /// The memory that forks hold.
     pub fork_bytes: Arc<AtomicU64>,
     hashers: Vec<TreeHasher>,
@@ -49,10 +47,6 @@ impl Shelf {
     pub fn layer(&self, block: BlockNumber) -> Result<&Layer> {
         let gone = || Code::BlockPruned.because(format!("block {block} is pruned"));
         Ok(self.layers.get(&block).ok_or_else(gone)?)
-    }
-
-    pub fn hollow(&self) -> impl Iterator<Item = &Arc<Layer>> {
-        self.layers.values().filter(|layer| layer.is_hollow())
     }
 
     pub fn children(&self, tree: TreeId, place: Place) -> Result<[Place; 2]> {
@@ -84,7 +78,6 @@ impl Forest {
             shelf: ArcSwap::from_pointee(Shelf { folded: base.folded(), layers: shelved }),
             group_hashes: GroupHashes::new(options.hash_cache_bytes),
             previews: Previews::default(),
-            filling: Filling::default(),
             fork_bytes: Arc::default(),
             hashers: genesis.trees.iter().map(TreeHasher::new).collect(),
             window_keys: genesis.iter().map(|(tree, _)| WindowKeys::new(tree)).collect(),

@@ -15,7 +15,6 @@ mod command;
 mod copy;
 mod forest;
 mod fork;
-mod hollow;
 pub mod keys;
 pub mod layer;
 pub mod load;

@@ -32,9 +32,6 @@ pub struct Options {
     pub archive_every_events: u64,
     /// This server's place in a spread base, or `None` if it holds a whole one.
     pub spread: Option<Spread>,
-    /// Whether [`crate::copy_state`] leaves the layers of a spread base hollow, to be filled while
-    /// the store serves. Not for a store that must be able to stand in for its peers.
-    pub copy_hollow: bool,
 }
 
 /// The memory of the machine or the container, from which default budgets are cut.
@@ -64,7 +61,6 @@ impl Options {
             scrub_bytes_per_s: 8 << 20,
             archive_every_events: 256,
             spread: None,
-            copy_hollow: false,
             hash_cache_bytes: (memory / 16).min(512 << 20),
             // At 64 MiB it reaches as far down as a full window of scattered writes has been.
             shortcut_bytes: (memory / 128).min(64 << 20),

@@ -3,7 +3,7 @@
 //! Records and the bodies of layers come from any peer. Links and a whole base's key index are
 //! worked out again here, and a spread base fetches the index's part again.
 
-use crate::base::{Base, PartId, Record, part::Portion};
+use crate::base::{Base, PartId, Record};
 use crate::chain::Chain;
 use crate::forest::Shelf;
 use crate::layer::Layer;
@@ -86,17 +86,14 @@ impl<'a> Repair<'a> {
     }
 
     fn keys(&self, id: PartId, tree: TreeId) -> Result<bool> {
-        let damaged = |portion| {
-            let keys = self.base.portion(id, portion)?.keys(tree)?;
-            Some((portion, keys.scrub(&mut |_| Ok(())).err()?))
-        };
-        let Some((portion, error)) = Portion::ALL.into_iter().find_map(damaged) else {
+        let keys = self.base.part(id).ok().and_then(|part| part.keys(tree));
+        let Some(error) = keys.and_then(|keys| keys.scrub(&mut |_| Ok(())).err()) else {
             return Ok(false);
         };
         tracing::warn!(%error, part = %id, "replacing a damaged key index");
         match &self.base.remote {
             Some(remote) if remote.reports_of(id).is_empty() => return Err(error),
-            Some(_) => self.base.give_up(id, portion)?,
+            Some(_) => self.base.give_up(id)?,
             None => {
                 // Commits use the shared pool, and would wait there until this was over.
                 let pool = rayon::ThreadPoolBuilder::new()

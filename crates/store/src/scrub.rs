@@ -1,7 +1,7 @@
 //! The scrub: slowly checks every checksum of the layers and the base, and notes what fails.
 
 use crate::base::layout::{self, Layout};
-use crate::base::part::{Part, Portion};
+use crate::base::part::Part;
 use crate::base::{PartId, Record};
 use crate::forest::Forest;
 use crate::layer::Layer;
@@ -24,13 +24,11 @@ impl Forest {
             drop(layer);
             pace(bytes)?;
         }
-        let portions: Vec<_> = self.base.portions().map(|part| (part.id, part.portion)).collect();
-        for (id, portion) in portions {
+        let held: Vec<_> = self.base.held().iter().map(|part| part.id).collect();
+        for id in held {
             for layout in &self.base.layouts {
-                let Some(part) = self.base.portion(id, portion) else { break };
-                if portion == Portion::Whole {
-                    self.scrub_records(&part, layout, pace)?;
-                }
+                let Ok(part) = self.base.part(id) else { break };
+                self.scrub_records(&part, layout, pace)?;
                 self.scrub_keys(&part, layout.tree, pace)?;
             }
         }

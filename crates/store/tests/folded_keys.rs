@@ -11,12 +11,7 @@ use shapes::{KeyShape, Keys};
 use std::{collections::BTreeSet, fs, path::Path};
 
 /// Small enough that a few thousand keys fill many files in every level.
-const TINY: Shape = Shape {
-    block_entries: 40,
-    segment_entries: [100, 500, 900],
-    run_entries: 700,
-    whole_keys: false,
-};
+const TINY: Shape = Shape { block_entries: 40, segment_entries: [100, 500, 900], run_entries: 700 };
 
 struct Leaves {
     source: Keys,
@@ -56,20 +51,16 @@ impl Leaves {
         }
         let key = |index: &LeafIndex| self.keys[index.0 as usize];
         let asked = probes.iter().map(|probe| (index, Search::Low, *probe));
-        let (suggestions, mut doubts) = (block_on(FoldedKeys::suggestions(asked)).unwrap(), 0);
+        let suggestions = block_on(FoldedKeys::suggestions(asked)).unwrap();
         let candidates = block_on(index.candidates(Search::Low, &probes)).unwrap();
         for ((probe, found), suggestion) in probes.iter().zip(candidates).zip(suggestions) {
             let low = set.range(..=(*probe, u64::MAX)).next_back().map(|(key, _)| *key);
             assert_eq!(found.iter().map(key).filter(|key| key <= probe).max(), low, "{probe}");
             assert_eq!(suggestion.candidates, found);
-            match suggestion.is_present {
-                Some(is_present) => {
-                    assert_eq!((Some(key(&found[0])), is_present), (low, low == Some(*probe)));
-                }
-                None => doubts += usize::from(found.len() == 1),
+            if let Some(is_present) = suggestion.is_present {
+                assert_eq!((Some(key(&found[0])), is_present), (low, low == Some(*probe)));
             }
         }
-        assert!(doubts == 0 || !self.shape.whole_keys);
         for from in [0, self.source.rng.random_range(0..=size as u64), u64::MAX] {
             let found = block_on(index.candidates(Search::Find { from: LeafIndex(from) }, &probes))
                 .unwrap();
@@ -86,7 +77,6 @@ fn blocks_of_every_key_shape_are_found_through_merges_and_restarts() {
     for (seed, shape) in (0..18).zip(KeyShape::ALL.into_iter().cycle()) {
         let dir = tempfile::tempdir().unwrap();
         let (disk, mut leaves) = (Disk::default(), Leaves::new(shape, seed));
-        leaves.shape.whole_keys = seed >= 12;
         let mut index = leaves.build(&disk, dir.path(), if seed < 6 { 0 } else { 5000 });
         for block in 1..=200 {
             let count = [0, 1, 40, 150][leaves.source.rng.random_range(0..4)];

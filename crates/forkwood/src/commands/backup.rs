@@ -89,8 +89,6 @@ impl Args {
 
 async fn least_busy(client: &Client) -> Result<u64> {
     let ready = client.status().await.into_iter().filter_map(|(_, s)| s.ok().filter(|s| s.ready));
-    // One that is still filling its layers lends none.
-    let ready = ready.filter(|s| s.counters.get("hollow_layers").is_none_or(|&count| count == 0));
     let least_busy = ready.min_by_key(|status| (status.role == "leader", status.forks));
     Ok(least_busy.context("no server is ready; `forkwood status` says why")?.id)
 }

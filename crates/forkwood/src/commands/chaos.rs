@@ -50,12 +50,6 @@ struct Local {
     /// How many servers share one copy of the base
     #[arg(long, default_value_t = 1)]
     parts: u64,
-    /// With --parts: keep whole keys in the index, as `init --whole-keys` does
-    #[arg(long)]
-    whole_keys: bool,
-    /// With --parts and --followers: as for `init`
-    #[arg(long)]
-    all_keys: bool,
     #[arg(long, default_value_t = 8)]
     history_blocks: u64,
     /// Seed the state with this many leaves
@@ -117,29 +111,11 @@ impl Args {
 
 impl Local {
     async fn run(self, workload: Workload, duration: Duration) -> Result<Report> {
-        let Self {
-            dir,
-            voters,
-            followers,
-            parts,
-            whole_keys,
-            all_keys,
-            history_blocks,
-            leaves,
-            faults,
-        } = self;
+        let Self { dir, voters, followers, parts, history_blocks, leaves, faults } = self;
         ensure!(voters >= 3, "faults need at least three voters");
         let seed = workload.seed;
         let genesis = Genesis { seed: Some(Seed { seed: 1, leaves }), ..Genesis::default() };
-        let cluster = LocalOptions {
-            voters,
-            followers,
-            parts,
-            whole_keys,
-            all_keys,
-            genesis,
-            history_blocks,
-        };
+        let cluster = LocalOptions { voters, followers, parts, genesis, history_blocks };
         let options = Options { cluster, workload, duration, faults };
         let mut temporary = tempfile::TempDir::with_prefix("forkwood-chaos-")?;
         let path = dir.clone().unwrap_or_else(|| temporary.path().into());

@@ -47,9 +47,6 @@ pub struct Up {
     /// Servers that share one copy of the base [default: 1]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=256))]
     parts: Option<u64>,
-    /// With --parts and --followers: those followers keep all keys, and take all the clients
-    #[arg(long)]
-    all_keys: bool,
     #[command(flatten)]
     genesis: GenesisArgs,
     /// Seed block 0 with this many generated leaves
@@ -98,10 +95,8 @@ impl Up {
             voters: self.voters.unwrap_or(default.voters),
             followers: self.followers.unwrap_or(default.followers),
             parts: self.parts.unwrap_or(default.parts),
-            all_keys: self.all_keys,
             genesis: self.genesis.seeded(self.leaves)?,
             history_blocks: self.history_blocks.unwrap_or(default.history_blocks),
-            ..default
         })
     }
 
@@ -116,7 +111,6 @@ impl Up {
             ("--leaves", self.leaves, existing.genesis.seed.map_or(0, |seed| seed.leaves)),
         ];
         let dir = self.dir.display();
-        ensure!(existing.all_keys || !self.all_keys, "the cluster in {dir} lacks --all-keys");
         for (option, asked, has) in settings {
             ensure!(asked.is_none_or(|n| n == has), "the cluster in {dir} has {option} {has}");
         }

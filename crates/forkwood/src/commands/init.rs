@@ -27,14 +27,6 @@ pub struct Args {
     /// the voters' copies in turn, so list them zone by zone as the voters are: a, b, c, a, b, c
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=256))]
     parts: u64,
-    /// With --parts: spend a quarter more disk on the key index, so that reads by key take one
-    /// round trip between servers and not two
-    #[arg(long)]
-    whole_keys: bool,
-    /// With --parts: the followers past those that hold parts each keep a copy of the key indexes,
-    /// at about 10 bytes a leaf, and take all the clients. It makes a spread base much faster
-    #[arg(long)]
-    all_keys: bool,
     #[command(flatten)]
     genesis: GenesisArgs,
     /// Seed block 0 with this many generated leaves, for load tests
@@ -59,17 +51,11 @@ impl Args {
         for Member { address, .. } in &members {
             ensure!(seen.insert(address), "{address} is given twice");
         }
-        let Self { parts, whole_keys, all_keys, .. } = self;
         let (layout, genesis) = (Layout::new(&self.dir)?, self.genesis.seeded(self.leaves)?);
-        layout.write_servers(
-            &members,
-            Spreading { parts, whole_keys, all_keys },
-            &genesis,
-            |config| {
-                config.data_dir = self.data_dir.clone();
-                listen_where_reachable(config)
-            },
-        )?;
+        layout.write_servers(&members, Spreading { parts: self.parts }, &genesis, |config| {
+            config.data_dir = self.data_dir.clone();
+            listen_where_reachable(config)
+        })?;
         if self.parts > 1 && genesis.seed.is_some() {
             let bar = progress::seeding(&genesis);
             layout.write_seed_roots(&genesis, &|leaves| bar.set_position(leaves))?;

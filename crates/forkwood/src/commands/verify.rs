@@ -17,16 +17,11 @@ impl Args {
     pub fn run(self) -> Result<()> {
         let dir = self.data.display();
         let verified = verify(&self.data).with_context(|| format!("{dir} does not verify"))?;
-        let Verified { tip, base_leaves, layers, hollow_layers, parts_held, parts } = verified;
+        let Verified { tip, base_leaves, layers, parts_held, parts } = verified;
         output::line(format_args!(
             "{dir} is sound up to block {tip}: {} leaves in the base, and {layers} layer(s).",
             HumanCount(base_leaves)
         ))?;
-        if hollow_layers > 0 {
-            output::line(format_args!(
-                "{hollow_layers} of those are hollow, and were not hashed."
-            ))?;
-        }
         if parts > 1 {
             let held = parts_held.len();
             output::line(format_args!("It holds {held} of {parts} parts; verify the others too."))?;

@@ -2,13 +2,8 @@
 
 use crate::rig::{Rig, commit, seeded, small_block, three_voters};
 use anyhow::Result;
-use forkwood_chaos::{
-    load::{Traffic, Workload},
-    network::Party,
-    probe::eventually,
-};
-use forkwood_client::ServerStatus;
-use forkwood_server::local::{LocalOptions, copy_tree};
+use forkwood_chaos::{load::Workload, network::Party, probe::eventually};
+use forkwood_server::local::LocalOptions;
 use forkwood_trees::Code;
 use std::time::Duration;
 
@@ -58,76 +53,6 @@ async fn a_throttled_and_killed_server_joins_having_fetched_about_one_copy() -> 
 #[tokio::test(flavor = "multi_thread")]
 async fn without_new_blocks_all_of_its_traffic_is_about_one_copy() -> Result<()> {
     join(false).await
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_follower_of_a_spread_base_serves_and_restarts_before_it_has_the_layers() -> Result<()> {
-    const BLOCKS: u64 = 40;
-    let options = LocalOptions { parts: 2, followers: 1, history_blocks: 64, ..seeded(20_000) };
-    let rig = Rig::new(options).await?;
-    let joiner = *rig.members().others.last().expect("one follower holds no part");
-    let mut traffic = Traffic::new(7, 0);
-    for _ in 0..BLOCKS {
-        commit(&rig.probe.on(1), traffic.block(400)).await?;
-    }
-    let window_bytes = rig.status_when(joiner, |status| status.tip == BLOCKS).await?.disk_bytes;
-
-    rig.empty_disk(joiner).await?;
-    // At this rate the layers would take two minutes.
-    let is_joiners = |a, b| [a, b].contains(&Party::Server(joiner));
-    rig.network.throttle(is_joiners, window_bytes / 120);
-    for _start in 0..2 {
-        rig.cluster.kill(joiner).await?;
-        rig.cluster.start(joiner)?;
-        rig.status_when(joiner, |status| status.ready).await?;
-        // The checker compares this fork's answers and roots with its model's.
-        commit(&rig.probe.on(joiner), traffic.block(8)).await?;
-        assert!(rig.status_when(joiner, |_| true).await?.counters["hollow_layers"] > 0);
-    }
-
-    // A voter that is given such a directory does not use it.
-    rig.cluster.kill(joiner).await?;
-    rig.empty_disk(3).await?;
-    copy_tree(&rig.cluster.data_dir(joiner), &rig.cluster.data_dir(3))?;
-    rig.heal()?;
-    let voter = rig.status_when(3, |status| status.ready).await?;
-    assert!(voter.counters["copied_bytes"] > window_bytes / 2);
-    rig.status_when(joiner, |status| status.ready && status.counters["hollow_layers"] == 0).await?;
-    rig.finish(None).await.map(drop)
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_follower_whose_hollow_layers_every_peer_has_pruned_copies_the_state_again() -> Result<()>
-{
-    const BLOCKS: u64 = 40;
-    let options = LocalOptions { parts: 2, followers: 1, history_blocks: BLOCKS, ..seeded(20_000) };
-    let rig = Rig::configured(options, |config| config.limits.lease_ms = Some(4000)).await?;
-    let joiner = *rig.members().others.last().expect("one follower holds no part");
-    let mut traffic = Traffic::new(8, 0);
-    for _ in 0..BLOCKS {
-        commit(&rig.probe.on(1), traffic.block(400)).await?;
-    }
-    let window_bytes = rig.status_when(joiner, |status| status.tip >= BLOCKS).await?.disk_bytes;
-    rig.empty_disk(joiner).await?;
-    rig.network.throttle(|a, b| [a, b].contains(&Party::Server(joiner)), window_bytes / 120);
-    rig.cluster.start(joiner)?;
-    rig.status_when(joiner, |status| status.ready && status.counters["hollow_layers"] > 0).await?;
-    rig.cluster.kill(joiner).await?;
-
-    for block in 0..=BLOCKS {
-        commit(&rig.probe.on(1), small_block(block)).await?;
-    }
-    for id in rig.members().all().into_iter().filter(|&id| id != joiner) {
-        rig.status_when(id, |status| status.folded > BLOCKS).await?;
-        // The donor forgets what it lent.
-        rig.cluster.kill(id).await?;
-    }
-    rig.heal()?;
-    let is_whole_again = |status: &ServerStatus| {
-        status.ready && status.counters["copied_bytes"] > 0 && status.counters["hollow_layers"] == 0
-    };
-    rig.status_when(joiner, is_whole_again).await?;
-    rig.finish(None).await.map(drop)
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -22,8 +22,8 @@ async fn so_does_every_holder_of_a_spread_base() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn and_every_follower_with_all_keys() -> Result<()> {
-    let options = LocalOptions { parts: 2, followers: 1, all_keys: true, ..seeded(20_000) };
+async fn and_every_follower_that_holds_no_part() -> Result<()> {
+    let options = LocalOptions { parts: 2, followers: 1, ..seeded(20_000) };
     cut_power_to_all(Rig::new(options).await?).await
 }
 

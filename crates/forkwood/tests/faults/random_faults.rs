@@ -41,8 +41,8 @@ async fn a_spread_base_with_a_tiny_window_breaks_no_promise() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_spread_base_with_whole_keys_breaks_no_promise() -> Result<()> {
-    let options = LocalOptions { parts: 2, whole_keys: true, history_blocks: 3, ..seeded(20_000) };
+async fn a_spread_base_whose_holders_take_all_clients_breaks_no_promise() -> Result<()> {
+    let options = LocalOptions { parts: 2, history_blocks: 3, ..seeded(20_000) };
     let rig = Rig::new(options).await?;
     let load = rig.usual_load();
     rig.inflict(Fault::ALL, 15).await?;
@@ -50,8 +50,8 @@ async fn a_spread_base_with_whole_keys_breaks_no_promise() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn followers_with_all_keys_break_no_promise() -> Result<()> {
-    let spread = LocalOptions { parts: 2, followers: 2, all_keys: true, ..seeded(20_000) };
+async fn followers_that_hold_no_part_break_no_promise() -> Result<()> {
+    let spread = LocalOptions { parts: 2, followers: 2, ..seeded(20_000) };
     let rig = Rig::new(LocalOptions { history_blocks: 3, ..spread }).await?;
     let load = rig.usual_load();
     rig.inflict(Fault::ALL, 15).await?;

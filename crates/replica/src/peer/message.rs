@@ -60,7 +60,7 @@ pub struct Health {
     pub in_touch: bool,
     /// 0 without a state.
     pub applied: u64,
-    /// Whether its state is unfit to be copied: damaged, or with hollow layers.
+    /// Whether its state is damaged, and so unfit to be copied.
     pub damaged: bool,
 }
 

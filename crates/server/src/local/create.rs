@@ -18,10 +18,6 @@ pub struct LocalOptions {
     pub followers: u64,
     /// How many servers share one copy of the base.
     pub parts: u64,
-    /// [`Spreading::whole_keys`].
-    pub whole_keys: bool,
-    /// [`Spreading::all_keys`].
-    pub all_keys: bool,
     pub genesis: Genesis,
     pub history_blocks: u64,
 }
@@ -32,8 +28,6 @@ impl Default for LocalOptions {
             voters: 3,
             followers: 0,
             parts: 1,
-            whole_keys: false,
-            all_keys: false,
             genesis: Genesis::default(),
             history_blocks: DEFAULT_HISTORY_BLOCKS,
         }
@@ -48,17 +42,9 @@ impl LocalCluster {
         options: &LocalOptions,
         progress: &(dyn Fn(u64) + Sync),
     ) -> Result<Self> {
-        let LocalOptions {
-            voters,
-            followers,
-            parts,
-            whole_keys,
-            all_keys,
-            genesis,
-            history_blocks,
-        } = options;
+        let LocalOptions { voters, followers, parts, genesis, history_blocks } = options;
         ensure!(*voters > 0, "a cluster needs a voter");
-        let spreading = Spreading { parts: *parts, whole_keys: *whole_keys, all_keys: *all_keys };
+        let spreading = Spreading { parts: *parts };
         spreading.check(*voters, voters * parts.saturating_sub(1) + followers)?;
         let layout = Layout::new(dir)?;
         layout.check_unused()?;
@@ -110,7 +96,6 @@ impl LocalCluster {
         let mut options = LocalOptions { voters: 0, genesis, ..LocalOptions::default() };
         for id in self.servers() {
             let config = self.config(id)?;
-            options.all_keys |= config.spread.as_ref().is_some_and(|spread| spread.all_keys);
             match config.member()?.role {
                 Role::Voter => options.voters += 1,
                 Role::Follower => options.followers += 1,
@@ -118,7 +103,6 @@ impl LocalCluster {
         }
         if let Some(spread) = self.config(1)?.spread {
             options.parts = spread.first_holders().into();
-            options.whole_keys = spread.whole_keys;
             let holders = u64::from(spread.copies) * (options.parts - 1);
             options.followers = options.followers.saturating_sub(holders);
         }

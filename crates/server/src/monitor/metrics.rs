@@ -35,7 +35,6 @@ const COUNTED: &[(&str, MetricType, &str, &str)] = &[
     ("copied_bytes", Counter, "copied_bytes", "Payload received for copies of the state"),
     ("pruned_pins", Gauge, "pruned_pins", "Pruned blocks that forks still keep"),
     ("layers", Gauge, "layers", "Blocks that are not folded into the base"),
-    ("hollow_layers", Gauge, "hollow_layers", "Those that a new follower has yet to fill"),
     ("window_keys", Gauge, "window_keys", "Keys of those blocks, which are indexed in memory"),
     ("hash_cache_bytes", Gauge, "hash_cache_bytes", "How much of the hash cache is filled"),
     ("log_bytes", Gauge, "log_bytes", "The replicated log on disk"),

@@ -67,7 +67,7 @@ impl Base {
     /// Builds a part's key index again, from leaves that must all be here. Folding waits meanwhile.
     pub(crate) fn rebuild_keys(&self, id: PartId, layout: &Layout) -> Result<()> {
         let (_writer, tree, part) = (self.writer.lock(), layout.tree, self.part(id)?);
-        let (manifest, dir) = (part.manifest(), self.part_dir(id, part.portion));
+        let (manifest, dir) = (part.manifest(), self.part_dir(id));
         let (size, draft) = (manifest.sizes[tree.at()], dir.join("keys.draft"));
         self.disk.remove_all(&draft)?;
         let builder = KeysBuilder::new(&self.disk, &draft)?;

@@ -4,13 +4,12 @@
 //! and until then a fold may be repeated from the start.
 
 use super::layout::{Layout, STRIPE_LEVEL, STRIPE_TILES};
-use super::part::{Part, Portion};
+use super::part::Part;
 use super::query::Query;
 use super::short::Padding;
 use super::{Base, PartId, Record};
 use crate::layer::Layer;
 use crate::record::{Group, group_level};
-use crate::spread::index_shape;
 use forkwood_trees::{BlockNumber, Field, LeafIndex, Result};
 use std::collections::BTreeMap;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
@@ -30,13 +29,10 @@ impl Base {
         self.top.start(last.number())?;
         self.admit(&mut joining);
 
-        let parts: Vec<_> = self.portions().skip(1).chain(joining.parts.iter().cloned()).collect();
+        let parts: Vec<_> =
+            self.held().into_iter().skip(1).chain(joining.parts.iter().cloned()).collect();
         self.fold_routes(layers)?;
-        for portion in Portion::ALL {
-            let parts = parts.iter().filter(|part| part.portion == portion);
-            let step = step(layers, least_folded(parts.clone()), self.horizon(portion));
-            self.fold_parts(parts, step, layers)?;
-        }
+        self.fold_parts(&parts, step(layers, least_folded(&parts), self.horizon()), layers)?;
 
         let elsewhere = self.remote.as_ref().map(|r| r.folded_by_majority(&r.own_report(self)));
         let needed = [least_folded(&parts), joining.fetching_from, elsewhere].into_iter().flatten();
@@ -44,10 +40,9 @@ impl Base {
         self.fold_parts([&self.top], top_step, layers)
     }
 
-    /// How far this server may fold without failing another's reads, which never go to mere keys.
-    fn horizon(&self, portion: Portion) -> BlockNumber {
-        let remote = self.remote.as_ref().filter(|_| portion == Portion::Whole);
-        remote.map_or(self.started(), |remote| remote.horizon(self.started()))
+    /// How far this server may fold without failing another's reads.
+    fn horizon(&self) -> BlockNumber {
+        self.remote.as_ref().map_or(self.started(), |remote| remote.horizon(self.started()))
     }
 
     /// How many of the layers that were last given to [`Base::fold`], or will be next, wait for
@@ -56,12 +51,7 @@ impl Base {
         if self.remote.is_none() {
             return layers.len();
         }
-        let parts: Vec<_> = self.portions().skip(1).collect();
-        let waiting = |portion| {
-            let folded = least_folded(parts.iter().filter(|part| part.portion == portion));
-            between(layers, folded, self.horizon(portion)).len()
-        };
-        Portion::ALL.map(waiting).into_iter().fold(0, Ord::max)
+        between(layers, least_folded(&self.held()[1..]), self.horizon()).len()
     }
 
     fn fold_routes(&self, layers: Layers) -> Result<()> {
@@ -98,8 +88,7 @@ impl Base {
     }
 
     fn write_records(&self, parts: &[&Part], layout: &Layout, layer: &Layer) -> Result<()> {
-        let whole = parts.iter().filter(|part| part.portion == Portion::Whole);
-        let lacking = whole.filter(|part| part.folding().folded < layer.number());
+        let lacking = parts.iter().filter(|part| part.folding().folded < layer.number());
         let mut shares: BTreeMap<PartId, (&Part, Vec<_>)> =
             lacking.map(|&part| (part.id, (part, Vec::new()))).collect();
         if shares.is_empty() {
@@ -154,10 +143,9 @@ impl Base {
                 }
             }
         }
-        let shape = index_shape(self.remote.as_ref().map(|remote| &remote.spread), layout.kind);
         for (part, (keys, mut entries)) in added {
             entries.sort();
-            keys.add_shaped(&shape, last, &entries, &|index| self.key_at(layout, index, layers))
+            keys.add(last, &entries, &|index| self.key_at(layout, index, layers))
                 .map_err(|error| self.damaged_keys(part, tree, error))?;
         }
         Ok(())

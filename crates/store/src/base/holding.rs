@@ -1,6 +1,6 @@
 //! Which parts this server holds: taking one in, and giving one up.
 
-use super::part::{Part, Portion};
+use super::part::Part;
 use super::{Base, PartId};
 use forkwood_trees::{BlockNumber, Result};
 use std::{path::PathBuf, sync::Arc};
@@ -16,8 +16,8 @@ pub struct Joining {
 
 impl Base {
     /// Opens the part in its directory. It must be folded at least as far as the base.
-    pub(crate) fn take_in(&self, id: PartId, portion: Portion) -> Result<()> {
-        let part = Part::open(&self.disk, &self.part_dir(id, portion), id, portion, &self.genesis)?;
+    pub(crate) fn take_in(&self, id: PartId) -> Result<()> {
+        let part = Part::open(&self.disk, &self.part_dir(id), id, &self.genesis)?;
         let mut joining = self.writer.lock();
         if part.folding().folded < self.folded() {
             let message = format!("the base's {id} is older than its top");
@@ -34,39 +34,23 @@ impl Base {
         wanted.filter(|&id| self.part(id).is_err() && !self.handed_over_path(id).exists())
     }
 
-    /// Whether this server is to have the keys of a part without the rest of it.
-    pub(crate) fn wants_keys_of(&self, id: PartId) -> bool {
-        self.remote.as_ref().is_some_and(|remote| remote.spread.all_keys)
-            && self.part(id).is_err()
-            && self.missing().all(|missing| missing != id)
-    }
-
-    /// The parts of which it cannot read all that it is to have.
-    pub(crate) fn lacking(&self) -> impl Iterator<Item = PartId> {
-        let lacks_keys =
-            |&id: &PartId| self.portion(id, Portion::Keys).is_none() && self.wants_keys_of(id);
-        self.missing().chain((1..=self.layouts[0].parts).map(PartId).filter(lacks_keys))
-    }
-
     /// This file names the server that took the part over. It outlasts a restart, at which
     /// the settings may still list the part.
     pub(crate) fn handed_over_path(&self, id: PartId) -> PathBuf {
-        self.part_dir(id, Portion::Whole).with_extension("handed-over")
+        self.part_dir(id).with_extension("handed-over")
     }
 
     /// Whether the part is here, even if it cannot be read yet.
-    pub(crate) fn has(&self, id: PartId, portion: Portion) -> bool {
-        let is_readable = || self.portion(id, portion).is_some();
-        let is_here = |joining: &Joining| {
-            joining.parts.iter().any(|part| (part.id, part.portion) == (id, portion))
-                || is_readable()
-        };
+    pub(crate) fn has(&self, id: PartId) -> bool {
+        let is_readable = || self.part(id).is_ok();
+        let is_here =
+            |joining: &Joining| joining.parts.iter().any(|part| part.id == id) || is_readable();
         is_readable() || is_here(&self.writer.lock())
     }
 
     pub(super) fn admit(&self, joining: &mut Joining) {
         for part in joining.parts.extract_if(.., |part| part.folding().started <= self.started()) {
-            self.set_part(part.id, part.portion, Some(part));
+            self.set_part(part.id, Some(part));
         }
     }
 
@@ -83,20 +67,20 @@ impl Base {
     }
 
     /// Removes a part of a spread base from this server.
-    pub(crate) fn give_up(&self, id: PartId, portion: Portion) -> Result<()> {
+    pub(crate) fn give_up(&self, id: PartId) -> Result<()> {
         let _writer = self.writer.lock();
         // A crash must not leave half a part under its own name.
         let leaving = self.dir.join("leaving");
         self.disk.remove_all(&leaving)?;
-        self.disk.rename(&self.part_dir(id, portion), &leaving)?;
-        self.set_part(id, portion, None);
+        self.disk.rename(&self.part_dir(id), &leaving)?;
+        self.set_part(id, None);
         self.disk.sync_dir(&self.dir)?;
         Ok(self.disk.remove_all(&leaving)?)
     }
 
-    fn set_part(&self, id: PartId, portion: Portion, part: Option<Arc<Part>>) {
-        let mut parts = Vec::clone(&self.slots(portion).load());
+    fn set_part(&self, id: PartId, part: Option<Arc<Part>>) {
+        let mut parts = Vec::clone(&self.parts.load());
         parts[id.at()] = part;
-        self.slots(portion).store(Arc::new(parts));
+        self.parts.store(Arc::new(parts));
     }
 }

@@ -31,13 +31,11 @@ use forkwood_trees::{BlockNumber, Code, Genesis, Result, TreeId, TreeState};
 use holding::Joining;
 use layout::Layout;
 use parking_lot::Mutex;
-use part::{Part, Portion};
+use part::Part;
 use routes::Routes;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-
-type Slots = ArcSwap<Vec<Option<Arc<Part>>>>;
 
 pub struct Base {
     disk: Disk,
@@ -48,9 +46,7 @@ pub struct Base {
     /// Its manifest speaks for the whole base: no part is folded less, or read if started further.
     top: Arc<Part>,
     /// By id, those that can be read here, the top included.
-    parts: Slots,
-    /// By id, the keys of parts that are elsewhere.
-    key_copies: Slots,
+    parts: ArcSwap<Vec<Option<Arc<Part>>>>,
     pub(crate) routes: Routes,
     /// Held by whoever writes to a part or changes `parts`. Readers never take it.
     writer: Mutex<Joining>,
@@ -74,10 +70,9 @@ impl Base {
     /// Opens the parts that are in `dir`.
     pub fn open(disk: &Disk, dir: &Path, genesis: &Genesis) -> Result<Self> {
         let top_dir = dir.join(PartId::TOP.to_string());
-        let top = Arc::new(Part::open(disk, &top_dir, PartId::TOP, Portion::Whole, genesis)?);
+        let top = Arc::new(Part::open(disk, &top_dir, PartId::TOP, genesis)?);
         let parts = top.manifest().parts;
         let mut slots = vec![None; usize::from(parts) + 1];
-        let key_copies = ArcSwap::from_pointee(slots.clone());
         slots[PartId::TOP.at()] = Some(top.clone());
         let layout =
             |(tree, spec): (_, &forkwood_trees::TreeSpec)| Layout { tree, kind: spec.kind, parts };
@@ -88,19 +83,15 @@ impl Base {
             layouts: genesis.iter().map(layout).collect(),
             top,
             parts: ArcSwap::from_pointee(slots),
-            key_copies,
             routes: Routes::open(disk, &top_dir, genesis.trees.len())?,
             writer: Mutex::default(),
             remote: None,
             damage: Mutex::default(),
             written_bytes: AtomicU64::default(),
         };
-        for portion in Portion::ALL {
-            let is_needed = parts == 1 && portion == Portion::Whole;
-            let mut here =
-                (1..=parts).map(PartId).filter(|&id| is_needed || portion.dir(dir, id).exists());
-            here.try_for_each(|id| base.take_in(id, portion))?;
-        }
+        let mut here =
+            (1..=parts).map(PartId).filter(|&id| parts == 1 || base.part_dir(id).exists());
+        here.try_for_each(|id| base.take_in(id))?;
         if parts == 1 && base.part(PartId(1)).is_err() {
             return Err(Code::Corrupt.because("the base's part is newer than its top"));
         }
@@ -144,7 +135,7 @@ impl Base {
     }
 
     pub fn disk_bytes(&self) -> u64 {
-        self.portions().map(|part| part.disk_bytes()).sum()
+        self.held().iter().map(|part| part.disk_bytes()).sum()
     }
 
     /// The bytes of the pages of records that folds have touched since the base was opened.
@@ -157,22 +148,8 @@ impl Base {
         self.parts.load().iter().flatten().cloned().collect()
     }
 
-    /// [`Base::held`], and then the keys of other parts.
-    pub(crate) fn portions(&self) -> impl Iterator<Item = Arc<Part>> + use<> {
-        let key_copies = Vec::clone(&self.key_copies.load()).into_iter().flatten();
-        self.held().into_iter().chain(key_copies)
-    }
-
-    pub(crate) fn portion(&self, id: PartId, portion: Portion) -> Option<Arc<Part>> {
-        self.slots(portion).load().get(id.at())?.clone()
-    }
-
-    fn slots(&self, portion: Portion) -> &Slots {
-        if portion == Portion::Whole { &self.parts } else { &self.key_copies }
-    }
-
     pub(crate) fn part(&self, id: PartId) -> Result<Arc<Part>> {
-        self.portion(id, Portion::Whole).ok_or_else(|| not_held(id))
+        self.parts.load().get(id.at()).cloned().flatten().ok_or_else(|| not_held(id))
     }
 
     #[inline]
@@ -180,8 +157,8 @@ impl Base {
         self.parts.load()[id.at()].as_deref().map(read)
     }
 
-    pub(crate) fn part_dir(&self, id: PartId, portion: Portion) -> PathBuf {
-        portion.dir(&self.dir, id)
+    pub(crate) fn part_dir(&self, id: PartId) -> PathBuf {
+        self.dir.join(id.to_string())
     }
 
     pub(crate) fn layout(&self, tree: TreeId) -> Result<&Layout> {

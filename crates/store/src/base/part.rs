@@ -12,40 +12,17 @@ use parking_lot::Mutex;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-/// How much of a part a server has.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Portion {
-    Whole,
-    /// Only its key indexes. They speed up this server's own look-ups, and
-    /// count as no copy of the part.
-    Keys,
-}
-
-impl Portion {
-    pub const ALL: [Self; 2] = [Self::Whole, Self::Keys];
-
-    /// The part's directory in the base's.
-    pub fn dir(self, base_dir: &Path, id: PartId) -> PathBuf {
-        base_dir.join(if self == Self::Whole { id.to_string() } else { format!("keys-{}", id.0) })
-    }
-
-    /// The files of records that each tree has.
-    pub fn columns(self, id: PartId) -> &'static [Column] {
-        match self {
-            Self::Whole if id == PartId::TOP => &[Column::Nodes],
-            Self::Whole => &Column::ALL,
-            Self::Keys => &[],
-        }
-    }
+/// The files of records that each tree has in this part.
+pub fn columns(id: PartId) -> &'static [Column] {
+    if id == PartId::TOP { &[Column::Nodes] } else { &Column::ALL }
 }
 
 pub struct Part {
     pub id: PartId,
-    pub portion: Portion,
     /// As on disk. A change is synced before it shows here.
     manifest: Mutex<Manifest>,
     manifest_file: File,
-    /// By tree, then as in [`Portion::columns`].
+    /// By tree, then as in [`columns`].
     files: Vec<ColumnFile>,
     /// By tree.
     keys: Vec<ArcSwapOption<FoldedKeys>>,
@@ -55,13 +32,7 @@ pub struct Part {
 
 impl Part {
     /// Opens the directory `dir`, which holds part `id`.
-    pub fn open(
-        disk: &Disk,
-        dir: &Path,
-        id: PartId,
-        portion: Portion,
-        genesis: &Genesis,
-    ) -> Result<Self> {
+    pub fn open(disk: &Disk, dir: &Path, id: PartId, genesis: &Genesis) -> Result<Self> {
         let manifest_path = dir.join(manifest::FILE_NAME);
         let manifest = Manifest::decode(&disk.read(&manifest_path)?, id)?;
         if manifest.sizes.len() != genesis.trees.len() {
@@ -69,7 +40,7 @@ impl Part {
         }
         let (mut files, mut keys) = (Vec::new(), Vec::new());
         for (tree, _) in genesis.iter() {
-            for &column in portion.columns(id) {
+            for &column in columns(id) {
                 files.push(ColumnFile::new(disk.open(&column_path(dir, tree, column))?)?);
             }
             let index = (id != PartId::TOP).then(|| open_keys(disk, dir, tree));
@@ -83,7 +54,7 @@ impl Part {
         let manifest_file = disk.open(&manifest_path)?;
         // A process may have died between writing the manifest and syncing it.
         manifest_file.sync()?;
-        Ok(Self { id, portion, manifest: Mutex::new(manifest), manifest_file, files, keys, zeros })
+        Ok(Self { id, manifest: Mutex::new(manifest), manifest_file, files, keys, zeros })
     }
 
     #[inline]

@@ -103,15 +103,12 @@ pub fn decode_replies(message: &Bytes) -> Result<Vec<Result<Reply>>> {
 /// What can be read on this server at one moment.
 pub(crate) struct Sources {
     parts: Arc<Vec<Option<Arc<Part>>>>,
-    key_copies: Arc<Vec<Option<Arc<Part>>>>,
 }
 
 impl Sources {
     /// What here can answer the query.
     pub fn of(&self, query: &Query) -> Option<&Part> {
-        let keys = || self.key_copies[query.part.at()].as_deref();
-        let whole = self.parts.get(query.part.at())?.as_deref();
-        whole.or_else(|| keys().filter(|_| query.first_record().is_none()))
+        self.parts.get(query.part.at())?.as_deref()
     }
 }
 
@@ -126,7 +123,7 @@ struct Accepted<'a> {
 
 impl Base {
     pub(crate) fn sources(&self) -> Sources {
-        Sources { parts: self.parts.load_full(), key_copies: self.key_copies.load_full() }
+        Sources { parts: self.parts.load_full() }
     }
 
     /// One reply for each query. All of them wait for the disk together.

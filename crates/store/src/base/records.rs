@@ -2,7 +2,7 @@
 
 use super::column::{LastMap, Patch};
 use super::layout::{Column, Layout, Record, STRIPE_TILES, Spot};
-use super::part::Part;
+use super::part::{self, Part};
 use super::{PartId, short};
 use crate::record::MAX_GROUP_BYTES;
 use forkwood_disk::Prefetch;
@@ -159,7 +159,7 @@ impl Part {
             patches[column as usize].extend(slots.map(|slot| (slot.start, &zeros[..slot.len()])));
         }
         let mut written = 0;
-        for &column in self.portion.columns(self.id) {
+        for &column in part::columns(self.id) {
             // Each level ascends already, and the stable sort merges such runs.
             patches[column as usize].sort_by_key(|&(offset, _)| offset);
             written += self.file(layout.tree, column).patch(&patches[column as usize])?;

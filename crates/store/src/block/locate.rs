@@ -14,7 +14,6 @@ use std::ops::Range;
 #[derive(Default)]
 pub(super) struct Located<'a> {
     pub in_layers: Vec<(usize, &'a Layer, u32)>,
-    pub in_hollow: Vec<(usize, &'a Layer, u32)>,
     pub in_base: Vec<usize>,
     pub empty: Vec<usize>,
 }
@@ -59,15 +58,10 @@ impl Block {
         loop {
             let mut prefetch = Prefetch::new();
             search.collect_arrivals();
-            let Located { in_layers, in_hollow, .. } = &mut search.located;
-            while let Some(&(_, layer, ordinal)) = in_layers.get(fetched) {
-                if layer.is_hollow() {
-                    in_hollow.push(in_layers.swap_remove(fetched));
-                } else {
-                    want_record(layer, &mut prefetch, tree, ordinal);
-                    fetched += 1;
-                }
+            for &(_, layer, ordinal) in &search.located.in_layers[fetched..] {
+                want_record(layer, &mut prefetch, tree, ordinal);
             }
+            fetched = search.located.in_layers.len();
             search.steps.iter().for_each(|s| s.layer.want_children(&mut prefetch, tree, s.ordinal));
             prefetch.wait().await?;
             if search.steps.is_empty() {

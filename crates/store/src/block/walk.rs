@@ -3,11 +3,8 @@
 use super::Block;
 use super::group_hashes::Needed;
 use super::locate::Located;
-use crate::base::Record;
-use crate::hollow::Wanted;
 use crate::layer::Layer;
-use crate::record::{self, Group, NodeAt, top_level};
-use bytes::Bytes;
+use crate::record::{Group, NodeAt, top_level};
 use forkwood_trees::{Field, Leaf, Result, TreeId};
 
 impl Block {
@@ -79,7 +76,7 @@ impl Block {
         let shelf = self.forest.shelf.load();
         let at = |&position| NodeAt { level: self.group_level(tree), position };
         let wants: Vec<NodeAt> = groups.iter().map(at).collect();
-        let Located { in_layers, in_hollow, in_base, empty } =
+        let Located { in_layers, in_base, empty } =
             self.locate(&shelf, tree, &wants, Layer::want_group).await?;
         empty.into_iter().for_each(|want| visit(want, Group::empty(self.hasher(tree).kind())));
         if !in_base.is_empty() {
@@ -92,12 +89,6 @@ impl Block {
         for (want, layer, ordinal) in in_layers {
             visit(want, layer.group(tree, ordinal, groups[want])?);
         }
-        if !in_hollow.is_empty() {
-            let record = |want| Record::Group(groups[want]);
-            for (want, bytes) in Box::pin(self.ask_peers(tree, in_hollow, record)).await? {
-                visit(want, Group::decode(self.hasher(tree).kind(), groups[want], &bytes)?);
-            }
-        }
         Ok(())
     }
 
@@ -107,7 +98,7 @@ impl Block {
             return Ok(hashes);
         }
         let shelf = self.forest.shelf.load();
-        let Located { in_layers, in_hollow, in_base, empty } =
+        let Located { in_layers, in_base, empty } =
             self.locate(&shelf, tree, wants, Layer::want_node).await?;
         empty.into_iter().for_each(|want| hashes[want] = self.hasher(tree).zero(wants[want].level));
         if !in_base.is_empty() {
@@ -121,25 +112,6 @@ impl Block {
         for (want, layer, ordinal) in in_layers {
             hashes[want] = layer.node(tree, ordinal, wants[want])?;
         }
-        if !in_hollow.is_empty() {
-            let record = |want| Record::Node(wants[want]);
-            for (want, bytes) in Box::pin(self.ask_peers(tree, in_hollow, record)).await? {
-                hashes[want] = record::decode_node(wants[want], &bytes)?;
-            }
-        }
         Ok(hashes)
-    }
-
-    /// The bytes of each want's record.
-    async fn ask_peers(
-        &self,
-        tree: TreeId,
-        in_hollow: Vec<(usize, &Layer, u32)>,
-        record: impl Fn(usize) -> Record,
-    ) -> Result<Vec<(usize, Bytes)>> {
-        let wanted = |&(want, layer, ordinal)| Wanted { layer, ordinal, record: record(want) };
-        let wanted: Vec<Wanted> = in_hollow.iter().map(wanted).collect();
-        let records = self.forest.hollow_records(tree, &wanted).await?;
-        Ok(in_hollow.into_iter().map(|(want, ..)| want).zip(records).collect())
     }
 }

@@ -3,7 +3,7 @@
 use super::{CopyRequest, Listing, LoanId};
 use crate::base::column::write_stretch;
 use crate::base::manifest::{self, Manifest};
-use crate::base::part::{self, Portion};
+use crate::base::part;
 use crate::base::{Folding, PartId, layout::Column};
 use crate::peers::{Link, PeerId, Request, decode, encode};
 use crate::record;
@@ -46,7 +46,7 @@ impl Fetcher<'_> {
 
     pub fn start_part(&self, part: PartId) -> Result<PartProgress> {
         let manifest: Manifest = self.ask(CopyRequest::Manifest(part))?;
-        let columns = Portion::Whole.columns(part).iter().copied().map(Some);
+        let columns = part::columns(part).iter().copied().map(Some);
         let trees = (0..manifest.sizes.len() as u8).map(TreeId);
         let pieces = columns.chain((part != PartId::TOP).then_some(None));
         let pieces = pieces.flat_map(|column| trees.clone().map(move |tree| (tree, column)));
@@ -164,12 +164,6 @@ pub(crate) fn read_progress<T: DeserializeOwned>(disk: &Disk, path: &Path) -> Op
 }
 
 impl PartProgress {
-    /// For a copy that has not begun.
-    pub fn of(mut self, portion: Portion) -> Self {
-        self.pieces.retain(|(_, column)| portion == Portion::Whole || column.is_none());
-        self
-    }
-
     fn saw(&mut self, donors: Folding) -> Result<()> {
         let folding = &mut self.manifest.folding;
         if donors.folded < folding.folded {

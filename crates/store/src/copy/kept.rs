@@ -4,7 +4,7 @@
 //! last copy could go. Servers keep their layers until a majority of each part's copies has folded
 //! them, so a part is either still of use with the donor's layers, or a majority has a newer one.
 
-use crate::base::part::{Part, Portion};
+use crate::base::part::Part;
 use crate::base::{Base, PartId, manifest};
 use crate::chain::Chain;
 use crate::store::BASE;
@@ -31,12 +31,12 @@ pub(super) fn set_parts_aside(disk: &Disk, dir: &Path, parts: u16) -> Result<()>
 /// Gives `base` the parts that were set aside and that its layers reach, and deletes the others.
 pub(crate) fn take_parts_back(disk: &Disk, dir: &Path, base: &Base, chain: &Chain) -> Result<()> {
     let (kept, parts) = (dir.join(KEPT), base.layouts[0].parts);
-    for id in (1..=parts).map(PartId).filter(|&id| !base.has(id, Portion::Whole)) {
+    for id in (1..=parts).map(PartId).filter(|&id| !base.has(id)) {
         let path = kept.join(id.to_string());
         if !path.join(manifest::FILE_NAME).exists() {
             continue;
         }
-        let manifest = match Part::open(disk, &path, id, Portion::Whole, chain.genesis()?) {
+        let manifest = match Part::open(disk, &path, id, chain.genesis()?) {
             Err(error) if error.code == Code::Corrupt => continue,
             part => part?.manifest(),
         };
@@ -47,9 +47,9 @@ pub(crate) fn take_parts_back(disk: &Disk, dir: &Path, base: &Base, chain: &Chai
             header.is_ok_and(|header| header.trees.iter().map(|t| t.size).eq(manifest.sizes))
         };
         if manifest.parts == parts && folded >= base.folded() && is_of_this_chain {
-            disk.rename(&path, &base.part_dir(id, Portion::Whole))?;
+            disk.rename(&path, &base.part_dir(id))?;
             disk.sync_dir(&dir.join(BASE))?;
-            base.take_in(id, Portion::Whole)?;
+            base.take_in(id)?;
         }
     }
     Ok(disk.remove_all(&kept)?)

@@ -2,8 +2,7 @@
 //! pruning never waits. It ends when it is idle or too large, and the borrower then starts again.
 
 use super::{CHUNK_BYTES, CopyRequest, Listing, LoanId, Rest, chunk};
-use crate::base::{PartId, part::Portion, routes};
-use crate::forest::Shelf;
+use crate::base::{PartId, part, routes};
 use crate::layer::Layer;
 use crate::peers::encode;
 use crate::store::{BASE, CHAIN_DRAFT, Inner};
@@ -11,7 +10,6 @@ use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Code, Error, Result};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 const MAX_LOANS: usize = 16;
@@ -26,9 +24,6 @@ struct Book {
     loans: HashMap<LoanId, Loan>,
     /// The newest layer that pruning has let go of.
     gone: BlockNumber,
-    /// Layers that a borrower left hollow, and since when. Until its store has opened and said
-    /// what it permits, nothing else keeps every server from pruning the oldest of them.
-    lingering: HashMap<BlockNumber, (Arc<Layer>, Instant)>,
 }
 
 struct Loan {
@@ -37,8 +32,6 @@ struct Loan {
     /// If it takes folded layers: it has every one after this block.
     layers_after: Option<BlockNumber>,
     layers: BTreeMap<BlockNumber, Bytes>,
-    /// The layers that were lent with the chain.
-    shelf: Option<Arc<Shelf>>,
 }
 
 pub(super) fn layer_name(block: BlockNumber) -> String {
@@ -71,21 +64,7 @@ impl Loans {
     }
 
     pub fn end_idle(&self) {
-        let mut book = self.0.lock();
-        book.loans.retain(|_, loan| loan.used_at.elapsed() < IDLE_LIMIT);
-        book.lingering.retain(|_, (_, since)| since.elapsed() < IDLE_LIMIT);
-    }
-
-    pub fn lingering(&self, block: BlockNumber) -> Option<Arc<Layer>> {
-        self.0.lock().lingering.get(&block).map(|(layer, _)| layer.clone())
-    }
-
-    fn linger(&self, id: LoanId) {
-        let (mut book, now) = (self.0.lock(), Instant::now());
-        if let Some(shelf) = book.loans.remove(&id).and_then(|loan| loan.shelf) {
-            let layers = shelf.layers.iter().map(|(&block, layer)| (block, (layer.clone(), now)));
-            book.lingering.extend(layers);
-        }
+        self.0.lock().loans.retain(|_, loan| loan.used_at.elapsed() < IDLE_LIMIT);
     }
 
     fn with<T>(
@@ -98,7 +77,7 @@ impl Loans {
             return Err(Code::Overloaded.because("too many servers are copying from this one"));
         }
         let (files, layers, used_at) = (BTreeMap::new(), BTreeMap::new(), Instant::now());
-        let new = Loan { used_at, files, layers_after: None, layers, shelf: None };
+        let new = Loan { used_at, files, layers_after: None, layers };
         let loan = loans.entry(id).or_insert(new);
         loan.used_at = used_at;
         work(loan, *gone)
@@ -119,15 +98,8 @@ impl Inner {
         let of_tree = |id, tree| base.layout(tree).and_then(|_| base.part(id));
         let no_such = |what| Err(Code::InvalidArgument.because(format!("the top has no {what}")));
         match request {
-            CopyRequest::FoldedLayers { .. } | CopyRequest::Rest { .. }
-                if self.forest.shelf.load().hollow().next().is_some() =>
-            {
-                Err(Code::Unavailable.because("this server is still fetching its own layers"))
-            }
             CopyRequest::Manifest(part) => Ok(encode(&base.part(part)?.manifest())),
-            CopyRequest::Column { part, column, .. }
-                if !Portion::Whole.columns(part).contains(&column) =>
-            {
+            CopyRequest::Column { part, column, .. } if !part::columns(part).contains(&column) => {
                 no_such("leaves")
             }
             CopyRequest::Column { part, tree, column, offset } => {
@@ -166,10 +138,7 @@ impl Inner {
                 let files = [(CHAIN_DRAFT.into(), chain), (routes, table)];
                 let layers =
                     shelf.layers.values().map(|l| (layer_name(l.number()), l.file_bytes()));
-                let files = loans.with(loan, |loan, _| {
-                    loan.shelf = Some(shelf.clone());
-                    Ok(loan.lend(layers.chain(files)))
-                })?;
+                let files = loans.with(loan, |loan, _| Ok(loan.lend(layers.chain(files))))?;
                 Ok(encode(&Rest { folded: shelf.folded, oldest, files }))
             }
             CopyRequest::File { loan, name, offset } => {
@@ -178,16 +147,6 @@ impl Inner {
                     loan.files.get(&name).or(layer).cloned().ok_or_else(|| ended(&name))
                 })?;
                 Ok(encode(&chunk([&file[..]], offset)))
-            }
-            CopyRequest::Outline { loan, block, offset } => {
-                let shelf = loans.with(loan, |loan, _| Ok(loan.shelf.clone()))?;
-                let layer = shelf.as_ref().and_then(|shelf| shelf.layers.get(&block));
-                let layer = layer.ok_or_else(|| ended(&layer_name(block)))?;
-                Ok(encode(&chunk(layer.outline(), offset)))
-            }
-            CopyRequest::Linger(loan) => {
-                loans.linger(loan);
-                Ok(encode(&()))
             }
             CopyRequest::Return(loan) => {
                 loans.0.lock().loans.remove(&loan);

@@ -7,7 +7,6 @@
 mod fetch;
 mod kept;
 mod lend;
-mod outlines;
 mod state;
 
 pub(crate) use fetch::{Fetcher, PartProgress, read_progress};
@@ -45,10 +44,6 @@ pub(crate) enum CopyRequest {
     File { loan: LoanId, name: String, offset: u64 },
     /// Ends the loan: `()`.
     Return(LoanId),
-    /// A chunk of the outline of a layer that [`CopyRequest::Rest`] lent, short at its end: `Bytes`.
-    Outline { loan: LoanId, block: BlockNumber, offset: u64 },
-    /// Ends the loan, but any peer can still have those layers for a while: `()`.
-    Linger(LoanId),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -2,7 +2,6 @@
 
 use super::kept::set_parts_aside;
 use super::lend::{layer_name, layer_named};
-use super::outlines::Outlines;
 use super::{CopyRequest, Fetcher, Listing, LoanId, PartProgress, Rest, read_progress};
 use crate::base::routes::Routes;
 use crate::base::{PartId, manifest};
@@ -34,8 +33,7 @@ struct Progress {
 
 /// Replaces any store in `dir` with a copy of the donor's, checked against its roots. Other files
 /// in `dir` stay, and so do a holder's parts if they are recent enough. The copy has a stamp that
-/// the donor had after the last call began to fetch. Of layers that [`Options::copy_hollow`] leaves
-/// hollow only the heads and the checksums are checked.
+/// the donor had after the last call began to fetch.
 ///
 /// After an error, a crash or a dropped future, call it again, with any donor: it resumes if the
 /// layers since its start can still be had. Until it succeeds, `dir` holds no store. `fetched` is
@@ -172,16 +170,11 @@ impl Copy<'_> {
         }
         progress.borrow_mut().linked_to = folded;
         self.save(&progress.borrow())?;
-        let leaves_hollow = self.options.copy_hollow && self.options.spread.is_some();
-        let mut outlines = Outlines::new(&self.fetcher, dir, folded, top.folding.started);
         listing.sort_by_key(|(name, _)| layer_named(name));
         for (name, len) in listing {
             // This also keeps a later call able to resume, should this one break.
             keep_up()?;
-            match layer_named(&name).filter(|_| leaves_hollow) {
-                Some(block) => outlines.add(block, len)?,
-                None => self.new_files(vec![(name, len)])?,
-            }
+            self.new_files(vec![(name, len)])?;
         }
         LayerFiles::new(disk, dir).sync_dir()?;
         let top_dir = dir.join(BASE).join(PartId::TOP.to_string());
@@ -191,12 +184,7 @@ impl Copy<'_> {
         disk.sync_dir(dir)?;
         progress.borrow_mut().fetched = true;
         self.save(&progress.borrow())?;
-        if leaves_hollow {
-            // Should this fail, other peers most likely have the layers still.
-            let _ = self.fetcher.ask::<()>(CopyRequest::Linger(*loan));
-        } else {
-            self.fetcher.end_loan();
-        }
+        self.fetcher.end_loan();
         Ok(())
     }
 

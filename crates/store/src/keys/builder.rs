@@ -5,7 +5,7 @@ use super::{
     directory::{Directory, Version},
     entry::{Entry, settle, trim},
     level::Level,
-    merge::{BOTTOM, Merger, Shape, within},
+    merge::{BOTTOM, Merger, SPARE_BYTES, Shape, within},
     pieces,
     segment::Segment,
 };
@@ -82,8 +82,7 @@ impl KeysBuilder {
 
     fn write_run(&self, mut run: Vec<Entry>, level: usize) -> Result<()> {
         if !run.is_empty() {
-            let spare_bytes = self.shape.spare_bytes(level);
-            trim(&mut run, spare_bytes, &|_| unreachable!("every entry is whole"))?;
+            trim(&mut run, SPARE_BYTES[level], &|_| unreachable!("every entry is whole"))?;
             let run = self.directory.write(&run)?;
             self.runs.lock().push(run);
         }

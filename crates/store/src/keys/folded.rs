@@ -93,22 +93,12 @@ impl FoldedKeys {
         keys: &[(Field, LeafIndex)],
         key_at: KeyAt,
     ) -> Result<()> {
-        self.add_shaped(&self.shape, block, keys, key_at)
-    }
-
-    pub fn add_shaped(
-        &self,
-        shape: &Shape,
-        block: BlockNumber,
-        keys: &[(Field, LeafIndex)],
-        key_at: KeyAt,
-    ) -> Result<()> {
         let mut writer = self.writer.lock();
         let version = self.current.load_full();
         if block <= version.block {
             return Ok(());
         }
-        let merger = Merger { directory: &self.directory, shape, key_at };
+        let merger = Merger { directory: &self.directory, shape: &self.shape, key_at };
         let entries = keys.iter().map(|(key, index)| Entry::whole(key, *index)).collect();
         let mut next = Some(merger.insert(&version.levels, entries)?);
         while let Some(levels) = next {

@@ -17,7 +17,7 @@ pub const LEVELS: usize = 3;
 pub const BOTTOM: usize = LEVELS - 1;
 /// Key bytes kept beyond those that tell an entry from its neighbours. An entry will have closer
 /// neighbours as it sinks, and reading its leaf to learn more is slow.
-const SPARE_BYTES: [usize; LEVELS] = [4, 3, 2];
+pub const SPARE_BYTES: [usize; LEVELS] = [4, 3, 2];
 /// The most segments that one step takes entries from.
 const MAX_SOURCES: usize = 4;
 
@@ -33,15 +33,6 @@ pub struct Shape {
     pub segment_entries: [usize; LEVELS],
     /// The unsorted entries that the builder sorts in memory at once, on each thread.
     pub run_entries: usize,
-    /// Whether entries keep all of their keys. That takes four times the room, and spares a
-    /// look-up the reading of a leaf.
-    pub whole_keys: bool,
-}
-
-impl Shape {
-    pub(super) fn spare_bytes(&self, level: usize) -> usize {
-        if self.whole_keys { KEY_BYTES } else { SPARE_BYTES[level] }
-    }
 }
 
 impl Default for Shape {
@@ -50,7 +41,6 @@ impl Default for Shape {
             block_entries: 16_000,
             segment_entries: [1 << 16, 1 << 17, 1 << 19],
             run_entries: 1 << 21,
-            whole_keys: false,
         }
     }
 }
@@ -114,7 +104,7 @@ impl Merger<'_> {
     pub fn write(&self, level: usize, entries: &mut [Entry]) -> Result<Vec<Arc<Segment>>> {
         let each = piece_len(entries.len(), self.shape.segment_entries[level]);
         let write = |entries: &mut [Entry]| {
-            trim(entries, self.shape.spare_bytes(level), self.key_at)?;
+            trim(entries, SPARE_BYTES[level], self.key_at)?;
             self.directory.write(entries)
         };
         entries.chunks_mut(each).map(write).collect()

@@ -10,7 +10,6 @@
 
 pub(crate) mod files;
 pub(crate) mod links;
-mod outline;
 mod records;
 pub(crate) mod write;
 
@@ -21,7 +20,6 @@ use forkwood_trees::{BlockNumber, Code, Field, Header, LeafIndex, Result};
 use forkwood_trees::{TreeId, TreeKind, TreeState};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
-use std::sync::atomic::AtomicBool;
 
 const MAGIC: &[u8; 8] = b"FKWDLAYR";
 const VERSION: u32 = 1;
@@ -66,8 +64,6 @@ pub struct Layer {
     bytes: Bytes,
     /// What `bytes` are, if they are a file's.
     map: Option<Map>,
-    /// See [`outline`].
-    hollow: AtomicBool,
 }
 
 impl Layer {
@@ -108,8 +104,8 @@ impl Layer {
         if bytes.len() != body_bytes && bytes.len() != body_bytes + links_bytes {
             return Err(damaged(format!("the length of layer {}", head.number)));
         }
-        let (number, parent, hollow) = (head.number, head.parent, false.into());
-        Ok(Self { number, parent, sections, body_bytes, links_bytes, bytes, map: None, hollow })
+        let (number, parent) = (head.number, head.parent);
+        Ok(Self { number, parent, sections, body_bytes, links_bytes, bytes, map: None })
     }
 
     #[inline]
@@ -208,13 +204,8 @@ impl Layer {
     #[inline]
     fn want(&self, prefetch: &mut Prefetch, list: usize, ordinal: u32, bytes: usize) {
         let start = list + ordinal as usize * bytes;
-        self.want_span(prefetch, start..start + bytes);
-    }
-
-    #[inline]
-    pub(crate) fn want_span(&self, prefetch: &mut Prefetch, span: Range<usize>) {
         if let Some(map) = &self.map {
-            prefetch.want(map, span);
+            prefetch.want(map, start..start + bytes);
         }
     }
 

@@ -4,7 +4,7 @@ use super::{Layer, levels};
 use crate::base::Record;
 use crate::record::{NodeAt, group_level};
 use bytes::Bytes;
-use forkwood_trees::{Code, Result, TreeId};
+use forkwood_trees::{Result, TreeId};
 
 impl Layer {
     /// Each changed group's position and checked record, ascending.
@@ -46,9 +46,6 @@ impl Layer {
 
     /// The unchecked bytes of one record, if the block changed it. Slow: readers follow links.
     pub(crate) fn record_at(&self, tree: TreeId, record: Record) -> Result<Option<&[u8]>> {
-        if self.is_hollow() {
-            return Err(Code::Unavailable.because(format!("layer {} is hollow", self.number)));
-        }
         Ok(match record {
             Record::Group(group) => {
                 let ordinal = self.positions(tree)?.binary_search(&group).ok();
@@ -80,14 +77,12 @@ impl Layer {
     pub fn check_tree(&self, tree: TreeId) -> Result<()> {
         self.groups(tree).try_for_each(|group| group.map(drop))?;
         self.nodes(tree).try_for_each(|node| node.map(drop))?;
-        self.check_outline(tree)
+        (0..self.key_count(tree)).try_for_each(|ordinal| self.key(tree, ordinal).map(drop))
     }
 
-    /// Checks as much of the body as is here.
     pub(crate) fn check_body(&self) -> Result<()> {
         Self::parse(self.body())?;
-        let check = if self.is_hollow() { Self::check_outline } else { Self::check_tree };
-        self.trees().try_for_each(|tree| check(self, tree))
+        self.trees().try_for_each(|tree| self.check_tree(tree))
     }
 
     pub(crate) fn check_all_links(&self) -> Result<()> {

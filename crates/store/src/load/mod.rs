@@ -13,8 +13,8 @@ pub use source::{LeafSource, Seeded};
 
 use crate::base::manifest::{self, Manifest};
 use crate::base::routes::Routes;
-use crate::base::{Folding, PartId, layout::Layout, part::Portion};
-use crate::spread::{Spread, index_shape};
+use crate::base::{Folding, PartId, layout::Layout};
+use crate::spread::Spread;
 use forkwood_disk::Disk;
 use forkwood_trees::{Genesis, Result, TreeSpec, TreeState};
 use rayon::prelude::*;
@@ -45,9 +45,8 @@ pub fn load_spread(
 ) -> Result<Vec<TreeState>> {
     spread.map_or(Ok(()), Spread::validate)?;
     let parts = spread.map_or(1, |spread| spread.parts);
-    let held = spread.map_or(vec![(PartId(1), Portion::Whole)], |s| s.portions().collect());
-    let dirs = held.iter().chain([&(PartId::TOP, Portion::Whole)]);
-    let dirs = dirs.map(|&(id, portion)| (id, portion.dir(dir, id)));
+    let held = spread.map_or(vec![PartId(1)], |spread| spread.holds.iter().copied().collect());
+    let dirs = held.iter().chain([&PartId::TOP]).map(|&id| (id, dir.join(id.to_string())));
     disk.remove_all(dir)?;
     dirs.clone().try_for_each(|(_, dir)| disk.create_dir(&dir))?;
 
@@ -56,8 +55,7 @@ pub fn load_spread(
     let advance = |leaves| progress(loaded.fetch_add(leaves, Relaxed) + leaves);
     let load_tree = |(tree, spec): (_, &TreeSpec)| {
         let layout = Layout { tree, kind: spec.kind, parts };
-        let held = (&held[..], index_shape(spread, spec.kind));
-        TreeLoader::new(disk, dir, spec, layout, held, source, &routes)?.run(&advance)
+        TreeLoader::new(disk, dir, spec, layout, &held, source, &routes)?.run(&advance)
     };
     let trees: Vec<_> = genesis.iter().collect();
     let states: Vec<TreeState> = trees.into_par_iter().map(load_tree).collect::<Result<_>>()?;

@@ -3,10 +3,10 @@
 use super::{LeafSource, subtree};
 use crate::base::column::write_stretch;
 use crate::base::layout::{self, Column, Layout, STRIPE_TILES};
-use crate::base::part::{self, Portion};
+use crate::base::part;
 use crate::base::routes::{Cuts, Ranges, Routes};
 use crate::base::{PartId, Record, short};
-use crate::keys::{KeysBuilder, Shape};
+use crate::keys::KeysBuilder;
 use crate::record;
 use forkwood_disk::{Disk, File};
 use forkwood_trees::{
@@ -40,21 +40,21 @@ impl<'a> TreeLoader<'a> {
         dir: &Path,
         spec: &TreeSpec,
         layout: Layout,
-        (held, shape): (&[(PartId, Portion)], Shape),
+        held: &[PartId],
         source: &'a dyn LeafSource,
         routes: &Routes,
     ) -> Result<Self> {
         let tree = layout.tree;
-        let create = |id, column| {
-            disk.create(&part::column_path(&Portion::Whole.dir(dir, id), tree, column))
+        let create = |id: PartId, column| {
+            disk.create(&part::column_path(&dir.join(id.to_string()), tree, column))
         };
         let (mut files, mut keys) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
-        for &(id, portion) in held {
-            for &column in portion.columns(id) {
+        for &id in held {
+            for &column in part::columns(id) {
                 files.entry(id).or_default().push(create(id, column)?);
             }
-            let keys_dir = part::keys_path(&portion.dir(dir, id), tree);
-            keys.insert(id, KeysBuilder::shaped(disk, &keys_dir, shape)?);
+            let keys_dir = part::keys_path(&dir.join(id.to_string()), tree);
+            keys.insert(id, KeysBuilder::new(disk, &keys_dir)?);
         }
         routes.add(&first_cuts(&layout, source)?)?;
         Ok(Self {

@@ -4,7 +4,6 @@ use super::Lane;
 use crate::base::Record;
 use crate::base::query::Query;
 use crate::copy::CopyRequest;
-use crate::hollow::Span;
 use crate::preview::Offer;
 use crate::spread::Report;
 use bytes::Bytes;
@@ -35,18 +34,12 @@ pub(crate) enum Request {
     Offer(Offer),
     /// The steps of a trail that was offered: `Bytes`.
     Steps(Offer),
-    /// Records of layers, unchecked: `Vec<Bytes>`, with an empty one for each that is not there.
-    Spans(Vec<Span>),
 }
 
 impl Request {
     pub(super) fn lane(&self) -> Lane {
         match self {
-            Self::Report(_)
-            | Self::Read(_)
-            | Self::Record { .. }
-            | Self::Offer(_)
-            | Self::Spans(_) => Lane::Reads,
+            Self::Report(_) | Self::Read(_) | Self::Record { .. } | Self::Offer(_) => Lane::Reads,
             Self::Layer { .. } | Self::Copy(_) | Self::Steps(_) => Lane::Bulk,
         }
     }

@@ -19,10 +19,9 @@ mod roster;
 pub(crate) use remote::Remote;
 pub(crate) use roster::{Report, report_period};
 
-use crate::base::{PartId, part::Portion};
-use crate::keys::Shape;
+use crate::base::PartId;
 use crate::peers::PeerId;
-use forkwood_trees::{BadSetting, Code, Result, TreeKind};
+use forkwood_trees::{BadSetting, Code, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -44,20 +43,6 @@ pub struct Spread {
     /// of one copy have a part, the one with the lower id gives it up.
     #[serde(default)]
     pub holds: BTreeSet<PartId>,
-    /// Whether this server's indexes of indexed trees keep whole keys. Then `low_leaf` and `find`
-    /// take one round trip and not two, for about 35 bytes a key.
-    #[serde(default)]
-    pub whole_keys: bool,
-    /// Whether this server also keeps the key indexes of every other part, at about 10 bytes a
-    /// leaf. Then its forks wait for other servers once a request, and not twice.
-    #[serde(default)]
-    pub all_keys: bool,
-}
-
-/// How the key index of a tree of this kind is written.
-pub(crate) fn index_shape(spread: Option<&Spread>, kind: TreeKind) -> Shape {
-    let whole_keys = kind.is_indexed() && spread.is_some_and(|spread| spread.whole_keys);
-    Shape { whole_keys, ..Shape::default() }
 }
 
 impl Spread {
@@ -70,15 +55,7 @@ impl Spread {
             (1..=parts).filter(|part| u64::from((part - 1) % holders) == turn / copies_wide);
         let copy = (turn % copies_wide) as u16 + 1;
         let holds = holds.map(PartId).collect();
-        Self { parts, copies, copy, holds, whole_keys: false, all_keys: false }
-    }
-
-    /// What a new server has of each part.
-    pub(crate) fn portions(&self) -> impl Iterator<Item = (PartId, Portion)> {
-        (1..=self.parts).map(PartId).filter_map(|id| match self.holds.contains(&id) {
-            true => Some((id, Portion::Whole)),
-            false => self.all_keys.then_some((id, Portion::Keys)),
-        })
+        Self { parts, copies, copy, holds }
     }
 
     /// The `holders` that [`Spread::dealt`] was given.

@@ -1,7 +1,7 @@
 //! Brings the parts on this server in line with its settings, while it serves.
 
 use super::{Remote, Report};
-use crate::base::{Base, PartId, part::Portion};
+use crate::base::{Base, PartId};
 use crate::copy::{Fetcher, PartProgress, read_progress};
 use crate::peers::{PeerId, decode, encode};
 use forkwood_disk::Disk;
@@ -42,26 +42,17 @@ impl Remote {
                     disk.write_atomic(&handed_over, &encode(&taker))?;
                 }
                 if own.folded.contains_key(&part) {
-                    base.give_up(part, Portion::Whole)?;
+                    base.give_up(part)?;
                     tracing::info!(%part, "another server of this copy has taken over a part");
                 }
-            } else if wanted && !base.has(part, Portion::Whole) && !handed_over.exists() {
-                settled = settled.and(self.fetch(base, disk, part, Portion::Whole));
-            }
-        }
-        for part in (1..=self.spread.parts).map(PartId) {
-            if !base.wants_keys_of(part) {
-                if base.portion(part, Portion::Keys).is_some() {
-                    base.give_up(part, Portion::Keys)?;
-                }
-            } else if !base.has(part, Portion::Keys) {
-                settled = settled.and(self.fetch(base, disk, part, Portion::Keys));
+            } else if wanted && !base.has(part) && !handed_over.exists() {
+                settled = settled.and(self.fetch(base, disk, part));
             }
         }
         settled
     }
 
-    fn fetch(&self, base: &Base, disk: &Disk, part: PartId, portion: Portion) -> Result<()> {
+    fn fetch(&self, base: &Base, disk: &Disk, part: PartId) -> Result<()> {
         let (kept_after, _keeping) = base.keep_layers();
         let mut donors = self.reports_of(part);
         donors.retain(|donor| donor.folded[&part] >= kept_after);
@@ -70,7 +61,7 @@ impl Remote {
         };
         let fetcher =
             Fetcher { link: self.link()?, donor, disk, loan: rand::random(), fetched: &|_| () };
-        let home = base.part_dir(part, portion);
+        let home = base.part_dir(part);
         let incoming = home.with_extension("incoming");
         let progress_path = incoming.join("copying");
         let saved: Option<PartProgress> = read_progress(disk, &progress_path);
@@ -80,10 +71,10 @@ impl Remote {
                 disk.remove_all(&progress_path)?;
                 disk.create_dir(&incoming)?;
                 disk.sync_dir(&incoming)?;
-                fetcher.start_part(part)?.of(portion)
+                fetcher.start_part(part)?
             }
         };
-        tracing::info!(%part, ?portion, donor, "fetching a part");
+        tracing::info!(%part, donor, "fetching a part");
         let fetched =
             fetcher.part(&incoming, progress, &|saved| fetcher.save(&progress_path, saved));
         fetcher.end_loan();
@@ -92,6 +83,6 @@ impl Remote {
         disk.remove_all(&home)?;
         disk.rename(&incoming, &home)?;
         disk.sync_dir(home.parent().expect("a part's directory is in the base's"))?;
-        base.take_in(part, portion)
+        base.take_in(part)
     }
 }

@@ -81,8 +81,6 @@ pub struct Stats {
     pub pins: u64,
     pub fork_bytes: u64,
     pub layers: u64,
-    /// Those whose groups and nodes are yet to be fetched, and are read from peers meanwhile.
-    pub hollow_layers: u64,
     pub layer_bytes: u64,
     /// The layers' keys, which are indexed in memory.
     pub window_keys: u64,
@@ -169,7 +167,7 @@ impl Store {
     /// A block's layer as a peer can pull it, until it is folded or deleted.
     pub fn layer_bytes(&self, block: BlockNumber) -> Option<Bytes> {
         let shelf = self.inner.forest.shelf.load();
-        shelf.layers.get(&block).filter(|layer| !layer.is_hollow()).map(|layer| layer.body())
+        shelf.layers.get(&block).map(|layer| layer.body())
     }
 
     /// The stamp of the last command applied. After a crash, that of the last one synced.
@@ -199,14 +197,13 @@ impl Store {
             pins: pins as u64,
             fork_bytes: forest.fork_bytes.load(Relaxed),
             layers: shelf.layers.len() as u64,
-            hollow_layers: shelf.hollow().count() as u64,
             layer_bytes: shelf.layers.values().map(|layer| layer.disk_bytes()).sum(),
             window_keys: shelf.layers.values().map(|layer| layer.all_keys()).sum(),
             hash_cache_bytes: forest.group_hashes.filled_bytes.load(Relaxed),
             base_bytes: forest.base.disk_bytes(),
             folded_bytes: forest.base.written_bytes(),
             folded: shelf.folded,
-            missing_parts: forest.base.lacking().map(|part| part.0).collect(),
+            missing_parts: forest.base.missing().map(|part| part.0).collect(),
             scrubs: inner.scrubs.load(Relaxed),
             repairs: inner.repairs.load(Relaxed),
             parts: forest.base.held().iter().skip(1).map(|part| part.id.0).collect(),

@@ -61,7 +61,6 @@ impl Store {
                 let body = inner.layer_for_peers(block)?.body();
                 Ok(pace::off_thread(move || encode(&chunk([&body[..]], offset))).await)
             }
-            Request::Spans(spans) => inner.answer_spans(spans).await,
             Request::Copy(request) => pace::off_thread(move || inner.lend(request)).await,
             Request::Offer(offer) => {
                 inner.forest.previews.hear(offer);
@@ -88,19 +87,7 @@ impl Store {
     pub fn damage(&self) -> Option<Error> {
         let of_chain = self.inner.archiving_error.lock().clone();
         let of_chain = of_chain.filter(|error| error.code == Code::Corrupt);
-        let lost = || self.inner.forest.filling.loss();
-        of_chain.or_else(|| self.inner.unrepaired.lock().clone()).or_else(lost)
-    }
-
-    /// Whether any layer is hollow. Such a store needs its peers, and cannot be copied.
-    pub fn has_hollow_layers(&self) -> bool {
-        self.inner.forest.shelf.load().hollow().next().is_some()
-    }
-
-    /// Whether folding waits for a hollow layer. If the holders are past it, reads wait too.
-    pub fn waits_for_a_layer(&self) -> bool {
-        let oldest = self.inner.chain.read().oldest().number;
-        self.inner.forest.shelf.load().hollow().any(|layer| layer.number() <= oldest)
+        of_chain.or_else(|| self.inner.unrepaired.lock().clone())
     }
 }
 
@@ -132,32 +119,13 @@ impl Inner {
         Ok((self.ledger.snapshot()?, oldest, self.forest.shelf.load_full()))
     }
 
-    fn layer(&self, block: BlockNumber) -> Option<Arc<Layer>> {
-        let shelved = self.forest.shelf.load().layers.get(&block).cloned();
-        shelved.or_else(|| self.loans.lingering(block))
-    }
-
-    pub(crate) fn whole_layer(&self, block: BlockNumber) -> Option<Arc<Layer>> {
-        self.layer(block).filter(|layer| !layer.is_hollow())
-    }
-
     /// `BlockPruned` only if this store will never have the layer again.
     fn layer_for_peers(&self, block: BlockNumber) -> Result<Arc<Layer>> {
         let has_had = self.chain.read().check_exists(block).is_ok();
-        match self.layer(block) {
-            Some(layer) if !layer.is_hollow() => Ok(layer),
+        match self.forest.shelf.load().layers.get(&block) {
+            Some(layer) => Ok(layer.clone()),
             None if has_had => Err(Code::BlockPruned.because(format!("layer {block} is pruned"))),
-            _ => Err(Code::Unavailable.because(format!("layer {block} is not here yet"))),
-        }
-    }
-
-    pub(super) fn fill_layers(&self, open: &AtomicBool) {
-        while open.load(Relaxed) {
-            match self.fill_a_layer() {
-                Ok(true) => {}
-                Ok(false) => return,
-                Err(_) => drop(rest(RETRY_PAUSE, open)),
-            }
+            None => Err(Code::Unavailable.because(format!("layer {block} is not here yet"))),
         }
     }
 

@@ -12,7 +12,7 @@ const MAX_FOLDS_BEHIND: usize = 64;
 
 /// What pruning can do at one moment.
 struct Plan {
-    /// Canonical layers that every live view descends from, oldest first, up to a hollow one.
+    /// Canonical layers that every live view descends from, oldest first.
     fold: Vec<Arc<Layer>>,
     /// Layers of dropped blocks that no live view reads.
     delete: Vec<BlockNumber>,
@@ -86,7 +86,6 @@ impl Inner {
             }
         }
         plan.fold.sort_unstable_by_key(|layer| layer.number());
-        plan.fold.truncate(plan.fold.iter().take_while(|layer| !layer.is_hollow()).count());
         plan
     }
 

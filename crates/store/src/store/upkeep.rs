@@ -40,9 +40,6 @@ impl Upkeep {
         if options.spread.is_some() {
             upkeep.every_tick("parts", Inner::settle_parts)?;
         }
-        if upkeep.inner.forest.shelf.load().hollow().next().is_some() {
-            upkeep.every_tick("filling", Inner::fill_layers)?;
-        }
         Ok(upkeep)
     }
 

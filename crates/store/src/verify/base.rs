@@ -1,8 +1,8 @@
 //! Checks one tree of the base: each stripe from its leaves up, the top, and the key index.
 
 use super::{Advance, stored::Stored};
+use crate::base::PartId;
 use crate::base::layout::{self, STRIPE_LEVEL};
-use crate::base::{PartId, part::Portion};
 use crate::keys::{FoldedKeys, Search};
 use crate::load::subtree;
 use crate::record::{self, NodeAt};
@@ -48,10 +48,10 @@ impl Stopped {
             )?;
         }
         let mut entries = 0;
-        for part in self.base.portions() {
+        for part in self.base.held() {
             let Some(keys) = part.keys(tree) else { continue };
             let noted = |error| self.base.damaged_keys(part.id, tree, error);
-            if !self.base.is_complete() || part.portion == Portion::Keys {
+            if !self.base.is_complete() {
                 keys.scrub(&mut |_| Ok(())).map_err(noted)?;
                 continue;
             }
@@ -103,8 +103,9 @@ impl Stopped {
         }
         let mut found = 0;
         for (id, mut entries) in by_part {
-            let index = |portion| self.base.portion(id, portion)?.keys(tree);
-            let Some(keys) = Portion::ALL.into_iter().find_map(index) else { continue };
+            let Some(keys) = self.base.part(id).ok().and_then(|part| part.keys(tree)) else {
+                continue;
+            };
             if !(self.base.folded()..=stored.block).contains(&keys.block()) {
                 return Err(stored.fault(format!("the key index is at block {}", keys.block())));
             }

@@ -24,8 +24,6 @@ pub struct Verified {
     /// In the parts of the base that are here.
     pub base_leaves: u64,
     pub layers: u64,
-    /// Those of them that are yet to be filled, of which only checksums were checked.
-    pub hollow_layers: u64,
     pub parts_held: Vec<PartId>,
     /// 1 if the base is whole.
     pub parts: u16,
@@ -68,7 +66,7 @@ impl Stopped {
         let base_leaves = base_leaves.sum::<Result<u64>>()?;
         self.shelf.layers.par_iter().try_for_each(|(&block, layer)| {
             layer.check_body().and_then(|()| layer.check_all_links())?;
-            if block > oldest.number && !layer.is_hollow() {
+            if block > oldest.number {
                 self.base
                     .layouts
                     .par_iter()
@@ -80,7 +78,6 @@ impl Stopped {
             tip: self.chain.read().tip().number,
             base_leaves,
             layers: self.shelf.layers.len() as u64,
-            hollow_layers: self.shelf.hollow().count() as u64,
             parts_held: self.base.held().iter().skip(1).map(|part| part.id).collect(),
             parts: self.base.layouts[0].parts,
         })

@@ -18,7 +18,6 @@ pub(super) struct Stored<'a> {
 
 enum Holder<'a> {
     Layer(&'a Layer, u32),
-    Hollow,
     Base,
     Empty,
 }
@@ -43,14 +42,13 @@ impl Stopped {
 }
 
 impl Stored<'_> {
-    /// `None` if it is in a part that is not here, or in a hollow layer.
+    /// `None` if it is in a part that is not here.
     pub fn node(&self, at: NodeAt) -> Result<Option<Field>> {
         if at.first_leaf() >= self.state.size {
             return Ok(Some(self.hasher.zero(at.level)));
         }
         match self.holder(at)? {
             Holder::Layer(layer, ordinal) => layer.node(self.layout.tree, ordinal, at).map(Some),
-            Holder::Hollow => Ok(None),
             Holder::Empty => Ok(Some(self.hasher.zero(at.level))),
             Holder::Base => self.in_base(Record::Node(at), |bytes| record::decode_node(at, bytes)),
         }
@@ -63,7 +61,6 @@ impl Stored<'_> {
         }
         let all = |group: Group| (0..1 << at.level).map(|offset| group.leaf(offset)).collect();
         let leaves: Option<Vec<Leaf>> = match self.holder(at)? {
-            Holder::Hollow => None,
             Holder::Empty => Some(all(Group::empty(self.layout.kind))),
             Holder::Layer(layer, ordinal) => {
                 Some(all(layer.group(self.layout.tree, ordinal, position)?))
@@ -107,8 +104,7 @@ impl Stored<'_> {
         let (mut place, mut level) = (self.root, record::top_level(self.state.size));
         while let Some(layer) = self.store.shelf.holder(place).map_err(|e| self.fault(e.message))? {
             if level == at.level {
-                let whole = Holder::Layer(layer, place.ordinal);
-                return Ok(if layer.is_hollow() { Holder::Hollow } else { whole });
+                return Ok(Holder::Layer(layer, place.ordinal));
             }
             level -= 1;
             place = layer.children(self.layout.tree, place.ordinal)?

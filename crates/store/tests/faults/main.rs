@@ -9,7 +9,6 @@ mod net;
 
 mod archive;
 mod failing_disk;
-mod hollow;
 mod padding;
 mod peer_requests;
 mod power_cuts;

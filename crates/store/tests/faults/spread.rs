@@ -1,13 +1,11 @@
 //! Three copies of a base, each spread over two servers, answer as a whole base does.
 
-mod key_copies;
-
 use crate::history::{History, KeyShape, applied, ascending, files, flip, quick_options};
 use crate::net::{Net, eventually};
 use bytes::Bytes;
 use forkwood_store::base::PartId;
 use forkwood_store::{LayerSource, Options, Spread, Store, copy_state};
-use forkwood_trees::{BlockNumber, Code, Field, Op, Read, TreeId};
+use forkwood_trees::{BlockNumber, Code, Field, Op, Read};
 use futures::future::BoxFuture;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,9 +20,8 @@ struct Cluster {
 }
 
 /// Servers 1 to 3 are the first holders of the copies, 4 to 6 the second, and 7 holds nothing.
-/// Copy 2 keeps whole keys.
 fn place(id: u64) -> Spread {
-    Spread { whole_keys: id % 3 == 2, ..Spread::dealt(id, 3, 2) }
+    Spread::dealt(id, 3, 2)
 }
 
 impl Cluster {
@@ -328,62 +325,5 @@ async fn padding_reads_true_from_other_servers() {
     cluster.run_to(12).await;
     cluster.folded().await;
     cluster.check().await;
-    cluster.stop_and_verify().await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_copy_of_all_keys_is_fetched_folded_repaired_and_given_up() {
-    for shape in [Field::from_noise, ascending] {
-        let mut cluster = Cluster::new(History::new(29, 20_000, 30, 300, shape).await, HASTY).await;
-        let has_all = async |cluster: &Cluster| {
-            let lacks_none = async || cluster.up[&8].stats().missing_parts.is_empty();
-            eventually("all keys are here", lacks_none).await;
-        };
-        cluster.run_to(8).await;
-        cluster.join(8, Spread { all_keys: true, ..place(8) }).await;
-        cluster.run_to(16).await;
-        has_all(&cluster).await;
-        cluster.folded().await;
-        cluster.check().await;
-
-        cluster.stop(8).await;
-        let base = cluster.disks[&8].0.path().join("base");
-        let segments = files(&base.join("keys-3/1.keys")).into_iter();
-        segments.filter(|path| !path.ends_with("manifest")).for_each(|path| flip(&path, 100));
-        cluster.start(8);
-        cluster.history.check(&cluster.up[&8], 1).await;
-        eventually("it is repaired", async || cluster.up[&8].stats().repairs >= 1).await;
-        cluster.run_to(24).await;
-        has_all(&cluster).await;
-
-        // The keys of a part give way to the part.
-        cluster.stop(8).await;
-        cluster.disks.get_mut(&8).unwrap().1.spread.as_mut().unwrap().holds = [PartId(3)].into();
-        cluster.start(8);
-        cluster.holds(8, &[3]).await;
-        eventually("its keys are gone", async || !base.join("keys-3").exists()).await;
-        cluster.run_to(30).await;
-        cluster.folded().await;
-        cluster.check().await;
-        cluster.stop_and_verify().await;
-    }
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_server_with_all_keys_places_an_absent_key_with_no_holder_up() {
-    let mut cluster =
-        Cluster::new(History::new(30, 20_000, 12, 300, Field::from_noise).await, PATIENT).await;
-    cluster.join(8, Spread { all_keys: true, ..place(8) }).await;
-    cluster.run_to(12).await;
-    eventually("all keys are here", async || cluster.up[&8].stats().missing_parts.is_empty()).await;
-    cluster.folded().await;
-    let absent = |n| Read::LowLeaf { tree: TreeId(1), key: Field::from_noise(u64::MAX - n) };
-    let (reads, tip) = (Vec::from_iter((0..200).map(absent)), cluster.up[&8].tip().number);
-    let expected = cluster.up[&1].snapshot(tip).unwrap().read(&reads).await;
-    assert!(expected.iter().all(Result::is_ok));
-    for id in 1..=7 {
-        cluster.stop(id).await;
-    }
-    assert!(cluster.up[&8].snapshot(tip).unwrap().read(&reads).await == expected);
     cluster.stop_and_verify().await;
 }

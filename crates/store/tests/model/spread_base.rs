@@ -12,12 +12,7 @@ async fn drawn_geneses_on_two_holders_and_a_follower_with_a_tiny_window() {
     for seed in seeds(0..4) {
         let (mut draw, net) = (Draw::new(seed), Net::default());
         let genesis = draw.genesis();
-        let spread = |id| Spread {
-            whole_keys: id == 1,
-            all_keys: (id + seed) % 2 == 1,
-            ..Spread::dealt(id, 1, 2)
-        };
-        let placed = |id| Options { spread: Some(spread(id)), ..Options::default() };
+        let placed = |id| Options { spread: Some(Spread::dealt(id, 1, 2)), ..Options::default() };
         let mut worlds = [1, 2, 3].map(|id| World::with(&genesis, 2, placed(id)));
         (1..).zip(&worlds).for_each(|(id, world)| net.join(id, world.store()));
         let mut pinning = worlds[2].fork_tip();
