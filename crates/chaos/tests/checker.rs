@@ -2,7 +2,7 @@
 
 use forkwood_chaos::{
     check::{Promise, Report, check},
-    history::{Call, Event, Got, metadata_of},
+    history::{Call, Calm, Ending, Event, Got, Recorder, metadata_of},
     model::View,
 };
 use forkwood_trees::{
@@ -36,6 +36,7 @@ impl Story {
             sent_us,
             got_us: sent_us + 9,
             server: None,
+            abandoned: false,
             call,
         });
         self
@@ -84,12 +85,36 @@ impl Story {
         self.then(Call::Ops { fork, turn, ops: vec![op.into()], got: vec![got.map(Got::from)] })
     }
 
+    fn calm(&mut self) -> &mut Self {
+        self.then(Call::Calm(Calm {
+            servers: vec![1, 2],
+            lease_ms: 20_000,
+            pin_ms: 60_000,
+            spread: false,
+        }))
+    }
+
+    fn wait(&mut self, seconds: usize) -> &mut Self {
+        for _ in 0..seconds {
+            self.then(Call::Fault { kind: "none".into(), detail: String::new() });
+        }
+        self
+    }
+
+    /// Names the server of the last call.
+    fn on(&mut self, server: u64) -> &mut Self {
+        self.events.last_mut().expect("a story has a start").server = Some(server);
+        self
+    }
+
     fn report(&self, clock_error_s: u64) -> Report {
         check(&self.events, Duration::from_secs(clock_error_s)).expect("a story has a start")
     }
 
     fn broken(&self) -> Vec<Promise> {
-        self.report(0).violations.iter().map(|violation| violation.promise).collect()
+        let promises = self.report(0).violations.into_iter().map(|violation| violation.promise);
+        // Many stories are about one fork, and commit nothing.
+        promises.filter(|&promise| promise != Promise::Coverage).collect()
     }
 }
 
@@ -219,4 +244,93 @@ fn a_rewind_below_a_final_block_is_caught() {
     let mut story = Story::new();
     story.commit(0).then(Call::Finalize { block: BlockNumber(1), got: Ok(()) }).rewind(1, 0);
     assert_eq!(story.broken(), [Promise::Finality]);
+}
+
+#[test]
+fn a_history_in_which_nothing_happened_fails() {
+    assert!(Story::new().report(0).breaks(Promise::Coverage));
+    assert!(Story::new().commit(0).report(0).passed());
+}
+
+#[test]
+fn a_required_counter_that_stayed_at_zero_fails_the_run() {
+    for (repairs, passes) in [(0, false), (1, true)] {
+        let counters = [("repairs".to_string(), repairs)].into();
+        let reached = Call::Reached { counters, required: vec!["repairs".into()] };
+        assert_eq!(Story::new().commit(0).then(reached).report(0).passed(), passes);
+    }
+}
+
+#[test]
+fn unavailable_needs_a_fault_that_has_not_long_ended() {
+    let fault = Call::Disturbed { disk: None };
+    let broken = |story: &mut Story| story.read_fails(0, Code::Unavailable).broken();
+    assert_eq!(broken(&mut Story::new()), [], "the faults of this history are not known");
+    assert_eq!(broken(Story::new().calm().wait(5)), [Promise::NoNeedlessErrors]);
+    assert_eq!(broken(Story::new().calm().then(fault.clone()).wait(5)), []);
+    assert_eq!(broken(Story::new().calm().wait(5).then(fault.clone()).calm()), []);
+    assert_eq!(broken(Story::new().calm().then(fault).calm().wait(5)), [Promise::NoNeedlessErrors]);
+}
+
+#[test]
+fn corrupt_needs_harm_to_that_servers_own_disk() {
+    let needless = vec![Promise::NoNeedlessErrors];
+    for (disk, broken) in [(Some(1), vec![]), (Some(2), needless.clone()), (None, needless)] {
+        let mut story = Story::new();
+        story.calm().wait(5).then(Call::Disturbed { disk });
+        assert_eq!(story.read_fails(0, Code::Corrupt).on(1).broken(), broken);
+    }
+}
+
+#[test]
+fn a_fork_is_lost_only_to_a_fault_or_its_lease() {
+    let broken = |meanwhile: &dyn Fn(&mut Story) -> &mut Story| {
+        let mut story = Story::new();
+        let fork = story.calm().wait(5).fork(0);
+        meanwhile(&mut story).op(fork, 1, Read::Sizes, refused(Code::ForkNotFound)).broken()
+    };
+    assert_eq!(broken(&|story| story.wait(10)), [Promise::NoNeedlessErrors]);
+    assert_eq!(broken(&|story| story.wait(20)), []);
+    assert_eq!(broken(&|story| story.then(Call::Disturbed { disk: None }).calm().wait(10)), []);
+}
+
+#[test]
+fn no_fault_explains_a_code_that_the_call_cannot_give() {
+    let mut story = Story::new();
+    let fork = story.fork(0);
+    story.then(Call::Commit { fork, turn: 1, attempt: fork, got: refused(Code::DuplicateKey) });
+    assert_eq!(story.broken(), [Promise::NoNeedlessErrors]);
+    let no_such_server = Call::Tip { got: refused(Code::InvalidArgument) };
+    assert_eq!(Story::new().then(no_such_server).broken(), [Promise::NoNeedlessErrors]);
+}
+
+#[test]
+fn a_rebuilt_fork_has_its_acknowledged_writes_and_no_others() {
+    for (notes, broken) in
+        [(1, vec![]), (0, vec![Promise::ForkOrder]), (2, vec![Promise::ForkOrder])]
+    {
+        let mut story = Story::new();
+        let fork = story.fork(0);
+        story.op(fork, 1, one_note(), Ok(Answer::Written));
+        story.op(fork, 2, one_note(), refused(Code::ForkNotFound));
+        story.then(Call::Rebuild { fork, turn: 3, got: Ok(()) });
+        story.op(fork, 4, Read::Sizes, Ok(Answer::Sizes(vec![notes, 128, 128, 0, 1])));
+        assert_eq!(story.broken(), broken);
+    }
+}
+
+#[tokio::test]
+async fn every_call_ends_as_answered_refused_or_abandoned() -> anyhow::Result<()> {
+    let recorder = Recorder::new(Vec::new(), 0)?;
+    let describe = |got: Result<&()>| Call::Finalize { block: BlockNumber(0), got: got.copied() };
+    recorder.track(None, async { Ok(()) }, describe).await?;
+    recorder.track(None, async { refused(Code::Storage) }, describe).await.unwrap_err();
+    let never = recorder.track(None, std::future::pending(), describe);
+    tokio::time::timeout(Duration::from_millis(1), never).await.unwrap_err();
+
+    let lines = String::from_utf8(recorder.take())?;
+    let events = lines.lines().map(serde_json::from_str::<Event>).collect::<Result<Vec<_>, _>>()?;
+    let endings: Vec<_> = events.iter().filter_map(Event::ending).collect();
+    assert_eq!(endings, [Ending::Answered, Ending::Refused(Code::Storage), Ending::Abandoned]);
+    Ok(())
 }

@@ -2,6 +2,8 @@
 
 mod attempts;
 mod blocks;
+mod disturbances;
+mod errors;
 mod order;
 mod report;
 mod timeline;
@@ -9,11 +11,11 @@ mod views;
 mod window;
 
 use crate::{
-    history::{Call, Event},
+    history::{Call, Ending, Event},
     model::View,
 };
 use anyhow::Context;
-pub use report::{Promise, Report, Violation};
+pub use report::{Promise, Report, Tally, Violation};
 use std::time::Duration;
 
 /// `events` are sorted by `sent_us`. The clocks of two hosts differ by at most `clock_error`.
@@ -43,11 +45,18 @@ pub fn check(events: &[Event], clock_error: Duration) -> anyhow::Result<Report> 
     let clock_error_us = clock_error.as_micros() as u64;
     let order = &order::Order { states, blocks, attempts, bases, clock_error_us };
     order.check(events, violations);
-    window::Window { order, history_blocks }.check(events, violations);
+    let window = &window::Window { order, history_blocks };
+    window.check(events, violations);
+    let disturbances = &disturbances::Disturbances::gather(events);
+    errors::Errors::new(events, window, &forks, disturbances).check(events, violations);
+    report.calm_calls = disturbances.calm_calls(events);
 
     report.forks = forks.len() as u64;
     report.blocks = blocks.after(start.number).count() as u64;
     report.rewinds = states.len() as u64 - 1 - report.blocks;
+    if report.blocks == 0 {
+        violations.push(Promise::Coverage.broken(started, "no block was committed"));
+    }
     if let Some(view) = view {
         let views = views::Views::new(blocks, attempts, start.number, view);
         report.answers = views.check(start.number, forks, events, violations);
@@ -62,11 +71,27 @@ fn tally(events: &[Event]) -> Report {
         match &event.call {
             Call::Fault { kind, .. } => *report.faults.entry(kind.clone()).or_default() += 1,
             Call::Stuck { what } => report.violations.push(Promise::Recovery.broken(event, what)),
-            _ => report.calls += 1,
+            Call::Crash { what } => report.violations.push(Promise::NoCrash.broken(event, what)),
+            Call::Reached { counters, required } => {
+                report.reached.clone_from(counters);
+                let is_missed = |name: &&String| counters.get(*name).is_none_or(|&most| most == 0);
+                for name in required.iter().filter(is_missed) {
+                    let what = format!("`{name}` stayed at 0 on every server");
+                    report.violations.push(Promise::Coverage.broken(event, what));
+                }
+            }
+            _ => {}
         }
-        if let Some(error) = event.call.error() {
-            *report.errors.entry(error.code).or_default() += 1;
+        match event.ending() {
+            None => continue,
+            Some(Ending::Answered) => report.answered.add(event),
+            Some(Ending::Abandoned) => report.abandoned.add(event),
+            Some(Ending::Refused(code)) => {
+                report.refused.add(event);
+                *report.errors.entry(code).or_default() += 1;
+            }
         }
+        report.calls += 1;
     }
     report
 }

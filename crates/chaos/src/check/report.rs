@@ -22,6 +22,10 @@ pub enum Promise {
     Finality,
     Window,
     Recovery,
+    NoCrash,
+    NoNeedlessErrors,
+    /// Not a promise of the servers: the run did too little to show anything.
+    Coverage,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -44,6 +48,11 @@ impl Promise {
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Report {
     pub calls: u64,
+    pub answered: Tally,
+    pub refused: Tally,
+    pub abandoned: Tally,
+    /// Calls that no fault overlapped, and that may therefore fail only for their content.
+    pub calm_calls: u64,
     pub blocks: u64,
     pub rewinds: u64,
     pub forks: u64,
@@ -52,7 +61,29 @@ pub struct Report {
     pub faults: BTreeMap<String, u64>,
     /// Calls that failed, by code.
     pub errors: BTreeMap<Code, u64>,
+    /// The highest value that each counter had on any server.
+    pub reached: BTreeMap<String, u64>,
     pub violations: Vec<Violation>,
+}
+
+/// The calls that ended in one way.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Tally {
+    pub count: u64,
+    pub longest_ms: u64,
+}
+
+impl Tally {
+    pub(super) fn add(&mut self, event: &Event) {
+        self.count += 1;
+        self.longest_ms = self.longest_ms.max(event.got_us.saturating_sub(event.sent_us) / 1000);
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} (longest {} ms)", self.count, self.longest_ms)
+    }
 }
 
 impl Report {
@@ -75,8 +106,14 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self { calls, blocks, rewinds, forks, answers, .. } = self;
         writeln!(f, "history  {calls} calls, {blocks} blocks, {rewinds} rewinds, {forks} forks")?;
+        let Self { answered, refused, abandoned, calm_calls, .. } = self;
+        writeln!(f, "calls    answered {answered}, refused {refused}, abandoned {abandoned}")?;
+        writeln!(f, "calm     {calm_calls} calls met no fault")?;
         writeln!(f, "faults   {}", counts(&self.faults))?;
         writeln!(f, "errors   {}", counts(&self.errors))?;
+        if !self.reached.is_empty() {
+            writeln!(f, "reached  {}", listed(&self.reached))?;
+        }
         let mut broken = BTreeMap::new();
         for Violation { promise, sent_us, host, server, what } in &self.violations {
             let count = broken.entry(promise).or_insert(0);
@@ -93,10 +130,14 @@ impl fmt::Display for Report {
     }
 }
 
-fn counts(counts: &BTreeMap<impl fmt::Display, u64>) -> String {
+fn listed(counts: &BTreeMap<impl fmt::Display, u64>) -> String {
     let parts: Vec<_> = counts.iter().map(|(name, count)| format!("{name} {count}")).collect();
+    parts.join(", ")
+}
+
+pub(crate) fn counts(counts: &BTreeMap<impl fmt::Display, u64>) -> String {
     match counts.values().sum() {
         0u64 => "none".into(),
-        total => format!("{total} ({})", parts.join(", ")),
+        total => format!("{total} ({})", listed(counts)),
     }
 }

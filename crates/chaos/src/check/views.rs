@@ -16,7 +16,8 @@ use std::{
 /// One fork's calls, in submission order.
 pub struct ForkHistory<'a> {
     pub base: BlockNumber,
-    calls: Vec<(u32, &'a Event)>,
+    pub opened: &'a Event,
+    pub calls: Vec<(u32, &'a Event)>,
 }
 
 pub type Forks<'a> = HashMap<Label, ForkHistory<'a>>;
@@ -26,13 +27,16 @@ pub fn gather_forks<'a>(events: &'a [Event], violations: &mut Vec<Violation>) ->
     for event in events {
         match &event.call {
             Call::Fork { fork, got: Ok((id, base)), .. } => {
-                forks.insert(*fork, ForkHistory { base: base.number, calls: Vec::new() });
+                let history = ForkHistory { base: base.number, opened: event, calls: Vec::new() };
+                forks.insert(*fork, history);
                 if !ids.insert(id) {
                     let what = format!("fork id {id} was given out twice");
                     violations.push(Promise::ForkIsolation.broken(event, what));
                 }
             }
-            Call::Ops { fork, turn, .. } | Call::Commit { fork, turn, .. } => {
+            Call::Ops { fork, turn, .. }
+            | Call::Rebuild { fork, turn, .. }
+            | Call::Commit { fork, turn, .. } => {
                 forks.entry(*fork).and_modify(|fork| fork.calls.push((*turn, event)));
             }
             _ => {}
@@ -169,6 +173,10 @@ impl Replay<'_> {
                 let results: Vec<_> =
                     ops.iter().zip(got).map(|(op, got)| self.op(op, got)).collect();
                 results.into_iter().collect()
+            }
+            Call::Rebuild { got: Ok(()), .. } => {
+                self.ended = None;
+                Ok(())
             }
             Call::Commit { attempt, .. } => {
                 let attempt = &self.views.attempts[attempt];

@@ -26,7 +26,7 @@ impl Window<'_> {
                 }
                 (call, Some(Code::BlockPruned)) => {
                     if let Some(block) = call.named_block()
-                        && !self.may_be_pruned(block, self.latest_state(event))
+                        && !self.may_be_pruned_by(block, event)
                     {
                         let what = format!("block {block} was pruned inside the window");
                         violations.push(Promise::Window.broken(event, what));
@@ -49,6 +49,11 @@ impl Window<'_> {
             let what = format!("rewound to block {}, which had left the window", state.tip);
             violations.push(Promise::Finality.broken(rewind.sent, what));
         }
+    }
+
+    /// Whether the block can have left the window by the time that `event` was answered.
+    pub fn may_be_pruned_by(&self, block: BlockNumber, event: &Event) -> bool {
+        self.may_be_pruned(block, self.latest_state(event))
     }
 
     /// The newest state that can have been reached when `event` was answered.
@@ -74,7 +79,7 @@ impl Window<'_> {
         let height = |block| self.order.blocks.header(block).map(|header| header.height);
         let until_us = answered.got_us + self.order.clock_error_us;
         let mut earlier = events.iter().take_while(|event| event.sent_us <= until_us);
-        self.may_be_pruned(block, self.latest_state(answered))
+        self.may_be_pruned_by(block, answered)
             || earlier.any(|event| {
                 matches!(event.call, Call::Finalize { block: b, .. } if height(b) > height(block))
             })

@@ -56,10 +56,14 @@ impl<W: Write> Recorder<W> {
         self.origin.1 + self.origin.0.elapsed().as_micros() as u64
     }
 
-    /// Records a call that was sent at `sent_us` and has just been answered.
+    /// Records something that began at `sent_us` and has just ended. Calls use [`Self::track`].
     pub fn record(&self, sent_us: u64, server: Option<u64>, call: Call) {
-        let event = Event { host: self.host, sent_us, got_us: self.now_us(), server, call };
-        let mut line = serde_json::to_vec(&event).expect("an event has no map with odd keys");
+        let got_us = self.now_us();
+        self.write(&Event { host: self.host, sent_us, got_us, server, abandoned: false, call });
+    }
+
+    pub(super) fn write(&self, event: &Event) {
+        let mut line = serde_json::to_vec(event).expect("an event has no map with odd keys");
         line.push(b'\n');
         let mut file = self.file.lock();
         if let Ok(Err(error)) = file.as_mut().map(|file| file.write_all(&line)) {

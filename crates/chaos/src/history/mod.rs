@@ -1,14 +1,17 @@
 //! The record of what clients sent and got: one JSON event a line.
 
 mod file;
+mod pending;
 
 pub use file::{Recorder, read_histories};
+pub use pending::Pending;
 
 use forkwood_trees::{
-    Answer, BlockNumber, Error, Genesis, Header, Height, Leaf, LeafIndex, Op, Read, Result, TreeId,
+    Answer, BlockNumber, Code, Error, Genesis, Header, Height, Leaf, LeafIndex, Op, Read, Result,
+    TreeId,
 };
 use serde::{Deserialize, Serialize};
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Event {
@@ -19,15 +22,39 @@ pub struct Event {
     pub got_us: u64,
     /// The server that was asked, unless the client chose.
     pub server: Option<u64>,
+    /// The caller stopped waiting at `got_us`, and the call may still have taken effect.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub abandoned: bool,
     pub call: Call,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    Answered,
+    /// Of a batch, the first error's code.
+    Refused(Code),
+    Abandoned,
+}
+
+impl Event {
+    /// How the call ended. `None` for a note about the run, which is no call.
+    pub fn ending(&self) -> Option<Ending> {
+        match self.call.error() {
+            _ if self.call.is_a_note() => None,
+            _ if self.abandoned => Some(Ending::Abandoned),
+            Some(error) => Some(Ending::Refused(error.code)),
+            None => Some(Ending::Answered),
+        }
+    }
 }
 
 /// Names a fork or an attempt within the merged histories: the host, then a counter.
 pub type Label = u64;
 
 /// A fork's calls are in its submission order when sorted by `turn`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, strum::IntoStaticStr)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum Call {
     /// A final block from which every other in the history descends, with all its leaves. Without
     /// them it is only the tip at the start, and only the answers about the chain are checked.
@@ -72,6 +99,12 @@ pub enum Call {
         ops: Vec<Op>,
         got: Vec<Result<Got>>,
     },
+    /// A replayable fork was made again, with its acknowledged writes.
+    Rebuild {
+        fork: Label,
+        turn: u32,
+        got: Result<()>,
+    },
     /// The block's metadata ends with [`metadata_of`] the attempt.
     Commit {
         fork: Label,
@@ -98,10 +131,42 @@ pub enum Call {
         kind: String,
         detail: String,
     },
+    /// From here to the next [`Call::Disturbed`] nothing is wrong with the cluster. Errors are
+    /// judged only after the first of these, so a history without one may have had any faults.
+    Calm(Calm),
+    /// A fault begins, and lasts until the next [`Call::Calm`].
+    Disturbed {
+        /// The server whose disk it harms, if any.
+        disk: Option<u64>,
+    },
+    /// The machine under the cluster stood still from `sent_us` to `got_us`.
+    Stall {},
+    /// The event's server ended, though nothing had ended it.
+    Crash {
+        what: String,
+    },
+    /// The highest value that each counter had on any server, and those that must be above zero.
+    Reached {
+        counters: BTreeMap<String, u64>,
+        required: Vec<String>,
+    },
     /// Something that should have happened once the faults had ended did not.
     Stuck {
         what: String,
     },
+}
+
+/// What a cluster without faults may still refuse.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Calm {
+    /// Its members. Any other server may be down.
+    pub servers: Vec<u64>,
+    /// A fork that is idle for this long may be lost.
+    pub lease_ms: u64,
+    /// So may a fork of this age whose base has been pruned.
+    pub pin_ms: u64,
+    /// Whether servers read the base from each other's disks.
+    pub spread: bool,
 }
 
 /// An answer, or for the long ones its digest.
@@ -148,6 +213,20 @@ pub fn attempt_of(header: &Header) -> Option<Label> {
 }
 
 impl Call {
+    fn is_a_note(&self) -> bool {
+        matches!(
+            self,
+            Self::Start { .. }
+                | Self::Fault { .. }
+                | Self::Calm(_)
+                | Self::Disturbed { .. }
+                | Self::Stall {}
+                | Self::Crash { .. }
+                | Self::Reached { .. }
+                | Self::Stuck { .. }
+        )
+    }
+
     /// The header that the answer carried, if any.
     pub fn header(&self) -> Option<&Header> {
         match self {
@@ -175,20 +254,23 @@ impl Call {
 
     /// The call's error; of a batch, the first.
     pub fn error(&self) -> Option<&Error> {
-        match self {
-            Self::Start { .. } | Self::Fault { .. } | Self::Stuck { .. } => None,
+        self.errors().next()
+    }
+
+    pub fn errors(&self) -> impl Iterator<Item = &Error> {
+        let (single, batch): (_, &[Result<Got>]) = match self {
             Self::Tip { got }
             | Self::Header { got, .. }
             | Self::Commit { got, .. }
             | Self::Rewind { got, .. }
-            | Self::Outcome { got, .. } => got.as_ref().err(),
-            Self::CanonicalAt { got, .. } => got.as_ref().err(),
-            Self::Scan { got, .. } => got.as_ref().err(),
-            Self::Fork { got, .. } => got.as_ref().err(),
-            Self::Finalize { got, .. } => got.as_ref().err(),
-            Self::Read { got, .. } | Self::Ops { got, .. } => {
-                got.iter().find_map(|got| got.as_ref().err())
-            }
-        }
+            | Self::Outcome { got, .. } => (got.as_ref().err(), &[]),
+            Self::CanonicalAt { got, .. } => (got.as_ref().err(), &[]),
+            Self::Scan { got, .. } => (got.as_ref().err(), &[]),
+            Self::Fork { got, .. } => (got.as_ref().err(), &[]),
+            Self::Finalize { got, .. } | Self::Rebuild { got, .. } => (got.as_ref().err(), &[]),
+            Self::Read { got, .. } | Self::Ops { got, .. } => (None, got),
+            _ => (None, &[]),
+        };
+        single.into_iter().chain(batch.iter().filter_map(|got| got.as_ref().err()))
     }
 }

@@ -1,0 +1,147 @@
+//! Checks that every error has a cause: the call's own content, a limit, or a fault at that time.
+
+use super::{
+    Promise, Violation,
+    disturbances::Disturbances,
+    views::{ForkHistory, Forks},
+    window::Window,
+};
+use crate::history::{Call, Event, Label};
+use forkwood_trees::{Code, Op};
+use std::collections::HashSet;
+
+pub struct Errors<'a> {
+    window: &'a Window<'a>,
+    forks: &'a Forks<'a>,
+    disturbances: &'a Disturbances<'a>,
+    /// Attempts that someone asked about, which fences those that have not reached the log.
+    questioned: HashSet<Label>,
+}
+
+impl<'a> Errors<'a> {
+    pub fn new(
+        events: &[Event],
+        window: &'a Window,
+        forks: &'a Forks,
+        disturbances: &'a Disturbances,
+    ) -> Self {
+        let questioned = events.iter().filter_map(|event| match event.call {
+            Call::Outcome { attempt, .. } => Some(attempt),
+            _ => None,
+        });
+        Self { window, forks, disturbances, questioned: questioned.collect() }
+    }
+
+    pub fn check(&self, events: &[Event], violations: &mut Vec<Violation>) {
+        for event in events.iter().filter(|event| !event.abandoned) {
+            let mut errors = event.call.errors();
+            if let Some(error) = errors.find(|error| !self.is_explained(event, error.code)) {
+                let call: &str = (&event.call).into();
+                let what = format!("nothing explains that `{call}` got {error}");
+                violations.push(Promise::NoNeedlessErrors.broken(event, what));
+            }
+        }
+    }
+
+    fn is_explained(&self, event: &Event, code: Code) -> bool {
+        let fork = self.fork_of(event);
+        // A fault that strikes an idle fork shows at its next use.
+        let from_us = fork.map_or(event.sent_us, |fork| fork.opened.sent_us);
+        let under_fault = || self.disturbances.any(from_us, event);
+        match code {
+            Code::Unavailable | Code::Overloaded => under_fault(),
+            Code::OutcomeUnknown => {
+                let changes = matches!(event.call, Call::Rewind { .. } | Call::Finalize { .. });
+                let asks = matches!(event.call, Call::Outcome { .. });
+                (changes || asks || fork.is_some()) && under_fault()
+            }
+            Code::Corrupt | Code::Storage => self.disturbances.disk(from_us, event),
+            Code::ForkNotFound => {
+                fork.is_some_and(|fork| under_fault() || self.may_have_ended(fork, event))
+            }
+            Code::NotCommitted => match event.call {
+                Call::Commit { attempt, .. } | Call::Rewind { attempt, .. } => {
+                    self.questioned.contains(&attempt) || under_fault()
+                }
+                Call::Outcome { .. } => true,
+                _ => false,
+            },
+            _ => self.fits_the_call(event, code),
+        }
+    }
+
+    /// Whether the call can be refused so for its content. Other checks decide if it had to be.
+    fn fits_the_call(&self, event: &Event, code: Code) -> bool {
+        let blocks = self.window.order.blocks;
+        let names_a_block = matches!(code, Code::BlockNotFound | Code::BlockPruned);
+        match event.call {
+            Call::Header { .. } | Call::Scan { .. } | Call::Fork { block: Some(_), .. } => {
+                names_a_block
+            }
+            Call::Read { .. } => names_a_block || code.is_about_content(),
+            // The replay of the fork reports one that denies its base.
+            Call::Ops { .. } => names_a_block || code.is_about_content(),
+            Call::Rebuild { .. } => {
+                let base = self.fork_of(event).map(|fork| fork.base);
+                code == Code::BlockPruned
+                    && base.is_some_and(|base| self.window.may_be_pruned_by(base, event))
+            }
+            Call::Commit { .. } => {
+                code == Code::StaleBase
+                    || self.fork_of(event).is_some_and(|fork| is_behind_a_refusal(fork, event))
+            }
+            Call::Rewind { from, to, .. } => {
+                matches!(code, Code::StaleBase | Code::Finalized)
+                    || code == Code::InvalidArgument && !blocks.descends(from, to)
+            }
+            Call::Outcome { attempt, .. } => {
+                let sent = self.window.order.attempts[&attempt].sent;
+                // The question may have been sent first, in a race with its attempt.
+                let is_first = matches!(sent.call, Call::Outcome { .. });
+                code == Code::StaleBase || !is_first && self.fits_the_call(sent, code)
+            }
+            Call::Finalize { block, .. } => {
+                let states = self.window.order.states;
+                let last_tip = states[states.len() - 1].tip;
+                code == Code::InvalidArgument && !blocks.descends(last_tip, block)
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether the fork had become a block, or had outlived its lease or its pin.
+    fn may_have_ended(&self, fork: &ForkHistory, event: &Event) -> bool {
+        let Some(calm) = self.disturbances.calm_before(fork.opened.sent_us) else { return true };
+        let elapsed_ms = |from: &Event, to: &Event| to.got_us.saturating_sub(from.sent_us) / 1000;
+        let mut last_use = fork.opened;
+        for &(_, call) in fork.calls.iter().take_while(|(_, call)| call.sent_us <= event.sent_us) {
+            let has_won = matches!(call.call, Call::Commit { got: Ok(_), .. });
+            if has_won || elapsed_ms(last_use, call) >= calm.lease_ms {
+                return true;
+            }
+            last_use = call;
+        }
+        elapsed_ms(fork.opened, event) >= calm.pin_ms
+            && self.window.may_be_pruned_by(fork.base, event)
+    }
+
+    fn fork_of(&self, event: &Event) -> Option<&'a ForkHistory<'a>> {
+        match event.call {
+            Call::Ops { fork, .. } | Call::Rebuild { fork, .. } | Call::Commit { fork, .. } => {
+                self.forks.get(&fork)
+            }
+            _ => None,
+        }
+    }
+}
+
+/// Whether the commit was sent before its caller could know that an earlier write was refused.
+fn is_behind_a_refusal(fork: &ForkHistory, commit: &Event) -> bool {
+    let mut earlier = fork.calls.iter().take_while(|(_, call)| !std::ptr::eq(*call, commit));
+    earlier.any(|(_, call)| match &call.call {
+        Call::Ops { ops, got, .. } if call.got_us >= commit.sent_us => {
+            ops.iter().zip(got).any(|(op, got)| !matches!(op, Op::Read(_)) && got.is_err())
+        }
+        _ => false,
+    })
+}
