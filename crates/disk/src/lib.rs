@@ -3,6 +3,8 @@
 //! What is assumed of a disk: a write is durable once its file is synced, a name once its
 //! directory is, and a 512-byte sector is written whole or not at all. Until the sync, writes
 //! may be lost, reordered or torn between sectors. [`Simulator`] does all of that.
+//!
+//! A disk may also break those rules. [`WriteFault`] and [`Harm`] do so, to show that it is noticed.
 
 mod disk;
 mod file;
@@ -16,7 +18,7 @@ pub use file::File;
 pub use journal::Journal;
 pub use map::{Map, PAGE_BYTES, read_ahead};
 pub use prefetch::Prefetch;
-pub use sim::Simulator;
+pub use sim::{Harm, Moment, Simulator, WriteFault};
 
 use std::{io, path::Path};
 

@@ -59,6 +59,12 @@ impl Inode {
         self.pending.push(change);
     }
 
+    /// Changes bytes whatever a power cut does to the pending writes.
+    pub fn overwrite(&mut self, offset: u64, bytes: &[u8]) {
+        self.durable.write(offset as usize, bytes, &mut || true);
+        self.pending.push(Pending::Write(offset, bytes.to_vec()));
+    }
+
     pub fn sync(&mut self) {
         for change in self.pending.drain(..) {
             self.durable.apply(&change, &mut || true);

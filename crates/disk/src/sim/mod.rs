@@ -3,9 +3,15 @@
 //! The files are real, so reads and mappings work as ever. Beside them the simulator keeps, in
 //! memory, what is durable and what has only been written.
 
+mod cache;
+mod harm;
 mod inode;
 
+pub use cache::WriteFault;
+pub use harm::{Harm, Moment};
+
 use crate::{Disk, disk::parent};
+use cache::Cache;
 use inode::{Inode, Pending};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -43,6 +49,9 @@ struct State {
     failing_call: Option<u64>,
     failing_sync: bool,
     full: bool,
+    /// The writes to let through first, and what happens to the next.
+    write_fault: Option<(u64, WriteFault)>,
+    cache: Cache,
     /// The bytes written a second, and the time that a sync takes.
     speed: Option<(u64, Duration)>,
 }
@@ -60,6 +69,8 @@ impl Simulator {
             failing_call: None,
             failing_sync: false,
             full: false,
+            write_fault: None,
+            cache: Cache::default(),
             speed: None,
         }))))
     }
@@ -89,6 +100,23 @@ impl Simulator {
     /// Fails the next sync of a file, and forgets its unsynced writes, as Linux does.
     pub fn fail_next_sync(&self) {
         self.0.lock().failing_sync = true;
+    }
+
+    /// Lets `writes` more writes through. The next one succeeds too, and so does its sync, but the
+    /// disk loses or misdirects it. That shows only after [`Simulator::drop_cache`].
+    pub fn spoil_write_after(&self, writes: u64, fault: WriteFault) {
+        self.0.lock().write_fault = Some((writes, fault));
+    }
+
+    /// Makes reads and mappings show what spoiled writes left on the disk, as the kernel does when
+    /// it evicts their pages. Returns the number of such pages.
+    pub fn drop_cache(&self) -> io::Result<usize> {
+        let mut state = self.0.lock();
+        let pages = state.cache.drop_pages()?;
+        for (inode, offset, bytes) in &pages {
+            state.inodes[*inode].overwrite(*offset, bytes);
+        }
+        Ok(pages.len())
     }
 
     /// While the disk is full, no file or directory can be made and no file can grow.
@@ -124,6 +152,10 @@ impl Simulator {
         let mut state = self.0.lock();
         state.admit(change)?;
         std::thread::sleep(state.time_for(change));
+        if let Change::Write { inode: Some(inode), offset, bytes } = change {
+            let fault = state.next_write_fault(path, inode);
+            state.cache.note_write((inode, path), offset as usize, bytes, fault)?;
+        }
         let result = real()?;
         state.note(path, change);
         Ok(result)
@@ -139,6 +171,16 @@ impl State {
             (Some((_, sync)), Change::Sync { .. } | Change::SyncDir) => sync,
             _ => Duration::ZERO,
         }
+    }
+
+    /// A file that has been renamed since it was opened is spared, as `path` no longer names it.
+    fn next_write_fault(&mut self, path: &Path, inode: usize) -> Option<WriteFault> {
+        self.resolve(path).filter(|&named| named == inode)?;
+        let due = self.write_fault.take_if(|(writes, _)| *writes == 0);
+        if let Some((writes, _)) = &mut self.write_fault {
+            *writes -= 1;
+        }
+        due.map(|(_, fault)| fault)
     }
 
     fn admit(&mut self, change: Change) -> io::Result<()> {
