@@ -1,6 +1,6 @@
 //! An open file, read and written by offset.
 
-use crate::{Disk, Map, at, sim::Change};
+use crate::{Disk, Map, at, sim::Change, unreadable};
 use std::{
     fs, io,
     os::unix::fs::{FileExt, MetadataExt},
@@ -32,7 +32,13 @@ impl File {
     /// Writes all of `bytes`. After an error, any part of them may have been written.
     pub fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         let change = Change::Write { inode: self.inode, offset, bytes };
-        self.disk.change(&self.path, change, || self.file.write_all_at(bytes, offset))
+        self.disk.change(&self.path, change, || self.file.write_all_at(bytes, offset))?;
+        self.retry_unreadable()
+    }
+
+    /// Makes the file's mappings try again to read the pages that they show as zeros.
+    pub fn retry_unreadable(&self) -> io::Result<()> {
+        at(&self.path, unreadable::retry(&self.file))
     }
 
     /// Fills all of `bytes`.
@@ -63,8 +69,7 @@ impl File {
         self.disk.sync(&self.path, Change::Sync { inode: self.inode }, || self.file.sync_data())
     }
 
-    /// Maps the file at its present length. Later writes show through. The file must not be
-    /// shortened while the mapping lives.
+    /// Maps the file at its present length. Later writes show through.
     pub fn map(&self) -> io::Result<Map> {
         let len = self.len()? as usize;
         at(&self.path, Map::new(&self.file, len, len))

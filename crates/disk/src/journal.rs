@@ -3,23 +3,36 @@
 //! A crash may tear any record appended since the last sync, not just the last one. To tell that
 //! from damage, the header holds a length that is known to be synced. It is written after each
 //! sync, so it may lag but never leads.
+//!
+//! The header also has a tag that follows from the file's name, and each record's checksum covers
+//! the tag and the record's offset. So no piece of another journal can pass as this one's.
 
 use crate::{Disk, File, Map, at, disk::parent};
 use std::{io, ops::Range, path::Path};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Magic, version, synced length, checksum.
-const HEADER_BYTES: usize = 8 + 4 + 8 + 8;
+/// Magic, version, tag, synced length, checksum.
+const HEADER_BYTES: usize = 8 + 2 + 2 + 8 + 8;
 /// Length and checksum, in front of each record.
 const FRAME_BYTES: usize = 4 + 8;
+
+/// The tag of the journals that release 0.1.0 made, whatever their names.
+const UNTAGGED: u16 = 0;
+
+#[derive(Clone, Copy, Debug)]
+struct Header {
+    magic: [u8; 8],
+    version: u16,
+    tag: u16,
+    synced_len: u64,
+}
 
 #[derive(Debug)]
 pub struct Journal {
     file: File,
-    magic: [u8; 8],
-    version: u32,
+    /// As last written, but with a length of zero until this process has synced the file.
+    header: Header,
     len: u64,
-    synced_len: u64,
     /// A failed append may have left bytes past `len`.
     ragged: bool,
 }
@@ -27,7 +40,7 @@ pub struct Journal {
 impl Journal {
     /// Opens or creates a journal, and returns its records, which are all durable by then.
     /// Drops a torn tail. Other damage is [`io::ErrorKind::InvalidData`], and another version is
-    /// [`io::ErrorKind::Unsupported`].
+    /// [`io::ErrorKind::Unsupported`]. The file may be renamed only in its extension.
     pub fn open(
         disk: &Disk,
         path: &Path,
@@ -60,11 +73,19 @@ impl Journal {
         visit: impl FnMut(&[u8]),
     ) -> io::Result<Self> {
         if !at(path, path.try_exists())? {
-            disk.write_atomic(path, &header(magic, version, HEADER_BYTES as u64))?;
+            let version = u16::try_from(version).expect("versions are small");
+            let header = Header { magic, version, tag: tag(path), synced_len: HEADER_BYTES as u64 };
+            disk.write_atomic(path, &header.encode())?;
         }
         let file = disk.open(path)?;
-        let len = at(path, parse(&file.map()?, magic, version, offset, visit))?;
-        let mut journal = Self { file, magic, version, len, synced_len: 0, ragged: true };
+        // Not mapped: zeros in place of an unreadable record could pass for a torn tail.
+        let header = Header::read(&file, magic, version)?;
+        let offset = offset.max(HEADER_BYTES as u64);
+        let mut tail = vec![0; file.len()?.saturating_sub(offset) as usize];
+        file.read_at(&mut tail, offset)?;
+        let len = at(path, parse(&header, &tail, offset, visit))?;
+        let mut journal =
+            Self { file, header: Header { synced_len: 0, ..header }, len, ragged: true };
         // The process that wrote the records, or the name, may have died before syncing them.
         journal.sync()?;
         disk.sync_dir(parent(path))?;
@@ -88,7 +109,11 @@ impl Journal {
 
     /// The record of a [`Journal::snapshot`] that starts at `offset`.
     pub fn record(snapshot: &[u8], offset: u64) -> io::Result<&[u8]> {
-        parse_record(snapshot, offset as usize).ok_or_else(|| damaged_record(offset))
+        let parse = || {
+            let tag = u16::from_le_bytes(*snapshot.get(10..)?.first_chunk()?);
+            parse_record(snapshot.get(offset as usize..)?, tag, offset)
+        };
+        parse().ok_or_else(|| damaged_record(offset))
     }
 
     /// The records that [`Journal::open`] would return, without changing the file.
@@ -100,7 +125,9 @@ impl Journal {
     ) -> io::Result<Vec<Vec<u8>>> {
         let mut records = Vec::new();
         let keep = |record: &[u8]| records.push(record.to_vec());
-        at(path, parse(&disk.read(path)?, magic, version, 0, keep)).map(|_| records)
+        let bytes = disk.read(path)?;
+        let header = at(path, Header::decode(&bytes, path, magic, version))?;
+        at(path, parse(&header, &bytes[HEADER_BYTES..], HEADER_BYTES as u64, keep)).map(|_| records)
     }
 
     /// The file as it is now, which it makes durable. For another disk, see [`Journal::adopt`].
@@ -114,7 +141,11 @@ impl Journal {
     /// in a snapshot moves on with the original, so it is written afresh.
     pub fn adopt(disk: &Disk, path: &Path, magic: [u8; 8], version: u32) -> io::Result<()> {
         let file = disk.open(path)?;
-        file.write_at(&header(magic, version, file.len()?), 0)?;
+        let mut copied = [0; 12];
+        file.read_at(&mut copied, 0)?;
+        let tag = u16::from_le_bytes([copied[10], copied[11]]);
+        let version = u16::try_from(version).expect("versions are small");
+        file.write_at(&Header { magic, version, tag, synced_len: file.len()? }.encode(), 0)?;
         file.sync()
     }
 
@@ -122,19 +153,20 @@ impl Journal {
     pub fn append(&mut self, record: &[u8]) -> io::Result<()> {
         let len = u32::try_from(record.len()).map_err(|_| io::ErrorKind::FileTooLarge)?;
         self.trim()?;
-        let checksum = xxh3_64_with_seed(record, self.len);
-        let framed = [&len.to_le_bytes()[..], &checksum.to_le_bytes(), record].concat();
+        let checksum = checksum(record, self.header.tag, self.len);
+        let framed = [&len.to_le_bytes()[..], &checksum, record].concat();
         self.file.write_at(&framed, self.len).inspect_err(|_| self.ragged = true)?;
         self.len += framed.len() as u64;
         Ok(())
     }
 
     pub fn sync(&mut self) -> io::Result<()> {
-        if self.synced_len != self.len {
+        if self.header.synced_len != self.len {
             self.trim()?;
             self.file.sync()?;
-            self.file.write_at(&header(self.magic, self.version, self.len), 0)?;
-            self.synced_len = self.len;
+            let header = Header { synced_len: self.len, ..self.header };
+            self.file.write_at(&header.encode(), 0)?;
+            self.header = header;
         }
         Ok(())
     }
@@ -155,32 +187,67 @@ impl Journal {
     }
 }
 
-fn header(magic: [u8; 8], version: u32, synced_len: u64) -> Vec<u8> {
-    let mut header = [&magic[..], &version.to_le_bytes(), &synced_len.to_le_bytes()].concat();
-    header.extend(xxh3_64_with_seed(&header, 0).to_le_bytes());
-    header
+impl Header {
+    fn encode(&self) -> Vec<u8> {
+        let numbers = [self.version.to_le_bytes(), self.tag.to_le_bytes()].concat();
+        let mut header = [&self.magic[..], &numbers, &self.synced_len.to_le_bytes()].concat();
+        header.extend(xxh3_64_with_seed(&header, 0).to_le_bytes());
+        header
+    }
+
+    fn read(file: &File, magic: [u8; 8], version: u32) -> io::Result<Self> {
+        let mut bytes = vec![0; HEADER_BYTES.min(file.len()? as usize)];
+        file.read_at(&mut bytes, 0)?;
+        at(file.path(), Self::decode(&bytes, file.path(), magic, version))
+    }
+
+    fn decode(bytes: &[u8], path: &Path, magic: [u8; 8], version: u32) -> io::Result<Self> {
+        let parse = || {
+            let found = bytes.get(..HEADER_BYTES)?;
+            let header = Self {
+                magic,
+                version: u16::from_le_bytes(*found[8..].first_chunk()?),
+                tag: u16::from_le_bytes(*found[10..].first_chunk()?),
+                synced_len: u64::from_le_bytes(*found[12..].first_chunk()?),
+            };
+            (found == header.encode()).then_some(header)
+        };
+        let header = parse().ok_or_else(|| damaged("the header is damaged".into()))?;
+        if u32::from(header.version) != version {
+            let message =
+                format!("format version {}, but this build reads {version}", header.version);
+            return Err(io::Error::new(io::ErrorKind::Unsupported, message));
+        }
+        if ![UNTAGGED, tag(path)].contains(&header.tag) {
+            return Err(damaged("the header is another file's".into()));
+        }
+        Ok(header)
+    }
 }
 
-/// Visits the whole records from `offset` on, and returns where they end.
+/// Never [`UNTAGGED`].
+fn tag(path: &Path) -> u16 {
+    let stem = path.file_stem().unwrap_or_default().as_encoded_bytes();
+    (xxh3_64_with_seed(stem, 0) % u64::from(u16::MAX)) as u16 + 1
+}
+
+fn checksum(record: &[u8], tag: u16, offset: u64) -> [u8; 8] {
+    xxh3_64_with_seed(record, u64::from(tag) << 48 | offset).to_le_bytes()
+}
+
+/// Visits the whole records in `tail`, which is the file from `offset` on. Returns where they end.
 fn parse(
-    bytes: &[u8],
-    magic: [u8; 8],
-    version: u32,
-    offset: u64,
+    header: &Header,
+    mut tail: &[u8],
+    mut offset: u64,
     mut visit: impl FnMut(&[u8]),
 ) -> io::Result<u64> {
-    let (found_version, synced_len) =
-        parse_header(bytes, magic).ok_or_else(|| damaged("the header is damaged".into()))?;
-    if found_version != version {
-        let message = format!("format version {found_version}, but this build reads {version}");
-        return Err(io::Error::new(io::ErrorKind::Unsupported, message));
-    }
-    let mut end = offset.max(HEADER_BYTES as u64);
-    for (place, record) in Journal::records(bytes, offset).map_while(Result::ok) {
+    while let Some(record) = parse_record(tail, header.tag, offset) {
         visit(record);
-        end = place.end;
+        tail = &tail[FRAME_BYTES + record.len()..];
+        offset += (FRAME_BYTES + record.len()) as u64;
     }
-    if end < synced_len { Err(damaged_record(end)) } else { Ok(end) }
+    if offset < header.synced_len { Err(damaged_record(offset)) } else { Ok(offset) }
 }
 
 fn damaged(what: String) -> io::Error {
@@ -191,16 +258,10 @@ fn damaged_record(offset: u64) -> io::Error {
     damaged(format!("the synced record at byte {offset} is damaged"))
 }
 
-fn parse_header(bytes: &[u8], magic: [u8; 8]) -> Option<(u32, u64)> {
-    let found = bytes.get(..HEADER_BYTES)?;
-    let version = u32::from_le_bytes(*found[8..].first_chunk()?);
-    let synced_len = u64::from_le_bytes(*found[12..].first_chunk()?);
-    (found == header(magic, version, synced_len)).then_some((version, synced_len))
-}
-
-fn parse_record(bytes: &[u8], offset: usize) -> Option<&[u8]> {
-    let (len, rest) = bytes.get(offset..)?.split_first_chunk()?;
-    let (checksum, rest) = rest.split_first_chunk()?;
+/// The record at the start of `bytes`, which lie at `offset` in their file.
+fn parse_record(bytes: &[u8], tag: u16, offset: u64) -> Option<&[u8]> {
+    let (len, rest) = bytes.split_first_chunk()?;
+    let (stored, rest) = rest.split_first_chunk()?;
     let record = rest.get(..u32::from_le_bytes(*len) as usize)?;
-    (xxh3_64_with_seed(record, offset as u64).to_le_bytes() == *checksum).then_some(record)
+    (checksum(record, tag, offset) == *stored).then_some(record)
 }

@@ -12,6 +12,7 @@ mod journal;
 mod map;
 mod prefetch;
 mod sim;
+mod unreadable;
 
 pub use disk::Disk;
 pub use file::File;
@@ -19,6 +20,7 @@ pub use journal::Journal;
 pub use map::{Map, PAGE_BYTES, read_ahead};
 pub use prefetch::Prefetch;
 pub use sim::{Harm, Moment, Simulator, WriteFault};
+pub use unreadable::unreadable_pages;
 
 use std::{io, path::Path};
 

@@ -1,7 +1,7 @@
 //! A read-only file mapping that knows which of its pages are in memory.
 #![allow(unsafe_code)]
 
-use crate::prefetch::MAX_READ_PAGES;
+use crate::{prefetch::MAX_READ_PAGES, unreadable::Guard};
 use memmap2::{Advice, Mmap, MmapOptions};
 use std::{
     fs, io,
@@ -22,7 +22,8 @@ const SPAN_BYTES: usize = SPAN_PAGES * PAGE_BYTES;
 const CALM_TRUST_S: u32 = 64;
 const PRESSED_TRUST_S: u32 = 2;
 
-/// Clones share the mapping. Touching a cold page blocks: see [`crate::Prefetch`].
+/// Clones share the mapping. Touching a cold page blocks: see [`crate::Prefetch`]. A page that
+/// cannot be read shows as zeros, so all that is read must be behind a checksum.
 #[derive(Clone, Debug)]
 pub struct Map {
     mapping: Arc<Mapping>,
@@ -32,6 +33,8 @@ pub struct Map {
 
 #[derive(Debug)]
 struct Mapping {
+    /// Dropped before `bytes`.
+    guard: Guard,
     bytes: Mmap,
     /// For each span: the second at which it was checked, then one bit a resident page.
     spans: Box<[AtomicU64]>,
@@ -40,18 +43,24 @@ struct Mapping {
 
 impl Map {
     pub(crate) fn new(file: &fs::File, len: usize, capacity: usize) -> io::Result<Self> {
-        // SAFETY: a store's files belong to one process, which never shortens a mapped one.
+        // SAFETY: a store's files belong to one process, and the guard covers a shortened one.
         // Bytes that are overwritten in place are plain data behind a checksum, and a reader
         // that raced with such a write discards what it read. Nothing past `len` is touched.
         let bytes = unsafe { MmapOptions::new().len(capacity).map(file) }?;
         let spans = (0..bytes.len().div_ceil(SPAN_BYTES)).map(|_| AtomicU64::new(0)).collect();
-        let mapping = Arc::new(Mapping { bytes, spans, pressed_until_s: AtomicU32::new(0) });
+        let guard = Guard::new(file, &bytes)?;
+        let mapping = Arc::new(Mapping { guard, bytes, spans, pressed_until_s: AtomicU32::new(0) });
         Ok(Self { mapping, len })
     }
 
     /// The same mapping for a file that has grown to `len`, if it reaches that far.
     pub(crate) fn grown(&self, len: usize) -> Option<Self> {
         (len <= self.mapping.bytes.len()).then(|| Self { mapping: self.mapping.clone(), len })
+    }
+
+    /// Whether some pages show zeros because they could not be read.
+    pub fn has_unreadable_pages(&self) -> bool {
+        self.mapping.guard.has_zeroed_pages()
     }
 
     /// Turns off read-ahead, for a file that is read at scattered places.
@@ -112,17 +121,10 @@ impl Map {
         let _ = self.mapping.bytes.advise_range(Advice::WillNeed, bytes.start, bytes.len());
     }
 
-    /// Waits until the pages are in memory. An unreadable one is an error, not a signal.
-    pub(crate) fn load(&self, pages: &Range<usize>) -> io::Result<()> {
-        let bytes = self.bytes_of(pages);
-        #[cfg(target_os = "linux")]
-        match self.mapping.bytes.advise_range(Advice::PopulateRead, bytes.start, bytes.len()) {
-            // Kernels before 5.14 lack this advice.
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
-            result => return result,
-        }
-        bytes.step_by(PAGE_BYTES).for_each(|offset| _ = std::hint::black_box(self[offset]));
-        Ok(())
+    /// Waits until the pages are in memory, or have been found unreadable.
+    pub(crate) fn load(&self, pages: &Range<usize>) {
+        let touch = |offset| _ = std::hint::black_box(self[offset]);
+        self.bytes_of(pages).step_by(PAGE_BYTES).for_each(touch);
     }
 
     pub(crate) fn is(&self, other: &Self) -> bool {

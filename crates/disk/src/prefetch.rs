@@ -72,7 +72,7 @@ impl Prefetch {
     pub fn wait_blocking(self) -> io::Result<()> {
         for reads in self.cold.chunks(READS_IN_FLIGHT) {
             reads.iter().for_each(|(map, pages)| map.request(pages));
-            reads.iter().try_for_each(|(map, pages)| map.load(pages))?;
+            reads.iter().for_each(|(map, pages)| map.load(pages));
         }
         Ok(())
     }

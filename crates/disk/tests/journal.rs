@@ -78,3 +78,20 @@ fn no_sync_succeeds_after_one_has_failed() {
     assert!(journal.sync().is_err());
     assert!(journal.append(b"later").is_err());
 }
+
+#[test]
+fn no_part_of_another_journal_passes() {
+    let (disk, dir) = (Disk::default(), tempdir().unwrap());
+    let write = |name: &str| {
+        let path = dir.path().join(name);
+        let (mut journal, _) = Journal::open(&disk, &path, *b"test-log", 1).unwrap();
+        let header_bytes = journal.bytes() as usize;
+        journal.append(&record(1)).and_then(|()| journal.sync()).unwrap();
+        (fs::read(path).unwrap(), header_bytes)
+    };
+    let ((own, header_bytes), (other, _)) = (write("journal"), write("other"));
+    for mixed in [[&own[..header_bytes], &other[header_bytes..]].concat(), other] {
+        fs::write(dir.path().join("journal"), mixed).unwrap();
+        assert_eq!(open(&disk, dir.path()).unwrap_err().kind(), io::ErrorKind::InvalidData);
+    }
+}

@@ -12,3 +12,18 @@ fn a_mapping_stays_readable_when_its_name_is_created_again() {
     assert!(disk.create(&path).unwrap().is_empty().unwrap());
     assert_eq!(*map, [7; 20_000]);
 }
+
+#[test]
+fn a_page_that_cannot_be_read_shows_zeros_until_the_file_is_written() {
+    let (dir, disk) = (tempfile::tempdir().unwrap(), Disk::default());
+    let file = disk.create(&dir.path().join("layer")).unwrap();
+    file.write_at(&[7; 20_000], 0).unwrap();
+    let map = file.map().unwrap();
+    file.set_len(4096).unwrap();
+    assert_eq!((map[4095], map[19_999]), (7, 0));
+    assert!(map.has_unreadable_pages());
+
+    file.write_at(&[8; 15_904], 4096).unwrap();
+    assert_eq!((map[4095], map[19_999]), (7, 8));
+    assert!(!map.has_unreadable_pages());
+}
