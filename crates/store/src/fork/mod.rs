@@ -1,8 +1,10 @@
 //! A fork: a view that takes operations in order, with checkpoints, a lease and a budget.
 
+mod memory;
 mod state;
 mod watcher;
 
+pub use memory::Cost;
 pub use watcher::ForkWatcher;
 
 use crate::command::Proposal;
@@ -13,8 +15,10 @@ use crate::view::{Extent, View, encode_steps};
 use forkwood_trees::{
     Answer, AttemptId, Code, ExpectedRoots, MAX_METADATA_BYTES, Op, Read, Result,
 };
+use memory::Estimator;
 use state::State;
 use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 /// More items than this are bulk work from the start.
@@ -24,12 +28,28 @@ const LONG_REQUEST_ITEMS: usize = 8192;
 pub struct Fork {
     watcher: ForkWatcher,
     forest: Weak<Forest>,
+    estimator: Estimator,
 }
 
 impl Fork {
     pub(crate) fn new(view: View) -> Self {
         let forest = Arc::downgrade(&view.block.forest);
-        Self { watcher: ForkWatcher::new(State::new(view)), forest }
+        let kinds = view.block.forest.genesis.trees.iter().map(|spec| spec.kind).collect();
+        Self {
+            watcher: ForkWatcher::new(State::new(view)),
+            forest,
+            estimator: Estimator::new(kinds),
+        }
+    }
+
+    /// The memory that `ops` may need. Ask once for each request, in the order that they run.
+    pub fn cost_of(&mut self, ops: &[Op]) -> Cost {
+        self.estimator.cost_of(ops)
+    }
+
+    /// [`crate::Store::fork_bytes`] of its store.
+    pub fn all_forks_bytes(&self) -> u64 {
+        self.forest.upgrade().map_or(0, |forest| forest.fork_bytes.load(Relaxed))
     }
 
     pub(crate) fn belongs_to(&self, forest: &Arc<Forest>) -> bool {

@@ -1,17 +1,13 @@
 //! What a fork holds, and how each operation changes it.
 
+use super::memory::{CHECKPOINT_BYTES, LEAF_BYTES};
 use crate::pace::Pace;
 use crate::spread::ahead::Foreseen;
-use crate::trail::Cursor;
+use crate::trail::{Cursor, Holding};
 use crate::view::{MAX_CHANGES, View};
 use forkwood_trees::{Answer, Code, Op, Read, Result};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-
-/// A saved cursor for each tree, and the old path that it keeps alive.
-const CHECKPOINT_BYTES: u64 = 4096;
-/// The least that an item costs once it is written and hashed.
-const ITEM_BYTES: u64 = 340;
 
 pub(super) struct State {
     pub view: View,
@@ -24,20 +20,33 @@ pub(super) struct State {
 struct Checkpoint {
     cursors: Vec<Cursor>,
     meter: Arc<AtomicU64>,
+    bytes: u64,
+    /// With those of the checkpoints before it.
+    stack_bytes: u64,
 }
 
 impl Checkpoint {
-    fn of(view: &View) -> Result<Self> {
+    /// It answers for the old hashes that the checkpoint before it keeps alive.
+    fn of(view: &View, previous: Option<&Self>) -> Result<Self> {
         let forest = &view.block.forest;
         forest.check_room_for_forks()?;
-        forest.fork_bytes.fetch_add(CHECKPOINT_BYTES, Relaxed);
-        Ok(Self { cursors: view.cursors.clone(), meter: forest.fork_bytes.clone() })
+        let pairs = view.cursors.iter().zip(previous.iter().flat_map(|it| &it.cursors));
+        let replaced =
+            pairs.map(|(new, old)| new.bytes_replaced_since(old, view.block.size(new.tree)));
+        let bytes = CHECKPOINT_BYTES + replaced.sum::<u64>();
+        forest.fork_bytes.fetch_add(bytes, Relaxed);
+        Ok(Self {
+            cursors: view.cursors.clone(),
+            meter: forest.fork_bytes.clone(),
+            bytes,
+            stack_bytes: bytes + previous.map_or(0, |it| it.stack_bytes),
+        })
     }
 }
 
 impl Drop for Checkpoint {
     fn drop(&mut self) {
-        self.meter.fetch_sub(CHECKPOINT_BYTES, Relaxed);
+        self.meter.fetch_sub(self.bytes, Relaxed);
     }
 }
 
@@ -96,7 +105,7 @@ impl State {
                 self.check_budget(0).map(|()| answer)
             }
             Op::Checkpoint => {
-                self.checkpoints.push(Checkpoint::of(&self.view)?);
+                self.checkpoints.push(Checkpoint::of(&self.view, self.checkpoints.last())?);
                 self.check_budget(0).map(|()| self.depth())
             }
             Op::Revert | Op::Keep => {
@@ -130,14 +139,36 @@ impl State {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.view.bytes() + self.undone_bytes + self.checkpoints.len() as u64 * CHECKPOINT_BYTES
+        self.view.bytes() + self.undone_bytes + self.checkpoint_bytes()
+    }
+
+    fn checkpoint_bytes(&self) -> u64 {
+        self.checkpoints.last().map_or(0, |last| last.stack_bytes)
+    }
+
+    pub fn holdings(&self) -> Vec<Holding> {
+        let own = Holding { id: self.checkpoints.as_ptr().addr(), bytes: self.checkpoint_bytes() };
+        let mut holdings = vec![own];
+        for (tree, mut later) in self.view.cursors.iter().enumerate() {
+            holdings.extend(later.holdings());
+            for saved in self.checkpoints.iter().rev().map(|it| &it.cursors[tree]) {
+                if !saved.shares_segment_with(later) {
+                    holdings.extend(saved.holdings());
+                    later = saved;
+                }
+            }
+        }
+        holdings.retain(|holding| holding.bytes > 0);
+        holdings.sort_unstable();
+        holdings.dedup_by_key(|holding| holding.id);
+        holdings
     }
 
     fn check_budget(&self, new_items: usize) -> Result<()> {
         let budget = self.view.block.forest.options.fork_budget_bytes;
         // A write past the limit on items is refused for that, which does not end the fork.
         let new_items = if new_items > crate::MAX_WRITE_ITEMS { 0 } else { new_items as u64 };
-        if self.bytes() + new_items * ITEM_BYTES > budget
+        if self.bytes() + new_items * LEAF_BYTES > budget
             || self.view.cursors.iter().any(|cursor| cursor.count > MAX_CHANGES)
         {
             Err(Code::Overloaded.because(format!("it passed its budget of {budget} bytes")))

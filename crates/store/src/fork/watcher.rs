@@ -1,6 +1,7 @@
 //! A fork's life: its lease, and the reason that it ended.
 
 use super::state::State;
+use crate::trail::Holding;
 use forkwood_trees::{Code, Error, ForkId, Header, Result};
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -22,12 +23,22 @@ struct Slot {
     lost: Option<Error>,
     last_use: Instant,
     bytes: u64,
+    /// The last that were counted, for when `state` is out.
+    holdings: Vec<Holding>,
+    holdings_are_wanted: bool,
 }
 
 impl ForkWatcher {
     pub(super) fn new(state: State) -> Self {
         let (base, last_use) = (state.view.block.header.clone(), Instant::now());
-        let slot = Mutex::new(Slot { state: Some(state), lost: None, last_use, bytes: 0 });
+        let slot = Mutex::new(Slot {
+            state: Some(state),
+            lost: None,
+            last_use,
+            bytes: 0,
+            holdings: Vec::new(),
+            holdings_are_wanted: false,
+        });
         Self(Arc::new(Shared { id: ForkId(rand::random()), base, slot }))
     }
 
@@ -42,6 +53,17 @@ impl ForkWatcher {
     /// About the memory that the fork would hold if it shared nothing.
     pub fn bytes(&self) -> u64 {
         self.0.slot.lock().bytes
+    }
+
+    /// The memory that it keeps alive, alone or with others. While operations run on it, this is
+    /// as of an earlier call.
+    pub fn holdings(&self) -> Vec<Holding> {
+        let mut slot = self.0.slot.lock();
+        match &slot.state {
+            Some(state) => slot.holdings = state.holdings(),
+            None => slot.holdings_are_wanted = true,
+        }
+        slot.holdings.clone()
     }
 
     pub fn idle(&self) -> Duration {
@@ -89,6 +111,7 @@ impl ForkWatcher {
         }
         let mut slot = self.0.slot.lock();
         slot.bytes = 0;
+        slot.holdings.clear();
         let (_state, lost) = (slot.state.take(), slot.lost.get_or_insert(cause).clone());
         drop(slot);
         lost
@@ -104,6 +127,9 @@ impl ForkWatcher {
         let mut slot = self.0.slot.lock();
         if slot.lost.is_none() {
             (slot.bytes, slot.last_use) = (state.bytes(), Instant::now());
+            if std::mem::take(&mut slot.holdings_are_wanted) {
+                slot.holdings = state.holdings();
+            }
             slot.state = Some(state);
         }
     }

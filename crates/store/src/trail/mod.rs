@@ -42,6 +42,13 @@ const MAX_LINGERING: usize = 8;
 /// Long enough for a slot's commit to arrive after the validators here have closed their forks.
 pub(crate) const LINGER: Duration = Duration::from_secs(6);
 
+/// Memory that one or more forks keep alive. Among live holdings, equal ids are the same memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Holding {
+    pub id: usize,
+    pub bytes: u64,
+}
+
 pub(crate) struct Trail {
     /// Has branches and no changes of its own.
     start: Arc<Segment>,
@@ -140,7 +147,7 @@ impl Cursor {
     }
 
     fn is_at(&self, other: &Self) -> bool {
-        self.count == other.count && Arc::ptr_eq(&self.segment, &other.segment)
+        self.count == other.count && self.shares_segment_with(other)
     }
 
     /// The changes up to here, locked for reading. Hold it only briefly.
@@ -166,6 +173,16 @@ impl Cursor {
         let segments = std::iter::successors(Some(&self.segment), |at| at.parent.as_ref());
         let held: u64 = segments.map(|segment| segment.charged_bytes()).sum();
         held.saturating_sub(u64::from(self.change_count()) * log::CHANGE_BYTES)
+    }
+
+    /// The segments that it keeps alive.
+    pub fn holdings(&self) -> impl Iterator<Item = Holding> {
+        let segments = std::iter::successors(Some(&self.segment), |at| at.parent.as_ref());
+        segments.map(|at| Holding { id: Arc::as_ptr(at).addr(), bytes: at.charged_bytes() })
+    }
+
+    pub fn shares_segment_with(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.segment, &other.segment)
     }
 
     pub fn padding(&self) -> u32 {

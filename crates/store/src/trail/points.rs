@@ -2,6 +2,7 @@
 //! all the forks there.
 
 use super::Cursor;
+use super::log::CHANGE_BYTES;
 use super::overlay::Overlay;
 use super::plan::Subtree;
 use super::rehash::rehash;
@@ -9,6 +10,7 @@ use crate::block::Block;
 use crate::record::top_level;
 use forkwood_trees::{Result, TreeState};
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use tokio::sync::OnceCell;
 
@@ -20,6 +22,8 @@ pub(super) const NEAR: u32 = 768;
 pub(super) struct Hashed {
     pub count: u32,
     overlay: OnceCell<Overlay>,
+    /// Of all the nodes that were made for this point, and for those that it was made from.
+    made_bytes: AtomicU64,
 }
 
 /// The hashed points of one segment.
@@ -41,7 +45,7 @@ impl Hashes {
         }
         let slot = self.points.entry(count).or_default();
         slot.upgrade().unwrap_or_else(|| {
-            let point = Arc::new(Hashed { count, overlay: OnceCell::new() });
+            let point = Arc::new(Hashed { count, overlay: OnceCell::new(), made_bytes: 0.into() });
             *slot = Arc::downgrade(&point);
             point
         })
@@ -58,6 +62,16 @@ impl Cursor {
     /// The hashes here, if [`Cursor::hash`] has made them and anything has changed.
     pub fn overlay(&self) -> Option<&Overlay> {
         self.hashed.as_ref().filter(|point| point.count == self.count)?.overlay.get()
+    }
+
+    /// About what `earlier` keeps alive of old hashes, which this cursor has since replaced.
+    pub fn bytes_replaced_since(&self, earlier: &Self, base_size: u64) -> u64 {
+        let (Some(new), Some(old)) = (&self.hashed, &earlier.hashed) else { return 0 };
+        let made_bytes = new.made_bytes.load(Relaxed).saturating_sub(old.made_bytes.load(Relaxed));
+        let hash_bytes =
+            |at: &Self| at.bytes(base_size) - u64::from(at.change_count()) * CHANGE_BYTES;
+        let grown_bytes = hash_bytes(self).saturating_sub(hash_bytes(earlier));
+        made_bytes.saturating_sub(grown_bytes).min(hash_bytes(earlier))
     }
 
     pub fn is_hashed(&self) -> bool {
@@ -120,6 +134,7 @@ impl Cursor {
         let before = self.hashed_before();
         let after = first_ready(self.segment.hashes.lock().points.range(self.count + 1..));
         let from = before.as_ref().map_or(0, |point| point.count);
+        let made_before_bytes = before.as_ref().map_or(0, |point| point.made_bytes.load(Relaxed));
         let changes = self.net_changes(from).await;
 
         let level = top_level(self.size);
@@ -128,6 +143,7 @@ impl Cursor {
         let whole =
             Subtree { level, before: top(before), after: top(after), changes: 0..changes.len() };
         let (top, made_bytes) = rehash(block, self.tree, self.count, whole, changes).await?;
+        point.made_bytes.store(made_before_bytes + made_bytes, Relaxed);
         if self.segment.is_followed() && block.forest.has_room_for_forks(0.5) {
             self.segment.hashes.lock().kept.push(point.clone());
             self.segment.charge(made_bytes);

@@ -1,0 +1,85 @@
+//! What forks hold of memory, and what a request may add, for a server that shares it out.
+
+use crate::Store;
+use forkwood_trees::{Item, Op, Read, TreeId, TreeKind};
+use std::sync::atomic::Ordering::Relaxed;
+
+/// A saved cursor for each tree.
+pub(super) const CHECKPOINT_BYTES: u64 = 1024;
+/// An appended leaf, once it is written and hashed.
+pub(super) const LEAF_BYTES: u64 = 360;
+/// A new key and its low leaf, with a dozen levels of hashes to themselves.
+const KEY_BYTES: u64 = 1200;
+/// The copies of an item's changes, and their plan, while they are hashed.
+const HASHING_BYTES: u64 = 512;
+/// Hashing this few items takes no memory to speak of.
+const FEW_ITEMS: u64 = 1024;
+
+/// The memory that some operations may need, besides that of their answers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cost {
+    /// What they add to their fork, if no other fork has done the same.
+    pub growth_bytes: u64,
+    /// What they need only while they run.
+    pub scratch_bytes: u64,
+}
+
+/// Estimates the cost of one fork's requests, from those that came before.
+pub(super) struct Estimator {
+    kinds: Vec<TreeKind>,
+    unhashed_items: u64,
+}
+
+impl Estimator {
+    pub fn new(kinds: Vec<TreeKind>) -> Self {
+        Self { kinds, unhashed_items: 0 }
+    }
+
+    pub fn cost_of(&mut self, ops: &[Op]) -> Cost {
+        let mut cost = Cost::default();
+        let mut hashed_items = 0;
+        for op in ops {
+            match op {
+                Op::Write(write) => {
+                    for (tree, items) in &write.trees {
+                        cost.growth_bytes += self.write(*tree, items);
+                    }
+                }
+                Op::Insert { tree, items, .. } => {
+                    cost.growth_bytes += self.write(*tree, items);
+                    hashed_items = hashed_items.max(self.unhashed_items);
+                }
+                Op::Checkpoint => cost.growth_bytes += CHECKPOINT_BYTES,
+                // A path hashes only its own tree, so the count stays.
+                Op::Read(Read::Path { .. }) => hashed_items = hashed_items.max(self.unhashed_items),
+                Op::Read(Read::Roots) | Op::Publish => {
+                    hashed_items = hashed_items.max(std::mem::take(&mut self.unhashed_items));
+                }
+                _ => {}
+            }
+        }
+        if hashed_items > FEW_ITEMS {
+            cost.scratch_bytes = hashed_items * HASHING_BYTES;
+        }
+        cost
+    }
+
+    fn write(&mut self, tree: TreeId, items: &[Item]) -> u64 {
+        let count = items.len() as u64;
+        self.unhashed_items += count;
+        let is_indexed = self.kinds.get(tree.at()).is_some_and(|kind| kind.is_indexed());
+        count * if is_indexed { KEY_BYTES } else { LEAF_BYTES }
+    }
+}
+
+impl Store {
+    /// What the changes of all forks take. Unlike [`Store::stats`], it costs nothing to ask.
+    pub fn fork_bytes(&self) -> u64 {
+        self.inner.forest.fork_bytes.load(Relaxed)
+    }
+
+    /// The keys of the unfolded blocks, which are indexed in memory.
+    pub fn window_keys(&self) -> u64 {
+        self.inner.forest.shelf.load().layers.values().map(|layer| layer.all_keys()).sum()
+    }
+}
