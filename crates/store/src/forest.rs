@@ -136,6 +136,11 @@ impl Forest {
         self.has_room_for_forks(1.0).then_some(()).ok_or_else(full)
     }
 
+    pub fn has_memory_to_spare(&self) -> bool {
+        self.fork_bytes.load(Relaxed) <= self.options.forks_spare_bytes
+            && self.has_room_for_forks(0.5)
+    }
+
     pub fn has_room_for_forks(&self, share: f64) -> bool {
         self.fork_bytes.load(Relaxed) as f64 <= self.options.forks_budget_bytes as f64 * share
     }

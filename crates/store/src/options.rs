@@ -22,6 +22,8 @@ pub struct Options {
     pub fork_budget_bytes: u64,
     /// Memory for all forks' changes. What several forks share counts once.
     pub forks_budget_bytes: u64,
+    /// While forks hold more than this, nothing extra is kept or done to speed them up.
+    pub forks_spare_bytes: u64,
     /// Memory for the hashes below the lowest stored level.
     pub hash_cache_bytes: u64,
     /// For each indexed tree, memory for finding a node's layer without following links.
@@ -56,8 +58,9 @@ impl Options {
             pin_deadline: Duration::from_secs(600),
             pin_budget_bytes: 4 << 30,
             pin_budget_keys: memory / 32 / WINDOW_KEY_BYTES,
-            fork_budget_bytes: (memory / 4).min(2 << 30),
+            fork_budget_bytes: (memory / 2).min(2 << 30),
             forks_budget_bytes: memory / 2,
+            forks_spare_bytes: memory / 6,
             scrub_bytes_per_s: 8 << 20,
             archive_every_events: 256,
             spread: None,

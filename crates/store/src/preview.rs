@@ -101,7 +101,7 @@ impl Previews {
         let matching = || known.iter().filter(|known| known.offer.continues(&own));
         if let Some(longest) = matching().max_by_key(|known| known.offer.marks.len())
             && matching().all(|other| longest.offer.continues(&other.offer))
-            && block.forest.has_room_for_forks(0.5)
+            && block.forest.has_memory_to_spare()
             && !longest.is_taken.swap(true, Relaxed)
         {
             link.runtime.spawn(run(block.clone(), longest.clone()));

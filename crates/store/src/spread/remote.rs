@@ -11,8 +11,11 @@ use parking_lot::RwLock;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tokio::task::AbortHandle;
+
+/// Several periods of the reports, so that a short lease cannot make healthy servers look silent.
+const SHORTEST_SILENCE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Remote {
     pub spread: Spread,
@@ -34,7 +37,8 @@ struct Known {
 impl Remote {
     pub fn new(spread: Spread, options: &Options) -> Self {
         // A pin ends by its own server's deadline, so only a stuck server outlasts this patience.
-        let (silence, patience) = (options.lease / 2, options.pin_deadline + options.lease);
+        let (silence, patience) =
+            ((options.lease / 2).max(SHORTEST_SILENCE), options.pin_deadline + options.lease);
         let roster = Roster::new(spread.copies, silence, patience, Instant::now());
         let known = RwLock::new(Known { roster, couriers: BTreeMap::new() });
         let (recent_paths, holders, dispatcher, dispatching, peer_count, link) = Default::default();

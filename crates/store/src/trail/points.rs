@@ -144,7 +144,7 @@ impl Cursor {
             Subtree { level, before: top(before), after: top(after), changes: 0..changes.len() };
         let (top, made_bytes) = rehash(block, self.tree, self.count, whole, changes).await?;
         point.made_bytes.store(made_before_bytes + made_bytes, Relaxed);
-        if self.segment.is_followed() && block.forest.has_room_for_forks(0.5) {
+        if self.segment.is_followed() && block.forest.has_memory_to_spare() {
             self.segment.hashes.lock().kept.push(point.clone());
             self.segment.charge(made_bytes);
         }
