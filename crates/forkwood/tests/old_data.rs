@@ -3,8 +3,144 @@
 mod support;
 
 use serde_json::{Value, json};
-use std::{path::Path, process::Command};
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use support::{Shell, eventually, free_addresses};
+
+/// `fixtures/make` wrote this directory with the released binary.
+const RELEASE: &str = "0.1.0";
+
+#[test]
+fn voters_and_a_follower_with_a_whole_base() {
+    serves_the_released_answers("whole");
+}
+
+#[test]
+fn a_voter_whose_log_is_ahead_of_its_store() {
+    serves_the_released_answers("log-ahead");
+}
+
+#[test]
+fn three_copies_of_a_spread_base() {
+    serves_the_released_answers("spread");
+}
+
+#[test]
+fn a_spread_base_with_whole_keys() {
+    serves_the_released_answers("whole-keys");
+}
+
+#[test]
+fn a_spread_base_and_a_follower_with_all_keys() {
+    serves_the_released_answers("all-keys");
+}
+
+#[test]
+fn a_follower_with_hollow_layers() {
+    serves_the_released_answers("hollow");
+}
+
+#[test]
+fn an_embedded_store_with_a_chain_index() {
+    let shell = unpack("embedded");
+    shell.ok("verify --data embedded");
+    assert_released_answers(&shell, "--data embedded", ..);
+    shell.ok("verify --data embedded");
+}
+
+#[test]
+fn a_backup_is_verified_restored_and_read() {
+    let shell = unpack("backup");
+    shell.ok("verify --data backup");
+    shell.ok("restore --from backup --data restored");
+    assert_released_answers(&shell, "--data restored", ..first_change());
+    assert_released_answers(&shell, "--data backup", ..first_change());
+}
+
+fn fixture(file: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(RELEASE).join(file)
+}
+
+fn lines_of(file: &str) -> Vec<Value> {
+    let text = std::fs::read_to_string(fixture(file)).unwrap();
+    text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+/// The questions before this one only read.
+fn first_change() -> usize {
+    lines_of("questions.jsonl").iter().position(|question| question["op"] == "rewind").unwrap()
+}
+
+fn unpack(layout: &str) -> Shell {
+    let shell = Shell::new();
+    let mut tar = Command::new("tar");
+    tar.arg("-xJf").arg(fixture("data.tar.xz")).arg(layout).current_dir(shell.path(""));
+    assert!(tar.status().unwrap().success());
+    shell
+}
+
+#[track_caller]
+fn assert_released_answers<R>(shell: &Shell, target: &str, range: R)
+where
+    R: std::slice::SliceIndex<[Value], Output = [Value]> + Clone,
+{
+    let questions = &lines_of("questions.jsonl")[range.clone()];
+    let released = &lines_of("answers.jsonl")[range];
+    let answers = shell.script(target, questions);
+    for ((question, mut answer), released) in questions.iter().zip(answers).zip(released) {
+        let message = answer.as_object_mut().unwrap().remove("message");
+        assert_eq!(&answer, released, "{question} of {target}: {message:?}");
+    }
+}
+
+/// Starts every server of a kept cluster, reads from each, and commits one more block.
+fn serves_the_released_answers(layout: &str) {
+    let shell = unpack(layout);
+    let count = std::fs::read_dir(shell.path(layout)).unwrap().count();
+    let dirs: Vec<String> = (1..=count).map(|id| format!("{layout}/node-{id}")).collect();
+    let addresses: Vec<String> = dirs.iter().flat_map(|_| free_addresses::<1>()).collect();
+    move_to_addresses(&shell, &dirs, &addresses);
+    let mut servers: Vec<_> = dirs.iter().map(|dir| shell.serve(dir)).collect();
+
+    shell.write("client.toml", format!("servers = {addresses:?}"));
+    let statuses = || {
+        let printed = shell.output("status --cluster client.toml --json", b"").stdout;
+        String::from_utf8(printed).unwrap()
+    };
+    eventually("all serve", || statuses().matches("\"ready\":true").count() == count);
+    for address in &addresses {
+        shell.write("one.toml", format!("servers = [{address:?}]\nprefer = {address:?}"));
+        assert_released_answers(&shell, "--cluster one.toml", ..first_change());
+    }
+    assert_released_answers(&shell, "--cluster client.toml", ..);
+
+    for server in &mut servers {
+        drop(server.stdin.take());
+    }
+    for (server, dir) in servers.iter_mut().zip(&dirs) {
+        assert!(server.wait().unwrap().success(), "{}", shell.read(&format!("{dir}/log")));
+        shell.ok(&format!("verify --data {dir}/data"));
+    }
+}
+
+/// Gives the servers free ports and no certificates, and keeps their other released settings.
+fn move_to_addresses(shell: &Shell, dirs: &[String], addresses: &[String]) {
+    let file = |dir: &String| format!("{dir}/server.toml");
+    let mut configs: Vec<toml::Table> =
+        dirs.iter().map(|dir| shell.read(&file(dir)).parse().unwrap()).collect();
+    let own_entry = |(config, address): (&toml::Table, &String)| {
+        let members = config["members"].as_array().unwrap();
+        let mut own = members.iter().find(|member| member["id"] == config["id"]).unwrap().clone();
+        own["address"] = address.as_str().into();
+        own
+    };
+    let members: Vec<toml::Value> = configs.iter().zip(addresses).map(own_entry).collect();
+    for (config, dir) in configs.iter_mut().zip(dirs) {
+        config["members"] = members.clone().into();
+        config.retain(|key, _| !["tls", "monitor", "pid_file"].contains(&key));
+        shell.write(&file(dir), config.to_string());
+    }
+}
 
 #[test]
 fn every_kept_data_directory_answers_as_a_new_one_with_the_same_chain() {

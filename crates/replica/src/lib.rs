@@ -13,6 +13,8 @@ mod feed;
 mod founding;
 #[cfg(test)]
 mod fuzz;
+#[cfg(test)]
+mod golden;
 mod layers;
 mod lifecycle;
 mod log;

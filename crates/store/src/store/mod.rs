@@ -3,6 +3,8 @@
 mod apply;
 mod archiving;
 mod embedded;
+#[cfg(test)]
+mod golden;
 mod ledger;
 mod open;
 mod peering;

@@ -1,0 +1,84 @@
+//! The bytes that version 0.1.0 stored for each variant of the log's records, and for a stamp.
+//!
+//! Postcard names nothing, so the order of variants and fields is the format, in openraft's types
+//! too. A new variant goes last and gets a line here. No line may change.
+
+use crate::codec;
+use crate::consensus::{Action, Entry, Leadership, LogId, Submission, Vote};
+use crate::log::Log;
+use crate::position::Position;
+use forkwood_disk::{Disk, Journal};
+use forkwood_store::Command;
+use openraft::{BasicNode, EntryPayload, Membership};
+use serde::{Serialize, de::DeserializeOwned};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[track_caller]
+fn assert_stored_as<T: Serialize + DeserializeOwned>(value: T, golden: &str) {
+    assert_eq!(hex::encode(codec::encode(&value)), golden);
+    let decoded: T = codec::decode("golden bytes", &hex::decode(golden).unwrap()).unwrap();
+    assert_eq!(hex::encode(codec::encode(&decoded)), golden);
+}
+
+/// Stored as `0302` and the index.
+fn log_id(index: u64) -> LogId {
+    LogId::new(Leadership { term: 3, node_id: 2 }, index)
+}
+
+#[test]
+fn actions() {
+    assert_stored_as(Action::Chain(Command::Nothing), "0006");
+    assert_stored_as(Action::AddFollower { id: 4, address: "d".into() }, "01040164");
+    assert_stored_as(Action::RemoveFollower { id: 4 }, "0204");
+}
+
+#[test]
+fn entries_and_votes() {
+    let entry = |payload| Entry { log_id: log_id(9), payload };
+    assert_stored_as(entry(EntryPayload::Blank), "03020900");
+    let submission = Submission { origin: 4, nonce: 5, action: Action::Chain(Command::Nothing) };
+    assert_stored_as(entry(EntryPayload::Normal(submission)), "0302090104050006");
+    let nodes = BTreeMap::from([(1, BasicNode::new("a")), (2, BasicNode::new("b"))]);
+    let joint = Membership::new(vec![BTreeSet::from([1]), BTreeSet::from([2])], nodes).unwrap();
+    assert_stored_as(entry(EntryPayload::Membership(joint)), "03020902020101010202010161020162");
+    assert_stored_as(Vote::new(3, 2), "030200");
+    assert_stored_as(Vote::new_committed(3, 2), "030201");
+}
+
+#[tokio::test]
+async fn a_segment_with_every_kind_of_record() {
+    let (dir, disk) = (tempfile::tempdir().unwrap(), Disk::default());
+    let segment = dir.path().join("000000000001");
+    let (mut journal, _) = Journal::open(&disk, &segment, *b"FWRAFLOG", 1).unwrap();
+    let entries = ["0003020000", "0003020100", "0003020200"];
+    let (vote, truncate_after_1, purge_through_0) = ("01030201", "0201030201", "03030200");
+    for record in entries.into_iter().chain([vote, truncate_after_1, purge_through_0]) {
+        journal.append(&hex::decode(record).unwrap()).unwrap();
+    }
+    journal.sync().unwrap();
+
+    let log = Log::open(&disk, dir.path(), 1 << 20).unwrap();
+    assert_eq!(log.index().vote, Some(Vote::new_committed(3, 2)));
+    assert_eq!(log.index().purged, Some(log_id(0)));
+    assert_eq!(log.index().last(), Some(log_id(1)));
+    log.close().await;
+}
+
+#[test]
+fn a_stamp() {
+    let (last, cluster, founding) = ("01030209", "0163", "02f1f2");
+    // One era, which began at index 8 in term 1,000,000,000.
+    let eras = "018094ebdc030208";
+    let (voters, followers) = ("0103020701010101010161", "01040164");
+    let stamp = hex::decode([last, cluster, founding, eras, voters, followers].concat()).unwrap();
+    let position: Position = codec::decode("a stamp", &stamp).unwrap();
+    assert_eq!(position.last, Some(log_id(9)));
+    assert_eq!(position.cluster, "c");
+    assert_eq!(position.founding, [0xf1, 0xf2]);
+    let in_that_era = LogId::new(Leadership { term: 1_000_000_001, node_id: 2 }, 10);
+    assert_eq!(position.eras.numbers_skipped_by(in_that_era), 0);
+    assert_eq!(*position.voters.log_id(), Some(log_id(7)));
+    let members: Vec<_> = position.members().map(|member| (member.id, member.address)).collect();
+    assert_eq!(members, [(1, "a".to_owned()), (4, "d".to_owned())]);
+    assert!(position.is_voter(1) && !position.is_voter(4));
+}

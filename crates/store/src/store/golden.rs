@@ -1,0 +1,114 @@
+//! The bytes that version 0.1.0 stored for each variant of the chain's types.
+//!
+//! Postcard names nothing, so the order of variants and fields is the format. A new variant goes
+//! last and gets a line here. No line may change.
+
+use crate::chain::{Event, Record};
+use crate::refusal::Refusal;
+use crate::{Command, Proposal};
+use forkwood_trees::{AttemptId, BlockNumber, Field, Genesis, Header, Height};
+use forkwood_trees::{Item, Seed, TreeKind, TreeSpec, TreeState};
+use serde::{Serialize, de::DeserializeOwned};
+
+const ATTEMPT: AttemptId = AttemptId(0x1234);
+
+#[track_caller]
+fn assert_stored_as<T: Serialize + DeserializeOwned>(value: T, golden: &str) {
+    assert_eq!(hex::encode(postcard::to_stdvec(&value).unwrap()), golden);
+    let decoded: T = postcard::from_bytes(&hex::decode(golden).unwrap()).unwrap();
+    assert_eq!(hex::encode(postcard::to_stdvec(&decoded).unwrap()), golden);
+}
+
+/// The field `last_byte`, and how it is stored.
+fn field(last_byte: u8) -> (Field, String) {
+    (Field::from(u64::from(last_byte)), format!("{last_byte:064x}"))
+}
+
+fn trees() -> (Vec<TreeState>, String) {
+    let (root, stored) = field(0x21);
+    (vec![TreeState { root, size: 0x22 }], format!("01{stored}22"))
+}
+
+#[test]
+fn commands() {
+    let (trees, stored_trees) = trees();
+    let proposal = Proposal {
+        attempt: ATTEMPT,
+        base: BlockNumber(5),
+        trees,
+        metadata: vec![0xaa],
+        steps: vec![0xbb, 0xcc].into(),
+    };
+    assert_stored_as(Command::Commit(proposal), &format!("00b42405{stored_trees}01aa02bbcc"));
+    let rewind = Command::Rewind { attempt: ATTEMPT, from: BlockNumber(7), to: BlockNumber(6) };
+    assert_stored_as(rewind, "01b4240706");
+    assert_stored_as(Command::Finalize { block: BlockNumber(7) }, "0207");
+    assert_stored_as(Command::Fence { attempt: ATTEMPT }, "03b424");
+    assert_stored_as(Command::SetHistory { blocks: 8 }, "0408");
+    assert_stored_as(Command::SkipNumbers { count: 9 }, "0509");
+    assert_stored_as(Command::Nothing, "06");
+}
+
+#[test]
+fn refusals() {
+    assert_stored_as(Refusal::StaleBase { tip: BlockNumber(7), base: BlockNumber(6) }, "000706");
+    assert_stored_as(Refusal::NoBlock(BlockNumber(7)), "0107");
+    assert_stored_as(Refusal::Dropped(BlockNumber(7)), "0207");
+    let below = Refusal::BelowFinalized { to: BlockNumber(6), finalized: BlockNumber(7) };
+    assert_stored_as(below, "030607");
+    assert_stored_as(Refusal::Fenced, "04");
+    assert_stored_as(Refusal::BadHistory { blocks: 8 }, "0508");
+    assert_stored_as(Refusal::Skipped(BlockNumber(7)), "0607");
+}
+
+#[test]
+fn the_founding_event_and_its_genesis() {
+    assert_stored_as([TreeKind::AppendOnly, TreeKind::IndexedSet, TreeKind::IndexedMap], "000102");
+    let (key, stored_key) = field(0x31);
+    let (value, stored_value) = field(0x32);
+    let tree = TreeSpec {
+        name: "t".into(),
+        kind: TreeKind::IndexedMap,
+        height: 40,
+        node_separator: Some(3),
+        leaf_separator: Some(4),
+        prefill: 5,
+        leaves: vec![Item { key, value }],
+    };
+    let seed = Some(Seed { seed: 6, leaves: 7 });
+    let genesis = Box::new(Genesis { name: "g".into(), trees: vec![tree], seed });
+    let (trees, stored_trees) = trees();
+    assert_stored_as(
+        Event::Founded { genesis, trees, history_blocks: 8 },
+        &format!("0001670101740228010301040501{stored_key}{stored_value}010607{stored_trees}08"),
+    );
+}
+
+#[test]
+fn later_events() {
+    let (trees, stored_trees) = trees();
+    let header = Header {
+        number: BlockNumber(7),
+        parent: BlockNumber(6),
+        height: Height(5),
+        trees,
+        metadata: vec![0xaa],
+    };
+    let committed = Event::Committed { attempt: ATTEMPT, header: header.into() };
+    assert_stored_as(committed, &format!("01b424070605{stored_trees}01aa"));
+    assert_stored_as(Event::Rewound { attempt: ATTEMPT, to: BlockNumber(6) }, "02b42406");
+    assert_stored_as(Event::Refused { attempt: ATTEMPT, refusal: Refusal::Fenced }, "03b42404");
+    assert_stored_as(Event::Finalized { block: BlockNumber(7) }, "0407");
+    assert_stored_as(Event::HistorySet { blocks: 8 }, "0508");
+    assert_stored_as(Event::Nothing, "06");
+    assert_stored_as(Event::NumbersSkipped { count: 9 }, "0709");
+}
+
+#[test]
+fn a_record_with_its_stamp() {
+    let golden = [0x06, 1, 0xa9, 2];
+    assert_eq!(Record::encode(Event::Nothing, &[0xa1, 0xa2, 0xa3], &[0xa9, 0xa2, 0xa3]), golden);
+    let mut stamp = vec![0xa1, 0xa2, 0xa3];
+    Record::decode(&golden).unwrap().restamp(&mut stamp);
+    assert_eq!(stamp, [0xa9, 0xa2, 0xa3]);
+}
