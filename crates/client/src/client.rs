@@ -15,7 +15,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -34,7 +34,7 @@ pub struct Client {
 
 pub(crate) struct Cluster {
     pub dialer: Arc<Dialer>,
-    id: String,
+    pub protocol_revision: AtomicU32,
     genesis: Genesis,
     links: RwLock<Vec<Arc<Link>>>,
     list_expires: Mutex<Instant>,
@@ -52,9 +52,10 @@ impl Client {
         let described = describe_by_settings(&dialer).await?;
         let is_partial = described.offered_cores.len() < described.servers.len();
         let list_life = if is_partial { PARTIAL_LIST_LIFE } else { SERVER_LIST_LIFE };
+        dialer.cluster.get_or_init(|| wire::cluster_header(&described.cluster_id));
         let cluster = Cluster {
             dialer,
-            id: described.cluster_id.clone(),
+            protocol_revision: AtomicU32::default(),
             genesis: Genesis::from_toml(&described.genesis_toml)?,
             links: RwLock::default(),
             list_expires: Mutex::new(Instant::now() + list_life),
@@ -81,10 +82,6 @@ impl Client {
             Err(_) if self.only.is_none() => describe_by_settings(&self.cluster.dialer).await?,
             described => described?,
         };
-        if described.cluster_id != self.cluster.id {
-            let why = format!("cluster {} has become {}", self.cluster.id, described.cluster_id);
-            return Err(Code::Unavailable.because(why));
-        }
         self.cluster.list(described);
         Ok(self.servers())
     }
@@ -164,7 +161,9 @@ impl Client {
 }
 
 impl Cluster {
-    fn list(&self, proto::Description { mut servers, offered_cores, .. }: proto::Description) {
+    fn list(&self, described: proto::Description) {
+        let proto::Description { mut servers, offered_cores, protocol_revision, .. } = described;
+        self.protocol_revision.store(protocol_revision, Relaxed);
         servers.sort_by_key(|server| server.id);
         let mut links = self.links.write();
         let link = |server| match links.iter().find(|link| link.server == server) {

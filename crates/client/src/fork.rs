@@ -1,6 +1,9 @@
 //! The handle to a fork, and its typed operations.
 
-use crate::pipeline::{self, Commit, Job};
+use crate::{
+    pipeline::{self, Commit, Job},
+    refusals::{Refusals, Report},
+};
 use forkwood_trees::{
     Answer, AttemptId, BatchWitness, BlockNumber, Code, Error, ExpectedRoots, Field, ForkId,
     Header, Item, Leaf, LeafIndex, LowLeaf, Op, Read, Result, SequentialWitness, TreeId, TreeState,
@@ -22,6 +25,7 @@ pub struct Fork {
     pub(crate) base: Header,
     pub(crate) server_id: u64,
     pub(crate) attempt: Arc<Mutex<AttemptId>>,
+    pub(crate) refusals: Refusals,
     pub(crate) jobs: mpsc::UnboundedSender<Job>,
 }
 
@@ -71,9 +75,12 @@ impl Fork {
         let parts: SmallVec<[_; 1]> =
             pipeline::cut_into_requests(ops).into_iter().map(send).collect();
         async move {
-            let mut all = Vec::new();
+            let mut reports = SmallVec::<[_; 1]>::new();
             for (count, replied) in parts {
-                let answers = replied.await.unwrap_or_else(|_| vec![Err(stopped()); count]);
+                reports.push(replied.await.unwrap_or_else(|_| vec![Err(stopped()); count].into()));
+            }
+            let mut all = Vec::new();
+            for answers in reports.into_iter().map(Report::deliver) {
                 if all.is_empty() { all = answers } else { all.extend(answers) }
             }
             all
@@ -129,6 +136,9 @@ impl Fork {
 
     /// Makes the fork the next block, if its base is still the tip.
     ///
+    /// It is refused as `invalid_argument` if an earlier change is refused, and the future that says
+    /// so had not finished when this was called. The fork stays usable.
+    ///
     /// After `outcome_unknown` the fork is frozen, and calling this again gives the true outcome,
     /// even if the fork's server has died. Once it has succeeded it keeps giving that block.
     pub fn commit(&self, metadata: Vec<u8>) -> impl Future<Output = Result<Header>> + Send + use<> {
@@ -141,10 +151,30 @@ impl Fork {
         metadata: Vec<u8>,
         roots: ExpectedRoots,
     ) -> impl Future<Output = Result<Header>> + Send + use<> {
+        self.send_commit(metadata, roots, self.refusals.first_unheard())
+    }
+
+    /// Like [`commit_expecting`](Self::commit_expecting), for a caller that wants the block whether
+    /// or not the changes before it are refused.
+    pub fn commit_despite_refusals(
+        &self,
+        metadata: Vec<u8>,
+        roots: ExpectedRoots,
+    ) -> impl Future<Output = Result<Header>> + Send + use<> {
+        self.send_commit(metadata, roots, u64::MAX)
+    }
+
+    fn send_commit(
+        &self,
+        metadata: Vec<u8>,
+        roots: ExpectedRoots,
+        first_unheard: u64,
+    ) -> impl Future<Output = Result<Header>> + Send + use<> {
         let (reply, replied) = oneshot::channel();
-        self.send(Job::Commit(Commit { metadata, roots, reply }));
+        self.send(Job::Commit(Commit { metadata, roots, first_unheard, reply }));
         async {
-            replied.await.unwrap_or_else(|_| Err(Code::OutcomeUnknown.because(stopped().message)))
+            let unknown = |_| Err(Code::OutcomeUnknown.because(stopped().message));
+            replied.await.map_or_else(unknown, Report::deliver)
         }
     }
 

@@ -24,6 +24,7 @@ mod connection;
 mod fork;
 mod pipeline;
 mod placement;
+mod refusals;
 mod replay;
 mod servers;
 mod tls;

@@ -98,14 +98,19 @@ impl Client {
         too_busy_percent: Option<u64>,
     ) -> Result<Offer, Failure> {
         let seat = Seat::take(&turn.link);
-        let open = Some(proto::Open { block: block.map(|block| block.0), too_busy_percent });
+        let resume_token: u128 = rand::random();
+        let open = Some(proto::Open {
+            block: block.map(|block| block.0),
+            too_busy_percent,
+            resume_token: resume_token.to_be_bytes().into(),
+        });
         let (call, response) = attach(turn, proto::ForkRequest { open, ..<_>::default() }).await?;
         Ok(match response.body {
             ResponseBody::Opened { fork, base, is_crowded } => {
                 if is_crowded {
                     self.links().iter().for_each(|link| link.draw_again());
                 }
-                Offer::Taken(Pipeline::spawn(self.on_any(), seat, call, fork, base))
+                Offer::Taken(Pipeline::spawn(self.on_any(), seat, call, fork, resume_token, base))
             }
             ResponseBody::Busy { load_percent } => Offer::Busy { load_percent },
             _ => return Err(Failure::Refused(Code::Unavailable.because("the fork did not open"))),

@@ -80,6 +80,10 @@ impl ReplayableFork {
             return Err(Code::OutcomeUnknown.because("commit again first: it may have won"));
         }
         let fork = self.client.fork(Some(self.base().number)).await?;
+        if fork.base() != self.base() {
+            let why = format!("block {} is not the one that was forked", self.base().number);
+            return Err(Code::Corrupt.because(why));
+        }
         let answers = fork.submit(self.record.iter().map(|(op, _)| op.clone()).collect()).await;
         for ((_, seen), answer) in self.record.iter().zip(answers) {
             let answer = answer?;

@@ -68,7 +68,7 @@ pub(crate) async fn first_answer<T, F: Future<Output = Result<T, Failure>>>(
     call: impl Fn(Turn) -> F,
 ) -> Result<T, Failed> {
     let started = Instant::now();
-    let mut failed = Failed(Code::InvalidArgument.because("the cluster has no such server"), false);
+    let mut failed = Failed(Code::Unavailable.because("the cluster has no such server"), false);
     let (mut pause_ms, mut detours, mut dial_patience) = (20, 0, 1);
     loop {
         let mut links = links();

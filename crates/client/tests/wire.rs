@@ -242,3 +242,26 @@ fn a_digest_is_the_hash_of_the_write_as_it_is_sent() {
     });
     assert_eq!(hashed, named);
 }
+
+#[test]
+fn a_request_with_an_unknown_field_at_any_depth_is_refused() {
+    let nest = |tag: u8, body: &[u8]| [&[tag << 3 | 2, body.len() as u8], body].concat();
+    let unknown = [9 << 3, 1];
+    let op = |tag, body: &[u8]| nest(5, &nest(tag, body));
+    let attempt = nest(1, &[7; 16]);
+    let mut requests = vec![
+        unknown.to_vec(),
+        nest(3, &unknown),
+        nest(4, &[&attempt[..], &unknown].concat()),
+        nest(6, &[&attempt[..], &unknown].concat()),
+        op(8, &nest(1, &unknown)),
+        op(9, &nest(1, &unknown)),
+        // Only `Find` has a third field.
+        op(3, &[3 << 3, 1]),
+    ];
+    requests.extend((1..=12).chain([14]).map(|tag| op(tag, &unknown)));
+    for request in requests {
+        let refusal = decode_ops(&request).unwrap_err();
+        assert!(refusal.message.contains("does not know"), "{request:?}: {refusal}");
+    }
+}

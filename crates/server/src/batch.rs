@@ -2,7 +2,7 @@
 
 use crate::writes::{self, Audience, RecentWrites};
 use forkwood_client::wire::{self, Weight, WireOp};
-use forkwood_trees::{Answer, Error, Op, Result};
+use forkwood_trees::{Answer, Error, Op, Result, TreeId};
 
 #[derive(Default)]
 pub(crate) struct Batch {
@@ -18,26 +18,32 @@ pub(crate) struct Batch {
 
 impl Batch {
     /// `None` if the request names a write that is not known.
-    pub fn decode(encoded: &[&[u8]], writes: &RecentWrites, audience: Audience) -> Option<Self> {
+    pub fn decode(
+        encoded: &[&[u8]],
+        writes: &RecentWrites,
+        audience: Audience,
+        needs_values: impl Fn(TreeId) -> bool,
+    ) -> Option<Self> {
         let mut batch = Self { ops: Vec::with_capacity(encoded.len()), ..Self::default() };
         for (place, op) in encoded.iter().enumerate() {
-            let op = match wire::decode_op(op) {
-                Ok(WireOp::Op(op)) => Ok(op),
-                Ok(WireOp::Write(write)) => {
-                    writes.decode(write, audience).map(|(write, was_known)| {
-                        batch.write_was_known = was_known;
-                        Op::Write(write)
-                    })
-                }
-                Ok(WireOp::KnownWrite(digest)) => {
-                    let write = writes.get(digest, audience)?;
-                    batch.write_was_known = true;
-                    batch.known_write_bytes =
-                        batch.known_write_bytes.max(writes::memory_bytes(&write));
-                    Ok(Op::Write(write))
-                }
-                Err(error) => Err(error),
-            };
+            let op =
+                match wire::require_values(op, &needs_values).and_then(|()| wire::decode_op(op)) {
+                    Ok(WireOp::Op(op)) => Ok(op),
+                    Ok(WireOp::Write(write)) => {
+                        writes.decode(write, audience).map(|(write, was_known)| {
+                            batch.write_was_known = was_known;
+                            Op::Write(write)
+                        })
+                    }
+                    Ok(WireOp::KnownWrite(digest)) => {
+                        let write = writes.get(digest, audience)?;
+                        batch.write_was_known = true;
+                        batch.known_write_bytes =
+                            batch.known_write_bytes.max(writes::memory_bytes(&write));
+                        Ok(Op::Write(write))
+                    }
+                    Err(error) => Err(error),
+                };
             if let Err(error) = op.and_then(|op| batch.push(op)) {
                 batch.refusals.push((place, error));
             }
@@ -73,6 +79,11 @@ impl Batch {
 
     pub fn reads(&self) -> usize {
         self.ops.iter().filter(|op| matches!(op, Op::Read(_))).count()
+    }
+
+    /// Whether an op was refused before it could run. Any such op may have been a change.
+    pub fn has_refusals(&self) -> bool {
+        !self.refusals.is_empty()
     }
 
     /// Given the answers to `ops`, those to the whole request.

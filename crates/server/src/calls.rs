@@ -4,23 +4,24 @@ use crate::{
     budget::Permit,
     credentials::Access,
     intake::Body,
+    intent::{self, Omission},
     lag::MaxLag,
     node::{Caller, Node},
     outbox::{Outbox, holding},
     reads,
     service::Service,
     session,
-    stream::Stream,
+    stream::{Stream, refusal},
 };
 use bytes::Bytes;
 use forkwood_client::{
     proto::{self, forkwood_server::ForkwoodServer},
-    wire::{self, Broken, Source},
+    wire::{self, Broken, Inbox, Source},
 };
 use forkwood_replica::ENTRY_BYTES_HEADER;
-use forkwood_trees::Result;
-use futures::FutureExt;
+use forkwood_trees::{Code, Result};
 use futures::future::OptionFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use h2::server::SendResponse;
 use http::Request;
 use http_body::Frame;
@@ -33,6 +34,8 @@ use tonic_health::server::HealthReporter;
 /// The requests of all calls but `Fork` and `Read` are tiny.
 const SMALL_REQUEST_BYTES: usize = 8 << 10;
 
+const SERVICE_PATH: &str = "/forkwood.v1.Forkwood/";
+
 pub(crate) struct Router {
     pub node: Arc<Node>,
     routes: Routes,
@@ -40,7 +43,7 @@ pub(crate) struct Router {
 
 /// The role that a call needs. Whatever is not listed needs a peer, so nothing opens by oversight.
 fn role_for(path: &str) -> Access {
-    match path.strip_prefix("/forkwood.v1.Forkwood/") {
+    match path.strip_prefix(SERVICE_PATH) {
         Some("Outcome") => Access::Committer,
         Some("Describe" | "Fork" | "Read" | "Tip" | "GetHeader" | "CanonicalAt") => Access::Reader,
         Some("WatchTip" | "Status") => Access::Reader,
@@ -82,7 +85,8 @@ impl Router {
     ) {
         let path = request.uri().path();
         let role = role_for(path);
-        let call = match admit(caller, role) {
+        let meant = intent::check_cluster(request.headers(), &self.node.config.cluster);
+        let call = match meant.and_then(|()| admit(caller, role)) {
             Ok(call) => call,
             Err(error) => {
                 let head = wire::to_status(error).into_http();
@@ -92,7 +96,8 @@ impl Router {
         let (is_fork, is_read) = (path == wire::FORK_PATH, path == wire::READ_PATH);
         if is_fork || is_read {
             let max_lag = MaxLag::of(request.headers());
-            let Ok(stream) = Stream::accept(request.into_body(), respond) else { return };
+            let omission = Omission::of(request.headers());
+            let Ok(stream) = Stream::accept(request.into_body(), respond, omission) else { return };
             let (node, caller) = (self.node.clone(), caller.clone());
             if is_fork {
                 return self.node.spawn(session::serve(node, caller, max_lag, stream, call));
@@ -122,6 +127,15 @@ fn admit(caller: &Caller, role: Access) -> Result<Permit> {
     if role == Access::Peer { Ok(Permit::default()) } else { caller.account.calls.admit() }
 }
 
+/// The one request of a call to Forkwood's own service, behind its gRPC prefix.
+async fn checked_request(method: String, body: Body) -> Result<Bytes> {
+    let request = Inbox::new(body, SMALL_REQUEST_BYTES).next().await.map_err(refusal)?;
+    let request =
+        request.ok_or_else(|| Code::InvalidArgument.because("the call has no request"))?;
+    intent::check_fields(&method, request.clone())?;
+    Ok([&[0][..], &(request.len() as u32).to_be_bytes(), &request].concat().into())
+}
+
 /// Serves a call with a generated service, and drops the work if the caller cancels.
 async fn through_tonic(
     mut routes: Routes,
@@ -130,11 +144,14 @@ async fn through_tonic(
     call: Arc<Permit>,
 ) -> Result<(), Broken> {
     let entry = request.body().entry.clone();
+    let method = request.uri().path().strip_prefix(SERVICE_PATH).map(String::from);
     let mut request = request.map(|mut body| {
-        StreamBody::new(futures::stream::poll_fn(move |cx| {
-            let broken = |broken| wire::to_status(crate::stream::refusal(broken));
-            body.poll_piece(cx).map_ok(Frame::data).map_err(broken)
-        }))
+        let pieces = match method {
+            Some(method) => checked_request(method, body).into_stream().left_stream(),
+            None => futures::stream::poll_fn(move |cx| body.poll_piece(cx).map_err(refusal))
+                .right_stream(),
+        };
+        StreamBody::new(Box::pin(pieces.map_ok(Frame::data).map_err(wire::to_status)))
     });
     let max_lag = MaxLag::of(request.headers());
     request.extensions_mut().insert(max_lag);

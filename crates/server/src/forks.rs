@@ -28,6 +28,7 @@ pub(crate) enum Signal {
 pub(crate) struct LiveFork {
     pub watcher: ForkWatcher,
     pub owner: Arc<Account>,
+    pub resume_token: Option<u128>,
     pub signals: mpsc::Sender<Signal>,
     pub opened: Instant,
     pub busy: Arc<Busy>,
@@ -58,9 +59,20 @@ impl Forks {
     }
 
     /// Another identity's fork looks just like one that never was.
-    pub fn find(&self, id: ForkId, caller: &Account) -> Result<Arc<LiveFork>> {
+    pub fn find(
+        &self,
+        id: ForkId,
+        resume_token: Option<u128>,
+        caller: &Account,
+    ) -> Result<Arc<LiveFork>> {
         let live = self.live.lock().get(&id).cloned();
-        live.filter(|fork| fork.owner.name == caller.name).ok_or_else(|| self.why_gone(id, caller))
+        let live = live
+            .filter(|fork| fork.owner.name == caller.name)
+            .ok_or_else(|| self.why_gone(id, caller))?;
+        if live.resume_token != resume_token {
+            return Err(Code::ForkNotFound.because("it was opened with another `resume_token`"));
+        }
+        Ok(live)
     }
 
     pub fn why_gone(&self, id: ForkId, caller: &Account) -> Error {

@@ -13,6 +13,7 @@ pub mod credentials;
 mod crowding;
 mod forks;
 mod intake;
+mod intent;
 mod lag;
 pub mod layout;
 mod listener;

@@ -2,6 +2,7 @@
 
 use crate::{
     budget::Place,
+    intent::Omission,
     lag::MaxLag,
     node::{Caller, Node},
     stream::{self, MEMORY_PER_REQUEST_BYTE, Stream, refusal},
@@ -31,13 +32,16 @@ async fn answer(
     let received =
         stream.receive(node, caller.audience, &place, length, memory.map_err(refusal)?).await;
     let (request, _memory) = received.map_err(refusal)?;
-    let Request { seq: block, body: RequestBody::Ops(Some(mut batch)), .. } = request else {
+    let Request { seq: block, acked: 0, body: RequestBody::Ops(Some(mut batch)) } = request else {
         return Err(not_reads());
     };
     let as_read = |op| if let Op::Read(read) = op { Ok(read) } else { Err(not_reads()) };
     let reads = batch.ops.drain(..).map(as_read).collect::<Result<Vec<_>>>()?;
 
-    let block = BlockNumber(block);
+    let block = block.or((stream.omission == Omission::IsZero).then_some(0));
+    let block = block
+        .map(BlockNumber)
+        .ok_or_else(|| Code::InvalidArgument.because("`Read` needs a `block`"))?;
     let started = Instant::now();
     let store = node.with_block(block, max_lag).await?;
     let memory =

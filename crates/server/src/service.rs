@@ -3,7 +3,7 @@
 use crate::{lag::MaxLag, node::Node};
 use forkwood_client::{
     proto::{self, Empty, admin_request, forkwood_server::Forkwood},
-    wire::{id_from_bytes, to_status},
+    wire::{PROTOCOL_REVISION, id_from_bytes, to_status},
 };
 use forkwood_replica::{AdminCommand, Member, Role};
 use forkwood_store::Command;
@@ -95,6 +95,8 @@ impl Forkwood for Service {
             trees: store.genesis().trees.iter().map(tree).collect(),
             genesis_toml: store.genesis().to_toml(),
             offered_cores: adverts.map(|(id, advert)| (id, advert.cores)).collect(),
+            protocol_revision: PROTOCOL_REVISION,
+            lease_ms: self.0.lease.as_millis() as u64,
         }))
     }
 

@@ -4,13 +4,14 @@ use crate::{
     batch::Batch,
     budget::{Permit, Place},
     intake::Body,
+    intent::Omission,
     node::Node,
     outbox::{Outbox, holding},
     writes::Audience,
 };
 use bytes::Bytes;
 use forkwood_client::wire::{self, Broken, Inbox, Request, RequestBody, Response};
-use forkwood_trees::{Code, Error, Result};
+use forkwood_trees::{Code, Error, Result, TreeId, TreeKind};
 use h2::server::SendResponse;
 use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
@@ -27,12 +28,17 @@ pub(crate) type Received = (Request<Option<Batch>>, [Permit; 2]);
 pub(crate) struct Stream {
     inbox: Inbox<Body>,
     outbox: Outbox,
+    pub omission: Omission,
 }
 
 impl Stream {
-    pub fn accept(body: Body, mut respond: SendResponse<Bytes>) -> Result<Self, Broken> {
+    pub fn accept(
+        body: Body,
+        mut respond: SendResponse<Bytes>,
+        omission: Omission,
+    ) -> Result<Self, Broken> {
         let outbox = Outbox::open(&mut respond, <_>::default(), false, body.entry.clone())?;
-        Ok(Self { inbox: Inbox::new(body, wire::MAX_REQUEST_BYTES), outbox })
+        Ok(Self { inbox: Inbox::new(body, wire::MAX_REQUEST_BYTES), outbox, omission })
     }
 
     /// The next request's length, or `None` once the client has finished.
@@ -53,7 +59,7 @@ impl Stream {
     /// before then pushes back on this stream alone.
     pub async fn receive(
         &mut self,
-        node: &Node,
+        node: &Arc<Node>,
         audience: Audience,
         place: &Place,
         length: usize,
@@ -68,9 +74,11 @@ impl Stream {
             self.inbox.next().await?
         };
         let message = message.expect("a message whose length is known comes whole, or fails");
-        let writes = node.writes.clone();
+        let (node, omission) = (node.clone(), self.omission);
         let decode = move || {
-            (Request::decode(&message, |ops| Batch::decode(ops, &writes, audience)), memory)
+            let needs_values = |tree| omission == Omission::IsRefused && is_map(&node, tree);
+            let batch = |ops: &[&[u8]]| Batch::decode(ops, &node.writes, audience, needs_values);
+            (Request::decode(&message, batch), memory)
         };
         let (request, memory) = wire::off_thread_if_large(length, decode).await;
         let (request, mut for_ops) = (request.map_err(malformed)?, Permit::default());
@@ -107,6 +115,12 @@ pub(crate) async fn encode(response: Response, memory: Permit, place: Arc<Place>
     let bytes = wire::off_thread_if_large(response.bytes(), move || response.encode()).await;
     let memory = place.keep(memory, bytes.capacity() + KEPT_RESPONSE_BYTES);
     Encoded { is_large: memory.is_large, bytes: holding(bytes, (memory, place)) }
+}
+
+/// A server without a store runs no write, whatever this says.
+fn is_map(node: &Node, tree: TreeId) -> bool {
+    let kind = node.replica.store().and_then(|store| Ok(store.genesis().tree(tree)?.kind));
+    kind == Ok(TreeKind::IndexedMap)
 }
 
 fn malformed(error: Error) -> Broken {

@@ -81,6 +81,13 @@ pub enum Op {
     Publish,
 }
 
+impl Op {
+    /// Whether it alters the fork's trees or checkpoints.
+    pub fn is_change(&self) -> bool {
+        !matches!(self, Self::Read(_) | Self::Publish)
+    }
+}
+
 impl From<Read> for Op {
     fn from(read: Read) -> Self {
         Self::Read(read)

@@ -8,10 +8,10 @@ use crate::{
 use bytes::Bytes;
 use forkwood_trees::{Code, Result};
 use h2::{Ping, PingPong, client::SendRequest};
-use http::uri::Authority;
+use http::{HeaderValue, uri::Authority};
 use std::{
     io,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
     time::Duration,
 };
 use tokio::{net::TcpStream, time::sleep};
@@ -24,6 +24,8 @@ const TICKS: u32 = 8;
 /// How to reach servers.
 pub(crate) struct Dialer {
     pub config: ClientConfig,
+    /// The header that names the cluster in every call, once the first server has told it.
+    pub cluster: OnceLock<HeaderValue>,
     tls: Option<TlsConnector>,
 }
 
@@ -32,7 +34,8 @@ type Driver = h2::client::Connection<Box<dyn Socket>>;
 impl Dialer {
     pub fn new(config: &ClientConfig) -> Result<Arc<Self>> {
         let tls = config.tls.as_ref().map(|files| files.for_client()).transpose()?;
-        Ok(Arc::new(Self { config: config.clone(), tls: tls.map(|tls| Arc::new(tls).into()) }))
+        let tls = tls.map(|tls| Arc::new(tls).into());
+        Ok(Arc::new(Self { config: config.clone(), cluster: OnceLock::new(), tls }))
     }
 
     pub fn liveness(&self) -> Duration {
@@ -65,6 +68,7 @@ impl Dialer {
             requests,
             authority: authority.clone(),
             watch: watch.clone(),
+            cluster: self.cluster.get().cloned(),
             max_lag_ms: None,
         };
         let dialer = self.clone();

@@ -8,12 +8,14 @@ use crate::wire::{self, Broken, Inbox, Traffic};
 use bytes::Bytes;
 use forkwood_trees::{Code, Error, Result};
 use h2::{RecvStream, SendStream, client::SendRequest};
-use http::{HeaderMap, uri::Authority};
+use http::{HeaderMap, HeaderValue, uri::Authority};
 use std::sync::{
     Arc, OnceLock,
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 use tokio::sync::Notify;
+
+const USER_AGENT: &str = concat!("forkwood-rust/", env!("CARGO_PKG_VERSION"));
 
 /// Why a call gave no answer.
 #[derive(Clone, Debug)]
@@ -63,6 +65,7 @@ pub(crate) struct Connection {
     requests: SendRequest<Bytes>,
     authority: Authority,
     watch: Arc<Watch>,
+    cluster: Option<HeaderValue>,
     /// For the calls of this clone.
     max_lag_ms: Option<u64>,
 }
@@ -83,8 +86,12 @@ impl Connection {
             http::Request::post(uri.path_and_query(path).build().expect("a valid path"))
                 .header("content-type", "application/grpc")
                 .header("te", "trailers")
+                .header("user-agent", USER_AGENT)
                 .body(())
                 .expect("constant headers are valid");
+        if let Some(cluster) = &self.cluster {
+            request.headers_mut().insert(wire::CLUSTER_HEADER, cluster.clone());
+        }
         if let Some(ms) = self.max_lag_ms {
             request.headers_mut().insert(wire::MAX_LAG_HEADER, ms.into());
         }

@@ -6,6 +6,7 @@ use crate::{
     Client, Fork,
     connection::{Call, Failure},
     proto,
+    refusals::{Refusals, Report},
     servers::Seat,
     turns::Turn,
     wire::{self, Response, ResponseBody, Weight},
@@ -27,12 +28,14 @@ const WINDOW_BYTES: usize = 4 << 20;
 /// Queued jobs share a request up to this size, so that no answer waits behind much work.
 const SHARED_REQUEST_BYTES: usize = 32 << 10;
 
-type Reply = oneshot::Sender<Vec<Result<Answer>>>;
+type Reply = oneshot::Sender<Report<Vec<Result<Answer>>>>;
 
 pub(crate) struct Commit {
     pub metadata: Vec<u8>,
     pub roots: ExpectedRoots,
-    pub reply: oneshot::Sender<Result<Header>>,
+    /// As [`Refusals::first_unheard`] gave it at the call.
+    pub first_unheard: u64,
+    pub reply: oneshot::Sender<Report<Result<Header>>>,
 }
 
 pub(crate) enum Job {
@@ -80,6 +83,8 @@ pub(crate) struct Pipeline {
     client: Client,
     seat: Seat,
     id: ForkId,
+    resume_token: u128,
+    refusals: Refusals,
     call: Call,
     jobs: mpsc::UnboundedReceiver<Job>,
     /// Taken from `jobs`, but not able to share the last request.
@@ -107,14 +112,24 @@ enum End {
 
 impl Pipeline {
     /// Takes over the stream of a fork that has just opened.
-    pub fn spawn(client: Client, seat: Seat, call: Call, id: ForkId, base: Header) -> Fork {
+    pub fn spawn(
+        client: Client,
+        seat: Seat,
+        call: Call,
+        id: ForkId,
+        resume_token: u128,
+        base: Header,
+    ) -> Fork {
         let server_id = seat.0.server.id;
         let (sender, jobs) = mpsc::unbounded_channel();
         let attempt = Arc::new(Mutex::new(AttemptId(rand::random())));
+        let refusals = Refusals::default();
         let pipeline = Self {
             client,
             seat,
             id,
+            resume_token,
+            refusals: refusals.clone(),
             call,
             jobs,
             next_job: None,
@@ -128,7 +143,7 @@ impl Pipeline {
             known_lead: 0,
         };
         tokio::spawn(pipeline.run());
-        Fork { id, base, server_id, attempt, jobs: sender }
+        Fork { id, base, server_id, attempt, refusals, jobs: sender }
     }
 
     async fn run(mut self) {
@@ -169,10 +184,7 @@ impl Pipeline {
         match job {
             Some(Job::Ops { ops, weight, reply }) => self.start(ops, weight, reply).await,
             Some(Job::Commit(_)) if waiting => self.next_job = job,
-            Some(Job::Commit(commit)) => {
-                self.commit = Some(commit);
-                self.send_commit();
-            }
+            Some(Job::Commit(commit)) => self.start_commit(commit),
             Some(Job::Close { .. }) | None => {
                 let closing = self.close().await;
                 self.next_job = job;
@@ -196,7 +208,7 @@ impl Pipeline {
 
     async fn start(&mut self, mut ops: Vec<Op>, mut weight: Weight, reply: Reply) {
         if let Err(error) = weight.check() {
-            return drop(reply.send(vec![Err(error); ops.len()]));
+            return self.answer(&ops, vec![Err(error); ops.len()], reply);
         }
         let mut replies = smallvec![(ops.len(), reply)];
         let fits = |sum: Weight| sum.request_bytes <= SHARED_REQUEST_BYTES && sum.check().is_ok();
@@ -217,6 +229,36 @@ impl Pipeline {
         self.unanswered_bytes += bytes;
         self.unanswered.push_back(Unanswered { ops: Arc::new(ops), bytes, replies });
         self.send(self.unanswered.len() - 1).await;
+    }
+
+    fn start_commit(&mut self, commit: Commit) {
+        // To refuse an attempt that is in doubt would pass for its verdict.
+        if !self.attempt_in_doubt
+            && let Some(refusal) = self.refuse_commit(&commit)
+        {
+            return drop(commit.reply.send(refusal));
+        }
+        self.commit = Some(commit);
+        self.send_commit();
+    }
+
+    fn refuse_commit(&self, commit: &Commit) -> Option<Report<Result<Header>>> {
+        if !commit.roots.0.is_empty() && self.client.cluster.protocol_revision.load(Relaxed) == 0 {
+            let why = "servers of release 0.1 would commit without checking the expected roots";
+            return Some(Err(Code::InvalidArgument.because(why)).into());
+        }
+        self.refusals.refuse_commit(commit.first_unheard)
+    }
+
+    fn answer(&self, ops: &[Op], answers: Vec<Result<Answer>>, reply: Reply) {
+        let changes = ops.iter().zip(&answers).filter(|(op, _)| op.is_change());
+        // Any other failure ends the fork, and its commit says so.
+        let mut failures = changes.filter_map(|(_, answer)| answer.as_ref().err());
+        let refusal = failures.find(|error| error.code.is_about_content()).cloned();
+        drop(reply.send(match refusal {
+            Some(refusal) => self.refusals.report(refusal, answers),
+            None => answers.into(),
+        }));
     }
 
     async fn send(&mut self, at: usize) {
@@ -273,12 +315,14 @@ impl Pipeline {
                     self.by_digest = write_was_known && self.client.cluster.dialer.config.digests;
                     self.known_lead += if write_was_known { 1 } else { -1 };
                 }
+                let mut ops = &request.ops[..];
                 for (count, reply) in request.replies {
                     let own = match count == answers.len() {
                         true => std::mem::take(&mut answers),
                         false => answers.drain(..count).collect(),
                     };
-                    drop(reply.send(own));
+                    self.answer(&ops[..count], own, reply);
+                    ops = &ops[count..];
                 }
                 if bytes > wire::MAX_FRAME_BYTES as usize {
                     // The server keeps a response until it hears this.
@@ -298,13 +342,13 @@ impl Pipeline {
     fn take_verdict(
         &mut self,
         verdict: Result<Header>,
-        reply: oneshot::Sender<Result<Header>>,
+        reply: oneshot::Sender<Report<Result<Header>>>,
     ) -> Option<End> {
         self.attempt_in_doubt = verdict.as_ref().is_err_and(|e| e.code == Code::OutcomeUnknown);
         if verdict.is_err() && !self.attempt_in_doubt {
             *self.attempt.lock() = AttemptId(rand::random());
         }
-        drop(reply.send(verdict.clone()));
+        drop(reply.send(verdict.clone().into()));
         verdict.ok().map(End::Committed)
     }
 }

@@ -26,7 +26,10 @@ impl Pipeline {
                 break;
             }
             tokio::time::sleep(if tries == 0 { Duration::ZERO } else { pause }).await;
-            let resume = Some(proto::Resume { fork: self.id.0.to_be_bytes().into() });
+            let resume = Some(proto::Resume {
+                fork: self.id.0.to_be_bytes().into(),
+                resume_token: self.resume_token.to_be_bytes().into(),
+            });
             let request = proto::ForkRequest { acked: self.acked, resume, ..<_>::default() };
             match attach(&Turn::patient(&self.seat.0), request).await {
                 Ok((call, Response { seq: last_run, body: ResponseBody::Opened { .. } })) => {
@@ -57,7 +60,7 @@ impl Pipeline {
             ),
         };
         for (count, reply) in unanswered.into_iter().flat_map(|request| request.replies) {
-            drop(reply.send(vec![Err(lost.clone()); count]));
+            drop(reply.send(vec![Err(lost.clone()); count].into()));
         }
         let attempt = *attempt.lock();
         let mut in_doubt = self.attempt_in_doubt || commit.is_some();
@@ -69,7 +72,7 @@ impl Pipeline {
             };
             match job {
                 Some(Job::Ops { ops, reply, .. }) => {
-                    drop(reply.send(vec![Err(lost.clone()); ops.len()]))
+                    drop(reply.send(vec![Err(lost.clone()); ops.len()].into()))
                 }
                 Some(Job::Commit(Commit { reply, .. })) => {
                     let verdict = match &won {
@@ -82,8 +85,9 @@ impl Pipeline {
                     won = verdict.as_ref().ok().cloned();
                     let never =
                         verdict.as_ref().is_err_and(|error| error.code == Code::NotCommitted);
-                    in_doubt &= !never;
-                    drop(reply.send(if never { Err(lost.clone()) } else { verdict }));
+                    // A refusal is the verdict on one attempt, and the next finds no fork.
+                    in_doubt = verdict.as_ref().is_err_and(|e| e.code == Code::OutcomeUnknown);
+                    drop(reply.send(if never { Err(lost.clone()) } else { verdict }.into()));
                 }
                 Some(Job::Close { .. }) | None => return,
             }

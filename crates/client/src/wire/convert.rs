@@ -3,7 +3,8 @@
 use super::protobuf::{field_from_bytes, malformed};
 use crate::proto::{self, ErrorCode};
 use forkwood_trees::{BlockNumber, Code, Error, Header, Height, Result, TreeState};
-use tonic::{Code as Grpc, Status};
+use http::HeaderValue;
+use tonic::{Code as Grpc, Status, metadata::BinaryMetadataValue};
 
 const CODE_TRAILER: &str = "forkwood-code";
 
@@ -54,6 +55,12 @@ pub fn verdict_or_unknown(error: Error) -> Error {
         | Code::PermissionDenied => Code::OutcomeUnknown.because(error.message),
         _ => error,
     }
+}
+
+/// A cluster's name as gRPC encodes a binary header: in base64, without padding.
+pub fn cluster_header(cluster: &str) -> HeaderValue {
+    let encoded = BinaryMetadataValue::from_bytes(cluster.as_bytes());
+    HeaderValue::from_bytes(encoded.as_encoded_bytes()).expect("base64 is fit for a header")
 }
 
 pub fn id_from_bytes(bytes: &[u8]) -> Result<u128> {

@@ -6,7 +6,7 @@ use super::{
     convert::id_from_bytes,
     framing::PREFIX_BYTES,
     ops::{encode_op, small},
-    protobuf::{Writer, list, malformed, parse},
+    protobuf::{Value, Writer, list, malformed, parse, parse_exactly},
 };
 use crate::proto::{self, verdict::Verdict};
 use bytes::Bytes;
@@ -54,15 +54,15 @@ pub fn frame(message: &impl prost::Message) -> Bytes {
 /// A `ForkRequest`, or a `ReadRequest` with its block number as `seq`.
 #[derive(Debug)]
 pub struct Request<T> {
-    pub seq: u64,
+    pub seq: Option<u64>,
     pub acked: u64,
     pub body: RequestBody<T>,
 }
 
 #[derive(Debug)]
 pub enum RequestBody<T> {
-    Open { block: Option<BlockNumber>, too_busy_percent: Option<u64> },
-    Resume(ForkId),
+    Open { block: Option<BlockNumber>, too_busy_percent: Option<u64>, resume_token: Option<u128> },
+    Resume { fork: ForkId, resume_token: Option<u128> },
     Ops(T),
     Commit { attempt: AttemptId, metadata: Vec<u8>, roots: ExpectedRoots },
 }
@@ -70,28 +70,42 @@ pub enum RequestBody<T> {
 impl<T> Request<T> {
     /// Hands the ops to `decode_ops` still encoded, and only once they are known to be few enough.
     pub fn decode(message: &[u8], decode_ops: impl FnOnce(&[&[u8]]) -> T) -> Result<Self> {
-        let [seq, acked, open, resume, ops, commit] = parse(message)?;
+        let [seq, acked, open, resume, ops, commit] = parse_exactly(message)?;
         if [open, resume, ops, commit].iter().filter(|value| value.is_present()).count() > 1 {
             return Err(malformed("a request holds one of open, resume, ops and commit"));
         }
         let body = if open.is_present() {
-            let proto::Open { block, too_busy_percent } = open.message()?;
-            RequestBody::Open { block: block.map(BlockNumber), too_busy_percent }
+            let [block, too_busy_percent, token] = parse_exactly(open.bytes()?)?;
+            RequestBody::Open {
+                block: optional_uint(block)?.map(BlockNumber),
+                too_busy_percent: optional_uint(too_busy_percent)?,
+                resume_token: optional_id(token)?,
+            }
         } else if resume.is_present() {
-            RequestBody::Resume(ForkId(id_from_bytes(&resume.message::<proto::Resume>()?.fork)?))
+            let [fork, token] = parse_exactly(resume.bytes()?)?;
+            let fork = ForkId(id_from_bytes(fork.bytes()?)?);
+            RequestBody::Resume { fork, resume_token: optional_id(token)? }
         } else if commit.is_present() {
             decode_commit(commit.bytes()?)?
         } else {
             RequestBody::Ops(decode_ops(&list(message, 5, MAX_OPS, Ok)?))
         };
-        Ok(Self { seq: seq.uint()?, acked: acked.uint()?, body })
+        Ok(Self { seq: optional_uint(seq)?, acked: acked.uint()?, body })
     }
 }
 
+fn optional_uint(value: Value) -> Result<Option<u64>> {
+    value.is_present().then(|| value.uint()).transpose()
+}
+
+fn optional_id(value: Value) -> Result<Option<u128>> {
+    Some(value.bytes()?).filter(|id| !id.is_empty()).map(id_from_bytes).transpose()
+}
+
 fn decode_commit<T>(message: &[u8]) -> Result<RequestBody<T>> {
-    let [attempt, metadata, _] = parse(message)?;
+    let [attempt, metadata, _] = parse_exactly(message)?;
     let roots = list(message, 3, usize::from(u8::MAX) + 1, |expected| {
-        let [tree, root] = parse(expected)?;
+        let [tree, root] = parse_exactly(expected)?;
         Ok((TreeId(small(tree, "tree")?), root.field()?))
     })?;
     Ok(RequestBody::Commit {

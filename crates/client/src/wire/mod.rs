@@ -11,10 +11,10 @@ mod ops;
 mod protobuf;
 mod socket;
 
-pub use convert::{from_status, id_from_bytes, to_status, verdict_or_unknown};
+pub use convert::{cluster_header, from_status, id_from_bytes, to_status, verdict_or_unknown};
 pub use framing::{Broken, Inbox, Source};
 pub use messages::{Request, RequestBody, Response, ResponseBody, encode_ops, frame};
-pub use ops::{WireOp, WriteDigest, decode_op, decode_write, is_worth_a_digest};
+pub use ops::{WireOp, WriteDigest, decode_op, decode_write, is_worth_a_digest, require_values};
 pub use socket::{Counted, Socket, Traffic};
 
 use forkwood_trees::{Code, Op, Read, Result};
@@ -24,6 +24,10 @@ pub const FORK_PATH: &str = "/forkwood.v1.Forkwood/Fork";
 pub const READ_PATH: &str = "/forkwood.v1.Forkwood/Read";
 /// On a request: refuse it if you have been behind for this long, as other servers may not be.
 pub const MAX_LAG_HEADER: &str = "forkwood-max-lag-ms";
+/// On a request: refuse it unless this is your cluster's name.
+pub const CLUSTER_HEADER: &str = "forkwood-cluster-bin";
+/// As `Description.protocol_revision` gives it.
+pub const PROTOCOL_REVISION: u32 = 1;
 
 /// Four million leaves, or two million key-value pairs.
 pub const MAX_REQUEST_BYTES: usize = 128 << 20;

@@ -1,6 +1,6 @@
 //! The encoding of `Op`.
 
-use super::protobuf::{Value, Writer, list, malformed, numbers, one_of, parse};
+use super::protobuf::{Value, Writer, each, list, malformed, numbers, one_of, parse_exactly};
 use forkwood_trees::{Code, Field, Item, LeafIndex, Op, Read, Result, TreeId, WitnessKind, Write};
 
 /// The BLAKE3 hash of an encoded `Write`.
@@ -26,11 +26,12 @@ pub fn is_worth_a_digest(write_bytes: usize) -> bool {
 pub fn decode_op(message: &[u8]) -> Result<WireOp<'_>> {
     let (tag, body) = one_of(message)?;
     let body = body.bytes()?;
+    let empty = |op| parse_exactly::<0>(body).map(|_| op);
     Ok(WireOp::Op(match tag {
         1..=7 => Op::Read(decode_read(tag, body)?),
         8 => return Ok(WireOp::Write(body)),
         9 => {
-            let [items, height] = parse(body)?;
+            let [items, height] = parse_exactly(body)?;
             let (tree, items) = decode_items(items.bytes()?)?;
             let witness = if height.is_present() {
                 WitnessKind::Batch { subtree_height: small(height, "subtree_height")? }
@@ -39,20 +40,24 @@ pub fn decode_op(message: &[u8]) -> Result<WireOp<'_>> {
             };
             Op::Insert { tree, items, witness }
         }
-        10 => Op::Checkpoint,
-        11 => Op::Revert,
-        12 => Op::Keep,
+        10 => empty(Op::Checkpoint)?,
+        11 => empty(Op::Revert)?,
+        12 => empty(Op::Keep)?,
         13 => {
             let digest = body.try_into().map_err(|_| malformed("a digest takes 32 bytes"));
             return digest.map(WireOp::KnownWrite);
         }
-        14 => Op::Publish,
+        14 => empty(Op::Publish)?,
         _ => return Err(malformed("unknown op")),
     }))
 }
 
 fn decode_read(tag: u64, body: &[u8]) -> Result<Read> {
-    let [tree, subject, from] = parse(body)?;
+    let [tree, subject, from] = match tag {
+        1 | 2 => parse_exactly::<0>(body).map(|_| [Value::Absent; 3])?,
+        6 => parse_exactly(body)?,
+        _ => parse_exactly(body).map(|[tree, subject]| [tree, subject, Value::Absent])?,
+    };
     let tree = TreeId(small(tree, "tree")?);
     Ok(match tag {
         1 => Read::Roots,
@@ -66,12 +71,16 @@ fn decode_read(tag: u64, body: &[u8]) -> Result<Read> {
 }
 
 pub fn decode_write(message: &[u8]) -> Result<Write> {
+    parse_exactly::<1>(message)?;
     Ok(Write { trees: list(message, 1, MAX_LISTS, decode_items)? })
 }
 
 pub(super) fn decode_items(message: &[u8]) -> Result<(TreeId, Vec<Item>)> {
-    let [tree, keys, values] = parse(message)?;
+    let [tree, keys, values, zero_values] = parse_exactly(message)?;
     let (keys, values) = (keys.packed()?, values.packed()?);
+    if zero_values.uint()? != 0 && !values.is_empty() {
+        return Err(malformed("items have `values` or `zero_values`, not both"));
+    }
     if !values.is_empty() && values.len() != keys.len() {
         return Err(malformed("items need one value a key, or none"));
     }
@@ -81,6 +90,20 @@ pub(super) fn decode_items(message: &[u8]) -> Result<(TreeId, Vec<Item>)> {
         items.push(Item { key: Field::from_bytes(*key)?, value });
     }
     Ok((TreeId(small(tree, "tree")?), items))
+}
+
+/// Refuses an encoded op that gives keys of an indexed map and says nothing of their values.
+pub fn require_values(op: &[u8], is_map: impl Fn(TreeId) -> bool) -> Result<()> {
+    let (8 | 9, body) = one_of(op)? else { return Ok(()) };
+    // Both `Write` and `Insert` hold their items under the tag 1.
+    each(body.bytes()?, 1, |items| {
+        let [tree, keys, values, zero_values] = parse_exactly(items.bytes()?)?;
+        let has_values = !values.bytes()?.is_empty() || zero_values.uint()? != 0;
+        if has_values || keys.bytes()?.is_empty() || !is_map(TreeId(small(tree, "tree")?)) {
+            return Ok(());
+        }
+        Err(malformed("the keys of an indexed map need `values` or `zero_values`"))
+    })
 }
 
 pub(super) fn small(value: Value, what: &str) -> Result<u8> {
@@ -102,6 +125,8 @@ pub(super) fn encode_items(w: &mut Writer, tree: TreeId, items: &[Item]) {
     w.fields(2, items.iter().map(|item| &item.key));
     if has_values(items) {
         w.fields(3, items.iter().map(|item| &item.value));
+    } else {
+        w.uint(4, 1);
     }
 }
 

@@ -90,14 +90,33 @@ pub fn next<'a>(rest: &mut &'a [u8]) -> Result<(u64, Value<'a>)> {
     Ok((key >> 3, value))
 }
 
-/// The last value of each of the tags 1 to `N`.
+/// The last value of each of the tags 1 to `N`. A later version's responses may have others.
 #[inline]
-pub fn parse<const N: usize>(mut message: &[u8]) -> Result<[Value<'_>; N]> {
+pub fn parse<const N: usize>(message: &[u8]) -> Result<[Value<'_>; N]> {
+    parse_with(message, |_| Ok(()))
+}
+
+/// Like [`parse`], for requests: to skip a field would be to do something else than was asked.
+#[inline]
+pub fn parse_exactly<const N: usize>(message: &[u8]) -> Result<[Value<'_>; N]> {
+    parse_with(message, |tag| Err(unknown_field(tag)))
+}
+
+fn unknown_field(tag: u64) -> Error {
+    malformed(&format!("this server does not know its field {tag}"))
+}
+
+#[inline]
+fn parse_with<const N: usize>(
+    mut message: &[u8],
+    on_unknown: impl Fn(u64) -> Result<()>,
+) -> Result<[Value<'_>; N]> {
     let mut values = [Value::Absent; N];
     while !message.is_empty() {
         let (tag, value) = next(&mut message)?;
-        if let Some(slot) = values.get_mut(tag.wrapping_sub(1) as usize) {
-            *slot = value;
+        match values.get_mut(tag.wrapping_sub(1) as usize) {
+            Some(slot) => *slot = value,
+            None => on_unknown(tag)?,
         }
     }
     Ok(values)

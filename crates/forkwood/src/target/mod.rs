@@ -109,10 +109,11 @@ impl Fork {
         }
     }
 
+    /// A script runs line by line, so its commit does not depend on the answers before it.
     pub async fn commit(&self, roots: ExpectedRoots) -> Result<Header> {
         match self {
             Self::Embedded(fork) => fork.commit(roots).await,
-            Self::Cluster(fork) => fork.commit_expecting(Vec::new(), roots).await,
+            Self::Cluster(fork) => fork.commit_despite_refusals(Vec::new(), roots).await,
         }
     }
 

@@ -29,11 +29,13 @@ impl Session {
         attempt: AttemptId,
         metadata: Vec<u8>,
         roots: &ExpectedRoots,
+        acked: u64,
     ) -> Result<Header> {
         let metadata = match &self.doubt {
             // Only here: to refuse an attempt that is in doubt would pass for its verdict.
             None => {
                 self.caller.identity.require(Access::Committer)?;
+                self.check_refusals_arrived(acked)?;
                 self.node.admit_block(self.fork.extent()?)?;
                 self.fork.check_roots(&self.caller.cpu, roots).await?;
                 metadata
@@ -65,6 +67,21 @@ impl Session {
         verdict.map(|block| Header::clone(&block))
     }
 
+    /// Refuses a commit that was sent before the refusal of an earlier change had arrived.
+    fn check_refusals_arrived(&mut self, acked: u64) -> Result<()> {
+        let seq = self.last_refusal;
+        if acked >= seq {
+            return Ok(());
+        }
+        if acked == 0 {
+            // A client that acknowledges nothing learns of the refusal from this one.
+            self.last_refusal = 0;
+        }
+        Err(Code::InvalidArgument.because(format!(
+            "request {seq} had an op refused, and the commit's `acked` is only {acked}"
+        )))
+    }
+
     async fn submit(&mut self, attempt: AttemptId, metadata: Vec<u8>) -> Verdict {
         let proposed = async {
             let room = self.node.room_for_commit(self.fork.extent()?).await?;
@@ -74,10 +91,11 @@ impl Session {
             Some(_) => Code::OutcomeUnknown.because(error.message),
             None => error,
         })?;
-        let content = (proposal.base, proposal.trees.clone());
+        let content = (proposal.base, proposal.trees.clone(), proposal.metadata.clone());
         let block = self.node.replica.submit(Command::Commit(proposal)).await?;
         let reused = || format!("attempt {attempt} has been used for something else");
-        let is_own = (block.parent, &block.trees) == (content.0, &content.1);
+        let is_own =
+            (block.parent, &block.trees, &block.metadata) == (content.0, &content.1, &content.2);
         is_own.then_some(block).ok_or_else(|| Code::InvalidArgument.because(reused()))
     }
 }

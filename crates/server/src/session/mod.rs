@@ -53,6 +53,8 @@ struct Session {
     sent: Sent,
     /// The client was told to send the next request again, so later ones are on their way.
     awaits_resend: bool,
+    /// The last request in which a change was refused, or 0.
+    last_refusal: u64,
     doubt: Option<Doubt>,
     pace: Pace,
 }
@@ -168,12 +170,15 @@ impl Session {
         Request { seq, acked, body }: Request<Option<Batch>>,
         request_memory: [Permit; 2],
     ) -> Result<(), Stop> {
+        let seq = seq.unwrap_or(0);
         self.sent.acknowledge(acked);
         let is_bare = matches!(&body, RequestBody::Ops(Some(batch)) if batch.is_empty());
         let expected = self.last_run + 1;
         if seq == 0 && !is_bare {
             return Err(Broken::Protocol("a request after the first needs a `seq`".into()).into());
         } else if seq < expected || (seq > expected && self.awaits_resend) {
+            // If the lease has run out already, the next op says so.
+            let _ = self.fork.touch();
             return Ok(());
         } else if seq > expected {
             return Err(Broken::Protocol(format!("request {seq} came before {expected}")).into());
@@ -194,11 +199,11 @@ impl Session {
             RequestBody::Commit { attempt, metadata, roots } => {
                 let memory = self.reserve(|own| &own.responses, HEADER_RESPONSE_BYTES).await?;
                 let started = Instant::now();
-                let verdict = self.commit(attempt, metadata, &roots).await;
+                let verdict = self.commit(attempt, metadata, &roots, acked).await;
                 self.node.timings.commit.observe(started.elapsed());
                 (ResponseBody::Verdict(verdict), memory)
             }
-            RequestBody::Open { .. } | RequestBody::Resume(_) => {
+            RequestBody::Open { .. } | RequestBody::Resume { .. } => {
                 return Err(Broken::Protocol("a stream holds one fork".into()).into());
             }
         };
@@ -240,7 +245,11 @@ impl Session {
         ops.truncate(runnable);
         let (kinds, started) = (Kinds::of(&ops), Instant::now());
         let has_finished = matches!(ops.last(), Some(Op::Read(Read::Roots)));
+        let changes_at: Vec<_> = (0..ops.len()).filter(|at| ops[*at].is_change()).collect();
         let mut answers = self.fork.run_as(&self.caller.cpu, ops).await;
+        if batch.has_refusals() || changes_at.iter().any(|at| answers[*at].is_err()) {
+            self.last_refusal = self.last_run + 1;
+        }
         self.busy.ran(has_finished);
         self.node.timings.ran_on_fork(self.fork.base().number, kinds, started);
         let frozen = "the fork is frozen until the outcome of its commit is known";

@@ -23,7 +23,7 @@ const FIRST_REQUEST_PATIENCE: Duration = Duration::from_secs(10);
 
 enum Start {
     Open(Box<Session>),
-    Resume { fork: ForkId, acked: u64 },
+    Resume { fork: ForkId, resume_token: Option<u128>, acked: u64 },
     Busy { load_percent: u64 },
 }
 
@@ -40,8 +40,8 @@ pub(crate) async fn serve(
             drop(call);
             session.run(stream).await;
         }
-        Ok(Start::Resume { fork, acked }) => {
-            let live = match node.forks.find(fork, &caller.account) {
+        Ok(Start::Resume { fork, resume_token, acked }) => {
+            let live = match node.forks.find(fork, resume_token, &caller.account) {
                 Ok(live) => live,
                 Err(why) => return stream.finish(Err(why)),
             };
@@ -67,12 +67,15 @@ async fn start(
 ) -> Result<Start> {
     let first = timeout(FIRST_REQUEST_PATIENCE, stream.receive_short(FIRST_REQUEST_BYTES)).await;
     match first.unwrap_or(Ok(None)).map_err(refusal)? {
-        Some(Request { body: RequestBody::Open { block, too_busy_percent }, .. }) => {
+        Some(Request {
+            body: RequestBody::Open { block, too_busy_percent, resume_token }, ..
+        }) => {
             node.check_takes_forks()?;
             node.check_lag(max_lag)?;
             match node.forks.load.begin(too_busy_percent) {
                 Ok(busy) => {
-                    let mut session = open(node, caller, max_lag, block, busy).await?;
+                    let mut session =
+                        open(node, caller, max_lag, block, resume_token, busy).await?;
                     let (base, minds_load) =
                         (session.fork.base().number, too_busy_percent.is_some());
                     session.is_crowded =
@@ -82,8 +85,8 @@ async fn start(
                 Err(load_percent) => Ok(Start::Busy { load_percent }),
             }
         }
-        Some(Request { body: RequestBody::Resume(fork), acked, .. }) => {
-            Ok(Start::Resume { fork, acked })
+        Some(Request { body: RequestBody::Resume { fork, resume_token }, acked, .. }) => {
+            Ok(Start::Resume { fork, resume_token, acked })
         }
         _ => Err(Code::InvalidArgument.because("a fork's stream starts with `open` or `resume`")),
     }
@@ -94,6 +97,7 @@ async fn open(
     caller: &Caller,
     max_lag: MaxLag,
     block: Option<BlockNumber>,
+    resume_token: Option<u128>,
     busy: Busy,
 ) -> Result<Session> {
     let place = Place::take(&caller.account)?;
@@ -106,7 +110,14 @@ async fn open(
     let (sender, signals) = mpsc::channel(1);
     let (watcher, owner) = (fork.watcher(), caller.account.clone());
     let (opened, busy) = (Instant::now(), Arc::new(busy));
-    node.forks.add(LiveFork { watcher, owner, signals: sender, opened, busy: busy.clone() });
+    node.forks.add(LiveFork {
+        watcher,
+        owner,
+        resume_token,
+        signals: sender,
+        opened,
+        busy: busy.clone(),
+    });
     node.timings.open.observe(started.elapsed());
     node.counters.forks_opened.fetch_add(1, Relaxed);
     Ok(Session {
@@ -120,6 +131,7 @@ async fn open(
         last_run: 0,
         sent: Sent::default(),
         awaits_resend: false,
+        last_refusal: 0,
         doubt: None,
         pace: <_>::default(),
     })

@@ -158,13 +158,17 @@ impl RawFork {
     }
 
     pub async fn resume(channel: &Channel, fork: &[u8], acked: u64) -> Self {
-        let resume = Some(proto::Resume { fork: fork.into() });
+        let resume = Some(proto::Resume { fork: fork.into(), ..Default::default() });
         Self::start(channel, proto::ForkRequest { resume, acked, ..Default::default() }).await
     }
 
     pub fn send(&self, seq: u64, ops: impl IntoIterator<Item = proto::op::Op>) {
         let ops = ops.into_iter().map(|op| proto::Op { op: Some(op) }).collect();
         self.requests.send(proto::ForkRequest { seq, ops, ..Default::default() }).unwrap();
+    }
+
+    pub fn send_request(&self, request: proto::ForkRequest) {
+        self.requests.send(request).unwrap();
     }
 
     pub async fn next(&mut self) -> Result<proto::ForkResponse> {

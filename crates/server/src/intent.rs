@@ -1,0 +1,57 @@
+//! Refusing calls that the server would otherwise misread.
+
+use bytes::Bytes;
+use forkwood_client::{proto::FILE_DESCRIPTOR_SET, wire};
+use forkwood_trees::{Code, Result};
+use http::{HeaderMap, header::USER_AGENT};
+use prost_reflect::{DescriptorPool, DynamicMessage, ReflectMessage, ServiceDescriptor};
+use std::sync::LazyLock;
+
+static SERVICE: LazyLock<ServiceDescriptor> = LazyLock::new(|| {
+    let pool = DescriptorPool::decode(FILE_DESCRIPTOR_SET).expect("it comes from the build");
+    pool.get_service_by_name("forkwood.v1.Forkwood").expect("the .proto defines it")
+});
+
+/// What it means when a request leaves out a read's block or a map's values.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Omission {
+    IsRefused,
+    /// The Rust and TypeScript clients of release 0.1 leave these out only when they are zero.
+    IsZero,
+}
+
+impl Omission {
+    /// Every gRPC library names itself, and so do this release's clients. Those of 0.1 did not.
+    pub fn of(headers: &HeaderMap) -> Self {
+        if headers.contains_key(USER_AGENT) { Self::IsRefused } else { Self::IsZero }
+    }
+}
+
+/// Refuses a call that is meant for another cluster, such as one that had this address before.
+pub(crate) fn check_cluster(headers: &HeaderMap, cluster: &str) -> Result<()> {
+    let Some(meant) = headers.get(wire::CLUSTER_HEADER) else { return Ok(()) };
+    if meant.to_str().is_ok_and(|meant| wire::cluster_header(cluster) == meant.trim_matches('=')) {
+        return Ok(());
+    }
+    let why = format!("this server is of cluster {cluster}, and the call is meant for another");
+    Err(Code::Unavailable.because(why))
+}
+
+/// Refuses a request with a field that this server does not know, which generated code would skip.
+pub(crate) fn check_fields(method: &str, request: Bytes) -> Result<()> {
+    let Some(method) = SERVICE.methods().find(|known| known.name() == method) else {
+        return Ok(());
+    };
+    let request = DynamicMessage::decode(method.input(), request)
+        .map_err(|error| Code::InvalidArgument.because(format!("malformed message: {error}")))?;
+    check_message(&request)
+}
+
+fn check_message(message: &DynamicMessage) -> Result<()> {
+    if let Some(field) = message.unknown_fields().next() {
+        let (kind, tag) = (message.descriptor(), field.number());
+        let why = format!("this server does not know field {tag} of `{}`", kind.name());
+        return Err(Code::InvalidArgument.because(why));
+    }
+    message.fields().filter_map(|(_, value)| value.as_message()).try_for_each(check_message)
+}
