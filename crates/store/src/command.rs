@@ -33,6 +33,21 @@ pub enum Command {
     },
     /// Only moves the caller's stamp.
     Nothing,
+    /// An operator's command with one verdict, so that a late copy of it does nothing.
+    Administer {
+        attempt: AttemptId,
+        setting: Setting,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Setting {
+    /// As [`Command::SetHistory`].
+    History(u64),
+    /// As [`Command::Finalize`].
+    Finalize(BlockNumber),
+    /// A change to the cluster's servers or its leader, which leaves the chain as it is.
+    Members,
 }
 
 impl Command {
@@ -40,6 +55,7 @@ impl Command {
         match *self {
             Self::Commit(Proposal { attempt, .. })
             | Self::Rewind { attempt, .. }
+            | Self::Administer { attempt, .. }
             | Self::Fence { attempt } => Some(attempt),
             Self::Finalize { .. }
             | Self::SetHistory { .. }

@@ -33,7 +33,7 @@ mod verify;
 mod view;
 
 pub use chain::{ChainSummary, DEFAULT_HISTORY_BLOCKS, MAX_HISTORY_BLOCKS};
-pub use command::{Command, LayerSource, NoPeers, Proposal, Verdict};
+pub use command::{Command, LayerSource, NoPeers, Proposal, Setting, Verdict};
 pub use copy::{copy_state, is_being_copied};
 pub use fork::{Fork, ForkWatcher};
 pub use options::{Options, WINDOW_KEY_BYTES, memory_bytes};

@@ -108,7 +108,9 @@ impl Archive {
         Ok(match self.event((BY_ATTEMPT, attempt.0))? {
             None => None,
             Some(Event::Committed { header, .. }) => Some(Ok(header)),
-            Some(Event::Rewound { to, .. }) => Some(Ok(self.header(to)?)),
+            Some(Event::Rewound { to, .. } | Event::Administered { tip: to, .. }) => {
+                Some(Ok(self.header(to)?))
+            }
             Some(Event::Refused { refusal, .. }) => Some(Err(refusal.into())),
             Some(_) => return Err(lacks(format!("attempt {attempt}"))),
         })

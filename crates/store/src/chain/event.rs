@@ -1,5 +1,6 @@
 //! What can happen to the chain, and how the `chain` file records it.
 
+use crate::command::Setting;
 use crate::refusal::Refusal;
 use forkwood_trees::{AttemptId, BlockNumber, Code, Genesis, Header, Result, TreeState};
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,7 @@ pub(crate) enum Event {
     HistorySet { blocks: u64 },
     Nothing,
     NumbersSkipped { count: u64 },
+    Administered { attempt: AttemptId, setting: Setting, tip: BlockNumber },
 }
 
 impl Event {
@@ -34,6 +36,7 @@ impl Event {
         match *self {
             Self::Committed { attempt, .. }
             | Self::Rewound { attempt, .. }
+            | Self::Administered { attempt, .. }
             | Self::Refused { attempt, .. } => Some(attempt),
             _ => None,
         }

@@ -1,7 +1,7 @@
 //! The rules: what a command does to the chain. Deterministic, so every replica agrees.
 
 use super::{Accepted, Chain, Event, MAX_HISTORY_BLOCKS};
-use crate::command::{Command, Verdict};
+use crate::command::{Command, Setting, Verdict};
 use crate::refusal::Refusal;
 use forkwood_trees::{BlockNumber, Header, Height, Result};
 use std::sync::Arc;
@@ -19,7 +19,9 @@ impl Chain {
             return Ok((Event::Nothing, verdict));
         }
         let named = match *command {
-            Command::Rewind { to: block, .. } | Command::Finalize { block } => block,
+            Command::Rewind { to: block, .. }
+            | Command::Finalize { block }
+            | Command::Administer { setting: Setting::Finalize(block), .. } => block,
             _ => self.tip().number,
         };
         Ok(match (self.accept(command, self.if_canonical(named)?), attempt) {
@@ -65,6 +67,14 @@ impl Chain {
                 check_history(blocks)?;
                 Ok((Event::HistorySet { blocks }, tip))
             }
+            Command::Administer { attempt, setting } => {
+                match setting {
+                    Setting::Finalize(_) => named.map(drop)?,
+                    Setting::History(blocks) => check_history(blocks)?,
+                    Setting::Members => {}
+                }
+                Ok((Event::Administered { attempt, setting, tip: tip.number }, tip))
+            }
             Command::SkipNumbers { count } => Ok((Event::NumbersSkipped { count }, tip)),
             Command::Nothing => Ok((Event::Nothing, tip)),
         }
@@ -104,13 +114,19 @@ impl Chain {
             }
             Event::Refused { refusal, .. } => verdict = Some(Err(refusal)),
             // One that is not held any more was final long ago.
-            Event::Finalized { block } => {
+            Event::Finalized { block }
+            | Event::Administered { setting: Setting::Finalize(block), .. } => {
                 let height = self.headers.get(&block).map_or(Height(0), |header| header.height);
                 self.finalized = self.finalized.max(height);
             }
-            Event::HistorySet { blocks } => self.history_blocks = blocks,
+            Event::HistorySet { blocks }
+            | Event::Administered { setting: Setting::History(blocks), .. } => {
+                self.history_blocks = blocks
+            }
             Event::NumbersSkipped { count } => self.numbering.skip(count),
-            Event::Committed { .. } | Event::Nothing => {}
+            Event::Committed { .. }
+            | Event::Administered { setting: Setting::Members, .. }
+            | Event::Nothing => {}
         }
         if let Some(attempt) = attempt {
             let verdict = verdict.unwrap_or_else(|| Ok(self.tip().clone()));
