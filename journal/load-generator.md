@@ -17,6 +17,31 @@ link, low leaf, `find`, witness, path and root, and each is caught.
 
 What it cannot prove is that a value is absent from an append-only tree. That rests on the generator's own knowledge alone.
 
+## What failed used to drop out of the report
+
+A review ran the first generator against clusters with known faults, and it looked best when they were at their worst.
+
+| Fault | The report said | Cause |
+|---|---|---|
+| A follower that never got a block | Slot p99 113 ms | The fork's error was swallowed, and the acknowledgement's time used |
+| A server frozen for 3 s, 11 forks lost | Longest read 69 ms | A failed read returned before it was timed |
+| A clock twice too fast | 0.72 s of CPU a slot, against 1.24 | Half-done slots were in the divisor |
+| One public value in 1,000 falsified | No wrong answer in 6 runs of 8 | Values were checked only in 2,000 sampled answers |
+| Every path falsified, with a window of one block | Exit 0 | Any error in the audit counted as "unreadable" |
+
+The first three have one cause: each call site decided for itself what an error meant. Mending each site would have left the next one
+to be forgotten, so an operation is now a guard (`meter.rs`) that counts itself as abandoned when it is dropped. An early return and a
+cancelled task both drop it.
+
+For values, a larger audit was ruled out by arithmetic: at 11 µs a hash it cannot reach 127 million reads. Values that prove themselves
+(the noise can be recovered from a value's words) would catch flipped bits, but not a stale value, which is the likelier fault. So each
+process keeps the newest update of each seeded slot, at about 30 bytes each, and knows every value exactly. One lie in a run is now caught,
+for values, links and low leaves. Paths in mid-block still rest on the sample, since no root is known there. The sample is larger at no cost in
+hashing, because 100 validators are sampled at one common write.
+
+**Identities.** All 430 clients were one admin, so they would have shared the proposer's work even if `publish` did nothing. Process 0
+could issue all certificates and send them to the others, but the meeting port has no TLS. Each process issues its own from the authority.
+
 ## Seeded keys
 
 Uniformly random keys would have to be sorted before any leaf could be linked. Cutting the key space into equal strata with one

@@ -1,7 +1,7 @@
 //! The newest canonical blocks, as far as the generator knows them.
 
 use crate::recipe::{Recipe, STATE_TREES};
-use forkwood_trees::{BlockNumber, Field, Header, LeafIndex, TreeId};
+use forkwood_trees::{BlockNumber, Header, LeafIndex, TreeId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,14 +61,21 @@ impl Chain {
         &self.links[self.links.len().saturating_sub(depth + 1)..]
     }
 
+    /// How many of the newest blocks in a row each added at least this many leaves.
+    pub fn newest_of_at_least(&self, leaves: u64) -> u64 {
+        let size = |link: &Link| link.sizes.iter().sum::<u64>();
+        let is_large = |pair: &&[Link]| size(&pair[1]) - size(&pair[0]) >= leaves;
+        self.links.windows(2).rev().take_while(is_large).count() as u64
+    }
+
     pub fn unfinalized(&self) -> &[Link] {
         &self.links[self.links.partition_point(|link| link.number <= self.finalized)..]
     }
 }
 
-/// The key at an index, if one of these consecutive blocks put it there from a recipe.
-pub fn key_added_by(links: &[Link], tree: TreeId, index: LeafIndex) -> Option<Field> {
+/// Which of these consecutive blocks added the leaf, and how many leaves it added before that one.
+pub fn added_by(links: &[Link], tree: TreeId, index: LeafIndex) -> Option<(&Link, u64)> {
     let place = links.partition_point(|link| link.sizes[tree.at()] <= index.0);
     let parent = &links[place.checked_sub(1)?];
-    Some(links.get(place)?.recipe?.new_key(tree, index.0 - parent.sizes[tree.at()]))
+    Some((links.get(place)?, index.0 - parent.sizes[tree.at()]))
 }

@@ -18,6 +18,27 @@ pub enum Role {
 /// A client: its role, and its number among those of that role.
 pub type Actor = (Role, u32);
 
+/// Who a client is to the servers. Work is private, and budgets are shared out, by identity.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Identity {
+    pub name: String,
+    /// Whether it needs the committer's role. Otherwise it is a reader.
+    pub commits: bool,
+}
+
+impl Identity {
+    pub(crate) fn of((role, number): Actor, workload: &Workload) -> Self {
+        let (part, commits) = match role {
+            Role::Builder => ("builder", true),
+            Role::Validator => ("validator", workload.racers > 1),
+            Role::Replayer => ("replayer", false),
+            Role::BulkWriter => ("bulk-writer", false),
+            Role::HistoryReader => ("history-reader", false),
+        };
+        Self { name: format!("bench-{part}-{number}"), commits }
+    }
+}
+
 /// The clients of each process. The first is the coordinator's, and those of builders come next.
 ///
 /// With few processes, the clients are dealt in turn. With enough, roles are kept apart, so that no

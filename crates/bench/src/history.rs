@@ -2,15 +2,17 @@
 //!
 //! Operations on forks are left out: the checker's model could not hold the state that they read.
 
+use crate::meter::{Kind, Meter};
 use crate::{recipe::Recipe, worker::RETRY_PAUSE};
 use forkwood_chaos::history::{Call, Label, Recorder, metadata_of};
 use forkwood_client::{Client, Fork};
-use forkwood_trees::{BlockNumber, Code, Error, Header, Result};
-use std::{ops::Deref, sync::Arc};
+use forkwood_trees::{BlockNumber, Code, Header, Result};
+use std::{ops::Deref, sync::Arc, time::Duration};
 
 /// One process's record, which goes to the coordinator with each tally.
 pub struct History {
     pub recorder: Recorder<Vec<u8>>,
+    pub meter: Meter,
 }
 
 pub struct RecordedFork {
@@ -35,20 +37,24 @@ impl<F: Fn() -> Call> Drop for Pending<'_, F> {
 }
 
 impl History {
-    pub fn new(process: u32) -> anyhow::Result<Arc<Self>> {
-        Ok(Arc::new(Self { recorder: Recorder::new(Vec::new(), process)? }))
+    pub fn new(process: u32, slot_period: Duration) -> anyhow::Result<Arc<Self>> {
+        let (recorder, meter) = (Recorder::new(Vec::new(), process)?, Meter::new(slot_period));
+        Ok(Arc::new(Self { recorder, meter }))
     }
 
     pub async fn tip(&self, client: &Client) -> Result<Header> {
-        self.record(client.tip(), |got| Call::Tip { got: got.cloned() }).await
+        let asked = self.record(client.tip(), |got| Call::Tip { got: got.cloned() });
+        self.meter.measure(Kind::Header, asked).await
     }
 
     pub async fn header(&self, client: &Client, block: BlockNumber) -> Result<Header> {
-        self.record(client.header(block), |got| Call::Header { block, got: got.cloned() }).await
+        let call = |got: Result<&Header>| Call::Header { block, got: got.cloned() };
+        self.meter.measure(Kind::Header, self.record(client.header(block), call)).await
     }
 
     pub async fn finalize(&self, client: &Client, block: BlockNumber) -> Result<()> {
-        self.record(client.finalize(block), |got| Call::Finalize { block, got: got.cloned() }).await
+        let call = |got: Result<&()>| Call::Finalize { block, got: got.cloned() };
+        self.meter.measure(Kind::Finalize, self.record(client.finalize(block), call)).await
     }
 
     pub async fn fork(
@@ -61,7 +67,7 @@ impl History {
             let got = got.map(|fork| (fork.id().to_string(), fork.base().clone()));
             Call::Fork { fork: label, block, got }
         };
-        let fork = self.record(client.fork(block), call).await?;
+        let fork = self.meter.measure(Kind::Fork, self.record(client.fork(block), call)).await?;
         Ok(RecordedFork { fork, label, history: self.clone() })
     }
 
@@ -69,10 +75,9 @@ impl History {
         &self,
         client: &Client,
         (from, to): (BlockNumber, BlockNumber),
-        refused: impl Fn(&Error),
     ) -> Result<Header> {
         let call = |attempt, got| Call::Rewind { attempt, from, to, got };
-        self.to_verdict(|_| client.rewind(from, to), call, refused).await
+        self.meter.measure(Kind::Rewind, self.to_verdict(|_| client.rewind(from, to), call)).await
     }
 
     /// Asks again for as long as the same request may get a real answer later.
@@ -80,18 +85,19 @@ impl History {
         &self,
         ask: impl Fn(Label) -> F,
         call: impl Fn(Label, Result<Header>) -> Call,
-        refused: impl Fn(&Error),
     ) -> Result<Header> {
         let mut attempt = self.recorder.label();
         loop {
             let asked = async { ask(attempt).await };
             let got = self.record(asked, |got| call(attempt, got.cloned())).await;
-            match got.as_ref().inspect_err(|error| refused(error)).map_err(|error| error.code) {
-                Err(Code::OutcomeUnknown) => {}
+            let Err(error) = &got else { return got };
+            match error.code {
+                Code::OutcomeUnknown => {}
                 // These say that the attempt did not happen, so the next one is another.
-                Err(Code::Unavailable | Code::Overloaded) => attempt = self.recorder.label(),
+                Code::Unavailable | Code::Overloaded => attempt = self.recorder.label(),
                 _ => return got,
             }
+            self.meter.tally().refused(error);
             tokio::time::sleep(RETRY_PAUSE).await;
         }
     }
@@ -112,14 +118,10 @@ impl History {
 }
 
 impl RecordedFork {
-    pub async fn commit_to_verdict(
-        &self,
-        recipe: Recipe,
-        refused: impl Fn(&Error),
-    ) -> Result<Header> {
+    pub async fn commit_to_verdict(&self, recipe: Recipe) -> Result<Header> {
         let commit = |attempt| self.commit([recipe.to_metadata(), metadata_of(attempt)].concat());
         let call = |attempt, got| Call::Commit { fork: self.label, turn: 0, attempt, got };
-        self.history.to_verdict(commit, call, refused).await
+        self.history.meter.measure(Kind::Commit, self.history.to_verdict(commit, call)).await
     }
 }
 

@@ -10,14 +10,17 @@ mod chain;
 mod coordinator;
 mod deal;
 mod dice;
+mod expected;
 mod history;
 mod line;
 mod meeting;
 mod message;
+mod meter;
 mod recipe;
 mod report;
 mod tally;
 mod targets;
+mod updates;
 mod worker;
 mod workload;
 
@@ -29,14 +32,16 @@ pub mod data {
 }
 
 pub use audit::Audited;
+pub use deal::Identity;
 pub use meeting::Team;
-pub use report::{Report, SlotRow};
+pub use meter::Kind;
+pub use report::{Operations, Report, SlotRow};
 pub use tally::Percentiles;
 pub use workload::{KeyShape, Pace, Span, WARM_UP_SLOTS, WitnessMode, Workload};
 
 use anyhow::{Context, Result, ensure};
 use coordinator::Coordinator;
-use forkwood_client::{Client, ClientConfig};
+use forkwood_client::{Client, ClientConfig, TlsFiles};
 use forkwood_trees::Answer;
 use history::History;
 use message::Assignment;
@@ -55,6 +60,9 @@ const MOST_GAPS: u32 = 30_000;
 /// Changes a fork's answer before the generator sees it, to show that the checks notice.
 pub type Tamper = Arc<dyn Fn(&mut Answer) + Send + Sync>;
 
+/// Gives the certificate of one of the workload's clients.
+pub type Identities = Arc<dyn Fn(&Identity) -> Result<TlsFiles> + Send + Sync>;
+
 /// How to run a workload.
 #[derive(Clone)]
 pub struct Options {
@@ -65,6 +73,8 @@ pub struct Options {
     /// Gets a line for each slot and each phase.
     pub progress: Arc<dyn Fn(&str) + Send + Sync>,
     pub tamper: Option<Tamper>,
+    /// Without it all clients have the config's identity, and the report says so.
+    pub identities: Option<Identities>,
     /// The file in which process 0 records all processes' calls about the chain.
     pub record: Option<PathBuf>,
 }
@@ -72,7 +82,14 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         let progress = Arc::new(|_: &str| {});
-        Self { fill_window: false, team: None, progress, tamper: None, record: None }
+        Self {
+            fill_window: false,
+            team: None,
+            progress,
+            tamper: None,
+            identities: None,
+            record: None,
+        }
     }
 }
 
@@ -87,14 +104,15 @@ impl Options {
 pub async fn run(workload: &Workload, config: &ClientConfig, options: &Options) -> Result<Report> {
     options.validate(workload)?;
     let client = Client::connect(config).await.context("connecting to the cluster")?;
-    let (origin, history) = (Arc::new(Origin::new(client.genesis())?), History::new(0)?);
+    let origin = Arc::new(Origin::new(client.genesis())?);
+    let history = History::new(0, workload.period())?;
     let coordinator = Coordinator::new(workload, options, client, origin.clone(), history.clone());
-    let coordinator = Arc::new(coordinator?);
+    let coordinator = Arc::new(coordinator.await?);
     let mut lines = BTreeMap::new();
     if let Some(team) = &options.team {
         ensure!(team.process == 0, "only process 0 coordinates; the others call `assist`");
         (options.progress)(&format!("waiting for {} processes at {}", team.processes, team.meet));
-        lines = team.gather(workload).await?;
+        lines = team.gather(workload, options).await?;
         if let Some(absent) = team.absent(&lines) {
             coordinator.note(format!("{absent}, so the others played their clients"));
         }
@@ -129,7 +147,7 @@ pub async fn run(workload: &Workload, config: &ClientConfig, options: &Options) 
     tasks.spawn(async move {
         worker.follow(notices).await.unwrap_or_else(|why| this.lost(0, &own, &why))
     });
-    coordinator.run(processes as u32).await
+    coordinator.run(processes as u32, config.digests).await
 }
 
 /// Plays one process's clients in a team's run. Process 0 has the report.
@@ -138,9 +156,10 @@ pub async fn assist(workload: &Workload, config: &ClientConfig, options: &Option
     let team = options.team.as_ref().filter(|team| team.process > 0);
     let team = team.context("only a team's processes after the first assist")?;
     let client = connect_patiently(config).await.context("connecting to the cluster")?;
-    let (origin, history) = (Arc::new(Origin::new(client.genesis())?), History::new(team.process)?);
+    let origin = Arc::new(Origin::new(client.genesis())?);
+    let history = History::new(team.process, workload.period())?;
     drop(client);
-    let (line, assignment) = team.join(workload).await?;
+    let (line, assignment) = team.join(workload, options).await?;
     let clients = assignment.actors.len();
     (options.progress)(&format!(
         "process {} has joined the run with {clients} clients",

@@ -1,7 +1,7 @@
 //! How the processes of a distributed run find each other.
 
 use crate::line::{Line, MAX_MESSAGE_BYTES, Welcome};
-use crate::{Workload, message::Assignment};
+use crate::{Options, Workload, message::Assignment};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,7 @@ struct Hello {
     processes: u32,
     /// Compared, never adopted: each process runs what its own command line says.
     workload: String,
+    has_identities: bool,
 }
 
 impl Team {
@@ -44,7 +45,11 @@ impl Team {
     }
 
     /// Waits for the other processes, and gives their lines by number.
-    pub(crate) async fn gather(&self, workload: &Workload) -> Result<BTreeMap<u32, Line>> {
+    pub(crate) async fn gather(
+        &self,
+        workload: &Workload,
+        options: &Options,
+    ) -> Result<BTreeMap<u32, Line>> {
         let listener =
             self.listen().await.with_context(|| format!("listening on {}", self.meet))?;
         let (mut deadline, expected) = (Instant::now() + GATHERING, workload.to_toml());
@@ -65,9 +70,11 @@ impl Team {
                     _ => continue,
                 },
             };
-            let Hello { process, processes, workload } = hello;
+            let Hello { process, processes, workload, has_identities } = hello;
             let fault = if workload != expected {
                 Some("has another workload")
+            } else if has_identities != options.identities.is_some() {
+                Some("differs from process 0 in whether it has the cluster's authority")
             } else if processes != self.processes {
                 Some("counts another number of processes")
             } else if !(1..processes).contains(&process) || lines.contains_key(&process) {
@@ -98,7 +105,11 @@ impl Team {
     }
 
     /// Calls the coordinator until it answers, and waits until it has dealt the clients.
-    pub(crate) async fn join(&self, workload: &Workload) -> Result<(Line, Assignment)> {
+    pub(crate) async fn join(
+        &self,
+        workload: &Workload,
+        options: &Options,
+    ) -> Result<(Line, Assignment)> {
         let (deadline, mut pause) = (Instant::now() + GATHERING, Duration::from_millis(50));
         let socket = loop {
             match TcpStream::connect(&self.meet).await {
@@ -112,7 +123,8 @@ impl Team {
         };
         let mut line = Line::new(socket, MAX_MESSAGE_BYTES)?;
         let (process, processes) = (self.process, self.processes);
-        line.send(&Hello { process, processes, workload: workload.to_toml() }).await?;
+        let (workload, has_identities) = (workload.to_toml(), options.identities.is_some());
+        line.send(&Hello { process, processes, workload, has_identities }).await?;
         let welcome: Welcome = line.receive().await.context("the coordinator gave up")?;
         let refused = |fault| anyhow!("the coordinator says that this process {fault}");
         Ok((line, welcome.map_err(refused)?))

@@ -151,21 +151,53 @@ impl Recipe {
         Field::from_bytes(bytes).expect("the first word is below the modulus's")
     }
 
+    /// The value of the `nth` slot that the block adds.
+    pub fn new_value(&self, origin: &Origin, nth: u64) -> Field {
+        let tree = TreeId::PUBLIC_DATA;
+        // Bisects for the first item after which the block has added more than `nth` slots.
+        let (mut low, mut high) = (0, self.items_before(tree, self.txs));
+        while low < high {
+            let middle = low.midpoint(high);
+            if middle + 1 - self.updates_before(tree, middle + 1) > nth {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        Field::from_noise(self.public_write(origin, low).1)
+    }
+
+    /// The genesis's slots that the block writes, in order, each with the noise of its new value.
+    pub fn updates(&self, origin: &Origin) -> impl Iterator<Item = (LeafIndex, u64)> {
+        let items = 0..self.items_before(TreeId::PUBLIC_DATA, self.txs);
+        items.filter_map(|nth| {
+            let (updated, noise) = self.public_write(origin, nth);
+            Some((updated?, noise))
+        })
+    }
+
     fn item(&self, origin: &Origin, tree: TreeId, nth: u64) -> Item {
         if tree != TreeId::PUBLIC_DATA {
             return self.new_key(tree, nth).into();
         }
+        let (updated, noise) = self.public_write(origin, nth);
+        let key = match updated {
+            Some(index) => origin.seeded(tree).key(index),
+            None => self.new_key(tree, nth - self.updates_before(tree, nth)),
+        };
+        Item { key, value: Field::from_noise(noise) }
+    }
+
+    /// The slot that the `nth` public write updates, unless it adds one, and its value's noise.
+    fn public_write(&self, origin: &Origin, nth: u64) -> (Option<LeafIndex>, u64) {
+        let tree = TreeId::PUBLIC_DATA;
         let id = self.id_of(|from| nth >= self.items_before(tree, from));
         let mut dice = Dice::new(id).numbered(nth);
-        let updates = self.updates_before(tree, nth);
-        let key = if self.updates_before(tree, nth + 1) > updates {
-            // Only the genesis's slots, so that a recipe means the same whatever its ancestors are.
-            let seeded = origin.seeded(tree);
-            seeded.key(LeafIndex(dice.skewed(seeded.size(), self.key_skew)))
-        } else {
-            self.new_key(tree, nth - updates)
-        };
-        Item { key, value: Field::from_noise(dice.word()) }
+        let is_update = self.updates_before(tree, nth + 1) > self.updates_before(tree, nth);
+        // Only the genesis's slots, so that a recipe means the same whatever its ancestors are.
+        let slots = origin.seeded(tree).size();
+        let updated = is_update.then(|| LeafIndex(dice.skewed(slots, self.key_skew)));
+        (updated, dice.word())
     }
 
     fn items_before(&self, tree: TreeId, tx: u64) -> u64 {

@@ -1,7 +1,8 @@
 //! What one process counted during one slot, in a form that adds up across processes.
 
-use crate::{audit::Sample, targets::Expected};
-use forkwood_trees::{Answer, BlockNumber, Code, Error, Read};
+use crate::audit::Sample;
+use crate::meter::{Ended, Kind};
+use forkwood_trees::{Code, Error};
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
@@ -19,6 +20,9 @@ pub struct Percentiles {
     pub p50: f64,
     pub p99: f64,
     pub max: f64,
+    /// Some of what was timed never finished, and entered with the time until it failed or was
+    /// given up. The true figures are then at least these.
+    pub lower_bound: bool,
 }
 
 impl Default for Latencies {
@@ -41,10 +45,13 @@ impl Latencies {
     pub fn add(&mut self, other: &Self) {
         self.0.add(&other.0).expect("the histogram resizes");
     }
+}
 
+impl Ended {
     pub fn percentiles(&self) -> Percentiles {
-        let at = |quantile| self.0.value_at_quantile(quantile) as f64 / 1e3;
-        Percentiles { p50: at(0.5), p99: at(0.99), max: at(1.0) }
+        let at = |quantile| self.latencies.0.value_at_quantile(quantile) as f64 / 1e3;
+        let lower_bound = self.refused + self.abandoned > 0;
+        Percentiles { p50: at(0.5), p99: at(0.99), max: at(1.0), lower_bound }
     }
 }
 
@@ -72,7 +79,11 @@ impl Percentiles {
             let rank = (sorted.len() * percent).div_ceil(100);
             rank.checked_sub(1).map_or(0.0, |place| millis(sorted[place]))
         };
-        Self { p50: at(50), p99: at(99), max: at(100) }
+        Self { p50: at(50), p99: at(99), max: at(100), lower_bound: false }
+    }
+
+    pub(crate) fn lower_bound_if(self, lower_bound: bool) -> Self {
+        Self { lower_bound, ..self }
     }
 }
 
@@ -83,8 +94,8 @@ pub fn millis(duration: Duration) -> f64 {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tally {
-    pub validator_reads: Latencies,
-    pub history_reads: Latencies,
+    pub operations: BTreeMap<Kind, Ended>,
+    pub late_builders: u64,
     pub reads: u64,
     pub writes: u64,
     pub bulk_writes: u64,
@@ -101,17 +112,21 @@ pub struct Tally {
 }
 
 impl Tally {
-    /// Counts a read, and holds its answer to what is known of it.
-    pub fn answered(&mut self, base: BlockNumber, read: &Read, known: Expected, answer: &Answer) {
-        self.reads += 1;
-        if !known.is_met_by(answer) {
-            self.found_wrong(format!("on block {base}, {read:?} gave {answer:?}, not {known:?}"));
-        }
+    pub fn percentiles(&self, kind: Kind) -> Percentiles {
+        self.operations.get(&kind).map(Ended::percentiles).unwrap_or_default()
     }
 
     pub fn refused(&mut self, error: &Error) {
         *self.refusals.entry(error.code).or_default() += 1;
         self.refusal_examples.entry(error.code).or_insert_with(|| error.message.clone());
+        match error.code {
+            Code::ForkNotFound => self.forks_lost += 1,
+            // The generator asks nothing malformed, repeats no key and names only real blocks.
+            Code::DuplicateKey | Code::NoCheckpoint | Code::BlockNotFound => {
+                self.found_wrong(format!("a valid request was refused: {error}"));
+            }
+            _ => {}
+        }
     }
 
     pub fn found_wrong(&mut self, what: String) {
@@ -123,8 +138,10 @@ impl Tally {
 
     /// Adds everything but the samples.
     pub fn add(&mut self, other: &Self) {
-        self.validator_reads.add(&other.validator_reads);
-        self.history_reads.add(&other.history_reads);
+        for (kind, ended) in &other.operations {
+            self.operations.entry(*kind).or_default().add(ended);
+        }
+        self.late_builders += other.late_builders;
         self.reads += other.reads;
         self.writes += other.writes;
         self.bulk_writes += other.bulk_writes;

@@ -1,41 +1,17 @@
-//! Choosing what to read, and what is known of each answer beforehand.
+//! Choosing what to read.
 
-use crate::chain::{Chain, key_added_by};
+use crate::chain::{Link, added_by};
 use crate::recipe::{Origin, Recipe, STATE_TREES};
-use crate::{Workload, dice::Dice};
-use forkwood_trees::{Answer, Field, Header, LeafIndex, LowLeaf, Read, TreeId};
-
-/// What the generator knows of an answer without any tree. Every read is held to it.
-#[derive(Clone, Copy, Debug)]
-pub enum Expected {
-    /// A leaf, with this key if it is known.
-    Leaf(Option<Field>),
-    NoLeaf,
-    PathOf(u8),
-    KeyAt(LeafIndex),
-    KeyAbsent,
-}
-
-impl Expected {
-    pub fn is_met_by(self, answer: &Answer) -> bool {
-        match (self, answer) {
-            (Self::Leaf(key), Answer::Leaf(Some(leaf))) => key.is_none_or(|key| key == leaf.key),
-            (Self::NoLeaf, Answer::Leaf(None)) => true,
-            (Self::PathOf(height), Answer::Path(path)) => path.len() == usize::from(height),
-            (Self::KeyAt(index), Answer::LowLeaf(low)) => *low == LowLeaf { index, present: true },
-            (Self::KeyAt(index), Answer::Find(found)) => *found == [Some(index)],
-            (Self::KeyAbsent, Answer::LowLeaf(low)) => !low.present,
-            (Self::KeyAbsent, Answer::Find(found)) => *found == [None],
-            _ => false,
-        }
-    }
-}
+use crate::{Workload, dice::Dice, expected::Expected};
+use forkwood_trees::{Field, Header, LeafIndex, Read, TreeId};
 
 /// A view to read: a base, and the first transactions of a recipe on top of it.
+#[derive(Clone, Copy)]
 pub struct Targets<'a> {
     pub workload: &'a Workload,
     pub origin: &'a Origin,
-    pub chain: &'a Chain,
+    /// The base and its known ancestors; nothing if this process has yet to hear of the base.
+    pub ancestry: &'a [Link],
     pub base: &'a Header,
     pub recipe: &'a Recipe,
 }
@@ -58,12 +34,10 @@ impl Targets<'_> {
         }
         let index = self.index(tree, txs, dice);
         if kind == LEAF {
-            let expected =
-                index.map_or(Expected::NoLeaf, |at| Expected::Leaf(self.key_at(tree, at)));
+            let expected = index.map_or(Expected::NoLeaf, |_| Expected::Leaf { own_value: None });
             (Read::Leaf { tree, index: index.unwrap_or_default() }, expected)
         } else {
-            let expected = Expected::PathOf(self.origin.height(tree));
-            (Read::Path { tree, index: index.unwrap_or_default() }, expected)
+            (Read::Path { tree, index: index.unwrap_or_default() }, Expected::Path)
         }
     }
 
@@ -105,16 +79,20 @@ impl Targets<'_> {
         (stranger.new_key(tree, nth), Expected::KeyAbsent)
     }
 
-    fn key_at(&self, tree: TreeId, index: LeafIndex) -> Option<Field> {
+    /// The key at a filled index, if the generator can name it.
+    pub fn key_at(&self, tree: TreeId, index: LeafIndex) -> Option<Field> {
         let seeded = self.origin.seeded(tree);
         match index.0.checked_sub(self.inherited(tree)) {
             Some(nth) => Some(self.recipe.new_key(tree, nth)),
             None if index.0 < seeded.size() => Some(seeded.key(index)),
-            None => key_added_by(self.chain.up_to(self.base.number), tree, index),
+            None => {
+                let (link, nth) = added_by(self.ancestry, tree, index)?;
+                Some(link.recipe?.new_key(tree, nth))
+            }
         }
     }
 
-    fn inherited(&self, tree: TreeId) -> u64 {
+    pub fn inherited(&self, tree: TreeId) -> u64 {
         self.base.trees[tree.at()].size
     }
 }

@@ -40,6 +40,7 @@ pub struct Workload {
     pub roots_every: u64,
     pub pipeline: usize,
     pub builders: u32,
+    pub publish: bool,
     pub revert_share: f64,
     pub witness: WitnessMode,
     pub replayers: u32,
@@ -118,6 +119,7 @@ impl Default for Workload {
             roots_every: 0,
             pipeline: 11,
             builders: 30,
+            publish: true,
             revert_share: 0.0,
             witness: WitnessMode::None,
             replayers: 0,
@@ -237,8 +239,15 @@ impl Workload {
 
     /// How many of the newest blocks the generator keeps track of.
     pub(crate) fn chain_links(&self) -> usize {
-        let deepest = self.history_depth.max(self.finalize_lag).max(256) as usize;
+        let deepest = self.history_depth.max(self.finalize_lag).max(1024) as usize;
         deepest.max(self.reorg_depth.ends()[1] as usize) + 1
+    }
+
+    /// A block that adds this many leaves counts as one of this workload's in the window: half of
+    /// what its smallest block adds.
+    pub(crate) fn leaves_of_a_full_block(&self) -> u64 {
+        let added_per_tx = self.leaves_per_tx() - self.public_writes_per_tx * self.update_share;
+        (self.txs_per_block.ends()[0] as f64 * added_per_tx / 2.0) as u64
     }
 
     pub fn leaves_per_tx(&self) -> f64 {

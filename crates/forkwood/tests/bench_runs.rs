@@ -5,9 +5,11 @@ mod support;
 use forkwood_bench::{Options, Team, Workload};
 use forkwood_client::ClientConfig;
 use forkwood_trees::{Answer, Field};
-use serde_json::Value;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
 use std::sync::Arc;
-use support::Shell;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use support::{CLUSTER, Shell, eventually};
 
 /// Flat out, with a deadline that no machine misses.
 const SMALL: &str = "initial_leaves = 20000\npace = 'flat'\nslot_period_ms = 600000\nslots = 4\n\
@@ -44,6 +46,10 @@ fn a_temporary_cluster_gives_the_whole_report() {
     // The prefill and the seed, then 16 blocks of filling, 3 of warm-up and 4 measured ones.
     assert_eq!(report["leaves_stored"], 257 + 20_000 + 23 * (120 + 120 + 30 + 17));
     assert_eq!(report["window_full"], true);
+    assert_eq!(report["own_identities"], true);
+    assert_eq!((&report["blocks_committed"], &report["late_builders"]), (&4.into(), &0.into()));
+    assert_eq!(report["operations"]["publish"]["answered"], 4);
+    assert!(report["audited"]["spot_checked_leaves"].as_u64().unwrap() > 7 * 3 * 30, "{report}");
     let page = shell.read("r.html");
     assert!(page.matches("<svg").count() >= 3 && !page.contains("http"), "{page}");
 }
@@ -103,6 +109,85 @@ async fn each_kind_of_plausible_lie_is_caught() {
     }
 }
 
+/// The reference sees a few answers in a thousand, so these must be caught without it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_single_false_value_link_or_low_leaf_is_caught() {
+    let shell = shell();
+    let config = ClientConfig::load(shell.path("c/client.toml")).unwrap();
+    let workload = Workload { slots: 1, validators: 200, ..toml::from_str(SMALL).unwrap() };
+    let lie = |kind: &str, answer: &mut Answer| match (kind, answer) {
+        ("value", Answer::Leaf(Some(leaf))) if !leaf.value.is_zero() => {
+            leaf.value = Field::from_noise(1);
+            true
+        }
+        ("link", Answer::Leaf(Some(leaf))) if !leaf.next_key.is_zero() => {
+            leaf.next_index.0 ^= 1;
+            true
+        }
+        ("low leaf", Answer::LowLeaf(low)) if !low.present => {
+            low.index.0 = 0;
+            true
+        }
+        _ => false,
+    };
+    for kind in ["value", "link", "low leaf"] {
+        let chances = AtomicU64::new(0);
+        let tamper = Arc::new(move |answer: &mut Answer| {
+            if lie(kind, &mut answer.clone()) && chances.fetch_add(1, Relaxed) == 1000 {
+                lie(kind, answer);
+            }
+        });
+        let options = Options { tamper: Some(tamper), ..Options::default() };
+        let report = forkwood_bench::run(&workload, &config, &options).await.unwrap();
+        let is_unsampled = |example: &String| example.starts_with("on block");
+        assert!(report.wrong_examples.iter().any(is_unsampled), "{kind}: {report}");
+    }
+}
+
+#[test]
+fn a_run_that_the_reference_cannot_check_fails() {
+    let shell = Shell::new();
+    shell.write("w.toml", SMALL);
+    shell.fails("bench w.toml --history-blocks 1", &["the reference checked 0 answers"]);
+}
+
+#[test]
+fn empty_blocks_do_not_fill_the_window() {
+    let shell = shell();
+    let empty = [json!({"op": "fork", "name": "f"}), json!({"op": "commit", "fork": "f"})];
+    shell.script(CLUSTER, &empty.iter().cycle().take(2 * 25).cloned().collect::<Vec<_>>());
+    let report = shell.json(&format!("bench w.toml {CLUSTER} --json"));
+    assert_eq!(report["window_full"], false);
+    let report = shell.json(&format!("bench w.toml {CLUSTER} --json --fill-window"));
+    // The window of 12 and 8 more, of which the first run made 7.
+    assert_eq!((&report["window_full"], &report["filled_blocks"]), (&true.into(), &13.into()));
+}
+
+#[test]
+fn a_dead_server_is_named_and_not_waited_for() {
+    let shell = Shell::with_cluster("--leaves 20000 --followers 1");
+    shell.write("w.toml", SMALL);
+    shell.kill("c/node-4/pid");
+    let report = shell.json(&format!("bench w.toml {CLUSTER} --json"));
+    assert_clean(&report);
+    assert!(report["notes"].to_string().contains("server 4 was silent"), "{report}");
+}
+
+#[test]
+fn each_client_has_an_identity_of_its_own() {
+    let shell = shell();
+    let line = format!("bench w.toml {CLUSTER} --set pace=clock --set abandon_share=1");
+    let mut run = shell.command(&line).spawn().unwrap();
+    eventually("the forks have the clients' names", || {
+        let forks = shell.ok(&format!("forks {CLUSTER} --json"));
+        forks.contains("bench-builder-")
+            && (0..6).all(|n| forks.contains(&format!("validator-{n}")))
+    });
+    let pid = Pid::from_child(&run);
+    kill_process(pid, Signal::TERM).unwrap();
+    assert_eq!(run.wait().unwrap().code(), Some(1));
+}
+
 #[test]
 fn several_processes_give_one_merged_report() {
     let shell = shell();
@@ -153,6 +238,7 @@ async fn a_run_goes_on_without_a_lost_builder_and_a_lost_validator() {
     let (report, _) = tokio::join!(forkwood_bench::run(&workload, &config, &first), others);
     let report = report.unwrap();
     assert_eq!((report.wrong, report.missed_slots, report.late_validators), (0, 0, 4), "{report}");
+    assert_eq!((report.unfinished_slots, report.slot_ms.lower_bound), (4, true), "{report}");
     assert!(report.restarts > 0, "the lost builder was drawn to propose: {report}");
     assert_eq!(report.notes.iter().filter(|note| note.contains("was lost")).count(), 2, "{report}");
 }

@@ -4,13 +4,18 @@
 //! block touches in its base, checks that they hash to the base's roots, and goes on from there.
 
 mod sponge;
+mod spot;
 mod tree;
+
+pub use spot::spot_check;
 
 use crate::recipe::{Origin, Recipe, STATE_TREES};
 use crate::{dice::Dice, tally::Tally};
 use anyhow::bail;
 use forkwood_client::Client;
-use forkwood_trees::{Answer, Field, Header, LeafIndex, Read, Result, TreeId, TreeSpec};
+use forkwood_trees::{
+    Answer, BlockNumber, Code, Field, Header, LeafIndex, Read, Result, TreeId, TreeSpec,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +25,8 @@ use tree::{Evidence, PartialTree};
 const LEAF_BUDGET: u64 = 200_000;
 /// Counted against the budget for each block, however small.
 const LEAVES_A_BLOCK_AT_LEAST: u64 = 1000;
+/// An audit of fewer answers proves nothing, unless the run had hardly more.
+const LEAST_ANSWERS: u64 = 100;
 const READS_A_REQUEST: usize = 1000;
 const REQUESTS_AT_ONCE: usize = 8;
 
@@ -38,8 +45,14 @@ pub struct Audited {
     pub answers: u64,
     /// Blocks, committed or not, and past states that those answers came from.
     pub views: u64,
-    /// Views whose base could no longer be read.
+    /// Views whose base had been pruned.
     pub views_unreadable: u64,
+    /// Why other views could not be checked. Each fails the run.
+    pub failures: Vec<String>,
+    /// The run fails with fewer `answers`.
+    pub least_answers: u64,
+    /// Leaves of new blocks that were proved against their roots, over all servers.
+    pub spot_checked_leaves: u64,
 }
 
 /// Checks as many samples as the budget allows, and counts the wrong ones in `tally`.
@@ -48,9 +61,11 @@ pub async fn audit(
     origin: &Origin,
     samples: Vec<Sample>,
     committed: &BTreeSet<u64>,
+    oldest_readable: BlockNumber,
     mut dice: Dice,
     tally: &mut Tally,
 ) -> Audited {
+    let least_answers = (samples.len() as u64 / 2).clamp(1, LEAST_ANSWERS);
     // Taking the kinds in turn keeps the many losing blocks from crowding out the others.
     let mut kinds: [BTreeMap<_, Vec<Sample>>; 4] = Default::default();
     for sample in samples {
@@ -64,7 +79,11 @@ pub async fn audit(
         kinds[kind].entry((base, id, detour)).or_default().push(sample);
     }
     let mut kinds = kinds.map(|views| views.into_values().collect::<Vec<_>>());
-    let (mut audited, mut leaves) = (Audited::default(), 0);
+    let (mut audited, mut leaves) = (Audited { least_answers, ..Audited::default() }, 0);
+    for views in &mut kinds {
+        let pruned = views.extract_if(.., |view| view[0].recipe.base < oldest_readable);
+        audited.views_unreadable += pruned.count() as u64;
+    }
     for kind in [0, 1, 2, 3, 0, 1].into_iter().cycle() {
         if leaves >= LEAF_BUDGET || kinds.iter().all(Vec::is_empty) {
             break;
@@ -79,9 +98,14 @@ pub async fn audit(
         let (recipe, answers) = (view[0].recipe, view.len() as u64);
         match audit_view(client, origin, view).await {
             Ok(faults) => faults.into_iter().for_each(|fault| tally.found_wrong(fault)),
-            Err(_) => {
+            Err(error) if error.code == Code::BlockPruned => {
                 audited.views_unreadable += 1;
                 leaves += LEAVES_A_BLOCK_AT_LEAST / 10;
+                continue;
+            }
+            Err(error) => {
+                audited.failures.push(format!("block {}: {error}", recipe.base));
+                leaves += LEAF_BUDGET / 4;
                 continue;
             }
         }

@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 
 /// What a server says of one index.
+#[derive(Clone, PartialEq)]
 pub struct Evidence {
     pub index: u64,
     pub leaf: Option<Leaf>,

@@ -3,22 +3,26 @@
 use super::Coordinator;
 use crate::{dice::Dice, recipe::Recipe};
 use anyhow::Result;
-use forkwood_trees::Height;
 use tokio::time::Instant;
 
 /// Blocks beyond the window, so that the first fold is already behind the servers.
-const FOLDED_BLOCKS: u64 = 8;
+pub const FOLDED_BLOCKS: u64 = 8;
 
 impl Coordinator {
+    /// How many of the newest blocks are of the workload's size. Smaller ones cost less to fold.
+    pub(super) async fn full_blocks(&self) -> u64 {
+        self.chain.lock().await.newest_of_at_least(self.workload.leaves_of_a_full_block())
+    }
+
     /// Commits full blocks of the workload, one write each and back to back.
-    pub(super) async fn fill_window(&self, window: u64, height: Height) -> Result<()> {
-        let missing = (window + FOLDED_BLOCKS).saturating_sub(height.0);
+    pub(super) async fn fill_window(&self, window: u64) -> Result<()> {
+        let missing = (window + FOLDED_BLOCKS).saturating_sub(self.full_blocks().await);
         let (mut dice, started) = (Dice::new(self.workload.seed).named("fill"), Instant::now());
         for filled in 1..=missing {
             let fork = self.history.fork(&self.client, None).await?;
             let recipe = Recipe::new(&self.workload, fork.base().number, &mut dice);
             fork.write(recipe.write(&self.origin, 0..recipe.end())).await?;
-            let committed = fork.commit_to_verdict(recipe, |_| {});
+            let committed = fork.commit_to_verdict(recipe);
             tokio::time::timeout(self.workload.patience(), committed).await??;
             if filled % 16 == 0 || filled == missing {
                 let seconds = started.elapsed().as_secs();

@@ -4,6 +4,7 @@ mod crew;
 mod fill;
 mod reorg;
 mod results;
+mod settle;
 mod slot;
 mod tip;
 
@@ -14,30 +15,32 @@ use crate::deal::{Actor, Role};
 use crate::history::History;
 use crate::message::{News, Notice, Progress, Round};
 use crate::recipe::Origin;
-use crate::report::{Report, cost::Reading};
+use crate::report::{Report, Run, cost::Reading};
 use crate::workload::WARM_UP_SLOTS;
 use crate::{Options, Pace, Workload, audit::audit, chain::Chain, dice::Dice};
 use anyhow::{Context, Result, ensure};
 use crew::Crew;
 use forkwood_chaos::history::Call;
 use forkwood_client::Client;
-use forkwood_trees::{BlockNumber, Error};
+use forkwood_trees::BlockNumber;
 use futures::{StreamExt, stream::FuturesOrdered};
 use parking_lot::Mutex;
 use std::sync::{Arc, atomic::AtomicU64};
 use std::{collections::HashMap, fs::File, io::Write, time::Duration};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 const CONNECT_WAIT: Duration = Duration::from_secs(300);
 const LAST_TALLY_WAIT: Duration = Duration::from_secs(30);
+const SPOT_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The `chain` lock is taken first; the others are never held together or across an await.
 pub struct Coordinator {
     workload: Workload,
     options: Options,
     client: Client,
+    history_blocks: u64,
     origin: Arc<Origin>,
     history: Arc<History>,
     /// Where the histories of all processes go.
@@ -50,10 +53,11 @@ pub struct Coordinator {
     /// Where each open round takes its news, stamped on arrival.
     rounds: Mutex<HashMap<Round, mpsc::Sender<(Instant, Progress)>>>,
     results: Mutex<Results>,
+    spot_checks: TaskTracker,
 }
 
 impl Coordinator {
-    pub fn new(
+    pub async fn new(
         workload: &Workload,
         options: &Options,
         client: Client,
@@ -62,7 +66,9 @@ impl Coordinator {
     ) -> Result<Self> {
         let create =
             |path| File::create_new(path).with_context(|| format!("cannot create {path:?}"));
+        let mut statuses = client.status().await.into_iter().flat_map(|(_, status)| status);
         Ok(Self {
+            history_blocks: statuses.next().context("no server gave its status")?.history_blocks,
             workload: workload.clone(),
             options: options.clone(),
             client,
@@ -75,6 +81,7 @@ impl Coordinator {
             rewind_epoch: Default::default(),
             rounds: Default::default(),
             results: Default::default(),
+            spot_checks: Default::default(),
         })
     }
 
@@ -116,23 +123,25 @@ impl Coordinator {
         });
     }
 
-    pub async fn run(self: &Arc<Self>, processes: u32) -> Result<Report> {
+    pub async fn run(self: &Arc<Self>, processes: u32, digests: bool) -> Result<Report> {
         let mut attendance = self.crew.attendance.subscribe();
         let ready = attendance.wait_for(|all| all.connecting.is_empty());
         timeout(CONNECT_WAIT, ready).await.context("the generator's clients did not connect")??;
         let lost = attendance.borrow().lost.iter().filter(|of| of.0 == Role::Validator).count();
         ensure!(3 * lost <= self.workload.validators as usize, "{lost} validators did not connect");
-        let mut statuses = self.client.status().await.into_iter().flat_map(|(_, status)| status);
-        let history_blocks = statuses.next().context("no server gave its status")?.history_blocks;
         let (genesis, header) = (self.origin.genesis.clone(), self.client.tip().await?);
-        let height = header.height;
+        let history_blocks = self.history_blocks;
         self.history.recorder.note(Call::Start { genesis, history_blocks, header, leaves: None });
+        self.follow_tip().await.context("reading the chain")?;
         if self.options.fill_window {
-            self.fill_window(history_blocks, height).await.context("filling the history window")?;
+            self.fill_window(history_blocks).await.context("filling the history window")?;
         }
         let first_tip = self.follow_tip().await.context("reading the chain")?;
+        let window_full = self.full_blocks().await + u64::from(WARM_UP_SLOTS) >= history_blocks;
 
         let (readings, measured) = self.run_slots().await?;
+        self.spot_checks.close();
+        self.spot_checks.wait().await;
         self.announce(Notice::End);
         let done = attendance.wait_for(|all| all.working.is_empty());
         if timeout(LAST_TALLY_WAIT, done).await.is_err() {
@@ -143,9 +152,21 @@ impl Coordinator {
         let mut results = std::mem::take(&mut *self.results.lock());
         let (samples, dice) =
             (results.take_samples(), Dice::new(self.workload.seed).named("audit"));
+        let oldest = readings.last().map_or(0, |last| last.max(|status| status.oldest_readable));
         let (committed, tally) = (&results.committed, &mut results.unmeasured);
-        let audited = audit(&self.client, &self.origin, samples, committed, dice, tally).await;
-        let run = crate::report::Run { processes, first_tip, measured, readings, audited };
+        let (client, origin, oldest) = (&self.client, &self.origin, BlockNumber(oldest));
+        let mut audited = audit(client, origin, samples, committed, oldest, dice, tally).await;
+        audited.spot_checked_leaves = results.spot_checked;
+        let run = Run {
+            processes,
+            first_tip,
+            window_full,
+            own_identities: self.options.identities.is_some(),
+            digests,
+            measured,
+            readings,
+            audited,
+        };
         Ok(Report::new(&self.workload, &self.client, run, results).await)
     }
 
@@ -192,13 +213,18 @@ impl Coordinator {
         Ok((readings.into_iter().collect::<Result<_, _>>()?, measured))
     }
 
-    async fn run_and_record(&self, first: Round, due: Instant) {
+    async fn run_and_record(self: Arc<Self>, first: Round, due: Instant) {
         let times = self.run_slot(first, due).await;
         let label = match first.slot.checked_sub(WARM_UP_SLOTS) {
             Some(measured) => format!("slot {}/{}", measured + 1, self.workload.slots),
             None => format!("warm-up {}/{WARM_UP_SLOTS}", first.slot + 1),
         };
         self.say(&format!("{label}: {times}"));
+        if let Some(block) = times.block {
+            let this = self.clone();
+            let check = async move { timeout(SPOT_CHECK_TIMEOUT, this.spot_check(block)).await };
+            self.spot_checks.spawn(check);
+        }
         self.results.lock().times.insert(first.slot, times);
     }
 
@@ -215,11 +241,7 @@ impl Coordinator {
         self.results.lock().notes.push(note);
     }
 
-    fn refused(&self, error: &Error) {
-        self.results.lock().newest().refused(error);
-    }
-
     fn found_wrong(&self, what: String) {
-        self.results.lock().newest().found_wrong(what);
+        self.history.meter.tally().found_wrong(what);
     }
 }

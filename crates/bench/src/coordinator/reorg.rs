@@ -2,7 +2,7 @@
 
 use super::{Coordinator, slot::FIRST_ATTEMPT_AFTER_REWIND};
 use crate::{dice::Dice, message::Round, recipe::Recipe};
-use forkwood_trees::{BlockNumber, Code, Header, Result};
+use forkwood_trees::{BlockNumber, Code, Result};
 use futures::future::{join_all, try_join_all};
 use std::sync::atomic::Ordering::SeqCst;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -26,18 +26,15 @@ impl Coordinator {
         let rewind = async {
             sleep_until(moment).await;
             self.rewind_epoch.fetch_add(1, SeqCst);
-            if let Ok(Err(error)) = timeout(self.workload.patience(), self.rewind(dice)).await {
-                self.refused(&error);
-            }
+            // The meter counts what is refused or runs out of time, here and below.
+            _ = timeout(self.workload.patience(), self.rewind(dice)).await;
             self.rewind_epoch.fetch_add(1, SeqCst);
         };
         tokio::select! {
             () = doomed => {}
             () = rewind => {}
         }
-        if let Err(error) = self.follow_tip().await {
-            self.refused(&error);
-        }
+        _ = self.follow_tip().await;
         FIRST_ATTEMPT_AFTER_REWIND
     }
 
@@ -57,11 +54,9 @@ impl Coordinator {
                 }
             };
             let forks = try_join_all((0..racers).map(prepare)).await?;
-            let refused = |error: &_| self.refused(error);
-            let commits =
-                forks.iter().map(|(fork, recipe)| fork.commit_to_verdict(*recipe, refused));
-            let (rewound, commits) =
-                tokio::join!(self.rewind_to_verdict(from, to), join_all(commits));
+            let commits = forks.iter().map(|(fork, recipe)| fork.commit_to_verdict(*recipe));
+            let rewind = self.history.rewind_to_verdict(&self.client, (from, to));
+            let (rewound, commits) = tokio::join!(rewind, join_all(commits));
 
             let winners = commits.iter().chain([&rewound]).flatten().count();
             if winners > 1 {
@@ -89,12 +84,5 @@ impl Coordinator {
         let chain = self.chain.lock().await;
         let ancestors = chain.up_to(from).iter().rev().skip(1).take(depth);
         ancestors.map(|link| link.number).take_while(|block| *block >= chain.finalized).last()
-    }
-
-    async fn rewind_to_verdict(&self, from: BlockNumber, to: BlockNumber) -> Result<Header> {
-        let due = Instant::now();
-        let refused = |error: &_| self.refused(error);
-        let verdict = self.history.rewind_to_verdict(&self.client, (from, to), refused).await;
-        verdict.inspect(|_| self.results.lock().rewinds.push(due.elapsed()))
     }
 }

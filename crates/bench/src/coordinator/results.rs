@@ -2,11 +2,11 @@
 
 use super::SlotTimes;
 use crate::{audit::Sample, tally::Tally, workload::WARM_UP_SLOTS};
+use forkwood_trees::BlockNumber;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 /// The audit needs readable bases, so only the newest slots' samples are kept.
-const SAMPLED_SLOTS: usize = 48;
+const SAMPLED_SLOTS: usize = 256;
 
 #[derive(Default)]
 pub struct Results {
@@ -18,7 +18,11 @@ pub struct Results {
     samples: BTreeMap<u32, Vec<Sample>>,
     /// The recipes that became blocks, by id.
     pub committed: BTreeSet<u64>,
-    pub rewinds: Vec<Duration>,
+    /// By server, the new blocks that it could not fork when first asked, though it answered.
+    pub lagging: BTreeMap<u64, BTreeSet<BlockNumber>>,
+    /// By server, the new blocks for which nobody waited, since it was silent or draining.
+    pub excused: BTreeMap<u64, BTreeSet<BlockNumber>>,
+    pub spot_checked: u64,
     pub filled_blocks: u64,
     pub notes: Vec<String>,
 }
@@ -30,12 +34,6 @@ impl Results {
             self.samples.pop_first();
         }
         self.of_slot(slot).add(&tally);
-    }
-
-    /// For what the coordinator counts itself: the tally of the slot after the last one gathered.
-    pub fn newest(&mut self) -> &mut Tally {
-        let slot = self.samples.last_key_value().map_or(0, |(slot, _)| slot + 1);
-        self.of_slot(slot)
     }
 
     pub fn take_samples(&mut self) -> Vec<Sample> {

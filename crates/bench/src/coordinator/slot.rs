@@ -4,7 +4,7 @@ use super::Coordinator;
 use crate::message::{Entry, Notice, Progress, Proposal, Round};
 use crate::{Workload, deal::Role, tally::millis, worker::RETRY_PAUSE};
 use forkwood_trees::{BlockNumber, Code, TreeState};
-use futures::future::{Fuse, FusedFuture, FutureExt, join_all};
+use futures::future::{Fuse, FusedFuture, FutureExt};
 use std::sync::atomic::Ordering::SeqCst;
 use std::{collections::HashSet, fmt, pin::pin, time::Duration};
 use tokio::sync::mpsc;
@@ -15,7 +15,11 @@ pub struct SlotTimes {
     /// For a slot that never finished, the time until it was given up.
     pub slot: Duration,
     pub build: Duration,
+    /// Whether it ran to its end. If not, its times are lower bounds.
+    pub finished: bool,
     /// `None` if nothing was committed.
+    pub block: Option<BlockNumber>,
+    /// Until the acknowledgement, or else until the slot was given up. `None` if none was sent.
     pub commit: Option<Duration>,
     pub missed: bool,
     pub late_validators: u32,
@@ -27,12 +31,15 @@ impl fmt::Display for SlotTimes {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let (build, validate) = (millis(self.build), millis(self.slot - self.build));
         write!(f, "{:.0} ms (build {build:.0}, validate {validate:.0}", millis(self.slot))?;
-        match self.commit {
+        match self.commit.filter(|_| self.block.is_some()) {
             Some(commit) => write!(f, ", commit {:.0})", millis(commit))?,
             None => write!(f, ", no commit)")?,
         }
         if self.late_validators > 0 {
             write!(f, ", {} late validators", self.late_validators)?;
+        }
+        if !self.finished {
+            f.write_str(", given up")?;
         }
         f.write_str(if self.missed { ", MISSED" } else { "" })
     }
@@ -49,8 +56,9 @@ struct RoundState {
     matching: Vec<u32>,
     /// How many forks were told to commit, once they were.
     racers: Option<usize>,
+    agreed: Option<Instant>,
     entries: Vec<Entry>,
-    committed: Option<(Instant, Duration)>,
+    committed: Option<(Instant, Duration, BlockNumber)>,
     forkable: Option<Instant>,
 }
 
@@ -109,7 +117,7 @@ impl Coordinator {
                     }
                     Progress::Raced(entry) => {
                         if let (Ok(block), None) = (entry.outcome, state.committed) {
-                            state.committed = Some((at, entry.took));
+                            state.committed = Some((at, entry.took, block));
                             settling.set(self.settle(block).fuse());
                         }
                         state.entries.push(entry);
@@ -190,32 +198,9 @@ impl Coordinator {
         {
             let others = state.matching.iter().take(self.workload.racers as usize - 1);
             let others: Vec<u32> = others.copied().collect();
-            state.racers = Some(1 + others.len());
+            (state.racers, state.agreed) = (Some(1 + others.len()), Some(Instant::now()));
             self.announce(Notice::Agreed(round, others));
         }
-    }
-
-    /// Gives the moment at which the last live server could fork the new block.
-    async fn settle(&self, block: BlockNumber) -> Instant {
-        let acknowledged = Instant::now();
-        let fork_on = |server: forkwood_client::Server| async move {
-            match self.history.fork(&self.client.on(server.id), Some(block)).await {
-                Ok(_) => return Instant::now(),
-                Err(error) if error.code == Code::BlockNotFound => {
-                    self.found_wrong(format!("server {} denies saved block {block}", server.id));
-                }
-                Err(_) => {}
-            }
-            acknowledged
-        };
-        let advance = async {
-            self.follow_tip().await?;
-            self.finalize().await
-        };
-        let forks = join_all(self.client.servers().into_iter().map(fork_on));
-        let (forked, advanced) = tokio::join!(forks, advance);
-        advanced.unwrap_or_else(|error| self.refused(&error));
-        forked.into_iter().max().unwrap_or(acknowledged)
     }
 
     /// Of the attempts to move the tip from `base`, one must win, unless something else moved it.
@@ -247,15 +232,17 @@ impl RoundState {
         let (now, deadline) = (Instant::now(), due + workload.period());
         let validators = workload.validators as usize;
         let most_voted = match (validators * 99).div_ceil(100).checked_sub(1) {
-            Some(place) => self.votes.get(place).copied().unwrap_or(now),
-            None => due,
+            Some(place) => self.votes.get(place).copied(),
+            None => Some(due),
         };
         let proposed = self.proposal.as_ref().map_or(now, |(at, _)| *at);
         SlotTimes {
-            slot: self.forkable.unwrap_or(now).max(most_voted) - due,
+            slot: self.forkable.unwrap_or(now).max(most_voted.unwrap_or(now)) - due,
+            finished: self.forkable.is_some() && most_voted.is_some(),
+            block: self.committed.map(|(.., block)| block),
             build: proposed - due,
-            commit: self.committed.map(|(_, took)| took),
-            missed: self.committed.is_none_or(|(at, _)| at > deadline),
+            commit: self.committed.map(|(_, took, _)| took).or(self.agreed.map(|at| now - at)),
+            missed: self.committed.is_none_or(|(at, ..)| at > deadline),
             late_validators: validators
                 .saturating_sub(self.votes.partition_point(|at| *at <= deadline))
                 as u32,

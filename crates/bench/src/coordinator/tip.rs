@@ -1,6 +1,6 @@
 //! Following the chain, finalizing it, and telling every process.
 
-use super::Coordinator;
+use super::{Coordinator, fill::FOLDED_BLOCKS};
 use crate::chain::{Advance, Link};
 use crate::message::Notice;
 use forkwood_trees::{BlockNumber, Header, Result};
@@ -13,7 +13,7 @@ impl Coordinator {
         if chain.links.last().is_some_and(|known| known.number == tip.number) {
             return Ok(tip);
         }
-        let most_links = self.workload.chain_links();
+        let most_links = self.most_links();
         let (mut links, mut oldest) = (vec![Link::from(&tip)], tip.clone());
         while oldest.parent != oldest.number
             && chain.up_to(oldest.parent).is_empty()
@@ -35,6 +35,11 @@ impl Coordinator {
         Ok(tip)
     }
 
+    /// Enough to see the whole window too.
+    fn most_links(&self) -> usize {
+        self.workload.chain_links().max((self.history_blocks + FOLDED_BLOCKS) as usize + 1)
+    }
+
     /// Finalizes the block that is `finalize_lag` behind the tip.
     pub(super) async fn finalize(&self) -> Result<()> {
         let lag = self.workload.finalize_lag as usize;
@@ -46,7 +51,7 @@ impl Coordinator {
         let Some(finalized) = block else { return Ok(()) };
         self.history.finalize(&self.client, finalized).await?;
         let advance = Advance { links: Vec::new(), finalized };
-        self.chain.lock().await.advance(&advance, self.workload.chain_links());
+        self.chain.lock().await.advance(&advance, self.most_links());
         self.announce(Notice::Chain(advance));
         Ok(())
     }

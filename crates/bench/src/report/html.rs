@@ -5,8 +5,9 @@ use crate::tally::Percentiles;
 
 impl Report {
     pub fn to_html(&self) -> String {
-        let timing = |(name, Percentiles { p50, p99, max })| {
-            format!("<tr><th>{name}<td>{p50:.2}<td>{p99:.2}<td>{max:.2}")
+        let timing = |(name, Percentiles { p50, p99, max, lower_bound })| {
+            let mark = if lower_bound { "≥ " } else { "" };
+            format!("<tr><th>{name}<td>{mark}{p50:.2}<td>{mark}{p99:.2}<td>{mark}{max:.2}")
         };
         let timings: String = self.timings().into_iter().map(timing).collect();
         let fact = |(name, fact): (_, String)| format!("<tr><th>{name}<td>{}", escaped(&fact));
@@ -27,8 +28,9 @@ impl Report {
 
     fn tiles(&self) -> String {
         let late = self.slot_ms.p99 > self.workload.slot_period_ms as f64;
+        let mark = if self.slot_ms.lower_bound { "≥ " } else { "" };
         let tiles = [
-            (format!("{:.0} ms", self.slot_ms.p99), "slot time, p99", late),
+            (format!("{mark}{:.0} ms", self.slot_ms.p99), "slot time, p99", late),
             (format!("{:.1} s", self.server_cpu_s_per_slot), "server CPU a slot", false),
             (
                 format!("{} of {}", self.missed_slots, self.slots),

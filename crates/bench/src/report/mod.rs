@@ -5,7 +5,8 @@ mod html;
 mod plot;
 mod text;
 
-use crate::coordinator::Results;
+use crate::coordinator::{Results, SlotTimes};
+use crate::meter::{Ended, Kind};
 use crate::tally::{Percentiles, Tally, millis};
 use crate::{Workload, audit::Audited, workload::WARM_UP_SLOTS};
 use cost::{Reading, growth};
@@ -18,6 +19,10 @@ use std::time::Duration;
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
     pub slots: u32,
+    /// The slots that ended in a block. Each cost "per slot" is divided by these.
+    pub blocks_committed: u64,
+    /// Slots that were overtaken or given up, whose times are lower bounds.
+    pub unfinished_slots: u64,
     pub measured_s: f64,
     pub slot_ms: Percentiles,
     pub build_ms: Percentiles,
@@ -29,8 +34,10 @@ pub struct Report {
     pub history_read_ms: Percentiles,
     pub missed_slots: u64,
     pub late_validators: u64,
+    pub late_builders: u64,
     pub restarts: u64,
     pub rewinds: u64,
+    pub operations: BTreeMap<Kind, Operations>,
 
     pub wrong: u64,
     pub wrong_examples: Vec<String>,
@@ -59,6 +66,10 @@ pub struct Report {
     /// How much each of the servers' own counters grew, over all servers.
     pub server_counters: BTreeMap<String, u64>,
     pub generator_processes: u32,
+    /// Whether each client had an identity and a role of its own.
+    pub own_identities: bool,
+    /// Whether clients sent a digest in place of a write that the server knew.
+    pub digests: bool,
     pub generator_cpu_s_per_slot: f64,
     pub leaves_stored: u64,
     pub disk_bytes_per_leaf: f64,
@@ -73,12 +84,29 @@ pub struct Report {
     pub per_slot: Vec<SlotRow>,
 }
 
+/// How the operations of one kind ended, and the times of them all.
+#[derive(Clone, Debug, Serialize)]
+pub struct Operations {
+    pub answered: u64,
+    pub refused: u64,
+    pub abandoned: u64,
+    pub ms: Percentiles,
+}
+
+impl From<&Ended> for Operations {
+    fn from(ended: &Ended) -> Self {
+        let Ended { answered, refused, abandoned, .. } = *ended;
+        Self { answered, refused, abandoned, ms: ended.percentiles() }
+    }
+}
+
 #[derive(Clone, Debug, Serialize)]
 pub struct SlotRow {
     pub slot_ms: f64,
     pub build_ms: f64,
     pub validate_ms: f64,
     pub commit_ms: Option<f64>,
+    pub finished: bool,
     pub missed: bool,
     pub late_validators: u32,
     pub read_ms: Percentiles,
@@ -96,6 +124,9 @@ pub struct SlotRow {
 pub(crate) struct Run {
     pub processes: u32,
     pub first_tip: Header,
+    pub window_full: bool,
+    pub own_identities: bool,
+    pub digests: bool,
     pub measured: Duration,
     /// At the start of each measured slot, and at the end of the last.
     pub readings: Vec<Reading>,
@@ -113,7 +144,13 @@ impl Report {
         let mut total = Tally::default();
         results.tallies.values().for_each(|tally| total.add(tally));
         let per_slot = rows(&run.readings, &results);
-        let (slots, seconds) = (f64::from(workload.slots), run.measured.as_secs_f64());
+        let blocks_committed = times().filter(|times| times.block.is_some()).count() as u64;
+        let unfinished_slots = times().filter(|times| !times.finished).count() as u64;
+        // A slot that is dropped half done costs less, so dividing by all would reward overload.
+        let (slots, seconds) = (blocks_committed.max(1) as f64, run.measured.as_secs_f64());
+        let of_slots = |time: fn(&SlotTimes) -> Option<Duration>| {
+            Percentiles::of(times().filter_map(time)).lower_bound_if(unfinished_slots > 0)
+        };
         let mean = |values: Vec<f64>| rounded(values.iter().sum::<f64>() / slots);
 
         let last = run.readings.iter().rfind(|reading| !reading.0.is_empty());
@@ -134,17 +171,21 @@ impl Report {
         let mut report = Self {
             slots: workload.slots,
             measured_s: rounded(seconds),
-            slot_ms: Percentiles::of(times().map(|times| times.slot)),
-            build_ms: Percentiles::of(times().map(|times| times.build)),
-            validate_ms: Percentiles::of(times().map(|times| times.slot - times.build)),
-            commit_ms: Percentiles::of(times().filter_map(|times| times.commit)),
-            rewind_ms: Percentiles::of(results.rewinds.iter().copied()),
-            read_ms: total.validator_reads.percentiles(),
-            history_read_ms: total.history_reads.percentiles(),
+            blocks_committed,
+            unfinished_slots,
+            slot_ms: of_slots(|times| Some(times.slot)),
+            build_ms: of_slots(|times| Some(times.build)),
+            validate_ms: of_slots(|times| Some(times.slot - times.build)),
+            commit_ms: of_slots(|times| times.commit),
+            rewind_ms: total.percentiles(Kind::Rewind),
+            read_ms: total.percentiles(Kind::ValidatorRead),
+            history_read_ms: total.percentiles(Kind::HistoryRead),
+            late_builders: total.late_builders,
+            operations: total.operations.iter().map(|(kind, of)| (*kind, of.into())).collect(),
             missed_slots: times().filter(|times| times.missed).count() as u64,
             late_validators: times().map(|times| u64::from(times.late_validators)).sum(),
             restarts: times().map(|times| u64::from(times.restarts)).sum(),
-            rewinds: results.rewinds.len() as u64,
+            rewinds: total.operations.get(&Kind::Rewind).map_or(0, |ended| ended.answered),
             wrong: total.wrong + results.unmeasured.wrong,
             wrong_examples: [results.unmeasured.wrong_examples, total.wrong_examples].concat(),
             audited: run.audited,
@@ -175,18 +216,47 @@ impl Report {
                 .map(counter)
                 .collect(),
             generator_processes: run.processes,
+            own_identities: run.own_identities,
+            digests: run.digests,
             generator_cpu_s_per_slot: rounded(total.generator_cpu.as_secs_f64() / slots),
             leaves_stored: leaves_of(&tip),
             disk_bytes_per_leaf: rounded(last.bytes_of_one_base() / based_leaves as f64),
             history_blocks,
-            window_full: run.first_tip.height.0 + u64::from(WARM_UP_SLOTS) >= history_blocks,
+            window_full: run.window_full,
             filled_blocks: results.filled_blocks,
             notes: results.notes,
             workload: workload.clone(),
             per_slot,
         };
+        for (server, blocks) in results.lagging {
+            let count = blocks.len();
+            report.notes.push(format!("server {server} was late to fork {count} new blocks"));
+        }
+        for (server, blocks) in results.excused {
+            report.notes.push(format!(
+                "server {server} was silent or draining, so {} slots did not wait for it",
+                blocks.len()
+            ));
+        }
         report.note_departures(client.genesis().seed.map_or(0, |seed| seed.leaves), &run.first_tip);
         report
+    }
+
+    /// Why the run fails, if it does: an answer was wrong, or too few could be checked.
+    pub fn failure(&self) -> Option<String> {
+        let Audited { answers, least_answers, failures, .. } = &self.audited;
+        if self.wrong > 0 {
+            Some(format!("{} wrong answers", self.wrong))
+        } else if let Some(failure) = failures.first() {
+            Some(format!("the reference could not read {failure}"))
+        } else if answers < least_answers {
+            Some(format!(
+                "the reference checked {answers} answers and needs {least_answers}; \
+                 it can check only blocks that are still in the history window"
+            ))
+        } else {
+            None
+        }
     }
 
     fn note_departures(&mut self, seeded_leaves: u64, first_tip: &Header) {
@@ -207,8 +277,19 @@ impl Report {
         if history_readers > 0 && u64::from(history_depth) >= self.history_blocks {
             self.notes.push(format!("history_depth = {history_depth} reaches past the window"));
         }
-        if self.audited.answers == 0 {
-            self.notes.push("the reference checked no answer: no sampled base was readable".into());
+        if self.unfinished_slots > 0 {
+            self.notes.push(format!(
+                "{} slots were given up, so the slot times are lower bounds; \
+                 costs are divided by the {} blocks that were committed",
+                self.unfinished_slots, self.blocks_committed
+            ));
+        }
+        if !self.own_identities {
+            self.notes.push(
+                "all clients had one identity, so they shared work that a network's clients could \
+                 not (see --authority)"
+                    .into(),
+            );
         }
     }
 }
@@ -217,18 +298,19 @@ fn rows(readings: &[Reading], results: &Results) -> Vec<SlotRow> {
     let cpu_s = growth(readings, |status| status.cpu_s);
     let bytes_sent = growth(readings, |status| status.bytes_sent as f64);
     let nothing = Tally::default();
-    let row = |(slot, times): (&u32, &crate::coordinator::SlotTimes)| {
+    let row = |(slot, times): (&u32, &SlotTimes)| {
         let (place, tally) = ((slot - WARM_UP_SLOTS) as usize, results.tallies.get(slot));
         let (after, tally) = (&readings[place + 1], tally.unwrap_or(&nothing));
         SlotRow {
             slot_ms: millis(times.slot),
             build_ms: millis(times.build),
             validate_ms: millis(times.slot - times.build),
-            commit_ms: times.commit.map(millis),
+            commit_ms: times.block.and(times.commit).map(millis),
+            finished: times.finished,
             missed: times.missed,
             late_validators: times.late_validators,
-            read_ms: tally.validator_reads.percentiles(),
-            history_read_ms: tally.history_reads.percentiles(),
+            read_ms: tally.percentiles(Kind::ValidatorRead),
+            history_read_ms: tally.percentiles(Kind::HistoryRead),
             peak_live_forks: tally.peak_live_forks,
             server_cpu_s: rounded(cpu_s[place]),
             generator_cpu_s: rounded(tally.generator_cpu.as_secs_f64()),

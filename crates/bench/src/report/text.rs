@@ -1,7 +1,7 @@
 //! The report as lines for people, which the terminal and the HTML page both show.
 
-use super::Report;
-use crate::tally::Percentiles;
+use super::{Operations, Report};
+use crate::{meter::Kind, tally::Percentiles};
 use std::fmt;
 
 impl Report {
@@ -10,6 +10,7 @@ impl Report {
         let mut timings = vec![
             ("slot", self.slot_ms),
             ("build", self.build_ms),
+            ("any builder", self.operations.get(&Kind::Build).map(|of| of.ms).unwrap_or_default()),
             ("validate", self.validate_ms),
             ("commit", self.commit_ms),
             ("rewind", self.rewind_ms),
@@ -25,20 +26,27 @@ impl Report {
         let mb = |bytes: f64| format!("{:.1} MB", bytes / 1e6);
         let refusal = |(code, count)| format!("{count} {code} ({})", self.refusal_examples[code]);
         let window = if self.window_full { "full" } else { "not full" };
+        let digests = if self.digests { " (known writes as digests)" } else { "" };
         let mut facts = vec![
             (
                 "slots",
-                format!("{slots} in {measured_s:.1} s, {restarts} restarts, {rewinds} rewinds"),
+                format!(
+                    "{slots} in {measured_s:.1} s, {} committed, {restarts} restarts, {rewinds} rewinds",
+                    self.blocks_committed
+                ),
             ),
             (
                 "missed",
-                format!("{} slots, {} validator runs", self.missed_slots, self.late_validators),
+                format!(
+                    "{} slots, {} validator runs, {} builder runs",
+                    self.missed_slots, self.late_validators, self.late_builders
+                ),
             ),
             (
                 "wrong",
                 format!(
-                    "{} (the reference checked {} answers of {} views)",
-                    self.wrong, audited.answers, audited.views
+                    "{} (the reference checked {} answers of {} views, and {} proofs)",
+                    self.wrong, audited.answers, audited.views, audited.spot_checked_leaves
                 ),
             ),
             (
@@ -63,7 +71,7 @@ impl Report {
             (
                 "a slot costs",
                 format!(
-                    "{:.2} s of server CPU, {} in, {} out; {:.2} s of generator CPU",
+                    "{:.2} s of server CPU, {} in{digests}, {} out; {:.2} s of generator CPU",
                     self.server_cpu_s_per_slot,
                     mb(self.server_bytes_received_per_slot),
                     mb(self.server_bytes_sent_per_slot),
@@ -81,6 +89,13 @@ impl Report {
                 ),
             ),
         ];
+        for (kind, Operations { answered, refused, abandoned, .. }) in &self.operations {
+            if refused + abandoned > 0 {
+                let counts =
+                    format!("{answered} answered, {refused} refused, {abandoned} abandoned");
+                facts.push(("unanswered", format!("{kind}: {counts}")));
+            }
+        }
         facts.extend(self.refusals.iter().map(|counted| ("refused", refusal(counted))));
         facts.extend(self.wrong_examples.iter().map(|example| ("WRONG", example.clone())));
         facts.extend(self.notes.iter().map(|note| ("note", note.clone())));
@@ -92,8 +107,9 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         self.facts().iter().try_for_each(|(name, fact)| writeln!(f, "{name:<14} {fact}"))?;
         write!(f, "\n{:<14} {:>10} {:>10} {:>10}", "ms", "p50", "p99", "max")?;
-        self.timings().iter().try_for_each(|(name, Percentiles { p50, p99, max })| {
-            write!(f, "\n{name:<14} {p50:>10.2} {p99:>10.2} {max:>10.2}")
+        self.timings().iter().try_for_each(|(name, Percentiles { p50, p99, max, lower_bound })| {
+            let mark = if *lower_bound { " or more" } else { "" };
+            write!(f, "\n{name:<14} {p50:>10.2} {p99:>10.2} {max:>10.2}{mark}")
         })
     }
 }

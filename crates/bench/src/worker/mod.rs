@@ -8,7 +8,7 @@ mod stage;
 
 pub use stage::RETRY_PAUSE;
 
-use crate::deal::Role;
+use crate::deal::{Identity, Role};
 use crate::message::{Assignment, News, Notice, Round};
 use crate::{Options, Workload, history::History, recipe::Origin, tally::process_cpu};
 use anyhow::{Context, Result};
@@ -21,13 +21,14 @@ use std::{collections::HashMap, pin::pin, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::task::TaskTracker;
 
 const CONNECTING_AT_ONCE: usize = 32;
 /// A new client dials several servers to find room, which spreads a few validators well. More than
 /// this many are spread well by chance, and their handshakes would time each other out.
 const CROWD: u32 = 1000;
-/// How long the held forks get for their last read when the run ends.
-const LAST_READS: Duration = Duration::from_secs(10);
+/// How long the clients get to finish their turns when the run ends.
+const LAST_TURNS: Duration = Duration::from_secs(10);
 
 pub struct Worker {
     stage: Arc<Stage>,
@@ -65,7 +66,11 @@ impl Worker {
     ) -> Result<Self> {
         sleep(pause).await;
         let connect = |(role, number)| async move {
-            let client = connect_patiently(config).await?;
+            let mut config = config.clone();
+            if let Some(issue) = &options.identities {
+                config.tls = Some(issue(&Identity::of((role, number), workload))?);
+            }
+            let client = connect_patiently(&config).await?;
             let is_in_a_crowd = role == Role::Validator && workload.validators > CROWD;
             if is_in_a_crowd || role == Role::HistoryReader {
                 client.expect_no_building();
@@ -82,10 +87,11 @@ impl Worker {
             history,
             tamper: options.tamper.clone(),
             chain: Default::default(),
-            tally: Default::default(),
+            updates: Default::default(),
             news,
             ending: CancellationToken::new(),
-            holds: Default::default(),
+            turns: Default::default(),
+            background: Default::default(),
             live_forks: Default::default(),
             cpu_tallied: process_cpu().into(),
         });
@@ -100,10 +106,7 @@ impl Worker {
         let mut notices = pin!(notices);
         loop {
             match notices.next().await.context("the coordinator left before the run ended")?? {
-                Notice::Chain(advance) => {
-                    let mut chain = self.stage.chain.lock();
-                    Arc::make_mut(&mut chain).advance(&advance, self.stage.workload.chain_links());
-                }
+                Notice::Chain(advance) => self.stage.advance(&advance),
                 Notice::Slot(slot) => self.start_slot(slot).await,
                 Notice::Build(round) => self.open(round),
                 Notice::Proposed(round, recipe) => {
@@ -116,9 +119,14 @@ impl Worker {
                 Notice::End => break,
             }
         }
-        self.stage.ending.cancel();
-        self.stage.holds.close();
-        _ = timeout(LAST_READS, self.stage.holds.wait()).await;
+        // Losing builders may still be at work. What is cancelled is counted as it is dropped.
+        let Stage { turns, background, ending, .. } = &*self.stage;
+        turns.close();
+        _ = timeout(LAST_TURNS, turns.wait()).await;
+        ending.cancel();
+        background.close();
+        turns.wait().await;
+        background.wait().await;
         self.send_tally().await;
         self.stage.tell(News::Done(process)).await;
         Ok(())
@@ -127,14 +135,14 @@ impl Worker {
     async fn start_slot(&mut self, slot: u32) {
         if self.slot.is_none() {
             for (role, number, client) in &self.clients {
-                let (stage, client, ending) =
-                    (self.stage.clone(), client.clone(), &self.stage.ending);
+                let (stage, client) = (self.stage.clone(), client.clone());
+                let Stage { background, ending, .. } = &*self.stage;
                 match role {
                     Role::BulkWriter => {
-                        spawn(ending, neighbours::write_in_bulk(stage, client, *number))
+                        spawn(background, ending, neighbours::write_in_bulk(stage, client, *number))
                     }
                     Role::HistoryReader => {
-                        spawn(ending, neighbours::read_history(stage, client, *number))
+                        spawn(background, ending, neighbours::read_history(stage, client, *number))
                     }
                     _ => {}
                 }
@@ -151,9 +159,9 @@ impl Worker {
         if self.records && !lines.is_empty() {
             self.stage.tell(News::Recorded(lines)).await;
         }
-        let tally = Box::new(self.stage.take_tally());
+        // What was counted before the first slot stays for that slot's tally, in the warm-up.
         if let Some(slot) = self.slot {
-            self.stage.tell(News::Tally(slot, tally)).await;
+            self.stage.tell(News::Tally(slot, Box::new(self.stage.take_tally()))).await;
         }
     }
 
@@ -174,7 +182,8 @@ impl Worker {
         for (_, number, client) in self.clients.iter().filter(|(plays, ..)| *plays == role) {
             let (stage, client, racers) =
                 (self.stage.clone(), client.clone(), open.racers.subscribe());
-            spawn(&open.stop, act(Turn { stage, client, number: *number, round, racers }));
+            let turn = Turn { stage, client, number: *number, round, racers };
+            spawn(&self.stage.turns, &open.stop, act(turn));
         }
     }
 }
@@ -192,6 +201,10 @@ pub async fn connect_patiently(config: &ClientConfig) -> forkwood_trees::Result<
     Client::connect(config).await
 }
 
-fn spawn(until: &CancellationToken, work: impl Future<Output = ()> + Send + 'static) {
-    tokio::spawn(until.clone().run_until_cancelled_owned(work));
+fn spawn(
+    tracker: &TaskTracker,
+    until: &CancellationToken,
+    work: impl Future<Output = ()> + Send + 'static,
+) {
+    tracker.spawn(until.clone().run_until_cancelled_owned(work));
 }

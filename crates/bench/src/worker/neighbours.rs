@@ -2,8 +2,8 @@
 
 use super::stage::{RETRY_PAUSE, Stage};
 use super::{execute::execute, script::Manner};
-use crate::targets::{Expected, Targets};
 use crate::{WitnessMode, audit::Sample, dice::Dice, recipe::Recipe};
+use crate::{expected::Expected, meter::Kind, targets::Targets};
 use forkwood_client::Client;
 use forkwood_trees::{Answer, BlockNumber, Read, Result};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -27,10 +27,11 @@ pub async fn write_in_bulk(stage: Arc<Stage>, client: Client, number: u32) {
             witness: WitnessMode::None,
             revert_share: 0.0,
             timed: false,
+            sampled_in_common: false,
             sampled: number == 0,
         };
         match execute(&stage, &client, None, recipe_on, manner, &mut dice).await {
-            Some(_) => stage.tally.lock().bulk_writes += 1,
+            Some(_) => stage.meter().tally().bulk_writes += 1,
             None => sleep(RETRY_PAUSE).await,
         }
     }
@@ -53,8 +54,7 @@ pub async fn read_history(stage: Arc<Stage>, client: Client, number: u32) {
         let block = blocks[reader.dice.below(blocks.len() as u64) as usize].number;
         let stay = Duration::from_millis(reader.dice.whole(workload.hold_ms).max(1));
         let stay = stay.mul_f64(std::mem::replace(&mut share_of_stay, 1.0));
-        if let Err(error) = reader.stay_at(block, stay).await {
-            stage.refused(&error);
+        if reader.stay_at(block, stay).await.is_err() {
             sleep(RETRY_PAUSE).await;
         }
     }
@@ -73,7 +73,7 @@ struct HistoryReader<'a> {
 
 impl HistoryReader<'_> {
     async fn stay_at(&mut self, block: BlockNumber, stay: Duration) -> Result<()> {
-        let Stage { workload, origin, .. } = self.stage;
+        let (stage, workload) = (self.stage, &self.stage.workload);
         let base = self.stage.history.header(&self.client, block).await?;
         let pin = match self.pins {
             true => Some(self.stage.fork(&self.client, Some(block)).await?),
@@ -81,7 +81,7 @@ impl HistoryReader<'_> {
         };
         let recipe = Recipe { id: 0, txs: 0, ..Recipe::new(workload, block, &mut self.dice) };
         let chain = self.stage.chain();
-        let targets = Targets { workload, origin, chain: &chain, base: &base, recipe: &recipe };
+        let targets = stage.targets(&chain, &base, &recipe);
         let leave = self.due + stay;
         let client = self.client.clone();
         let mut in_flight = FuturesUnordered::new();
@@ -89,39 +89,34 @@ impl HistoryReader<'_> {
             let may_send = self.due < leave && in_flight.len() < MAX_READS_IN_FLIGHT;
             tokio::select! {
                 () = sleep_until(self.due), if may_send => {
-                    let (due, (read, expected)) = (self.due, targets.pick(0, &mut self.dice));
+                    let (read, expected) = targets.pick(0, &mut self.dice);
+                    let operation = stage.meter().begin(Kind::HistoryRead, self.due);
                     let answers = match &pin {
                         Some(pin) => pin.fork.submit(vec![read.clone().into()]).left_future(),
                         None => client.read(block, vec![read.clone()]).right_future(),
                     };
-                    in_flight.push(answers.map(move |answers| (due, read, expected, answers)));
+                    in_flight.push(answers.map(move |answers| (operation, read, expected, answers)));
                     self.due += self.gap;
                 }
-                Some((due, read, expected, answers)) = in_flight.next() => {
-                    for answer in answers {
-                        self.record(recipe, due, &read, expected, answer?);
-                    }
+                Some((operation, read, expected, mut answers)) = in_flight.next() => {
+                    let answer = answers.pop().expect("each read has a result");
+                    operation.end(answer.as_ref().err());
+                    self.check(targets, read, expected, answer?);
                 }
             }
         }
         Ok(())
     }
 
-    fn record(
-        &mut self,
-        recipe: Recipe,
-        due: Instant,
-        read: &Read,
-        known: Expected,
-        answer: Answer,
-    ) {
+    fn check(&mut self, view: Targets, read: Read, expected: Expected, answer: Answer) {
         let workload = &self.stage.workload;
         let all_per_s = workload.history_reads_per_s * f64::from(workload.history_readers);
-        let mut tally = self.stage.tally.lock();
-        tally.history_reads.record(due.elapsed(), 1);
-        tally.answered(recipe.base, read, known, &answer);
+        let fault = self.stage.fault_in(view, &read, expected, &answer);
+        let mut tally = self.stage.meter().tally();
+        tally.reads += 1;
+        fault.into_iter().for_each(|what| tally.found_wrong(what));
         if self.dice.chance(HISTORY_SAMPLES_PER_S / all_per_s) {
-            tally.samples.push(Sample { recipe, txs: 0, read: read.clone(), answer });
+            tally.samples.push(Sample { recipe: *view.recipe, txs: 0, read, answer });
         }
     }
 }

@@ -4,6 +4,7 @@ use super::execute::{Executed, execute};
 use super::script::Manner;
 use super::stage::Stage;
 use crate::message::{Entry, News, Progress, Proposal, Round};
+use crate::meter::{Kind, Outcome};
 use crate::{WitnessMode, Workload, dice::Dice, recipe::Recipe};
 use forkwood_client::Client;
 use forkwood_trees::{Code, Header, Result};
@@ -13,6 +14,8 @@ use tokio::time::{Instant, sleep};
 
 /// About this many executions a round are sampled, however many clients there are.
 const SAMPLED_A_ROUND: f64 = 48.0;
+/// This many validators are also sampled at one common write.
+const SAMPLED_IN_COMMON: u32 = 100;
 
 /// One client in one round.
 pub struct Turn {
@@ -34,15 +37,16 @@ impl Turn {
         (manner.revert_share, manner.sampled) = (workload.revert_share, manner.sampled || proposes);
         let content = dice.named("block");
         let recipe_on = |base| Recipe::new(workload, base, &mut content.clone());
-        let Some(mut built) =
-            execute(stage, &self.client, None, recipe_on, manner, &mut dice).await
-        else {
-            return;
-        };
+        let building = execute(stage, &self.client, None, recipe_on, manner, &mut dice);
+        let Some(mut built) = measured(stage, Kind::Build, building).await else { return };
         if !proposes {
             return stage.retire(built.live, built.roots, &mut dice);
         }
 
+        if workload.publish {
+            // Without it the validators still get their answers, and a lost fork is rebuilt below.
+            _ = stage.meter().measure(Kind::Publish, built.live.fork.publish()).await;
+        }
         let (recipe, roots) = (built.recipe, built.roots.clone());
         self.tell(Progress::Proposed(Proposal { recipe, roots: roots.clone() })).await;
         self.agreed_racers().await;
@@ -57,7 +61,7 @@ impl Turn {
                     }
                     if built.roots != roots {
                         let what = format!("a block on {} got new roots when rebuilt", recipe.base);
-                        stage.tally.lock().found_wrong(what);
+                        stage.found_wrong(what);
                     }
                 }
                 outcome => break outcome,
@@ -70,16 +74,16 @@ impl Turn {
         let stage = &self.stage.clone();
         let workload = &stage.workload;
         let (mut dice, manner) = self.prepare("validator");
-        let manner = Manner { witness: WitnessMode::None, timed: true, ..manner };
+        let sampled_in_common = self.number < SAMPLED_IN_COMMON;
+        let manner =
+            Manner { witness: WitnessMode::None, timed: true, sampled_in_common, ..manner };
         if workload.start_spread_ms > 0 {
             sleep(Duration::from_millis(workload.start_spread_ms).mul_f64(dice.unit())).await;
         }
         let recipe = self.round.block_of(workload, self.number, &proposed);
         let base = Some(recipe.base);
-        let Some(done) = execute(stage, &self.client, base, |_| recipe, manner, &mut dice).await
-        else {
-            return;
-        };
+        let validating = execute(stage, &self.client, base, |_| recipe, manner, &mut dice);
+        let Some(done) = measured(stage, Kind::Validation, validating).await else { return };
         self.tell(Progress::Voted { validator: self.number, roots: done.roots.clone() }).await;
         if workload.racers > 1 && self.agreed_racers().await.contains(&self.number) {
             let due = Instant::now();
@@ -102,11 +106,9 @@ impl Turn {
             return;
         };
         match stage.history.header(&self.client, block).await {
-            Ok(header) if header.trees == done.roots => stage.tally.lock().replays += 1,
-            Ok(_) => {
-                stage.tally.lock().found_wrong(format!("block {block} replays to other roots"))
-            }
-            Err(error) => _ = stage.refused(&error),
+            Ok(header) if header.trees == done.roots => stage.meter().tally().replays += 1,
+            Ok(_) => stage.found_wrong(format!("block {block} replays to other roots")),
+            Err(_counted) => {}
         }
         stage.retire(done.live, done.roots, &mut dice);
     }
@@ -122,6 +124,7 @@ impl Turn {
             witness: workload.witness,
             revert_share: 0.0,
             timed: false,
+            sampled_in_common: false,
             sampled: dice.chance(SAMPLED_A_ROUND / f64::from(clients)),
         };
         (dice, manner)
@@ -146,12 +149,22 @@ impl Turn {
     }
 }
 
+async fn measured<T>(
+    stage: &Stage,
+    kind: Kind,
+    execution: impl Future<Output = Option<T>>,
+) -> Option<T> {
+    let operation = stage.meter().begin(kind, Instant::now());
+    let executed = execution.await;
+    operation.end_as(if executed.is_some() { Outcome::Answered } else { Outcome::Refused });
+    executed
+}
+
 /// Commits the executed block, and checks that the new block is that one.
 async fn commit(stage: &Stage, done: &Executed) -> Result<Header> {
-    let refused = |error: &_| _ = stage.refused(error);
-    let header = done.live.fork.commit_to_verdict(done.recipe, refused).await?;
+    let header = done.live.fork.commit_to_verdict(done.recipe).await?;
     if header.trees != done.roots || header.parent != done.recipe.base {
-        stage.tally.lock().found_wrong(format!("block {} is not its fork's", header.number));
+        stage.found_wrong(format!("block {} is not its fork's", header.number));
     }
     Ok(header)
 }

@@ -1,9 +1,9 @@
 //! The operations that execute a block: its writes, and the reads between them.
 
-use crate::targets::{Expected, Targets};
-use crate::{WitnessMode, dice::Dice, recipe::Recipe};
-use forkwood_trees::{Op, Read, TreeId, WitnessKind, Write};
-use std::{collections::VecDeque, ops::Range};
+use crate::{WitnessMode, dice::Dice, expected::Expected, recipe::Recipe, targets::Targets};
+use forkwood_trees::{Field, Op, Read, TreeId, WitnessKind, Write};
+use rustc_hash::FxHashMap;
+use std::collections::VecDeque;
 
 /// How one client executes blocks.
 #[derive(Clone, Copy)]
@@ -16,6 +16,9 @@ pub struct Manner {
     pub timed: bool,
     /// Whether the audit gets its roots and the answers around one of its writes.
     pub sampled: bool,
+    /// Whether it gets the answers around one more write, the same for all who execute the block.
+    /// The reference hashes once for all of those.
+    pub sampled_in_common: bool,
 }
 
 /// What to do with an operation's answer. Positions count the transactions written before it.
@@ -34,15 +37,21 @@ pub struct Script<'a> {
     dice: &'a mut Dice,
     txs_written: u64,
     writes: u64,
-    sampled_tx: Option<u64>,
+    sampled_txs: [Option<u64>; 2],
+    /// The public slots written so far.
+    own_values: FxHashMap<Field, Field>,
     ready: VecDeque<(Op, Check)>,
 }
 
 impl<'a> Script<'a> {
     pub fn new(targets: Targets<'a>, manner: Manner, dice: &'a mut Dice) -> Self {
-        let sampled_tx = manner.sampled.then(|| dice.below(targets.recipe.end()));
-        let ready = VecDeque::new();
-        Self { targets, manner, dice, txs_written: 0, writes: 0, sampled_tx, ready }
+        let Recipe { id, .. } = targets.recipe;
+        let sampled_txs = [
+            manner.sampled.then(|| dice.below(targets.recipe.end())),
+            manner.sampled_in_common.then(|| Dice::new(*id).below(targets.recipe.end())),
+        ];
+        let (own_values, ready) = Default::default();
+        Self { targets, manner, dice, txs_written: 0, writes: 0, sampled_txs, own_values, ready }
     }
 
     /// Operations that may be in flight together: a write waits for the reads before it.
@@ -78,17 +87,20 @@ impl<'a> Script<'a> {
         }
         if self.dice.chance(self.manner.revert_share) {
             let extra = Recipe { id: self.dice.word(), ..*recipe };
-            self.push_write(&extra, txs.clone(), false);
+            self.push_write(extra.write(self.targets.origin, txs.clone()), None);
             // These aim only at leaves that the revert leaves alone.
-            self.push_reads(txs.start, false);
+            self.push_reads(txs.start, Reads::UnderAnExtraWrite);
             return self.ready.push_back((Op::Revert, Check::Nothing));
         }
-        let sampled = self.sampled_tx.is_some_and(|tx| txs.contains(&tx));
-        self.push_write(recipe, txs.clone(), sampled);
+        let sampled = self.sampled_txs.iter().flatten().any(|tx| txs.contains(tx));
+        let write = recipe.write(self.targets.origin, txs.clone());
+        let slots = write.trees.iter().filter(|(tree, _)| *tree == TreeId::PUBLIC_DATA);
+        self.own_values.extend(slots.flat_map(|(_, items)| items).map(|i| (i.key, i.value)));
+        self.push_write(write, sampled.then_some(txs.start));
         if checkpointed {
             self.ready.push_back((Op::Keep, Check::Nothing));
         }
-        self.push_reads(txs.end, sampled);
+        self.push_reads(txs.end, if sampled { Reads::Sampled } else { Reads::Plain });
         (self.txs_written, self.writes) = (txs.end, self.writes + 1);
         let last = txs.end == recipe.end();
         if last || self.writes.is_multiple_of(workload.roots_every) {
@@ -97,9 +109,7 @@ impl<'a> Script<'a> {
         }
     }
 
-    fn push_write(&mut self, recipe: &Recipe, txs: Range<u64>, sampled: bool) {
-        let sample_at = sampled.then_some(txs.start);
-        let Write { mut trees } = recipe.write(self.targets.origin, txs);
+    fn push_write(&mut self, Write { mut trees }: Write, sample_at: Option<u64>) {
         let mode = self.manner.witness;
         let inserted = |(tree, _): &mut (TreeId, _)| {
             mode != WitnessMode::None && [TreeId::NULLIFIERS, TreeId::PUBLIC_DATA].contains(tree)
@@ -117,11 +127,29 @@ impl<'a> Script<'a> {
         self.ready.push_back((Write { trees }.into(), Check::Written));
     }
 
-    fn push_reads(&mut self, txs: u64, sampled: bool) {
+    fn push_reads(&mut self, txs: u64, reads: Reads) {
         for _ in 0..self.manner.reads_per_write {
-            let (read, expected) = self.targets.pick(txs, self.dice);
-            let check = Check::Read { expected, sample_at: sampled.then_some(txs) };
-            self.ready.push_back((read.into(), check));
+            let (read, mut expected) = self.targets.pick(txs, self.dice);
+            if let (
+                &Read::Leaf { tree: TreeId::PUBLIC_DATA, index },
+                Expected::Leaf { own_value },
+            ) = (&read, &mut expected)
+            {
+                let key = self.targets.key_at(TreeId::PUBLIC_DATA, index);
+                *own_value = key.and_then(|key| self.own_values.get(&key).copied());
+            }
+            if reads == Reads::UnderAnExtraWrite {
+                expected = expected.under_an_extra_write();
+            }
+            let sample_at = (reads == Reads::Sampled).then_some(txs);
+            self.ready.push_back((read.into(), Check::Read { expected, sample_at }));
         }
     }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Reads {
+    Plain,
+    Sampled,
+    UnderAnExtraWrite,
 }

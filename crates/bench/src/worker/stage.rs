@@ -2,19 +2,29 @@
 
 use crate::history::{History, RecordedFork};
 use crate::message::News;
+use crate::meter::{Kind, Meter};
 use crate::tally::{Tally, process_cpu};
-use crate::{Tamper, Workload, chain::Chain, dice::Dice, recipe::Origin};
+use crate::{Tamper, Workload, dice::Dice};
+use crate::{
+    chain::{Advance, Chain},
+    recipe::{Origin, Recipe},
+};
+use crate::{expected::Expected, targets::Targets, updates::Updates};
 use forkwood_client::Client;
-use forkwood_trees::{Answer, BlockNumber, Code, Error, Read, Result, TreeState};
-use parking_lot::Mutex;
+use forkwood_trees::{Answer, BlockNumber, Code, Error, Header, Read, Result, TreeState};
+use parking_lot::{Mutex, RwLock};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
-use tokio::{sync::mpsc, time::sleep};
+use tokio::{
+    sync::mpsc,
+    time::{sleep, timeout},
+};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 /// The servers' default lease, after which an abandoned fork no longer counts as live.
 const LEASE: Duration = Duration::from_secs(60);
+const LAST_READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// The pause before a client tries again what was refused.
 pub const RETRY_PAUSE: Duration = Duration::from_millis(25);
 
@@ -25,11 +35,14 @@ pub struct Stage {
     pub history: Arc<History>,
     pub tamper: Option<Tamper>,
     pub chain: Mutex<Arc<Chain>>,
-    pub tally: Mutex<Tally>,
+    pub updates: RwLock<Updates>,
     pub news: mpsc::Sender<News>,
     /// Cancelled when the run ends.
     pub ending: CancellationToken,
-    pub holds: TaskTracker,
+    /// The clients' turns in their rounds.
+    pub turns: TaskTracker,
+    /// Held forks, and the clients that ignore slots.
+    pub background: TaskTracker,
     pub live_forks: Arc<AtomicU64>,
     pub cpu_tallied: Mutex<Duration>,
 }
@@ -53,6 +66,43 @@ impl Stage {
         self.chain.lock().clone()
     }
 
+    pub fn meter(&self) -> &Meter {
+        &self.history.meter
+    }
+
+    pub fn advance(&self, advance: &Advance) {
+        let chain = self.chain();
+        self.updates.write().advance(&self.origin, &chain, advance);
+        drop(chain);
+        Arc::make_mut(&mut self.chain.lock()).advance(advance, self.workload.chain_links());
+    }
+
+    pub fn targets<'a>(
+        &'a self,
+        chain: &'a Chain,
+        base: &'a Header,
+        recipe: &'a Recipe,
+    ) -> Targets<'a> {
+        let (workload, origin) = (&self.workload, &*self.origin);
+        Targets { workload, origin, ancestry: chain.up_to(base.number), base, recipe }
+    }
+
+    /// What is wrong with the answer to a read of this view, if anything.
+    pub fn fault_in(
+        &self,
+        view: Targets,
+        read: &Read,
+        expected: Expected,
+        answer: &Answer,
+    ) -> Option<String> {
+        let why = expected.check(view, &self.updates.read(), read, answer).err()?;
+        Some(format!("on block {}, {read:?} gave {answer:?}, but {why}", view.base.number))
+    }
+
+    pub fn found_wrong(&self, what: String) {
+        self.meter().tally().found_wrong(what);
+    }
+
     pub async fn tell(&self, news: News) {
         // A coordinator that is gone also ends the notices, which stops this process.
         _ = self.news.send(news).await;
@@ -61,7 +111,7 @@ impl Stage {
     /// Everything counted since the last call.
     pub fn take_tally(&self) -> Tally {
         let fresh = Tally { peak_live_forks: self.live_forks.load(Relaxed), ..Tally::default() };
-        let tally = std::mem::replace(&mut *self.tally.lock(), fresh);
+        let tally = std::mem::replace(&mut *self.meter().tally(), fresh);
         let cpu = process_cpu();
         Tally {
             generator_cpu: cpu - std::mem::replace(&mut *self.cpu_tallied.lock(), cpu),
@@ -72,35 +122,16 @@ impl Stage {
     pub async fn fork(&self, client: &Client, block: Option<BlockNumber>) -> Result<LiveFork> {
         let fork = self.history.fork(client, block).await?;
         let live = self.live_forks.fetch_add(1, Relaxed) + 1;
-        let peak = &mut self.tally.lock().peak_live_forks;
+        let peak = &mut self.meter().tally().peak_live_forks;
         *peak = live.max(*peak);
         Ok(LiveFork { fork, _counted: Counted(self.live_forks.clone()) })
-    }
-
-    /// Counts a refusal, and tells whether starting again can help.
-    pub fn refused(&self, error: &Error) -> bool {
-        let mut tally = self.tally.lock();
-        tally.refused(error);
-        match error.code {
-            Code::ForkNotFound => tally.forks_lost += 1,
-            // The generator asks nothing malformed, repeats no key and names only real blocks.
-            Code::DuplicateKey | Code::NoCheckpoint | Code::BlockNotFound => {
-                tally.found_wrong(format!("a valid request was refused: {error}"));
-                return false;
-            }
-            Code::InvalidArgument | Code::TreeFull | Code::BlockPruned | Code::PermissionDenied => {
-                return false;
-            }
-            _ => {}
-        }
-        true
     }
 
     /// Closes, holds or abandons a fork whose work is done and whose roots are these.
     pub fn retire(self: &Arc<Self>, live: LiveFork, roots: Vec<TreeState>, dice: &mut Dice) {
         let stage = self.clone();
         if dice.chance(self.workload.abandon_share) {
-            self.holds.spawn(async move {
+            self.background.spawn(async move {
                 let LiveFork { fork: _never_closed, _counted: counted } = live;
                 stage.ending.run_until_cancelled(sleep(LEASE)).await;
                 drop(counted);
@@ -108,20 +139,25 @@ impl Stage {
             });
         } else if dice.chance(self.workload.hold_share) {
             let hold = Duration::from_millis(dice.whole(self.workload.hold_ms));
-            self.holds.spawn(async move {
+            self.background.spawn(async move {
                 stage.ending.run_until_cancelled(sleep(hold)).await;
-                stage.read_once_more(live, roots).await;
+                _ = timeout(LAST_READ_TIMEOUT, stage.read_once_more(live, roots)).await;
             });
         }
     }
 
     async fn read_once_more(&self, live: LiveFork, roots: Vec<TreeState>) {
-        match live.fork.submit(vec![Read::Roots.into()]).await.pop() {
-            Some(Ok(Answer::Roots(now))) if now == roots => self.tally.lock().reads += 1,
-            Some(Err(error)) => _ = self.refused(&error),
-            other => {
-                self.tally.lock().found_wrong(format!("a held fork's roots became {other:?}"));
-            }
+        let Ok(now) = self.meter().measure(Kind::HeldRead, live.fork.roots()).await else { return };
+        self.meter().tally().reads += 1;
+        if now != roots {
+            self.found_wrong(format!("a held fork's roots became {now:?}"));
         }
     }
+}
+
+/// Whether starting again can help after this refusal.
+pub fn may_pass(error: &Error) -> bool {
+    use Code::{BlockNotFound, BlockPruned, PermissionDenied};
+    !error.code.is_about_content()
+        && !matches!(error.code, BlockNotFound | BlockPruned | PermissionDenied)
 }

@@ -2,9 +2,12 @@
 
 use crate::arguments::{Confirmation, history_blocks};
 use crate::{output, signals::until_stopped};
-use anyhow::{Context, Result, ensure};
-use forkwood_bench::{Options, Report, Tamper, Team, WARM_UP_SLOTS, Workload, data::Recipe};
-use forkwood_client::{Client, ClientConfig, read_settings};
+use anyhow::{Context, Result, bail};
+use forkwood_bench::{
+    Identities, Identity, Options, Report, Tamper, Team, WARM_UP_SLOTS, Workload, data::Recipe,
+};
+use forkwood_client::{Client, ClientConfig, TlsFiles, read_settings};
+use forkwood_server::credentials::{Access, Authority};
 use forkwood_server::local::{LocalCluster, LocalOptions};
 use forkwood_store::DEFAULT_HISTORY_BLOCKS;
 use forkwood_trees::{Answer, Field, Genesis, Seed};
@@ -15,6 +18,10 @@ use std::sync::Arc;
 /// Generous figures for one server's disk, which decide how large a temporary cluster may be.
 const BASE_BYTES_A_LEAF: u64 = 100;
 const LAYER_BYTES_A_LEAF: u64 = 1000;
+/// Where a cluster's directory has its authority.
+pub const AUTHORITY_DIR: &str = "authority";
+/// The clients' certificates must outlast the run. Their keys are deleted when it ends.
+const CERTIFICATE_DAYS: u32 = 30;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -25,6 +32,10 @@ pub struct Args {
     /// [default: a temporary cluster of three]
     #[arg(long, value_name = "CLIENT.TOML")]
     cluster: Option<PathBuf>,
+    /// The cluster's ca.pem and ca.key, with which each client gets an identity and a role of its
+    /// own [default: authority/ beside CLIENT.TOML, if it is there]
+    #[arg(long, value_name = "DIR", requires = "cluster")]
+    authority: Option<PathBuf>,
     /// Override one setting of the workload
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
@@ -62,7 +73,11 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self) -> Result<()> {
-        let (workload, options) = (self.workload()?, self.options());
+        until_stopped(self.run_to_the_end()).await
+    }
+
+    async fn run_to_the_end(&self) -> Result<()> {
+        let (workload, options) = (self.workload()?, self.options()?);
         if let (Some(config), Some(1..)) = (&self.cluster, self.process) {
             let config = ClientConfig::load(config)?;
             return forkwood_bench::assist(&workload, &config, &options).await;
@@ -75,12 +90,11 @@ impl Args {
                 self.spare_a_real_chain(&config).await?;
                 forkwood_bench::run(&workload, &config, &options).await?
             }
-            None => until_stopped(self.run_on_temporary_cluster(workload, &options)).await?,
+            None => self.run_on_temporary_cluster(workload, options).await?,
         };
         if self.json { output::json(&report) } else { output::line(&report) }?;
         self.write_html(&report.to_html())?;
-        ensure!(report.wrong == 0, "{} wrong answers", report.wrong);
-        Ok(())
+        report.failure().map_or(Ok(()), |why| bail!(why))
     }
 
     /// A run cannot be undone, so it asks unless the cluster is local or has only generated blocks.
@@ -110,26 +124,34 @@ impl Args {
         Ok(workload)
     }
 
-    fn options(&self) -> Options {
+    fn options(&self) -> Result<Options> {
+        let mut identities = None;
+        if let Some(config) = &self.cluster {
+            let beside = Some(config.with_file_name(AUTHORITY_DIR)).filter(|dir| dir.exists());
+            if let Some(authority) = self.authority.clone().or(beside) {
+                identities = Some(identities_from(&authority, &ClientConfig::load(config)?)?);
+            }
+        }
         let team = self.meet.clone().zip(self.processes.zip(self.process));
         let falsify: Tamper = Arc::new(|answer| {
             if let Answer::Path(path) = answer {
                 path[0] = Field::from(1);
             }
         });
-        Options {
+        Ok(Options {
+            identities,
             fill_window: self.fill_window,
             team: team.map(|(meet, (processes, process))| Team { meet, processes, process }),
             progress: Arc::new(|line| eprintln!("{line}")),
             tamper: self.plant_wrong_answers.then_some(falsify),
             record: self.record.clone(),
-        }
+        })
     }
 
     async fn run_on_temporary_cluster(
         &self,
         mut workload: Workload,
-        options: &Options,
+        mut options: Options,
     ) -> Result<Report> {
         let dir = tempfile::TempDir::with_prefix("forkwood-")?;
         let local = LocalOptions { history_blocks: self.history_blocks, ..LocalOptions::default() };
@@ -144,7 +166,9 @@ impl Args {
         lowered.iter().for_each(|note| eprintln!("{note}"));
         let seed = Seed { seed: workload.seed, leaves: workload.initial_leaves };
         let cluster = start_seeded(dir.path(), seed, local).await?;
-        let mut report = forkwood_bench::run(&workload, &cluster.client_config()?, options).await?;
+        let config = cluster.client_config()?;
+        options.identities = Some(identities_from(&dir.path().join(AUTHORITY_DIR), &config)?);
+        let mut report = forkwood_bench::run(&workload, &config, &options).await?;
         report.notes.extend(lowered);
         Ok(report)
     }
@@ -170,6 +194,20 @@ impl Args {
         let Some(path) = &self.html else { return Ok(()) };
         std::fs::write(path, page).with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+/// Issues the clients' certificates into a temporary directory. They trust what `config` trusts.
+pub fn identities_from(authority: &Path, config: &ClientConfig) -> Result<Identities> {
+    let authority = Authority::open(authority)?;
+    let trusted =
+        config.tls.as_ref().context("a cluster without TLS has no identities")?.ca.clone();
+    let dir = tempfile::TempDir::with_prefix("forkwood-identities-")?;
+    Ok(Arc::new(move |Identity { name, commits }| {
+        let role = if *commits { Access::Committer } else { Access::Reader };
+        let TlsFiles { cert, key, .. } =
+            authority.issue(dir.path(), name, role, &[], CERTIFICATE_DAYS)?;
+        Ok(TlsFiles { ca: trusted.clone(), cert: dir.path().join(cert), key: dir.path().join(key) })
+    }))
 }
 
 /// Creates a local cluster of the default trees with this seed, and returns when it serves.

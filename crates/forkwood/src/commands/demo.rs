@@ -1,13 +1,15 @@
 //! `forkwood demo`.
 
+use super::bench::{AUTHORITY_DIR, identities_from};
 use super::cluster;
 use crate::{output, signals};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use forkwood_bench::{Options, Pace, Span, Workload};
 use forkwood_client::Client;
 use forkwood_server::local::{LocalCluster, LocalOptions};
 use forkwood_trees::{Answer, Genesis, Read, Seed};
 use indicatif::HumanCount;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -32,7 +34,7 @@ impl Args {
             let options = LocalOptions { genesis, ..LocalOptions::default() };
             let cluster = cluster::create(dir.path(), &options)?;
             cluster.up().await?;
-            run_slots(&cluster, &workload).await?;
+            run_slots(&cluster, dir.path(), &workload).await?;
             kill_the_leader(&cluster).await
         })
         .await?;
@@ -59,7 +61,7 @@ fn sized_workload(cores: u32, slots: u32) -> Workload {
     }
 }
 
-async fn run_slots(cluster: &LocalCluster, workload: &Workload) -> Result<()> {
+async fn run_slots(cluster: &LocalCluster, dir: &Path, workload: &Workload) -> Result<()> {
     let Workload { builders, validators, txs_per_block, .. } = workload;
     output::line(format_args!(
         "In each slot {builders} builder(s) each build a block of {} transactions on a fork,\n\
@@ -67,11 +69,12 @@ async fn run_slots(cluster: &LocalCluster, workload: &Workload) -> Result<()> {
         HumanCount(txs_per_block.ends()[0])
     ))?;
     let progress = Arc::new(|line: &str| eprintln!("{line}"));
-    let options = Options { progress, ..Options::default() };
-    let report = forkwood_bench::run(workload, &cluster.client_config()?, &options).await?;
+    let config = cluster.client_config()?;
+    let identities = Some(identities_from(&dir.join(AUTHORITY_DIR), &config)?);
+    let options = Options { progress, identities, ..Options::default() };
+    let report = forkwood_bench::run(workload, &config, &options).await?;
     output::line(format_args!("\n{report}"))?;
-    ensure!(report.wrong == 0, "{} answers were wrong", report.wrong);
-    Ok(())
+    report.failure().map_or(Ok(()), |why| bail!(why))
 }
 
 async fn kill_the_leader(cluster: &LocalCluster) -> Result<()> {

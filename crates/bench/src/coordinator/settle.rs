@@ -1,0 +1,51 @@
+//! What follows a slot's commit: waiting until every live server has the block, and checking it.
+
+use super::Coordinator;
+use crate::{audit::spot_check, dice::Dice, worker::RETRY_PAUSE};
+use forkwood_trees::{BlockNumber, Code, Result};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+
+impl Coordinator {
+    /// Gives the moment at which the last live server could fork the new block.
+    pub(super) async fn settle(&self, block: BlockNumber) -> Instant {
+        let acknowledged = Instant::now();
+        let advance = async {
+            self.follow_tip().await?;
+            self.finalize().await
+        };
+        let servers = self.client.servers();
+        let forks = join_all(servers.iter().map(|server| self.forkable_on(server.id, block)));
+        // The meter has counted a failure to advance, and the next slot tries again.
+        let (forked, _) = tokio::join!(forks, advance);
+        forked.into_iter().flatten().max().unwrap_or(acknowledged)
+    }
+
+    /// Asks until the server has the block. `None` if it does not answer, or is being drained.
+    async fn forkable_on(&self, server: u64, block: BlockNumber) -> Option<Instant> {
+        loop {
+            let code = self.history.fork(&self.client.on(server), Some(block)).await.err();
+            if matches!(code.map(|error| error.code), None | Some(Code::BlockPruned)) {
+                return Some(Instant::now());
+            }
+            let status = self.client.status_of(server).await;
+            if !status.is_ok_and(|status| !status.draining) {
+                self.results.lock().excused.entry(server).or_default().insert(block);
+                return None;
+            }
+            self.results.lock().lagging.entry(server).or_default().insert(block);
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Runs once the slot's clock has stopped.
+    pub(super) async fn spot_check(&self, block: BlockNumber) -> Result<()> {
+        let header = self.history.header(&self.client, block).await?;
+        let parent = self.history.header(&self.client, header.parent).await?;
+        let dice = Dice::new(self.workload.seed).named("spot check").numbered(block.0);
+        let (client, meter) = (&self.client, &self.history.meter);
+        let proved = spot_check(client, &self.origin, meter, (&parent, &header), dice).await;
+        self.results.lock().spot_checked += proved;
+        Ok(())
+    }
+}
