@@ -133,7 +133,8 @@ export class Client implements AsyncDisposable {
 
   /** Forbids rewinds to below this block. */
   async finalize(block: number): Promise<void> {
-    const request = blockRequest(block);
+    const fields = { number: whole('block', block), attempt: randomBytes(16) };
+    const request = [encode(proto.FinalizeRequest, fields)];
     const send = (link: Link, maxLagMs?: number) =>
       link.unary('Finalize', request, proto.Empty, maxLagMs);
     await this.#cluster.onFirst(send, { change: 'new' });

@@ -42,7 +42,8 @@ impl Client {
         if matches!(command, AdminCommand::Drain(_) | AdminCommand::SkipCatchUp(_)) {
             self.require_one_server()?;
         }
-        let request = proto::AdminRequest { command: Some(command) };
+        let attempt = rand::random::<[u8; 16]>().into();
+        let request = proto::AdminRequest { command: Some(command), attempt };
         self.send::<proto::Empty>("Administer", &request).await.map(drop).map_err(settle)
     }
 }

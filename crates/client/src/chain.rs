@@ -63,7 +63,8 @@ impl Client {
 
     /// Forbids rewinds to below this block.
     pub async fn finalize(&self, block: BlockNumber) -> Result<()> {
-        let request = proto::Block { number: block.0 };
+        let attempt = rand::random::<[u8; 16]>().into();
+        let request = proto::FinalizeRequest { number: block.0, attempt };
         self.send::<proto::Empty>("Finalize", &request).await.map(drop).map_err(settle)
     }
 

@@ -1,65 +1,53 @@
 //! Takes an operator's command on any server, and gets it to where it is carried out.
 
 use crate::{
-    AdminCommand, Role,
-    consensus::Action,
+    AdminCommand,
     node::Node,
     peer::{Lane, Request},
-    submit::submit,
-    voter,
+    voter::{self, Order},
 };
-use forkwood_trees::{Code, Result};
+use forkwood_trees::{AttemptId, Code, Result};
 use std::{
     sync::atomic::Ordering,
     time::{Duration, Instant},
 };
 
 /// A new voter may have the whole state to copy.
-const CHANGE_PATIENCE: Duration = Duration::from_secs(600);
-const LEADER_PATIENCE: Duration = Duration::from_secs(10);
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(600);
+const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long the reply waits for this server to apply the change too. A removed one never does.
+const APPLY_TIMEOUT: Duration = Duration::from_millis(500);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
-pub async fn run(node: &Node, command: AdminCommand) -> Result<()> {
-    let invalid = |message: String| Err(Code::InvalidArgument.because(message));
+pub async fn run(node: &Node, attempt: AttemptId, command: AdminCommand) -> Result<()> {
     if command == AdminCommand::SkipCatchUp {
         return skip_catch_up(node);
     }
-    let leader_before = node.within(LEADER_PATIENCE, current_leader(node)).await?;
-    let position = node.machine.position();
-    match &command {
-        AdminCommand::Remove { id } if position.followers.contains_key(id) => {
-            return submit(node, Action::RemoveFollower { id: *id }).await.map(drop);
-        }
-        AdminCommand::Remove { id } | AdminCommand::ReplaceVoter { old: id, .. }
-            if position.voters.get_node(id).is_none() =>
-        {
-            return invalid(format!("server {id} is not a member"));
-        }
-        AdminCommand::ReplaceVoter { old, new } if *old == new.id || new.role != Role::Voter => {
-            return invalid("the replacement must be a voter with an id of its own".into());
-        }
-        _ => {}
-    }
-
+    let leader_before = node.within(LEADER_TIMEOUT, current_leader(node)).await?;
+    let order = Order { attempt, command, leader_before };
     let mut give_up = None;
-    loop {
-        let leader = node.leader_other_than(None).await.node_id;
-        if command == (AdminCommand::HandOver { to: None }) && leader != leader_before {
-            return Ok(());
-        }
-        let done = if leader == node.me.id {
-            node.within(CHANGE_PATIENCE, voter::administer(node, command.clone())).await
-        } else {
-            let request = Request::Admin(command.clone());
-            node.links.call(leader, Lane::Control, &request, CHANGE_PATIENCE).await
+    let count = loop {
+        let error = match send(node, order.clone()).await {
+            Ok(count) => break count,
+            Err(error) if matches!(error.code, Code::Unavailable | Code::OutcomeUnknown) => error,
+            Err(error) => return Err(error),
         };
-        let give_up = *give_up.get_or_insert_with(|| Instant::now() + LEADER_PATIENCE);
-        match done {
-            Err(error) if error.code == Code::Unavailable && Instant::now() < give_up => {
-                tokio::time::sleep(RETRY_PAUSE).await;
-            }
-            done => return done,
+        if *give_up.get_or_insert_with(|| Instant::now() + LEADER_TIMEOUT) < Instant::now() {
+            return Err(Code::OutcomeUnknown.because(error.message));
         }
+        tokio::time::sleep(RETRY_PAUSE).await;
+    };
+    let _late = tokio::time::timeout(APPLY_TIMEOUT, node.machine.reach(count)).await;
+    Ok(())
+}
+
+async fn send(node: &Node, order: Order) -> Result<u64> {
+    let leader = node.within(LEADER_TIMEOUT, async { Ok(node.leader_other_than(None).await) });
+    match leader.await?.node_id {
+        id if id == node.me.id => {
+            node.within(CHANGE_TIMEOUT, Box::pin(voter::administer(node, order))).await
+        }
+        id => node.links.call(id, Lane::Control, &Request::Admin(order), CHANGE_TIMEOUT).await,
     }
 }
 

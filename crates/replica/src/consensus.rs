@@ -1,7 +1,8 @@
 //! The types that Raft is built over, and what a log entry holds.
 
-use crate::ServerId;
+use crate::{ServerId, goal::MemberChange};
 use forkwood_store::{Command, Proposal};
+use forkwood_trees::AttemptId;
 use openraft::{BasicNode, EntryPayload, alias};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -28,21 +29,32 @@ pub struct Submission {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Action {
     Chain(Command),
-    AddFollower { id: ServerId, address: String },
-    RemoveFollower { id: ServerId },
+    AddFollower {
+        id: ServerId,
+        address: String,
+    },
+    /// Only in logs that version 0.1.0 wrote.
+    RemoveFollower {
+        id: ServerId,
+    },
+    ChangeMembers {
+        attempt: AttemptId,
+        change: MemberChange,
+    },
 }
 
 impl Action {
-    pub fn command(&self) -> &Command {
+    pub fn attempt(&self) -> Option<AttemptId> {
         match self {
-            Self::Chain(command) => command,
-            Self::AddFollower { .. } | Self::RemoveFollower { .. } => &Command::Nothing,
+            Self::Chain(command) => command.attempt(),
+            Self::ChangeMembers { attempt, .. } => Some(*attempt),
+            Self::AddFollower { .. } | Self::RemoveFollower { .. } => None,
         }
     }
 
     pub fn proposal(&self) -> Option<&Proposal> {
-        match self.command() {
-            Command::Commit(proposal) => Some(proposal),
+        match self {
+            Self::Chain(Command::Commit(proposal)) => Some(proposal),
             _ => None,
         }
     }

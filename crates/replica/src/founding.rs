@@ -1,6 +1,6 @@
 //! Makes a data directory one of a new cluster's first. Nothing else ever founds a cluster.
 
-use crate::{ReplicaConfig, Role, codec, position::Position, voter::Files};
+use crate::{ReplicaConfig, Role, position::Position, voter::Files};
 use forkwood_store::{Command, NoPeers, Store};
 use forkwood_trees::{Code, Genesis, Result};
 
@@ -26,7 +26,7 @@ pub fn found(
         return refuse("holds a store with another genesis");
     }
     let stamp = async {
-        let stamp = codec::encode(&Position::founding(config, &store));
+        let stamp = Position::founding(config, &store).stamp();
         store.apply(stamp, &Command::Nothing, &NoPeers).await??;
         store.sync().await
     };

@@ -7,7 +7,9 @@ use crate::{
     log::{Log, tests as log},
     peer::{Feed, Request},
     position::Position,
+    voter::Order,
 };
+use forkwood_trees::AttemptId;
 use openraft::{BasicNode, EntryPayload, Membership, raft::AppendEntriesRequest};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use std::collections::BTreeMap;
@@ -42,21 +44,22 @@ fn messages_and_stamps() {
     let append =
         AppendEntriesRequest { vote, prev_log_id: last, entries: entries(), leader_commit: last };
     let new = Member { id: 4, address: "b:2".into(), role: Role::Voter };
-    let position = entries().iter().fold(Position::default(), |at, entry| at.after(entry));
+    let command = AdminCommand::ReplaceVoter { old: 1, new };
+    let position = entries().iter().fold(Position::default(), |at, entry| at.after(entry, false).0);
     let samples = [
         encode(&Request::Append(append)),
-        encode(&Request::Admin(AdminCommand::ReplaceVoter { old: 1, new })),
+        encode(&Request::Admin(Order { attempt: AttemptId(5), command, leader_before: 1 })),
         encode(&Feed { entries: Some(entries()), committed: 3, in_touch: true, leader: None }),
-        encode(&position),
+        position.stamp(),
     ];
     let (mut rng, mut accepted) = (StdRng::seed_from_u64(1), 0);
     for _ in 0..200_000 {
         let bytes = mutate(samples.choose(&mut rng).unwrap(), &mut rng);
         accepted += u32::from(decode::<Request>("", &bytes).is_ok());
         if let Ok(Feed { entries: Some(entries), .. }) = decode("", &bytes) {
-            entries.iter().for_each(|entry| drop(position.after(entry)));
+            entries.iter().for_each(|entry| drop(position.after(entry, false)));
         }
-        if let Ok(position) = decode::<Position>("", &bytes) {
+        if let Ok(position) = Position::from_stamp(&bytes) {
             position.members().for_each(drop);
         }
     }

@@ -5,10 +5,12 @@
 
 use crate::codec;
 use crate::consensus::{Action, Entry, Leadership, LogId, Submission, Vote};
+use crate::goal::MemberChange;
 use crate::log::Log;
 use crate::position::Position;
 use forkwood_disk::{Disk, Journal};
 use forkwood_store::Command;
+use forkwood_trees::AttemptId;
 use openraft::{BasicNode, EntryPayload, Membership};
 use serde::{Serialize, de::DeserializeOwned};
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +32,8 @@ fn actions() {
     assert_stored_as(Action::Chain(Command::Nothing), "0006");
     assert_stored_as(Action::AddFollower { id: 4, address: "d".into() }, "01040164");
     assert_stored_as(Action::RemoveFollower { id: 4 }, "0204");
+    let change = MemberChange { add: Some((4, "d".into())), remove: Some(5) };
+    assert_stored_as(Action::ChangeMembers { attempt: AttemptId(7), change }, "0307010401640105");
 }
 
 #[test]
@@ -71,7 +75,7 @@ fn a_stamp() {
     let eras = "018094ebdc030208";
     let (voters, followers) = ("0103020701010101010161", "01040164");
     let stamp = hex::decode([last, cluster, founding, eras, voters, followers].concat()).unwrap();
-    let position: Position = codec::decode("a stamp", &stamp).unwrap();
+    let position = Position::from_stamp(&stamp).unwrap();
     assert_eq!(position.last, Some(log_id(9)));
     assert_eq!(position.cluster, "c");
     assert_eq!(position.founding, [0xf1, 0xf2]);
@@ -81,4 +85,10 @@ fn a_stamp() {
     let members: Vec<_> = position.members().map(|member| (member.id, member.address)).collect();
     assert_eq!(members, [(1, "a".to_owned()), (4, "d".to_owned())]);
     assert!(position.is_voter(1) && !position.is_voter(4));
+
+    // A goal of voter 2 at "b" without server 1, and voter 3 once at "c".
+    let stamp = [stamp, hex::decode("0101020162010101030163").unwrap()].concat();
+    let position = Position::from_stamp(&stamp).unwrap();
+    assert_eq!(position.goal().voter_ids(), BTreeSet::from([2]));
+    assert_eq!(position.stamp(), stamp);
 }

@@ -13,6 +13,7 @@ mod feed;
 mod founding;
 #[cfg(test)]
 mod fuzz;
+mod goal;
 #[cfg(test)]
 mod golden;
 mod layers;

@@ -65,7 +65,7 @@ pub async fn open_store(node: &Arc<Node>) -> Result<()> {
 pub async fn shut_down(node: &Node) {
     node.progress.lock().leaving = true;
     if node.leader_id() == Some(node.me.id)
-        && let Err(error) = node.unless_stopped(voter::hand_over(node, None)).await
+        && let Err(error) = node.unless_stopped(voter::hand_over(node)).await
     {
         tracing::info!(%error, "stopping without handing over the leadership");
     }

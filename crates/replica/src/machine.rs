@@ -4,12 +4,11 @@
 //! Raft cannot: after a state copy, or when the leader's log no longer reaches back.
 
 use crate::{
-    codec,
-    consensus::{self, Entry},
+    consensus::{self, Action, Entry},
     position::Position,
     recent::Recent,
 };
-use forkwood_store::{Command, LayerSource, Proposal, Store, Verdict};
+use forkwood_store::{LayerSource, Proposal, Store, Verdict};
 use forkwood_trees::{Code, Error, Result};
 use parking_lot::Mutex;
 use std::{
@@ -152,14 +151,13 @@ impl Machine {
         if self.recent.borrow().committed() != entry.log_id.index + 1 {
             self.recent.send_modify(|recent| recent.push(entry, self.log_keep_bytes));
         }
-        let next = position.after(entry);
-        let submission = consensus::submission(entry);
-        let blank = match position.eras.numbers_skipped_by(entry.log_id) {
-            0 => Command::Nothing,
-            count => Command::SkipNumbers { count },
+        let (store, submission) = (self.store()?, consensus::submission(entry));
+        let is_repeat = match submission.map(|submission| &submission.action) {
+            Some(Action::ChangeMembers { attempt, .. }) => store.verdict(*attempt).await?.is_some(),
+            _ => false,
         };
-        let command = submission.map_or(&blank, |s| s.action.command());
-        let verdict = self.store()?.apply(codec::encode(&next), command, peers).await?;
+        let (next, command) = position.after(entry, is_repeat);
+        let verdict = store.apply(next.stamp(), &command, peers).await?;
         let waiter = submission.and_then(|s| self.waiters.lock().remove(&s.nonce));
         // In one step, so that whoever sees either the verdict or the position finds the other.
         self.position.send_modify(|position| {

@@ -199,12 +199,19 @@ impl Node {
         let position = self.machine.position();
         let is_voter = self.me.role == Role::Voter;
         let stranger = is_voter && !position.is_voter(self.me.id);
+        let leader = self.leader_id().filter(|_| is_voter);
+        let uncallable = leader.and_then(|leader| self.links.suspects().remove(&leader));
         let problem = (self.trouble())
             .or_else(|| self.damage().map(|error| error.message))
             .or_else(|| stranger.then(|| "it is not one of the cluster's voters".into()))
-            .or_else(|| (!self.in_touch()).then(|| self.out_of_touch()));
+            .or_else(|| (!self.in_touch()).then(|| self.out_of_touch()))
+            .or_else(|| uncallable.as_ref().map(|why| format!("it cannot call the leader: {why}")));
         let may_vote = run.is_some_and(Run::is_caught_up);
-        let once_caught_up = if self.hears_leader() { Phase::Serving } else { Phase::CutOff };
+        let once_caught_up = if self.hears_leader() && uncallable.is_none() {
+            Phase::Serving
+        } else {
+            Phase::CutOff
+        };
         let progress = self.progress.lock();
         if let Some(error) = self.stopped_by() {
             (Phase::Stopped, error.message.clone())

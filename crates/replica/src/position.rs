@@ -4,12 +4,16 @@ use crate::{
     Member, ReplicaConfig, Role, ServerId, codec,
     consensus::{self, Action, Entry, Leadership, LogId, Voters},
     era::Eras,
+    goal::Goal,
 };
-use forkwood_store::Store;
+use forkwood_store::{Command, Setting, Store};
 use forkwood_trees::{Code, Result};
 use openraft::{BasicNode, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+};
 
 /// Saved as the store's stamp, so it is never ahead of the data or behind it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -22,6 +26,17 @@ pub struct Position {
     pub eras: Eras,
     pub voters: Voters,
     pub followers: BTreeMap<ServerId, String>,
+    /// Follows the rest in a stamp, and is left out while empty, as it is in those of format 1.
+    #[serde(skip)]
+    changes: Changes,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Changes {
+    /// `None` once `voters` meet it.
+    goal: Option<Goal>,
+    /// Where removed voters were. Configs go on naming these addresses.
+    former: BTreeSet<(ServerId, String)>,
 }
 
 impl Position {
@@ -44,6 +59,7 @@ impl Position {
             eras: Eras::default(),
             voters: Voters::new(last, voters.into()),
             followers: BTreeMap::new(),
+            changes: Changes::default(),
         }
     }
 
@@ -54,7 +70,7 @@ impl Position {
             let message = format!("{dir} holds a store that was never part of a cluster");
             return Err(Code::InvalidArgument.because(message));
         }
-        let position: Self = codec::decode("the store's stamp", &stamp)?;
+        let position = Self::from_stamp(&stamp)?;
         if position.cluster != config.cluster {
             let (found, wanted) = (&position.cluster, &config.cluster);
             let message = format!("{dir} belongs to the cluster `{found}`, not to `{wanted}`");
@@ -68,22 +84,79 @@ impl Position {
         self.last.next_index()
     }
 
-    pub fn after(&self, entry: &Entry) -> Self {
+    pub fn stamp(&self) -> Vec<u8> {
+        match self.changes == Changes::default() {
+            true => codec::encode(self),
+            false => codec::encode(&(self, &self.changes)),
+        }
+    }
+
+    pub fn from_stamp(stamp: &[u8]) -> Result<Self> {
+        let position: Self = codec::decode("the store's stamp", stamp)?;
+        if position.stamp().len() == stamp.len() {
+            return Ok(position);
+        }
+        let (position, changes) = codec::decode("the store's stamp", stamp)?;
+        Ok(Self { changes, ..position })
+    }
+
+    pub fn goal(&self) -> Goal {
+        self.changes.goal.clone().unwrap_or_else(|| Goal::of(&self.voters))
+    }
+
+    /// The position after `entry`, and what the entry asks of the store. `is_repeat` says that it
+    /// changes the members under an attempt that has a verdict already.
+    pub fn after<'a>(&self, entry: &'a Entry, is_repeat: bool) -> (Self, Cow<'a, Command>) {
         let mut next = Self { last: Some(entry.log_id), ..self.clone() };
         next.eras.note(entry.log_id);
         if let Some(voters) = consensus::voters(entry) {
-            next.voters = voters;
+            next.set_voters(voters);
         }
-        match consensus::submission(entry).map(|submission| &submission.action) {
+        let command = match consensus::submission(entry).map(|submission| &submission.action) {
+            Some(Action::Chain(command)) => Cow::Borrowed(command),
             Some(Action::AddFollower { id, address }) => {
                 next.followers.insert(*id, address.clone());
+                Cow::Owned(Command::Nothing)
             }
-            Some(Action::RemoveFollower { id }) => drop(next.followers.remove(id)),
-            Some(Action::Chain(_)) | None => {}
-        }
+            Some(Action::RemoveFollower { id }) => {
+                next.followers.remove(id);
+                Cow::Owned(Command::Nothing)
+            }
+            Some(&Action::ChangeMembers { attempt, ref change }) => {
+                Cow::Owned(match self.goal().after(change).filter(|_| !is_repeat) {
+                    Some(goal) => {
+                        next.changes.goal = Some(goal);
+                        next.followers.retain(|id, _| Some(*id) != change.remove);
+                        Command::Administer { attempt, setting: Setting::Members }
+                    }
+                    None => Command::Fence { attempt },
+                })
+            }
+            None => Cow::Owned(match self.eras.numbers_skipped_by(entry.log_id) {
+                0 => Command::Nothing,
+                count => Command::SkipNumbers { count },
+            }),
+        };
+        next.changes.goal.take_if(|goal| goal.next_step(&next.voters).is_none());
         // A follower that is being made a voter is listed once.
         next.followers.retain(|id, _| next.voters.get_node(id).is_none());
-        next
+        (next, command)
+    }
+
+    fn set_voters(&mut self, voters: Voters) {
+        let former = &mut self.changes.former;
+        former.extend(self.voters.nodes().map(|(id, node)| (*id, node.addr.clone())));
+        former.retain(|(id, at)| voters.get_node(id).is_none_or(|node| node.addr != *at));
+        self.voters = voters;
+    }
+
+    /// A config overrides the log, unless it only names the place of a voter since removed.
+    pub fn address_of(&self, id: ServerId, config: &ReplicaConfig) -> Option<String> {
+        let is_former = |at: &&String| self.changes.former.contains(&(id, (*at).clone()));
+        (config.address_of(id).filter(|at| !is_former(at)))
+            .or_else(|| self.voters.get_node(&id).map(|node| &node.addr))
+            .or_else(|| self.followers.get(&id))
+            .cloned()
     }
 
     /// The voters, then the followers, each by id.

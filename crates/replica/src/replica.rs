@@ -8,7 +8,7 @@ use crate::{
     peer, submit,
 };
 use forkwood_store::{Command, Store, Verdict};
-use forkwood_trees::{BlockNumber, Code, Error, Result};
+use forkwood_trees::{AttemptId, BlockNumber, Code, Error, Result};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{
     runtime::{Handle, Runtime},
@@ -123,8 +123,8 @@ impl Replica {
     /// The voters, then the followers, as far as this server knows.
     pub fn members(&self) -> Vec<Member> {
         let (config, position) = (&self.node.config, self.node.machine.position());
-        let readdress = |member: Member| match config.address_of(member.id) {
-            Some(address) => Member { address: address.clone(), ..member },
+        let readdress = |member: Member| match position.address_of(member.id, config) {
+            Some(address) => Member { address, ..member },
             None => member,
         };
         let members: Vec<_> = position.members().map(readdress).collect();
@@ -146,8 +146,10 @@ impl Replica {
         self.node.status()
     }
 
-    pub async fn admin(&self, command: AdminCommand) -> Result<()> {
-        self.node.unless_stopped(admin::run(&self.node, command)).await
+    /// However often and wherever it is repeated with the same `attempt`, it takes effect once.
+    pub async fn admin(&self, attempt: AttemptId, command: AdminCommand) -> Result<()> {
+        let done = self.node.stop.run_until_cancelled(admin::run(&self.node, attempt, command));
+        done.await.ok_or_else(|| Code::OutcomeUnknown.because("the server has stopped"))?
     }
 
     /// Waits until the replica has stopped, by [`Replica::shutdown`] or because its disk failed.

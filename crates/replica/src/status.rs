@@ -49,7 +49,7 @@ pub struct ReplicaStatus {
     pub copied_bytes: u64,
 }
 
-/// Any server takes these. All but `SkipCatchUp` are safe to repeat.
+/// Any server takes these. All but `SkipCatchUp` get one verdict in the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminCommand {
     /// Makes a running server a voter, once it has caught up.

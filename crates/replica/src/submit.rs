@@ -5,7 +5,7 @@ use crate::{
     node::Node,
     peer::{Lane, Request},
 };
-use forkwood_store::{Command, Verdict};
+use forkwood_store::Verdict;
 use forkwood_trees::{AttemptId, Code, Result};
 use parking_lot::Mutex;
 use std::{collections::VecDeque, future::pending, time::Duration};
@@ -28,7 +28,7 @@ impl Unsettled {
 }
 
 pub async fn submit(node: &Node, action: Action) -> Verdict {
-    let attempt = action.command().attempt();
+    let attempt = action.attempt();
     // A verdict never changes, so a server that has it needs no majority.
     if let (Some(attempt), Ok(store)) = (attempt, node.machine.store())
         && let Ok(Some(verdict)) = store.verdict(attempt).await
@@ -36,7 +36,7 @@ pub async fn submit(node: &Node, action: Action) -> Verdict {
         return verdict;
     }
     if let Some(trouble) = node.trouble() {
-        return Err(refusal(node, action.command()).because(trouble));
+        return Err(refusal(node, &action).because(trouble));
     }
     attempt.into_iter().for_each(|attempt| node.unsettled.add(attempt));
     node.machine.prepare(action.proposal());
@@ -53,11 +53,11 @@ pub async fn submit(node: &Node, action: Action) -> Verdict {
 }
 
 /// What to call a refusal. Only a commit is sure not to have been sent by another server.
-fn refusal(node: &Node, command: &Command) -> Code {
+fn refusal(node: &Node, action: &Action) -> Code {
     let sent_before = |attempt| node.unsettled.0.lock().contains(attempt);
-    match command {
-        Command::Commit(proposal) if !sent_before(&proposal.attempt) => Code::Storage,
-        _ if command.attempt().is_some() => Code::OutcomeUnknown,
+    match action.proposal() {
+        Some(proposal) if !sent_before(&proposal.attempt) => Code::Storage,
+        _ if action.attempt().is_some() => Code::OutcomeUnknown,
         _ => Code::Storage,
     }
 }

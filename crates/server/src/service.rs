@@ -6,7 +6,7 @@ use forkwood_client::{
     wire::{PROTOCOL_REVISION, id_from_bytes, to_status},
 };
 use forkwood_replica::{AdminCommand, Member, Role};
-use forkwood_store::Command;
+use forkwood_store::{Command, Setting};
 use forkwood_trees::{AttemptId, BlockNumber, Code, Height, Result, TreeKind};
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -33,14 +33,19 @@ async fn from_disk<T: Send + 'static>(
     tokio::task::spawn_blocking(read).await.map_err(failed)?
 }
 
+fn attempt_or_new(bytes: &[u8]) -> Result<AttemptId> {
+    if bytes.is_empty() { Ok(rand::random()) } else { id_from_bytes(bytes) }.map(AttemptId)
+}
+
 impl Service {
     async fn submit(&self, command: Command, max_lag: MaxLag) -> Result<proto::Header> {
         Ok((&*self.0.submit(command, max_lag).await?).into())
     }
 
-    async fn administer(&self, command: Option<admin_request::Command>) -> Result<()> {
+    async fn administer(&self, request: proto::AdminRequest) -> Result<()> {
         use admin_request::Command as Asked;
-        let command = match command {
+        let attempt = attempt_or_new(&request.attempt)?;
+        let command = match request.command {
             Some(Asked::AddVoter(proto::Server { id, address, .. })) => {
                 AdminCommand::AddVoter { id, address }
             }
@@ -52,10 +57,8 @@ impl Service {
             Some(Asked::HandOver(id)) => AdminCommand::HandOver { to: (id != 0).then_some(id) },
             Some(Asked::SkipCatchUp(_)) => AdminCommand::SkipCatchUp,
             Some(Asked::SetHistoryBlocks(blocks)) => {
-                return self
-                    .submit(Command::SetHistory { blocks }, MaxLag::default())
-                    .await
-                    .map(drop);
+                let command = Command::Administer { attempt, setting: Setting::History(blocks) };
+                return self.submit(command, MaxLag::default()).await.map(drop);
             }
             Some(Asked::Drain(draining)) => {
                 self.0.draining.store(draining, Relaxed);
@@ -65,7 +68,7 @@ impl Service {
                 return Err(Code::InvalidArgument.because("the command is unknown or incomplete"));
             }
         };
-        self.0.replica.admin(command).await
+        self.0.replica.admin(attempt, command).await
     }
 }
 
@@ -135,8 +138,10 @@ impl Forkwood for Service {
         reply(self.submit(Command::Rewind { attempt, from, to }, max_lag(&request))).await
     }
 
-    async fn finalize(&self, request: Request<proto::Block>) -> Reply<Empty> {
-        let command = Command::Finalize { block: BlockNumber(request.get_ref().number) };
+    async fn finalize(&self, request: Request<proto::FinalizeRequest>) -> Reply<Empty> {
+        let attempt = attempt_or_new(&request.get_ref().attempt).map_err(to_status)?;
+        let setting = Setting::Finalize(BlockNumber(request.get_ref().number));
+        let command = Command::Administer { attempt, setting };
         reply(async { self.submit(command, max_lag(&request)).await.map(|_| Empty {}) }).await
     }
 
@@ -163,7 +168,6 @@ impl Forkwood for Service {
     }
 
     async fn administer(&self, request: Request<proto::AdminRequest>) -> Reply<Empty> {
-        let command = request.into_inner().command;
-        reply(async { Self::administer(self, command).await.map(|()| Empty {}) }).await
+        reply(async { Self::administer(self, request.into_inner()).await.map(|()| Empty {}) }).await
     }
 }

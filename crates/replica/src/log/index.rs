@@ -76,8 +76,15 @@ impl Index {
         self.slots.back().map(|slot| slot.id).or(self.purged)
     }
 
-    pub fn voters(&self) -> Option<&Voters> {
-        self.voters.last()
+    /// The entries that change the voters, oldest first.
+    pub fn voters(&self) -> &[Voters] {
+        &self.voters
+    }
+
+    /// Whether the log continues a state that has applied `id`.
+    pub fn continues(&self, id: LogId) -> bool {
+        self.purged.index() >= Some(id.index)
+            || self.slots(id.index..).next().is_some_and(|slot| slot.id == id)
     }
 
     pub fn bytes(&self) -> u64 {

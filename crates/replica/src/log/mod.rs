@@ -96,10 +96,10 @@ impl Log {
         self.write_durably(Vec::new()).await
     }
 
-    /// Makes the log resume right after `applied`, if it ends before. What it holds by then is
-    /// either in the store or was never committed.
+    /// Makes the log resume right after `applied`, if it ends before or has another entry in that
+    /// place. What it holds by then is either in the store or was never committed.
     pub async fn skip_to(&self, applied: LogId) -> io::Result<()> {
-        if self.index().last() >= Some(applied) {
+        if self.index().continues(applied) {
             return Ok(());
         }
         self.write_durably(vec![Record::PurgeThrough(applied), Record::TruncateAfter(None)]).await

@@ -201,3 +201,18 @@ async fn a_flipped_bit_is_reported_and_never_read() {
         std::fs::write(dir.path().join(name), whole).unwrap();
     }
 }
+
+/// Figure 8 of the Raft paper. This voter led term 3 and wrote index 1 alone. Term 2's entry at
+/// that index was committed later, and reached its store by a state copy or the feed.
+#[tokio::test]
+async fn a_log_that_contradicts_the_store_is_dropped_and_one_that_agrees_is_kept() {
+    for (applied, kept) in [(entry(2, 1), vec![]), (entry(3, 1), vec![0, 1, 2])] {
+        let dir = TempDir::new().unwrap();
+        let mut log = Log::open(&Disk::default(), dir.path(), SEGMENT_BYTES).unwrap();
+        log.blocking_append([entry(1, 0), entry(3, 1), entry(3, 2)]).await.unwrap();
+        log.skip_to(applied.log_id).await.unwrap();
+        let served = log.message(0..3).await.unwrap();
+        assert_eq!(Vec::from_iter(served.iter().map(|entry| entry.log_id.index)), kept);
+        assert!(log.index().continues(applied.log_id));
+    }
+}

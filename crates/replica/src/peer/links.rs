@@ -189,10 +189,8 @@ impl Links {
     }
 
     fn address(&self, id: ServerId) -> Option<String> {
-        let configured = self.config.dial.get(&id).or_else(|| self.config.address_of(id));
-        let logged = || self.position.borrow().members().find(|member| member.id == id);
-        (configured.cloned())
-            .or_else(|| logged().map(|member| member.address))
+        (self.config.dial.get(&id).cloned())
+            .or_else(|| self.position.borrow().address_of(id, &self.config))
             .or_else(|| self.heard_of.lock().get(&id).cloned())
     }
 

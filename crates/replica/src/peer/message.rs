@@ -1,9 +1,9 @@
 //! What one server asks of another. Each request names its reply.
 
 use crate::{
-    AdminCommand,
     adverts::Board,
     consensus::{Entry, Leadership, Submission, Types, Vote},
+    voter::Order,
 };
 use forkwood_trees::BlockNumber;
 use openraft::{
@@ -38,8 +38,8 @@ pub enum Request {
     Submit { leader: Leadership, submission: Submission },
     /// A count of entries that covers all that was acknowledged before the request: `u64`.
     Barrier { leader_only: bool },
-    /// To the leader: `()`.
-    Admin(AdminCommand),
+    /// To the leader: the count of entries after which it has taken effect, as `u64`.
+    Admin(Order),
     /// Committed entries, waiting briefly for the first: [`Feed`].
     Entries { from: u64 },
     /// The layer as it is, waiting that long for the block.

@@ -19,7 +19,7 @@ mod proto {
 }
 
 /// Goes up with every change to a message, to a log entry or to what applying one does.
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 /// Gives the size of an entry that is sent to the leader, which can then wait for room to read it.
 pub const ENTRY_BYTES_HEADER: &str = "forkwood-entry-bytes";

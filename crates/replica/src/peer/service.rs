@@ -128,7 +128,7 @@ async fn answer(node: &Arc<Node>, from: crate::ServerId, request: Request) -> Re
             encode(&node.run()?.propose(node, leader, submission).await?)
         }
         Request::Barrier { leader_only } => encode(&barrier::answer(node, leader_only).await?),
-        Request::Admin(command) => encode(&voter::administer(node, command).await?),
+        Request::Admin(order) => encode(&voter::administer(node, order).await?),
         Request::Entries { from } => encode(&feed::answer(node, from).await?),
         Request::Layer { block, wait_ms } => {
             return layers::answer(node, block, Duration::from_millis(wait_ms)).await;

@@ -1,58 +1,140 @@
-//! The leader's side of changing the voters and handing over.
+//! The leader's side of an operator's command: it checks the command, and logs its one verdict.
 
 use super::{
-    Raft, Run,
+    Run,
+    handover::{hand_over_to, is_fit},
     probe::{self, probe},
-    run::CLOSE_BEHIND_ENTRIES,
+    reconfigure::check_majority_answers,
 };
-use crate::{AdminCommand, ServerId, node::Node};
-use forkwood_trees::{Code, Error, Result};
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use openraft::{BasicNode, ChangeMembers, LogIdOptionExt, Precondition};
-use std::{collections::BTreeSet, fmt::Display, time::Duration};
+use crate::{
+    AdminCommand, Role, ServerId, consensus::Action, goal::MemberChange, node::Node, submit::submit,
+};
+use forkwood_store::{Command, Setting, Verdict};
+use forkwood_trees::{AttemptId, Code, Error, Result};
+use openraft::BasicNode;
+use serde::{Deserialize, Serialize};
+use std::time::{Duration, Instant};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
-const SUCCESSOR_PATIENCE: Duration = Duration::from_millis(300);
-const HAND_OVER_PATIENCE: Duration = Duration::from_secs(2);
+/// A new server that was started a moment ago gets this long to begin to listen.
+const START_TIMEOUT: Duration = Duration::from_secs(5);
+/// A leader whose store is stuck cannot look a verdict up, and must still be able to hand over.
+const VERDICT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// `Unavailable` means that the command should be sent again, to whoever leads by then.
-pub async fn administer(node: &Node, command: AdminCommand) -> Result<()> {
-    let run = node.run()?;
-    let raft = run.raft()?;
-    run.confirmed_count().await?;
-    let (added, removed) = match command {
+/// A command on its way to the leader.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Order {
+    pub attempt: AttemptId,
+    pub command: AdminCommand,
+    /// Who led when the command was given.
+    pub leader_before: ServerId,
+}
+
+/// Returns the count of entries after which the command has taken effect. After `Unavailable` or
+/// `OutcomeUnknown`, send it again to whoever leads by then.
+pub async fn administer(node: &Node, order: Order) -> Result<u64> {
+    let (run, attempt) = (node.run()?, order.attempt);
+    let (add, remove) = match order.command {
         AdminCommand::AddVoter { id, address } => (Some((id, address)), None),
         AdminCommand::Remove { id } => (None, Some(id)),
+        AdminCommand::ReplaceVoter { old, new } if old == new.id || new.role != Role::Voter => {
+            return Err(invalid("the replacement must be a voter with an id of its own"));
+        }
         AdminCommand::ReplaceVoter { old, new } => (Some((new.id, new.address)), Some(old)),
-        AdminCommand::HandOver { to } => return hand_over(node, to).await,
+        AdminCommand::HandOver { to } => {
+            move_leadership(node, &run, attempt, to, order.leader_before).await?;
+            return Ok(node.machine.applied());
+        }
         AdminCommand::SkipCatchUp => return Err(invalid("that command is not for the leader")),
     };
-    if let Some((id, address)) = &added {
-        bring_up(node, &run, raft, *id, address).await?;
+    let change = MemberChange { add, remove };
+    match verdict(node, &run, attempt).await? {
+        Some(verdict) => verdict?,
+        None => match prepare(node, &run, &change).await {
+            Ok(()) => {
+                submit(node, Action::ChangeMembers { attempt, change: change.clone() }).await?
+            }
+            Err(error) => refuse(node, attempt, error).await?,
+        },
+    };
+    let is_done = node.machine.until(|position| {
+        change.servers().all(|id| position.goal().is_met_for(id, &position.voters))
+    });
+    let mut leaders = node.leader.subscribe();
+    tokio::select! {
+        biased;
+        () = is_done => {}
+        _ = leaders.wait_for(|leader| leader.is_none_or(|it| it.node_id != node.me.id)) => {
+            return Err(Code::OutcomeUnknown.because("the next leader will finish the change"));
+        }
     }
+    // The operator may now destroy a removed voter, so no restart may need to hear from it.
+    let applied = node.machine.applied();
+    node.machine.make_durable(applied).await;
+    Ok(applied)
+}
 
-    // Of a change that another leader left half done, the second set is the goal.
-    let current = run.voters(node);
-    let mut voters = current.get_joint_config().last().cloned().unwrap_or_default();
-    voters.extend(added.map(|(id, _)| id));
-    voters.retain(|id| Some(*id) != removed);
-    if *current.get_joint_config() != [voters.clone()] {
-        check_majority_answers(node, &run, &voters).await?;
-        let last_membership_log_id = *current.log_id();
-        let unchanged = Precondition::LastMembershipLogId { last_membership_log_id };
-        let change = ChangeMembers::ReplaceAllVoters(voters);
-        raft.change_membership_if(change, false, [unchanged]).await.map_err(retry)?;
+/// The verdict that another copy of the command has had.
+async fn verdict(node: &Node, run: &Run, attempt: AttemptId) -> Result<Option<Verdict>> {
+    node.machine.reach(run.confirmed_count().await?).await;
+    node.machine.store()?.verdict(attempt).await
+}
+
+/// Logs a final refusal, so that no late copy of the command succeeds. One may have already.
+async fn refuse(node: &Node, attempt: AttemptId, why: Error) -> Verdict {
+    if why.code != Code::InvalidArgument {
+        return Err(why);
     }
-    // A server that was being added and never caught up.
-    if let Some(id) = removed.filter(|id| run.voters(node).get_node(id).is_some()) {
-        let change = ChangeMembers::RemoveNodes([id].into());
-        raft.change_membership(change, false).await.map_err(retry)?;
+    let verdict = submit(node, Action::Chain(Command::Fence { attempt })).await;
+    verdict.map_err(|error| if error.code == Code::NotCommitted { why } else { error })
+}
+
+/// The leader that the command asks for logs its verdict.
+async fn move_leadership(
+    node: &Node,
+    run: &Run,
+    attempt: AttemptId,
+    to: Option<ServerId>,
+    leader_before: ServerId,
+) -> Verdict {
+    if let Ok(found) = tokio::time::timeout(VERDICT_TIMEOUT, verdict(node, run, attempt)).await
+        && let Some(verdict) = found?
+    {
+        return verdict;
     }
-    Ok(())
+    if to.map_or(leader_before != node.me.id, |to| to == node.me.id) {
+        let done = Command::Administer { attempt, setting: Setting::Members };
+        return submit(node, Action::Chain(done)).await;
+    }
+    match hand_over_to(node, |id| to.is_none_or(|to| to == id)).await {
+        Ok(id) => Err(Code::OutcomeUnknown.because(format!("server {id} leads now"))),
+        Err(error) => refuse(node, attempt, error).await,
+    }
+}
+
+/// Checks a change, and brings its new voter up to date.
+async fn prepare(node: &Node, run: &Run, change: &MemberChange) -> Result<()> {
+    if let Some(id) = change.remove {
+        let position = node.machine.position();
+        let is_follower = position.followers.contains_key(&id);
+        if is_follower && change.add.is_none() {
+            return Ok(());
+        }
+        if position.voters.get_node(&id).is_none() {
+            let what = if is_follower { "voter" } else { "member" };
+            return Err(invalid(format!("server {id} is not a {what}")));
+        }
+    }
+    if let Some((id, address)) = &change.add {
+        bring_up(node, run, *id, address).await?;
+    }
+    let goal = node.machine.position().goal().after(change);
+    let goal = goal.ok_or_else(|| invalid("the last voter cannot be removed"))?;
+    check_majority_answers(node, run, &goal.voter_ids()).await
 }
 
 /// Sends the log to a server without counting it, until it is close behind.
-async fn bring_up(node: &Node, run: &Run, raft: &Raft, id: ServerId, address: &str) -> Result<()> {
+async fn bring_up(node: &Node, run: &Run, id: ServerId, address: &str) -> Result<()> {
     let voters = run.voters(node);
     match voters.get_node(&id) {
         Some(known) if known.addr != address => {
@@ -61,67 +143,43 @@ async fn bring_up(node: &Node, run: &Run, raft: &Raft, id: ServerId, address: &s
         Some(_) if voters.voter_ids().any(|voter| voter == id) => return Ok(()),
         Some(_) => {}
         None => {
-            node.links.learn_address(id, address);
-            probe(node, run, id, probe::PATIENCE).await.map_err(|error| {
-                retry(format!("start the new server as a voter first: {}", error.message))
-            })?;
-            raft.add_learner(id, BasicNode::new(address), false).await.map_err(retry)?;
+            check_address(node, run, id, address).await?;
+            let added = run.raft()?.add_learner(id, BasicNode::new(address), false).await;
+            added.map_err(|error| Code::Unavailable.because(error.to_string()))?;
         }
     }
-    while !is_fit(node, run, id, probe::PATIENCE).await? {
+    while !is_fit(node, run, id, probe::TIMEOUT).await? {
         run.confirmed_count().await?;
         tokio::time::sleep(CHECK_EVERY).await;
     }
     Ok(())
 }
 
-async fn is_fit(node: &Node, run: &Run, id: ServerId, patience: Duration) -> Result<bool> {
-    let own = run.log.index().last().next_index();
-    let standing = probe(node, run, id, patience).await?;
-    Ok(standing.fit && standing.last.next_index() + CLOSE_BEHIND_ENTRIES >= own)
-}
-
-/// A change to voters that cannot form a majority would stop the cluster, and could not be undone.
-async fn check_majority_answers(node: &Node, run: &Run, voters: &BTreeSet<ServerId>) -> Result<()> {
-    let ready = |id| async move {
-        id == node.me.id || probe(node, run, id, probe::PATIENCE).await.is_ok_and(|s| s.caught_up)
-    };
-    let count = join_all(voters.iter().copied().map(ready)).await.iter().filter(|ok| **ok).count();
-    if count > voters.len() / 2 {
-        return Ok(());
+async fn check_address(node: &Node, run: &Run, id: ServerId, address: &str) -> Result<()> {
+    if let Some(known) = node.machine.position().address_of(id, &node.config)
+        && known != address
+    {
+        return Err(invalid(format!(
+            "the leader knows server {id} at {known}, from its config or as a follower"
+        )));
     }
-    Err(invalid(format!("only {count} of the voters that would remain, {voters:?}, are caught up")))
-}
-
-/// Returns once another voter leads. By default any fit voter will do.
-pub async fn hand_over(node: &Node, to: Option<ServerId>) -> Result<()> {
-    let (run, leader) = (&*node.run()?, *node.leader.borrow());
-    if to == Some(node.me.id) {
-        return Ok(());
-    }
-    let fit = |id| async move { (id, is_fit(node, run, id, SUCCESSOR_PATIENCE).await) };
-    let voters = run.voters(node);
-    let others = voters.voter_ids().filter(|id| *id != node.me.id && to.is_none_or(|to| to == *id));
-    let mut asked: FuturesUnordered<_> = others.map(fit).collect();
-    let successor = loop {
-        match asked.next().await {
-            Some((id, Ok(true))) => break id,
-            Some(_) => {}
-            None => return Err(invalid("there is no such voter that is caught up and healthy")),
+    let start = Instant::now();
+    loop {
+        node.links.learn_address(id, address);
+        match probe(node, run, id, probe::TIMEOUT).await {
+            Ok(_) => return Ok(()),
+            Err(error) if error.code == Code::Unavailable && start.elapsed() < START_TIMEOUT => {
+                tokio::time::sleep(CHECK_EVERY).await;
+            }
+            Err(Error { message, .. }) => {
+                return Err(invalid(format!(
+                    "no voter {id} of this cluster answers at {address}; start it first ({message})"
+                )));
+            }
         }
-    };
-    run.raft()?.trigger().transfer_leader(successor).await.map_err(retry)?;
-    let next = node.within(HAND_OVER_PATIENCE, async { Ok(node.leader_other_than(leader).await) });
-    match next.await?.node_id {
-        id if id != node.me.id && to.is_none_or(|to| to == id) => Ok(()),
-        id => Err(retry(format!("server {id} won the election instead"))),
     }
 }
 
 fn invalid(message: impl Into<String>) -> Error {
     Code::InvalidArgument.because(message)
-}
-
-fn retry(error: impl Display) -> Error {
-    Code::Unavailable.because(error.to_string())
 }

@@ -2,17 +2,20 @@
 
 mod admin;
 mod files;
+mod handover;
+#[cfg(test)]
+mod model;
 mod network;
 mod probe;
+mod reconfigure;
 mod run;
 mod state_machine;
 mod survey;
-#[cfg(test)]
-mod survey_model;
 mod upkeep;
 
-pub use admin::{administer, hand_over};
+pub use admin::{Order, administer};
 pub use files::Files;
+pub use handover::hand_over;
 pub use run::Run;
 
 use crate::{

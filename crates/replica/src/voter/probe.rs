@@ -20,11 +20,11 @@ use std::{
 
 const EVERY: Duration = Duration::from_millis(200);
 const EVERY_WHILE_WAITING: Duration = Duration::from_millis(40);
-pub const PATIENCE: Duration = Duration::from_millis(1500);
+pub const TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// A peer's last answer.
 pub struct Answer {
-    standing: Standing,
+    pub standing: Standing,
     asked: Instant,
     /// When this run of the peer was first heard.
     first_heard: Instant,
@@ -43,7 +43,7 @@ pub async fn run<T>(node: &Node, run: &Run) -> T {
             .filter(|id| !targets.contains(id))
             .for_each(|id| node.links.trust(*id));
         for id in targets.into_iter().filter(|id| asking.insert(*id)) {
-            probes.push(async move { (id, probe(node, run, id, PATIENCE).await) });
+            probes.push(async move { (id, probe(node, run, id, TIMEOUT).await) });
         }
         let pause = if run.floor().is_some() { EVERY } else { EVERY_WHILE_WAITING };
         let mut next_round = std::pin::pin!(tokio::time::sleep(pause));
@@ -69,21 +69,25 @@ fn targets(node: &Node, run: &Run) -> BTreeSet<ServerId> {
     let own = run.voters(node);
     node.links.learn(&own);
     let mut targets: BTreeSet<_> = own.nodes().map(|(id, _)| *id).collect();
-    if run.floor().is_none() || !targets.contains(&node.me.id) {
+    if !run.is_caught_up() || !targets.contains(&node.me.id) {
         targets.extend(node.config.voter_ids());
-        for answer in run.answers.lock().values() {
-            node.links.learn(&answer.standing.voters);
-            targets.extend(answer.standing.voters.voter_ids());
+        let own = run.standing(node, 0);
+        let answers = run.answers.lock();
+        for standing in answers.values().map(|answer| &answer.standing).chain([&own]) {
+            for voters in standing.previous_voters.iter().chain([&standing.voters]) {
+                node.links.learn(voters);
+                targets.extend(voters.nodes().map(|(id, _)| *id));
+            }
         }
     }
     targets.remove(&node.me.id);
     targets
 }
 
-pub async fn probe(node: &Node, run: &Run, id: ServerId, patience: Duration) -> Result<Standing> {
+pub async fn probe(node: &Node, run: &Run, id: ServerId, timeout: Duration) -> Result<Standing> {
     let (asked, surveyor) = (Instant::now(), run.floor().is_none().then_some(run.id));
     let standing: Standing =
-        node.links.call(id, Lane::Control, &Request::Probe { surveyor }, patience).await?;
+        node.links.call(id, Lane::Control, &Request::Probe { surveyor }, timeout).await?;
     run.learn_ticket(id, standing.ticket);
     let mut answers = run.answers.lock();
     let same_run = answers.get(&id).filter(|before| before.standing.run == standing.run);
@@ -96,10 +100,9 @@ pub async fn probe(node: &Node, run: &Run, id: ServerId, patience: Duration) -> 
 pub async fn survey(node: &Node, run: &Run) -> Floor {
     let start = Instant::now();
     loop {
-        let mut heard = alive_together(&run.answers.lock());
-        heard.insert(node.me.id, run.standing(node, 0));
+        let heard = heard(node, run);
         // Every peer that is up has had the time to answer twice by then.
-        let overruled = start.elapsed() > PATIENCE && node.skip_catch_up.load(Ordering::SeqCst);
+        let overruled = start.elapsed() > TIMEOUT && node.skip_catch_up.load(Ordering::SeqCst);
         match survey::decide(&heard) {
             Err(why) if !overruled => report(node, why),
             decided => {
@@ -116,6 +119,25 @@ pub async fn survey(node: &Node, run: &Run) -> Floor {
         }
         tokio::time::sleep(EVERY_WHILE_WAITING / 4).await;
     }
+}
+
+/// The floor may include an entry that was never committed, and that its only holder has lost
+/// since. No log would ever reach it, so a voter that is below its floor goes on surveying.
+pub fn survey_again(node: &Node, run: &Run) {
+    match survey::decide(&heard(node, run)) {
+        Ok(floor) => {
+            node.progress.lock().waiting = None;
+            run.set_floor(floor);
+        }
+        Err(why) if !node.in_touch() => report(node, why),
+        Err(_) => node.progress.lock().waiting = None,
+    }
+}
+
+fn heard(node: &Node, run: &Run) -> Heard {
+    let mut heard = alive_together(&run.answers.lock());
+    heard.insert(node.me.id, run.standing(node, 0));
+    heard
 }
 
 fn report(node: &Node, why: String) {

@@ -10,6 +10,7 @@ use crate::{
     log::Log,
     node::Node,
     peer::Ballot,
+    position::Position,
 };
 use forkwood_trees::{Code, Result};
 use openraft::{
@@ -49,7 +50,7 @@ pub struct Run {
     /// Until then, the log is kept for a peer that is copying a state.
     pub held_until: Mutex<Instant>,
     raft: OnceLock<Raft>,
-    floor: OnceLock<Floor>,
+    floor: Mutex<Option<Floor>>,
     intact: bool,
     caught_up: AtomicBool,
     /// Read-locked while a vote is cast, so that a survey sees every vote with the old ticket.
@@ -83,7 +84,7 @@ impl Run {
             committed: AtomicU64::new(0),
             held_until: Mutex::new(Instant::now()),
             raft: OnceLock::new(),
-            floor: OnceLock::new(),
+            floor: Mutex::default(),
             caught_up: AtomicBool::new(false),
             ticket: RwLock::new(Ticket { value: rand::random(), surveyors: HashMap::new() }),
             tickets: Mutex::default(),
@@ -100,11 +101,14 @@ impl Run {
     }
 
     pub fn floor(&self) -> Option<Floor> {
-        self.floor.get().copied()
+        *self.floor.lock()
     }
 
-    pub fn set_floor(&self, floor: Floor) {
-        self.floor.get_or_init(|| floor);
+    /// Every survey's floor is high enough, so the lowest stands.
+    pub fn set_floor(&self, found: Floor) {
+        let mut floor = self.floor.lock();
+        let floor = floor.get_or_insert(found);
+        floor.last = floor.last.min(found.last);
     }
 
     pub(super) fn started(&self, raft: Raft) -> &Raft {
@@ -125,28 +129,37 @@ impl Run {
 
     /// The newest that this voter knows of, committed or not.
     pub fn voters(&self, node: &Node) -> Voters {
-        let (applied, logged) = (node.machine.position(), self.log.index().voters().cloned());
-        let newer = logged.filter(|logged| logged.log_id() > applied.voters.log_id());
-        newer.unwrap_or_else(|| applied.voters.clone())
+        let position = node.machine.position();
+        let index = self.log.index();
+        unapplied(index.voters(), &position).last().unwrap_or(&position.voters).clone()
     }
 
     pub fn standing(&self, node: &Node, ticket: u64) -> Standing {
         // Read first, so that it is true of the vote and the log below.
         let caught_up = self.is_caught_up();
-        let (vote, logged) = {
-            let index = self.log.index();
-            (index.vote, index.last())
-        };
         let leaving = node.progress.lock().leaving;
+        let fit = caught_up && !leaving && node.trouble().is_none() && node.in_touch();
+        let unreachable = node.links.suspects().into_keys().collect();
+        let position = node.machine.position();
+        let index = self.log.index();
+        let state_reaches_log = position.applied() >= index.purged.next_index();
+        let applied = if state_reaches_log { position.voters.clone() } else { Voters::default() };
+        let mut known = [&[applied], unapplied(index.voters(), &position)].concat();
         Standing {
             run: self.id,
             ticket,
             caught_up,
             intact: self.intact || caught_up,
-            fit: caught_up && !leaving && node.trouble().is_none() && node.in_touch(),
-            vote,
-            last: logged.max(node.machine.position().last),
-            voters: self.voters(node),
+            fit,
+            vote: index.vote,
+            last: match position.last {
+                Some(applied) if !index.continues(applied) => Some(applied),
+                _ => index.last(),
+            },
+            purged: index.purged,
+            voters: known.pop().expect("it has the applied ones"),
+            previous_voters: known.pop(),
+            unreachable,
         }
     }
 
@@ -288,4 +301,9 @@ impl Run {
         let purged = from < self.log.index().purged.next_index();
         if purged { Ok(None) } else { Err(stopped("this voter is still catching up")) }
     }
+}
+
+/// The changes of voters in `logged` that come after `position`.
+fn unapplied<'a>(logged: &'a [Voters], position: &Position) -> &'a [Voters] {
+    &logged[logged.partition_point(|voters| voters.log_id().index() < Some(position.applied()))..]
 }

@@ -24,8 +24,23 @@ pub struct Standing {
     pub fit: bool,
     pub vote: Option<Vote>,
     pub last: Option<LogId>,
+    /// The log holds only the entries after this one.
+    pub purged: Option<LogId>,
+    /// The newest in its log, committed or not. Empty if they are in a state that it has lost.
     pub voters: Voters,
+    /// The voters before `voters`, until it has applied the change between them.
+    pub previous_voters: Option<Voters>,
+    /// The peers that it fails to call.
+    pub unreachable: BTreeSet<ServerId>,
 }
+
+impl Standing {
+    fn knows_voters(&self) -> bool {
+        self.voters.voter_ids().next().is_some()
+    }
+}
+
+type VoterSet = BTreeSet<ServerId>;
 
 /// At least what the voter can have promised. It takes this vote as its own, and until its log
 /// is this long it does not campaign and votes only for candidates whose log is.
@@ -40,40 +55,58 @@ pub struct Floor {
 pub type Heard = BTreeMap<ServerId, Standing>;
 
 pub fn floor(heard: &Heard) -> Floor {
+    // A server that its own log gives no vote cannot campaign, so nobody may wait for that log.
+    // Whatever it holds that was committed, a voter holds too.
+    let may_lead = |(id, standing): &(&ServerId, &Standing)| {
+        !standing.knows_voters() || standing.voters.voter_ids().any(|voter| voter == **id)
+    };
     Floor {
         vote: highest_vote(heard.values()),
-        last: heard.values().filter_map(|standing| standing.last).max(),
+        last: heard.iter().filter(may_lead).filter_map(|(_, standing)| standing.last).max(),
     }
 }
 
 /// The floor, if enough voters have been heard to be sure of it. Otherwise why not.
 pub fn decide(heard: &Heard) -> Result<Floor, String> {
-    let longest_log = heard.values().filter(|s| s.last.is_some()).max_by_key(|s| s.last);
-    let Some(Standing { voters, .. }) = longest_log else {
+    let informed = heard.values().filter(|s| s.last.is_some() && s.knows_voters());
+    let Some(longest) = informed.max_by_key(|standing| standing.last) else {
         return Err("it has no state, and no peer that has one has answered".into());
     };
-    let sets = voters.get_joint_config();
-    let count = |set: &BTreeSet<ServerId>, counts: fn(&Standing) -> bool| {
-        set.iter().filter(|id| heard.get(id).is_some_and(counts)).count()
+    let memberships = in_force(longest, heard);
+    let sets = Vec::from_iter(memberships.iter().flat_map(|voters| voters.get_joint_config()));
+    let meets_every_majority = |counts: fn(&Standing) -> bool| {
+        // Entries that a peer has purged, and whose state it has lost, may hide a change of voters.
+        let vouches = |s: &&Standing| counts(s) && (s.knows_voters() || s.purged <= longest.last);
+        let count =
+            |set: &VoterSet| set.iter().filter_map(|id| heard.get(id)).filter(vouches).count();
+        sets.iter().all(|set| count(set) >= enough(set))
     };
 
-    let meets_every_majority = |set: &BTreeSet<_>| count(set, |s| s.caught_up) >= enough(set);
     // A leader that is not heard may still be counting on something that this voter told it.
+    // So may the one before it, and only a log with an entry of the newer one makes up for that.
+    let has_written =
+        |leader| heard.values().any(|s| s.last.is_some_and(|id| id.leader_id >= leader));
     let leader_is_heard = highest_vote(heard.values().filter(|standing| standing.caught_up))
-        .is_some_and(|vote| vote.committed && heard.contains_key(&vote.leader_id.node_id));
-    if sets.iter().all(meets_every_majority) && leader_is_heard {
+        .is_some_and(|vote| {
+            heard.contains_key(&vote.leader_id.node_id) && has_written(vote.leader_id)
+        });
+    if leader_is_heard && meets_every_majority(|standing| standing.caught_up) {
         return Ok(floor(heard));
     }
 
-    let silent: Vec<_> = voters.voter_ids().filter(|id| !heard.contains_key(id)).collect();
+    // A server that is being added may lead already, by a change that none of the others has.
+    let members = memberships.iter().flat_map(|voters| voters.nodes()).map(|(id, _)| id);
+    let silent: BTreeSet<_> = members.filter(|id| !heard.contains_key(id)).collect();
     if !silent.is_empty() {
-        let needed = sets.iter().map(enough).max().unwrap_or(0);
+        let needed = sets.iter().copied().map(enough).max().unwrap_or(0);
         return Err(format!(
             "before it votes it must hear from {needed} caught-up peers and their leader, or \
-             from all voters; {silent:?} have not answered"
+             from all voters; {:?} have not answered. A voter that is lost can be started again \
+             on an empty directory",
+            Vec::from_iter(silent)
         ));
     }
-    if sets.iter().any(|set| count(set, |s| s.intact) <= set.len() / 2) {
+    if !meets_every_majority(|standing| standing.intact) {
         return Err("no majority of the voters has its log, so acknowledged blocks may be lost; \
                     only an operator can decide to go on"
             .into());
@@ -81,8 +114,20 @@ pub fn decide(heard: &Heard) -> Result<Floor, String> {
     Ok(floor(heard))
 }
 
+/// The voters whose majority may have elected a leader or committed an entry that `longest` lacks.
+///
+/// Each change passes through a joint step, which needs a majority of the old set. So no change
+/// that all of `heard` lack was committed. But the newest one in `longest` may never be, and until
+/// it is, a server that it removes can still be elected.
+fn in_force<'a>(longest: &'a Standing, heard: &Heard) -> Vec<&'a Voters> {
+    let has_applied_it =
+        |s: &Standing| s.voters.log_id() == longest.voters.log_id() && s.previous_voters.is_none();
+    let previous = longest.previous_voters.as_ref().filter(|_| !heard.values().any(has_applied_it));
+    previous.into_iter().chain([&longest.voters]).collect()
+}
+
 /// How many voters it takes to include one of every majority.
-fn enough(set: &BTreeSet<ServerId>) -> usize {
+fn enough(set: &VoterSet) -> usize {
     set.len().div_ceil(2)
 }
 

@@ -1,8 +1,11 @@
 //! What a running voter does besides answering: it follows Raft's state, finishes catching up,
-//! trims the log, and gives up the leadership when its disk fails it.
+//! trims the log, and gives up the leadership when it cannot do a leader's work.
 
-use super::{Raft, Run, admin, stopped};
-use crate::node::{Node, blocking};
+use super::{Raft, Run, hand_over, probe, reconfigure, stopped, survey::Floor};
+use crate::{
+    ServerId,
+    node::{Node, blocking},
+};
 use forkwood_trees::{Code, Result};
 use openraft::{Instant, LogIdOptionExt, async_runtime::WatchReceiver};
 use std::{convert::Infallible, sync::atomic::Ordering, time::Duration};
@@ -17,8 +20,14 @@ const HELD_BYTES: u64 = 2 << 30;
 
 /// Returns only why Raft must start again.
 pub async fn run(node: &Node, run: &Run, raft: &Raft) -> Result<Infallible> {
-    tokio::try_join!(follow(node, raft), catch_up(node, run, raft), chores(node, run, raft))
-        .map(|(never, (), ())| never)
+    let (never, ..) = tokio::try_join!(
+        follow(node, raft),
+        catch_up(node, run, raft),
+        chores(node, run, raft),
+        reconfigure::run(node, run, raft),
+        reconfigure::dismiss_silent_newcomers(node, raft),
+    )?;
+    Ok(never)
 }
 
 async fn follow(node: &Node, raft: &Raft) -> Result<Infallible> {
@@ -46,14 +55,16 @@ async fn follow(node: &Node, raft: &Raft) -> Result<Infallible> {
 
 /// Lets the voter campaign, and vouch for others, once its log is durable up to the floor.
 async fn catch_up(node: &Node, run: &Run, raft: &Raft) -> Result<()> {
-    let floor = run.floor().unwrap_or_default();
-    while run.log.index().last() < floor.last {
+    let is_below = |floor: Floor| run.log.index().last() < floor.last;
+    while run.floor().is_some_and(is_below) {
+        probe::survey_again(node, run);
         // Whoever had the longest log may be gone for good, so hear again who is left.
         if node.skip_catch_up.load(Ordering::SeqCst) {
             return Err(Code::Unavailable.because("an operator told it to skip its catch-up"));
         }
         sleep(CATCH_UP_CHECK_EVERY).await;
     }
+    node.progress.lock().waiting = None;
     run.log.flush().await?;
     if !run.files.is_intact() {
         let files = run.files.clone();
@@ -75,12 +86,26 @@ async fn chores(node: &Node, run: &Run, raft: &Raft) -> Result<()> {
         }
         trim(node, run, raft).await?;
         let cannot_apply = node.trouble().is_some() || node.machine.applied() == 0;
-        stuck_rounds = if cannot_apply { stuck_rounds + 1 } else { 0 };
+        stuck_rounds = if cannot_apply || is_uncallable(node, run) { stuck_rounds + 1 } else { 0 };
         if stuck_rounds > ROUNDS_BEFORE_HANDING_OVER && raft.is_leader() {
             // An error means that no other voter is better off.
-            let _ = admin::hand_over(node, None).await;
+            let _ = hand_over(node).await;
         }
     }
+}
+
+/// Such a leader's heartbeats keep it in office, though no commit or read elsewhere reaches it.
+fn is_uncallable(node: &Node, run: &Run) -> bool {
+    let voters = run.voters(node);
+    let answers = run.answers.lock();
+    let complains = |id: &&ServerId| {
+        answers.get(id).is_some_and(|answer| answer.standing.unreachable.contains(&node.me.id))
+    };
+    let is_silent = |id: &&ServerId| **id != node.me.id && !answers.contains_key(id);
+    voters.get_joint_config().iter().any(|set| {
+        let complaints = set.iter().filter(complains).count();
+        complaints > 0 && 2 * (complaints + set.iter().filter(is_silent).count()) >= set.len()
+    })
 }
 
 async fn trim(node: &Node, run: &Run, raft: &Raft) -> Result<()> {

@@ -55,7 +55,7 @@ async fn after_a_majority_of_disks_is_lost_only_an_operator_can_go_on() {
         cluster.start(id).await;
     }
     cluster.until_says(2, "no majority of the voters has its log").await;
-    cluster.replica(2).admin(AdminCommand::SkipCatchUp).await.unwrap();
+    cluster.admin(2, AdminCommand::SkipCatchUp).await.unwrap();
     cluster.assert_all_at(&header).await;
 }
 
@@ -80,10 +80,10 @@ async fn an_operator_can_end_the_wait_for_a_voter_that_is_gone() {
     cluster.kill(2).await;
     cluster.start(2).await;
     cluster.until_says(2, "[3] have not answered").await;
-    cluster.replica(2).admin(AdminCommand::SkipCatchUp).await.unwrap();
+    cluster.admin(2, AdminCommand::SkipCatchUp).await.unwrap();
     let second = cluster.commit(2).await;
     assert_eq!(second.parent, first.number);
-    let again = cluster.replica(2).admin(AdminCommand::SkipCatchUp).await;
+    let again = cluster.admin(2, AdminCommand::SkipCatchUp).await;
     assert_eq!(again.unwrap_err().code, Code::InvalidArgument);
 }
 
@@ -106,7 +106,7 @@ async fn servers_with_blocks_that_an_override_dropped_never_contradict_the_clust
     }
     for id in [2, 3] {
         cluster.until_says(id, "[1] have not answered").await;
-        cluster.replica(id).admin(AdminCommand::SkipCatchUp).await.unwrap();
+        cluster.admin(id, AdminCommand::SkipCatchUp).await.unwrap();
     }
     assert_eq!(cluster.commit(3).await.parent, kept.number);
 
@@ -146,4 +146,38 @@ async fn empty_servers_found_nothing() {
         cluster.until_says(id, "no peer that has one").await;
         assert!(cluster.replica(id).store().is_err());
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn voters_stop_waiting_for_an_uncommitted_entry_that_its_only_holder_has_lost() {
+    let cluster = Cluster::of(3).await;
+    let (leader, others) = cluster.leader().await;
+    let header = cluster.commit(leader).await;
+    cluster.assert_all_at(&header).await;
+    let (fork, command) = cluster.propose(leader, 20).await;
+    let logged = cluster.status(leader).log_bytes;
+    cluster.wire.cut(&[leader], &others);
+    let replica = cluster.replica(leader);
+    tokio::select! {
+        verdict = replica.submit(command) => panic!("a lone leader decided: {verdict:?}"),
+        () = cluster.until("it is logged", || cluster.status(leader).log_bytes > logged) => {}
+    }
+    drop((fork, replica));
+    for id in &others {
+        cluster.kill(*id).await;
+    }
+    // The others hear of the entry, but never get it.
+    cluster.wire.heal();
+    cluster.wire.cut_calls(&[leader], &others);
+    for id in &others {
+        cluster.start(*id).await;
+    }
+    for id in &others {
+        cluster.until("it has a floor", || cluster.status(*id).phase == Phase::CatchingUp).await;
+    }
+    cluster.wipe(leader).await;
+    cluster.until_says(others[0], &format!("[{leader}] have not answered")).await;
+    cluster.wire.heal();
+    cluster.start_all([leader]).await;
+    cluster.assert_all_at(&header).await;
 }

@@ -15,7 +15,7 @@ async fn an_empty_follower_joins_commits_and_leaves() {
     assert_eq!(cluster.replica(1).members()[3].role, Role::Follower);
     assert_eq!(cluster.current(1).await.stats().blocks_rehashed, 0);
 
-    cluster.replica(2).admin(AdminCommand::Remove { id: 4 }).await.unwrap();
+    cluster.admin(2, AdminCommand::Remove { id: 4 }).await.unwrap();
     assert_eq!(cluster.replica(2).members().len(), 3);
 }
 

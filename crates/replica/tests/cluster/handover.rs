@@ -9,12 +9,12 @@ async fn any_server_hands_the_leadership_to_any_voter_under_load() {
     let cluster = Cluster::of(3).await;
     let moves = async {
         for to in [1, 2, 3, 1] {
-            cluster.replica(2).admin(AdminCommand::HandOver { to: Some(to) }).await.unwrap();
+            cluster.admin(2, AdminCommand::HandOver { to: Some(to) }).await.unwrap();
             assert_eq!(cluster.leader().await.0, to);
         }
-        cluster.replica(3).admin(AdminCommand::HandOver { to: None }).await.unwrap();
+        cluster.admin(3, AdminCommand::HandOver { to: None }).await.unwrap();
         assert_ne!(cluster.leader().await.0, 1);
-        let unknown = cluster.replica(1).admin(AdminCommand::HandOver { to: Some(9) }).await;
+        let unknown = cluster.admin(1, AdminCommand::HandOver { to: Some(9) }).await;
         assert_eq!(unknown.unwrap_err().code, Code::InvalidArgument);
     };
     let header = cluster.under_load(3, moves).await;
@@ -35,4 +35,15 @@ async fn a_leader_has_a_successor_by_the_time_it_has_shut_down() {
         let header = cluster.under_load(others[0], restart).await;
         cluster.assert_all_at(&header).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_can_call_but_cannot_be_called_hands_over() {
+    let cluster = Cluster::of(3).await;
+    let (leader, others) = cluster.leader().await;
+    cluster.wire.cut_calls(&others, &[leader]);
+    let header = cluster.commit(others[0]).await;
+    assert_ne!(cluster.status(others[0]).leader, Some(leader));
+    cluster.wire.heal();
+    cluster.assert_all_at(&header).await;
 }

@@ -2,7 +2,8 @@
 
 use crate::harness::{Cluster, member};
 use forkwood_replica::{AdminCommand, Role, ServerId};
-use forkwood_trees::Code;
+use forkwood_store::{Command, Setting};
+use forkwood_trees::{AttemptId, Code};
 
 fn add(id: ServerId) -> AdminCommand {
     AdminCommand::AddVoter { id, address: member(id, Role::Voter).address }
@@ -19,7 +20,7 @@ async fn a_cluster_grows_to_five_and_outlives_two_of_its_founders() {
     let grow = async {
         for id in [4, 5] {
             cluster.start(id).await;
-            cluster.replica(2).admin(add(id)).await.unwrap();
+            cluster.admin(2, add(id)).await.unwrap();
         }
     };
     cluster.under_load(1, grow).await;
@@ -38,8 +39,8 @@ async fn a_dead_voter_is_replaced_and_the_leader_removed() {
     let change = async {
         cluster.start(4).await;
         let replace = AdminCommand::ReplaceVoter { old: others[0], new: member(4, Role::Voter) };
-        cluster.replica(others[1]).admin(replace).await.unwrap();
-        cluster.replica(4).admin(AdminCommand::Remove { id: leader }).await.unwrap();
+        cluster.admin(others[1], replace).await.unwrap();
+        cluster.admin(4, AdminCommand::Remove { id: leader }).await.unwrap();
         cluster.kill(leader).await;
     };
     let header = cluster.under_load(others[1], change).await;
@@ -58,9 +59,52 @@ async fn a_change_that_would_stop_the_cluster_is_refused() {
     let cluster = Cluster::of(3).await;
     cluster.kill(3).await;
     for id in [2, 9] {
-        let refused = cluster.replica(1).admin(AdminCommand::Remove { id }).await;
+        let refused = cluster.admin(1, AdminCommand::Remove { id }).await;
         assert_eq!(refused.unwrap_err().code, Code::InvalidArgument);
     }
     assert_eq!(voters(&cluster, 1).await, [1, 2, 3]);
     cluster.commit(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_copy_of_a_command_gets_the_first_verdict_and_does_nothing() {
+    let cluster = Cluster::of(3).await;
+    let (removal, refused, hand_over) = (AttemptId(1), AttemptId(2), AttemptId(3));
+    let (remove_3, to_1) = (AdminCommand::Remove { id: 3 }, AdminCommand::HandOver { to: Some(1) });
+    cluster.replica(2).admin(hand_over, to_1.clone()).await.unwrap();
+    cluster.replica(1).admin(removal, remove_3.clone()).await.unwrap();
+    let first = cluster.replica(1).admin(refused, remove_3.clone()).await;
+    assert_eq!(first.unwrap_err().code, Code::InvalidArgument);
+    cluster.admin(2, add(3)).await.unwrap();
+    cluster.admin(1, AdminCommand::HandOver { to: Some(2) }).await.unwrap();
+
+    cluster.replica(1).admin(removal, remove_3.clone()).await.unwrap();
+    cluster.replica(1).admin(hand_over, to_1).await.unwrap();
+    let second = cluster.replica(2).admin(refused, remove_3).await;
+    assert_eq!(second.unwrap_err().code, Code::NotCommitted);
+    assert_eq!(voters(&cluster, 1).await, [1, 2, 3]);
+    assert_eq!(cluster.leader().await.0, 2);
+
+    let history = |id, blocks| Command::Administer {
+        attempt: AttemptId(id),
+        setting: Setting::History(blocks),
+    };
+    for command in [history(4, 2), history(5, 100), history(4, 2)] {
+        cluster.settle(3, command).await.unwrap();
+    }
+    assert_eq!(cluster.current(1).await.chain().history_blocks, 100);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_is_judged_and_listed_at_the_address_that_it_was_added_with() {
+    let cluster = Cluster::of(3).await;
+    cluster.admin(1, AdminCommand::Remove { id: 3 }).await.unwrap();
+    cluster.wipe(3).await;
+    let moved = AdminCommand::AddVoter { id: 3, address: "moved.invalid:1".into() };
+    let refusal = cluster.admin(1, moved.clone()).await.unwrap_err();
+    assert!(refusal.message.contains("answers at moved.invalid:1"), "{refusal}");
+    cluster.start(3).await;
+    cluster.admin(1, moved).await.unwrap();
+    cluster.current(2).await;
+    assert_eq!(cluster.replica(2).members()[2].address, "moved.invalid:1");
 }

@@ -5,7 +5,7 @@
 
 use crate::chain::{Event, Record};
 use crate::refusal::Refusal;
-use crate::{Command, Proposal};
+use crate::{Command, Proposal, Setting};
 use forkwood_trees::{AttemptId, BlockNumber, Field, Genesis, Header, Height};
 use forkwood_trees::{Item, Seed, TreeKind, TreeSpec, TreeState};
 use serde::{Serialize, de::DeserializeOwned};
@@ -47,6 +47,10 @@ fn commands() {
     assert_stored_as(Command::SetHistory { blocks: 8 }, "0408");
     assert_stored_as(Command::SkipNumbers { count: 9 }, "0509");
     assert_stored_as(Command::Nothing, "06");
+    let administer = |setting| Command::Administer { attempt: ATTEMPT, setting };
+    assert_stored_as(administer(Setting::History(8)), "07b4240008");
+    assert_stored_as(administer(Setting::Finalize(BlockNumber(7))), "07b4240107");
+    assert_stored_as(administer(Setting::Members), "07b42402");
 }
 
 #[test]
@@ -102,6 +106,8 @@ fn later_events() {
     assert_stored_as(Event::HistorySet { blocks: 8 }, "0508");
     assert_stored_as(Event::Nothing, "06");
     assert_stored_as(Event::NumbersSkipped { count: 9 }, "0709");
+    let (setting, tip) = (Setting::History(8), BlockNumber(7));
+    assert_stored_as(Event::Administered { attempt: ATTEMPT, setting, tip }, "08b424000807");
 }
 
 #[test]

@@ -3,7 +3,8 @@
 mod wire;
 
 use forkwood_replica::{
-    CONVERSATION_MARK, Member, Phase, Replica, ReplicaConfig, ReplicaStatus, Role, ServerId,
+    AdminCommand, CONVERSATION_MARK, Member, Phase, Replica, ReplicaConfig, ReplicaStatus, Role,
+    ServerId,
 };
 use forkwood_store::{Command, Fork, Store, Verdict};
 use forkwood_trees::{
@@ -146,6 +147,11 @@ impl Cluster {
 
     pub fn replica(&self, id: ServerId) -> Replica {
         self.running.lock()[&id].clone()
+    }
+
+    /// Gives a command under a new attempt.
+    pub async fn admin(&self, id: ServerId, command: AdminCommand) -> forkwood_trees::Result<()> {
+        self.replica(id).admin(AttemptId(rand::random()), command).await
     }
 
     pub fn status(&self, id: ServerId) -> ReplicaStatus {

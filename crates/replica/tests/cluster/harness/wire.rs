@@ -36,7 +36,13 @@ impl Wire {
 
     /// Nothing passes between the two sides, and neither is told.
     pub fn cut(&self, one: &[ServerId], other: &[ServerId]) {
-        let pairs = one.iter().flat_map(|a| other.iter().flat_map(|b| [(*a, *b), (*b, *a)]));
+        self.cut_calls(one, other);
+        self.cut_calls(other, one);
+    }
+
+    /// Cuts the connections that `from` dial, and leaves those that `to` dial.
+    pub fn cut_calls(&self, from: &[ServerId], to: &[ServerId]) {
+        let pairs = from.iter().flat_map(|a| to.iter().map(|b| (*a, *b)));
         self.conditions.send_modify(|conditions| conditions.cut.extend(pairs));
     }
 

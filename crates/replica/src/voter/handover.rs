@@ -1,0 +1,47 @@
+//! The leader passes the leadership to a voter that is fit for it.
+
+use super::{Run, probe::probe, run::CLOSE_BEHIND_ENTRIES};
+use crate::{ServerId, node::Node};
+use forkwood_trees::{Code, Result};
+use futures::{StreamExt, stream::FuturesUnordered};
+use openraft::LogIdOptionExt;
+use std::time::Duration;
+
+const SUCCESSOR_TIMEOUT: Duration = Duration::from_millis(300);
+const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Returns once another voter leads.
+pub async fn hand_over(node: &Node) -> Result<ServerId> {
+    hand_over_to(node, |_| true).await
+}
+
+/// Asks the first fit voter that is `eligible` to take over, and returns whichever then leads.
+pub async fn hand_over_to(node: &Node, eligible: impl Fn(ServerId) -> bool) -> Result<ServerId> {
+    let (run, leader) = (&*node.run()?, *node.leader.borrow());
+    let fit = |id| async move { (id, is_fit(node, run, id, SUCCESSOR_TIMEOUT).await) };
+    let voters = run.voters(node);
+    let others = voters.voter_ids().filter(|id| *id != node.me.id && eligible(*id));
+    let mut asked: FuturesUnordered<_> = others.map(fit).collect();
+    let successor = loop {
+        match asked.next().await {
+            Some((id, Ok(true))) => break id,
+            Some(_) => {}
+            None => {
+                let why = "there is no such voter that is caught up and healthy";
+                return Err(Code::InvalidArgument.because(why));
+            }
+        }
+    };
+    run.raft()?.trigger().transfer_leader(successor).await.map_err(super::stopped)?;
+    let next = node.within(HAND_OVER_TIMEOUT, async { Ok(node.leader_other_than(leader).await) });
+    match next.await?.node_id {
+        id if id == node.me.id => Err(Code::Unavailable.because("this server was elected again")),
+        id => Ok(id),
+    }
+}
+
+pub async fn is_fit(node: &Node, run: &Run, id: ServerId, timeout: Duration) -> Result<bool> {
+    let own = run.log.index().last().next_index();
+    let standing = probe(node, run, id, timeout).await?;
+    Ok(standing.fit && standing.last.next_index() + CLOSE_BEHIND_ENTRIES >= own)
+}

@@ -1,0 +1,236 @@
+//! Checks the catch-up rule against every order of elections, appends, changes of voters and disk
+//! losses, in small clusters. The model calls the real [`super::survey::decide`].
+//!
+//! A request and its reply are one step; what goes stale is a candidate's or a leader's tally, and
+//! the answers that a surveyor has gathered.
+
+mod state;
+mod steps;
+
+use state::{Config, Phase, Set, State};
+use stateright::{Checker, HasDiscoveries, Model, Property};
+use steps::Step;
+
+const SAFE: &str = "every leader has every entry that was committed in an earlier term";
+const REMEMBERS: &str = "a caught-up voter has every committed entry that it ever acknowledged";
+const LIVE: &str = "once all servers are up and hear each other, one of them can be elected";
+const RECOVERS: &str = "a voter that lost its disk catches up";
+const CHANGES: &str = "the change of voters is committed";
+
+#[derive(Clone, Copy, PartialEq)]
+enum Rule {
+    Whole,
+    /// Plain Raft: a voter trusts its disk.
+    Absent,
+    /// Version 0.1.0: no joint step where majorities overlap, only the newest voters, one survey.
+    Old,
+    WithoutRestoringTheVote,
+    WithoutHearingTheLeader,
+    WithoutAnEntryOfTheLeader,
+    WithoutHearingTheNewcomer,
+    WithoutTickets,
+    WithoutTheSecondRound,
+    WithoutTheJointStep,
+    WithoutThePreviousVoters,
+    WithoutSurveyingAgain,
+}
+
+#[derive(Clone, Copy)]
+struct Cluster {
+    /// The founding voters.
+    old: Set,
+    /// Any leader may change the voters to these.
+    new: Set,
+    terms: u8,
+    crashes: u8,
+    /// The servers that survey one peer at a time. For the others a survey is one step.
+    stepwise: Set,
+    rule: Rule,
+}
+
+impl Cluster {
+    fn of(voters: u8, terms: u8, crashes: u8) -> Self {
+        let old = (1 << voters) - 1;
+        Self { old, new: old, terms, crashes, stepwise: 0, rule: Rule::Whole }
+    }
+
+    fn changing_to(self, voters: &[u8]) -> Self {
+        Self { new: voters.iter().map(|id| 1 << id).sum(), ..self }
+    }
+
+    fn with(self, rule: Rule) -> Self {
+        Self { rule, ..self }
+    }
+
+    fn ids(&self) -> std::ops::Range<usize> {
+        0..(self.old | self.new).ilog2() as usize + 1
+    }
+
+    fn sets(&self, config: Config) -> impl Iterator<Item = Set> {
+        let old = (config != Config::New).then_some(self.old);
+        old.into_iter().chain((config != Config::Old).then_some(self.new))
+    }
+
+    fn is_quorum(&self, config: Config, servers: Set) -> bool {
+        self.sets(config).all(|set| (set & servers).count_ones() > set.count_ones() / 2)
+    }
+
+    fn is_voter(&self, config: Config, id: usize) -> bool {
+        self.sets(config).any(|set| set >> id & 1 == 1)
+    }
+
+    /// Lets every server survey all the others, and then looks for a candidate that would win.
+    fn can_elect(&self, state: &State) -> bool {
+        let mut state = state.clone();
+        for by in self.ids() {
+            let all = self.ids().map(|id| Some(state.report(id))).collect::<Vec<_>>();
+            self.conclude(&mut state, by, &all);
+            state.note_catching_up();
+        }
+        self.ids().any(|candidate| {
+            let (log, phase) = (state.servers[candidate].log, state.servers[candidate].phase);
+            let grants = self.ids().filter(|id| state.servers[*id].may_vote_for(log));
+            phase == Phase::CaughtUp
+                && self.is_voter(state.config(log), candidate)
+                && self.is_quorum(state.config(log), grants.map(|id| 1 << id).sum())
+        })
+    }
+
+    fn run(self, until: HasDiscoveries) -> impl Checker<Self> {
+        let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
+        let checked = self.checker().threads(threads).finish_when(until).spawn_bfs().join();
+        println!("{} states", checked.unique_state_count());
+        checked
+    }
+
+    fn holds(self) {
+        self.run(HasDiscoveries::AnyFailures).assert_properties();
+    }
+
+    fn breaks(self, property: &'static str) {
+        self.run(HasDiscoveries::AllOf([property].into())).assert_any_discovery(property);
+    }
+}
+
+impl Model for Cluster {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::after_first_election(self.ids().end)]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        self.list_steps(state, steps);
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        let mut next = state.clone();
+        self.take(&mut next, step)?;
+        next.note_catching_up();
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        let changes = |cluster: &Self, state: &State| {
+            cluster.old == cluster.new || state.config(state.committed()) == Config::New
+        };
+        vec![
+            Property::always(SAFE, |_, state: &State| state.leaders_are_complete()),
+            Property::always(REMEMBERS, |_, state: &State| state.caught_up_voters_remember()),
+            Property::always(LIVE, Self::can_elect),
+            Property::sometimes(RECOVERS, |_, state: &State| state.has_recovered),
+            Property::sometimes(CHANGES, changes),
+        ]
+    }
+}
+
+/// Set `FORKWOOD_DEEP_MODEL` to check with one more crash, which takes minutes.
+fn crashes(usually: u8) -> u8 {
+    usually + u8::from(std::env::var_os("FORKWOOD_DEEP_MODEL").is_some())
+}
+
+#[test]
+fn three_voters_lose_nothing_even_if_all_restart() {
+    Cluster::of(3, 2, crashes(3)).holds();
+    Cluster::of(3, 3, crashes(1)).holds();
+}
+
+#[test]
+fn five_voters_lose_nothing() {
+    Cluster::of(5, 2, crashes(1)).holds();
+}
+
+#[test]
+fn a_survey_may_take_its_time() {
+    Cluster { stepwise: 0b111, ..Cluster::of(3, 2, crashes(2)) }.holds();
+    Cluster { stepwise: 0b10, ..Cluster::of(5, 1, crashes(2)) }.holds();
+}
+
+#[test]
+fn nothing_is_lost_while_a_voter_is_removed() {
+    Cluster::of(3, 2, crashes(2)).changing_to(&[0, 1]).holds();
+    Cluster::of(3, 2, crashes(2)).changing_to(&[1, 2]).holds();
+    Cluster::of(4, 2, crashes(1)).changing_to(&[0, 1, 2]).holds();
+}
+
+#[test]
+fn nothing_is_lost_while_a_voter_is_added() {
+    Cluster::of(3, 2, crashes(1)).changing_to(&[0, 1, 2, 3]).holds();
+}
+
+#[test]
+fn nothing_is_lost_while_a_voter_is_replaced() {
+    Cluster::of(3, 2, crashes(1)).changing_to(&[0, 1, 3]).holds();
+}
+
+#[test]
+fn without_the_rule_a_block_is_lost() {
+    Cluster::of(3, 2, 1).with(Rule::Absent).breaks(SAFE);
+}
+
+#[test]
+fn the_old_rule_loses_a_block_while_the_voters_change() {
+    Cluster::of(3, 2, 1).changing_to(&[0, 1]).with(Rule::Old).breaks(SAFE);
+    Cluster::of(4, 2, 1).changing_to(&[0, 1, 3, 4]).with(Rule::Old).breaks(SAFE);
+}
+
+#[test]
+fn the_old_rule_elects_no_one_after_an_uncommitted_entry_vanishes() {
+    Cluster::of(3, 2, 2).with(Rule::Old).breaks(LIVE);
+}
+
+#[test]
+fn each_clause_is_needed() {
+    Cluster::of(3, 2, 1).with(Rule::WithoutRestoringTheVote).breaks(SAFE);
+    Cluster::of(5, 2, 1).with(Rule::WithoutHearingTheLeader).breaks(SAFE);
+    Cluster::of(5, 2, 1).with(Rule::WithoutTickets).breaks(SAFE);
+    Cluster::of(5, 2, 1).with(Rule::WithoutAnEntryOfTheLeader).breaks(REMEMBERS);
+    Cluster::of(3, 2, 2).with(Rule::WithoutSurveyingAgain).breaks(LIVE);
+    let slow = Cluster { stepwise: 0b10, ..Cluster::of(5, 1, 2) };
+    slow.with(Rule::WithoutTheSecondRound).breaks(REMEMBERS);
+}
+
+#[test]
+fn each_clause_about_changes_is_needed() {
+    let removal = Cluster::of(4, 2, 1).changing_to(&[0, 1, 2]);
+    removal.with(Rule::WithoutTheJointStep).breaks(SAFE);
+    let addition = Cluster::of(3, 2, 1).changing_to(&[0, 1, 2, 3]);
+    addition.with(Rule::WithoutHearingTheNewcomer).breaks(REMEMBERS);
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn with_three_terms() {
+    Cluster::of(5, 3, 1).with(Rule::Old).breaks(SAFE);
+    let removal = Cluster::of(4, 3, 1).changing_to(&[0, 1, 2]);
+    removal.with(Rule::WithoutThePreviousVoters).breaks(SAFE);
+    removal.holds();
+    Cluster::of(3, 3, 1).changing_to(&[0, 1, 3]).holds();
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn one_of_four_voters_is_replaced() {
+    Cluster::of(4, 2, 1).changing_to(&[0, 1, 3, 4]).holds();
+}

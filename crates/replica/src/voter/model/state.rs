@@ -1,0 +1,189 @@
+//! What the model remembers, and the invariants over it.
+//!
+//! A leader writes one entry that stands for its blocks, and then only changes of voters. All
+//! entries form a tree, so a log is named by its last entry.
+
+pub const MOST_SERVERS: usize = 5;
+const MOST_TERMS: usize = 3;
+
+/// One bit for each server.
+pub type Set = u8;
+/// A term, and a place among its entries from 1. The founding entry is `(0, 0)`.
+pub type Entry = (u8, u8);
+/// A term, and whether its candidate is known to have won.
+pub type Vote = (u8, bool);
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub enum Config {
+    #[default]
+    Old,
+    Joint,
+    New,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub enum Phase {
+    Surveying,
+    Below(Entry),
+    #[default]
+    CaughtUp,
+}
+
+/// A server's answer to a survey.
+#[derive(Clone, Copy, Debug, Hash, PartialEq)]
+pub struct Report {
+    pub vote: Vote,
+    pub log: Entry,
+    pub caught_up: bool,
+    pub empty: bool,
+    /// Whether the newest change of voters in its log is committed, so that it may have applied it.
+    pub applied: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub struct Server {
+    pub vote: Vote,
+    pub log: Entry,
+    pub phase: Phase,
+    /// Has lost something, and not caught up since. No majority may be like this.
+    pub forgetful: bool,
+    pub empty: bool,
+    /// The longest log that it has ever acknowledged. No server can see this.
+    pub promised: Entry,
+    pub role: Role,
+    /// The peers that this surveyor has heard once in their present run.
+    pub met: Set,
+    pub answers: [Option<Report>; MOST_SERVERS],
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub enum Role {
+    #[default]
+    Follower,
+    /// `stale_tickets` are the voters whose ticket has changed since the election began.
+    Candidate { votes: Set, stale_tickets: Set },
+    /// How many of this term's entries each server has acknowledged.
+    Leader { matched: [u8; MOST_SERVERS] },
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub struct Term {
+    pub candidate: Option<u8>,
+    /// The log that it won with.
+    pub base: Option<Entry>,
+    /// The voters as of each of its entries.
+    pub configs: [Config; 4],
+    pub committed: u8,
+}
+
+#[derive(Clone, Debug, Default, Hash, PartialEq)]
+pub struct State {
+    pub servers: [Server; MOST_SERVERS],
+    pub terms: [Term; MOST_TERMS + 1],
+    pub won_twice: bool,
+    pub crashes: u8,
+    pub has_recovered: bool,
+}
+
+impl Server {
+    pub fn may_vote_for(&self, log: Entry) -> bool {
+        match self.phase {
+            Phase::Surveying => false,
+            Phase::Below(floor) => log >= floor,
+            Phase::CaughtUp => log >= self.log,
+        }
+    }
+}
+
+impl State {
+    /// Server 0 has just won term 1.
+    pub fn after_first_election(servers: usize) -> Self {
+        let mut state = Self::default();
+        state.servers[..servers].fill(Server { vote: (1, true), ..Server::default() });
+        state.terms[1].candidate = Some(0);
+        state.lead(0);
+        state
+    }
+
+    pub fn lead(&mut self, id: usize) {
+        let Server { vote: (term, _), log, .. } = self.servers[id];
+        self.won_twice |= self.terms[term as usize].base.replace(log).is_some();
+        self.servers[id].vote = (term, true);
+        self.servers[id].role = Role::Leader { matched: [0; MOST_SERVERS] };
+        self.write(id, (term, 1), self.config(log));
+    }
+
+    pub fn write(&mut self, leader: usize, entry: Entry, config: Config) {
+        self.terms[entry.0 as usize].configs[entry.1 as usize] = config;
+        let server = &mut self.servers[leader];
+        server.log = entry;
+        server.promised = entry;
+        if let Role::Leader { matched } = &mut server.role {
+            matched[leader] = entry.1;
+        }
+    }
+
+    /// The entries of `log`, newest first.
+    pub fn entries(&self, log: Entry) -> impl Iterator<Item = Entry> {
+        std::iter::successors(Some(log), |&(term, place)| match place {
+            0 | 1 => self.terms[term as usize].base,
+            _ => Some((term, place - 1)),
+        })
+    }
+
+    fn contains(&self, log: Entry, entry: Entry) -> bool {
+        self.entries(log).any(|held| held == entry)
+    }
+
+    pub fn config(&self, (term, place): Entry) -> Config {
+        self.terms[term as usize].configs[place as usize]
+    }
+
+    /// The entry that named the newest voters of `log`, and the voters before it.
+    pub fn last_change(&self, log: Entry) -> (Entry, Option<Config>) {
+        let is_same = |entry: &Entry| self.config(*entry) == self.config(log);
+        let change = self.entries(log).take_while(is_same).last().expect("`log` is among them");
+        (change, self.entries(change).nth(1).map(|before| self.config(before)))
+    }
+
+    /// The last entry that each leader has committed.
+    fn commits(&self) -> impl Iterator<Item = Entry> {
+        (0..).zip(&self.terms).map(|(number, term)| (number, term.committed)).filter(|c| c.1 > 0)
+    }
+
+    pub fn committed(&self) -> Entry {
+        self.commits().last().unwrap_or_default()
+    }
+
+    pub fn report(&self, id: usize) -> Report {
+        let Server { vote, log, phase, empty, .. } = self.servers[id];
+        let applied = self.contains(self.committed(), self.last_change(log).0);
+        Report { vote, log, caught_up: phase == Phase::CaughtUp, empty, applied }
+    }
+
+    pub fn note_catching_up(&mut self) {
+        for server in &mut self.servers {
+            if matches!(server.phase, Phase::Below(floor) if server.log >= floor) {
+                self.has_recovered |= server.forgetful;
+                *server =
+                    Server { phase: Phase::CaughtUp, forgetful: false, empty: false, ..*server };
+            }
+        }
+    }
+
+    pub fn leaders_are_complete(&self) -> bool {
+        let later_leaders_have = |entry: Entry| {
+            let mut bases = self.terms[entry.0 as usize + 1..].iter().filter_map(|term| term.base);
+            bases.all(|base| self.contains(base, entry))
+        };
+        !self.won_twice && self.commits().all(later_leaders_have)
+    }
+
+    pub fn caught_up_voters_remember(&self) -> bool {
+        let remembers = |server: &Server| {
+            let promised = |entry: &Entry| self.contains(server.promised, *entry);
+            self.commits().filter(promised).all(|entry| self.contains(server.log, entry))
+        };
+        self.servers.iter().filter(|server| server.phase == Phase::CaughtUp).all(remembers)
+    }
+}

@@ -1,0 +1,296 @@
+//! What can happen next in the model, and what it does.
+
+use super::{
+    Cluster, Rule,
+    state::{Config, Entry, MOST_SERVERS, Phase, Report, Role, Server, Set, State, Vote},
+};
+use crate::{
+    consensus::{self, Leadership, LogId, Voters},
+    voter::survey::{self, Heard, Standing},
+};
+use openraft::Membership;
+use std::collections::BTreeSet;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    Campaign {
+        by: usize,
+        term: u8,
+    },
+    Vote {
+        by: usize,
+        candidate: usize,
+    },
+    /// With 0 `entries` of the leader's term it is a heartbeat.
+    Append {
+        leader: usize,
+        to: usize,
+        entries: u8,
+    },
+    ChangeVoters {
+        leader: usize,
+    },
+    Restart {
+        server: usize,
+        vote: Vote,
+        log: Entry,
+        empty: bool,
+    },
+    /// One probe of a stepwise survey.
+    Ask {
+        by: usize,
+        peer: usize,
+    },
+    Conclude {
+        by: usize,
+        heard: Set,
+    },
+}
+
+impl Cluster {
+    pub(super) fn list_steps(&self, state: &State, steps: &mut Vec<Step>) {
+        for id in self.ids() {
+            let server = &state.servers[id];
+            let others = self.ids().filter(|other| *other != id);
+            if state.crashes < self.crashes {
+                self.list_restarts(state, id, steps);
+            }
+            if server.phase != Phase::CaughtUp {
+                let sets = (0..1 << self.ids().end).filter(|heard| heard >> id & 1 == 1);
+                steps.extend(sets.map(|heard| Step::Conclude { by: id, heard }));
+            } else if self.is_voter(state.config(server.log), id) {
+                let is_free = |term: &u8| {
+                    state.terms[*term as usize].candidate.is_none_or(|other| other == id as u8)
+                };
+                let terms = (server.vote.0 + 1..=self.terms).filter(is_free);
+                steps.extend(terms.map(|term| Step::Campaign { by: id, term }));
+            }
+            match server.role {
+                Role::Follower if self.is_stepwise(state, id) => {
+                    steps.extend(others.map(|peer| Step::Ask { by: id, peer }));
+                }
+                Role::Follower => {}
+                Role::Candidate { .. } => {
+                    let voters = others.filter(|by| self.is_voter(state.config(server.log), *by));
+                    steps.extend(voters.map(|by| Step::Vote { by, candidate: id }));
+                }
+                Role::Leader { .. } => {
+                    steps.push(Step::ChangeVoters { leader: id });
+                    for to in others {
+                        let append = |entries| Step::Append { leader: id, to, entries };
+                        steps.extend((0..=server.log.1).map(append));
+                    }
+                }
+            }
+        }
+    }
+
+    fn is_stepwise(&self, state: &State, id: usize) -> bool {
+        self.stepwise >> id & 1 == 1 && state.servers[id].phase == Phase::Surveying
+    }
+
+    /// The disks that `server` can come back with: its own, any earlier one, or none.
+    fn list_restarts(&self, state: &State, server: usize, steps: &mut Vec<Step>) {
+        let Server { vote, log, empty, .. } = state.servers[server];
+        steps.push(Step::Restart { server, vote, log, empty });
+        let forgetful = self.ids().filter(|id| *id == server || state.servers[*id].forgetful);
+        let forgetful: Set = forgetful.map(|id| 1 << id).sum();
+        if self.is_quorum(Config::Old, forgetful) || self.is_quorum(Config::New, forgetful) {
+            return;
+        }
+        steps.push(Step::Restart { server, vote: (0, false), log: (0, 0), empty: true });
+        for log in state.entries(log) {
+            steps.push(Step::Restart { server, vote: vote.min((log.0.max(1), true)), log, empty });
+        }
+    }
+
+    /// `None` if the step is refused.
+    pub(super) fn take(&self, state: &mut State, step: Step) -> Option<()> {
+        match step {
+            Step::Campaign { by, term } => {
+                state.terms[term as usize].candidate = Some(by as u8);
+                state.servers[by].vote = (term, false);
+                state.servers[by].role = Role::Candidate { votes: 1 << by, stale_tickets: 0 };
+            }
+            Step::Vote { by, candidate } => self.vote(state, by, candidate)?,
+            Step::Append { leader, to, entries } => self.append(state, leader, to, entries)?,
+            Step::ChangeVoters { leader } => self.change_voters(state, leader)?,
+            Step::Restart { server, vote, log, empty } => {
+                let Server { forgetful, promised, .. } = state.servers[server];
+                let kept = (vote, log) == (state.servers[server].vote, state.servers[server].log);
+                let forgetful = forgetful || empty || !kept;
+                let phase =
+                    if self.rule == Rule::Absent { Phase::CaughtUp } else { Phase::Surveying };
+                state.servers[server] =
+                    Server { vote, log, phase, forgetful, empty, promised, ..Server::default() };
+                state.servers.iter_mut().for_each(|surveyor| surveyor.met &= !(1 << server));
+                state.crashes += 1;
+                self.change_tickets(state, 1 << server);
+            }
+            Step::Ask { by, peer } => self.ask(state, by, peer),
+            Step::Conclude { by, heard } => {
+                let mut reports = [None; MOST_SERVERS];
+                for id in self.ids().filter(|id| heard >> id & 1 == 1) {
+                    let is_fresh = id == by || !self.is_stepwise(state, by);
+                    reports[id] = Some(if is_fresh {
+                        state.report(id)
+                    } else {
+                        state.servers[by].answers[id]?
+                    });
+                }
+                if state.servers[by].phase == Phase::Surveying && !self.is_stepwise(state, by) {
+                    self.change_tickets(state, heard);
+                }
+                self.conclude(state, by, &reports)?;
+            }
+        }
+        Some(())
+    }
+
+    fn vote(&self, state: &mut State, by: usize, candidate: usize) -> Option<()> {
+        let asker = state.servers[candidate];
+        let Role::Candidate { votes, stale_tickets } = asker.role else { return None };
+        let voter = &mut state.servers[by];
+        let quoted = stale_tickets >> by & 1 == 0;
+        (quoted && voter.may_vote_for(asker.log) && asker.vote >= voter.vote).then_some(())?;
+        voter.vote = asker.vote;
+        voter.role = Role::Follower;
+        let votes = votes | 1 << by;
+        state.servers[candidate].role = Role::Candidate { votes, stale_tickets };
+        if self.is_quorum(state.config(asker.log), votes) {
+            state.lead(candidate);
+        }
+        Some(())
+    }
+
+    fn append(&self, state: &mut State, leader: usize, to: usize, entries: u8) -> Option<()> {
+        let sender = state.servers[leader];
+        let Role::Leader { mut matched } = sender.role else { return None };
+        let voter = &mut state.servers[to];
+        (voter.phase != Phase::Surveying && sender.vote >= voter.vote).then_some(())?;
+        voter.vote = sender.vote;
+        voter.role = Role::Follower;
+        if entries == 0 {
+            return Some(());
+        }
+        voter.log = voter.log.max((sender.vote.0, entries));
+        voter.promised = voter.promised.max(voter.log);
+        matched[to] = matched[to].max(entries);
+        state.servers[leader].role = Role::Leader { matched };
+        let holders = |place| self.ids().filter(|id| matched[*id] >= place).map(|id| 1 << id).sum();
+        let config = state.config(sender.log);
+        let committed = (1..=sender.log.1).rfind(|place| self.is_quorum(config, holders(*place)));
+        let term = &mut state.terms[sender.vote.0 as usize];
+        term.committed = term.committed.max(committed.unwrap_or(0));
+        Some(())
+    }
+
+    /// Only a leader that stays takes the last step. One that leaves hands over before it.
+    fn change_voters(&self, state: &mut State, leader: usize) -> Option<()> {
+        let log @ (term, place) = state.servers[leader].log;
+        (self.old != self.new && state.terms[term as usize].committed == place).then_some(())?;
+        let majority = |set: Set| set.count_ones() / 2 + 1;
+        let overlap = majority(self.old) + majority(self.new) > (self.old | self.new).count_ones();
+        let next = match (state.config(log), self.rule) {
+            (Config::Old, Rule::Old | Rule::WithoutTheJointStep) if overlap => Config::New,
+            (Config::Old, _) => Config::Joint,
+            (Config::Joint, _) => Config::New,
+            (Config::New, _) => return None,
+        };
+        self.is_voter(next, leader).then(|| state.write(leader, (term, place + 1), next))
+    }
+
+    /// The first answer of a peer's run only starts a new round.
+    fn ask(&self, state: &mut State, by: usize, peer: usize) {
+        let report = state.report(peer);
+        let surveyor = &mut state.servers[by];
+        let is_first = surveyor.met >> peer & 1 == 0;
+        surveyor.met |= 1 << peer;
+        if is_first && self.rule != Rule::WithoutTheSecondRound {
+            surveyor.answers = Default::default();
+        } else {
+            surveyor.answers[peer] = Some(report);
+        }
+        if is_first {
+            self.change_tickets(state, 1 << peer);
+        }
+    }
+
+    pub(super) fn conclude(
+        &self,
+        state: &mut State,
+        by: usize,
+        reports: &[Option<Report>],
+    ) -> Option<()> {
+        let before = state.servers[by].phase;
+        let surveys_again = !matches!(self.rule, Rule::Old | Rule::WithoutSurveyingAgain);
+        (before == Phase::Surveying || (before != Phase::CaughtUp && surveys_again))
+            .then_some(())?;
+        let standing =
+            |(id, report): (u64, &Option<Report>)| Some((id, self.standing(state, (*report)?)));
+        let mut heard: Heard = (0..).zip(reports).filter_map(standing).collect();
+        let floor = survey::floor(&heard);
+        if self.rule == Rule::WithoutHearingTheLeader {
+            heard.entry(0).or_default();
+        }
+        if matches!(self.rule, Rule::Old | Rule::WithoutAnEntryOfTheLeader) {
+            let caught_up = heard.values().filter(|standing| standing.caught_up);
+            let elected = caught_up.filter_map(|s| s.vote).filter(|vote| vote.committed);
+            let last = elected.map(|vote| LogId::new(vote.leader_id, 0)).max();
+            heard.insert(u64::MAX, Standing { last, ..Standing::default() });
+        }
+        survey::decide(&heard).ok()?;
+        let last = floor.last.map_or((0, 0), |id| (id.leader_id.term as u8, id.index as u8));
+        let server = &mut state.servers[by];
+        if let Phase::Below(first) = before {
+            server.phase = Phase::Below(first.min(last));
+            return Some(());
+        }
+        *server = Server { phase: Phase::Below(last), met: 0, answers: <_>::default(), ..*server };
+        if let Some(vote) = floor.vote.filter(|_| self.rule != Rule::WithoutRestoringTheVote) {
+            server.vote = (vote.leader_id.term as u8, vote.committed);
+        }
+        Some(())
+    }
+
+    fn standing(&self, state: &State, report: Report) -> Standing {
+        let Report { vote: (term, committed), log, caught_up, empty, applied } = report;
+        let leadership = |term: u8| Leadership {
+            term: term.into(),
+            node_id: state.terms[term as usize].candidate.unwrap_or(0).into(),
+        };
+        let id = |(term, place): Entry| Some(LogId::new(leadership(term), place.into()));
+        let voters = |entry, config| {
+            let members = |set: Set| (0..8).filter(|id| set >> id & 1 == 1).collect();
+            let sets = self.sets(config).map(members).collect();
+            // A newcomer is named in an entry that was committed before the change began.
+            let names_it = config == Config::Old
+                && !matches!(self.rule, Rule::Old | Rule::WithoutHearingTheNewcomer);
+            let newcomers: BTreeSet<_> = members(if names_it { self.new } else { 0 });
+            Voters::new(entry, Membership::new_with_defaults(sets, newcomers))
+        };
+        let vote = (term > 0).then(|| consensus::Vote { leader_id: leadership(term), committed });
+        let standing = Standing { caught_up, intact: !empty, vote, ..Standing::default() };
+        if empty && log == (0, 0) {
+            return standing;
+        }
+        let (change, previous) = state.last_change(log);
+        let told = !applied && !matches!(self.rule, Rule::Old | Rule::WithoutThePreviousVoters);
+        Standing {
+            last: id(log),
+            voters: voters(id(change), state.config(log)),
+            previous_voters: previous.filter(|_| told).map(|config| voters(None, config)),
+            ..standing
+        }
+    }
+
+    fn change_tickets(&self, state: &mut State, of: Set) {
+        for server in &mut state.servers {
+            if let Role::Candidate { stale_tickets, .. } = &mut server.role
+                && !matches!(self.rule, Rule::WithoutTickets | Rule::Absent)
+            {
+                *stale_tickets |= of;
+            }
+        }
+    }
+}

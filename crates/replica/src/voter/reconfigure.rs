@@ -1,0 +1,92 @@
+//! The leader moves Raft's voters towards the goal, one committed step at a time.
+
+use super::{
+    Raft, Run,
+    handover::hand_over_to,
+    probe::{self, probe},
+};
+use crate::{ServerId, consensus::Action, goal::MemberChange, node::Node, submit::submit};
+use forkwood_trees::{AttemptId, Code, Result};
+use futures::future::join_all;
+use openraft::{EntryPayload, Precondition};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::{Duration, Instant},
+};
+
+const NEWCOMER_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// Never returns.
+pub async fn run(node: &Node, run: &Run, raft: &Raft) -> Result<()> {
+    loop {
+        node.machine.until(|position| position.goal().next_step(&position.voters).is_some()).await;
+        if !raft.is_leader() {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        } else if let Err(error) = step(node, run, raft).await {
+            tracing::debug!(%error, "the change of voters must wait");
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+async fn step(node: &Node, run: &Run, raft: &Raft) -> Result<()> {
+    // An earlier leader's last commands may not be applied yet.
+    node.machine.reach(run.confirmed_count().await?).await;
+    let position = node.machine.position();
+    let Some(next) = position.goal().next_step(&position.voters) else { return Ok(()) };
+    let new = next.get_joint_config().last().expect("a membership has voters");
+    if next.get_joint_config().len() > 1 {
+        check_majority_answers(node, run, new).await?;
+    } else if !new.contains(&node.me.id) {
+        // A survey of the new voters would not hear a leader that is not among them.
+        return hand_over_to(node, |id| new.contains(&id)).await.map(drop);
+    }
+    let last_membership_log_id = *position.voters.log_id();
+    let unchanged = Precondition::LastMembershipLogId { last_membership_log_id };
+    let appended = raft.append_membership(next, EntryPayload::Blank, [unchanged]).await;
+    appended.map(drop).map_err(|error| Code::Unavailable.because(error.to_string()))
+}
+
+/// A change to voters that cannot form a majority would stop the cluster, and could not be undone.
+pub async fn check_majority_answers(
+    node: &Node,
+    run: &Run,
+    voters: &BTreeSet<ServerId>,
+) -> Result<()> {
+    let ready = |id| async move {
+        id == node.me.id || probe(node, run, id, probe::TIMEOUT).await.is_ok_and(|s| s.caught_up)
+    };
+    let count = join_all(voters.iter().copied().map(ready)).await.iter().filter(|ok| **ok).count();
+    if count > voters.len() / 2 {
+        return Ok(());
+    }
+    let why = format!("only {count} of the voters that would remain, {voters:?}, are caught up");
+    Err(Code::InvalidArgument.because(why))
+}
+
+/// A survey of all voters waits for a server that is being added too, so one whose addition was
+/// given up must not stay a member for ever. Never returns.
+pub async fn dismiss_silent_newcomers(node: &Node, raft: &Raft) -> Result<()> {
+    let mut silent_since = BTreeMap::new();
+    loop {
+        tokio::time::sleep(NEWCOMER_TIMEOUT / 60).await;
+        let position = node.machine.position();
+        let is_silent = |id: &ServerId| {
+            !position.is_voter(*id)
+                && !position.goal().voter_ids().contains(id)
+                && node.links.is_suspect(*id)
+        };
+        let silent = position.voters.nodes().map(|(id, _)| *id).filter(is_silent);
+        let since = |id| (id, silent_since.get(&id).copied().unwrap_or_else(Instant::now));
+        silent_since = silent.map(since).collect();
+        for (&id, since) in &silent_since {
+            if raft.is_leader() && since.elapsed() > NEWCOMER_TIMEOUT {
+                tracing::warn!(server = id, "giving up on a server that was to become a voter");
+                let change = MemberChange { add: None, remove: Some(id) };
+                let attempt = AttemptId(rand::random());
+                let _tried_again = submit(node, Action::ChangeMembers { attempt, change }).await;
+            }
+        }
+    }
+}
