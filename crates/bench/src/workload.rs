@@ -35,6 +35,7 @@ pub struct Workload {
     pub batch_jitter: f64,
     pub reads_per_write: u32,
     /// Weights of `low_leaf`, `leaf`, `find` and `path`.
+    #[serde(deserialize_with = "forkwood_trees::without_surplus")]
     pub read_mix: [f64; 4],
     pub read_own_share: f64,
     pub roots_every: u64,

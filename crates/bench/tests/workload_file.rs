@@ -47,3 +47,9 @@ fn a_mistake_names_its_key() {
         assert!(error.contains(assignment.split('=').next().unwrap()), "{assignment}: {error}");
     }
 }
+
+#[test]
+fn a_file_with_a_fifth_weight_is_refused() {
+    let error = toml::from_str::<Workload>("read_mix = [4, 3, 2, 1, 9]").unwrap_err().to_string();
+    assert!(error.contains("line 1") && error.contains("too many entries"), "{error}");
+}

@@ -29,16 +29,20 @@ struct CommandLine {
 fn main() -> ExitCode {
     allocator::keep_memory_between_slots();
     match run(CommandLine::parse()) {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(()) => {
+            logging::finish("");
+            ExitCode::SUCCESS
+        }
         Err(error) => {
-            eprintln!("error: {error:#}");
+            logging::finish(&format!("error: {error:#}\n"));
             ExitCode::FAILURE
         }
     }
 }
 
 fn run(line: CommandLine) -> anyhow::Result<()> {
-    line.logging.start(line.command.default_log_filter())?;
+    let is_server = matches!(line.command, commands::Command::Serve(_));
+    line.logging.start(line.command.default_log_filter(), is_server)?;
     raise_file_limit();
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     if let commands::Command::Serve(serve) = &line.command
@@ -49,7 +53,13 @@ fn run(line: CommandLine) -> anyhow::Result<()> {
         forkwood_store::use_cores(most);
     }
     let runtime = runtime.enable_all().build()?;
-    let result = runtime.block_on(line.command.run());
+    let result = runtime.block_on(async {
+        signals::handle_if_process_one()?;
+        if is_server {
+            signals::outlive_hangups()?;
+        }
+        line.command.run().await
+    });
     // A thread that waits for standard input must not hold the process open.
     runtime.shutdown_background();
     result

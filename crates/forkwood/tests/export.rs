@@ -50,7 +50,8 @@ fn an_imported_state_behaves_as_the_exported_one() {
 #[test]
 fn files_saved_by_other_tools_import_the_same() {
     let shell = exported();
-    let reordered = |(key, value)| format!("{value} , remark, {key}\r\n \r\n\r\n");
+    let reordered =
+        |(key, value)| format!("{value} ,\"a \"\"remark\"\", quoted\", {key}\r\n \r\n\r\n");
     let slots = shell.read("out/public_data.csv");
     let slots: String = slots.lines().map(|row| reordered(row.split_once(',').unwrap())).collect();
     shell.write("out/public_data.csv", format!("\u{feff}{}", slots.replace("0x0000", "0x")));
@@ -71,6 +72,15 @@ fn wrong_leaves_are_located_and_leave_no_store() {
         (format!("{good}12\n"), &["nullifiers.csv", "line 234", "key"]),
         (format!("{good}0x1,0x2\n"), &["nullifiers.csv", "234"]),
         (good.replace("key\n", ""), &["nullifiers.csv", "line 1"]),
+        ("key\r\n0x0\r\n\r\n\r\nzz\r\n".into(), &["nullifiers.csv", "line 5: key"]),
+        ("key\r0x0\rzz".into(), &["line 3: key"]),
+        ("key\n0x0\n\"\"\n0x3\n".into(), &["line 3: key"]),
+        ("key,note\n0x0,\"to check\n0x3,ok\n".into(), &["line 2", "quote"]),
+        ("key,note\n0x0,a\n0x2,\"\n0x3,\"\n0x4,b\n".into(), &["line 3", "quote"]),
+        ("key,Key\n0x0,0x0\n0x2,0x3\n".into(), &["line 1", "two columns"]),
+        ("key,value\n0x0,0x0\n0x2,0x3\n".into(), &["line 1", "no value"]),
+        ("index,key\n0,0x0\n2,0x3\n".into(), &["line 3", "is leaf 1"]),
+        (String::new(), &["line 1", "header"]),
         ("key\n0x5\n0x6\n".into(), &["nullifiers.csv", "leaf 0"]),
     ] {
         shell.write("out/nullifiers.csv", content);

@@ -49,6 +49,18 @@ fn a_proof_holds_only_for_its_own_claim_and_root() {
 }
 
 #[test]
+fn a_proof_is_valid_only_at_its_own_block_and_only_while_that_is_canonical() {
+    let shell = three_blocks();
+    shell.write("p.json", shell.ok(&format!("proof get {CLUSTER} notes 20 --block 2")));
+    let check = format!("proof check p.json {CLUSTER}");
+    assert!(shell.ok(&check).ends_with("at block 2 (the tip is 3)\n"));
+    shell.ok(&format!("rewind {CLUSTER} --to 1 --yes"));
+    shell.fails(&check, &["block 2", "dropped"]);
+    shell.commit_blocks(CLUSTER, 4..=5);
+    shell.fails(&check, &["block 2", "dropped"]);
+}
+
+#[test]
 fn a_rewind_happens_only_once_it_is_confirmed() {
     let shell = three_blocks();
     let tip = || shell.json(&format!("tip {CLUSTER} --json"))["block"].clone();

@@ -31,7 +31,14 @@ fn line_ends_marks_spaces_and_blank_lines_change_no_answer() {
 #[test]
 fn a_refusal_names_the_file_the_line_and_the_key() {
     let shell = Shell::new();
-    let mistakes: [(&[u8], &str); 8] = [
+    let mistakes: [(&[u8], &str); 12] = [
+        (
+            br#"{"op":"fork","name":"b","base":0}"#,
+            r#""base": fork takes only ["op", "name", "block"]"#,
+        ),
+        (br#"{"op":"find","block":0,"tree":"notes","values":[],"From":1}"#, "\"From\""),
+        (br#"{"op":"commit","fork":"a","root":{}}"#, "\"root\""),
+        (br#"{"op":"checkpoint","fork":"a","block":0}"#, "\"block\""),
         (br#"{"op":"leaf","block":0,"tree":"notes","index":1.5}"#, "\"index\""),
         (br#"{"op":"roots","block":9007199254740992}"#, "\"block\""),
         (br#"{"op":"roots","block":null}"#, "\"block\""),
@@ -44,7 +51,7 @@ fn a_refusal_names_the_file_the_line_and_the_key() {
     for (line, fault) in mistakes {
         shell.write(
             "s.jsonl",
-            [b"\n\n", line, b"\n{\"op\":\"tip\",\"index\":\"ignored\"}"].concat(),
+            [b"\n\n", line, b"\n{\"op\":\"tip\",\"comment\":\"ignored\"}"].concat(),
         );
         let answers = shell.ok("run s.jsonl");
         let (refusal, next) = answers.split_once('\n').unwrap();

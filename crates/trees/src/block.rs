@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 pub const MAX_METADATA_BYTES: usize = 4096;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct TreeState {
     pub root: Field,
     /// Filled positions, padding included.

@@ -1,7 +1,7 @@
 //! The genesis file: which trees exist and what they hold at block 0.
 
 use crate::{BadSetting, Code, Field, Item, Leaf, LeafIndex, Result, TreeId};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// The most leaves that a tree of any height can store, since indices take five bytes on disk.
 pub const MAX_TREE_SIZE: u64 = 1 << 40;
@@ -47,8 +47,16 @@ pub struct TreeSpec {
     #[serde(default)]
     pub prefill: u64,
     /// Items that take the last places of the prefill; in an indexed tree, sorted by key.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "whole_items")]
     pub leaves: Vec<Item>,
+}
+
+fn whole_items<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Item>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(transparent)]
+    struct Whole(#[serde(deserialize_with = "crate::without_surplus")] Item);
+
+    Ok(Vec::deserialize(deserializer)?.into_iter().map(|Whole(item)| item).collect())
 }
 
 impl TreeKind {

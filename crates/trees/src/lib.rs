@@ -27,4 +27,4 @@ pub use ids::{AttemptId, BlockNumber, ForkId, Height, LeafIndex, TreeId};
 pub use leaf::{Item, Leaf};
 pub use ops::{Answer, BatchWitness, LowLeaf, Op, Read, SequentialWitness, WitnessKind, Write};
 pub use proof::Witness;
-pub use settings::{BadSetting, parse_settings};
+pub use settings::{BadSetting, parse_settings, without_surplus};

@@ -1,7 +1,9 @@
 //! Parsing TOML settings, and pointing at the line of a mistake that only shows afterwards.
 
 use crate::{Code, Error, Result};
-use serde::de::DeserializeOwned;
+use serde::de::value::{MapAccessDeserializer, SeqAccessDeserializer};
+use serde::de::{self, Deserialize, DeserializeOwned, Deserializer, IgnoredAny, Visitor};
+use std::{fmt, marker::PhantomData};
 use toml::de::{DeTable, DeValue};
 
 /// A setting that parses, but makes no sense.
@@ -50,6 +52,40 @@ pub fn parse_settings<T: DeserializeOwned>(
         None => bad.into(),
     })?;
     Ok(settings)
+}
+
+/// Reads a struct or an array of fixed length, and refuses a list that has more than that takes.
+/// The `toml` crate would drop the rest. For `#[serde(deserialize_with)]`.
+pub fn without_surplus<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    struct Whole<T>(PhantomData<T>);
+
+    impl<'de, T: Deserialize<'de>> Visitor<'de> for Whole<T> {
+        type Value = T;
+
+        fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+            f.write_str("a table or a list")
+        }
+
+        fn visit_map<M: de::MapAccess<'de>>(self, map: M) -> Result<T, M::Error> {
+            T::deserialize(MapAccessDeserializer::new(map))
+        }
+
+        fn visit_seq<S: de::SeqAccess<'de>>(self, mut list: S) -> Result<T, S::Error> {
+            let value = T::deserialize(SeqAccessDeserializer::new(&mut list))?;
+            match list.next_element::<IgnoredAny>()? {
+                Some(_) => Err(de::Error::custom("this list has too many entries")),
+                None => Ok(value),
+            }
+        }
+    }
+
+    if deserializer.is_human_readable() {
+        deserializer.deserialize_any(Whole(PhantomData))
+    } else {
+        T::deserialize(deserializer)
+    }
 }
 
 #[test]

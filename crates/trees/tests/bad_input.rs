@@ -45,6 +45,7 @@ fn a_bad_genesis_is_refused_for_its_own_reason() {
         (list("leaves = [{ key = '0x1' }]"), "at least the number of leaves"),
         (list("leaf_separator = 1"), "no leaf_separator"),
         (list(&format!("prefill = 1\nleaves = [{{ key = '{MODULUS}' }}]")), "outside the field"),
+        (list("prefill = 2\nleaves = [['0x1', '0x0', '0x2', '0x0']]"), "too many entries"),
         (set("prefill = 1"), "at least 2"),
         (set("prefill = 2\nleaves = [{ key = '0x1' }, { key = '0x2' }]"), "start at 0"),
         (set("prefill = 3\nleaves = [{ key = '0x1' }]"), "ascend"),

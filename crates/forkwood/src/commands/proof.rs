@@ -1,5 +1,6 @@
 //! `forkwood proof`: gets a proof from a cluster, or checks one.
 
+use super::block::is_canonical;
 use super::leaf::{self, Found};
 use crate::arguments::{GenesisArgs, connect};
 use crate::{output, script::reply::WitnessJson};
@@ -23,7 +24,7 @@ pub struct Check {
     /// The tree's root. No server is needed
     #[arg(long, value_name = "0x..", required_unless_present = "cluster")]
     root: Option<Field>,
-    /// Take the root from this cluster's header of the proof's block
+    /// Take the root from this cluster's header of the proof's block, which must be canonical
     #[arg(long, value_name = "CLIENT.TOML", conflicts_with = "root")]
     cluster: Option<PathBuf>,
     #[command(flatten)]
@@ -64,13 +65,22 @@ impl Check {
         let text = std::fs::read_to_string(&self.file).with_context(file)?;
         let Proof { tree: name, block, absent, witness } =
             serde_json::from_str(text.trim_start_matches('\u{feff}')).with_context(file)?;
-        let (genesis, root) = match &self.cluster {
-            None => (self.genesis.or_default()?, self.root.expect("clap requires one")),
+        // Without a cluster nothing confirms the number in the file, so the verdict leaves it out.
+        let (genesis, root, place) = match &self.cluster {
+            None => {
+                (self.genesis.or_default()?, self.root.expect("clap requires one"), String::new())
+            }
             Some(config) => {
                 let client = connect(config).await?;
                 self.genesis.check(client.genesis())?;
                 let tree = client.genesis().tree_named(&name)?;
-                (client.genesis().clone(), client.header(block).await?.trees[tree.at()].root)
+                let (header, tip) = (client.header(block).await?, client.tip().await?.number);
+                ensure!(
+                    is_canonical(&client, &header).await?,
+                    "the proof is of block {block}, which a rewind has dropped from the chain"
+                );
+                let place = format!(" at block {block} (the tip is {tip})");
+                (client.genesis().clone(), header.trees[tree.at()].root, place)
             }
         };
         let spec = genesis.tree(genesis.tree_named(&name)?)?;
@@ -96,7 +106,7 @@ impl Check {
                 (witness.proves_leaf(&hasher, root), format!("holds {item} at index {index}"))
             }
         };
-        ensure!(holds, "the proof does NOT show that {name} with root {root} {claim}");
-        output::line(format_args!("Valid: {name} with root {root} {claim}"))
+        ensure!(holds, "the proof does NOT show that {name} with root {root} {claim}{place}");
+        output::line(format_args!("Valid: {name} with root {root} {claim}{place}"))
     }
 }

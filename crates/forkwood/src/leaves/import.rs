@@ -31,6 +31,11 @@ pub fn create_store(
     data: &Path,
     history_blocks: u64,
 ) -> Result<()> {
+    for name in expected.iter().flat_map(|expected| expected.trees.keys()) {
+        genesis
+            .tree_named(name)
+            .with_context(|| from.join(super::ROOTS_FILE).display().to_string())?;
+    }
     std::fs::create_dir_all(data).with_context(|| format!("cannot create {}", data.display()))?;
     let scratch = tempfile::TempDir::with_prefix_in("unfinished-", data)?;
     let staged = stage(from, genesis, scratch.path())?;

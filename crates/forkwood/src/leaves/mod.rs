@@ -10,6 +10,7 @@
 
 pub mod export;
 pub mod import;
+mod rows;
 mod staged;
 
 use anyhow::{Result, ensure};

@@ -1,13 +1,13 @@
 //! One tree's CSV file, checked, linked and in a form that the bulk loader can read in any order.
 
-use super::columns;
+use super::{columns, rows::for_each_row};
 use anyhow::{Context, Result, bail, ensure};
 use forkwood_disk::{Disk, Map};
 use forkwood_trees::{Field, Leaf, LeafIndex, TreeSpec};
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 use std::fs::File;
-use std::io::{BufWriter, Write};
+use std::io::{BufReader, BufWriter, Write};
 use std::path::Path;
 
 pub struct StagedTree {
@@ -83,31 +83,62 @@ impl StagedTree {
 }
 
 fn convert(spec: &TreeSpec, csv: &Path, scratch: &Path, bar: &ProgressBar) -> Result<()> {
-    let (wanted, file) = (columns(spec.kind), bar.wrap_read(File::open(csv)?));
-    let mut reader =
-        csv::ReaderBuilder::new().flexible(true).buffer_capacity(1 << 20).from_reader(file);
-    let header = reader.headers()?.clone();
-    let place = |name: &&str| header.iter().position(|cell| cell.trim().eq_ignore_ascii_case(name));
-    let places: Option<Vec<_>> = wanted.iter().map(place).collect();
-    let places = places.with_context(|| {
-        let (wanted, found) = (wanted.join(","), Vec::from_iter(&header).join(","));
-        format!("line 1 must be `{wanted}`, but is `{found:.80}`; cells are separated by commas")
-    })?;
+    let file = BufReader::with_capacity(1 << 20, bar.wrap_read(File::open(csv)?));
     let mut out = BufWriter::with_capacity(1 << 20, File::create(scratch)?);
-    let mut row = csv::StringRecord::new();
-    while reader.read_record(&mut row)? {
-        if row.len() == 1 && row[0].trim().is_empty() {
-            continue;
+    let (wanted, mut header, mut leaves) = (columns(spec.kind), None::<Header>, 0u64);
+    for_each_row(file, |cells| {
+        let Some(header) = &header else {
+            header = Some(Header::new(cells, wanted)?);
+            return Ok(());
+        };
+        let (count, width) = (cells.len(), header.width);
+        ensure!(count == width, "it has {count} cells, but the header has {width}");
+        if let Some(index) = header.index.map(|place| cells[place]) {
+            let is_in_order = index.parse() == Ok(leaves);
+            ensure!(is_in_order, "index: this row is leaf {leaves}, not {index:.80?}");
         }
-        let line = row.position().map_or(0, |position| position.line());
-        let (cells, expected) = (row.len(), header.len());
-        ensure!(cells == expected, "line {line} has {cells} cells, but line 1 has {expected}");
-        for (column, &place) in wanted.iter().zip(&places) {
-            match row[place].trim().parse::<Field>() {
+        for (column, &place) in wanted.iter().zip(&header.wanted) {
+            match cells[place].parse::<Field>() {
                 Ok(field) => out.write_all(field.as_bytes())?,
-                Err(error) => bail!("line {line}: {column}: {}", error.message),
+                Err(error) => bail!("{column}: {}", error.message),
             }
         }
-    }
+        leaves += 1;
+        Ok(())
+    })?;
+    header.with_context(|| format!("line 1: the header `{}` is missing", wanted.join(",")))?;
     Ok(out.flush()?)
+}
+
+/// Where the columns are. Those with other names are remarks.
+struct Header {
+    width: usize,
+    wanted: Vec<usize>,
+    /// Leaves take their indices from their order, which such a column must confirm.
+    index: Option<usize>,
+}
+
+impl Header {
+    fn new(cells: &[&str], wanted: &[&str]) -> Result<Self> {
+        let place = |name: &str| {
+            let mut places = (0..cells.len()).filter(|&at| cells[at].eq_ignore_ascii_case(name));
+            let first = places.next();
+            ensure!(places.next().is_none(), "two columns are named `{name}`");
+            Ok(first)
+        };
+        let (expected, found) = (wanted.join(","), cells.join(","));
+        let mut places = Vec::new();
+        for name in wanted {
+            places.push(place(name)?.with_context(|| {
+                format!(
+                    "the header must be `{expected}`, but is `{found:.80}`; \
+                     cells are separated by commas"
+                )
+            })?);
+        }
+        for name in ["key", "value"].into_iter().filter(|name| !wanted.contains(name)) {
+            ensure!(place(name)?.is_none(), "this tree's leaves have a {expected} and no {name}");
+        }
+        Ok(Self { width: cells.len(), wanted: places, index: place("index")? })
+    }
 }

@@ -156,6 +156,7 @@ impl From<LeafJson> for Leaf {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct WitnessJson {
     index: LeafIndex,
     leaf: LeafJson,

@@ -6,10 +6,13 @@ use forkwood_trees::{
 };
 use serde::{Deserialize, Deserializer, de};
 use serde_json::value::RawValue;
+use std::cell::RefCell;
 use std::fmt::{self, Display};
 
 /// The largest integer that every JSON library holds exactly.
 const MAX_INTEGER: u64 = (1 << 53) - 1;
+/// Any request may carry these, for people and for tests.
+const IGNORED_KEYS: [&str; 2] = ["comment", "expect"];
 
 pub enum Request {
     OnFork { fork: String, op: Op },
@@ -34,16 +37,22 @@ impl Request {
             Code::InvalidArgument.because(format!("not a JSON object: column {column}: {fault}"))
         })?;
         let name: String = fields.get("op")?;
+        let request = Self::from_fields(&name, &fields, genesis)?;
+        fields.refuse_unasked_keys(&name)?;
+        Ok(request)
+    }
+
+    fn from_fields(name: &str, fields: &Object, genesis: &Genesis) -> Result<Self> {
         if name == "close" {
             return Ok(Self::Close { fork: fields.get("fork")? });
         }
-        if let Some(control) = fields.control(&name, genesis)? {
+        if let Some(control) = fields.control(name, genesis)? {
             return Ok(Self::Control(control));
         }
-        if let Some(op) = fields.change(&name, genesis)? {
+        if let Some(op) = fields.change(name, genesis)? {
             return Ok(Self::OnFork { fork: fields.get("fork")?, op });
         }
-        let read = fields.read(&name, genesis)?;
+        let read = fields.read(name, genesis)?;
         match (fields.optional("fork")?, fields.optional_block()?) {
             (Some(_), _) if name == "leaf_block" => {
                 Err(invalid("fork", "leaf_block takes a block"))
@@ -55,11 +64,24 @@ impl Request {
     }
 }
 
-/// An object whose values are decoded only when an op asks for them, so that keys which mean
-/// nothing to it are ignored whatever they hold.
-struct Object<'a>(Vec<(String, &'a RawValue)>);
+/// An object whose values are decoded only when an op asks for them.
+struct Object<'a> {
+    entries: Vec<(String, &'a RawValue)>,
+    /// The keys that were asked for, present or not.
+    asked: RefCell<Vec<String>>,
+}
 
 impl<'a> Object<'a> {
+    /// A misspelt optional key would otherwise give its default, and so another answer.
+    fn refuse_unasked_keys(&self, op: &str) -> Result<()> {
+        let asked = self.asked.borrow();
+        let is_known = |key: &String| asked.contains(key) || IGNORED_KEYS.contains(&key.as_str());
+        match self.entries.iter().find(|(key, _)| !is_known(key)) {
+            Some((key, _)) => Err(invalid(key, format!("{op} takes only {:?}", *asked))),
+            None => Ok(()),
+        }
+    }
+
     fn control(&self, op: &str, genesis: &Genesis) -> Result<Option<Control>> {
         Ok(Some(match op {
             "fork" => {
@@ -81,7 +103,7 @@ impl<'a> Object<'a> {
         Ok(Some(match op {
             "write" => {
                 let (leaves, mut write) = (self.get::<Object>("leaves")?, Write::default());
-                for (name, _) in &leaves.0 {
+                for (name, _) in &leaves.entries {
                     let tree =
                         genesis.tree_named(name).map_err(|e| invalid("leaves", e.message))?;
                     write.trees.push((tree, leaves.items(name, genesis.tree(tree)?.kind)?));
@@ -139,7 +161,7 @@ impl<'a> Object<'a> {
     fn roots(&self, genesis: &Genesis) -> Result<ExpectedRoots> {
         let mut expected = ExpectedRoots::default();
         if let Some(roots) = self.optional::<Object>("roots")? {
-            for (name, _) in &roots.0 {
+            for (name, _) in &roots.entries {
                 let tree = genesis.tree_named(name).map_err(|e| invalid("roots", e.message))?;
                 expected.0.push((tree, roots.get(name)?));
             }
@@ -164,7 +186,8 @@ impl<'a> Object<'a> {
     }
 
     fn optional<T: Deserialize<'a>>(&self, key: &str) -> Result<Option<T>> {
-        let mut values = self.0.iter().filter(|(name, _)| name == key);
+        self.asked.borrow_mut().push(key.into());
+        let mut values = self.entries.iter().filter(|(name, _)| name == key);
         match (values.next(), values.next()) {
             (None, _) => Ok(None),
             (Some((_, value)), None) => serde_json::from_str(value.get())
@@ -189,7 +212,10 @@ impl<'de> Deserialize<'de> for Object<'de> {
 
             fn visit_map<M: de::MapAccess<'de>>(self, mut map: M) -> Result<Object<'de>, M::Error> {
                 let entries = std::iter::from_fn(|| map.next_entry().transpose());
-                entries.collect::<Result<_, _>>().map(Object)
+                Ok(Object {
+                    entries: entries.collect::<Result<_, _>>()?,
+                    asked: RefCell::default(),
+                })
             }
         }
 

@@ -5,9 +5,11 @@
 
 mod authority;
 mod gate;
+mod revoked;
 
 pub use authority::{Authority, DEFAULT_DAYS};
 pub(crate) use gate::Gate;
+pub use revoked::Revoked;
 
 use forkwood_trees::{Code, Error, Result};
 use std::{

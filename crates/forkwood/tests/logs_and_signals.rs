@@ -1,0 +1,54 @@
+//! Neither a server's log nor a stray signal stops it, and no log filter hides errors by mistake.
+
+mod support;
+
+use rustix::process::{Pid, Signal, kill_process};
+use std::process::{Child, Stdio};
+use support::{CLUSTER, Shell, eventually};
+
+fn serve_again(shell: &Shell, log: impl Into<Stdio>) -> Child {
+    shell.ok("cluster down --dir c");
+    let mut command = shell.command("serve --config c/node-1/server.toml --stop-with-stdin");
+    let server = command.env("FORKWOOD_LOG", "debug").stderr(log).spawn().unwrap();
+    eventually("it serves", || shell.output(&format!("tip {CLUSTER}"), b"").status.success());
+    server
+}
+
+fn assert_serves_and_stops(shell: &Shell, mut server: Child) {
+    kill_process(Pid::from_child(&server), Signal::HUP).unwrap();
+    shell.commit_blocks(CLUSTER, 1..=3);
+    assert_eq!(shell.json(&format!("tip {CLUSTER} --json"))["block"], 3);
+    kill_process(Pid::from_child(&server), Signal::TERM).unwrap();
+    eventually("it ends", || server.try_wait().unwrap().is_some());
+    assert!(server.wait().unwrap().success());
+}
+
+#[test]
+fn a_server_outlives_a_log_that_cannot_be_written_and_a_hangup() {
+    let shell = Shell::with_cluster("--voters 1");
+    let (closed, log) = std::io::pipe().unwrap();
+    drop(closed);
+    assert_serves_and_stops(&shell, serve_again(&shell, log));
+}
+
+#[test]
+fn a_server_serves_and_stops_while_nobody_reads_its_log() {
+    let shell = Shell::with_cluster("--voters 1");
+    let (_unread, log) = std::io::pipe().unwrap();
+    rustix::io::ioctl_fionbio(&log, true).unwrap();
+    while rustix::io::write(&log, b".").is_ok() {}
+    rustix::io::ioctl_fionbio(&log, false).unwrap();
+    assert_serves_and_stops(&shell, serve_again(&shell, log));
+}
+
+#[test]
+fn a_misspelt_log_level_is_refused() {
+    for filter in ["warning", "info,critical", "forkwood=loud"] {
+        Shell::new().fails(&format!("run --log {filter}"), &["--log", filter]);
+    }
+}
+
+#[test]
+fn a_server_that_cannot_start_says_why() {
+    Shell::new().fails("serve --config missing.toml", &["error: ", "missing.toml"]);
+}
