@@ -15,11 +15,30 @@ pub struct Disk {
     /// After a failed sync the kernel may have dropped the dirty pages and would report the
     /// next sync as a success, so nothing more is written or synced through this handle.
     failed_sync: Arc<OnceLock<String>>,
+    is_read_only: bool,
 }
 
 impl Disk {
     pub(crate) fn simulated(simulator: Simulator) -> Self {
         Self { simulator: Some(simulator), ..Self::default() }
+    }
+
+    /// A real disk that needs no permission to write. Syncs do nothing, and other changes fail.
+    pub fn read_only() -> Self {
+        Self { is_read_only: true, ..Self::default() }
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.is_read_only
+    }
+
+    /// The room that is left on the file system of `dir`.
+    pub fn free_bytes(&self, dir: &Path) -> io::Result<u64> {
+        if let Some(free) = self.simulator.as_ref().and_then(Simulator::free_bytes) {
+            return Ok(free);
+        }
+        let found = at(dir, rustix::fs::statvfs(dir).map_err(Into::into))?;
+        Ok(found.f_bavail.saturating_mul(found.f_frsize))
     }
 
     /// The failed sync that has stopped all writing, if any.
@@ -50,9 +69,9 @@ impl Disk {
         Ok(File::new(self, path, file))
     }
 
-    /// Opens an existing file for reading and writing.
+    /// Opens an existing file for reading and, unless the disk is read-only, writing.
     pub fn open(&self, path: &Path) -> io::Result<File> {
-        Ok(File::new(self, path, at(path, read_write().open(path))?))
+        Ok(File::new(self, path, at(path, read_write().write(!self.is_read_only).open(path))?))
     }
 
     pub fn read(&self, path: &Path) -> io::Result<Vec<u8>> {
@@ -113,6 +132,10 @@ impl Disk {
         real: impl FnOnce() -> io::Result<T>,
     ) -> io::Result<T> {
         let result = match (self.failure(), &self.simulator) {
+            _ if self.is_read_only => Err(io::Error::new(
+                io::ErrorKind::ReadOnlyFilesystem,
+                "it is open only for reading",
+            )),
             (Some(failure), _) => {
                 Err(io::Error::other(format!("no writes follow a failed sync ({failure})")))
             }
@@ -128,6 +151,9 @@ impl Disk {
         change: Change,
         real: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
+        if self.is_read_only {
+            return Ok(());
+        }
         // The simulator keeps its own account of what is durable, so a real sync is wasted.
         let real = || if self.simulator.is_some() { Ok(()) } else { real() };
         self.change(path, change, real).inspect_err(|error| {

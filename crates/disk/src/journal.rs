@@ -84,6 +84,10 @@ impl Journal {
         let mut tail = vec![0; file.len()?.saturating_sub(offset) as usize];
         file.read_at(&mut tail, offset)?;
         let len = at(path, parse(&header, &tail, offset, visit))?;
+        if disk.is_read_only() {
+            let header = Header { synced_len: len, ..header };
+            return Ok(Self { file, header, len, ragged: false });
+        }
         let mut journal =
             Self { file, header: Header { synced_len: 0, ..header }, len, ragged: true };
         // The process that wrote the records, or the name, may have died before syncing them.
@@ -134,7 +138,8 @@ impl Journal {
     pub fn snapshot(&mut self) -> io::Result<Map> {
         self.trim()?;
         self.sync()?;
-        self.file.map()
+        // A read-only journal still has its torn tail.
+        self.file.map()?.grown(self.len as usize).ok_or_else(|| damaged_record(self.len))
     }
 
     /// Makes a durable journal of a file that holds a copied [`Journal::snapshot`]. The header

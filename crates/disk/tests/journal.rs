@@ -95,3 +95,20 @@ fn no_part_of_another_journal_passes() {
         assert_eq!(open(&disk, dir.path()).unwrap_err().kind(), io::ErrorKind::InvalidData);
     }
 }
+
+#[test]
+fn a_read_only_disk_shows_a_journal_without_its_torn_tail_and_changes_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("journal");
+    let (mut journal, _) = Journal::open(&Disk::default(), &path, *b"TESTTEST", 1).unwrap();
+    journal.append(b"whole").unwrap();
+    journal.sync().unwrap();
+    let torn = [std::fs::read(&path).unwrap(), b"torn".to_vec()].concat();
+    std::fs::write(&path, &torn).unwrap();
+
+    let (mut journal, records) = Journal::open(&Disk::read_only(), &path, *b"TESTTEST", 1).unwrap();
+    assert_eq!(records, [b"whole"]);
+    assert_eq!(journal.snapshot().unwrap().len(), torn.len() - 4);
+    assert!(journal.append(b"more").is_err());
+    assert_eq!(std::fs::read(&path).unwrap(), torn);
+}

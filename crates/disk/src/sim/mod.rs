@@ -18,6 +18,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::{
     collections::BTreeMap,
     fmt, fs, io,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -49,6 +50,7 @@ struct State {
     failing_call: Option<u64>,
     failing_sync: bool,
     full: bool,
+    capacity_bytes: Option<u64>,
     /// The writes to let through first, and what happens to the next.
     write_fault: Option<(u64, WriteFault)>,
     cache: Cache,
@@ -69,6 +71,7 @@ impl Simulator {
             failing_call: None,
             failing_sync: false,
             full: false,
+            capacity_bytes: None,
             write_fault: None,
             cache: Cache::default(),
             speed: None,
@@ -122,6 +125,27 @@ impl Simulator {
     /// While the disk is full, no file or directory can be made and no file can grow.
     pub fn set_full(&self, full: bool) {
         self.0.lock().full = full;
+    }
+
+    /// Makes [`Disk::free_bytes`] report a disk of this size. Writes past it still succeed.
+    pub fn set_capacity(&self, bytes: u64) {
+        self.0.lock().capacity_bytes = Some(bytes);
+    }
+
+    /// The disk that the watched files take, without their holes.
+    pub fn used_bytes(&self) -> u64 {
+        fn below(path: &Path) -> u64 {
+            match entries(path) {
+                Ok(entries) => entries.into_iter().map(|entry| below(&entry.path())).sum(),
+                Err(_) => path.metadata().map_or(0, |file| file.blocks() * 512),
+            }
+        }
+        below(&self.0.lock().root)
+    }
+
+    pub(crate) fn free_bytes(&self) -> Option<u64> {
+        let capacity = self.0.lock().capacity_bytes?;
+        Some(capacity.saturating_sub(self.used_bytes()))
     }
 
     /// From now on each write and sync takes its time, and every other call waits behind it.

@@ -165,11 +165,20 @@ fn open_layers(
 ) -> Result<FxHashMap<BlockNumber, Arc<Layer>>> {
     let mut layers = FxHashMap::default();
     for readable in chain.readable() {
+        let mut next = readable.number;
         for header in chain.lineage(readable.number) {
-            if header.number <= folded || layers.contains_key(&header.number) {
+            if next <= folded || layers.contains_key(&next) {
                 break;
             }
             layers.insert(header.number, files.open(header)?);
+            next = header.parent;
+        }
+        // The caller deletes the layers that are not listed, so a short list must not pass.
+        if next != folded && !layers.contains_key(&next) {
+            return Err(Code::Corrupt.because(format!(
+                "the ancestors of block {} end at block {next}, but the base is at block {folded}",
+                readable.number
+            )));
         }
     }
     Ok(layers)

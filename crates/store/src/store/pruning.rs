@@ -35,6 +35,7 @@ impl Inner {
     /// Returns whether another round may do more.
     fn prune_once(&self) -> Result<bool> {
         let plan = self.plan();
+        self.assert_unbroken(&plan.fold);
         // What the plan rests on must outlive a crash before anything is destroyed.
         self.ledger.sync()?;
         self.remove_layers(&plan.delete)?;
@@ -51,6 +52,16 @@ impl Inner {
         Ok(!done.is_empty() || self.forest.base.backlog(&plan.fold[done.len()..]) > 0)
     }
 
+    /// A fold over a gap could not be undone.
+    fn assert_unbroken(&self, layers: &[Arc<Layer>]) {
+        let Some(last) = layers.last() else { return };
+        let (chain, folded) = (self.chain.read(), self.forest.shelf.load().folded);
+        let lineage = chain.lineage(last.number()).map(|header| header.number);
+        let planned = layers.iter().rev().map(|layer| layer.number()).chain([folded]);
+        let is_unbroken = lineage.take(layers.len() + 1).eq(planned);
+        assert!(is_unbroken, "the layers to fold do not lead from block {folded} to the last");
+    }
+
     fn remove_layers(&self, blocks: &[BlockNumber]) -> Result<()> {
         if !blocks.is_empty() {
             self.forest.trees().for_each(|tree| self.forest.window_keys(tree).remove_all(blocks));
@@ -65,7 +76,9 @@ impl Inner {
         let shelf = self.forest.shelf.load();
         let pins = blocks.pruned.iter().filter_map(|(block, _)| block.upgrade());
         let pins: Vec<Arc<Block>> = pins.filter(|block| block.revoked().is_none()).collect();
-        let shared = pins.iter().filter_map(|block| chain.branch_point(block.header.number));
+        let shared = pins.iter().map(|block| {
+            chain.branch_point(block.header.number).expect("a pin descends from the folded block")
+        });
         let oldest = chain.oldest().number;
         let fold_to = shared.fold(oldest, Ord::min);
 
@@ -99,6 +112,7 @@ impl Inner {
         let base = &self.forest.base;
         let remote = base.remote.as_ref().filter(|_| !pins.is_empty());
         let readable_from = remote.map(|remote| remote.readable_from(&remote.own_report(base)));
+        let mut may_pass_budget = true;
         for (block, pruned_at) in pins {
             let Some(block) = block.upgrade() else { continue };
             // Until it ends, such a pin makes this server refuse the holders' replies for any view.
@@ -108,10 +122,14 @@ impl Inner {
                 "what the other servers still hold".into()
             } else if pruned_at.elapsed() > options.pin_deadline {
                 format!("the deadline of {:?}", options.pin_deadline)
-            } else if let Some(budget) = self.budget_passed_by(&self.plan().pinned) {
+            } else if may_pass_budget
+                && let Some(budget) = self.budget_passed_by(&self.plan().pinned)
+            {
                 budget
             } else {
-                return;
+                // A pin that was pruned later can branch off earlier, and so be passed over.
+                may_pass_budget = false;
+                continue;
             };
             block.revoke(format!(
                 "block {} is pruned, and its pin passed {limit}",
