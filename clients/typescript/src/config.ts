@@ -4,6 +4,7 @@ import { readFile } from 'node:fs/promises';
 import { dirname, resolve } from 'node:path';
 import { parse } from 'smol-toml';
 import { ForkwoodError } from './errors.js';
+import { entries, options } from './input.js';
 
 export interface ClientConfig {
   /** `host:port` of one or more servers. The client learns the others from them. */
@@ -23,7 +24,9 @@ export interface ClientConfig {
 export type Settings = ClientConfig & Required<Omit<ClientConfig, 'tls' | 'prefer'>>;
 
 export function withDefaults(config: ClientConfig): Settings {
+  options('the settings', config, 'servers', 'prefer', 'tls', 'livenessMs', 'retryMs', 'via');
   const { servers, prefer, tls, livenessMs = 900, retryMs = 5000, via = {} } = config;
+  entries('`via`', via);
   if (!servers?.length || !(livenessMs > 0) || !(retryMs >= 0)) {
     const needs = '`servers`, a liveness above 0 and a retry time of at least 0';
     throw new ForkwoodError('invalid_argument', `the client's settings need ${needs}`);

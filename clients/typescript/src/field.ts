@@ -1,6 +1,7 @@
 // Elements of the BN254 scalar field.
 
 import { ForkwoodError } from './errors.js';
+import { list } from './input.js';
 
 /** 32 big-endian bytes, below `MODULUS`. */
 export type Field = Buffer;
@@ -32,7 +33,7 @@ export function toBigInt(value: Field): bigint {
 
 /** Lays fields end to end. Only their length is checked: the server checks their range. */
 export function pack(fields: readonly Field[]): Buffer {
-  const packed = Buffer.allocUnsafe(fields.length * FIELD_BYTES);
+  const packed = Buffer.allocUnsafe(list('fields', fields).length * FIELD_BYTES);
   for (const [at, one] of fields.entries()) {
     if (!(one instanceof Uint8Array) || one.length !== FIELD_BYTES) {
       throw new ForkwoodError('invalid_argument', `value ${at} is not a buffer of 32 bytes`);

@@ -1,13 +1,21 @@
 // The handle to a fork, and its writes.
 
-import { ForkwoodError } from './errors.js';
 import { type Field, orZero, pack, unpack } from './field.js';
 import type * as proto from './generated/forkwood.js';
 import type { Genesis } from './genesis.js';
-import type { Pipeline } from './pipeline.js';
-import type { PendingOp } from './request.js';
-import type { BatchWitness, Header, Item, Leaves, SequentialWitness, Witness } from './types.js';
-import { leafFromWire, View, whole } from './view.js';
+import { entries, invalid, list, whole } from './input.js';
+import type { Change, Pipeline } from './pipeline.js';
+import { type Answer, type Op, PendingOp } from './request.js';
+import type {
+  BatchWitness,
+  ExpectedRoots,
+  Header,
+  Item,
+  Leaves,
+  SequentialWitness,
+  Witness,
+} from './types.js';
+import { type AnswerOf, leafFromWire, ofKind, View } from './view.js';
 
 /**
  * A private copy of a block's state on one server.
@@ -21,6 +29,8 @@ export class Fork extends View implements AsyncDisposable {
   /** The id of the server that holds the fork. */
   readonly server: number;
   readonly #pipeline: Pipeline;
+  /** The changes whose promises are not settled yet. */
+  readonly #unheard = new Set<Change>();
 
   /** @internal */
   constructor(genesis: Genesis, pipeline: Pipeline) {
@@ -51,62 +61,82 @@ export class Fork extends View implements AsyncDisposable {
   }
 
   /** Atomic over all its trees. */
-  async write(leaves: Leaves): Promise<void> {
-    const trees = Object.entries(leaves).map(([tree, items]) => this.#items(tree, items));
-    await this.run({ $case: 'write', value: { trees } }, 'written');
+  write(leaves: Leaves): Promise<void> {
+    const op = (): Op => {
+      const trees = entries('leaves', leaves).map(([tree, items]) => this.#items(tree, items));
+      return { $case: 'write', value: { trees } };
+    };
+    return this.#change(op, 'written', () => {});
   }
 
   /** Writes to an indexed tree one item at a time, with witnesses. */
-  async insertSequential(tree: string, items: readonly Item[]): Promise<SequentialWitness> {
-    const value = { items: this.#items(tree, items) };
-    const { lowLeaves, insertions } = await this.run({ $case: 'insert', value }, 'sequential');
-    return { lowLeaves: lowLeaves.map(witness), insertions: insertions.map(witness) };
+  insertSequential(tree: string, items: readonly Item[]): Promise<SequentialWitness> {
+    const op = (): Op => ({ $case: 'insert', value: { items: this.#items(tree, items) } });
+    return this.#change(op, 'sequential', ({ lowLeaves, insertions }) => ({
+      lowLeaves: lowLeaves.map(witness),
+      insertions: insertions.map(witness),
+    }));
   }
 
   /** Writes to an indexed tree as one subtree, with witnesses. */
-  async insertBatch(
-    tree: string,
-    items: readonly Item[],
-    subtreeHeight: number,
-  ): Promise<BatchWitness> {
-    const { kind, height } = this.genesis.tree(tree);
-    whole('subtree height', subtreeHeight, height);
-    const value = { items: this.#items(tree, items), subtreeHeight };
-    const batch = await this.run({ $case: 'insert', value }, 'batch');
-    const keys = unpack(batch.sortedLeaves?.keys ?? Buffer.alloc(0));
-    const values = unpack(batch.sortedLeaves?.values ?? Buffer.alloc(0));
-    return {
-      lowLeaves: batch.lowLeaves.map(witness),
-      sortedLeaves:
-        kind === 'indexed_map' ? keys.map((key, at) => [key, orZero(values[at])]) : keys,
-      sortedIndices: batch.sortedIndices,
-      subtreePath: unpack(batch.subtreePath),
+  insertBatch(tree: string, items: readonly Item[], subtreeHeight: number): Promise<BatchWitness> {
+    const op = (): Op => {
+      whole('subtree height', subtreeHeight, this.genesis.tree(tree).height);
+      return { $case: 'insert', value: { items: this.#items(tree, items), subtreeHeight } };
     };
+    return this.#change(op, 'batch', (batch): BatchWitness => {
+      const keys = unpack(batch.sortedLeaves?.keys ?? Buffer.alloc(0));
+      const values = unpack(batch.sortedLeaves?.values ?? Buffer.alloc(0));
+      const isMap = this.genesis.tree(tree).kind === 'indexed_map';
+      return {
+        lowLeaves: batch.lowLeaves.map(witness),
+        sortedLeaves: isMap ? keys.map((key, at) => [key, orZero(values[at])]) : keys,
+        sortedIndices: batch.sortedIndices,
+        subtreePath: unpack(batch.subtreePath),
+      };
+    });
   }
 
   /** Pushes the state of all trees. This and the next two give the checkpoints open afterwards. */
   checkpoint(): Promise<number> {
-    return this.run({ $case: 'checkpoint', value: {} }, 'depth');
+    return this.#change(() => ({ $case: 'checkpoint', value: {} }), 'depth', Number);
   }
 
   /** Pops a checkpoint and restores it. */
   revert(): Promise<number> {
-    return this.run({ $case: 'revert', value: {} }, 'depth');
+    return this.#change(() => ({ $case: 'revert', value: {} }), 'depth', Number);
   }
 
   /** Pops a checkpoint and leaves the trees alone. */
   keep(): Promise<number> {
-    return this.run({ $case: 'keep', value: {} }, 'depth');
+    return this.#change(() => ({ $case: 'keep', value: {} }), 'depth', Number);
+  }
+
+  /**
+   * Lets every client's forks share the work of this fork as it now stands. A proposer calls it
+   * when its block is final. It changes no answer.
+   */
+  async publish(): Promise<void> {
+    await this.run({ $case: 'publish', value: {} }, 'written');
   }
 
   /**
    * Makes the fork the next block, if its base is still the tip.
    *
+   * It is refused as `invalid_argument` unless the fork has `roots`, and if an earlier change is
+   * refused whose promise had not rejected when this was called. The fork stays usable.
+   *
    * After `outcome_unknown` the fork is frozen, and calling this again gives the true outcome,
    * even if the fork's server has died. Once it has succeeded it keeps giving that block.
    */
-  async commit(metadata: Uint8Array = Buffer.alloc(0)): Promise<Header> {
-    return this.genesis.header(await this.#pipeline.commit(Buffer.from(metadata)));
+  async commit(metadata: Uint8Array = Buffer.alloc(0), roots: ExpectedRoots = {}): Promise<Header> {
+    if (!(metadata instanceof Uint8Array)) throw invalid('the metadata must be a buffer');
+    const expected = entries('roots', roots).map(([tree, root]) => ({
+      tree: this.genesis.id(tree),
+      root: pack([root instanceof Uint8Array ? root : root.root]),
+    }));
+    const content = { metadata: Buffer.from(metadata), roots: expected };
+    return this.genesis.header(await this.#pipeline.commit(content, [...this.#unheard]));
   }
 
   /** Lets go of the fork once the operations already submitted have run. It never fails. */
@@ -118,16 +148,43 @@ export class Fork extends View implements AsyncDisposable {
     return this.close();
   }
 
+  /** Callers return this very promise, so that its end is when their own caller can know. */
+  async #change<Kind extends Answer['$case'], T>(
+    op: () => Op,
+    kind: Kind,
+    convert: (answer: AnswerOf<Kind>) => T,
+  ): Promise<T> {
+    let change: Change & { promise: Promise<Answer> };
+    try {
+      const pending = new PendingOp(op());
+      this.submit(pending);
+      change = pending;
+    } catch (error) {
+      change = { refusal: error as Error, promise: Promise.reject(error) };
+    }
+    this.#unheard.add(change);
+    try {
+      return convert(ofKind(await change.promise, kind));
+    } finally {
+      this.#unheard.delete(change);
+    }
+  }
+
   #items(name: string, items: readonly Item[]): proto.Items {
     const tree = this.genesis.id(name);
     if (this.genesis.tree(name).kind !== 'indexed_map') {
-      return { tree, keys: pack(items as Field[]), values: Buffer.alloc(0) };
+      return { tree, keys: pack(items as Field[]), values: Buffer.alloc(0), zeroValues: false };
     }
-    if (!items.every((item) => Array.isArray(item) && item.length === 2)) {
-      throw new ForkwoodError('invalid_argument', `the items of "${name}" are [key, value] pairs`);
+    if (!list('items', items).every((item) => Array.isArray(item) && item.length === 2)) {
+      throw invalid(`the items of "${name}" are [key, value] pairs`);
     }
     const pairs = items as [Field, Field][];
-    return { tree, keys: pack(pairs.map(([key]) => key)), values: pack(pairs.map(([, v]) => v)) };
+    return {
+      tree,
+      keys: pack(pairs.map(([key]) => key)),
+      values: pack(pairs.map(([, v]) => v)),
+      zeroValues: false,
+    };
   }
 }
 

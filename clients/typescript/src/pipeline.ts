@@ -6,6 +6,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { Deferred } from './batcher.js';
 import { errorFromWire, ForkwoodError, hasCode } from './errors.js';
 import * as proto from './generated/forkwood.js';
+import { invalid } from './input.js';
 import { enqueue, type PendingOp, Request } from './request.js';
 import type { Call } from './transport/call.js';
 import { decode, encode } from './transport/codec.js';
@@ -19,8 +20,19 @@ const WINDOW_BYTES = 4 << 20;
 const LARGE_RESPONSE_BYTES = 256 << 10;
 const RESUME_TRIES = 10;
 
+/** A call that alters the fork. */
+export interface Change {
+  readonly refusal: Error | undefined;
+}
+
+type CommitContent = Omit<proto.Commit, 'attempt'>;
+
 class Commit extends Deferred<proto.Header> {
-  constructor(readonly metadata: Buffer) {
+  constructor(
+    readonly content: CommitContent,
+    /** The changes that its caller could not yet know to be refused. */
+    readonly trustsIn: Change[],
+  ) {
     super();
   }
 }
@@ -63,6 +75,7 @@ export class Pipeline {
   private constructor(
     readonly link: Link,
     private readonly askOutcome: AskOutcome,
+    private readonly resumeToken: Buffer,
     attached: Attached,
   ) {
     ({ call: this.#call, fork: this.id, base: this.base, crowded: this.isCrowded } = attached);
@@ -78,7 +91,9 @@ export class Pipeline {
     // Counted before the wait, so that forks that are opened at once spread too.
     link.forks += 1;
     try {
-      return new Pipeline(link, ask, await attach(link, { open: { block } }, maxLagMs));
+      const resumeToken = randomBytes(16);
+      const attached = await attach(link, { open: { block, resumeToken } }, maxLagMs);
+      return new Pipeline(link, ask, resumeToken, attached);
     } catch (error) {
       link.forks -= 1;
       throw error;
@@ -91,9 +106,9 @@ export class Pipeline {
     this.#fillSoon();
   }
 
-  commit(metadata: Buffer): Promise<proto.Header> {
+  commit(content: CommitContent, trustsIn: Change[]): Promise<proto.Header> {
     if (this.#gone) return this.#verdictWithoutFork(this.#gone);
-    const commit = new Commit(metadata);
+    const commit = new Commit(content, trustsIn);
     this.#queue.push(commit);
     this.#fillSoon();
     return commit.promise;
@@ -126,10 +141,32 @@ export class Pipeline {
         break;
       }
       this.#queue.shift();
+      if (job instanceof Commit && this.#refuse(job)) continue;
       if (job instanceof Request) this.#unansweredBytes += job.bytes;
       this.#send(job, this.#acked + this.#unanswered.push(job));
     }
     this.#call.setWaiting(this.#unanswered.length > 0 || this.#closing);
+  }
+
+  /** Rejects a commit that must not be sent. All changes before it have been answered. */
+  #refuse(commit: Commit): boolean {
+    // To refuse an attempt that is in doubt would pass for its verdict.
+    if (this.inDoubt) return false;
+    // A change that failed with the fork is no reason: the commit then finds the fork gone.
+    const refusal = commit.trustsIn.find(
+      ({ refusal }) => refusal && !hasCode(refusal, 'fork_not_found'),
+    )?.refusal;
+    if (refusal) {
+      commit.reject(
+        invalid(`the commit was called before an earlier change was refused (${refusal.message})`),
+      );
+      return true;
+    }
+    if (commit.content.roots.length > 0 && !this.link.cluster.protocolRevision) {
+      commit.reject(invalid('servers of release 0.1 would commit without checking the roots'));
+      return true;
+    }
+    return false;
   }
 
   #hasRoomFor(job: Request | Commit | 'close'): boolean {
@@ -151,7 +188,7 @@ export class Pipeline {
       this.#call?.send([
         encode(proto.ForkRequest, {
           ...head,
-          commit: { attempt: this.attempt, metadata: job.metadata },
+          commit: { attempt: this.attempt, ...job.content },
         }),
       ]);
   }
@@ -229,7 +266,10 @@ export class Pipeline {
       }
       if (tries > 0) await sleep(this.link.settings.livenessMs / (2 * RESUME_TRIES));
       try {
-        const resume = { acked: this.#acked, resume: { fork: this.id } };
+        const resume = {
+          acked: this.#acked,
+          resume: { fork: this.id, resumeToken: this.resumeToken },
+        };
         const { call, lastRun } = await attach(this.link, resume);
         this.#call = call;
         for (const [at, job] of this.#unanswered.entries()) {
@@ -252,7 +292,8 @@ export class Pipeline {
       this.inDoubt = false;
       return this.#won;
     } catch (error) {
-      if (hasCode(error, 'not_committed', 'stale_base')) this.inDoubt = false;
+      // A refusal is the verdict on one attempt, and the next finds no fork.
+      this.inDoubt = hasCode(error, 'outcome_unknown');
       throw hasCode(error, 'not_committed') ? gone : error;
     }
   }

@@ -24,6 +24,8 @@ const SHARED_REQUEST_BYTES = 32 << 10;
 export class PendingOp extends Deferred<Answer> {
   /** As a repeated field, which both kinds of request number alike: such parts can be joined. */
   readonly bytes: Uint8Array;
+  /** Set as the server's refusal arrives, before any caller can have seen it. */
+  refusal: ForkwoodError | undefined;
 
   constructor(op: Op) {
     super();
@@ -36,9 +38,14 @@ export class PendingOp extends Deferred<Answer> {
   }
 
   settle({ answer }: proto.Answer): void {
-    if (!answer) this.reject(new ForkwoodError('unavailable', 'an answer of an unknown kind'));
-    else if (answer.$case === 'error') this.reject(errorFromWire(answer.value));
-    else this.resolve(answer);
+    if (answer && answer.$case !== 'error') {
+      this.resolve(answer);
+      return;
+    }
+    this.refusal = answer
+      ? errorFromWire(answer.value)
+      : new ForkwoodError('unavailable', 'an answer of an unknown kind');
+    this.reject(this.refusal);
   }
 }
 

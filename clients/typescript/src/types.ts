@@ -23,6 +23,9 @@ export interface TreeState {
 /** Every tree's state, by its name. */
 export type Roots = Record<string, TreeState>;
 
+/** Roots for any of the trees, by name. What `roots` gives is fit for it. */
+export type ExpectedRoots = Readonly<Record<string, Field | TreeState>>;
+
 export interface Header {
   /** Never reused, not even after a rewind. */
   number: number;

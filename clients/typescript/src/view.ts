@@ -4,10 +4,11 @@ import { ForkwoodError } from './errors.js';
 import { type Field, orZero, pack, unpack } from './field.js';
 import type * as proto from './generated/forkwood.js';
 import type { Genesis } from './genesis.js';
+import { list, whole } from './input.js';
 import { type Answer, type Op, PendingOp } from './request.js';
 import type { Leaf, LowLeaf, Roots } from './types.js';
 
-type AnswerOf<Kind> = Extract<Answer, { $case: Kind }>['value'];
+export type AnswerOf<Kind> = Extract<Answer, { $case: Kind }>['value'];
 
 /** Calls made in one turn of the event loop share a request. */
 export abstract class View {
@@ -32,11 +33,7 @@ export abstract class View {
   ): Promise<AnswerOf<Kind>> {
     const pending = new PendingOp(op);
     this.submit(pending);
-    const answer = await pending.promise;
-    if (!kinds.includes(answer.$case as Kind)) {
-      throw new ForkwoodError('unavailable', 'the server gave the wrong kind of answer');
-    }
-    return answer.value as AnswerOf<Kind>;
+    return ofKind(await pending.promise, ...kinds);
   }
 
   async roots(): Promise<Roots> {
@@ -75,9 +72,22 @@ export abstract class View {
 
   /** The block that added each leaf. A fork answers for its base. */
   async leafBlocks(tree: string, indices: readonly number[]): Promise<(number | undefined)[]> {
-    const value = { tree: this.genesis.id(tree), indices: indices.map((n) => whole('index', n)) };
+    const value = {
+      tree: this.genesis.id(tree),
+      indices: list('indices', indices).map((n) => whole('index', n)),
+    };
     return found(await this.run({ $case: 'leafBlock', value }, 'leafBlock'));
   }
+}
+
+export function ofKind<Kind extends Answer['$case']>(
+  answer: Answer,
+  ...kinds: Kind[]
+): AnswerOf<Kind> {
+  if (!kinds.includes(answer.$case as Kind)) {
+    throw new ForkwoodError('unavailable', 'the server gave the wrong kind of answer');
+  }
+  return answer.value as AnswerOf<Kind>;
 }
 
 function found({ numbers }: proto.Found): (number | undefined)[] {
@@ -93,13 +103,4 @@ export function leafFromWire(leaf: proto.Leaf | undefined): Leaf {
   };
 }
 
-/** Refuses what the encoding would round or wrap. */
-export function whole(what: string, value: number, most = Number.MAX_SAFE_INTEGER): number {
-  if (!Number.isInteger(value) || value < 0 || value > most) {
-    throw new ForkwoodError(
-      'invalid_argument',
-      `${what} ${value} is not an integer from 0 to ${most}`,
-    );
-  }
-  return value;
-}
+export { whole };

@@ -1,25 +1,56 @@
-// What all of an adapter's views share. Aztec's block number is Forkwood's height: it is used
-// again after an unwind, while a Forkwood block number never is.
+// What all of an adapter's views share: the cluster's blocks under Aztec's numbers.
+//
+// Aztec's block number is Forkwood's height, plus the blocks that an imported genesis holds. It is
+// used again after an unwind, while a Forkwood block number never is.
 
 import { getTreeHeight, MerkleTreeId, merkleTreeIds } from '@aztec/stdlib/trees';
 import { BlockHeader } from '@aztec/stdlib/tx';
 import { Batcher, Deferred } from '../batcher.js';
 import type { Client } from '../client.js';
 import { ForkwoodError } from '../errors.js';
+import { field } from '../field.js';
+import { invalid } from '../input.js';
 import type { Snapshot } from '../snapshot.js';
-import type { Header } from '../types.js';
-import { TREES, toStateReference } from './convert.js';
+import type { Header, Roots } from '../types.js';
+import { stateOf, TREES, toStateReference } from './convert.js';
+
+/** The trees of the `aztec` profile before its first block, which an imported genesis has lost. */
+const EMPTY_STATE: Roots = {
+  notes: {
+    root: field('0x2ac5dda169f6bb3b9ca09bbac34e14c94d1654597db740153a1288d859a8a30a'),
+    size: 0,
+  },
+  nullifiers: {
+    root: field('0x1ec3788cd1c32e54d889d67fe29e481114f9d4afe9b44b229aa29d8ad528dd31'),
+    size: 128,
+  },
+  public_data: {
+    root: field('0x23c08a6b1297210c5e24c76b9a936250a1ce2721576c26ea797c7ec35f9e46a9'),
+    size: 128,
+  },
+  messages: {
+    root: field('0x0d582c10ff8115413aa5b70564fdd2f3cefe1f33a1e43a47bc495081e91e73e5'),
+    size: 0,
+  },
+};
 
 export class Chain {
   readonly initialHeader: BlockHeader;
+  /** Aztec's number of the genesis: above 0 if it was imported from a chain with blocks. */
+  readonly firstNumber: number;
+  /** Raised by `removeHistoricalBlocks`, for this adapter alone. */
+  oldestNumber = 0;
   readonly #tips: Batcher<Deferred<Header>>;
   #lastRead: Snapshot | undefined;
 
   private constructor(
     readonly client: Client,
     readonly genesis: Header,
+    initialHeader: BlockHeader | undefined,
   ) {
-    this.initialHeader = BlockHeader.empty({ state: toStateReference(genesis.trees) });
+    this.firstNumber = stateOf(genesis.trees, MerkleTreeId.ARCHIVE).size - 1;
+    const state = toStateReference(this.firstNumber > 0 ? EMPTY_STATE : genesis.trees);
+    this.initialHeader = initialHeader ?? BlockHeader.empty({ state });
     this.#tips = new Batcher((callers) => {
       const tip = client.tip();
       for (const caller of callers) tip.then(caller.resolve, caller.reject);
@@ -27,18 +58,24 @@ export class Chain {
   }
 
   /** Refuses a cluster whose genesis is not one that Aztec could have made. */
-  static async open(client: Client): Promise<Chain> {
-    const misfit = (why: string) =>
-      new ForkwoodError('invalid_argument', `${why}: use the aztec profile, unseeded`);
+  static async open(client: Client, initialHeader?: BlockHeader): Promise<Chain> {
+    const misfit = (why: string) => invalid(`${why}: use the aztec profile, unseeded`);
     for (const treeId of merkleTreeIds()) {
       const { name, height } = client.genesis.tree(TREES[treeId]);
       if (height !== getTreeHeight(treeId)) throw misfit(`"${name}" has height ${height}`);
     }
-    const chain = new Chain(client, await client.header(0));
-    if (!(await chain.holds(chain.genesis, (await chain.initialHeader.hash()).toBuffer()))) {
+    const [genesis, tip] = await Promise.all([client.header(0), client.tip()]);
+    const chain = new Chain(client, genesis, initialHeader);
+    // At the tip, since the genesis leaves the window like any other block.
+    const first = await chain.view(tip).leaf(TREES[MerkleTreeId.ARCHIVE], 0);
+    if (!first?.key.equals((await chain.initialHeader.hash()).toBuffer())) {
       throw misfit("the archive does not start with the hash of Aztec's initial header");
     }
     return chain;
+  }
+
+  numberOf({ height }: Header): number {
+    return this.firstNumber + height;
   }
 
   /** Linearizable. Callers in one turn of the event loop share a request. */
@@ -48,8 +85,21 @@ export class Chain {
     return caller.promise;
   }
 
-  at(height: number): Promise<Header> {
-    return this.client.canonicalAt(height);
+  /** The canonical block with Aztec's number. */
+  async at(number: number): Promise<Header> {
+    if (number < this.firstNumber) {
+      const why = `this cluster was imported at block ${this.firstNumber}, after block ${number}`;
+      throw new ForkwoodError('block_pruned', why);
+    }
+    return this.client.canonicalAt(number - this.firstNumber);
+  }
+
+  /** Refuses a block that `removeHistoricalBlocks` has given up. */
+  checkKept(number: number): void {
+    if (number < this.oldestNumber) {
+      const why = `block ${number} is older than the oldest historical block, ${this.oldestNumber}`;
+      throw new ForkwoodError('block_pruned', why);
+    }
   }
 
   /** Readers of one block get one view, so that their reads share requests. */
@@ -58,10 +108,11 @@ export class Chain {
     return this.#lastRead;
   }
 
-  /** Whether this block is the Aztec block with this hash. */
-  async holds(header: Header, blockHash: Buffer): Promise<boolean> {
+  /** Whether this block is the Aztec block with this header, by its hash and by its state. */
+  async holds(block: Header, header: BlockHeader): Promise<boolean> {
+    if (!toStateReference(block.trees).equals(header.state)) return false;
     const archive = TREES[MerkleTreeId.ARCHIVE];
-    const leaf = await this.view(header).leaf(archive, header.height);
-    return leaf?.key.equals(blockHash) ?? false;
+    const leaf = await this.view(block).leaf(archive, this.numberOf(block));
+    return leaf?.key.equals((await header.hash()).toBuffer()) ?? false;
   }
 }

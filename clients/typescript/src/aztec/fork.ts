@@ -12,25 +12,30 @@ import { MerkleTreeId } from '@aztec/stdlib/trees';
 import type { BlockHeader } from '@aztec/stdlib/tx';
 import { WorldStateRevision } from '@aztec/stdlib/world-state';
 import { ForkwoodError } from '../errors.js';
+import type { Field } from '../field.js';
 import type { Fork } from '../fork.js';
-import type { Header } from '../types.js';
+import type { Header, Roots } from '../types.js';
+import { CallOrder } from './call-order.js';
 import type { Chain } from './chain.js';
 import * as convert from './convert.js';
 import { TREES } from './convert.js';
+import type { Follower } from './follower.js';
 import { Reader } from './reader.js';
 
 /** Aztec's revisions number their forks. Forkwood's own ids are secrets, and too long for that. */
 let forksMade = 0;
 
 export class AztecFork extends Reader implements MerkleTreeWriteOperations {
-  /** Settles when the newest call that needs several round trips is over. */
-  #barrier: Promise<void> | undefined;
+  readonly #order = new CallOrder();
+  /** The fork as `updateArchive` left it at the end of its first block. */
+  #block: { hash: Field; roots: Roots } | undefined;
   /** The open checkpoints, once every call made so far has run. */
   #depth = 0;
 
   /** @internal */
   constructor(
     chain: Chain,
+    private readonly follower: Follower,
     private readonly fork: Fork,
     private readonly closeDelayMs = 0,
   ) {
@@ -38,20 +43,11 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
   }
 
   protected once<T>(request: (fork: Fork) => Promise<T>): Promise<T> {
-    return this.#barrier ? this.#barrier.then(() => request(this.fork)) : request(this.fork);
+    return this.#order.submit(() => request(this.fork));
   }
 
   protected atomically<T>(requests: (fork: Fork) => Promise<T>): Promise<T> {
-    const result = this.once(requests);
-    const lift = () => {
-      if (this.#barrier === barrier) this.#barrier = undefined;
-    };
-    const over = () => {};
-    const barrier = result.then(over, over);
-    // Lifted in the same burst of callbacks as the calls that wait, so none can slip between.
-    void barrier.then(lift);
-    this.#barrier = barrier;
-    return result;
+    return this.#order.alone(() => requests(this.fork));
   }
 
   async appendLeaves<ID extends MerkleTreeId>(treeId: ID, leaves: MerkleTreeLeafType<ID>[]) {
@@ -63,7 +59,12 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
     return this.atomically(async (fork) => {
       const [roots, hash] = await Promise.all([fork.roots(), header.hash()]);
       convert.checkState(roots, header.state, 'update archive tree');
-      await fork.write({ [TREES[MerkleTreeId.ARCHIVE]]: [hash.toBuffer()] });
+      const written = fork.write({ [TREES[MerkleTreeId.ARCHIVE]]: [hash.toBuffer()] });
+      const [, archived] = await Promise.all([written, fork.roots()]);
+      const blocks = (trees: Roots) => convert.stateOf(trees, MerkleTreeId.ARCHIVE).size;
+      if (blocks(roots) === blocks(fork.base.trees)) {
+        this.#block = { hash: hash.toBuffer(), roots: archived };
+      }
     });
   }
 
@@ -130,21 +131,23 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
 
   /**
    * Makes this fork the next block without executing it again, which Aztec cannot do. The fork
-   * must hold exactly one block, ended by `updateArchive`, and its base must still be the tip.
+   * must hold exactly one block, ended by `updateArchive`, and nothing after it. Its base must still be the tip.
    */
   commit(): Promise<Header> {
     return this.atomically(async (fork) => {
-      // A fork whose outcome is unknown answers nothing until a commit has learned it.
-      if (!fork.inDoubt) {
-        const archived = convert.stateOf(await fork.roots(), MerkleTreeId.ARCHIVE).size;
-        const blocks = archived - convert.stateOf(fork.base.trees, MerkleTreeId.ARCHIVE).size;
-        if (blocks !== 1) {
-          const message = `the fork holds ${blocks} blocks, and a commit takes exactly one`;
-          throw new ForkwoodError('invalid_argument', message);
-        }
+      if (!this.#block) {
+        const message = 'the fork holds 0 blocks, and a commit takes exactly one';
+        throw new ForkwoodError('invalid_argument', message);
       }
-      return fork.commit();
+      const block = await fork.commit(this.#block.hash, this.#block.roots);
+      this.follower.committed(block);
+      return block;
     });
+  }
+
+  /** Lets other nodes' forks share the work of this one as it now stands. */
+  publish(): Promise<void> {
+    return this.once((fork) => fork.publish());
   }
 
   close(): Promise<void> {

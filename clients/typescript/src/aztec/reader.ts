@@ -1,6 +1,7 @@
 // Aztec's read interface over any Forkwood view.
 
 import { BlockNumber } from '@aztec/foundation/branded-types';
+import { Fr } from '@aztec/foundation/curves/bn254';
 import type { IndexedTreeLeafPreimage, SiblingPath } from '@aztec/foundation/trees';
 import type {
   IndexedTreeId,
@@ -11,6 +12,7 @@ import type {
 import type { MerkleTreeId, TreeHeights } from '@aztec/stdlib/trees';
 import type { BlockHeader, StateReference } from '@aztec/stdlib/tx';
 import type { WorldStateRevision } from '@aztec/stdlib/world-state';
+import { ForkwoodError } from '../errors.js';
 import { field } from '../field.js';
 import type { View } from '../view.js';
 import type { Chain } from './chain.js';
@@ -73,7 +75,11 @@ export abstract class Reader implements MerkleTreeReadOperations {
     index: bigint,
   ): Promise<MerkleTreeLeafType<ID> | undefined> {
     const leaf = await this.once((view) => view.leaf(TREES[treeId], Number(index)));
-    return leaf && (convert.toLeafValue(treeId, leaf) as MerkleTreeLeafType<ID>);
+    if (leaf) return convert.toLeafValue(treeId, leaf) as MerkleTreeLeafType<ID>;
+    // Aztec's VM reads past the size of such a tree, and relies on finding zero there.
+    const isAppendOnly = this.chain.client.genesis.tree(TREES[treeId]).kind === 'append_only';
+    const isSnapshot = this.revision.blockNumber > 0;
+    return isAppendOnly && !isSnapshot ? (Fr.ZERO as MerkleTreeLeafType<ID>) : undefined;
   }
 
   findLeafIndices<ID extends MerkleTreeId>(treeId: ID, values: MerkleTreeLeafType<ID>[]) {
@@ -111,9 +117,13 @@ export abstract class Reader implements MerkleTreeReadOperations {
   ): Promise<(BlockNumber | undefined)[]> {
     const indices = leafIndices.map(Number);
     const blocks = await this.once((view) => view.leafBlocks(TREES[treeId], indices));
+    if (this.chain.firstNumber > 0 && blocks.includes(0)) {
+      const why = `it is not known which block up to ${this.chain.firstNumber} added an imported leaf`;
+      throw new ForkwoodError('block_pruned', why);
+    }
     const distinct = [...new Set(blocks)].filter((block) => block !== undefined);
     const headers = await Promise.all(distinct.map((block) => this.chain.client.header(block)));
-    const heights = new Map(headers.map(({ number, height }) => [number, BlockNumber(height)]));
-    return blocks.map((block) => (block === undefined ? block : heights.get(block)));
+    const numbers = new Map(headers.map((it) => [it.number, BlockNumber(this.chain.numberOf(it))]));
+    return blocks.map((block) => (block === undefined ? block : numbers.get(block)));
   }
 }

@@ -4,6 +4,7 @@ import { WorldStateRevision } from '@aztec/stdlib/world-state';
 import type { Header } from '../types.js';
 import type { View } from '../view.js';
 import type { Chain } from './chain.js';
+import type { Follower } from './follower.js';
 import { Reader } from './reader.js';
 
 export class BlockReader extends Reader {
@@ -15,20 +16,20 @@ export class BlockReader extends Reader {
     super(chain, revision);
   }
 
-  /** Each call reads whichever block is the tip by then. */
-  static ofTip(chain: Chain): BlockReader {
-    return new BlockReader(chain, WorldStateRevision.empty(), () => chain.tip());
+  /** Each call reads whichever block is the node's latest by then. */
+  static ofLatest(chain: Chain, follower: Follower): BlockReader {
+    return new BlockReader(chain, WorldStateRevision.empty(), () => follower.latest());
   }
 
   /**
-   * Stays with the first block that it finds at this height, so that its answers never mix two
+   * Stays with the first block that it finds with this number, so that its answers never mix two
    * branches of a reorg. Until there is such a block, every call looks again.
    */
-  static ofHeight(chain: Chain, height: number): BlockReader {
+  static ofNumber(chain: Chain, follower: Follower, number: number): BlockReader {
     let found: Promise<Header> | undefined;
     const block = () => {
       if (!found) {
-        found = chain.at(height);
+        found = follower.at(number);
         found.catch(() => {
           found = undefined;
         });
@@ -36,7 +37,10 @@ export class BlockReader extends Reader {
       return found;
     };
     void block();
-    return new BlockReader(chain, new WorldStateRevision(0, height, false), block);
+    return new BlockReader(chain, new WorldStateRevision(0, number, false), async () => {
+      chain.checkKept(number);
+      return block();
+    });
   }
 
   protected async once<T>(request: (view: View) => Promise<T>): Promise<T> {

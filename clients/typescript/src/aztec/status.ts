@@ -4,6 +4,7 @@ import { BlockNumber } from '@aztec/foundation/branded-types';
 import { Fr } from '@aztec/foundation/curves/bn254';
 import { MerkleTreeId } from '@aztec/stdlib/trees';
 import type { MerkleTreeAdminDatabase } from '@aztec/world-state';
+import type { Header } from '../types.js';
 import type { Chain } from './chain.js';
 import { stateOf, TREES } from './convert.js';
 
@@ -22,16 +23,20 @@ const NO_LMDB = {
   blockIndicesDBStats: NO_TABLE,
 };
 
-export async function fullStatus(chain: Chain): Promise<FullStatus> {
-  const { tip, finalized, oldestReadable } = await chain.client.chain();
+export async function fullStatus(chain: Chain, head: Header): Promise<FullStatus> {
+  const { finalized, oldestReadable } = await chain.client.chain();
+  const headNumber = chain.numberOf(head);
   const summary = {
-    unfinalizedBlockNumber: BlockNumber(tip.height),
-    finalizedBlockNumber: BlockNumber(finalized.height),
-    oldestHistoricalBlock: BlockNumber(oldestReadable.height),
+    unfinalizedBlockNumber: BlockNumber(headNumber),
+    finalizedBlockNumber: BlockNumber(Math.min(chain.numberOf(finalized), headNumber)),
+    // Aztec's history starts at block 1, once there is one.
+    oldestHistoricalBlock: BlockNumber(
+      Math.max(Math.min(1, headNumber), chain.numberOf(oldestReadable), chain.oldestNumber),
+    ),
     treesAreSynched: true,
   };
   const meta = (treeId: MerkleTreeId) => {
-    const now = stateOf(tip.trees, treeId);
+    const now = stateOf(head.trees, treeId);
     const initial = stateOf(chain.genesis.trees, treeId);
     return {
       name: TREES[treeId],

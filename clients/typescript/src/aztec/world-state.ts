@@ -8,10 +8,9 @@ import type { MerkleTreeReadOperations } from '@aztec/stdlib/interfaces/server';
 import type { BlockHeader } from '@aztec/stdlib/tx';
 import type { MerkleTreeAdminDatabase } from '@aztec/world-state';
 import type { Client } from '../client.js';
-import { ForkwoodError, hasCode } from '../errors.js';
-import { blockLeaves } from './block.js';
+import { invalid } from '../input.js';
 import { Chain } from './chain.js';
-import { checkState } from './convert.js';
+import { Follower } from './follower.js';
 import { AztecFork } from './fork.js';
 import { BlockReader } from './snapshot.js';
 import { type FullStatus, fullStatus, type StatusSummary } from './status.js';
@@ -23,11 +22,21 @@ export class ForkwoodWorldState implements MerkleTreeAdminDatabase {
   /** Changes to the chain run one at a time, in the order of the calls. */
   #lastChange: Promise<unknown> = Promise.resolve();
 
-  private constructor(private readonly chain: Chain) {}
+  readonly #follower: Follower;
 
-  /** Takes over the client, and closes it in `close`. */
-  static async open(client: Client): Promise<ForkwoodWorldState> {
-    return new ForkwoodWorldState(await Chain.open(client));
+  private constructor(private readonly chain: Chain) {
+    this.#follower = new Follower(chain);
+  }
+
+  /**
+   * Takes over the client, and closes it in `close`. Only an imported chain of a network with
+   * prefilled public data needs its `initialHeader`.
+   */
+  static async open(
+    client: Client,
+    { initialHeader }: { initialHeader?: BlockHeader } = {},
+  ): Promise<ForkwoodWorldState> {
+    return new ForkwoodWorldState(await Chain.open(client, initialHeader));
   }
 
   getInitialHeader(): BlockHeader {
@@ -35,19 +44,22 @@ export class ForkwoodWorldState implements MerkleTreeAdminDatabase {
   }
 
   getCommitted(): MerkleTreeReadOperations {
-    return BlockReader.ofTip(this.chain);
+    return BlockReader.ofLatest(this.chain, this.#follower);
   }
 
   getSnapshot(blockNumber: number): MerkleTreeReadOperations {
-    return BlockReader.ofHeight(this.chain, blockNumber);
+    return BlockReader.ofNumber(this.chain, this.#follower, blockNumber);
   }
 
   /** The fork's lease is renewed until it is closed, as Aztec's forks have none. */
   async fork(blockNumber?: BlockNumber, options?: { closeDelayMs?: number }): Promise<AztecFork> {
     await this.#lastChange;
-    const base = blockNumber === undefined ? undefined : await this.chain.at(blockNumber);
-    const fork = await this.chain.client.fork({ block: base?.number, keepAliveMs: KEEP_ALIVE_MS });
-    return new AztecFork(this.chain, fork, options?.closeDelayMs);
+    if (blockNumber !== undefined) this.chain.checkKept(blockNumber);
+    const base = await (blockNumber === undefined
+      ? this.#follower.latest()
+      : this.#follower.at(blockNumber));
+    const fork = await this.chain.client.fork({ block: base.number, keepAliveMs: KEEP_ALIVE_MS });
+    return new AztecFork(this.chain, this.#follower, fork, options?.closeDelayMs);
   }
 
   /**
@@ -55,55 +67,35 @@ export class ForkwoodWorldState implements MerkleTreeAdminDatabase {
    * follow one chain into one cluster, and a call that failed may be made again.
    */
   handleL2BlockAndMessages(block: L2Block, l1ToL2Messages: Fr[]): Promise<FullStatus> {
-    return this.#change(async () => {
-      const hash = (await block.hash()).toBuffer();
-      try {
-        await this.#commit(block, l1ToL2Messages, hash);
-      } catch (error) {
-        const passed =
-          hasCode(error, 'stale_base') && (await this.chain.tip()).height >= block.number;
-        if (!passed || !(await this.chain.holds(await this.chain.at(block.number), hash)))
-          throw error;
-      }
-    });
-  }
-
-  async #commit(block: L2Block, messages: Fr[], hash: Buffer): Promise<void> {
-    const leaves = blockLeaves(block, messages, hash);
-    await using fork = await this.chain.client.fork();
-    if (fork.base.height + 1 !== block.number) {
-      const message = `block ${block.number} does not follow the tip, block ${fork.base.height}`;
-      throw new ForkwoodError('stale_base', message);
-    }
-    const [, roots] = await Promise.all([fork.write(leaves), fork.roots()]);
-    checkState(roots, block.header.state, 'synch block');
-    await fork.commit(hash);
+    return this.#change(() => this.#follower.sync(block, l1ToL2Messages));
   }
 
   unwindBlocks(toBlockNumber: BlockNumber): Promise<FullStatus> {
-    return this.#change(async () => {
-      // The tip is read first, so the rewind is refused if the chain moves in between.
-      const tip = await this.chain.tip();
-      const to = await this.chain.at(toBlockNumber);
-      await this.chain.client.rewind(tip.number, to.number);
-    });
+    return this.#change(() => this.#follower.unwind(toBlockNumber));
   }
 
   async setFinalized(toBlockNumber: BlockNumber): Promise<StatusSummary> {
     const status = await this.#change(async () => {
-      await this.chain.client.finalize((await this.chain.at(toBlockNumber)).number);
+      const { finalized } = await this.chain.client.chain();
+      if (toBlockNumber <= this.chain.numberOf(finalized)) return;
+      await this.chain.client.finalize((await this.#follower.at(toBlockNumber)).number);
     });
     return status.summary;
   }
 
-  /** The cluster prunes by its own `history_blocks`, so this only reports what is kept. */
-  removeHistoricalBlocks(_toBlockNumber: BlockNumber): Promise<FullStatus> {
-    return this.#change(async () => {});
+  /** Refuses older blocks on this adapter. The cluster prunes by its own `history_blocks`. */
+  removeHistoricalBlocks(toBlockNumber: BlockNumber): Promise<FullStatus> {
+    return this.#change(async () => {
+      const finalized = this.chain.numberOf((await this.chain.client.chain()).finalized);
+      if (toBlockNumber > finalized) {
+        throw invalid(`block ${toBlockNumber} is above the finalized block, ${finalized}`);
+      }
+      this.chain.oldestNumber = Math.max(this.chain.oldestNumber, toBlockNumber);
+    });
   }
 
   async getStatusSummary(): Promise<StatusSummary> {
-    await this.#lastChange;
-    return (await fullStatus(this.chain)).summary;
+    return (await this.#change(async () => {})).summary;
   }
 
   backupTo(): Promise<never> {
@@ -120,12 +112,14 @@ export class ForkwoodWorldState implements MerkleTreeAdminDatabase {
   }
 
   #change(change: () => Promise<void>): Promise<FullStatus> {
-    const status = this.#lastChange.then(change).then(() => fullStatus(this.chain));
+    const status = this.#lastChange
+      .then(change)
+      .then(async () => fullStatus(this.chain, await this.#follower.head()));
     this.#lastChange = status.catch(() => {});
     return status;
   }
 }
 
 function refuse(why: string): Promise<never> {
-  return Promise.reject(new ForkwoodError('invalid_argument', why));
+  return Promise.reject(invalid(why));
 }

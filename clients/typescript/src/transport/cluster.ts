@@ -5,7 +5,7 @@ import type { Settings } from '../config.js';
 import { ForkwoodError, hasCode } from '../errors.js';
 import * as proto from '../generated/forkwood.js';
 import { Unreachable } from './failure.js';
-import { Link } from './link.js';
+import { type ClusterFacts, Link } from './link.js';
 
 /** A call that finds the list of servers older than this has it fetched again, without waiting. */
 const SERVER_LIST_LIFE_MS = 30_000;
@@ -31,14 +31,15 @@ export interface Routing {
 
 export class Cluster {
   #links: Link[];
-  #id: string | undefined;
+  readonly #facts: ClusterFacts = {};
   #listExpiresMs = 0;
   #closed = false;
   /** Servers that have left, but still hold forks of this client. */
   #retired: Link[] = [];
 
   constructor(private readonly settings: Settings) {
-    const seed = (address: string) => new Link({ id: 0, address, voter: false }, settings);
+    const seed = (address: string) =>
+      new Link({ id: 0, address, voter: false }, settings, this.#facts);
     this.#links = settings.servers.map(seed);
   }
 
@@ -51,14 +52,10 @@ export class Cluster {
     this.#listExpiresMs = performance.now() + SERVER_LIST_LIFE_MS;
     const described = await this.onFirst((link) => link.unary('Describe', [], proto.Description));
     const isPartial = described.servers.some(({ id }) => !(id in described.offeredCores));
-    if (isPartial && !this.#id) this.#listExpiresMs = performance.now() + PARTIAL_LIST_LIFE_MS;
-    this.#id ??= described.clusterId;
-    if (this.#id !== described.clusterId) {
-      throw new ForkwoodError(
-        'unavailable',
-        `cluster ${this.#id} has become ${described.clusterId}`,
-      );
-    }
+    if (isPartial && !this.#facts.id)
+      this.#listExpiresMs = performance.now() + PARTIAL_LIST_LIFE_MS;
+    this.#facts.id ??= described.clusterId;
+    this.#facts.protocolRevision = described.protocolRevision;
     if (!this.#closed) this.#list(described);
     return described;
   }
@@ -68,7 +65,10 @@ export class Cluster {
     const same = (a: proto.Server, b: proto.Server) => a.id === b.id && a.address === b.address;
     this.#links = servers
       .toSorted((a, b) => a.id - b.id)
-      .map((to) => known.find((link) => same(link.server, to)) ?? new Link(to, this.settings));
+      .map(
+        (to) =>
+          known.find((link) => same(link.server, to)) ?? new Link(to, this.settings, this.#facts),
+      );
     for (const link of this.#links) link.cores = offeredCores[link.server.id] ?? link.cores;
     const left = known.filter((link) => !this.#links.includes(link));
     this.#retired = left.filter((link) => link.forks > 0);
@@ -89,7 +89,7 @@ export class Cluster {
     let mayHaveHappened = routing.change === 'in_doubt';
     let last = this.#closed
       ? new ForkwoodError('unavailable', 'the client is closed')
-      : new ForkwoodError('invalid_argument', 'the cluster has no such server');
+      : new ForkwoodError('unavailable', 'the cluster has no such server');
     let detours = 0;
     for (let pauseMs = 20; !this.#closed; pauseMs = Math.min(2 * pauseMs, 400)) {
       let worthRepeating = false;

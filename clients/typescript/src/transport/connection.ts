@@ -1,7 +1,11 @@
 // One HTTP/2 connection to a server, and the watch for that server's silence.
 
 import type { EventEmitter } from 'node:events';
-import { type ClientHttp2Session, connect as connectHttp2 } from 'node:http2';
+import {
+  type ClientHttp2Session,
+  connect as connectHttp2,
+  type OutgoingHttpHeaders,
+} from 'node:http2';
 import type { Socket } from 'node:net';
 import type { Settings } from '../config.js';
 import { ForkwoodError } from '../errors.js';
@@ -70,14 +74,15 @@ export class Connection {
     return !this.#ended && !this.#session.closed && !this.#session.destroyed;
   }
 
-  call(method: string, maxLagMs?: number): Call {
+  call(method: string, headers: OutgoingHttpHeaders): Call {
     if (!this.isOpen) throw new Unreachable(`${this.address} has hung up`, false, false);
     const stream = this.#session.request({
       ':method': 'POST',
       ':path': `/forkwood.v1.Forkwood/${method}`,
       'content-type': 'application/grpc',
       te: 'trailers',
-      ...(maxLagMs && { 'forkwood-max-lag-ms': maxLagMs }),
+      'user-agent': 'forkwood-typescript',
+      ...headers,
     });
     const watch = (waiting: boolean) => {
       if (waiting) this.#waiting.add(call);

@@ -8,6 +8,13 @@ import { decode } from './codec.js';
 import { Connection } from './connection.js';
 import { Unreachable } from './failure.js';
 
+/** What the first server has told of its cluster. All links of a client share one. */
+export interface ClusterFacts {
+  /** Every call names it, so that another cluster at the same address refuses the call. */
+  id?: string;
+  protocolRevision?: number;
+}
+
 export class Link {
   /** This client's live forks there. */
   forks = 0;
@@ -21,6 +28,7 @@ export class Link {
   constructor(
     readonly server: proto.Server,
     readonly settings: Settings,
+    readonly cluster: ClusterFacts,
   ) {}
 
   /**
@@ -43,7 +51,11 @@ export class Link {
     }
     const connection = this.#connection;
     await connection.greeted;
-    return connection.call(method, maxLagMs);
+    const { id } = this.cluster;
+    return connection.call(method, {
+      ...(id && { 'forkwood-cluster-bin': Buffer.from(id).toString('base64') }),
+      ...(maxLagMs && { 'forkwood-max-lag-ms': maxLagMs }),
+    });
   }
 
   async unary<T>(

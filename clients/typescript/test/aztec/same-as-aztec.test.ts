@@ -99,6 +99,9 @@ async function survey(view: MerkleTreeReadOperations, blocks: Built[]): Promise<
   ] as const;
 
   const answers: unknown[] = [await view.getStateReference(), view.getInitialHeader().toBuffer()];
+  for (const treeId of [NOTE_HASH_TREE, L1_TO_L2_MESSAGE_TREE, ARCHIVE]) {
+    answers.push(await view.getLeafValue(treeId, 1n << 20n));
+  }
   for (const [treeId, values] of targets) {
     const info = await view.getTreeInfo(treeId);
     const found = await view.findLeafIndices(treeId, [...values]);
@@ -144,7 +147,10 @@ async function buildAndSync(shape: Shape): Promise<void> {
   await same((state) => survey(state.getCommitted(), everSynced));
 }
 
-test('genesis', () => same((state) => survey(state.getCommitted(), [])));
+test('genesis', async () => {
+  await same((state) => survey(state.getCommitted(), []));
+  await same(async (state) => ({ ...(await state.getStatusSummary()) }));
+});
 
 test('padded blocks give the same witnesses, roots and reads', async () => {
   await buildAndSync({ txs: 12 });
@@ -185,6 +191,21 @@ test('no unwind passes the finalized block', async () => {
   await same((state) => refused(state.unwindBlocks(BlockNumber(99))));
   await same((state) => refused(state.setFinalized(BlockNumber(99))));
   await same((state) => state.getCommitted().getStateReference());
+});
+
+test('historical blocks that are removed are refused', async () => {
+  await same(async (state) => {
+    const madeBefore = state.getSnapshot(1);
+    await madeBefore.getStateReference();
+    const { summary } = await state.removeHistoricalBlocks(BlockNumber(2));
+    return [
+      summary.oldestHistoricalBlock,
+      await refused(madeBefore.getStateReference()),
+      await refused(state.fork(BlockNumber(1))),
+      await state.getSnapshot(2).getStateReference(),
+    ];
+  });
+  await same((state) => refused(state.removeHistoricalBlocks(BlockNumber(4))));
 });
 
 test('a block with the wrong number or state is refused, and changes nothing', async () => {

@@ -1,6 +1,7 @@
 // What the adapter does beyond Aztec's own world state, because many nodes share one cluster.
 
 import assert from 'node:assert/strict';
+import { join } from 'node:path';
 import { after, test } from 'node:test';
 import { BlockNumber } from '@aztec/foundation/branded-types';
 import { MerkleTreeId } from '@aztec/stdlib/trees';
@@ -8,7 +9,7 @@ import { BlockHeader } from '@aztec/stdlib/tx';
 import { ServerWorldStateSynchronizer } from '@aztec/world-state';
 import { ForkwoodWorldState } from '../../src/aztec/index.js';
 import { BlockMaker, type Built, execute, stopHasher } from '../support/aztec.js';
-import { LocalCluster } from '../support/cluster.js';
+import { forkwood, LocalCluster } from '../support/cluster.js';
 
 const cluster = await LocalCluster.start('--profile', 'aztec');
 const client = await cluster.connect();
@@ -48,6 +49,89 @@ test('the fork that built a block becomes that block', async () => {
   await sync(node, built);
   assert.deepEqual(await client.tip(), header);
   assert.ok((await node.getCommitted().getStateReference()).equals(built.block.header.state));
+});
+
+test('a commit takes nothing that follows the block, and can be asked for again', async () => {
+  await using fork = await node.fork();
+  await execute(fork, await draft());
+  await fork.createCheckpoint();
+  await fork.appendLeaves(MerkleTreeId.NOTE_HASH_TREE, maker.frs(1));
+  await assert.rejects(fork.commit(), { code: 'invalid_argument', message: /root of tree/ });
+  await fork.revertCheckpoint();
+  const [block, again] = await Promise.all([fork.commit(), fork.commit()]);
+  assert.deepEqual([again, await client.tip()], [block, block]);
+});
+
+test('a node whose source lags drops no block, and one that is overtaken syncs each', async () => {
+  const built = await build();
+  await sync(node, built);
+  const tip = await client.tip();
+  const lagging = await ForkwoodWorldState.open(await cluster.connect());
+  const latest = async () => (await lagging.getStatusSummary()).unfinalizedBlockNumber;
+  await lagging.unwindBlocks(BlockNumber(tip.height - 1));
+  assert.deepEqual([await latest(), await client.tip()], [tip.height - 1, tip]);
+  assert.ok(!(await lagging.getCommitted().getStateReference()).equals(built.block.header.state));
+  await sync(node, await build());
+  await sync(lagging, built);
+  assert.equal(await latest(), tip.height);
+  await lagging.close();
+});
+
+test('a reorg unwinds the cluster once, whichever node sees it first', async () => {
+  const [dropped, replacement] = [await build(), await build()];
+  const parent = BlockNumber(dropped.block.number - 1);
+  const open = async () => ForkwoodWorldState.open(await cluster.connect());
+  await sync(node, dropped);
+  const before = await client.tip();
+  const [restarted, stale] = [await open(), await open()];
+  await Promise.all([restarted.unwindBlocks(parent), stale.unwindBlocks(parent)]);
+  await sync(restarted, replacement);
+  // This node's source has yet to see the reorg.
+  await assert.rejects(sync(stale, dropped), { code: 'stale_base' });
+  await node.unwindBlocks(parent);
+  await sync(node, replacement);
+  const tip = await client.tip();
+  assert.deepEqual([tip.number, tip.parent], [before.number + 1, before.parent]);
+  assert.ok((await node.getCommitted().getStateReference()).equals(replacement.block.header.state));
+  await Promise.all([restarted.close(), stale.close()]);
+});
+
+test('calls that wait for the same call do not overtake each other', async () => {
+  await using fork = await node.fork();
+  const { size } = await fork.getTreeInfo(MerkleTreeId.NOTE_HASH_TREE);
+  const archived = fork.updateArchive(BlockHeader.empty({ state: await fork.getStateReference() }));
+  const notes = maker.frs(8);
+  const next = notes.values();
+  const append = async (hops: number) => {
+    await archived;
+    for (let hop = 0; hop < hops; hop++) await undefined;
+    await fork.appendLeaves(MerkleTreeId.NOTE_HASH_TREE, [next.next().value ?? assert.fail()]);
+  };
+  await Promise.all(notes.map((_, hops) => append(hops)));
+  const places = await fork.findLeafIndices(MerkleTreeId.NOTE_HASH_TREE, notes);
+  assert.deepEqual(
+    places,
+    notes.map((_, at) => size + BigInt(at)),
+  );
+});
+
+test('an imported chain goes on with its next block', async () => {
+  const { height } = await client.tip();
+  const csv = join(cluster.dir, 'csv');
+  await forkwood('export', '--cluster', cluster.configPath, '--to', csv);
+  await using imported = await LocalCluster.imported(csv);
+  const state = await ForkwoodWorldState.open(await imported.connect());
+  const built = await build();
+  const { summary } = await sync(state, built);
+  assert.deepEqual(
+    [summary.unfinalizedBlockNumber, summary.oldestHistoricalBlock],
+    [height + 1, height],
+  );
+  assert.ok(
+    (await state.getSnapshot(height + 1).getStateReference()).equals(built.block.header.state),
+  );
+  await assert.rejects(state.getSnapshot(height - 1).getStateReference(), { code: 'block_pruned' });
+  await state.close();
 });
 
 test('a snapshot and a fork stay with their block through a reorg', async () => {

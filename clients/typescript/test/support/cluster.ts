@@ -27,6 +27,18 @@ export class LocalCluster implements AsyncDisposable {
     return cluster;
   }
 
+  /** One voter, whose genesis is an exported state of the aztec profile. */
+  static async imported(csv: string): Promise<LocalCluster> {
+    const cluster = await LocalCluster.start('--voters', '1', '--profile', 'aztec');
+    await cluster.down();
+    const data = join(cluster.dir, 'node-1/data');
+    await rm(data, { recursive: true });
+    await forkwood('import', '--from', csv, '--data', data);
+    await forkwood('found', '--config', join(cluster.dir, 'node-1/server.toml'));
+    await cluster.up();
+    return cluster;
+  }
+
   get configPath(): string {
     return join(this.dir, 'client.toml');
   }
@@ -68,6 +80,15 @@ export class LocalCluster implements AsyncDisposable {
       const path = join(this.dir, `node-${server}/server.toml`);
       await writeFile(path, stringify({ ...parse(await readFile(path, 'utf8')), ...settings }));
     }
+    await this.up();
+  }
+
+  /** Makes the one stopped server a new cluster, with the same address and certificates. */
+  async refound(name: string): Promise<void> {
+    const path = join(this.dir, 'node-1/server.toml');
+    await writeFile(path, stringify({ ...parse(await readFile(path, 'utf8')), cluster: name }));
+    await rm(join(this.dir, 'node-1/data'), { recursive: true });
+    await forkwood('found', '--config', path);
     await this.up();
   }
 

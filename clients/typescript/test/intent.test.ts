@@ -1,0 +1,64 @@
+// A call does what its caller meant, or is refused.
+
+import assert from 'node:assert/strict';
+import { after, test } from 'node:test';
+import { type Field, type Fork, field } from '../src/index.js';
+import { LocalCluster } from './support/cluster.js';
+
+const cluster = await LocalCluster.start('--voters', '1');
+const client = await cluster.connect();
+after(async () => {
+  await client.close();
+  await cluster[Symbol.asyncDispose]();
+});
+
+const INVALID = { code: 'invalid_argument' };
+
+test('arguments that JavaScript would read as nothing are refused', async () => {
+  await using fork = await client.fork();
+  const mistakes: (() => Promise<unknown>)[] = [
+    () => fork.write(new Map([['notes', [field(1)]]]) as never),
+    () => fork.write(Promise.resolve({ notes: [field(1)] }) as never),
+    () => fork.write({ notes: new Set([field(1)]) as never }),
+    () => fork.find('notes', new Set([field(1)]) as never),
+    () => fork.commit({ roots: {} } as never),
+    () => fork.commit(undefined, new Map([['notes', field(1)]]) as never),
+    () => client.fork(0 as never),
+    () => client.fork({ base: 0 } as never),
+    () => cluster.connect({ liveness: 1 } as never),
+  ];
+  for (const mistake of mistakes) await assert.rejects(mistake, INVALID, String(mistake));
+});
+
+test('a commit that is called before a refusal is heard fails too', async () => {
+  const refusedChanges = [
+    (fork: Fork) => fork.write({ nullifiers: [field(1)] }),
+    (fork: Fork) => fork.write({ notes: [Buffer.alloc(3) as Field] }),
+    (fork: Fork) => fork.revert(),
+  ];
+  for (const refusedChange of refusedChanges) {
+    await using fork = await client.fork();
+    const calls = [refusedChange(fork), fork.write({ notes: [field(1)] }), fork.commit()];
+    const ends = (await Promise.allSettled(calls)).map(({ status }) => status);
+    assert.deepEqual(ends, ['rejected', 'fulfilled', 'rejected']);
+    assert.deepEqual(await client.tip(), fork.base);
+    assert.equal((await fork.commit()).parent, fork.base.number);
+  }
+});
+
+test('a commit is refused unless the fork has the roots that it names', async () => {
+  await using fork = await client.fork();
+  await fork.write({ notes: [field(1)] });
+  await assert.rejects(fork.commit(undefined, fork.base.trees), INVALID);
+  await assert.rejects(fork.commit(undefined, { notes: field(1) }), INVALID);
+  const [roots] = await Promise.all([fork.roots(), fork.publish()]);
+  assert.deepEqual((await fork.commit(undefined, roots)).trees, roots);
+});
+
+test('a client does not move to another cluster at the same address', async () => {
+  await using changing = await LocalCluster.start('--voters', '1');
+  await using before = await changing.connect({ retryMs: 0 });
+  await changing.down();
+  await changing.refound('another');
+  await assert.rejects(before.tip(), { code: 'unavailable', message: /of cluster another/ });
+});
