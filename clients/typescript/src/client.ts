@@ -6,6 +6,7 @@ import { ForkwoodError, hasCode } from './errors.js';
 import { Fork } from './fork.js';
 import * as proto from './generated/forkwood.js';
 import { Genesis } from './genesis.js';
+import { options, whole } from './input.js';
 import { Pipeline } from './pipeline.js';
 import { Snapshot } from './snapshot.js';
 import { watchTip } from './tip-watch.js';
@@ -13,7 +14,6 @@ import { Cluster, type Routing } from './transport/cluster.js';
 import { encode } from './transport/codec.js';
 import type { Link } from './transport/link.js';
 import type { ChainSummary, Header } from './types.js';
-import { whole } from './view.js';
 
 export interface ForkOptions {
   /** Default: the tip, linearizably. */
@@ -54,7 +54,14 @@ export class Client implements AsyncDisposable {
   }
 
   /** An unwritten fork is also how to pin a snapshot. */
-  async fork({ block, server, keepAliveMs }: ForkOptions = {}): Promise<Fork> {
+  async fork(given: ForkOptions = {}): Promise<Fork> {
+    const { block, server, keepAliveMs } = options(
+      '`fork`',
+      given,
+      'block',
+      'server',
+      'keepAliveMs',
+    );
     if (block !== undefined) whole('block', block);
     const open = (link: Link, maxLagMs?: number) =>
       Pipeline.open(link, block, (attempt) => this.#outcome(attempt), maxLagMs);

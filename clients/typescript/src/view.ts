@@ -102,5 +102,3 @@ export function leafFromWire(leaf: proto.Leaf | undefined): Leaf {
     nextIndex: leaf?.nextIndex ?? 0,
   };
 }
-
-export { whole };

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use forkwood_client::{Client, ClientConfig, read_settings};
 use forkwood_server::layout::Holding;
-use forkwood_store::MAX_HISTORY_BLOCKS;
+use forkwood_store::{DEFAULT_HISTORY_BLOCKS, MAX_HISTORY_BLOCKS};
 use forkwood_trees::{Genesis, Seed};
 use std::path::{Path, PathBuf};
 
@@ -69,6 +69,11 @@ impl GenesisArgs {
 
 pub fn read_genesis(file: &Path) -> Result<Genesis> {
     Ok(read_settings(file, Genesis::validate)?)
+}
+
+/// A block that leaves the window is final, and Aztec may unwind an unproven epoch of 384 blocks.
+pub fn default_history_blocks(genesis: &Genesis) -> u64 {
+    if genesis.name.starts_with("aztec") { 512 } else { DEFAULT_HISTORY_BLOCKS }
 }
 
 pub fn history_blocks() -> clap::builder::RangedU64ValueParser {

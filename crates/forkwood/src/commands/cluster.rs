@@ -1,6 +1,6 @@
 //! `forkwood cluster`: a cluster of processes on this machine.
 
-use crate::arguments::{GenesisArgs, HoldingArgs, connect, history_blocks};
+use crate::arguments::{GenesisArgs, HoldingArgs, connect, default_history_blocks, history_blocks};
 use crate::{output, progress};
 use anyhow::{Result, ensure};
 use forkwood_client::{AdminCommand, Client, Server};
@@ -52,7 +52,7 @@ pub struct Up {
     /// Seed block 0 with this many generated leaves
     #[arg(long, value_name = "N")]
     leaves: Option<u64>,
-    /// How many blocks stay readable [default: 256]
+    /// How many blocks stay readable [default: 256; Aztec: 512]
     #[arg(long, value_name = "N", value_parser = history_blocks())]
     history_blocks: Option<u64>,
 }
@@ -91,12 +91,13 @@ impl Up {
 
     fn options(&self) -> Result<LocalOptions> {
         let default = LocalOptions::default();
+        let genesis = self.genesis.seeded(self.leaves)?;
         Ok(LocalOptions {
             voters: self.voters.unwrap_or(default.voters),
             followers: self.followers.unwrap_or(default.followers),
             parts: self.parts.unwrap_or(default.parts),
-            genesis: self.genesis.seeded(self.leaves)?,
-            history_blocks: self.history_blocks.unwrap_or(default.history_blocks),
+            history_blocks: self.history_blocks.unwrap_or(default_history_blocks(&genesis)),
+            genesis,
         })
     }
 

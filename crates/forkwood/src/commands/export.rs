@@ -1,12 +1,14 @@
 //! `forkwood export` and `forkwood import`.
 
 use super::block::show_trees;
-use crate::arguments::{GenesisArgs, connect, history_blocks, read_genesis};
+use crate::arguments::{
+    GenesisArgs, connect, default_history_blocks, history_blocks, read_genesis,
+};
 use crate::leaves::{self, GENESIS_FILE, ROOTS_FILE, Roots};
 use crate::{output, signals, target::Target, unfinished::Unfinished};
 use anyhow::{Result, ensure};
 use forkwood_client::read_settings;
-use forkwood_store::{DEFAULT_HISTORY_BLOCKS, Options, Store};
+use forkwood_store::{Options, Store};
 use forkwood_trees::BlockNumber;
 use std::path::PathBuf;
 
@@ -36,10 +38,9 @@ pub struct ImportArgs {
     data: PathBuf,
     #[command(flatten)]
     genesis: GenesisArgs,
-    /// How many blocks stay readable
+    /// How many blocks stay readable [default: 256; Aztec: 512]
     #[arg(long, value_name = "N", value_parser = history_blocks())]
-    #[arg(default_value_t = DEFAULT_HISTORY_BLOCKS)]
-    history_blocks: u64,
+    history_blocks: Option<u64>,
 }
 
 impl Args {
@@ -72,7 +73,8 @@ impl ImportArgs {
         let expected: Option<Roots> =
             existing(ROOTS_FILE).map(|f| read_settings(&f, |_| Ok(()))).transpose()?;
         let (from, data) = (&self.from, &self.data);
-        leaves::import::create_store(from, &genesis, expected.as_ref(), data, self.history_blocks)?;
+        let history_blocks = self.history_blocks.unwrap_or(default_history_blocks(&genesis));
+        leaves::import::create_store(from, &genesis, expected.as_ref(), data, history_blocks)?;
         output::line(match expected {
             Some(_) => format!("Imported as block 0, with the roots of {ROOTS_FILE}:"),
             None => format!("Imported as block 0. There is no {ROOTS_FILE}, so compare these:"),

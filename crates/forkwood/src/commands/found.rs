@@ -1,11 +1,11 @@
 //! `forkwood found`: a founding server's state, from its config and a genesis.
 
-use crate::arguments::{history_blocks, read_genesis};
+use crate::arguments::{default_history_blocks, history_blocks, read_genesis};
 use crate::{output, progress};
 use anyhow::{Context, Result, ensure};
 use forkwood_server::{ServerConfig, layout};
+use forkwood_store::Store;
 use forkwood_store::load::{Seeded, StripeRoots, load_spread};
-use forkwood_store::{DEFAULT_HISTORY_BLOCKS, Store};
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -16,7 +16,7 @@ pub struct Args {
     /// The same on every founding server [default: genesis.toml beside the config]
     #[arg(long, value_name = "GENESIS.TOML")]
     genesis: Option<PathBuf>,
-    /// How many blocks stay readable; the same on every founding server [default: 256]
+    /// How many blocks stay readable; the same on every founding server [default: 256; Aztec: 512]
     #[arg(long, value_name = "N", value_parser = history_blocks())]
     history_blocks: Option<u64>,
 }
@@ -36,7 +36,7 @@ impl Args {
             ensure!(as_asked, "{dir} has --history-blocks {kept}");
             genesis = held.clone();
         }
-        let history_blocks = self.history_blocks.unwrap_or(DEFAULT_HISTORY_BLOCKS);
+        let history_blocks = self.history_blocks.unwrap_or(default_history_blocks(&genesis));
         let bar = progress::seeding(&genesis);
         let progress = |leaves| bar.set_position(leaves);
         let roots = self.config.with_file_name(layout::ROOTS_FILE);
