@@ -106,6 +106,7 @@ impl Node {
                 ("blocks_pulled", stats.blocks_pulled),
                 ("blocks_rehashed", stats.blocks_rehashed),
                 ("previews", stats.previews),
+                ("proofs_failed", stats.proofs_failed),
             ]);
         }
         status.counters = counters.into_iter().map(|(name, count)| (name.into(), count)).collect();

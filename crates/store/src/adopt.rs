@@ -1,18 +1,32 @@
 //! Turning a hashed view into the body of a layer, without hashing anything.
 
-use crate::block::Block;
+use crate::block::{Block, Groups};
+use crate::layer::digest::LayerDigest;
 use crate::layer::write::TreeBody;
 use crate::pace;
 use crate::record;
 use crate::trail::{Change, Cursor};
 use crate::view::View;
 use bytes::Bytes;
-use forkwood_trees::{Leaf, LeafIndex, Result, TreeId, TreeState};
+use forkwood_trees::{Error, Leaf, LeafIndex, Result, TreeKind, TreeState};
 use futures::future::try_join_all;
-use std::ops::Range;
+use std::convert::Infallible;
 use std::sync::Arc;
 
-const GROUPS_A_JOB: usize = 256;
+const GROUPS_PER_JOB: usize = 1024;
+
+/// The body of a layer whose block has no number yet.
+pub(crate) struct Draft {
+    pub bodies: Vec<TreeBody>,
+    pub digest: LayerDigest,
+}
+
+impl Draft {
+    pub async fn new(bodies: Vec<TreeBody>) -> Self {
+        let groups = bodies.iter().map(|body| body.positions.len()).sum();
+        pace::sized(groups, || Self { digest: LayerDigest::of_bodies(&bodies), bodies }).await
+    }
+}
 
 impl View {
     /// Moves the cursors to where local forks have reached `states`. Returns whether all did.
@@ -25,75 +39,89 @@ impl View {
         })
     }
 
-    /// The layer's parts for a view that is hashed and has these `states`.
-    pub async fn into_bodies(self, states: &[TreeState]) -> Result<Vec<TreeBody>> {
-        let trees = self.cursors.into_iter().zip(states);
-        let bodies: Vec<_> = trees.map(|(at, &state)| tree_body(&self.block, at, state)).collect();
-        self.block.if_still_valid(try_join_all(bodies).await)
+    /// The layer of a view that is hashed and has these `states`. What this server reads for it
+    /// counts only if it gives the digest that the block's origin `proved`, or is proved here.
+    pub async fn adopt(self, states: &[TreeState], proved: Option<LayerDigest>) -> Result<Draft> {
+        let Some(proved) = proved else { return self.prove(states).await };
+        let block = &self.block;
+        let body = async |(cursor, state): (Cursor, &TreeState)| {
+            let old = block.read_groups(cursor.tree, cursor.touched_groups(block).await).await?;
+            Ok::<_, Error>(tree_body(block, cursor, *state, Arc::new(old)).await)
+        };
+        let bodies = try_join_all(self.cursors.iter().cloned().zip(states).map(body)).await;
+        let draft = Draft::new(bodies?).await;
+        if draft.digest == proved { Ok(draft) } else { self.prove(states).await }
     }
 }
 
-async fn tree_body(block: &Arc<Block>, cursor: Cursor, state: TreeState) -> Result<TreeBody> {
-    let (tree, old_size) = (cursor.tree, block.size(cursor.tree));
+/// `old` has the groups that `cursor` touched, as they are in `block`.
+pub(crate) async fn tree_body(
+    block: &Block,
+    cursor: Cursor,
+    state: TreeState,
+    old: Arc<Groups>,
+) -> TreeBody {
+    let (kind, old_size) = (block.hasher(cursor.tree).kind(), block.size(cursor.tree));
+    assert_eq!(cursor.size, state.size, "a layer is built from a cursor with its state");
     let changes = Arc::new(cursor.net_changes(0).await);
-    let (mut jobs, level) = (Vec::new(), block.group_level(tree));
+    let mut jobs = Vec::new();
     let mut start = 0;
     while start < changes.len() {
-        let count: usize =
-            by_group(&changes[start..], level).take(GROUPS_A_JOB).map(<[_]>::len).sum();
-        jobs.push(changed_groups(block.clone(), tree, changes.clone(), start..start + count));
-        start += count;
+        let groups = by_group(&changes[start..], kind).take(GROUPS_PER_JOB);
+        let span = start..start + groups.map(<[_]>::len).sum::<usize>();
+        start = span.end;
+        let (changes, old) = (changes.clone(), old.clone());
+        jobs.push(async move {
+            Ok::<_, Infallible>(changed_groups(kind, old_size, &old, &changes[span]))
+        });
     }
-    let (positions, groups): (Vec<_>, Vec<_>) = pace::in_parallel(jobs).await?.into_iter().unzip();
+    let Ok(done) = pace::in_parallel(jobs).await;
+    let (positions, groups): (Vec<_>, Vec<_>) = done.into_iter().unzip();
 
-    let kind = block.hasher(tree).kind();
-    let body = pace::sized(16 * changes.len(), move || {
+    pace::sized(16 * changes.len(), move || {
         let added = changes.iter().filter(|c| c.index >= old_size && !c.leaf.is_empty());
         let keys = added.map(|change| (change.leaf.key, LeafIndex(change.index))).collect();
         let hashes = |rows: &[Vec<u64>]| cursor.overlay().map(|o| o.rows(rows)).unwrap_or_default();
         TreeBody::new(kind, old_size, state, positions.concat(), groups, hashes, keys)
-    });
-    Ok(body.await)
+    })
+    .await
 }
 
-fn by_group(changes: &[Change], level: u8) -> impl Iterator<Item = &[Change]> {
+fn by_group(changes: &[Change], kind: TreeKind) -> impl Iterator<Item = &[Change]> {
+    let level = record::group_level(kind);
     changes.chunk_by(move |a, b| a.index >> level == b.index >> level)
 }
 
 /// The positions and records of the groups that differ from the block's. Leaving out those that
 /// were written back as they were makes a layer depend on the state alone, not on the way to it.
-async fn changed_groups(
-    block: Arc<Block>,
-    tree: TreeId,
-    changes: Arc<Vec<Change>>,
-    span: Range<usize>,
-) -> Result<(Vec<u64>, Bytes)> {
-    let level = block.group_level(tree);
-    let groups: Vec<&[Change]> = by_group(&changes[span], level).collect();
-    let position = |changes: &[Change]| changes[0].index >> level;
-    let (kind, old_size) = (block.hasher(tree).kind(), block.size(tree));
-    let existing = groups.iter().map(|group| position(group));
-    let existing: Vec<u64> = existing.take_while(|group| group << level < old_size).collect();
-    let mut leaves = vec![Leaf::EMPTY; groups.len() << level];
-    block.groups(tree, &existing, |at, group| group.copy_to(&mut leaves, at)).await?;
-
-    let group_bytes = record::group_bytes(kind);
-    let (mut positions, mut records) = (Vec::new(), Vec::with_capacity(groups.len() * group_bytes));
-    for (changes, leaves) in groups.into_iter().zip(leaves.chunks_mut(1 << level)) {
+fn changed_groups(
+    kind: TreeKind,
+    old_size: u64,
+    old: &Groups,
+    changes: &[Change],
+) -> (Vec<u64>, Bytes) {
+    let (width, group_bytes) = (record::group_leaves(kind), record::group_bytes(kind));
+    let mut positions = Vec::new();
+    let mut records = Vec::with_capacity(changes.len().min(GROUPS_PER_JOB) * group_bytes);
+    let mut leaves = vec![Leaf::EMPTY; width];
+    for changes in by_group(changes, kind) {
+        let position = changes[0].index / width as u64;
+        if position * (width as u64) < old_size {
+            leaves.copy_from_slice(old.get(position, width).expect("touched groups were read"));
+        } else {
+            leaves.fill(Leaf::EMPTY);
+        }
         let mut differs = false;
         for change in changes {
-            let old = std::mem::replace(
-                &mut leaves[change.index as usize & ((1 << level) - 1)],
-                change.leaf,
-            );
-            differs |= change.index >= old_size || old != change.leaf;
+            let before = std::mem::replace(&mut leaves[change.index as usize % width], change.leaf);
+            differs |= change.index >= old_size || before != change.leaf;
         }
         if differs {
             let start = records.len();
             records.resize(start + group_bytes, 0);
-            record::encode_group(kind, position(changes), leaves, &mut records[start..]);
-            positions.push(position(changes));
+            record::encode_group(kind, position, &leaves, &mut records[start..]);
+            positions.push(position);
         }
     }
-    Ok((positions, records.into()))
+    (positions, records.into())
 }

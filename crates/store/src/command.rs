@@ -73,6 +73,7 @@ pub struct Proposal {
     /// What the steps must lead to.
     pub trees: Vec<TreeState>,
     pub metadata: Vec<u8>,
+    /// The digest of the proved layer, which the logs of format 1 lack, and then the steps.
     pub steps: Bytes,
 }
 

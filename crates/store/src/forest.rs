@@ -2,10 +2,11 @@
 
 use crate::base::Base;
 use crate::block::{GroupHashes, Shortcuts};
+use crate::drafts::Drafts;
 use crate::keys::WindowKeys;
 use crate::layer::{Layer, links::Place};
 use crate::options::Options;
-use crate::preview::Previews;
+use crate::publish::Publications;
 use arc_swap::ArcSwap;
 use forkwood_trees::{BlockNumber, Code, Genesis, Result, TreeHasher, TreeId, TreeSpec};
 use rayon::prelude::*;
@@ -20,7 +21,9 @@ pub(crate) struct Forest {
     pub base: Base,
     pub shelf: ArcSwap<Shelf>,
     pub group_hashes: GroupHashes,
-    pub previews: Previews,
+    pub publications: Publications,
+    pub drafts: Drafts,
+    pub proofs_failed: AtomicU64,
     /// The memory that forks hold.
     pub fork_bytes: Arc<AtomicU64>,
     hashers: Vec<TreeHasher>,
@@ -77,7 +80,9 @@ impl Forest {
             shortcuts: trees.into_par_iter().map(shortcuts).collect::<Result<_>>()?,
             shelf: ArcSwap::from_pointee(Shelf { folded: base.folded(), layers: shelved }),
             group_hashes: GroupHashes::new(options.hash_cache_bytes),
-            previews: Previews::default(),
+            publications: Publications::default(),
+            drafts: Drafts::default(),
+            proofs_failed: AtomicU64::new(0),
             fork_bytes: Arc::default(),
             hashers: genesis.trees.iter().map(TreeHasher::new).collect(),
             window_keys: genesis.iter().map(|(tree, _)| WindowKeys::new(tree)).collect(),

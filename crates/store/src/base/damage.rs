@@ -5,7 +5,7 @@ use super::part::{self, Part};
 use super::{Base, PartId, Record};
 use crate::keys::{FoldedKeys, KeysBuilder};
 use crate::record::{Group, group_level};
-use forkwood_trees::{Code, Error, LeafIndex, Result, TreeId};
+use forkwood_trees::{BlockNumber, Code, Error, LeafIndex, Result, TreeId};
 use rayon::prelude::*;
 use std::collections::BTreeSet;
 
@@ -36,6 +36,16 @@ impl Base {
             self.damage.lock().keys.insert((part, tree));
         }
         error
+    }
+
+    /// Notes that some of these groups, or of the siblings on their paths, are not as they should be
+    /// at `block`, although their checksums hold.
+    #[cold]
+    pub(crate) fn proof_failed(&self, _block: BlockNumber, tree: TreeId, groups: Vec<u64>) {
+        let mut damage = self.damage.lock();
+        let room = MAX_NOTED_RECORDS.saturating_sub(damage.records.len());
+        damage.records.extend(groups.into_iter().take(room).map(|at| (tree, Record::Group(at))));
+        damage.layers = true;
     }
 
     /// Passes on the error of a read or a fold, and has the layers checked if it may be theirs.

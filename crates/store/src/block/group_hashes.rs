@@ -89,6 +89,14 @@ impl GroupHashes {
         Self { append_only, indexed, filled_bytes: AtomicU64::new(0) }
     }
 
+    /// Empties every entry, once the leaves that some were made from are in doubt.
+    pub fn clear(&self) {
+        for slot in self.append_only.slots.iter().chain(&self.indexed.slots) {
+            let entry = std::mem::take(&mut slot.lock().1);
+            self.filled_bytes.fetch_sub(size_of_val(&entry[..]) as u64, Relaxed);
+        }
+    }
+
     /// The group's table, its slot there, and which of that slot's groups it is.
     #[inline]
     fn find(&self, tree: TreeId, kind: TreeKind, group: u64) -> Option<(&Table, usize, u16)> {

@@ -3,10 +3,14 @@
 mod group_hashes;
 mod keys;
 mod locate;
+mod multiproof;
+mod partial;
 mod shortcuts;
 mod walk;
 
 pub(crate) use keys::low_of;
+pub(crate) use multiproof::{Groups, MultiProof};
+pub(crate) use partial::PartialTree;
 pub(crate) use {group_hashes::GroupHashes, shortcuts::Shortcuts};
 
 use crate::chain::Chain;

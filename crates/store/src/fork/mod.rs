@@ -1,10 +1,12 @@
 //! A fork: a view that takes operations in order, with checkpoints, a lease and a budget.
 
 mod memory;
+mod owner;
 mod state;
 mod watcher;
 
 pub use memory::Cost;
+pub use owner::Owner;
 pub use watcher::ForkWatcher;
 
 use crate::command::Proposal;
@@ -40,6 +42,14 @@ impl Fork {
             forest,
             estimator: Estimator::new(kinds),
         }
+    }
+
+    /// Says whose fork it is. Call it before the first write.
+    pub fn set_owner(&mut self, owner: Owner) -> Result<()> {
+        let mut state = self.watcher.take()?;
+        let set = state.set_owner(owner);
+        self.watcher.put_back(state);
+        set
     }
 
     /// The memory that `ops` may need. Ask once for each request, in the order that they run.
@@ -102,7 +112,8 @@ impl Fork {
         self.run(&[op.into()]).await.pop().expect("one answer an operation")
     }
 
-    /// Lets every client's forks share the work of this fork as it now stands.
+    /// Lets every client's forks share the work of this fork as it now stands, here and on the
+    /// store's peers, and starts the proof that its commit would otherwise wait for.
     pub async fn publish(&mut self) -> Result<()> {
         self.run_one(Op::Publish).await.map(drop)
     }
@@ -127,18 +138,24 @@ impl Fork {
         Ok(extent)
     }
 
-    /// The fork's content as a block. Keep the fork until the verdict, so that it is adopted.
+    /// The fork's content as a block, once that is proved to follow from its base's roots. If it
+    /// does not, this store's records are damaged and the fork is lost.
     pub async fn propose(&mut self, attempt: AttemptId, metadata: Vec<u8>) -> Result<Proposal> {
         if metadata.len() > MAX_METADATA_BYTES {
             let message = format!("a block's metadata is at most {MAX_METADATA_BYTES} bytes");
             return Err(Code::InvalidArgument.because(message));
         }
         let mut state = self.watcher.take()?;
-        let trees = state.view.roots().await;
-        let steps = encode_steps(&state.view.block, &state.view.cursors).await;
+        let proposed = async {
+            let (trees, digest) = state.prove().await?;
+            let View { block, cursors, .. } = &state.view;
+            let steps = encode_steps(block, cursors, digest.preamble()).await;
+            Ok(Proposal { attempt, base: self.base().number, trees, metadata, steps })
+        };
+        let proposal = proposed.await;
         self.watcher.put_back(state);
         self.touch()?;
-        Ok(Proposal { attempt, base: self.base().number, trees: trees?, metadata, steps })
+        proposal
     }
 }
 

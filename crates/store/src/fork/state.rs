@@ -1,19 +1,28 @@
 //! What a fork holds, and how each operation changes it.
 
+use super::Owner;
 use super::memory::{CHECKPOINT_BYTES, LEAF_BYTES};
-use crate::pace::Pace;
+use crate::drafts::Drafting;
+use crate::layer::digest::LayerDigest;
+use crate::pace::{Background, Pace, Share};
 use crate::spread::ahead::Foreseen;
 use crate::trail::{Cursor, Holding};
 use crate::view::{MAX_CHANGES, View};
-use forkwood_trees::{Answer, Code, Op, Read, Result};
-use std::sync::Arc;
+use forkwood_trees::{Answer, Code, Op, Read, Result, TreeState};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
 pub(super) struct State {
     pub view: View,
     checkpoints: Vec<Checkpoint>,
     /// Of writes that were reverted or refused, and that the trails keep for as long as this fork.
     undone_bytes: u64,
+    owner: Owner,
+    /// The proof of the fork as it now stands, if one was started and is still kept.
+    drafting: Weak<Drafting>,
+    /// The ends of the segments that it last published, whose memory it answers for.
+    published: Vec<Cursor>,
+    is_published: bool,
 }
 
 /// Counts against the budget for all forks for as long as it is open.
@@ -53,7 +62,26 @@ impl Drop for Checkpoint {
 impl State {
     pub fn new(mut view: View) -> Self {
         view.cursors.iter_mut().for_each(|cursor| cursor.is_budgeted = true);
-        Self { view, checkpoints: Vec::new(), undone_bytes: 0 }
+        Self {
+            view,
+            checkpoints: Vec::new(),
+            undone_bytes: 0,
+            owner: Owner::default(),
+            drafting: Weak::new(),
+            published: Vec::new(),
+            is_published: false,
+        }
+    }
+
+    pub fn set_owner(&mut self, owner: Owner) -> Result<()> {
+        if self.view.cursors.iter().any(|cursor| cursor.count > 0) || !self.checkpoints.is_empty() {
+            return Err(Code::InvalidArgument.because("a fork gets its owner before any change"));
+        }
+        for cursor in &mut self.view.cursors {
+            cursor.audience = owner.audience();
+        }
+        self.owner = owner;
+        Ok(())
     }
 
     pub fn foresee(&self, ops: &[Op]) -> Option<Foreseen> {
@@ -87,12 +115,17 @@ impl State {
             let mut errors = answers[done..].iter().filter_map(|answer| answer.as_ref().err());
             let pruned = errors.find(|error| error.code == Code::BlockPruned).cloned();
             let valid = self.view.block.if_still_valid(pruned.map_or(Ok(()), Err));
+            let valid = valid.and_then(|()| self.view.check_not_revoked());
             valid.inspect_err(|_| answers.truncate(done))?;
         }
         Ok(())
     }
 
     async fn change(&mut self, op: &Op) -> Result<Answer> {
+        if matches!(op, Op::Write(_) | Op::Insert { .. } | Op::Revert) {
+            self.drafting = Weak::new();
+            self.is_published = false;
+        }
         match op {
             Op::Write(write) => {
                 self.check_budget(write.item_count())?;
@@ -116,14 +149,39 @@ impl State {
                 }
                 Ok(self.depth())
             }
-            Op::Publish => self.publish().await.map(|()| Answer::Written),
+            Op::Publish => Box::pin(self.publish()).await.map(|()| Answer::Written),
             Op::Read(_) => unreachable!("reads are run in batches"),
         }
     }
 
-    /// Hashing a fork's trails is what offers them to the other servers.
     async fn publish(&mut self) -> Result<()> {
-        self.view.roots().await.map(drop)
+        let is_done = self.is_published && self.drafting.strong_count() > 0;
+        let Some(publisher) = self.owner.publisher().filter(|_| !is_done) else { return Ok(()) };
+        let trees = self.view.roots().await?;
+        let (drafting, ends) = self.view.publish(trees, publisher, Share::current()).await;
+        self.drafting = Arc::downgrade(&drafting);
+        self.published = ends;
+        self.is_published = true;
+        Ok(())
+    }
+
+    /// The fork's roots and the digest of its layer, once they are proved.
+    pub async fn prove(&mut self) -> Result<(Vec<TreeState>, LayerDigest)> {
+        let trees = self.view.roots().await?;
+        // A proof that could not read a record may be able to now.
+        if let Some(started) = self.drafting.upgrade()
+            && let Ok(draft) = started.job.wait().await
+        {
+            return Ok((trees, draft.digest));
+        }
+        self.view.check_not_revoked()?;
+        let (view, states) = (self.view.clone(), trees.clone());
+        let job = Background::start(None, async move { view.prove(&states).await.map(Arc::new) });
+        let (block, states) = (&self.view.block, trees.clone());
+        let drafting = Drafting { base: block.header.number, trees: states, job };
+        let drafting = block.forest.drafts.add(drafting);
+        self.drafting = Arc::downgrade(&drafting);
+        Ok((trees, drafting.job.wait().await?.digest))
     }
 
     fn go_back(&mut self, cursors: Vec<Cursor>) {
@@ -158,6 +216,7 @@ impl State {
                 }
             }
         }
+        holdings.extend(self.published.iter().flat_map(Cursor::holdings));
         holdings.retain(|holding| holding.bytes > 0);
         holdings.sort_unstable();
         holdings.dedup_by_key(|holding| holding.id);

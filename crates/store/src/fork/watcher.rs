@@ -73,7 +73,7 @@ impl ForkWatcher {
     /// `fork_not_found` with the reason, once the fork is gone.
     pub fn lost(&self) -> Option<Error> {
         let slot = self.0.slot.lock();
-        let revoked = slot.state.as_ref().and_then(|state| state.view.block.revoked());
+        let revoked = slot.state.as_ref().and_then(|state| state.view.revoked());
         match revoked.map(str::to_owned) {
             None => slot.lost.clone(),
             Some(reason) => {

@@ -8,6 +8,7 @@
 //! New groups that are all padding are left out, and so are the nodes above only such groups. The
 //! group of the first new position is always there.
 
+pub(crate) mod digest;
 pub(crate) mod files;
 pub(crate) mod links;
 mod records;

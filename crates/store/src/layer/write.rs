@@ -9,7 +9,7 @@ use forkwood_trees::{Field, Header, LeafIndex, TreeKind, TreeState};
 pub(crate) struct TreeBody {
     counts: Counts,
     pub positions: Vec<u64>,
-    pieces: Vec<Bytes>,
+    pub(super) pieces: Vec<Bytes>,
 }
 
 impl TreeBody {

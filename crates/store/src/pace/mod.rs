@@ -8,10 +8,12 @@ mod discard;
 mod machine;
 mod parallel;
 mod pool;
+mod task;
 mod turn;
 mod work;
 
 pub(crate) use discard::{discard, discard_in_pieces};
+pub(crate) use task::Background;
 pub use work::Share;
 pub(crate) use {parallel::in_parallel, parallel::on_idle_cores, turn::Turn};
 

@@ -1,8 +1,10 @@
 //! The right to do work that several forks need. Whoever waits for it lends the holder its priority.
 
+use super::bulk;
 use super::work::Work;
 use parking_lot::Mutex;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::time::Duration;
 use tokio::sync::watch;
 
 /// Unlike a lock it has no queue. Most who wait find their work done, and in a queue each of them
@@ -44,7 +46,16 @@ impl<Aim: Clone> Turn<Aim> {
 }
 
 impl<Aim> Taken<Aim> {
-    pub async fn wait(mut self) {
+    /// Waits for the turn to end, and returns false if it has not after `timeout`.
+    pub async fn ends_within(self, timeout: Duration) -> bool {
+        tokio::select! {
+            biased;
+            () = self.wait() => true,
+            () = bulk::rest(timeout) => false,
+        }
+    }
+
+    async fn wait(mut self) {
         let _loan = self.holder.map(Loan::to);
         let _fails_at_the_end = self.ended.changed().await;
     }
@@ -56,10 +67,11 @@ impl<Aim> Drop for Held<'_, Aim> {
     }
 }
 
-struct Loan(Arc<Work>);
+/// Lends the priority of one waiter to the work that it waits for.
+pub(super) struct Loan(Arc<Work>);
 
 impl Loan {
-    fn to(work: Arc<Work>) -> Self {
+    pub fn to(work: Arc<Work>) -> Self {
         work.followers.fetch_add(1, Relaxed);
         Self(work)
     }

@@ -40,6 +40,11 @@ struct Usage {
 }
 
 impl Share {
+    /// The share of the request that is running, or a new one outside any.
+    pub(crate) fn current() -> Self {
+        Work::current().and_then(|work| work.share.clone()).unwrap_or_default()
+    }
+
     /// Runs a request in place, and moves it to the bulk threads if it turns out long.
     pub(crate) async fn run<T: Send + 'static>(&self, request: Boxed<T>) -> T {
         Work::new(Some(self.clone()), false).run(Role::Request, request).await
@@ -69,7 +74,7 @@ pub(super) struct Work {
 }
 
 impl Work {
-    fn new(share: Option<Share>, is_bulk: bool) -> Arc<Self> {
+    pub fn new(share: Option<Share>, is_bulk: bool) -> Arc<Self> {
         let (used_ns, followers) = Default::default();
         Arc::new(Self { is_bulk: is_bulk.into(), share, used_ns, followers })
     }

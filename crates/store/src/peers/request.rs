@@ -4,7 +4,7 @@ use super::Lane;
 use crate::base::Record;
 use crate::base::query::Query;
 use crate::copy::CopyRequest;
-use crate::preview::Offer;
+use crate::publish::Announcement;
 use crate::spread::Report;
 use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Code, Result, TreeId};
@@ -30,17 +30,19 @@ pub(crate) enum Request {
         offset: u64,
     },
     Copy(CopyRequest),
-    /// A trail that the sender has: `()`.
-    Offer(Offer),
-    /// The steps of a trail that was offered: `Bytes`.
-    Steps(Offer),
+    /// A block that was published on the sender: `()`.
+    Announce(Announcement),
+    /// One tree's steps and multiproof of a published block, as they are.
+    Payload(Announcement, TreeId),
 }
 
 impl Request {
     pub(super) fn lane(&self) -> Lane {
         match self {
-            Self::Report(_) | Self::Read(_) | Self::Record { .. } | Self::Offer(_) => Lane::Reads,
-            Self::Layer { .. } | Self::Copy(_) | Self::Steps(_) => Lane::Bulk,
+            Self::Report(_) | Self::Read(_) | Self::Record { .. } | Self::Announce(_) => {
+                Lane::Reads
+            }
+            Self::Layer { .. } | Self::Copy(_) | Self::Payload(..) => Lane::Bulk,
         }
     }
 

@@ -1,13 +1,14 @@
 //! Applying a command: deciding it, getting a new block's layer, and publishing the result.
 
 use super::{Inner, Store};
+use crate::adopt::Draft;
 use crate::block::Block;
 use crate::chain::Event;
 use crate::command::{Command, LayerSource, Proposal, Verdict};
 use crate::layer::Layer;
 use crate::layer::links::{self, ParentTree};
-use crate::layer::write::{self, TreeBody};
-use crate::pace;
+use crate::layer::{digest::LayerDigest, write};
+use crate::pace::{self, Background};
 use crate::view::{Steps, View, decode_steps};
 use bytes::Bytes;
 use forkwood_disk::File;
@@ -15,21 +16,16 @@ use forkwood_trees::{BlockNumber, Code, Header, Result, TreeState};
 use futures::future::{FutureExt, try_join_all};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
-use tokio::sync::OnceCell;
+use std::time::{Duration, Instant};
+
+/// How long a commit waits for its publication, whose origin may have died since.
+const PUBLICATION_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// The layer of the proposal that is likely to win next, adopted from a local fork.
 pub(super) struct Prepared {
     base: BlockNumber,
     trees: Vec<TreeState>,
-    view: View,
-    bodies: OnceCell<Vec<TreeBody>>,
-}
-
-impl Prepared {
-    async fn bodies(&self) -> Result<&[TreeBody]> {
-        Ok(self.bodies.get_or_try_init(|| self.view.clone().into_bodies(&self.trees)).await?)
-    }
+    job: Background<Result<Arc<Draft>>>,
 }
 
 /// A layer's body in pieces, and for each tree the positions of its groups.
@@ -59,8 +55,8 @@ impl Store {
     /// Starts to build a proposal's layer before its verdict, if no other proposal came first.
     pub fn prepare(&self, proposal: &Proposal) {
         let is_first = self.inner.prepared.lock().as_ref().is_none_or(|p| p.base != proposal.base);
-        if is_first && let Some(prepared) = self.inner.prepared_for(proposal) {
-            tokio::spawn(async move { prepared.bodies().await.map(drop) });
+        if is_first && self.inner.forest.drafts.find(proposal.base, &proposal.trees).is_none() {
+            self.inner.prepared_for(proposal);
         }
     }
 }
@@ -107,7 +103,8 @@ impl Inner {
         finish.await.map(|()| verdict)
     }
 
-    /// Adopted from a local fork, or else pulled from a peer, or else hashed again.
+    /// Adopted from a local fork, or else pulled from a peer, or else hashed again. Whichever it
+    /// is, the layer has the digest that its origin proved, or is proved here.
     async fn body(
         &self,
         parent: &View,
@@ -115,16 +112,19 @@ impl Inner {
         proposal: &Proposal,
         peers: &dyn LayerSource,
     ) -> Result<Body> {
-        let assemble = |bodies: &[TreeBody]| {
+        let assemble = |Draft { bodies, .. }: &Draft| {
             (write::body(header, bodies), bodies.iter().map(|b| b.positions.clone()).collect())
         };
-        if let Some(prepared) = self.prepared_for(proposal) {
-            let body = assemble(prepared.bodies().await?);
+        if let Some(draft) = self.local_draft(proposal).await {
             self.blocks_adopted.fetch_add(1, Relaxed);
-            return Ok(body);
+            return Ok(assemble(&draft));
         }
-        if let Some(bytes) = peers.pull(header.number).await {
-            match check_pulled(bytes, header).await {
+        let (digest, steps) = LayerDigest::split_off(&proposal.steps);
+        if let Some(digest) = digest
+            && let Some(bytes) = peers.pull(header.number).await
+        {
+            let (parent, header) = (parent.block.header.clone(), header.clone());
+            match pace::off_thread(move || check_pulled(bytes, &parent, &header, digest)).await {
                 Ok(body) => {
                     self.blocks_pulled.fetch_add(1, Relaxed);
                     return Ok(body);
@@ -132,17 +132,36 @@ impl Inner {
                 Err(error) => tracing::warn!(%error, "a peer sent a damaged layer"),
             }
         }
-        let mut view = parent.clone();
-        let (forest, steps) = (self.forest.clone(), proposal.steps.clone());
+        // A new view, since a failed adoption discards the trails that `parent` is on.
+        let mut view = self.view(Some(header.parent))?;
+        let forest = self.forest.clone();
         let steps = pace::off_thread(move || decode_steps(&forest.genesis, &steps)).await?;
         view.take_steps(steps.into_iter().map(Steps::Own).collect()).boxed().await?;
-        if view.roots().await? != header.trees {
+        let trees = view.roots().boxed().await?;
+        if trees != header.trees {
+            // If this server's records are to blame, the proof has them repaired.
+            view.prove(&trees).boxed().await?;
             let message = format!("the steps of block {} do not give its roots", header.number);
             return Err(Code::Corrupt.because(message));
         }
-        let body = assemble(&view.into_bodies(&header.trees).await?);
+        let draft = view.adopt(&trees, digest).boxed().await?;
         self.blocks_rehashed.fetch_add(1, Relaxed);
-        Ok(body)
+        Ok(assemble(&draft))
+    }
+
+    /// The proposal's layer, if it was proved here or can be adopted from a fork here.
+    async fn local_draft(&self, proposal: &Proposal) -> Option<Arc<Draft>> {
+        if let Some(proved) = self.forest.drafts.find(proposal.base, &proposal.trees)
+            && let Some(Ok(draft)) = proved.job.wait_at_most(PUBLICATION_TIMEOUT).await
+        {
+            return Some(draft);
+        }
+        let adopted = self.prepared_for(proposal)?.job.wait().await;
+        if let Err(error) = &adopted {
+            tracing::warn!(%error, "a fork here could not be adopted");
+            self.prepared.lock().take();
+        }
+        adopted.ok()
     }
 
     /// `None` unless the proposal is on the tip and local forks have its content.
@@ -155,8 +174,10 @@ impl Inner {
         let mut prepared = self.prepared.lock();
         if !prepared.as_ref().is_some_and(|p| p.base == base && p.trees == *trees) {
             view.find_content(trees).then_some(())?;
-            let bodies = OnceCell::new();
-            *prepared = Some(Arc::new(Prepared { base, trees: trees.clone(), view, bodies }));
+            let (states, digest) = (trees.clone(), LayerDigest::split_off(&proposal.steps).0);
+            let adopt = async move { view.adopt(&states, digest).await.map(Arc::new) };
+            let job = Background::start(None, adopt);
+            *prepared = Some(Arc::new(Prepared { base, trees: trees.clone(), job }));
         }
         prepared.clone()
     }
@@ -193,6 +214,7 @@ impl Inner {
         let tip = chain.tip().clone();
         drop((blocks, chain));
 
+        self.forest.drafts.keep_only(tip.number);
         self.prepared.lock().take_if(|prepared| prepared.base != tip.number);
         self.tip.send_if_modified(|seen| std::mem::replace(seen, tip.clone()).number != tip.number);
     }
@@ -200,14 +222,22 @@ impl Inner {
 
 type NewLayer = (Arc<Layer>, Vec<links::Place>);
 
-async fn check_pulled(bytes: Bytes, header: &Header) -> Result<Body> {
-    let layer = Arc::new(Layer::parse(bytes)?);
+/// The body, if it is the one that was proved. It blocks.
+fn check_pulled(
+    bytes: Bytes,
+    parent: &Header,
+    header: &Header,
+    proved: LayerDigest,
+) -> Result<Body> {
+    let layer = Layer::parse(bytes)?;
     layer.check_belongs_to(header)?;
-    let check = |tree| {
-        let layer = layer.clone();
-        pace::off_thread(move || layer.check_tree(tree).and_then(|()| layer.positions(tree)))
-    };
-    Ok((vec![layer.body()], try_join_all(layer.trees().map(check)).await?))
+    let follows = layer.trees().all(|tree| layer.added(tree).start == parent.trees[tree.at()].size);
+    if !follows || LayerDigest::of_layer(&layer) != proved {
+        let message = format!("the layer of block {} is not the one proved", header.number);
+        return Err(Code::Corrupt.because(message));
+    }
+    let positions = layer.trees().map(|tree| layer.positions(tree)).collect::<Result<_>>()?;
+    Ok((vec![layer.body()], positions))
 }
 
 /// The links of a new layer, one piece for each tree.

@@ -96,8 +96,10 @@ pub struct Stats {
     pub blocks_adopted: u64,
     pub blocks_pulled: u64,
     pub blocks_rehashed: u64,
-    /// Trails that were fetched from another server and run ahead of the forks here.
+    /// Blocks that were published on another server, and were proved and run here.
     pub previews: u64,
+    /// Times that this store's records did not hash to their block's root.
+    pub proofs_failed: u64,
     /// Records, layers and indexes that were found damaged and replaced.
     pub repairs: u64,
     /// Finished passes of the scrub.
@@ -211,7 +213,8 @@ impl Store {
             parts: forest.base.held().iter().skip(1).map(|part| part.id.0).collect(),
             blocks_adopted: inner.blocks_adopted.load(Relaxed),
             blocks_pulled: inner.blocks_pulled.load(Relaxed),
-            previews: inner.forest.previews.runs.load(Relaxed),
+            previews: forest.publications.runs.load(Relaxed),
+            proofs_failed: forest.proofs_failed.load(Relaxed),
             blocks_rehashed: inner.blocks_rehashed.load(Relaxed),
         }
     }

@@ -18,6 +18,8 @@ use std::time::{Duration, Instant};
 use tokio::task::JoinHandle;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// How long a publication waits for this server to apply its base.
+const BASE_TIMEOUT: Duration = Duration::from_millis(500);
 const BLOCKS_BEFORE_DUE: u64 = 8;
 const SCRUB_PAUSE: Duration = Duration::from_secs(1);
 /// A courier never puts this many in one request.
@@ -28,7 +30,7 @@ impl Store {
     /// once, inside the runtime that is to carry the requests. `me` is this server's id.
     pub fn connect(&self, me: PeerId, peers: Arc<dyn Peers>) {
         let link = self.inner.link.get_or_init(|| Link::new(peers));
-        self.inner.forest.previews.connect(me, link);
+        self.inner.forest.publications.connect(me, link);
         if let Some(remote) = &self.inner.forest.base.remote {
             remote.connect(me, link);
             tokio::spawn(trade_reports(Arc::downgrade(&self.inner), link.clone()));
@@ -62,14 +64,16 @@ impl Store {
                 Ok(pace::off_thread(move || encode(&chunk([&body[..]], offset))).await)
             }
             Request::Copy(request) => pace::off_thread(move || inner.lend(request)).await,
-            Request::Offer(offer) => {
-                inner.forest.previews.hear(offer);
+            Request::Announce(announcement) => {
+                // A server that is catching up has no time for it, and no use.
+                let (mut tips, base) = (inner.tip.subscribe(), announcement.base);
+                let has_base = async { tips.wait_for(|tip| tip.number >= base).await.is_ok() };
+                if tokio::time::timeout(BASE_TIMEOUT, has_base).await.is_ok() {
+                    inner.forest.run_publication(inner.view(Some(base))?.block, announcement)?;
+                }
                 Ok(encode(&()))
             }
-            Request::Steps(offer) => {
-                let block = inner.view(Some(offer.base))?.block;
-                inner.forest.previews.answer(&block, &offer).await.map(|steps| encode(&steps))
-            }
+            Request::Payload(announcement, tree) => inner.forest.payload(announcement, tree).await,
         }
     }
 

@@ -79,7 +79,8 @@ impl Inner {
     fn sweep(&self) {
         self.end_overdue_pins();
         self.loans.end_idle();
-        self.forest.previews.sweep();
+        self.forest.publications.sweep();
+        self.forest.drafts.sweep();
         let mut forks = self.forks.lock().clone();
         let swept = forks.len();
         forks.retain(|fork| fork.sweep(self.forest.options.lease));

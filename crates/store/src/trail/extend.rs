@@ -1,13 +1,14 @@
 //! Taking steps: following a trail where it matches, and resolving the steps where it does not.
 
 use super::log::{Change, Effect, Log, Logs, added};
-use super::segment::Segment;
+use super::segment::{Segment, Turnoff};
 use super::{CHANGES_A_STEP, Cursor};
 use crate::block::Block;
 use crate::pace::{self, Pace};
 use crate::spread::ahead::for_a_write;
 use forkwood_trees::{Code, Field, Item, Leaf, LeafIndex, Result, TreeKind, TreeSpec};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Steps resolved under one hold of the lock, and keys looked up in one job.
 const STEPS_A_SLICE: usize = 128;
@@ -15,6 +16,9 @@ const STEPS_A_SLICE: usize = 128;
 const STEPS_A_RUN: usize = 4096;
 /// Every look-up probes each segment on the way, so deeper trails are merged as they branch.
 const FREE_DEPTH: u32 = 4;
+/// After this a fork looks its steps up itself. The one that it waits for may be stuck on a disk
+/// or a holder, perhaps for steps that only that one takes.
+const LOOK_UP_TIMEOUT: Duration = Duration::from_millis(20);
 
 impl Cursor {
     /// Moves over `steps`. After an error the cursor is part of the way, and must be thrown away.
@@ -23,7 +27,11 @@ impl Cursor {
         let mut pace = Pace::new();
         while let Some(&step) = steps.first() {
             pace.breathe().await;
+            if !self.segment.is_published {
+                self.join_published(block, step).await;
+            }
             let taken = match self.follow(steps) {
+                0 if self.segment.is_published && self.join_published(block, step).await => 0,
                 0 if self.enter_branch(step) => 0,
                 0 if self.segment.ends_at(self.count) => {
                     self.continue_segment(block, steps).await?
@@ -50,7 +58,7 @@ impl Cursor {
     }
 
     /// Moves over the first steps that this segment already has next, and counts them.
-    fn follow(&mut self, steps: &[Item]) -> usize {
+    pub(super) fn follow(&mut self, steps: &[Item]) -> usize {
         let log = self.segment.log.read();
         let mut ahead = log.changes[log.place(self.count)..].iter().peekable();
         let mut followed = 0;
@@ -94,21 +102,25 @@ impl Cursor {
 
     /// A branch holds its first step, so `follow` is sure to make progress in it.
     fn enter_branch(&mut self, step: Item) -> bool {
-        self.segment.branch(self.count, step).map(|branch| self.segment = branch).is_some()
+        self.segment.branch(self.turnoff(step)).map(|branch| self.segment = branch).is_some()
+    }
+
+    fn turnoff(&self, step: Item) -> Turnoff {
+        Turnoff { audience: self.audience, count: self.count, step }
     }
 
     /// Returns the steps taken, which is none if another fork got there first.
     async fn continue_segment(&mut self, block: &Arc<Block>, steps: &[Item]) -> Result<usize> {
         let segment = self.segment.clone();
         let _turn = match segment.extending.take((self.count, steps[0])) {
-            Ok(turn) => turn,
+            Ok(turn) => Some(turn),
             Err(other) if other.aim.0 == self.count && other.aim.1 != steps[0] => {
                 return self.start_branch(block, steps).await;
             }
-            Err(other) => {
-                other.wait().await;
-                return Ok(0);
-            }
+            Err(other) => match other.ends_within(LOOK_UP_TIMEOUT).await {
+                true => return Ok(0),
+                false => None,
+            },
         };
         if !segment.ends_at(self.count) {
             return Ok(0);
@@ -118,12 +130,12 @@ impl Cursor {
 
     /// Returns the steps taken, which is none if another fork made the same branch meanwhile.
     async fn start_branch(&mut self, block: &Arc<Block>, steps: &[Item]) -> Result<usize> {
-        let segment = self.segment.clone();
-        let _turn = match segment.branching.take((self.count, steps[0])) {
-            Err(other) if other.aim == (self.count, steps[0]) => {
-                other.wait().await;
-                return Ok(0);
-            }
+        let (segment, turnoff) = (self.segment.clone(), self.turnoff(steps[0]));
+        let _turn = match segment.branching.take(turnoff) {
+            Err(other) if other.aim == turnoff => match other.ends_within(LOOK_UP_TIMEOUT).await {
+                true => return Ok(0),
+                false => None,
+            },
             turn => turn.ok(),
         };
         // Merging only runs no longer than what is being merged keeps the depth logarithmic.
@@ -136,35 +148,40 @@ impl Cursor {
         }
         let mut branch = Self { segment: Arc::new(parent.child(first)), ..self.clone() };
         let merged = self.changes(first).await;
-        let mut pace = Pace::new();
-        for changes in merged.chunks(STEPS_A_SLICE) {
-            pace.breathe().await;
-            let mut log = branch.segment.log.write();
-            changes.iter().for_each(|change| log.push(*change));
-        }
-        branch.segment.log.write().pad_to(self.count);
-        branch.segment.charge(merged.len() as u64 * super::log::CHANGE_BYTES);
+        branch.segment.copy_in(&merged, self.count).await;
 
         let taken = branch.resolve(block, &steps[..steps.len().min(STEPS_A_SLICE)]).await?;
-        if !self.segment.offer(self.count, steps[0], &branch.segment, false) {
+        if !self.segment.offer(turnoff, &branch.segment, false) {
             return Ok(0);
         }
         if first < self.count {
             let is_change = merged.first().is_some_and(|change| change.number == first);
             let step = merged.iter().find_map(Change::step).filter(|_| is_change);
             // The merged segments may now be freed, so later forks are sent to their copy.
-            parent.offer(first, step.unwrap_or(Item::EMPTY), &branch.segment, true);
+            let to_copy = Turnoff { count: first, step: step.unwrap_or(Item::EMPTY), ..turnoff };
+            parent.offer(to_copy, &branch.segment, true);
         }
         *self = branch;
         Ok(taken)
     }
 
-    /// Appends the changes of `steps` to the segment, which ends here and has no other writer.
     async fn resolve(&mut self, block: &Arc<Block>, steps: &[Item]) -> Result<usize> {
         let spec = &block.forest.genesis.trees[self.tree.at()];
-        let mut block_lows = self.look_up(block, spec, steps).await?.into_iter().flatten();
+        let block_lows = self.look_up(block, spec, steps).await?;
+        self.append(block, steps, block_lows.into_iter().flatten()).await
+    }
+
+    /// Appends the changes of `steps` to the segment for as long as it ends here, and counts the
+    /// steps taken. `block_lows` has the block's low leaf for each step that needs one.
+    pub(super) async fn append(
+        &mut self,
+        block: &Block,
+        steps: &[Item],
+        mut block_lows: impl Iterator<Item = (u64, Leaf)>,
+    ) -> Result<usize> {
+        let spec = &block.forest.genesis.trees[self.tree.at()];
         let (segment, base_size) = (self.segment.clone(), block.size(self.tree));
-        let (mut pace, count_before) = (Pace::new(), self.count);
+        let (mut pace, mut appended) = (Pace::new(), 0);
         for steps in steps.chunks(STEPS_A_SLICE) {
             pace.breathe().await;
             // In every slice, since any number of writes may have begun while there was room.
@@ -173,15 +190,16 @@ impl Cursor {
             }
             let bytes_before = self.bytes(base_size);
             let mut end = End::new(&segment, self);
+            if end.log.end() != self.count {
+                break;
+            }
             let taken = steps.iter().try_for_each(|step| end.take(spec, *step, &mut block_lows));
             (self.count, self.padding, self.size) = (end.count, end.padding, end.size);
             segment.charge(self.bytes(base_size).saturating_sub(bytes_before));
             taken?;
+            appended += steps.len();
         }
-        if self.is_budgeted && self.has_passed_a_mark_since(count_before) {
-            block.forest.previews.look_ahead(block, self);
-        }
-        Ok(steps.len())
+        Ok(appended)
     }
 
     /// The low leaf in the block, without this trail, of each step that needs one.

@@ -21,7 +21,7 @@ pub(crate) enum Effect {
     Link,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Change {
     pub index: u64,
     /// The leaf afterwards.
@@ -138,12 +138,6 @@ impl<'a> Logs<'a> {
         self.0.iter().rev().find_map(|(log, count)| {
             log.keys.find(&log.changes, value, from, log.place(*count) as u32)
         })
-    }
-
-    /// The first change whose number is at least `number`.
-    pub(super) fn first_from(&self, number: u32) -> Option<&Change> {
-        let mut logs = self.0.iter().rev();
-        logs.find_map(|(log, count)| log.changes[..log.place(*count)].get(log.place(number)))
     }
 
     pub(super) fn copy(&self, numbers: Range<u32>, into: &mut Vec<Change>) {

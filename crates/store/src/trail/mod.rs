@@ -7,20 +7,23 @@
 //! follow. A checkpoint is a saved cursor, and a refused write is a cursor thrown away.
 //!
 //! Sharing is by full content, and only ever saves work: a branch that nobody finds is made again.
+//! [`published`] says which forks may find which.
 
+mod check;
 mod early;
 mod extend;
 mod keys;
 mod log;
-mod marks;
 mod node;
 mod overlay;
 mod plan;
 mod points;
+mod published;
 mod rehash;
 mod segment;
 
 pub(crate) use log::{Change, Effect, Logs};
+pub(crate) use published::Audience;
 
 use crate::block::Block;
 use crate::pace::{self, Pace};
@@ -29,9 +32,10 @@ use early::Strides;
 use forkwood_trees::{Leaf, TreeId, TreeState};
 use parking_lot::Mutex;
 use points::Hashed;
+use published::Published;
 use segment::Segment;
 use std::collections::VecDeque;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -40,7 +44,7 @@ const CHANGES_A_STEP: u32 = 2048;
 const MAX_ROOTED: usize = 1024;
 const MAX_LINGERING: usize = 8;
 /// Long enough for a slot's commit to arrive after the validators here have closed their forks.
-pub(crate) const LINGER: Duration = Duration::from_secs(6);
+const LINGER: Duration = Duration::from_secs(6);
 
 /// Memory that one or more forks keep alive. Among live holdings, equal ids are the same memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,12 +54,21 @@ pub struct Holding {
 }
 
 pub(crate) struct Trail {
+    trie: Mutex<Trie>,
+    /// How often the trie has been discarded. It changes only while `trie` is locked.
+    generation: AtomicU32,
+    /// How many segments have been published. It too changes only while `trie` is locked.
+    publications: AtomicU32,
+}
+
+struct Trie {
     /// Has branches and no changes of its own.
     start: Arc<Segment>,
     /// Cursors whose roots were asked for, so that a commit can adopt their hashes. Newest last.
-    rooted: Mutex<VecDeque<Rooted>>,
+    rooted: VecDeque<Rooted>,
     /// Keeps the last few of those that several forks shared.
-    lingering: Mutex<VecDeque<(Instant, Cursor)>>,
+    lingering: VecDeque<(Instant, Cursor)>,
+    published: Vec<Published>,
 }
 
 /// A hashed cursor that does not keep its trail alive.
@@ -78,41 +91,93 @@ pub(crate) struct Cursor {
     padding: u32,
     /// A fork's may grow only within the budget for forks. A commit's must always be able to.
     pub is_budgeted: bool,
+    pub audience: Audience,
+    /// It cannot move onto any of the first this many published segments.
+    ruled_out: u32,
+    /// The trail's when this cursor started.
+    generation: u32,
     segment: Arc<Segment>,
     /// The nearest point at or before this one that the fork has hashed.
     hashed: Option<Arc<Hashed>>,
     strides: Strides,
 }
 
+impl Trie {
+    fn new(start: Segment) -> Self {
+        Self {
+            start: Arc::new(start),
+            rooted: VecDeque::new(),
+            lingering: VecDeque::new(),
+            published: Vec::new(),
+        }
+    }
+}
+
 impl Trail {
     pub fn new(meter: &Arc<AtomicU64>) -> Self {
-        let start = Arc::new(Segment::new(None, 0, meter));
-        Self { start, rooted: Mutex::default(), lingering: Mutex::default() }
+        let trie = Mutex::new(Trie::new(Segment::new(None, 0, meter)));
+        Self { trie, generation: AtomicU32::new(0), publications: AtomicU32::new(0) }
+    }
+
+    /// Starts afresh, since what forks wrote here may rest on records that are not the block's.
+    pub fn discard(&self) {
+        let mut trie = self.trie.lock();
+        let fresh = Trie::new(Segment::new(None, 0, &trie.start.meter));
+        let old = std::mem::replace(&mut *trie, fresh);
+        self.generation.fetch_add(1, Relaxed);
+        drop(trie);
+        pace::discard(old);
+    }
+
+    pub fn has_discarded(&self, cursor: &Cursor) -> bool {
+        cursor.generation != self.generation.load(Relaxed)
     }
 
     /// A hashed cursor with this root and size, if some fork here has or lately had one.
     pub fn with_state(&self, tree: TreeId, state: TreeState) -> Option<Cursor> {
-        let rooted = self.rooted.lock();
-        rooted.iter().filter(|entry| entry.state == state).find_map(|entry| Cursor::at(tree, entry))
+        let trie = self.trie.lock();
+        let mut same = trie.rooted.iter().filter(|entry| entry.state == state);
+        same.find_map(|entry| self.cursor_at(tree, entry))
     }
 
-    /// All the cursors that [`Trail::with_state`] can find.
-    pub fn rooted(&self, tree: TreeId) -> Vec<Cursor> {
-        self.rooted.lock().iter().filter_map(|entry| Cursor::at(tree, entry)).collect()
+    fn cursor_at(&self, tree: TreeId, entry: &Rooted) -> Option<Cursor> {
+        let start = self.cursor_on(entry.segment.upgrade()?, tree, entry.state.size);
+        let hashed = entry.hashed.upgrade()?;
+        Some(Cursor { count: hashed.count, padding: entry.padding, hashed: Some(hashed), ..start })
+    }
+
+    /// The trie must be locked, so that the segment is of this generation.
+    fn cursor_on(&self, segment: Arc<Segment>, tree: TreeId, size: u64) -> Cursor {
+        Cursor {
+            tree,
+            size,
+            count: 0,
+            padding: 0,
+            is_budgeted: false,
+            audience: Audience::default(),
+            ruled_out: 0,
+            generation: self.generation.load(Relaxed),
+            segment,
+            hashed: None,
+            strides: Strides::default(),
+        }
     }
 
     fn note_root(&self, cursor: &Cursor, hashed: &Arc<Hashed>, state: TreeState) {
-        let mut rooted = self.rooted.lock();
+        let mut trie = self.trie.lock();
+        if self.has_discarded(cursor) {
+            return;
+        }
+        let Trie { rooted, lingering, .. } = &mut *trie;
         let (segment, hashed) = (Arc::downgrade(&cursor.segment), Arc::downgrade(hashed));
         rooted.retain(|entry| entry.hashed.strong_count() > 0 && !entry.hashed.ptr_eq(&hashed));
         if rooted.len() == MAX_ROOTED {
             rooted.pop_front();
         }
         rooted.push_back(Rooted { state, segment, hashed, padding: cursor.padding });
-        drop(rooted);
 
-        if cursor.segment.is_followed() {
-            let mut lingering = self.lingering.lock();
+        // Whoever published a segment keeps it alive.
+        if cursor.segment.is_followed() && !cursor.segment.is_published {
             lingering.retain(|(_, other)| !other.is_at(cursor));
             if lingering.len() == MAX_LINGERING {
                 lingering.pop_front();
@@ -122,23 +187,15 @@ impl Trail {
     }
 
     pub fn sweep(&self) {
-        self.lingering.lock().retain(|(since, _)| since.elapsed() < LINGER);
+        self.trie.lock().lingering.retain(|(since, _)| since.elapsed() < LINGER);
     }
 }
 
 impl Cursor {
     pub fn start(block: &Block, tree: TreeId) -> Self {
-        Self::on(block.trails[tree.at()].start.clone(), tree, block.size(tree))
-    }
-
-    fn at(tree: TreeId, Rooted { state, segment, hashed, padding }: &Rooted) -> Option<Self> {
-        let (start, hashed) = (Self::on(segment.upgrade()?, tree, state.size), hashed.upgrade()?);
-        Some(Self { count: hashed.count, padding: *padding, hashed: Some(hashed), ..start })
-    }
-
-    fn on(segment: Arc<Segment>, tree: TreeId, size: u64) -> Self {
-        let (count, padding, is_budgeted, hashed, strides) = Default::default();
-        Self { tree, size, count, padding, is_budgeted, segment, hashed, strides }
+        let trail = &block.trails[tree.at()];
+        let trie = trail.trie.lock();
+        trail.cursor_on(trie.start.clone(), tree, block.size(tree))
     }
 
     /// Without the padding.

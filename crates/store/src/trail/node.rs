@@ -8,7 +8,7 @@ use forkwood_trees::Field;
 use triomphe::ThinArc;
 
 /// A node without its hashes, and with the allocator's rounding.
-pub(super) const NODE_BYTES: u64 = 56;
+pub(super) const NODE_BYTES: u64 = 64;
 pub(super) const HASH_BYTES: u64 = size_of::<Field>() as u64;
 
 /// A changed leaf, or a place with changes on both sides.
@@ -23,6 +23,8 @@ pub(super) struct Head {
     pub level: u8,
     /// The number of the last change below, after which the node is the same at any later point.
     pub last_change: u32,
+    /// A [`fingerprint`] of the block's nodes that its ancestors' hashes were made with.
+    pub siblings: u64,
     /// `None` for a leaf.
     pub children: Option<[Node; 2]>,
 }
@@ -76,6 +78,12 @@ impl std::ops::Deref for Node {
     fn deref(&self) -> &Head {
         &self.0.header.header
     }
+}
+
+/// Adds the next sibling of a run to the fingerprint of those below it, which starts at 0.
+#[inline]
+pub(super) fn fingerprint(below: u64, sibling: &Field) -> u64 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(sibling.as_bytes(), below)
 }
 
 /// The level of two leaves' lowest common ancestor.

@@ -2,16 +2,35 @@
 //! in batches and hashed a whole level at a time.
 
 use super::log::Change;
-use super::node::{HASH_BYTES, Head, NODE_BYTES, Node, meeting_level};
-use crate::block::Block;
+use super::node::{HASH_BYTES, Head, NODE_BYTES, Node, fingerprint, meeting_level};
+use crate::block::{Block, PartialTree};
 use crate::pace::Pace;
 use crate::record::NodeAt;
 use forkwood_trees::{Field, Leaf, Result, TreeId};
 use std::ops::Range;
+use std::sync::Arc;
 
 const HASHES_A_STEP: usize = 64;
 const SIBLINGS_A_READ: usize = 1024;
 const NODES_A_STEP: usize = 512;
+
+/// Where hashing gets the nodes of one tree that a trail has not changed.
+#[derive(Clone)]
+pub(super) struct Siblings {
+    pub block: Arc<Block>,
+    pub tree: TreeId,
+    /// Has them all, on a published segment.
+    pub proved: Option<Arc<PartialTree>>,
+}
+
+impl Siblings {
+    async fn read(&self, wants: &[NodeAt]) -> Result<Vec<Field>> {
+        let Some(proved) = &self.proved else { return self.block.nodes(self.tree, wants).await };
+        let hasher = self.block.hasher(self.tree);
+        let node = |&at| proved.node(hasher, at).expect("a trail's proof has all its siblings");
+        Ok(wants.iter().map(node).collect())
+    }
+}
 
 /// A subtree to hash up to `level`, with the highest nodes that two other points have in it.
 #[derive(Clone)]
@@ -35,6 +54,8 @@ struct Draft {
     node: u32,
     at: NodeAt,
     hashes: Range<u32>,
+    /// How many of the block's nodes it is hashed with. They follow its own hashes.
+    siblings: u8,
     below: Below,
 }
 
@@ -135,6 +156,7 @@ impl Plan {
         let start = self.hashes.len() as u32;
         let end = start + 1 + u32::from(top - at.level);
         let levels = at.level + lowest.len() as u8 - 1..top;
+        let siblings = levels.len() as u8;
         self.hashes.extend_from_slice(lowest);
         self.hashes.resize(end as usize + levels.len(), Field::ZERO);
         for (level, beside) in levels.zip(end..) {
@@ -146,7 +168,7 @@ impl Plan {
         }
         let node = self.nodes.len() as u32;
         self.nodes.push(None);
-        self.drafts.push(Draft { node, at, hashes: start..end, below });
+        self.drafts.push(Draft { node, at, hashes: start..end, siblings, below });
         Planned { node, hash: end - 1 }
     }
 
@@ -157,19 +179,14 @@ impl Plan {
     }
 
     /// The nodes of the `wanted` subtrees, and the bytes of all that were made.
-    pub async fn run(
-        mut self,
-        block: &Block,
-        tree: TreeId,
-        wanted: &[Planned],
-    ) -> Result<(Vec<Node>, u64)> {
-        let (hasher, mut pace) = (block.hasher(tree), Pace::new());
+    pub async fn run(mut self, source: &Siblings, wanted: &[Planned]) -> Result<(Vec<Node>, u64)> {
+        let (hasher, mut pace) = (source.block.hasher(source.tree), Pace::new());
         let (siblings, places) = &self.siblings;
         for (siblings, places) in
             siblings.chunks(SIBLINGS_A_READ).zip(places.chunks(SIBLINGS_A_READ))
         {
             pace.breathe().await;
-            put(&mut self.hashes, places.iter().copied(), block.nodes(tree, siblings).await?);
+            put(&mut self.hashes, places.iter().copied(), source.read(siblings).await?);
         }
         let (leaves, places) = &self.leaves;
         for (leaves, places) in leaves.chunks(HASHES_A_STEP).zip(places.chunks(HASHES_A_STEP)) {
@@ -198,7 +215,10 @@ impl Plan {
         Ok((wanted.iter().map(|planned| self.take(planned.node)).collect(), bytes))
     }
 
-    fn finish(&mut self, Draft { node, at, hashes, below }: Draft) {
+    fn finish(&mut self, Draft { node, at, hashes, siblings, below }: Draft) {
+        let earlier = if let Below::Of(same) = &below { same.siblings } else { 0 };
+        let siblings = &self.hashes[hashes.end as usize..][..siblings.into()];
+        let siblings = siblings.iter().fold(earlier, fingerprint);
         let (last_change, children) = match below {
             Below::Leaf { change } => (change, None),
             Below::Of(same) => (same.last_change, same.children.clone()),
@@ -207,7 +227,8 @@ impl Plan {
                 (left.last_change.max(right.last_change), Some([left, right]))
             }
         };
-        let head = Head { first_leaf: at.first_leaf(), level: at.level, last_change, children };
+        let (first_leaf, level) = (at.first_leaf(), at.level);
+        let head = Head { first_leaf, level, last_change, siblings, children };
         let hashes = &self.hashes[hashes.start as usize..hashes.end as usize];
         self.nodes[node as usize] = Some(Node::new(head, hashes));
     }

@@ -4,26 +4,40 @@
 use super::Cursor;
 use super::log::CHANGE_BYTES;
 use super::overlay::Overlay;
+use super::plan::Siblings;
 use super::plan::Subtree;
 use super::rehash::rehash;
 use crate::block::Block;
 use crate::record::top_level;
-use forkwood_trees::{Result, TreeState};
+use forkwood_trees::{Error, Result, TreeState};
+use futures::FutureExt;
+use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 use tokio::sync::OnceCell;
 
 /// Changes that take a few milliseconds to hash.
 pub(super) const NEAR: u32 = 768;
+/// After this a fork hashes its own way, since the one ahead may be stuck on a disk or a holder.
+const AHEAD_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// A point that some fork has hashed or is hashing. Others there wait for that work, which needs
-/// nothing from its client; if it is abandoned, one of them takes it over.
+/// nothing from its client; if it is abandoned, one of them takes it over. If it fails, they fail
+/// with it, since they need the same records.
 pub(super) struct Hashed {
     pub count: u32,
     overlay: OnceCell<Overlay>,
     /// Of all the nodes that were made for this point, and for those that it was made from.
     made_bytes: AtomicU64,
+    failure: Mutex<Option<(Instant, Error)>>,
+}
+
+impl Hashed {
+    fn new(count: u32) -> Self {
+        Self { count, overlay: OnceCell::new(), made_bytes: 0.into(), failure: Mutex::default() }
+    }
 }
 
 /// The hashed points of one segment.
@@ -45,7 +59,7 @@ impl Hashes {
         }
         let slot = self.points.entry(count).or_default();
         slot.upgrade().unwrap_or_else(|| {
-            let point = Arc::new(Hashed { count, overlay: OnceCell::new(), made_bytes: 0.into() });
+            let point = Arc::new(Hashed::new(count));
             *slot = Arc::downgrade(&point);
             point
         })
@@ -82,8 +96,22 @@ impl Cursor {
         if self.is_hashed() {
             return Ok(());
         }
-        let _donor = Box::pin(self.hash_ahead(block)).await?;
-        self.hash_here(block).await
+        let asked = Instant::now();
+        // Held from here, so that it keeps the failure of whoever is waited for.
+        let point = self.segment.hashes.lock().point(self.count);
+        // What lies ahead may need records that this fork does not.
+        let _donor = Box::pin(self.hash_ahead(block)).await;
+        self.hash_at(block, point, asked).await
+    }
+
+    /// Keeps the hashes here for as long as the segment, for the forks that will follow it.
+    pub fn keep_point(&self) {
+        let Some(point) = self.hashed.as_ref().filter(|point| point.count == self.count) else {
+            return;
+        };
+        let mut hashes = self.segment.hashes.lock();
+        hashes.points.insert(self.count, Arc::downgrade(point));
+        hashes.kept.push(point.clone());
     }
 
     /// Whether nothing on this segment has been hashed this far.
@@ -94,22 +122,41 @@ impl Cursor {
     /// Forks that each hashed their own way past the last hashed point would hash the same leaves,
     /// in narrow batches. So one at a time does it, as far as the segment goes if that is near.
     pub(super) async fn hash_ahead(&self, block: &Arc<Block>) -> Result<Option<Self>> {
+        let asked = Instant::now();
         while self.is_at_front() {
             let mut ahead = self.clone();
             ahead.skip_to_end_within(NEAR);
             match self.segment.advancing.take(ahead.count) {
-                Ok(_turn) => return ahead.hash_here(block).await.map(|()| Some(ahead)),
+                Ok(_turn) => {
+                    let point = ahead.segment.hashes.lock().point(ahead.count);
+                    return ahead.hash_at(block, point, asked).await.map(|()| Some(ahead));
+                }
                 // Waiting for much more than its own work would let a bulk write stall this fork.
                 Err(other) if other.aim > self.count + NEAR => break,
-                Err(other) => other.wait().await,
+                Err(other) => {
+                    if !other.ends_within(AHEAD_TIMEOUT).await {
+                        break;
+                    }
+                }
             }
         }
         Ok(None)
     }
 
-    async fn hash_here(&mut self, block: &Arc<Block>) -> Result<()> {
-        let point = self.segment.hashes.lock().point(self.count);
-        point.overlay.get_or_try_init(|| Box::pin(self.make_overlay(block, &point))).await?;
+    async fn hash_at(
+        &mut self,
+        block: &Arc<Block>,
+        point: Arc<Hashed>,
+        asked: Instant,
+    ) -> Result<()> {
+        let make = async || {
+            if let Some((_, error)) = point.failure.lock().clone().filter(|(at, _)| *at >= asked) {
+                return Err(error);
+            }
+            let made = self.make_overlay(block, &point).boxed().await;
+            made.inspect_err(|error| *point.failure.lock() = Some((Instant::now(), error.clone())))
+        };
+        point.overlay.get_or_try_init(make).await?;
         self.hashed = Some(point);
         Ok(())
     }
@@ -121,9 +168,6 @@ impl Cursor {
         };
         let state = TreeState { root: overlay.root(block.hasher(self.tree)), size: self.size };
         block.trails[self.tree.at()].note_root(self, point, state);
-        if self.is_budgeted {
-            block.forest.previews.offer(block, self);
-        }
         Ok(state)
     }
 
@@ -142,7 +186,9 @@ impl Cursor {
         let top = |overlay: Option<&Overlay>| overlay.map(|overlay| overlay.top().clone());
         let whole =
             Subtree { level, before: top(before), after: top(after), changes: 0..changes.len() };
-        let (top, made_bytes) = rehash(block, self.tree, self.count, whole, changes).await?;
+        let proved = self.segment.proved.get().cloned();
+        let siblings = Siblings { block: block.clone(), tree: self.tree, proved };
+        let (top, made_bytes) = rehash(siblings, self.count, whole, changes).await?;
         point.made_bytes.store(made_before_bytes + made_bytes, Relaxed);
         if self.segment.is_followed() && block.forest.has_memory_to_spare() {
             self.segment.hashes.lock().kept.push(point.clone());

@@ -2,10 +2,9 @@
 
 use super::log::Change;
 use super::node::Node;
-use super::plan::{Plan, Subtree};
-use crate::block::Block;
+use super::plan::{Plan, Siblings, Subtree};
 use crate::pace;
-use forkwood_trees::{Result, TreeId};
+use forkwood_trees::Result;
 use std::sync::Arc;
 
 /// A changed old leaf takes about this many times the hashing of a new one, whose path is shared.
@@ -19,13 +18,12 @@ const SUBTREES_A_JOB: usize = 4;
 
 /// The node of `whole` after `count` changes and positions of padding, and the bytes of new nodes.
 pub(super) async fn rehash(
-    block: &Arc<Block>,
-    tree: TreeId,
+    siblings: Siblings,
     count: u32,
     whole: Subtree,
     changes: Vec<Change>,
 ) -> Result<(Node, u64)> {
-    let old_size = block.size(tree);
+    let old_size = siblings.block.size(siblings.tree);
     let weigh = |changes: &[Change]| {
         changes.len() + (OLD_LEAF_WEIGHT - 1) * changes.partition_point(|c| c.index < old_size)
     };
@@ -34,7 +32,7 @@ pub(super) async fn rehash(
     let job_weight = weight.div_ceil(pieces.max(1)).min(JOB_WEIGHT);
     let changes = Arc::new(changes);
     if weight <= job_weight {
-        let (mut nodes, bytes) = job(block.clone(), tree, count, vec![whole], changes).await?;
+        let (mut nodes, bytes) = job(siblings, count, vec![whole], changes).await?;
         return Ok((nodes.remove(0), bytes));
     }
 
@@ -51,19 +49,18 @@ pub(super) async fn rehash(
         }
         weighed += own;
     }
-    let start = |subtrees| job(block.clone(), tree, count, subtrees, changes.clone());
+    let start = |subtrees| job(siblings.clone(), count, subtrees, changes.clone());
     let done = pace::in_parallel(jobs.into_iter().map(start).collect()).await?;
 
     let bytes_below: u64 = done.iter().map(|(_, bytes)| bytes).sum();
     let nodes = done.into_iter().flat_map(|(nodes, _)| nodes);
     left_out.into_iter().zip(nodes).for_each(|((at, part), node)| plan.fill(at, part.level, node));
-    let (mut nodes, bytes) = plan.run(block, tree, &[top]).await?;
+    let (mut nodes, bytes) = plan.run(&siblings, &[top]).await?;
     Ok((nodes.remove(0), bytes + bytes_below))
 }
 
 async fn job(
-    block: Arc<Block>,
-    tree: TreeId,
+    siblings: Siblings,
     count: u32,
     subtrees: Vec<Subtree>,
     changes: Arc<Vec<Change>>,
@@ -71,7 +68,7 @@ async fn job(
     warm(&subtrees, &changes);
     let mut plan = Plan::new(count, 0);
     let planned: Vec<_> = subtrees.iter().map(|subtree| plan.add(subtree, &changes)).collect();
-    plan.run(&block, tree, &planned).await
+    plan.run(&siblings, &planned).await
 }
 
 /// Loads the nodes on and beside the changed paths, a step of each path at a time so that their

@@ -1,16 +1,31 @@
 //! One unbranched run of a trail.
 
-use super::log::Log;
+use super::Audience;
+use super::log::{CHANGE_BYTES, Change, Log};
 use super::points::Hashes;
-use crate::pace::{self, Turn};
+use crate::block::PartialTree;
+use crate::pace::{self, Pace, Turn};
 use forkwood_trees::Item;
 use parking_lot::{Mutex, RwLock};
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 /// Freeing more changes than this takes longer than a slice.
 pub(super) const MANY_CHANGES: u32 = 512;
+
+/// Changes appended under one hold of the lock.
+const CHANGES_PER_SLICE: usize = 128;
+
+/// Names a branch among those of one segment.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct Turnoff {
+    pub audience: Audience,
+    /// Where it leaves.
+    pub count: u32,
+    /// Its first step.
+    pub step: Item,
+}
 
 /// Lock order: `log` before its parent's. The other locks are held alone.
 pub(super) struct Segment {
@@ -19,19 +34,23 @@ pub(super) struct Segment {
     pub first: u32,
     pub depth: u32,
     pub log: RwLock<Log>,
-    /// By the count at which each leaves, and its first step. A branch lives while a fork uses it.
-    branches: Mutex<HashMap<(u32, Item), Weak<Segment>>>,
+    /// Then every audience may follow it, and no fork may extend it.
+    pub is_published: bool,
+    /// On a published segment, all that hashing any of its points needs from the block.
+    pub proved: OnceLock<Arc<PartialTree>>,
+    /// A branch lives while a fork uses it.
+    branches: Mutex<HashMap<Turnoff, Weak<Segment>>>,
     /// For resolving one run of steps at the end. Its aim is where they start, and the first.
     pub extending: Turn<(u32, Item)>,
     /// For starting a branch, so that forks that all start the same one resolve it once.
-    pub branching: Turn<(u32, Item)>,
+    pub branching: Turn<Turnoff>,
     pub hashes: Mutex<Hashes>,
     /// For hashing past every hashed point, up to the count that is its aim.
     pub advancing: Turn<u32>,
     /// The furthest count from which the next point has been hashed early.
     pub foreseen_from: AtomicU32,
     followed: AtomicBool,
-    meter: Arc<AtomicU64>,
+    pub meter: Arc<AtomicU64>,
     charged_bytes: AtomicU64,
 }
 
@@ -42,6 +61,8 @@ impl Segment {
             parent,
             first,
             log: RwLock::new(Log::new(first)),
+            is_published: false,
+            proved: OnceLock::new(),
             branches: Mutex::default(),
             extending: Turn::new(),
             branching: Turn::new(),
@@ -58,22 +79,42 @@ impl Segment {
         Self::new(Some(self.clone()), first, &self.meter)
     }
 
-    /// Whether another step could be appended by a cursor at `count`.
-    pub fn ends_at(&self, count: u32) -> bool {
-        self.parent.is_some() && self.log.read().end() == count
+    /// An empty segment to publish. This must be the trail's start.
+    pub fn published_child(self: &Arc<Self>) -> Self {
+        assert!(self.parent.is_none(), "a published segment starts at the base");
+        let mut child = self.child(0);
+        child.is_published = true;
+        child
     }
 
-    pub fn branch(&self, count: u32, step: Item) -> Option<Arc<Self>> {
-        self.branches.lock().get(&(count, step))?.upgrade()
+    /// Fills a new segment with the changes of others, and with their padding up to `end`.
+    pub async fn copy_in(&self, changes: &[Change], end: u32) {
+        let mut pace = Pace::new();
+        for changes in changes.chunks(CHANGES_PER_SLICE) {
+            pace.breathe().await;
+            let mut log = self.log.write();
+            changes.iter().for_each(|change| log.push(*change));
+        }
+        self.log.write().pad_to(end);
+        self.charge(changes.len() as u64 * CHANGE_BYTES);
+    }
+
+    /// Whether another step could be appended by a cursor at `count`.
+    pub fn ends_at(&self, count: u32) -> bool {
+        self.parent.is_some() && !self.is_published && self.log.read().end() == count
+    }
+
+    pub fn branch(&self, turnoff: Turnoff) -> Option<Arc<Self>> {
+        self.branches.lock().get(&turnoff)?.upgrade()
     }
 
     /// Offers `branch` to other forks. Returns false if a live one is there and must stay.
-    pub fn offer(&self, count: u32, step: Item, branch: &Arc<Self>, replace: bool) -> bool {
+    pub fn offer(&self, turnoff: Turnoff, branch: &Arc<Self>, replace: bool) -> bool {
         let mut branches = self.branches.lock();
         if branches.len() == branches.capacity() {
             branches.retain(|_, branch| branch.strong_count() > 0);
         }
-        let slot = branches.entry((count, step)).or_default();
+        let slot = branches.entry(turnoff).or_default();
         let free = replace || slot.strong_count() == 0;
         if free {
             *slot = Arc::downgrade(branch);
@@ -111,6 +152,7 @@ impl Drop for Segment {
             pace::discard((
                 std::mem::take(self.log.get_mut()),
                 std::mem::take(self.hashes.get_mut()),
+                self.proved.take(),
             ));
         }
     }

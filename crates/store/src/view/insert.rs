@@ -5,7 +5,7 @@ use super::write::check_items;
 use crate::pace::{self, Pace};
 use crate::record::top_level;
 use crate::trail::Effect;
-use forkwood_trees::{Answer, BatchWitness, Code, Error, Field, Item, Leaf, LeafIndex, Result};
+use forkwood_trees::{Answer, BatchWitness, Code, Field, Item, Leaf, LeafIndex, Result};
 use forkwood_trees::{SequentialWitness, TreeHasher, TreeId, TreeKind, Witness, WitnessKind};
 use rustc_hash::FxHashMap;
 use std::cmp::Reverse;
@@ -14,8 +14,7 @@ use std::cmp::Reverse;
 pub const MAX_INSERT_ITEMS: usize = 1 << 16;
 const READS_A_STEP: usize = 32;
 const READS_A_JOB: usize = 512;
-const HASHES_A_STEP: usize = 64;
-const HASHES_A_JOB: usize = 1024;
+const PAIRS_PER_STEP: usize = 1024;
 
 impl View {
     /// After an error the view is part of the way, and must be thrown away.
@@ -144,12 +143,12 @@ impl View {
                 latest.insert(*index, at).map_or(witness.leaf, |earlier| leaves[earlier]);
         }
         let top = top_level(indices.iter().max().map_or(0, |last| last + 1));
-        let mut versions = self.hash_row(tree, leaves, TreeHasher::leaves).await?;
+        let (_, mut versions) = self.block.hash_row(tree, leaves, TreeHasher::leaves).await;
         for level in 0..top {
             latest.clear();
             let mut pairs = Vec::with_capacity(versions.len());
             for (at, witness) in witnesses.iter_mut().enumerate() {
-                if at % HASHES_A_JOB == 0 {
+                if at % PAIRS_PER_STEP == 0 {
                     pace.breathe().await;
                 }
                 let (position, sibling) = (indices[at] >> level, &mut witness.path[level as usize]);
@@ -160,7 +159,7 @@ impl View {
                 pairs.push(if position & 1 == 0 { [own, *sibling] } else { [*sibling, own] });
             }
             if level + 1 < top {
-                versions = self.hash_row(tree, pairs, TreeHasher::nodes).await?;
+                (_, versions) = self.block.hash_row(tree, pairs, TreeHasher::nodes).await;
             }
         }
         Ok(witnesses)
@@ -181,25 +180,5 @@ impl View {
             }
         }
         Ok(witnesses)
-    }
-
-    async fn hash_row<T: Copy + Send + Sync + 'static>(
-        &self,
-        tree: TreeId,
-        row: Vec<T>,
-        hash: fn(&TreeHasher, &[T]) -> Vec<Field>,
-    ) -> Result<Vec<Field>> {
-        let job = |inputs: &[T]| {
-            let (block, inputs) = (self.block.clone(), inputs.to_vec());
-            async move {
-                let (mut hashes, mut pace) = (Vec::with_capacity(inputs.len()), Pace::new());
-                for inputs in inputs.chunks(HASHES_A_STEP) {
-                    pace.breathe().await;
-                    hashes.extend(hash(block.hasher(tree), inputs));
-                }
-                Ok::<_, Error>(hashes)
-            }
-        };
-        Ok(pace::in_parallel(row.chunks(HASHES_A_JOB).map(job).collect()).await?.concat())
     }
 }

@@ -5,7 +5,9 @@ mod read;
 mod tree;
 mod write;
 
-pub(crate) use write::{MAX_CHANGES, Steps, decode_steps, encode_steps};
+pub(crate) use write::{
+    MAX_CHANGES, Steps, decode_steps, decode_tree_steps, encode_steps, take_field,
+};
 pub use {insert::MAX_INSERT_ITEMS, write::MAX_WRITE_ITEMS};
 
 use crate::block::Block;
@@ -46,6 +48,18 @@ impl View {
         let states = self.cursors.iter_mut().map(|cursor| cursor.state(&self.block));
         let states = try_join_all(states).await;
         self.block.if_still_valid(states)
+    }
+
+    /// Why this view may no longer be read, if that is so.
+    pub fn revoked(&self) -> Option<&str> {
+        let mut cursors = self.block.trails.iter().zip(&self.cursors);
+        let is_discarded = cursors.any(|(trail, cursor)| trail.has_discarded(cursor));
+        let damage = "its server found that its own copy of the fork's base is damaged";
+        self.block.revoked().or(is_discarded.then_some(damage))
+    }
+
+    pub fn check_not_revoked(&self) -> Result<()> {
+        self.revoked().map_or(Ok(()), |reason| Err(Code::BlockPruned.because(reason)))
     }
 
     pub fn bytes(&self) -> u64 {

@@ -112,8 +112,9 @@ pub(super) fn check_items(spec: &TreeSpec, items: &[Item]) -> Result<()> {
 }
 
 /// For each tree a count of runs. A run is a count of steps, each step's key and in a map its
-/// value, and a count of the padding that follows. The first run may have no steps.
-pub(crate) async fn encode_steps(block: &Block, cursors: &[Cursor]) -> Bytes {
+/// value, and a count of the padding that follows. The first run may have no steps. They are
+/// appended to `bytes`.
+pub(crate) async fn encode_steps(block: &Block, cursors: &[Cursor], mut bytes: Vec<u8>) -> Bytes {
     let mut trees = Vec::new();
     for cursor in cursors {
         let kind = block.hasher(cursor.tree).kind();
@@ -121,7 +122,7 @@ pub(crate) async fn encode_steps(block: &Block, cursors: &[Cursor]) -> Bytes {
     }
     let changes = trees.iter().map(|(_, _, changes)| changes.len()).sum();
     pace::sized(changes, move || {
-        let mut bytes = Vec::with_capacity(changes * 32);
+        bytes.reserve(changes * 32);
         for (kind, count, changes) in trees {
             let mut runs: Vec<_> = changes.chunk_by(|a, b| a.number + 1 == b.number).collect();
             if changes.first().map_or(count, |change| change.number) > 0 {
@@ -146,29 +147,34 @@ pub(crate) async fn encode_steps(block: &Block, cursors: &[Cursor]) -> Bytes {
 }
 
 pub(crate) fn decode_steps(genesis: &Genesis, mut bytes: &[u8]) -> Result<Vec<Vec<Item>>> {
-    let cut_short = |_| Code::Corrupt.because("a proposal's steps are cut short");
-    let field = |bytes: &mut &[u8]| {
-        let mut field = [0; 32];
-        bytes.try_copy_to_slice(&mut field).map_err(cut_short)?;
-        Field::from_bytes(field)
-    };
-    let mut trees = Vec::new();
-    for spec in &genesis.trees {
-        let has_values = spec.kind == TreeKind::IndexedMap;
-        let mut steps = Vec::new();
+    genesis.trees.iter().map(|spec| decode_tree_steps(spec.kind, &mut bytes)).collect()
+}
+
+/// Takes one tree's steps off the front of `bytes`.
+pub(crate) fn decode_tree_steps(kind: TreeKind, bytes: &mut &[u8]) -> Result<Vec<Item>> {
+    let mut steps = Vec::new();
+    for _ in 0..bytes.try_get_u32_le().map_err(cut_short)? {
         for _ in 0..bytes.try_get_u32_le().map_err(cut_short)? {
-            for _ in 0..bytes.try_get_u32_le().map_err(cut_short)? {
-                let key = field(&mut bytes)?;
-                let value = if has_values { field(&mut bytes)? } else { Field::ZERO };
-                steps.push(Item { key, value });
-            }
-            let end = steps.len() + bytes.try_get_u32_le().map_err(cut_short)? as usize;
-            if end > MAX_CHANGES as usize {
-                return Err(Code::Corrupt.because("a proposal has more steps than a fork can"));
-            }
-            steps.resize(end, Item::EMPTY);
+            let key = take_field(bytes)?;
+            let value = if kind == TreeKind::IndexedMap { take_field(bytes)? } else { Field::ZERO };
+            steps.push(Item { key, value });
         }
-        trees.push(steps);
+        let end = steps.len() + bytes.try_get_u32_le().map_err(cut_short)? as usize;
+        if end > MAX_CHANGES as usize {
+            return Err(Code::Corrupt.because("a block has more steps than a fork can"));
+        }
+        steps.resize(end, Item::EMPTY);
     }
-    Ok(trees)
+    Ok(steps)
+}
+
+#[inline]
+pub(crate) fn take_field(bytes: &mut &[u8]) -> Result<Field> {
+    let mut field = [0; 32];
+    bytes.try_copy_to_slice(&mut field).map_err(cut_short)?;
+    Field::from_bytes(field)
+}
+
+fn cut_short(_: bytes::TryGetError) -> forkwood_trees::Error {
+    Code::Corrupt.because("a block's content is cut short")
 }

@@ -12,6 +12,7 @@ mod failing_disk;
 mod padding;
 mod peer_requests;
 mod power_cuts;
+mod proofs;
 mod repair;
 mod spread;
 mod state_copy;

@@ -12,7 +12,7 @@ mod world;
 
 mod large_batches;
 mod limits;
-mod previews;
+mod publishing;
 mod random_histories;
 mod replicas;
 mod shared_work;

@@ -1,0 +1,123 @@
+//! Multiproofs: some groups of a block's leaves, with the siblings that lead from them to the root.
+
+use super::Block;
+use crate::pace;
+use crate::record::{NodeAt, group_leaves, top_level};
+use forkwood_trees::{Error, Field, Leaf, Result, TreeId};
+use std::ops::Range;
+use std::sync::Arc;
+
+/// With their siblings, about a millisecond of reading.
+const GROUPS_PER_JOB: usize = 256;
+
+/// Groups of leaves as they are in a block. The last may be the empty one just past its size.
+#[derive(Default)]
+pub(crate) struct Groups {
+    /// Ascending.
+    pub positions: Vec<u64>,
+    /// Those of each group in turn.
+    pub leaves: Vec<Leaf>,
+}
+
+/// What a disk or a peer says about a block. [`MultiProof::verify`] decides whether it is true.
+pub(crate) struct MultiProof {
+    pub groups: Groups,
+    /// In the order of [`Block::siblings_of`].
+    pub siblings: Vec<Field>,
+}
+
+impl Groups {
+    /// The `width` leaves of the group at `position`, if it is here.
+    pub fn get(&self, position: u64, width: usize) -> Option<&[Leaf]> {
+        let place = self.positions.binary_search(&position).ok()?;
+        Some(&self.leaves[place * width..][..width])
+    }
+}
+
+impl Block {
+    /// Reads the groups at `positions`, which ascend.
+    pub async fn read_groups(
+        self: &Arc<Self>,
+        tree: TreeId,
+        positions: Vec<u64>,
+    ) -> Result<Groups> {
+        Ok(self.read_with_siblings(tree, positions, false).await?.groups)
+    }
+
+    /// Reads the groups at `positions`, which ascend, and their siblings.
+    pub async fn read_multiproof(
+        self: &Arc<Self>,
+        tree: TreeId,
+        positions: Vec<u64>,
+    ) -> Result<MultiProof> {
+        self.read_with_siblings(tree, positions, true).await
+    }
+
+    async fn read_with_siblings(
+        self: &Arc<Self>,
+        tree: TreeId,
+        positions: Vec<u64>,
+        wants_siblings: bool,
+    ) -> Result<MultiProof> {
+        let positions = Arc::new(positions);
+        let job = |start: usize| {
+            let (block, positions) = (self.clone(), positions.clone());
+            async move {
+                let span = start..positions.len().min(start + GROUPS_PER_JOB);
+                let mut siblings = Vec::new();
+                if wants_siblings {
+                    block.siblings_of(tree, &positions, span.clone(), |at| siblings.push(at));
+                }
+                let leaves = block.group_leaves(tree, &positions[span]);
+                Ok::<_, Error>(futures::try_join!(leaves, block.nodes(tree, &siblings))?)
+            }
+        };
+        let jobs = (0..positions.len()).step_by(GROUPS_PER_JOB).map(job).collect();
+        let pieces = self.if_still_valid(pace::in_parallel(jobs).await)?;
+        let join = move || {
+            let (leaves, siblings): (Vec<_>, Vec<_>) = pieces.into_iter().unzip();
+            (leaves.concat(), siblings.concat())
+        };
+        let (leaves, siblings) = pace::sized(positions.len(), join).await;
+        let positions = Arc::unwrap_or_clone(positions);
+        Ok(MultiProof { groups: Groups { positions, leaves }, siblings })
+    }
+
+    async fn group_leaves(&self, tree: TreeId, positions: &[u64]) -> Result<Vec<Leaf>> {
+        let width = group_leaves(self.hasher(tree).kind());
+        let stored = positions.partition_point(|group| group * (width as u64) < self.size(tree));
+        let mut leaves = vec![Leaf::EMPTY; positions.len() * width];
+        self.groups(tree, &positions[..stored], |at, group| group.copy_to(&mut leaves, at)).await?;
+        Ok(leaves)
+    }
+
+    /// The level at which a multiproof's paths have all met. It covers the first free position.
+    pub(super) fn multiproof_top(&self, tree: TreeId) -> u8 {
+        top_level(self.size(tree) + 1).min(self.hasher(tree).height())
+    }
+
+    /// Visits the siblings that the groups in `span` add to a multiproof of all of `positions`:
+    /// those that hold some leaf of the block and none of the groups. Within a level they ascend.
+    pub(super) fn siblings_of(
+        &self,
+        tree: TreeId,
+        positions: &[u64],
+        span: Range<usize>,
+        mut visit: impl FnMut(NodeAt),
+    ) {
+        let (lowest, size) = (self.group_level(tree), self.size(tree));
+        for place in span {
+            let neighbours = [place.checked_sub(1), Some(place + 1)];
+            let [left, right] = neighbours.map(|place| positions.get(place?));
+            for level in lowest..self.multiproof_top(tree) {
+                let own = positions[place] >> (level - lowest);
+                let neighbour = if own & 1 == 1 { left } else { right };
+                let is_shared = neighbour.is_some_and(|it| it >> (level - lowest + 1) == own >> 1);
+                let sibling = NodeAt { level, position: own ^ 1 };
+                if !is_shared && sibling.first_leaf() < size {
+                    visit(sibling);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! Partial trees: the parts of a block that a multiproof has shown to hash to the block's root.
+//!
+//! A checksum shows that a record was once written, and not that it is the newest. What is in a
+//! partial tree is true whatever any disk says.
+
+use super::Block;
+use super::multiproof::{Groups, MultiProof};
+use crate::pace::{self, Pace};
+use crate::record::NodeAt;
+use forkwood_trees::{Field, Leaf, TreeHasher, TreeId};
+use std::convert::Infallible;
+use std::sync::Arc;
+
+const HASHES_PER_STEP: usize = 64;
+const HASHES_PER_JOB: usize = 1024;
+
+pub(crate) struct PartialTree {
+    pub groups: Arc<Groups>,
+    size: u64,
+    /// By level, from the leaves up.
+    rows: Vec<Row>,
+}
+
+/// The nodes of one level that are on or beside the groups' paths.
+struct Row {
+    /// Ascending.
+    parents: Vec<u64>,
+    /// The children of each parent.
+    pairs: Vec<[Field; 2]>,
+}
+
+impl MultiProof {
+    /// `None` unless this hashes to the block's root. Leaves are hashed from their contents.
+    pub async fn verify(self, block: &Arc<Block>, tree: TreeId) -> Option<PartialTree> {
+        let (hasher, size) = (block.hasher(tree), block.size(tree));
+        let (lowest, top) = (block.group_level(tree), block.multiproof_top(tree));
+        let Self { groups: Groups { positions, leaves }, siblings } = self;
+        let is_well_formed = positions.is_sorted_by(|a, b| a < b)
+            && positions.last().is_some_and(|&last| last <= size >> lowest)
+            && positions.last().is_some_and(|&last| last >> (top - lowest) == 0)
+            && leaves.len() == positions.len() << lowest;
+        if !is_well_formed {
+            return None;
+        }
+        let owner = block.clone();
+        let (positions, siblings) = pace::sized(4 * positions.len(), move || {
+            let siblings = by_level(&owner, tree, &positions, siblings);
+            (positions, siblings)
+        })
+        .await;
+
+        let (leaves, mut hashes) = block.hash_row(tree, leaves, TreeHasher::leaves).await;
+        let indices = positions.iter().flat_map(|group| group << lowest..(group + 1) << lowest);
+        let mut below: Vec<u64> = indices.collect();
+        let mut rows = Vec::with_capacity(top.into());
+        for (siblings, level) in siblings?.into_iter().zip(0..) {
+            let empty = hasher.zero(level);
+            let pair_up = move || pair_up(&below, &hashes, siblings, empty);
+            let Row { parents, pairs } = pace::sized(leaves.len() / 32, pair_up).await;
+            let (pairs, above) = block.hash_row(tree, pairs, TreeHasher::nodes).await;
+            (below, hashes) = (parents.clone(), above);
+            rows.push(Row { parents, pairs });
+        }
+        assert_eq!(below, [0], "the paths of a multiproof meet at its top");
+        let root = hasher.lift(hashes[0], top, hasher.height());
+        let groups = Arc::new(Groups { positions, leaves });
+        (root == block.header.trees[tree.at()].root).then_some(PartialTree { groups, size, rows })
+    }
+}
+
+/// `None` unless there are as many siblings as the groups need.
+fn by_level(
+    block: &Block,
+    tree: TreeId,
+    positions: &[u64],
+    siblings: Vec<Field>,
+) -> Option<Vec<Vec<Field>>> {
+    let mut levels = vec![Vec::new(); block.multiproof_top(tree).into()];
+    let mut needed = 0;
+    block.siblings_of(tree, positions, 0..positions.len(), |at| {
+        levels[usize::from(at.level)].extend(siblings.get(needed));
+        needed += 1;
+    });
+    (needed == siblings.len()).then_some(levels)
+}
+
+/// Gives each of the nodes at `positions` its sibling. Only the last can lack one, which is then
+/// past the tree's size.
+fn pair_up(positions: &[u64], hashes: &[Field], siblings: Vec<Field>, empty: Field) -> Row {
+    let mut row = Row {
+        parents: Vec::with_capacity(positions.len()),
+        pairs: Vec::with_capacity(positions.len()),
+    };
+    let (mut siblings, mut place) = (siblings.into_iter(), 0);
+    for family in positions.chunk_by(|a, b| a >> 1 == b >> 1) {
+        let own = hashes[place];
+        row.parents.push(family[0] >> 1);
+        row.pairs.push(match family {
+            [_, _] => [own, hashes[place + 1]],
+            [left] if left & 1 == 0 => [own, siblings.next().unwrap_or(empty)],
+            _ => [siblings.next().unwrap_or(empty), own],
+        });
+        place += family.len();
+    }
+    row
+}
+
+impl PartialTree {
+    /// A node on or beside the groups' paths, or past the tree's size.
+    #[inline]
+    pub fn node(&self, hasher: &TreeHasher, at: NodeAt) -> Option<Field> {
+        if at.first_leaf() >= self.size {
+            return Some(hasher.zero(at.level));
+        }
+        let row = self.rows.get(usize::from(at.level))?;
+        let place = row.parents.binary_search(&(at.position >> 1)).ok()?;
+        Some(row.pairs[place][(at.position & 1) as usize])
+    }
+
+    /// Each key's low leaf and its index, or `None` unless all of them are here.
+    pub async fn low_leaves(self: &Arc<Self>, keys: Vec<Field>) -> Option<Vec<(u64, Leaf)>> {
+        let groups = self.groups.clone();
+        pace::sized(groups.leaves.len(), move || {
+            let Groups { positions, leaves } = &*groups;
+            let filled = leaves.iter().enumerate().filter(|(_, leaf)| !leaf.is_empty());
+            let mut by_key: Vec<_> = filled.map(|(place, leaf)| (leaf.key, place)).collect();
+            by_key.sort_unstable_by_key(|&(key, _)| key);
+            let width = leaves.len() / positions.len();
+            let low_leaf = |key: &Field| {
+                let &(_, place) = by_key[..by_key.partition_point(|(it, _)| it <= key)].last()?;
+                let index = positions[place / width] * width as u64 + (place % width) as u64;
+                leaves[place].is_low_leaf_of(key).then_some((index, leaves[place]))
+            };
+            keys.iter().map(low_leaf).collect()
+        })
+        .await
+    }
+
+    pub fn bytes(&self) -> u64 {
+        let pairs: usize = self.rows.iter().map(|row| row.pairs.capacity()).sum();
+        let pair_bytes = size_of::<u64>() + size_of::<[Field; 2]>();
+        (pairs * pair_bytes + self.groups.leaves.len() * size_of::<Leaf>()) as u64
+    }
+}
+
+impl Block {
+    /// Hashes a row of leaves or of pairs on every core that can be had, and gives the row back.
+    pub async fn hash_row<T: Copy + Send + Sync + 'static>(
+        self: &Arc<Self>,
+        tree: TreeId,
+        row: Vec<T>,
+        hash: fn(&TreeHasher, &[T]) -> Vec<Field>,
+    ) -> (Vec<T>, Vec<Field>) {
+        let row = Arc::new(row);
+        let job = |start: usize| {
+            let (block, row) = (self.clone(), row.clone());
+            async move {
+                let inputs = &row[start..row.len().min(start + HASHES_PER_JOB)];
+                let (mut hashes, mut pace) = (Vec::with_capacity(inputs.len()), Pace::new());
+                for inputs in inputs.chunks(HASHES_PER_STEP) {
+                    pace.breathe().await;
+                    hashes.extend(hash(block.hasher(tree), inputs));
+                }
+                Ok::<_, Infallible>(hashes)
+            }
+        };
+        let jobs = (0..row.len()).step_by(HASHES_PER_JOB).map(job).collect();
+        let Ok(hashes) = pace::in_parallel(jobs).await;
+        (Arc::unwrap_or_clone(row), hashes.concat())
+    }
+}

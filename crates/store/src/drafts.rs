@@ -1,0 +1,61 @@
+//! The proved layers of blocks that have no verdict yet, finished or still being made.
+
+use crate::adopt::Draft;
+use crate::pace::Background;
+use forkwood_trees::{BlockNumber, Result, TreeState};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+/// Two slots. A commit that comes later is proved again.
+const DRAFT_LIFETIME: Duration = Duration::from_secs(12);
+
+/// The making of one block's proved layer.
+pub(crate) struct Drafting {
+    pub base: BlockNumber,
+    pub trees: Vec<TreeState>,
+    pub job: Background<Result<Arc<Draft>>>,
+}
+
+/// Owns every [`Drafting`], so that the memory of those that lose goes with the verdict.
+#[derive(Default)]
+pub(crate) struct Drafts(Mutex<Vec<(Instant, Arc<Drafting>)>>);
+
+impl Drafts {
+    pub fn add(&self, drafting: Drafting) -> Arc<Drafting> {
+        let drafting = Arc::new(drafting);
+        self.0.lock().push((Instant::now(), drafting.clone()));
+        drafting
+    }
+
+    /// One that leads from `base` to `trees` and has not failed. A finished one goes first.
+    pub fn find(&self, base: BlockNumber, trees: &[TreeState]) -> Option<Arc<Drafting>> {
+        let drafts = self.0.lock();
+        let same =
+            drafts.iter().map(|(_, it)| it).filter(|it| it.base == base && it.trees == trees);
+        let sound = same.filter(|it| !matches!(it.job.finished(), Some(Err(_))));
+        sound.min_by_key(|it| it.job.finished().is_none()).cloned()
+    }
+
+    pub fn forget(&self, drafting: Option<Arc<Drafting>>) {
+        if let Some(drafting) = drafting {
+            self.remove(|_, other| std::ptr::eq(other, &*drafting));
+        }
+    }
+
+    /// Drops those that cannot become the next block.
+    pub fn keep_only(&self, tip: BlockNumber) {
+        self.remove(|_, drafting| drafting.base != tip);
+    }
+
+    pub fn sweep(&self) {
+        self.remove(|since, _| since.elapsed() > DRAFT_LIFETIME);
+    }
+
+    fn remove(&self, goes: impl Fn(Instant, &Drafting) -> bool) {
+        let gone: Vec<_> = self.0.lock().extract_if(.., |(since, it)| goes(*since, it)).collect();
+        if !gone.is_empty() {
+            crate::pace::discard(gone);
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! Work that starts now and may be waited for later, by any number of requests.
+
+use super::bulk::{self, Role};
+use super::turn::Loan;
+use super::work::{Job, Share, Work};
+use futures::FutureExt;
+use futures::future::Shared;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A job on the bulk threads. It is cancelled when the last clone is dropped.
+#[derive(Clone)]
+pub(crate) struct Background<T> {
+    work: Arc<Work>,
+    outcome: Shared<async_task::Task<T>>,
+}
+
+impl<T: Clone + Send + 'static> Background<T> {
+    /// Without a `share` the job counts as the commit path's.
+    pub fn start(share: Option<Share>, job: impl Job<T>) -> Self {
+        let work = Work::new(share, true);
+        Self { outcome: bulk::spawn(work.clone(), Role::Request, job).shared(), work }
+    }
+
+    /// Meanwhile the job has the priority of work that others wait for.
+    pub async fn wait(&self) -> T {
+        let _loan = Loan::to(self.work.clone());
+        self.outcome.clone().await
+    }
+
+    pub async fn wait_at_most(&self, timeout: Duration) -> Option<T> {
+        tokio::select! {
+            biased;
+            outcome = self.wait() => Some(outcome),
+            () = bulk::rest(timeout) => None,
+        }
+    }
+
+    pub fn finished(&self) -> Option<T> {
+        self.outcome.clone().now_or_never()
+    }
+}

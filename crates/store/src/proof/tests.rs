@@ -1,0 +1,83 @@
+//! A record may be stale when a fork reads it and sound again when the proof does. Sibling blocks
+//! stand for the two moments.
+
+use crate::view::View;
+use crate::{Options, Store};
+use forkwood_disk::Simulator;
+use forkwood_trees::{BlockNumber, Field, Genesis, Item, TreeId, Write};
+
+const TREE: TreeId = TreeId::PUBLIC_DATA;
+
+fn set(slots: impl IntoIterator<Item = (u64, u64)>) -> Write {
+    let item = |(slot, value): (u64, u64)| Item { key: (1000 + slot).into(), value: value.into() };
+    Write::default().with(TREE, slots.into_iter().map(item))
+}
+
+struct Siblings {
+    store: Store,
+    _dir: tempfile::TempDir,
+}
+
+impl Siblings {
+    fn new() -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let options =
+            Options { disk: Simulator::new(dir.path()).unwrap().disk(), ..Options::default() };
+        Store::create(dir.path(), &Genesis::default(), 16, &options, &|_| ()).unwrap();
+        Self { store: Store::open(dir.path(), options).unwrap(), _dir: dir }
+    }
+
+    /// A child of genesis with every tenth slot up to 400, changed by `differ`.
+    async fn block(&self, differ: impl Fn((u64, u64)) -> (u64, u64)) -> View {
+        let mut fork = self.store.fork(None).unwrap();
+        fork.run_one(set((0..40).map(|n| differ((10 * n, 7))))).await.unwrap();
+        let number = self.store.commit(&mut fork, vec![]).await.unwrap().number;
+        self.store.rewind(number, BlockNumber(0)).await.unwrap();
+        self.store.snapshot(number).unwrap().0
+    }
+}
+
+/// Whether a trail that was made on `used` passes with a multiproof of `real`.
+async fn passes(mut used: View, real: &View, slot: u64) -> bool {
+    for write in [set([(slot, 1)]), set([(395, 2)])] {
+        used.write(&write.into()).await.unwrap();
+        used.roots().await.unwrap();
+    }
+    let (cursor, block) = (&used.cursors[TREE.at()], &real.block);
+    let proof = block.read_multiproof(TREE, cursor.touched_groups(block).await).await.unwrap();
+    cursor.follows_from(block, &proof.verify(block, TREE).await.unwrap().into()).await
+}
+
+#[tokio::test]
+async fn a_trail_passes_only_if_every_leaf_and_sibling_that_it_used_is_the_block_s() {
+    let blocks = Siblings::new();
+    let real = blocks.block(|slot| slot).await;
+    let with = |old, new| blocks.block(move |slot| if slot == (old, 7) { new } else { slot });
+    assert!(passes(with(100, (100, 7)).await, &real, 105).await);
+    assert!(!passes(with(100, (100, 8)).await, &real, 105).await, "the low leaf's value");
+    assert!(!passes(with(110, (110, 8)).await, &real, 105).await, "a neighbour");
+    assert!(!passes(with(250, (250, 8)).await, &real, 105).await, "a distant sibling");
+    assert!(passes(with(100, (100, 8)).await, &real, 100).await, "a value that is overwritten");
+}
+
+#[tokio::test]
+async fn a_multiproof_with_any_field_changed_added_or_missing_is_refused() {
+    let blocks = Siblings::new();
+    let block = blocks.block(|slot| slot).await.block;
+    let read = async || block.read_multiproof(TREE, vec![3, 33, 34, 42]).await.unwrap();
+    let (sound, wrong) = (read().await, Field::from(12_345));
+    let (leaves, siblings) = (sound.groups.leaves.len(), sound.siblings.len());
+    assert!(sound.verify(&block, TREE).await.is_some());
+    for change in 0..2 * leaves + siblings + 3 {
+        let mut proof = read().await;
+        match change.checked_sub(2 * leaves) {
+            None if change % 2 == 0 => proof.groups.leaves[change / 2].value = wrong,
+            None => proof.groups.leaves[change / 2].next_key = wrong,
+            Some(0) => proof.siblings.push(wrong),
+            Some(1) => proof.siblings.truncate(siblings - 1),
+            Some(2) => proof.groups.positions[0] = 2,
+            Some(sibling) => proof.siblings[sibling - 3] = wrong,
+        }
+        assert!(proof.verify(&block, TREE).await.is_none(), "change {change}");
+    }
+}

@@ -1,0 +1,86 @@
+//! Publishing: a builder makes its block known before the commit, so that all servers are ready.
+//!
+//! The builder's server opens a copy of the fork's trails to every fork, starts their proof, and
+//! announces them. Each other server fetches the steps with a multiproof of all that they need,
+//! checks that against the base's roots, and runs the steps from it. Its validators then only
+//! follow, and it has the block's layer when the commit comes.
+//!
+//! All of this runs at the publisher's expense, and a publication that is lost changes no answer.
+
+mod origin;
+mod payload;
+mod receive;
+
+use crate::drafts::Drafting;
+use crate::pace::{self, Background, Share};
+use crate::peers::{Link, PeerId};
+use crate::trail::Cursor;
+use bytes::Bytes;
+use forkwood_trees::{BlockNumber, Result, TreeState};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, Instant};
+
+/// Two slots. A segment that forks are on lives for as long as they do.
+const LIFETIME: Duration = Duration::from_secs(12);
+/// A newer one replaces the oldest, which bounds what one identity makes every server hold.
+const PUBLICATIONS_PER_PUBLISHER: usize = 2;
+
+/// All that a server needs to know to fetch a publication.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Announcement {
+    /// Random, so that nobody can fetch what was not announced to them.
+    id: u128,
+    origin: PeerId,
+    publisher: String,
+    pub base: BlockNumber,
+    trees: Vec<TreeState>,
+}
+
+#[derive(Default)]
+pub(crate) struct Publications {
+    link: OnceLock<(PeerId, Link)>,
+    /// This server's and the others', oldest first.
+    live: Mutex<Vec<Arc<Publication>>>,
+    /// How many publications of other servers have been proved and run here.
+    pub runs: AtomicU64,
+}
+
+struct Publication {
+    announcement: Announcement,
+    since: Instant,
+    share: Share,
+    /// For each tree, what other servers fetch. Empty if the block is too large to send.
+    payloads: Vec<Background<Result<Bytes>>>,
+    /// The ends of its published segments, which keep them alive.
+    ends: Arc<Mutex<Vec<Cursor>>>,
+    /// Set once this server has started on the block's layer.
+    drafting: OnceLock<Weak<Drafting>>,
+}
+
+impl Publications {
+    pub fn connect(&self, me: PeerId, link: &Link) {
+        self.link.get_or_init(|| (me, link.clone()));
+    }
+
+    pub fn sweep(&self) {
+        let mut live = self.live.lock();
+        let old = live.partition_point(|publication| publication.since.elapsed() >= LIFETIME);
+        if old > 0 {
+            pace::discard(live.drain(..old).collect::<Vec<_>>());
+        }
+    }
+}
+
+/// Adds a publication to the `live` ones, and returns the draft of one that had to make room.
+fn admit(live: &mut Vec<Arc<Publication>>, publication: Arc<Publication>) -> Option<Arc<Drafting>> {
+    let publisher = &publication.announcement.publisher;
+    let own = (0..live.len()).rev().filter(|&at| live[at].announcement.publisher == *publisher);
+    let replaced = own.into_iter().nth(PUBLICATIONS_PER_PUBLISHER - 1).map(|at| live.remove(at));
+    live.push(publication);
+    let drafting = replaced.as_ref()?.drafting.get().and_then(Weak::upgrade);
+    pace::discard(replaced);
+    drafting
+}

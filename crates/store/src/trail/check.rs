@@ -1,0 +1,83 @@
+//! Checking that all that a trail read from its block is what the block really holds.
+//!
+//! A trail reads the leaves that it changes, and the siblings of their paths. Neither is copied for
+//! this: a change shows what it took its leaf to be, and a node has a fingerprint of its siblings.
+
+use super::Cursor;
+use super::log::{Change, Effect};
+use super::node::{Node, fingerprint};
+use crate::block::{Block, PartialTree};
+use crate::pace;
+use crate::record::{NodeAt, group_level};
+use forkwood_trees::{Leaf, TreeHasher, TreeKind};
+use std::sync::Arc;
+
+impl Cursor {
+    /// The groups that a proof of this trail needs: the block's that it changed, and that of the
+    /// first position that it filled.
+    pub async fn touched_groups(&self, block: &Block) -> Vec<u64> {
+        let (level, old_size) = (block.group_level(self.tree), block.size(self.tree));
+        let first_new = (self.size > old_size).then_some(old_size);
+        let changes = self.changes(0).await;
+        pace::sized(changes.len(), move || {
+            let old = changes.iter().map(|change| change.index).filter(|&index| index < old_size);
+            let mut groups: Vec<u64> = old.chain(first_new).map(|index| index >> level).collect();
+            groups.sort_unstable();
+            groups.dedup();
+            groups
+        })
+        .await
+    }
+
+    /// Whether the changes and hashes up to here follow from `proved`. The cursor must be hashed.
+    pub async fn follows_from(&self, block: &Arc<Block>, proved: &Arc<PartialTree>) -> bool {
+        let top = self.overlay().expect("a cursor is hashed before it is proved").top().clone();
+        let (tree, changes) = (self.tree, self.changes(0).await);
+        let (kind, old_size) = (block.hasher(tree).kind(), block.size(tree));
+        let items = 4 * changes.len();
+        let leaves = pace::sized(items, {
+            let proved = proved.clone();
+            move || leaves_follow(&changes, kind, old_size, &proved)
+        });
+        let hashes = pace::sized(items, {
+            let (block, proved) = (block.clone(), proved.clone());
+            move || hashes_follow(&top, block.hasher(tree), &proved)
+        });
+        futures::join!(leaves, hashes) == (true, true)
+    }
+}
+
+/// Whether the first change to each old leaf started from that leaf as it is in `proved`.
+fn leaves_follow(changes: &[Change], kind: TreeKind, old_size: u64, proved: &PartialTree) -> bool {
+    let level = group_level(kind);
+    let mut is_changed = vec![false; proved.groups.leaves.len()];
+    let mut to_old_leaves = changes.iter().enumerate().filter(|(_, it)| it.index < old_size);
+    to_old_leaves.all(|(at, change)| {
+        let Ok(group) = proved.groups.positions.binary_search(&(change.index >> level)) else {
+            return false;
+        };
+        let place = (group << level) + (change.index as usize & ((1 << level) - 1));
+        let old = proved.groups.leaves[place];
+        let assumed = match change.effect {
+            // The added leaf took over the link that its low leaf had.
+            Effect::Link => {
+                let Leaf { next_key, next_index, .. } = changes[at + 1].leaf;
+                Leaf { next_key, next_index, ..change.leaf }
+            }
+            Effect::Update => Leaf { value: old.value, ..change.leaf },
+            Effect::Add => unreachable!("leaves are added past the block's size"),
+        };
+        std::mem::replace(&mut is_changed[place], true) || assumed == old
+    })
+}
+
+/// Whether every sibling that went into the hashes of `node`, or of a node below, is in `proved`.
+fn hashes_follow(node: &Node, hasher: &TreeHasher, proved: &PartialTree) -> bool {
+    let levels = node.level..node.level + node.hashes().len() as u8 - 1;
+    let siblings = levels.into_iter().try_fold(0, |sum, level| {
+        let sibling = NodeAt { level, position: node.first_leaf >> level ^ 1 };
+        Some(fingerprint(sum, &proved.node(hasher, sibling)?))
+    });
+    siblings == Some(node.siblings)
+        && node.children.iter().flatten().all(|child| hashes_follow(child, hasher, proved))
+}

@@ -1,0 +1,127 @@
+//! Who shares work with whom, and the published segments that every fork may follow.
+//!
+//! Shared work is quicker, so a fork that shares could tell what another wrote. Each *audience*
+//! therefore has branches of its own. A published segment holds one fork's changes from the base up
+//! to where it was published, and never grows. A fork of any audience moves onto it as soon as its
+//! own changes and its next step are the start of that segment's.
+
+use super::segment::Segment;
+use super::{CHANGES_A_STEP, Cursor};
+use crate::block::{Block, PartialTree};
+use crate::pace::Pace;
+use forkwood_trees::{Item, Result, TreeId};
+use std::hash::{BuildHasher, RandomState};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock, Weak};
+
+/// The forks that may find each other's branches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Audience(Option<u64>);
+
+impl Audience {
+    /// The forks of one identity alone. The default audience is all forks without a secret.
+    pub fn of(identity: &str) -> Self {
+        static KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+        Self(Some(KEY.hash_one(identity)))
+    }
+}
+
+/// A trail's publications are numbered from 1.
+pub(super) struct Published {
+    serial: u32,
+    segment: Weak<Segment>,
+}
+
+impl Cursor {
+    /// The same point on a segment of its own, which has nothing that this fork reverted or will
+    /// write later. The cursor must be hashed.
+    pub async fn copy_to_publish(&self, block: &Block) -> Self {
+        let segment = Arc::new(Self::start(block, self.tree).segment.published_child());
+        segment.copy_in(&self.changes(0).await, self.count).await;
+        let copy = Self { segment, ..self.clone() };
+        copy.keep_point();
+        copy
+    }
+
+    /// Takes `steps` from the start of the trail, and reads nothing but `proved` for it. `None` if
+    /// that lacks a leaf that they need.
+    pub async fn run_to_publish(
+        block: &Arc<Block>,
+        tree: TreeId,
+        steps: &[Item],
+        proved: &Arc<PartialTree>,
+    ) -> Result<Option<Self>> {
+        let mut cursor = Self::start(block, tree);
+        cursor.is_budgeted = true;
+        cursor.segment = Arc::new(cursor.segment.published_child());
+        cursor.attach(proved);
+        let keys = steps.iter().filter(|step| !step.is_empty()).map(|step| step.key);
+        let lows = match block.hasher(tree).kind().is_indexed() {
+            true => proved.low_leaves(keys.collect()).await,
+            false => Some(Vec::new()),
+        };
+        let Some(lows) = lows else { return Ok(None) };
+        let taken = cursor.append(block, steps, lows.into_iter()).await?;
+        assert_eq!(taken, steps.len(), "nobody else knows the segment yet");
+        Ok(Some(cursor))
+    }
+
+    /// Has the forks on this published segment take their siblings from `proved`.
+    pub fn attach(&self, proved: &Arc<PartialTree>) {
+        assert!(self.segment.is_published, "only a published segment never outgrows its proof");
+        if self.segment.proved.set(proved.clone()).is_ok() {
+            self.segment.charge(proved.bytes());
+        }
+    }
+
+    /// Lets every fork follow this cursor's segment, for as long as something holds it.
+    pub fn open_to_all(&self, block: &Block) {
+        assert!(self.segment.is_published && self.is_hashed());
+        let trail = &block.trails[self.tree.at()];
+        let mut trie = trail.trie.lock();
+        if !trail.has_discarded(self) {
+            let serial = trail.publications.fetch_add(1, Relaxed) + 1;
+            trie.published.retain(|published| published.segment.strong_count() > 0);
+            trie.published.push(Published { serial, segment: Arc::downgrade(&self.segment) });
+        }
+    }
+
+    /// Moves onto a published segment that has this cursor's changes and then `step`, if any has.
+    pub(super) async fn join_published(&mut self, block: &Block, step: Item) -> bool {
+        let trail = &block.trails[self.tree.at()];
+        if trail.publications.load(Relaxed) == self.ruled_out {
+            return false;
+        }
+        let (newest, segments) = {
+            let trie = trail.trie.lock();
+            let unseen = trie.published.iter().filter(|it| it.serial > self.ruled_out);
+            let segments: Vec<_> = unseen.filter_map(|it| it.segment.upgrade()).collect();
+            (trail.publications.load(Relaxed), segments)
+        };
+        for segment in segments.into_iter().rev() {
+            let there = Self { segment, ..self.clone() };
+            if there.clone().follow(&[step]) == 1 && self.has_the_changes_of(&there).await {
+                *self = there;
+                return true;
+            }
+        }
+        // A cursor only moves on, so it never comes back to a segment that it has left.
+        self.ruled_out = newest;
+        false
+    }
+
+    async fn has_the_changes_of(&self, other: &Self) -> bool {
+        let mut pace = Pace::new();
+        let (mut own, mut others) = (Vec::new(), Vec::new());
+        for start in (0..self.count).step_by(CHANGES_A_STEP as usize) {
+            pace.breathe().await;
+            let numbers = start..self.count.min(start + CHANGES_A_STEP);
+            self.logs().copy(numbers.clone(), &mut own);
+            other.logs().copy(numbers, &mut others);
+            if !own.drain(..).eq(others.drain(..)) {
+                return false;
+            }
+        }
+        true
+    }
+}

@@ -1,0 +1,164 @@
+//! Records that pass their checksums, and are not the block's, never reach the chain.
+//!
+//! The damage is made of *twins*: two blocks with one number that set the same slots to different
+//! values. Their layers have the same shape, so any run of one's bytes fits into the other. The
+//! store takes the mixture in as sound, which leaves the proof as the only guard.
+
+use crate::history::quick_options;
+use bytes::Bytes;
+use forkwood_store::{Command, Fork, LayerSource, NoPeers, Store};
+use forkwood_trees::{AttemptId, BlockNumber, Code, Field, Genesis, Item, Read, TreeId, Write};
+use futures::future::BoxFuture;
+use std::ops::Range;
+use tempfile::{TempDir, tempdir};
+
+const SLOTS: u64 = 64;
+const FIRST: BlockNumber = BlockNumber(1);
+const SECOND: BlockNumber = BlockNumber(2);
+
+struct Offer(Bytes);
+
+impl LayerSource for Offer {
+    fn pull(&self, _: BlockNumber) -> BoxFuture<'_, Option<Bytes>> {
+        Box::pin(async { Some(self.0.clone()) })
+    }
+}
+
+fn new_store() -> (Store, TempDir) {
+    let dir = tempdir().unwrap();
+    let options = quick_options(dir.path());
+    Store::create(dir.path(), &Genesis::default(), 8, &options, &|_| ()).unwrap();
+    (Store::open(dir.path(), options).unwrap(), dir)
+}
+
+fn set(slots: impl IntoIterator<Item = u64>, value: u64) -> Write {
+    let item = |slot: u64| Item { key: Field::from(1000 + slot), value: Field::from(value) };
+    Write::default().with(TreeId::PUBLIC_DATA, slots.into_iter().map(item))
+}
+
+async fn written(store: &Store, write: Write) -> Fork {
+    let mut fork = store.fork(None).unwrap();
+    fork.run_one(write).await.unwrap();
+    fork
+}
+
+/// Commits `write`, and returns the command and the layer.
+async fn commit(store: &Store, write: Write) -> (Command, Bytes) {
+    let attempt = AttemptId(rand::random());
+    let proposal = written(store, write).await.propose(attempt, vec![]).await.unwrap();
+    let command = Command::Commit(proposal);
+    let header = store.apply(vec![1], &command, &NoPeers).await.unwrap().unwrap();
+    (command, store.layer_bytes(header.number).unwrap())
+}
+
+struct Twins {
+    sound: Store,
+    command: Command,
+    layers: [Bytes; 2],
+    _dir: TempDir,
+}
+
+impl Twins {
+    async fn new() -> Self {
+        let ((sound, _dir), (other, _other_dir)) = (new_store(), new_store());
+        let slots = || (0..SLOTS).map(|slot| 2 * slot);
+        let (command, layer) = commit(&sound, set(slots(), 7)).await;
+        let layers = [layer, commit(&other, set(slots(), 100)).await.1];
+        assert_eq!(layers[0].len(), layers[1].len());
+        Self { sound, command, layers, _dir }
+    }
+
+    /// The records of the first block's layer.
+    fn records(&self) -> Range<usize> {
+        let head_bytes = u32::from_le_bytes(self.layers[0][12..16].try_into().unwrap());
+        16 + head_bytes as usize..self.layers[0].len()
+    }
+
+    fn mixture(&self, stale: Range<usize>) -> Bytes {
+        let [own, twin] = &self.layers;
+        [&own[..stale.start], &twin[stale.clone()], &own[stale.end..]].concat().into()
+    }
+
+    /// A store whose first block has the twin's bytes at `stale`.
+    async fn damaged(&self, stale: Range<usize>) -> (Store, TempDir) {
+        let ((store, dir), layer) = (new_store(), self.mixture(stale));
+        let Command::Commit(mut proposal) = self.command.clone() else { unreachable!() };
+        let digest = xxhash_rust::xxh3::xxh3_128(&layer[self.records()]).to_le_bytes();
+        proposal.steps = [&proposal.steps[..4], &digest, &proposal.steps[20..]].concat().into();
+        let command = Command::Commit(proposal);
+        store.apply(vec![1], &command, &Offer(layer)).await.unwrap().unwrap();
+        assert_eq!(store.stats().blocks_pulled, 1);
+        (store, dir)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_commit_from_stale_records_fails_or_is_the_right_block() {
+    let twins = Twins::new().await;
+    // An update, and a new slot after an old one.
+    let next = || set([20, 81], 5);
+    let (Command::Commit(right), right_layer) = commit(&twins.sound, next()).await else {
+        unreachable!()
+    };
+    let (records, mut disproved, mut committed) = (twins.records(), 0, 0);
+    for start in records.clone().step_by(records.len() / 24) {
+        let (store, _dir) = twins.damaged(start..records.end.min(start + 1500)).await;
+        let (mut fork, bystander) = (store.fork(None).unwrap(), store.fork(None).unwrap());
+        // A record that the edge of the stale run has cut fails its checksum.
+        if fork.run_one(next()).await.is_err() {
+            continue;
+        }
+        match fork.propose(AttemptId(2), vec![]).await {
+            Ok(proposal) => {
+                assert_eq!((&proposal.trees, &proposal.steps), (&right.trees, &right.steps));
+                store.apply(vec![2], &Command::Commit(proposal), &NoPeers).await.unwrap().unwrap();
+                assert!(store.layer_bytes(SECOND) == Some(right_layer.clone()));
+                committed += 1;
+            }
+            Err(error) if store.stats().proofs_failed > 0 => {
+                assert_eq!(error.code, Code::ForkNotFound);
+                assert_eq!(bystander.lost().unwrap().code, Code::ForkNotFound);
+                assert_eq!(store.tip().number, FIRST);
+                store.fork(None).unwrap().run_one(Read::Sizes).await.unwrap();
+                disproved += 1;
+            }
+            Err(_) => {}
+        }
+    }
+    assert!(disproved >= 3 && committed >= 3, "{disproved} disproved, {committed} committed");
+}
+
+#[tokio::test]
+async fn a_pulled_layer_that_is_not_the_proved_one_is_hashed_again() {
+    let twins = Twins::new().await;
+    let (store, _dir) = new_store();
+    // Every record is the twin's, and passes its checksum.
+    let offer = Offer(twins.mixture(twins.records()));
+    store.apply(vec![1], &twins.command, &offer).await.unwrap().unwrap();
+    assert_eq!((store.stats().blocks_pulled, store.stats().blocks_rehashed), (0, 1));
+    assert!(store.layer_bytes(FIRST) == Some(twins.layers[0].clone()));
+}
+
+#[tokio::test]
+async fn a_server_with_stale_records_keeps_them_out_of_the_layers_of_others_blocks() {
+    let twins = Twins::new().await;
+    let (store, _dir) = twins.damaged(twins.records()).await;
+    let (command, layer) = commit(&twins.sound, set([0], 5)).await;
+
+    let failure = store.apply(vec![2], &command, &NoPeers).await.unwrap_err();
+    assert_eq!((failure.code, store.stats().proofs_failed), (Code::Corrupt, 1));
+    assert_eq!(store.tip().number, FIRST);
+    store.apply(vec![2], &command, &Offer(layer.clone())).await.unwrap().unwrap();
+    assert!(store.layer_bytes(SECOND) == Some(layer));
+}
+
+#[tokio::test]
+async fn a_proposal_without_a_digest_is_proved_by_each_server() {
+    let twins = Twins::new().await;
+    let Command::Commit(mut proposal) = twins.command.clone() else { unreachable!() };
+    proposal.steps = proposal.steps.slice(20..);
+    let (store, _dir) = new_store();
+    let offer = Offer(twins.mixture(twins.records()));
+    store.apply(vec![1], &Command::Commit(proposal), &offer).await.unwrap().unwrap();
+    assert!(store.layer_bytes(FIRST) == Some(twins.layers[0].clone()));
+}

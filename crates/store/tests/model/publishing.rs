@@ -1,0 +1,159 @@
+//! A committer's work is its own until it publishes it. Then every server has it, and no answer
+//! shows any of that.
+
+use crate::draw::Draw;
+use crate::net::{Net, eventually};
+use crate::seeds;
+use crate::world::{Pair, World};
+use forkwood_store::{Command, NoPeers, Owner};
+use forkwood_trees::{AttemptId, Field, Genesis, Item, Op, Read, TreeId, Write};
+
+const TREES: [TreeId; 3] = [TreeId::NOTES, TreeId::NULLIFIERS, TreeId::PUBLIC_DATA];
+const ITEMS: usize = 600;
+
+fn committer(name: &str) -> Owner {
+    Owner::Committer(name.into())
+}
+
+fn fork_of(world: &World, owner: Owner) -> Pair {
+    let mut pair = world.fork_tip();
+    pair.fork.set_owner(owner).unwrap();
+    pair
+}
+
+/// Sends a span of each tree's items in writes of any size, with reads between.
+async fn send(pair: &mut Pair, draw: &mut Draw, block: &[Vec<Item>], span: std::ops::Range<usize>) {
+    let mut start = span.start;
+    while start < span.end {
+        let end = span.end.min(start + 1 + draw.below(100));
+        let trees = TREES.into_iter().zip(block.iter().map(|items| items[start..end].to_vec()));
+        pair.run(&[Write { trees: trees.collect() }.into()]).await;
+        pair.run(&draw.reads(&pair.state, 8).into_iter().map(Op::Read).collect::<Vec<_>>()).await;
+        start = end;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn forks_that_join_a_published_block_or_leave_it_get_their_own_answers() {
+    for seed in seeds(0..4) {
+        let (mut draw, mut genesis, net) = (Draw::new(seed), Genesis::default(), Net::default());
+        genesis.trees.iter_mut().for_each(|tree| tree.height = 15);
+        let mut worlds = [0, 1, 2].map(|_| World::new(&genesis, 2));
+        worlds.iter().zip(1..).for_each(|(world, id)| net.join(id, world.store()));
+        for round in 1..=3 {
+            let mut builder = fork_of(&worlds[0], committer("builder"));
+            let [block, other] = [0, 1].map(|_| {
+                TREES.map(|tree| draw.sound_items(&builder.state.trees[tree.at()], ITEMS, true))
+            });
+            let mut forks = Vec::new();
+            for world in &worlds[..2] {
+                for owner in [Owner::Reader, committer("validator")] {
+                    let (mut early, start) = (fork_of(world, owner), draw.below(ITEMS / 4));
+                    send(&mut early, &mut draw, &block, 0..start).await;
+                    forks.push((early, start));
+                }
+            }
+            send(&mut builder, &mut draw, &block, 0..ITEMS).await;
+            builder.run(&[Op::Publish]).await;
+            for world in &worlds[1..] {
+                eventually("it has been run", async || world.store().stats().previews == round)
+                    .await;
+            }
+            for (fork, start) in &mut forks {
+                let leaves_at = *start + draw.below(ITEMS - *start);
+                send(fork, &mut draw, &block, *start..leaves_at).await;
+                send(fork, &mut draw, &other, leaves_at..ITEMS.min(leaves_at + 50)).await;
+                fork.run(&[Read::Roots.into()]).await;
+            }
+
+            // No fork on the other servers reached the end, so they have only the publication.
+            let proposal = builder.fork.propose(AttemptId(round.into()), vec![]).await.unwrap();
+            let commit = Command::Commit(proposal);
+            for world in &mut worlds {
+                world.store().apply(vec![1], &commit, &NoPeers).await.unwrap().unwrap();
+                world.record(&mut builder.state, vec![]);
+                assert_eq!(world.store().stats().blocks_adopted, round);
+            }
+            let layers = worlds.each_ref().map(|world| world.store().layer_bytes(world.tip()));
+            assert!(layers[0] == layers[1] && layers[0] == layers[2]);
+        }
+        net.dissolve().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn any_fork_can_be_published_with_its_padding_and_reverts() {
+    for seed in seeds(0..8) {
+        let (mut draw, net) = (Draw::new(seed), Net::default());
+        draw.padded = seed % 2 == 1;
+        let genesis = draw.genesis();
+        let mut worlds = [0, 1].map(|_| World::new(&genesis, 2));
+        worlds.iter().zip(1..).for_each(|(world, id)| net.join(id, world.store()));
+        for round in 1..=6 {
+            let (mut builder, mut ops) = (fork_of(&worlds[0], committer("builder")), Vec::new());
+            for _ in 0..draw.below(12) {
+                ops.push(draw.op(&builder.state));
+                builder.run(&ops[ops.len() - 1..]).await;
+            }
+            builder.run(&[Op::Publish]).await;
+            eventually("it has been run", async || worlds[1].store().stats().previews == round)
+                .await;
+            for world in &worlds {
+                let mut validator = fork_of(world, committer("validator"));
+                for op in &ops {
+                    validator.run(&[op.clone(), Read::Roots.into()]).await;
+                }
+            }
+            let proposal = builder.fork.propose(AttemptId(round.into()), vec![]).await.unwrap();
+            let commit = Command::Commit(proposal);
+            for world in &mut worlds {
+                world.store().apply(vec![1], &commit, &NoPeers).await.unwrap().unwrap();
+                world.record(&mut builder.state, vec![]);
+            }
+        }
+        worlds[1].read_all_blocks().await;
+        net.dissolve().await;
+    }
+}
+
+fn nullifiers(keys: std::ops::Range<u64>) -> Op {
+    Write::default().with(TreeId::NULLIFIERS, keys.map(Field::from_noise)).into()
+}
+
+/// Whether a new fork finds the work of `ops` done, as seen by the memory that it takes.
+async fn shares(world: &World, owner: Owner, ops: &[Op]) -> bool {
+    let others = world.store().forks().iter().flat_map(|fork| fork.holdings()).collect::<Vec<_>>();
+    let mut pair = fork_of(world, owner);
+    pair.run(ops).await;
+    pair.fork.holdings().iter().all(|own| others.iter().any(|other| other.id == own.id))
+}
+
+#[tokio::test]
+async fn only_what_a_committer_has_published_is_shared_with_other_identities() {
+    let world = World::new(&Genesis::default(), 2);
+    let [kept, reverted, later] = [1..100, 100..200, 200..300].map(nullifiers);
+    let mut builder = fork_of(&world, committer("builder"));
+    builder.run(&[kept.clone(), Op::Checkpoint, reverted.clone(), Op::Revert]).await;
+    let strangers = || [Owner::Reader, committer("rival")];
+    assert!(shares(&world, committer("builder"), std::slice::from_ref(&kept)).await);
+    for stranger in strangers() {
+        assert!(!shares(&world, stranger, std::slice::from_ref(&kept)).await);
+    }
+
+    builder.run(&[Op::Publish, later.clone()]).await;
+    for stranger in strangers() {
+        assert!(shares(&world, stranger.clone(), std::slice::from_ref(&kept)).await);
+        assert!(!shares(&world, stranger.clone(), &[kept.clone(), reverted.clone()]).await);
+        assert!(!shares(&world, stranger, &[kept.clone(), later.clone()]).await);
+    }
+}
+
+#[tokio::test]
+async fn readers_share_with_each_other_and_a_committer_leaves_no_trace_in_their_work() {
+    let (world, write) = (World::new(&Genesis::default(), 2), [nullifiers(1..100)]);
+    let mut reader = fork_of(&world, Owner::Reader);
+    reader.run(&write).await;
+    reader.run(&[Op::Publish]).await;
+    assert!(shares(&world, Owner::Reader, &write).await);
+    assert!(!shares(&world, committer("builder"), &write).await);
+}
