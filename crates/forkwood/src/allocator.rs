@@ -1,6 +1,6 @@
 //! The memory allocator.
 
-use libmimalloc_sys::{mi_option_set_default, mi_option_t};
+use libmimalloc_sys::{mi_collect, mi_option_set_default, mi_option_t};
 
 // Forks allocate and free on different threads, which the system allocator handles slowly.
 #[global_allocator]
@@ -15,4 +15,11 @@ const PURGE_DELAY_MS: mi_option_t = 15;
 pub fn keep_memory_between_slots() {
     // SAFETY: the call is unsafe only beside other threads that allocate, and there are none yet.
     unsafe { mi_option_set_default(PURGE_DELAY_MS, 30_000) }
+}
+
+/// Gives free memory back to the kernel now, for a server that is near its limit.
+#[allow(unsafe_code)]
+pub fn release_free_memory() {
+    // SAFETY: any thread may collect at any time. The bindings mark every call as unsafe.
+    unsafe { mi_collect(true) }
 }

@@ -63,14 +63,14 @@ impl Batch {
 
     /// The memory that the ops themselves hold, beyond the few that a place covers. One of four
     /// bytes may decode to 64, or be refused with a sentence.
-    pub fn waiting_bytes(&self) -> usize {
-        192 * (self.ops.len() + self.refusals.len()).saturating_sub(64)
+    pub fn waiting_bytes(&self) -> u64 {
+        192 * (self.ops.len() + self.refusals.len()).saturating_sub(64) as u64
     }
 
     /// The memory that running and answering takes: the answers exist twice while being encoded.
-    pub fn working_bytes(&self) -> usize {
+    pub fn answers_bytes(&self) -> u64 {
         let answers = 2 * self.weight.response_bytes() + 16 * self.weight.lookups;
-        answers + 1024 * (1 + self.refusals.len()) + self.known_write_bytes
+        (answers + 1024 * (1 + self.refusals.len()) + self.known_write_bytes) as u64
     }
 
     pub fn is_empty(&self) -> bool {

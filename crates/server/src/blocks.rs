@@ -1,18 +1,24 @@
 //! What a committer may make the servers hold: for a commit in progress, and for the window.
 
-use crate::node::Node;
+use crate::{
+    admission::{Class, Holder, Permit, Use},
+    node::Node,
+};
 use forkwood_store::{Extent, WINDOW_KEY_BYTES};
 use forkwood_trees::{Code, Result};
-use std::time::Duration;
-use tokio::{sync::OwnedSemaphorePermit, time::timeout};
+use std::{sync::Arc, time::Duration};
+use tokio::time::{sleep, timeout};
 
 /// Besides the fork: its list of changes, the entry on its way to each voter, and the layer.
 const CHANGE_BYTES: u64 = 512;
 /// A server that hashes the block again holds an item for each position.
 const PADDING_BYTES: u64 = 64;
-/// A block of at most this many leaves is never refused for room, so the window can move on.
-const ORDINARY_LEAVES: u64 = 1 << 16;
-const PATIENCE: Duration = Duration::from_secs(10);
+/// A leader holds an entry about this many times over: as received, logged, and sent to each voter.
+const ENTRY_COPIES: u64 = 16;
+/// A full window takes no block with more new leaves than this.
+const MOST_ORDINARY_LEAVES: u64 = 1 << 16;
+const COMMIT_MEMORY_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 fn commit_bytes(extent: Extent) -> u64 {
     extent.changes * CHANGE_BYTES + extent.padding * PADDING_BYTES
@@ -20,37 +26,44 @@ fn commit_bytes(extent: Extent) -> u64 {
 
 impl Node {
     pub fn admit_block(&self, extent: Extent) -> Result<()> {
-        let (sizes, bytes) = (&self.budgets.sizes, commit_bytes(extent));
-        if bytes > sizes.commits_bytes {
+        let sizes = &self.admission.sizes;
+        let bytes = commit_bytes(extent);
+        if bytes > sizes.block_bytes {
             return Err(Code::InvalidArgument.because(format!(
                 "the block needs {bytes} bytes to commit, and `commit_budget_bytes` is {}; split it",
-                sizes.commits_bytes
+                sizes.block_bytes
             )));
         }
-        let keys = || self.replica.store().map(|store| store.stats().window_keys);
-        if extent.new_leaves > ORDINARY_LEAVES
-            && (keys()? + extent.new_leaves) * WINDOW_KEY_BYTES > sizes.window_bytes
+        // Ordinary blocks are always taken, so that a full window can move on.
+        let store = self.replica.store()?;
+        let block_keys_bytes = sizes.ordinary_window_bytes / store.chain().history_blocks.max(1);
+        let ordinary_leaves = MOST_ORDINARY_LEAVES.min(block_keys_bytes / WINDOW_KEY_BYTES);
+        if extent.new_leaves > ordinary_leaves
+            && (store.window_keys() + extent.new_leaves) * WINDOW_KEY_BYTES > sizes.window_bytes
         {
             return Err(Code::Overloaded.because(format!(
                 "the window's keys fill `window_budget_bytes`, so a block may have at most \
-                 {ORDINARY_LEAVES} new leaves"
+                 {ordinary_leaves} new leaves"
             )));
         }
         Ok(())
     }
+}
 
-    /// Forks that share their writes count once, but each one's commit is a copy of its own.
-    pub async fn room_for_commit(&self, extent: Extent) -> Result<OwnedSemaphorePermit> {
-        let (bytes, budget) = (commit_bytes(extent), self.budgets.sizes.commits_bytes);
-        // The budget is not set aside, so while forks use its memory, commits go one at a time.
-        let taken = if self.memory.is_short_of(budget) { budget } else { bytes };
-        let full = |_| Code::Overloaded.because("other commits fill `commit_budget_bytes`");
-        let room = timeout(PATIENCE, self.budgets.commits.take((taken >> 10) as usize));
-        let room = room.await.map_err(full)?;
-        // Large buffers grow by copying, so for a moment they are there twice.
-        if bytes > 2 * ORDINARY_LEAVES * CHANGE_BYTES && self.memory.is_short_of(2 * bytes) {
-            return Err(Code::Overloaded.because("the server is short of memory for such a block"));
+/// Forks that share their writes count once, but each one's commit is a copy of its own.
+pub(crate) async fn room_for_commit(fork: &Arc<Holder>, extent: Extent) -> Result<Permit> {
+    let room = fork.reserve(Class::Commit, Use::Work, commit_bytes(extent), 0);
+    let full = |_| Code::Overloaded.because("other work fills the server's memory");
+    timeout(COMMIT_MEMORY_TIMEOUT, room).await.map_err(full)?
+}
+
+/// On the leader, for another server's commit. That server decides how long to wait.
+pub(crate) async fn room_for_entry(peer: &Arc<Holder>, entry_bytes: u64) -> Permit {
+    let bytes = entry_bytes.saturating_mul(ENTRY_COPIES).min(peer.account.sizes().block_bytes);
+    loop {
+        match peer.reserve(Class::Commit, Use::Work, bytes, 0).await {
+            Ok(room) => return room,
+            Err(_) => sleep(RETRY_PAUSE).await,
         }
-        Ok(room)
     }
 }

@@ -1,7 +1,8 @@
 //! Admitting each call by its caller's role and budget, and starting what serves it.
 
 use crate::{
-    budget::Permit,
+    admission::{Seat, Use},
+    blocks,
     credentials::Access,
     intake::Body,
     intent::{self, Omission},
@@ -110,21 +111,22 @@ impl Router {
         }
         let runtime: &Handle =
             if role == Access::Peer { self.node.replica.runtime() } else { &self.node.runtime };
-        let (routes, forwarded) = (self.routes.clone(), self.node.budgets.forwarded.clone());
+        let (routes, peer) = (self.routes.clone(), caller.connection.clone());
         let header = request.headers().get(ENTRY_BYTES_HEADER).filter(|_| role == Access::Peer);
-        let entry_bytes = header.and_then(|bytes| bytes.to_str().ok()?.parse::<usize>().ok());
+        let entry_bytes = header.and_then(|bytes| bytes.to_str().ok()?.parse::<u64>().ok());
         self.node.spawn_on(runtime, async move {
             // Until then the entry stays with its sender, however many servers send one.
-            let _room = OptionFuture::from(entry_bytes.map(|n| forwarded.take(n >> 10))).await;
+            let room = entry_bytes.map(|bytes| blocks::room_for_entry(&peer, bytes));
+            let _room = OptionFuture::from(room).await;
             // A broken stream leaves nobody to tell.
             let _ = through_tonic(routes, request, respond, Arc::new(call)).await;
         });
     }
 }
 
-fn admit(caller: &Caller, role: Access) -> Result<Permit> {
+fn admit(caller: &Caller, role: Access) -> Result<Option<Seat>> {
     caller.identity.require(role)?;
-    if role == Access::Peer { Ok(Permit::default()) } else { caller.account.calls.admit() }
+    (role != Access::Peer).then(|| caller.connection.admit(Use::Call)).transpose()
 }
 
 /// The one request of a call to Forkwood's own service, behind its gRPC prefix.
@@ -141,7 +143,7 @@ async fn through_tonic(
     mut routes: Routes,
     request: Request<Body>,
     mut respond: SendResponse<Bytes>,
-    call: Arc<Permit>,
+    call: Arc<Option<Seat>>,
 ) -> Result<(), Broken> {
     let entry = request.body().entry.clone();
     let method = request.uri().path().strip_prefix(SERVICE_PATH).map(String::from);

@@ -13,6 +13,9 @@ use std::{
     time::Duration,
 };
 
+/// A fork that was used this recently is taken to be in mid-slot.
+const BUSY_SPAN: Duration = Duration::from_secs(1);
+
 /// The content of `server.toml`.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -50,9 +53,15 @@ pub struct ServerConfig {
     /// For tests that run a server on a simulated disk.
     #[serde(skip)]
     pub disk: Disk,
+    /// For tests in which idle forks must go on counting as at work.
+    #[serde(skip)]
+    pub busy_span: Option<Duration>,
+    /// Has the program's allocator give its free memory back to the system.
+    #[serde(skip)]
+    pub release_memory: Option<fn()>,
 }
 
-/// What is left out has a default, which for sizes follows the machine's memory.
+/// All sizes follow from `memory_bytes`. The other keys override a part of that.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Limits {
@@ -66,9 +75,9 @@ pub struct Limits {
     pub pin_budget_bytes: Option<u64>,
     /// Memory for one fork's changes.
     pub fork_budget_bytes: Option<u64>,
-    /// Memory for all forks' changes.
+    /// A cap on all forks' changes, below what the memory allows.
     pub forks_budget_bytes: Option<u64>,
-    /// Memory for the commits in progress, which also bounds one block.
+    /// Memory that is set aside for applying a block, which bounds one block.
     pub commit_budget_bytes: Option<u64>,
     /// Memory for the index of the window's keys. Past it only ordinary blocks are committed.
     pub window_budget_bytes: Option<u64>,
@@ -76,16 +85,16 @@ pub struct Limits {
     pub hash_cache_bytes: Option<u64>,
     /// How fast the background scrub reads the disk. 0 turns it off.
     pub scrub_bytes_per_s: Option<u64>,
-    /// Live forks, with reads at blocks counting as forks while they last.
+    /// A cap on live forks, with reads at blocks counting as forks while they last.
     pub forks: Option<u64>,
-    /// Other calls in progress, subscriptions included.
+    /// A cap on other calls in progress, subscriptions included.
     pub calls: Option<u64>,
     pub connections: Option<u64>,
-    /// Memory for large requests, and as much again for large responses.
+    /// Memory that is set aside for large messages, which bounds one message.
     pub message_budget_bytes: Option<u64>,
     /// Memory for recent writes, which clients can then name by digest.
     pub write_cache_bytes: Option<u64>,
-    /// How much of the forks, their memory, the calls, connections and messages one identity gets.
+    /// How much of the clients' memory, and of each cap, one identity gets.
     pub client_share_percent: Option<u64>,
 }
 
@@ -109,6 +118,8 @@ impl ServerConfig {
             spread: None,
             limits: Limits::default(),
             disk: Disk::default(),
+            busy_span: None,
+            release_memory: None,
         }
     }
 
@@ -149,6 +160,8 @@ impl ServerConfig {
         }
         let is_a_share = self.limits.client_share_percent.is_none_or(|p| (1..=100).contains(&p));
         BadSetting::unless(is_a_share, "limits.client_share_percent", "must be 1 to 100")?;
+        let why = "leaves no memory for readers; lower its sizes, or raise `memory_bytes`";
+        BadSetting::unless(self.sizes().leaves_room_for_readers(), "limits", why)?;
         let mut ids = BTreeSet::new();
         for Member { id, .. } in &self.members {
             BadSetting::unless(ids.insert(id), "members", format!("has id {id} twice"))?;
@@ -168,6 +181,10 @@ impl ServerConfig {
         self.limits.memory_bytes.unwrap_or_else(forkwood_store::memory_bytes)
     }
 
+    pub(crate) fn busy_span(&self) -> Duration {
+        self.busy_span.unwrap_or(BUSY_SPAN)
+    }
+
     pub(crate) fn sizes(&self) -> Sizes {
         let open_files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
         Sizes::new(&self.limits, self.memory_bytes(), open_files.unwrap_or(u64::MAX))
@@ -175,15 +192,15 @@ impl ServerConfig {
 
     pub fn store_options(&self) -> Options {
         let (limits, default) = (&self.limits, Options::for_memory(self.memory_bytes()));
-        let Sizes { forks_budget_bytes, hash_cache_bytes, .. } = self.sizes();
         Options {
             disk: self.disk.clone(),
             lease: duration(limits.lease_ms, default.lease),
             pin_deadline: duration(limits.pin_deadline_ms, default.pin_deadline),
             pin_budget_bytes: limits.pin_budget_bytes.unwrap_or(default.pin_budget_bytes),
             fork_budget_bytes: limits.fork_budget_bytes.unwrap_or(default.fork_budget_bytes),
-            forks_budget_bytes,
-            hash_cache_bytes,
+            // The account knows whose forks must give way, and the store does not.
+            forks_budget_bytes: limits.forks_budget_bytes.unwrap_or(u64::MAX),
+            hash_cache_bytes: self.sizes().hash_cache_bytes,
             shortcut_bytes: default.shortcut_bytes,
             scrub_bytes_per_s: limits.scrub_bytes_per_s.unwrap_or(default.scrub_bytes_per_s),
             spread: self.spread.clone(),

@@ -1,7 +1,7 @@
 //! The server's live forks, and why recent ones ended.
 
 use crate::{
-    budget::Account,
+    admission::{Account, Place},
     crowding::Crowding,
     load::{Busy, Load},
     stream::Stream,
@@ -28,6 +28,7 @@ pub(crate) enum Signal {
 pub(crate) struct LiveFork {
     pub watcher: ForkWatcher,
     pub owner: Arc<Account>,
+    pub place: Arc<Place>,
     pub resume_token: Option<u128>,
     pub signals: mpsc::Sender<Signal>,
     pub opened: Instant,

@@ -3,7 +3,7 @@
 //! Flow control counts only payload. Left in the library, a frame of one byte also holds 256 bytes
 //! of bookkeeping and the whole buffer that it was read into, so a window bounds no memory.
 
-use crate::budget::{Account, Permit};
+use crate::admission::{Holder, Permit};
 use bytes::Bytes;
 use forkwood_client::wire::{Broken, MAX_STREAMS, Source};
 use forkwood_trees::Result;
@@ -39,7 +39,7 @@ type Resets = Mutex<VecDeque<Instant>>;
 /// One connection's side of it. Drop it after the connection, so that the queues learn of the end.
 pub(crate) struct Intake {
     /// `None` for peers, which are trusted with the memory.
-    account: Option<Arc<Account>>,
+    holder: Option<Arc<Holder>>,
     stirred: Arc<Stirred>,
     entries: Entry,
     resets: Arc<Resets>,
@@ -47,13 +47,20 @@ pub(crate) struct Intake {
     frames: usize,
     /// The library's tables never shrink, so their largest size is charged for good.
     tables_bytes: usize,
-    tables: Permit,
+    tables: Option<Permit>,
 }
 
 impl Intake {
-    pub fn new(account: Option<Arc<Account>>) -> Self {
-        let (stirred, entries, resets, frames, tables_bytes, tables) = Default::default();
-        Self { account, stirred, entries, resets, frames, tables_bytes, tables }
+    pub fn new(holder: Option<Arc<Holder>>) -> Self {
+        Self {
+            tables: holder.as_ref().map(Holder::for_messages),
+            holder,
+            stirred: Arc::default(),
+            entries: Entry::default(),
+            resets: Arc::default(),
+            frames: 0,
+            tables_bytes: 0,
+        }
     }
 
     pub fn take_on(&mut self, stream: RecvStream) -> Body {
@@ -62,10 +69,9 @@ impl Intake {
             Mutex::new(Queue {
                 stream: Ok(stream),
                 bell: Arc::new(bell).into(),
-                account: self.account.clone(),
                 pieces: VecDeque::new(),
                 bytes: 0,
-                memory: Permit::default(),
+                memory: self.holder.as_ref().map(Holder::for_messages),
                 reader: None,
             })
         });
@@ -83,7 +89,7 @@ impl Intake {
             return Ok(());
         }
         self.tables_bytes = bytes;
-        charge(&self.account, &mut self.tables, bytes)
+        charge(&mut self.tables, bytes)
     }
 
     fn count_resets(&self) -> usize {
@@ -114,9 +120,9 @@ impl Drop for Intake {
     }
 }
 
-fn charge(account: &Option<Arc<Account>>, memory: &mut Permit, bytes: usize) -> Result<()> {
+fn charge(memory: &mut Option<Permit>, bytes: usize) -> Result<()> {
     let bytes = bytes.saturating_sub(INCLUDED_BYTES);
-    account.as_ref().map_or(Ok(()), |account| account.queues.resize(memory, bytes))
+    memory.as_mut().map_or(Ok(()), |memory| memory.resize(bytes as u64))
 }
 
 /// Notes that a stream has news. That comes only from polling or dropping the connection, after
@@ -138,10 +144,9 @@ struct Queue {
     /// Or how it ended: in order, or broken.
     stream: Result<RecvStream, Option<Broken>>,
     bell: Waker,
-    account: Option<Arc<Account>>,
     pieces: VecDeque<Vec<u8>>,
     bytes: usize,
-    memory: Permit,
+    memory: Option<Permit>,
     reader: Option<Waker>,
 }
 
@@ -184,7 +189,7 @@ impl Queue {
     }
 
     fn resize(&mut self, bytes: usize) -> Result<(), Broken> {
-        charge(&self.account, &mut self.memory, bytes).map_err(|e| Broken::Transport(e.message))?;
+        charge(&mut self.memory, bytes).map_err(|e| Broken::Transport(e.message))?;
         self.bytes = bytes;
         Ok(())
     }

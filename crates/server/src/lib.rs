@@ -3,9 +3,9 @@
 // The replica's futures nest deeper than the default allows.
 #![recursion_limit = "256"]
 
+mod admission;
 mod batch;
 mod blocks;
-mod budget;
 mod calls;
 mod config;
 mod cork;

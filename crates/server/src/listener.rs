@@ -2,11 +2,12 @@
 
 use crate::{
     ServerConfig,
+    admission::{Holder, Use},
     calls::Router,
     cork::Corked,
     credentials::{Access, Gate, Identity},
     intake::{Intake, RESET_STREAM_LIFE, RESET_STREAMS},
-    node::{Caller, Node},
+    node::Caller,
     writes::Audience,
 };
 use bytes::Bytes;
@@ -42,6 +43,11 @@ const SMALL_FRAMES_BYTES: usize = 16 << 20;
 /// What TLS may hold for a client that does not read.
 const TLS_BUFFER_BYTES: usize = 32 << 10;
 
+/// For this long after a certificate's end, calls can finish and new ones are told why they fail.
+const EXPIRY_GRACE: Duration = Duration::from_secs(5);
+/// A connection is pinged this often, and closed if the answer takes as long.
+const PING_PERIOD: Duration = Duration::from_secs(60);
+
 type Failure = Box<dyn Error + Send + Sync>;
 
 pub(crate) struct Listener {
@@ -56,7 +62,7 @@ impl Listener {
     }
 
     pub async fn run(self, router: Arc<Router>) {
-        let handshakes = Arc::new(Semaphore::new(router.node.budgets.sizes.handshakes as usize));
+        let handshakes = Arc::new(Semaphore::new(router.node.admission.sizes.handshakes as usize));
         let round = ACCEPTS_A_ROUND * router.node.runtime.metrics().num_workers();
         for accepted in (0..round).cycle() {
             if accepted == 0 {
@@ -146,7 +152,8 @@ async fn admit(router: Arc<Router>, tls: Option<Arc<Gate>>, tcp: TcpStream) -> R
     let moved = runtime.enter();
     socket.get_mut().0.move_to_this_runtime()?;
     drop(moved);
-    let caller = caller(&node, identity);
+    let connection = node.admission.account(&identity).trusted_holder();
+    let caller = caller(identity, connection);
     let conversation = converse(router, caller, expiry, Box::new(socket), PEER_STREAM_WINDOW_BYTES);
     node.spawn_on(runtime, conversation);
     Ok(())
@@ -159,19 +166,19 @@ fn admit_client(
     socket: Box<dyn Socket>,
 ) -> Result<(), Failure> {
     let node = router.node.clone();
-    let caller = caller(&node, who);
-    let place = caller.account.connections.admit()?;
+    let seat = node.admission.account(&who).admit(Use::Connection)?;
+    let caller = caller(who, seat.holder().clone());
     node.spawn(async move {
         converse(router, caller, expiry, socket, wire::STREAM_WINDOW_BYTES).await;
-        drop(place);
+        drop(seat);
     });
     Ok(())
 }
 
-fn caller(node: &Node, identity: Identity) -> Caller {
-    let account = node.budgets.account(&identity.name);
+fn caller(identity: Identity, connection: Arc<Holder>) -> Caller {
+    let account = connection.account.clone();
     let audience = Audience::of(&identity);
-    Caller { account, audience, identity: Arc::new(identity), cpu: <_>::default() }
+    Caller { account, connection, audience, identity: Arc::new(identity), cpu: <_>::default() }
 }
 
 async fn converse(
@@ -182,7 +189,7 @@ async fn converse(
     window_bytes: u32,
 ) {
     let is_peer = caller.identity.roles.contains(&Access::Peer);
-    let mut intake = Intake::new((!is_peer).then(|| caller.account.clone()));
+    let mut intake = Intake::new((!is_peer).then(|| caller.connection.clone()));
     let conversation = async {
         let mut socket = BufReader::with_capacity(1, socket);
         if is_peer && timeout(HANDSHAKE_PATIENCE, socket.fill_buf()).await?? == [CONVERSATION_MARK]
@@ -219,35 +226,34 @@ async fn converse(
         tokio::select! {
             biased;
             ended = calls => ended,
-            dead = until_dead(pings, router.node.lease) => Err(dead),
+            dead = until_dead(pings) => Err(dead),
         }
     };
     let ended = tokio::select! {
         biased;
         ended = conversation => ended,
-        () = until_expired(expiry, router.node.lease) => Err("a certificate has expired".into()),
+        () = until_expired(expiry) => Err("a certificate has expired".into()),
+        evicted = caller.connection.until_evicted() => Err(evicted.into()),
     };
     if let Err(error) = ended {
         tracing::debug!(client = caller.identity.name, "connection ended: {error}");
     }
 }
 
-/// A call that never ends would otherwise outlast its certificate. For at least one `grace`, calls
-/// can finish, and new ones are told why they are refused.
-async fn until_expired(expiry: Option<SystemTime>, grace: Duration) {
+/// A call that never ends would otherwise outlast its certificate.
+async fn until_expired(expiry: Option<SystemTime>) {
     // Timers follow neither a clock that is set nor a machine that is suspended.
     while expiry.is_none_or(|expiry| SystemTime::now() <= expiry) {
-        sleep(grace).await;
+        sleep(EXPIRY_GRACE).await;
     }
-    sleep(grace).await;
+    sleep(EXPIRY_GRACE).await;
 }
 
-/// Returns once the other end has been deaf for so long that its forks are gone anyway.
-async fn until_dead(mut pings: PingPong, lease: Duration) -> Failure {
-    let patience = lease.max(Duration::from_secs(30));
+/// Returns once the other end has gone deaf. Its forks stay, for as long as their leases.
+async fn until_dead(mut pings: PingPong) -> Failure {
     loop {
-        sleep(patience).await;
-        match timeout(patience, pings.ping(Ping::opaque())).await {
+        sleep(PING_PERIOD).await;
+        match timeout(PING_PERIOD, pings.ping(Ping::opaque())).await {
             Ok(Ok(_)) => {}
             Ok(Err(error)) => return error.into(),
             Err(_) => return "it does not answer pings".into(),

@@ -16,11 +16,6 @@ const TIMED_HASHES: usize = 64;
 /// The hash's time follows about this many of the latest samples.
 const SAMPLES: u64 = 32;
 
-/// A fork that was used this recently is taken to be in mid-slot. Longer leases mean slower slots.
-pub(crate) fn busy_span(lease: Duration) -> Duration {
-    Duration::from_secs(1).max(lease / 60)
-}
-
 pub(crate) struct Load {
     pub cores: u64,
     /// Virtual machines of one kind differ by up to 2 times, with what else runs on their hosts.

@@ -1,22 +1,40 @@
-//! How much memory the server uses, for its status and as a check on what the budgets leave out.
+//! How much memory the server really uses, for its status and as a check on the account.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// Above this, the allocator gives back at once what is free.
+const RELEASE_PERCENT: u64 = 60;
+/// Above this, the account shrinks by the excess, which readers feel first.
+const SHORT_PERCENT: u64 = 90;
+/// Above this, not even a committer gets a new fork.
+const EXHAUSTED_PERCENT: u64 = 97;
 
 /// The process's own memory. Mapped files are left out, as the kernel takes those back at will.
 pub(crate) struct Memory {
     pub total_bytes: u64,
     pub used_bytes: AtomicU64,
     pub peak_bytes: AtomicU64,
+    release: Option<fn()>,
 }
 
 impl Memory {
-    pub fn new(total_bytes: u64) -> Self {
-        let (used_bytes, peak_bytes) = Default::default();
-        Self { total_bytes, used_bytes, peak_bytes }
+    pub fn new(total_bytes: u64, release: Option<fn()>) -> Self {
+        Self { total_bytes, used_bytes: 0.into(), peak_bytes: 0.into(), release }
+    }
+
+    /// It may block for milliseconds.
+    pub fn sample(&self) {
+        self.measure();
+        if let Some(release) = self.release
+            && self.bytes_above(RELEASE_PERCENT).is_some()
+        {
+            release();
+            self.measure();
+        }
     }
 
     /// Stays at zero where there is no `/proc`.
-    pub fn sample(&self) {
+    fn measure(&self) {
         let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
         let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:"));
         let kib = line.and_then(|line| line.trim_end_matches("kB").trim().parse().ok());
@@ -25,11 +43,15 @@ impl Memory {
         self.peak_bytes.fetch_max(bytes, Relaxed);
     }
 
-    pub fn is_short(&self) -> bool {
-        self.is_short_of(0)
+    pub fn excess_bytes(&self) -> Option<u64> {
+        self.bytes_above(SHORT_PERCENT)
     }
 
-    pub fn is_short_of(&self, bytes: u64) -> bool {
-        self.used_bytes.load(Relaxed) + bytes > self.total_bytes / 100 * 90
+    pub fn is_exhausted(&self) -> bool {
+        self.bytes_above(EXHAUSTED_PERCENT).is_some()
+    }
+
+    fn bytes_above(&self, percent: u64) -> Option<u64> {
+        self.used_bytes.load(Relaxed).checked_sub(self.total_bytes / 100 * percent)
     }
 }

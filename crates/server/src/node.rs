@@ -2,7 +2,7 @@
 
 use crate::{
     ServerConfig,
-    budget::{Account, Budgets},
+    admission::{Account, Admission, Holder},
     credentials::Identity,
     forks::Forks,
     lag::Lag,
@@ -12,7 +12,7 @@ use crate::{
     tasks::Tasks,
     writes::{Audience, RecentWrites},
 };
-use forkwood_client::wire::Traffic;
+use forkwood_client::wire::{Traffic, off_thread_if_large};
 use forkwood_replica::Replica;
 use forkwood_store::Share;
 use forkwood_trees::{Code, Result};
@@ -31,7 +31,7 @@ pub(crate) struct Node {
     pub replica: Replica,
     /// The runtime for clients' work. Peers' work runs on the replica's.
     pub runtime: Handle,
-    pub budgets: Budgets,
+    pub admission: Arc<Admission>,
     pub forks: Forks,
     pub writes: Arc<RecentWrites>,
     pub lease: Duration,
@@ -51,6 +51,8 @@ pub(crate) struct Node {
 pub(crate) struct Caller {
     pub identity: Arc<Identity>,
     pub account: Arc<Account>,
+    /// Answers for the connection's calls and queues.
+    pub connection: Arc<Holder>,
     pub audience: Audience,
     /// One for each connection, since many clients may have the same identity.
     pub cpu: Share,
@@ -63,17 +65,15 @@ impl Node {
         tasks: Tasks,
         monitor_address: SocketAddr,
     ) -> Arc<Self> {
-        let (memory, sizes) = (Memory::new(config.memory_bytes()), config.sizes());
-        let (budgets_bytes, memory_bytes) = (sizes.sum_bytes(), memory.total_bytes);
-        if budgets_bytes > memory_bytes {
-            tracing::warn!(budgets_bytes, memory_bytes, "[limits] adds up to more than the memory");
-        }
+        let memory = Memory::new(config.memory_bytes(), config.release_memory);
+        memory.sample();
+        let sizes = config.sizes();
         Arc::new(Self {
             replica,
             runtime: Handle::current(),
             forks: Forks::default(),
             writes: Arc::new(RecentWrites::new(sizes.write_cache_bytes)),
-            budgets: Budgets::new(sizes),
+            admission: Admission::new(sizes),
             lease: config.store_options().lease,
             counters: Counters::default(),
             timings: Timings::default(),
@@ -96,10 +96,19 @@ impl Node {
         self.tasks.spawn_on(runtime, task);
     }
 
+    /// Runs work that blocks, or whose cost grows with the state, away from the forks' threads.
+    pub async fn off_thread<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let node = self.clone();
+        off_thread_if_large(usize::MAX, move || work(&node)).await
+    }
+
     pub fn check_takes_forks(&self) -> Result<()> {
         if self.draining.load(Relaxed) {
             Err(Code::Unavailable.because(format!("server {} is draining", self.config.id)))
-        } else if self.memory.is_short() {
+        } else if self.memory.is_exhausted() {
             Err(Code::Overloaded.because(format!("server {} is short of memory", self.config.id)))
         } else {
             Ok(())

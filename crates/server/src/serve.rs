@@ -1,8 +1,8 @@
 //! A server's life: founding its data, starting, and stopping without cutting a slot short.
 
 use crate::{
-    ServerConfig, calls::Router, crowding, forks::LiveFork, lag, listener::Listener, load, monitor,
-    node::Node, tasks::Tasks, upkeep,
+    ServerConfig, admission, calls::Router, crowding, forks::LiveFork, lag, listener::Listener,
+    monitor, node::Node, tasks::Tasks, upkeep,
 };
 use forkwood_replica::Replica;
 use forkwood_trees::{Genesis, Result};
@@ -36,6 +36,7 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     let (router, health) = Router::new(node.clone());
     health.set_service_status("", tonic_health::ServingStatus::NotServing).await;
     node.spawn(upkeep::run(node.clone(), health));
+    node.spawn(admission::reclaim::run(node.clone()));
     node.spawn(crowding::run(node.clone()));
     node.spawn(lag::run(node.clone()));
     node.spawn(listener.run(router));
@@ -59,7 +60,7 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
 async fn let_busy_forks_finish(node: &Node) {
     node.draining.store(true, Relaxed);
     let started = Instant::now();
-    let in_mid_slot = |fork: &Arc<LiveFork>| fork.watcher.idle() < load::busy_span(node.lease);
+    let in_mid_slot = |fork: &Arc<LiveFork>| fork.watcher.idle() < node.config.busy_span();
     while started.elapsed() < SHUTDOWN_PATIENCE && node.forks.all().iter().any(in_mid_slot) {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }

@@ -1,104 +1,101 @@
-//! How a server's memory is divided, so that every budget can be full at once.
+//! How a server's memory is divided between the server itself and its clients' account.
 
-use crate::Limits;
-use forkwood_client::wire::STREAM_WINDOW_BYTES;
+use crate::{Limits, admission::CONNECTION_BYTES};
 use forkwood_store::Options;
 
-/// The buffers of TLS and HTTP/2 when all are full. A handshake takes less.
-const CONNECTION_BYTES: u64 = 128 << 10;
-/// A call's task, its small request and its response.
-const CALL_BYTES: u64 = 32 << 10;
-/// What a fork may hold of requests and responses without asking anyone.
-pub(crate) const FORK_MESSAGES_BYTES: u64 = 64 << 10;
-/// That, its task, and the piece of its stream that is being read.
-const FORK_BYTES: u64 = FORK_MESSAGES_BYTES + (48 << 10);
+/// A server with less is planned as if it had this much, and is then short of memory.
+const LEAST_MEMORY_BYTES: u64 = 256 << 20;
+/// The log's newest entries, the threads and the program's tables.
+const PROCESS_BYTES: u64 = 64 << 20;
 
 /// [`Limits`] with the defaults filled in.
+#[derive(Clone)]
 pub(crate) struct Sizes {
-    pub connections: u64,
+    /// The account's limit on what lasts: connections, calls, forks, and the window's index.
+    pub lasting_bytes: u64,
+    /// The part of that which readers cannot take.
+    pub reserve_bytes: u64,
+    /// How far large messages may go past a limit, and so the largest that there may be.
+    pub large_headroom_bytes: u64,
+    /// How far small messages may go past that.
+    pub small_headroom_bytes: u64,
+    /// One client's large requests that have yet to run.
+    pub uploads_bytes: u64,
+    pub share_percent: u64,
+    /// The most connections, calls and forks, however much memory is free.
+    pub count_limits: [u64; 3],
     pub handshakes: u64,
-    pub calls: u64,
-    pub forks: u64,
-    /// For requests that wait their turn. Every fork can fill its window.
-    pub queues_bytes: u64,
-    pub small_messages_bytes: u64,
-    /// For large requests, and as much again for large responses.
-    pub large_messages_bytes: u64,
-    pub largest_message_bytes: u64,
-    pub forks_budget_bytes: u64,
-    pub commits_bytes: u64,
+    /// What committing or applying one block may take.
+    pub block_bytes: u64,
+    /// While the window's index is below this, a block may have any number of keys.
     pub window_bytes: u64,
+    /// Blocks that are each a window's part of this are taken even above `window_bytes`.
+    pub ordinary_window_bytes: u64,
     pub hash_cache_bytes: u64,
     pub write_cache_bytes: u64,
-    pub share_percent: u64,
 }
 
 impl Sizes {
     pub fn new(limits: &Limits, memory_bytes: u64, open_files: u64) -> Self {
-        let one_for = |mib: u64| ((memory_bytes >> 20) / mib).clamp(16, 1 << 16);
+        let memory_bytes = memory_bytes.max(LEAST_MEMORY_BYTES);
+        let store = Options::for_memory(memory_bytes);
+        let hash_cache_bytes = limits.hash_cache_bytes.unwrap_or(store.hash_cache_bytes);
+        let write_cache_bytes =
+            limits.write_cache_bytes.unwrap_or((memory_bytes / 32).min(256 << 20));
+        let block_bytes = limits.commit_budget_bytes.unwrap_or((memory_bytes / 8).min(2 << 30));
+        let handshakes = (memory_bytes >> 24).clamp(16, 4096);
+        let uploads_bytes = limits.message_budget_bytes.unwrap_or(memory_bytes / 16);
+        let large_headroom_bytes = uploads_bytes.max(memory_bytes / 16);
+        let small_headroom_bytes = memory_bytes / 64;
+        let window_bytes = limits.window_budget_bytes.unwrap_or(memory_bytes / 8);
+        let set_aside = [
+            PROCESS_BYTES,
+            // The allocator's slack, and the kernel's buffers for sockets.
+            memory_bytes / 10,
+            hash_cache_bytes,
+            write_cache_bytes,
+            2 * store.shortcut_bytes,
+            handshakes * CONNECTION_BYTES,
+            // Every server must apply the block that another has admitted.
+            block_bytes,
+            large_headroom_bytes,
+            small_headroom_bytes,
+        ];
         // The rest is for files and peers: without a descriptor, no block can be saved.
-        let connections = limits.connections.unwrap_or(one_for(1).min(open_files / 2));
-        let forks = limits.forks.unwrap_or(one_for(2));
-        let large_messages_bytes = limits.message_budget_bytes.unwrap_or(memory_bytes / 16);
-        let hash_cache_bytes = Options::for_memory(memory_bytes).hash_cache_bytes;
-        let write_cache_bytes = (memory_bytes / 32).min(256 << 20);
+        let connections = limits.connections.unwrap_or(open_files / 2);
+        let unlimited = |limit: Option<u64>| limit.unwrap_or(u64::MAX);
         Self {
-            connections,
-            handshakes: (connections / 16).clamp(16, 1 << 16),
-            calls: limits.calls.unwrap_or(one_for(1)),
-            forks,
-            queues_bytes: forks.max(16).saturating_mul(STREAM_WINDOW_BYTES.into()),
-            small_messages_bytes: memory_bytes / 64,
-            large_messages_bytes,
-            largest_message_bytes: large_messages_bytes.max(memory_bytes / 16),
-            forks_budget_bytes: limits.forks_budget_bytes.unwrap_or(memory_bytes / 3),
-            commits_bytes: limits.commit_budget_bytes.unwrap_or((memory_bytes / 4).min(2 << 30)),
-            window_bytes: limits.window_budget_bytes.unwrap_or(memory_bytes / 8),
-            hash_cache_bytes: limits.hash_cache_bytes.unwrap_or(hash_cache_bytes),
-            write_cache_bytes: limits.write_cache_bytes.unwrap_or(write_cache_bytes),
+            lasting_bytes: set_aside.into_iter().fold(memory_bytes, u64::saturating_sub),
+            reserve_bytes: memory_bytes / 8,
+            large_headroom_bytes,
+            small_headroom_bytes,
+            uploads_bytes,
             share_percent: limits.client_share_percent.unwrap_or(75),
+            count_limits: [connections, unlimited(limits.calls), unlimited(limits.forks)],
+            handshakes,
+            block_bytes,
+            window_bytes,
+            ordinary_window_bytes: window_bytes.max(memory_bytes / 4),
+            hash_cache_bytes,
+            write_cache_bytes,
         }
     }
 
-    /// What clients can make the server hold, with every budget full.
-    pub fn sum_bytes(&self) -> u64 {
-        let parts = [
-            (self.connections, CONNECTION_BYTES),
-            (self.handshakes, CONNECTION_BYTES),
-            (self.calls, CALL_BYTES),
-            (self.forks, FORK_BYTES),
-            (1, self.queues_bytes),
-            (1, self.small_messages_bytes),
-            (2, self.largest_message_bytes),
-            (1, self.forks_budget_bytes),
-            (1, self.hash_cache_bytes),
-            (1, self.write_cache_bytes),
-        ];
-        parts.iter().fold(0, |sum, (count, each)| sum.saturating_add(count.saturating_mul(*each)))
+    /// A request that needs no more than this is small, and never waits behind a large one.
+    pub fn small_claim_bytes(&self) -> u64 {
+        self.small_headroom_bytes / 4
+    }
+
+    /// Whether readers have any memory, once the server and the committers have theirs.
+    pub fn leaves_room_for_readers(&self) -> bool {
+        self.lasting_bytes
+            > self.reserve_bytes + self.large_headroom_bytes + self.small_headroom_bytes
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_defaults_leave_a_twelfth_of_any_machine_to_the_replica() {
-        for memory in [256 << 20, 1 << 30, 3800 << 20, 4 << 30, 32 << 30, 1 << 40] {
-            let sum = Sizes::new(&Limits::default(), memory, u64::MAX).sum_bytes();
-            assert!(sum <= memory - memory / 12, "{sum} of {memory}");
-        }
-    }
-
-    #[test]
-    fn four_thousand_validators_of_one_identity_fit_on_six_cores_of_4_gib() {
-        for servers in [3, 6] {
-            // The kernel keeps a little.
-            let sizes = Sizes::new(&Limits::default(), (3900 << 20) * 6 / servers, 1 << 16);
-            let room = |each: u64| servers * each * sizes.share_percent / 100;
-            assert!(room(sizes.forks) >= 2 * 4000, "this slot's forks, and the last one's");
-            assert!(room(sizes.calls) >= 2 * 4000, "a subscription, and a fork that is opening");
-            assert!(room(sizes.connections) >= servers.min(4) * 4000, "placement asks four");
-        }
+#[test]
+fn the_defaults_leave_room_for_readers_on_any_machine() {
+    for memory in [1, 256 << 20, 1 << 30, 3800 << 20, 32 << 30, 1 << 40] {
+        assert!(Sizes::new(&Limits::default(), memory, u64::MAX).leaves_room_for_readers());
     }
 }

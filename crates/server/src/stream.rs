@@ -1,8 +1,8 @@
 //! The server's end of a `Fork` or `Read` call: requests in and responses out, within the budgets.
 
 use crate::{
+    admission::{Permit, Place, Reserved},
     batch::Batch,
-    budget::{Permit, Place},
     intake::Body,
     intent::Omission,
     node::Node,
@@ -17,17 +17,26 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
 
 /// An item of 32 bytes takes 64 when decoded, beside the message itself.
-pub(crate) const MEMORY_PER_REQUEST_BYTE: usize = 3;
+const MEMORY_PER_REQUEST_BYTE: u64 = 3;
 /// What it takes to keep a response, beside its bytes.
-const KEPT_RESPONSE_BYTES: usize = 512;
+const KEPT_RESPONSE_BYTES: u64 = 512;
 
 /// A request with the memory that it holds. Its batch is `None` if a write was not known.
-pub(crate) type Received = (Request<Option<Batch>>, [Permit; 2]);
+pub(crate) type Received = (Request<Option<Batch>>, RequestMemory);
+
+/// For the request's bytes, and for the list of its ops.
+pub(crate) type RequestMemory = (Reserved, Option<Permit>);
+
+/// What a request of this length takes once it is decoded.
+pub(crate) fn request_bytes(length: usize) -> u64 {
+    MEMORY_PER_REQUEST_BYTE * length as u64
+}
 
 /// Dropping it resets the call, and frees whatever is still queued on it.
 pub(crate) struct Stream {
     inbox: Inbox<Body>,
     outbox: Outbox,
+    is_in_mid_message: bool,
     pub omission: Omission,
 }
 
@@ -38,7 +47,12 @@ impl Stream {
         omission: Omission,
     ) -> Result<Self, Broken> {
         let outbox = Outbox::open(&mut respond, <_>::default(), false, body.entry.clone())?;
-        Ok(Self { inbox: Inbox::new(body, wire::MAX_REQUEST_BYTES), outbox, omission })
+        Ok(Self {
+            inbox: Inbox::new(body, wire::MAX_REQUEST_BYTES),
+            outbox,
+            is_in_mid_message: false,
+            omission,
+        })
     }
 
     /// The next request's length, or `None` once the client has finished.
@@ -63,9 +77,9 @@ impl Stream {
         audience: Audience,
         place: &Place,
         length: usize,
-        memory: Permit,
+        memory: Reserved,
     ) -> Result<Received, Broken> {
-        let message = if memory.is_large {
+        let message = if memory.is_large() {
             // Others may be waiting for this memory, so it must come at 1 MB/s or better.
             let patience = Duration::from_secs(10) + Duration::from_micros(length as u64);
             let too_slow = |_| Broken::Transport("a large request came too slowly".into());
@@ -81,20 +95,31 @@ impl Stream {
             (Request::decode(&message, batch), memory)
         };
         let (request, memory) = wire::off_thread_if_large(length, decode).await;
-        let (request, mut for_ops) = (request.map_err(malformed)?, Permit::default());
-        if let RequestBody::Ops(Some(batch)) = &request.body {
-            let queued = place.account.queues.resize(&mut for_ops, batch.waiting_bytes());
+        let request = request.map_err(malformed)?;
+        let mut for_ops = None;
+        if let RequestBody::Ops(Some(batch)) = &request.body
+            && batch.waiting_bytes() > 0
+        {
+            let queued =
+                for_ops.insert(place.holder().for_messages()).resize(batch.waiting_bytes());
             queued.map_err(|full| Broken::Transport(full.message))?;
         }
-        Ok((request, [memory, for_ops]))
+        Ok((request, (memory, for_ops)))
     }
 
     pub async fn send(&mut self, message: Bytes) -> Result<(), Broken> {
-        self.outbox.send(message).await
+        self.is_in_mid_message = true;
+        self.outbox.send(message).await?;
+        self.is_in_mid_message = false;
+        Ok(())
     }
 
-    /// Ends the call in order, behind what has been sent.
+    /// Ends the call in order, behind what has been sent. If a response was cut short, it resets
+    /// the call instead, which frees that response now and not when the client reads.
     pub fn finish(mut self, result: Result<()>) {
+        if self.is_in_mid_message {
+            return;
+        }
         let status = result.map_or_else(wire::to_status, |()| tonic::Status::ok(""));
         let mut trailers = http::HeaderMap::new();
         if status.add_header(&mut trailers).is_ok() {
@@ -104,17 +129,17 @@ impl Stream {
     }
 }
 
-/// A response that holds its memory, and its fork's place, for as long as it exists.
+/// A response that holds its memory for as long as it exists.
 pub(crate) struct Encoded {
     pub bytes: Bytes,
     /// Whether others may be waiting for that memory.
     pub is_large: bool,
 }
 
-pub(crate) async fn encode(response: Response, memory: Permit, place: Arc<Place>) -> Encoded {
+pub(crate) async fn encode(response: Response, memory: Reserved, place: &Arc<Place>) -> Encoded {
     let bytes = wire::off_thread_if_large(response.bytes(), move || response.encode()).await;
-    let memory = place.keep(memory, bytes.capacity() + KEPT_RESPONSE_BYTES);
-    Encoded { is_large: memory.is_large, bytes: holding(bytes, (memory, place)) }
+    let memory = place.keep(memory, bytes.capacity() as u64 + KEPT_RESPONSE_BYTES);
+    Encoded { is_large: memory.is_large(), bytes: holding(bytes, memory) }
 }
 
 /// A server without a store runs no write, whatever this says.

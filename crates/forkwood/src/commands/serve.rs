@@ -1,6 +1,6 @@
 //! `forkwood serve`: one server, from its config.
 
-use crate::signals;
+use crate::{allocator, signals};
 use anyhow::Result;
 use forkwood_server::{ServerConfig, local::pid_file::PidFile};
 use std::path::PathBuf;
@@ -26,7 +26,8 @@ impl Args {
     }
 
     pub async fn run(self) -> Result<()> {
-        let config = ServerConfig::load(&self.config)?;
+        let mut config = ServerConfig::load(&self.config)?;
+        config.release_memory = Some(allocator::release_free_memory);
         abort_on_panic();
         let signalled = signals::stop_request()?;
         let _pid_file = config.pid_file.as_deref().map(PidFile::claim).transpose()?;

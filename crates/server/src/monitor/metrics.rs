@@ -4,6 +4,7 @@ use super::{
     Monitor,
     histogram::{Counts, Histogram},
 };
+use crate::admission::Level;
 use forkwood_client::{ServerStatus, TlsFiles};
 use prometheus_client::{
     collector::Collector,
@@ -77,11 +78,20 @@ impl Monitor {
     fn add_limits(&self, scrape: &mut Scrape) {
         let node = &self.node;
         scrape.gauge("memory_limit_bytes", "Memory that it may use", node.memory.total_bytes);
-        scrape.gauge(
-            "fork_limit_bytes",
-            "The budget for all forks",
-            node.budgets.sizes.forks_budget_bytes,
-        );
+        let (held, limit_bytes) = node.admission.usage(Level::Everyone);
+        let (readers, readers_limit_bytes) = node.admission.usage(Level::Readers);
+        let fork_limit_bytes = node.config.limits.forks_budget_bytes.unwrap_or(u64::MAX);
+        let waiters = node.admission.waiters() as u64;
+        let account = [
+            ("fork_limit_bytes", "The most for all forks", fork_limit_bytes.min(limit_bytes)),
+            ("clients_bytes", "Memory that all clients hold", held.total_bytes()),
+            ("readers_bytes", "Memory that readers hold", readers.total_bytes()),
+            ("readers_limit_bytes", "The most for readers' forks", readers_limit_bytes),
+            ("memory_waiters", "Requests that wait for memory", waiters),
+        ];
+        for (name, help, value) in account {
+            scrape.gauge(name, help, value);
+        }
         if let Ok(disk) = rustix::fs::statvfs(&node.config.data_dir) {
             let free_bytes = disk.f_bavail * disk.f_frsize;
             scrape.gauge("disk_free_bytes", "Free space beside its data", free_bytes);

@@ -1,7 +1,7 @@
 //! Committing a fork, and keeping it frozen while the outcome is unknown.
 
 use super::Session;
-use crate::credentials::Access;
+use crate::{blocks::room_for_commit, credentials::Access};
 use forkwood_client::wire::verdict_or_unknown;
 use forkwood_store::{Command, Verdict};
 use forkwood_trees::{AttemptId, Code, Error, ExpectedRoots, Header, Op, Result};
@@ -84,7 +84,7 @@ impl Session {
 
     async fn submit(&mut self, attempt: AttemptId, metadata: Vec<u8>) -> Verdict {
         let proposed = async {
-            let room = self.node.room_for_commit(self.fork.extent()?).await?;
+            let room = room_for_commit(self.place.holder(), self.fork.extent()?).await?;
             Ok((room, self.fork.propose(attempt, metadata).await?))
         };
         let (_room, proposal) = proposed.await.map_err(|error: Error| match self.doubt {

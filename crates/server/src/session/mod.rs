@@ -8,13 +8,13 @@ mod sent;
 pub(crate) use open::serve;
 
 use crate::{
+    admission::{Place, Reserved},
     batch::Batch,
-    budget::{Account, Permit, Place, Share},
     forks::Signal,
     load::Busy,
     monitor::Kinds,
     node::{Caller, Node},
-    stream::{self, MEMORY_PER_REQUEST_BYTE, Received, Stream},
+    stream::{self, Received, RequestMemory, Stream},
 };
 use bytes::Bytes;
 use commit::Doubt;
@@ -34,10 +34,10 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-/// How long an idle fork keeps large responses that its client has not acknowledged.
-const LARGE_RESPONSE_LIFE: Duration = Duration::from_secs(10);
+/// How long an idle fork keeps large or many responses that its client has not acknowledged.
+const COSTLY_RESPONSE_LIFE: Duration = Duration::from_secs(10);
 /// Enough for a response that holds a header at most.
-const HEADER_RESPONSE_BYTES: usize = 16 << 10;
+const HEADER_RESPONSE_BYTES: u64 = 16 << 10;
 
 struct Session {
     node: Arc<Node>,
@@ -117,8 +117,8 @@ impl Session {
     }
 
     async fn await_resume(&mut self) -> Result<Infallible, Stop> {
-        unless_signalled(&mut self.signals, sleep(LARGE_RESPONSE_LIFE)).await?;
-        self.sent.forget_large();
+        unless_signalled(&mut self.signals, sleep(COSTLY_RESPONSE_LIFE)).await?;
+        self.sent.forget_costly();
         unless_signalled(&mut self.signals, std::future::pending()).await
     }
 
@@ -141,14 +141,16 @@ impl Session {
     }
 
     async fn receive(&mut self, stream: &mut Stream) -> Result<Received, Stop> {
-        if self.sent.has_large() {
-            let idle = timeout(LARGE_RESPONSE_LIFE, stream.next_length());
+        if self.sent.has_costly() {
+            let idle = timeout(COSTLY_RESPONSE_LIFE, stream.next_length());
             if unless_signalled(&mut self.signals, idle).await?.is_err() {
-                self.sent.forget_large();
+                self.sent.forget_costly();
             }
         }
         let length = self.next_length(stream).await?.ok_or(Stop::Closed)?;
-        let memory = self.reserve(|own| &own.requests, MEMORY_PER_REQUEST_BYTE * length).await?;
+        let place = self.place.clone();
+        let memory =
+            self.wait_for_memory(place.reserve_request(stream::request_bytes(length))).await?;
         let request = stream.receive(&self.node, self.caller.audience, &self.place, length, memory);
         Ok(unless_signalled(&mut self.signals, request).await??)
     }
@@ -168,7 +170,7 @@ impl Session {
         &mut self,
         stream: &mut Stream,
         Request { seq, acked, body }: Request<Option<Batch>>,
-        request_memory: [Permit; 2],
+        request_memory: RequestMemory,
     ) -> Result<(), Stop> {
         let seq = seq.unwrap_or(0);
         self.sent.acknowledge(acked);
@@ -187,7 +189,14 @@ impl Session {
 
         let (body, memory) = match body {
             RequestBody::Ops(Some(batch)) => {
-                let memory = self.reserve(|own| &own.responses, batch.working_bytes()).await?;
+                let place = self.place.clone();
+                let cost = self.fork.cost_of(&batch.ops);
+                let work = place.reserve_work(
+                    batch.answers_bytes(),
+                    cost.scratch_bytes,
+                    cost.growth_bytes,
+                );
+                let memory = self.wait_for_memory(work).await?;
                 let write_was_known = batch.write_was_known;
                 let answers = self.run_batch(batch).await;
                 (ResponseBody::Answers { answers, write_was_known }, memory)
@@ -197,7 +206,7 @@ impl Session {
                 return self.tell(stream, seq, ResponseBody::Resend).await;
             }
             RequestBody::Commit { attempt, metadata, roots } => {
-                let memory = self.reserve(|own| &own.responses, HEADER_RESPONSE_BYTES).await?;
+                let memory = self.reserve_for_header().await?;
                 let started = Instant::now();
                 let verdict = self.commit(attempt, metadata, &roots, acked).await;
                 self.node.timings.commit.observe(started.elapsed());
@@ -209,7 +218,7 @@ impl Session {
         };
         drop(request_memory);
         let has_won = matches!(body, ResponseBody::Verdict(Ok(_)));
-        let response = stream::encode(Response { seq, body }, memory, self.place.clone()).await;
+        let response = stream::encode(Response { seq, body }, memory, &self.place).await;
         self.last_run = seq;
         self.sent.push(seq, &response);
         let sent = self.send(stream, response.bytes).await;
@@ -218,35 +227,45 @@ impl Session {
         if has_won { Err(Stop::Closed) } else { sent }
     }
 
-    async fn reserve(
+    /// The fork ends if it cannot have the memory at all.
+    async fn wait_for_memory(
         &mut self,
-        share: fn(&Account) -> &Share,
-        bytes: usize,
-    ) -> Result<Permit, Stop> {
-        let mut reserved = pin!(self.place.reserve(share(&self.caller.account), bytes));
-        if let Poll::Ready(memory) = futures::poll!(&mut reserved) {
-            return Ok(memory?);
-        }
-        // To wait while keeping memory could close a circle of waits. Without it, all that is
-        // risked is the fork, should its connection break just now.
-        self.sent.forget_large();
-        Ok(unless_signalled(&mut self.signals, reserved).await??)
+        memory: impl Future<Output = Result<Reserved>>,
+    ) -> Result<Reserved, Stop> {
+        let mut memory = pin!(memory);
+        let memory = match futures::poll!(&mut memory) {
+            Poll::Ready(memory) => memory,
+            Poll::Pending => {
+                // To wait while keeping memory could close a circle of waits. Without it, all that
+                // is risked is the fork, should its connection break just now.
+                self.sent.forget_costly();
+                unless_signalled(&mut self.signals, memory).await?
+            }
+        };
+        memory.map_err(|refusal| lost(self.fork.revoke(&refusal.message)))
+    }
+
+    async fn reserve_for_header(&mut self) -> Result<Reserved, Stop> {
+        let place = self.place.clone();
+        self.wait_for_memory(place.reserve_work(HEADER_RESPONSE_BYTES, 0, 0)).await
     }
 
     async fn run_batch(&mut self, mut batch: Batch) -> Vec<Result<Answer>> {
         let reads = batch.reads();
         let changes = batch.ops.len() - reads;
         self.node.counters.count_ops(reads, changes);
-        if changes > 0 && self.caller.account.forks_are_too_large.load(Relaxed) {
-            self.fork.revoke("its client's forks passed their share of the server's memory");
-        }
         let runnable = self.doubt.as_mut().map_or(batch.ops.len(), |d| d.runnable(&batch.ops));
         let mut ops = std::mem::take(&mut batch.ops);
         ops.truncate(runnable);
         let (kinds, started) = (Kinds::of(&ops), Instant::now());
         let has_finished = matches!(ops.last(), Some(Op::Read(Read::Roots)));
         let changes_at: Vec<_> = (0..ops.len()).filter(|at| ops[*at].is_change()).collect();
+        let bytes_before = self.fork.bytes();
         let mut answers = self.fork.run_as(&self.caller.cpu, ops).await;
+        if changes > 0 {
+            let grown_bytes = self.fork.bytes().saturating_sub(bytes_before);
+            self.place.note_growth(grown_bytes, self.fork.all_forks_bytes());
+        }
         if batch.has_refusals() || changes_at.iter().any(|at| answers[*at].is_err()) {
             self.last_refusal = self.last_run + 1;
         }
@@ -264,8 +283,8 @@ impl Session {
         seq: u64,
         body: ResponseBody,
     ) -> Result<(), Stop> {
-        let memory = self.reserve(|own| &own.responses, HEADER_RESPONSE_BYTES).await?;
-        let response = stream::encode(Response { seq, body }, memory, self.place.clone()).await;
+        let memory = self.reserve_for_header().await?;
+        let response = stream::encode(Response { seq, body }, memory, &self.place).await;
         self.send(stream, response.bytes).await
     }
 

@@ -2,7 +2,7 @@
 
 use super::{Sent, Session};
 use crate::{
-    budget::{Permit, Place},
+    admission::{Place, Seat},
     forks::{LiveFork, Signal},
     lag::MaxLag,
     load::Busy,
@@ -33,7 +33,7 @@ pub(crate) async fn serve(
     caller: Caller,
     max_lag: MaxLag,
     mut stream: Stream,
-    call: Permit,
+    call: Option<Seat>,
 ) {
     match start(&node, &caller, max_lag, &mut stream).await {
         Ok(Start::Open(session)) => {
@@ -113,6 +113,7 @@ async fn open(
     node.forks.add(LiveFork {
         watcher,
         owner,
+        place: place.clone(),
         resume_token,
         signals: sender,
         opened,

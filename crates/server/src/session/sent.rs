@@ -6,8 +6,10 @@ use bytes::Bytes;
 use forkwood_client::wire::{MAX_FRAME_BYTES, STREAM_WINDOW_BYTES};
 use std::collections::VecDeque;
 
-/// Flow control lets no more than this be sent and not yet taken in by the client.
+/// With the window that our clients use, no more than this is sent and not yet taken in.
 const IN_FLIGHT_BYTES: usize = (STREAM_WINDOW_BYTES + 2 * MAX_FRAME_BYTES) as usize;
+/// gRPC's own windows grow up to 16 MiB. This much is kept for as long as memory is free.
+const MOST_IN_FLIGHT_BYTES: usize = (16 << 20) + IN_FLIGHT_BYTES;
 const IN_FLIGHT_RESPONSES: usize = 1024;
 
 /// The latest responses, with consecutive numbers.
@@ -33,18 +35,25 @@ impl Sent {
 
     /// Forgets those that must have arrived, given how much was sent after them.
     pub fn trim(&mut self) {
+        self.trim_to(MOST_IN_FLIGHT_BYTES);
+    }
+
+    fn trim_to(&mut self, in_flight_bytes: usize) {
         self.forget_while(|sent, _, bytes| {
-            sent.bytes - bytes >= IN_FLIGHT_BYTES || sent.responses.len() > IN_FLIGHT_RESPONSES
+            sent.bytes - bytes >= in_flight_bytes || sent.responses.len() > IN_FLIGHT_RESPONSES
         });
     }
 
-    /// Whether any of them holds memory that others may be waiting for.
-    pub fn has_large(&self) -> bool {
-        self.last_large.is_some_and(|seq| self.responses.front().is_some_and(|r| r.0 <= seq))
+    /// Whether they hold memory that others may be waiting for.
+    pub fn has_costly(&self) -> bool {
+        self.responses.front().is_some_and(|(seq, oldest)| {
+            self.last_large >= Some(*seq) || self.bytes - oldest.len() >= IN_FLIGHT_BYTES
+        })
     }
 
-    pub fn forget_large(&mut self) {
+    pub fn forget_costly(&mut self) {
         self.acknowledge(self.last_large.unwrap_or(0));
+        self.trim_to(IN_FLIGHT_BYTES);
     }
 
     /// All responses after `acked` up to `last`, unless one of them is forgotten.

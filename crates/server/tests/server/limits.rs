@@ -93,22 +93,41 @@ async fn one_client_cannot_take_all_the_forks() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn one_client_cannot_take_all_the_forks_memory() {
-    let limits = Limits {
-        forks_budget_bytes: Some(64 << 20),
-        client_share_percent: Some(10),
-        ..Limits::default()
-    };
-    let cluster = Cluster::with_limits(1, limits).await;
+    let cluster = Cluster::with_limits(1, a_share_of_about_50_mib()).await;
     let other = cluster.client("other", Access::Reader).await.fork(None).await.unwrap();
     other.write(notes(1..3)).await.unwrap();
     let greedy = cluster.client("greedy", Access::Reader).await;
-    let (large, small) = (greedy.fork(None).await.unwrap(), greedy.fork(None).await.unwrap());
-    let keys = (1000..60_000).map(Field::from);
-    large.write(Write::default().with(TreeId::NULLIFIERS, keys)).await.unwrap();
-    large.roots().await.unwrap();
-    until(async || small.write(notes(1..2)).await.is_err_and(|e| e.message.contains("share")))
-        .await;
-    other.write(notes(3..5)).await.unwrap();
+    let mut forks = Vec::new();
+    let refusal = loop {
+        assert!(forks.len() < 10, "its share has no room for so many");
+        let (fork, first) = (greedy.fork(None).await.unwrap(), 1 + 100_000 * forks.len() as u64);
+        match fork.write(notes(first..first + 40_000)).await {
+            Ok(()) => forks.push(fork),
+            Err(refusal) => break refusal,
+        }
+    };
+    assert!(refusal.code == Code::ForkNotFound && refusal.message.contains("share"), "{refusal}");
+    assert_eq!(note_count(&forks[0]).await, 40_000);
+    other.write(notes(3..40_003)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_client_s_forks_share_counts_once() {
+    let cluster = Cluster::with_limits(1, a_share_of_about_50_mib()).await;
+    let validators = cluster.client("validators", Access::Reader).await;
+    let validate = async |_| {
+        let fork = validators.fork(None).await.unwrap();
+        fork.write(notes(1..40_001)).await.unwrap();
+        fork
+    };
+    for fork in join_all((0..40).map(validate)).await {
+        assert_eq!(note_count(&fork).await, 40_000);
+    }
+}
+
+/// The memory is large, since the servers of all these tests share one process.
+fn a_share_of_about_50_mib() -> Limits {
+    Limits { memory_bytes: Some(12 << 30), client_share_percent: Some(1), ..Limits::default() }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use forkwood_client::{Client, ClientConfig, TlsFiles};
-use forkwood_server::{Limits, ServerConfig};
+use forkwood_server::ServerConfig;
 use forkwood_trees::*;
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DistinguishedName, DnType,
@@ -162,9 +162,7 @@ async fn with_a_short_life<T>(mut start: impl AsyncFnMut(Duration) -> Option<T>)
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_connection_ends_after_the_certificate_of_either_end() {
-    let limits = Limits { lease_ms: Some(200), ..Limits::default() };
-    let (mut cluster, company, config) =
-        move_to_a_company(Cluster::with_limits(1, limits).await).await;
+    let (mut cluster, company, config) = move_to_a_company(Cluster::of(1).await).await;
     let server = &config.servers[0];
     let lasting = async || {
         let tls = company.issue("Lasting", "reader", &[], DAY);

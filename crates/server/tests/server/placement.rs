@@ -2,14 +2,16 @@
 
 use crate::support::*;
 use forkwood_client::{AdminCommand, Client};
-use forkwood_server::Limits;
 use futures::future::join_all;
+use std::time::Duration;
+
+async fn cluster_where_idle_forks_are_at_work() -> Cluster {
+    Cluster::configured(3, 0, |config| config.busy_span = Some(Duration::MAX)).await
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn builders_pass_over_servers_whose_cores_are_all_at_work() {
-    // With a lease of a day, a fork counts as at work for longer than any test runs.
-    let limits = Limits { lease_ms: Some(24 * 3_600_000), ..Limits::default() };
-    let cluster = Cluster::with_limits(3, limits).await;
+    let cluster = cluster_where_idle_forks_are_at_work().await;
     let crowd = cluster.admin().await;
     let cores = crowd.status_of(1).await.unwrap().cores as usize;
     let busy =
@@ -24,8 +26,7 @@ async fn builders_pass_over_servers_whose_cores_are_all_at_work() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn forks_that_are_held_after_their_roots_leave_room_for_builders() {
-    let limits = Limits { lease_ms: Some(24 * 3_600_000), ..Limits::default() };
-    let cluster = Cluster::with_limits(3, limits).await;
+    let cluster = cluster_where_idle_forks_are_at_work().await;
     let crowd = cluster.admin().await;
     let cores = crowd.status_of(1).await.unwrap().cores as usize;
     let open = async |id| crowd.on(id).fork(None).await.unwrap();

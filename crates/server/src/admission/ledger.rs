@@ -1,0 +1,447 @@
+//! The rules of the account: who holds what, which claims fit, and who must give way.
+//!
+//! Memory is counted at three levels: one client, all readers, and everyone. Each level has a
+//! *limit* for what lasts, such as connections and forks' changes. Messages may go past the limit
+//! by a *headroom* that depends on their [`Class`], so work in progress can always finish, and a
+//! small request always finds room that large ones cannot take.
+
+use crate::sizes::Sizes;
+use std::{
+    collections::{BTreeMap, HashMap, HashSet, VecDeque},
+    task::Waker,
+    time::{Duration, Instant},
+};
+
+/// How long a client's stuck messages may hold up its own claims. Its idle forks have by then
+/// given up the responses that they can do without.
+const OWN_STALL_TIMEOUT: Duration = Duration::from_secs(12);
+/// How long they may hold up others' large claims. It outlasts the pauses that lose no fork.
+const LARGE_STALL_TIMEOUT: Duration = Duration::from_secs(6);
+/// How long they may hold up others' small claims and commits.
+const SMALL_STALL_TIMEOUT: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub(crate) struct ClientId {
+    pub number: u64,
+    /// Readers cannot take the committers' reserve.
+    pub is_reader: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Level {
+    Client(ClientId),
+    Readers,
+    Everyone,
+}
+
+impl ClientId {
+    fn levels(self) -> impl Iterator<Item = Level> {
+        let readers = self.is_reader.then_some(Level::Readers);
+        [Some(Level::Client(self)), readers, Some(Level::Everyone)].into_iter().flatten()
+    }
+}
+
+/// What memory is held for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Use {
+    Connection,
+    Call,
+    Fork,
+    /// A large request that is arriving, or that waits to run.
+    Upload,
+    /// A request that is running. The server frees this with no help from the client.
+    Work,
+    /// A small request, or a response.
+    Message,
+}
+
+/// Claims of one class are granted in order, and never wait for those of another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub(crate) enum Class {
+    Upload,
+    Large,
+    Small,
+    Commit,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Claim {
+    pub client: ClientId,
+    pub class: Class,
+    pub usage: Use,
+    pub bytes: u64,
+    /// The part of `bytes` that may stay behind as a fork's changes.
+    pub growth_bytes: u64,
+}
+
+/// What one level holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Held {
+    bytes: [u64; 6],
+    /// Of connections, calls and forks.
+    counts: [u64; 3],
+    /// Forks' changes. What several forks share counts once.
+    pub changes_bytes: u64,
+}
+
+impl Held {
+    pub fn bytes_for(&self, usage: Use) -> u64 {
+        self.bytes[usage as usize]
+    }
+
+    fn lasting_bytes(&self) -> u64 {
+        let standing = [Use::Connection, Use::Call, Use::Fork].map(|it| self.bytes_for(it));
+        self.changes_bytes + standing.iter().sum::<u64>()
+    }
+
+    /// Messages that only their client can move on.
+    fn message_bytes(&self) -> u64 {
+        self.bytes_for(Use::Upload) + self.bytes_for(Use::Message)
+    }
+
+    pub fn total_bytes(&self) -> u64 {
+        self.changes_bytes + self.bytes.iter().sum::<u64>()
+    }
+}
+
+/// Memory that one client must give up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Shortage {
+    pub client: ClientId,
+    pub bytes: u64,
+    /// Whether its stuck messages are wanted, and not its forks' changes or its connections.
+    pub is_of_messages: bool,
+}
+
+pub(crate) type Ticket = u64;
+
+struct Waiter {
+    ticket: Ticket,
+    claim: Claim,
+    waker: Waker,
+    /// Where it lacks room, and since when. Unset while it is behind another claim.
+    blocked: Option<(Level, Instant)>,
+}
+
+pub(crate) struct Ledger {
+    sizes: Sizes,
+    /// What the server takes from the account for itself, such as the window's index.
+    pub server_bytes: u64,
+    everyone: Held,
+    readers: Held,
+    clients: HashMap<ClientId, Held>,
+    waiting: BTreeMap<(ClientId, Class), VecDeque<Waiter>>,
+    /// Claims that have been granted or refused, until their owners look.
+    decided: HashMap<Ticket, Result<(), Level>>,
+    last_ticket: Ticket,
+}
+
+impl Ledger {
+    pub fn new(sizes: Sizes) -> Self {
+        Self {
+            sizes,
+            server_bytes: 0,
+            everyone: Held::default(),
+            readers: Held::default(),
+            clients: HashMap::new(),
+            waiting: BTreeMap::new(),
+            decided: HashMap::new(),
+            last_ticket: 0,
+        }
+    }
+
+    pub fn held(&self, level: Level) -> Held {
+        match level {
+            Level::Client(client) => self.clients.get(&client).copied().unwrap_or_default(),
+            Level::Readers => self.readers,
+            Level::Everyone => self.everyone,
+        }
+    }
+
+    fn change(&mut self, client: ClientId, change: impl Fn(&mut Held)) {
+        change(self.clients.entry(client).or_default());
+        if client.is_reader {
+            change(&mut self.readers);
+        }
+        change(&mut self.everyone);
+    }
+
+    /// The most that may last at a level.
+    pub fn limit_bytes(&self, level: Level) -> u64 {
+        match level {
+            Level::Everyone => self.sizes.lasting_bytes.saturating_sub(self.server_bytes),
+            Level::Readers => {
+                let kept = self.sizes.reserve_bytes + self.headroom_bytes(Class::Small);
+                self.limit_bytes(Level::Everyone).saturating_sub(kept)
+            }
+            Level::Client(client) => {
+                let peers = if client.is_reader { Level::Readers } else { Level::Everyone };
+                self.limit_bytes(peers) / 100 * self.sizes.share_percent
+            }
+        }
+    }
+
+    fn headroom_bytes(&self, class: Class) -> u64 {
+        let Sizes { large_headroom_bytes, small_headroom_bytes, .. } = self.sizes;
+        match class {
+            Class::Upload => 0,
+            Class::Large | Class::Commit => large_headroom_bytes,
+            Class::Small => large_headroom_bytes + small_headroom_bytes,
+        }
+    }
+
+    fn ceiling_bytes(&self, level: Level, class: Class) -> u64 {
+        self.limit_bytes(level) + self.headroom_bytes(class)
+    }
+
+    /// How much of a claim must fit under the limit, for it to be granted once messages have gone.
+    fn need_bytes(&self, claim: &Claim) -> u64 {
+        match claim.class {
+            // Its client's uploads, which wait behind it, may fill the headroom.
+            Class::Large if claim.growth_bytes > 0 => claim.bytes,
+            class => claim.bytes.saturating_sub(self.headroom_bytes(class)).max(claim.growth_bytes),
+        }
+    }
+
+    fn clients_at(&self, level: Level) -> impl Iterator<Item = (ClientId, &Held)> {
+        let is_at = move |(client, _): &(&ClientId, _)| client.levels().any(|at| at == level);
+        self.clients.iter().filter(is_at).map(|(client, held)| (*client, held))
+    }
+
+    /// At a level that is full, a client may still grow if another holds more than it then would.
+    /// That other one gives way at the next [`Ledger::review`].
+    fn check_may_grow(&self, client: ClientId, bytes: u64) -> Result<(), Level> {
+        let own_bytes = || self.held(Level::Client(client)).lasting_bytes() + bytes;
+        let is_full = |level| self.held(level).lasting_bytes() + bytes > self.limit_bytes(level);
+        let holds_most =
+            |level| self.clients_at(level).all(|it| it.1.lasting_bytes() < own_bytes());
+        let refusing = client.levels().find(|&at| bytes > 0 && is_full(at) && holds_most(at));
+        refusing.map_or(Ok(()), Err)
+    }
+
+    fn check_fits(&self, claim: &Claim) -> Result<(), Level> {
+        let own = Level::Client(claim.client);
+        let uploading_bytes = self.held(own).bytes_for(Use::Upload);
+        if claim.class == Class::Upload
+            && uploading_bytes > 0
+            && uploading_bytes + claim.bytes > self.sizes.uploads_bytes
+        {
+            return Err(own);
+        }
+        self.check_may_grow(claim.client, self.need_bytes(claim)).map_err(|_| own)?;
+        let is_full =
+            |at| self.held(at).total_bytes() + claim.bytes > self.ceiling_bytes(at, claim.class);
+        claim.client.levels().find(|&level| is_full(level)).map_or(Ok(()), Err)
+    }
+
+    /// The most connections, calls or forks at a level.
+    pub fn count_limit(&self, level: Level, usage: Use) -> u64 {
+        let all = self.sizes.count_limits[usage as usize];
+        let readers = all - all / 8;
+        let share = |of: u64| (of.saturating_mul(self.sizes.share_percent) / 100).max(1);
+        match level {
+            Level::Everyone => all,
+            Level::Readers => readers,
+            Level::Client(client) => share(if client.is_reader { readers } else { all }),
+        }
+    }
+
+    /// Counts a new connection, call or fork, unless a level has its most. Free it by `leave`.
+    pub fn enter(&mut self, client: ClientId, usage: Use) -> Result<(), Level> {
+        let is_full = |at| self.held(at).counts[usage as usize] >= self.count_limit(at, usage);
+        client.levels().find(|&level| is_full(level)).map_or(Ok(()), Err)?;
+        self.change(client, |held| held.counts[usage as usize] += 1);
+        Ok(())
+    }
+
+    pub fn leave(&mut self, client: ClientId, usage: Use) {
+        self.change(client, |held| held.counts[usage as usize] -= 1);
+    }
+
+    /// Grants a claim if there is room now, ahead of any that wait.
+    pub fn take(&mut self, claim: &Claim) -> Result<(), Level> {
+        self.check_may_grow(claim.client, self.need_bytes(claim))?;
+        self.check_fits(claim)?;
+        self.add(claim.client, claim.usage, claim.bytes);
+        Ok(())
+    }
+
+    pub fn add(&mut self, client: ClientId, usage: Use, bytes: u64) {
+        self.change(client, |held| held.bytes[usage as usize] += bytes);
+    }
+
+    /// Call [`Ledger::grant`] afterwards.
+    pub fn subtract(&mut self, client: ClientId, usage: Use, bytes: u64) {
+        self.change(client, |held| held.bytes[usage as usize] -= bytes);
+    }
+
+    pub fn waiters(&self) -> usize {
+        self.waiting.values().map(VecDeque::len).sum()
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// Call [`Ledger::grant`] afterwards.
+    pub fn enqueue(&mut self, claim: Claim, waker: Waker) -> Ticket {
+        self.last_ticket += 1;
+        let waiter = Waiter { ticket: self.last_ticket, claim, waker, blocked: None };
+        self.waiting.entry((claim.client, claim.class)).or_default().push_back(waiter);
+        self.last_ticket
+    }
+
+    /// `None` while the claim waits. It will then wake `waker`.
+    pub fn decision(
+        &mut self,
+        ticket: Ticket,
+        claim: &Claim,
+        waker: &Waker,
+    ) -> Option<Result<(), Level>> {
+        if let Some(decision) = self.decided.remove(&ticket) {
+            return Some(decision);
+        }
+        let queue = self.waiting.get_mut(&(claim.client, claim.class))?;
+        let at = queue.binary_search_by_key(&ticket, |waiter| waiter.ticket).ok()?;
+        queue[at].waker.clone_from(waker);
+        None
+    }
+
+    /// Forgets a claim whose decision nobody will look at. Call [`Ledger::grant`] afterwards.
+    pub fn withdraw(&mut self, ticket: Ticket, claim: &Claim) {
+        match self.decided.remove(&ticket) {
+            Some(Ok(())) => self.subtract(claim.client, claim.usage, claim.bytes),
+            Some(Err(_)) => {}
+            None => drop(self.remove_waiter(ticket, claim)),
+        }
+    }
+
+    fn remove_waiter(&mut self, ticket: Ticket, claim: &Claim) -> Waiter {
+        let key = (claim.client, claim.class);
+        let queue = self.waiting.get_mut(&key).expect("an undecided claim is in its queue");
+        let at = queue.binary_search_by_key(&ticket, |waiter| waiter.ticket);
+        let waiter = at.ok().and_then(|at| queue.remove(at)).expect("tickets queue in order");
+        if queue.is_empty() {
+            self.waiting.remove(&key);
+        }
+        waiter
+    }
+
+    fn decide(&mut self, ticket: Ticket, claim: Claim, decision: Result<(), Level>) {
+        self.remove_waiter(ticket, &claim).waker.wake();
+        self.decided.insert(ticket, decision);
+    }
+
+    /// The first waiter of each client and class, oldest first.
+    fn heads(&self) -> Vec<(Ticket, Claim)> {
+        let heads = self.waiting.values().map(|queue| (queue[0].ticket, queue[0].claim));
+        let mut heads: Vec<_> = heads.collect();
+        heads.sort_unstable_by_key(|(ticket, _)| *ticket);
+        heads
+    }
+
+    /// Grants every waiting claim that has room, and that no older one of its class is ahead of.
+    pub fn grant(&mut self) {
+        while self.has_waiters() && self.grant_heads(Instant::now()) {}
+    }
+
+    fn grant_heads(&mut self, now: Instant) -> bool {
+        let mut has_granted = false;
+        let mut taken_up = HashSet::new();
+        for (ticket, claim) in self.heads() {
+            // A committer waits behind no reader, and a small claim behind no other client's.
+            let queue = |level| (level, claim.class, claim.client.is_reader);
+            let is_behind = claim.client.levels().any(|level| taken_up.contains(&queue(level)));
+            let blocked_at = match self.check_fits(&claim) {
+                _ if is_behind => None,
+                Ok(()) => {
+                    self.add(claim.client, claim.usage, claim.bytes);
+                    self.decide(ticket, claim, Ok(()));
+                    has_granted = true;
+                    continue;
+                }
+                Err(level) => Some(level),
+            };
+            if claim.class != Class::Small {
+                taken_up.extend(blocked_at.map(queue));
+            }
+            let head = self.waiting.get_mut(&(claim.client, claim.class)).expect("it waits");
+            let since = head[0].blocked.map_or(now, |(_, since)| since);
+            head[0].blocked = blocked_at.map(|level| (level, since));
+        }
+        has_granted
+    }
+
+    /// Notes that a request has added at most `bytes` to a client's changes, and that the store
+    /// now holds `all_bytes` of them. Work that another fork had done already adds nothing.
+    pub fn note_growth(&mut self, client: ClientId, bytes: u64, all_bytes: u64) {
+        let bytes = bytes.min(all_bytes.saturating_sub(self.everyone.changes_bytes));
+        self.change(client, |held| held.changes_bytes += bytes);
+        self.everyone.changes_bytes = all_bytes;
+    }
+
+    /// Replaces the estimates of [`Ledger::note_growth`] with a count.
+    pub fn set_changes(&mut self, bytes: &HashMap<Level, u64>) {
+        let at = |level| bytes.get(&level).copied().unwrap_or(0);
+        self.everyone.changes_bytes = at(Level::Everyone);
+        self.readers.changes_bytes = at(Level::Readers);
+        self.clients.retain(|client, held| {
+            held.changes_bytes = at(Level::Client(*client));
+            *held != Held::default()
+        });
+    }
+
+    /// Lowers the limits to `bytes` below what is held, when the process is larger than counted.
+    /// Readers keep a quarter of theirs, since the cause may not be a client at all.
+    pub fn squeeze(&mut self, bytes: u64) {
+        let free = |level| self.limit_bytes(level).saturating_sub(self.held(level).lasting_bytes());
+        let wanted_bytes = free(Level::Readers).min(free(Level::Everyone)) + bytes;
+        self.server_bytes += wanted_bytes.min(self.limit_bytes(Level::Readers) / 4 * 3);
+    }
+
+    /// Refuses the claims that would take their client past its share, and says who must give
+    /// way for the others. Call it just after [`Ledger::set_changes`].
+    pub fn review(&mut self, now: Instant) -> Vec<Shortage> {
+        let claims = self.waiting.values().flatten().map(|waiter| (waiter.ticket, waiter.claim));
+        for (ticket, claim) in claims.collect::<Vec<_>>() {
+            if let Err(level) = self.check_may_grow(claim.client, self.need_bytes(&claim)) {
+                self.decide(ticket, claim, Err(level));
+            }
+        }
+        self.grant();
+        let mut shortages = Vec::new();
+        shortages.extend([Level::Readers, Level::Everyone].iter().find_map(|&at| self.excess(at)));
+        shortages.extend(self.waiting.values().filter_map(|queue| self.stall(&queue[0], now)));
+        shortages
+    }
+
+    /// What lasts at a level, and what its waiters need, past its limit.
+    fn excess(&self, level: Level) -> Option<Shortage> {
+        let claims = self.heads().into_iter().map(|(_, claim)| claim);
+        let claims = claims.filter(|claim| claim.client.levels().any(|at| at == level));
+        let need_bytes = claims.map(|claim| self.need_bytes(&claim)).max().unwrap_or(0);
+        let wanted_bytes = self.held(level).lasting_bytes() + need_bytes;
+        let bytes = wanted_bytes.checked_sub(self.limit_bytes(level)).filter(|bytes| *bytes > 0)?;
+        let (client, _) = self.clients_at(level).max_by_key(|(_, held)| held.lasting_bytes())?;
+        Some(Shortage { client, bytes, is_of_messages: false })
+    }
+
+    /// The stuck messages that have kept a claim waiting for too long.
+    fn stall(&self, Waiter { claim, blocked, .. }: &Waiter, now: Instant) -> Option<Shortage> {
+        let (level, since) = (*blocked)?;
+        let timeout = match (level, claim.class) {
+            (Level::Client(_), _) => OWN_STALL_TIMEOUT,
+            (_, Class::Upload | Class::Large) => LARGE_STALL_TIMEOUT,
+            (_, Class::Small | Class::Commit) => SMALL_STALL_TIMEOUT,
+        };
+        let held = self.held(level);
+        let wanted_bytes = held.total_bytes() - held.bytes_for(Use::Work) + claim.bytes;
+        let bytes = wanted_bytes.saturating_sub(self.ceiling_bytes(level, claim.class));
+        let (client, _) = self.clients_at(level).max_by_key(|(_, held)| held.message_bytes())?;
+        let shortage = Shortage { client, bytes, is_of_messages: true };
+        (bytes > 0 && now >= since + timeout).then_some(shortage)
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,161 @@
+use super::*;
+use crate::Limits;
+
+const MIB: u64 = 1 << 20;
+const FIRST: ClientId = ClientId { number: 1, is_reader: true };
+const SECOND: ClientId = ClientId { number: 2, is_reader: true };
+const THIRD: ClientId = ClientId { number: 3, is_reader: true };
+const BUILDER: ClientId = ClientId { number: 4, is_reader: false };
+
+fn ledger() -> Ledger {
+    Ledger::new(Sizes::new(&Limits::default(), 8 << 30, u64::MAX))
+}
+
+fn response(client: ClientId, class: Class, bytes: u64) -> Claim {
+    Claim { client, class, usage: Use::Message, bytes, growth_bytes: 0 }
+}
+
+fn write(client: ClientId, bytes: u64) -> Claim {
+    Claim { client, class: Class::Large, usage: Use::Work, bytes, growth_bytes: bytes }
+}
+
+fn ask(ledger: &mut Ledger, claim: Claim) -> (Ticket, Claim) {
+    let ticket = ledger.enqueue(claim, Waker::noop().clone());
+    ledger.grant();
+    (ticket, claim)
+}
+
+fn answer(ledger: &mut Ledger, (ticket, claim): (Ticket, Claim)) -> Option<Result<(), Level>> {
+    ledger.decision(ticket, &claim, Waker::noop())
+}
+
+fn is_granted_at_once(ledger: &mut Ledger, claim: Claim) -> bool {
+    let asked = ask(ledger, claim);
+    answer(ledger, asked) == Some(Ok(()))
+}
+
+/// Takes responses of one class until the next must wait, and leaves that one waiting.
+fn freeze(ledger: &mut Ledger, client: ClientId, class: Class) {
+    while is_granted_at_once(ledger, response(client, class, 10 * MIB)) {}
+}
+
+fn grow_to_the_limit(ledger: &mut Ledger, client: ClientId) {
+    while ledger.take(&write(client, MIB)).is_ok() {
+        ledger.subtract(client, Use::Work, MIB);
+        let all_bytes = ledger.held(Level::Everyone).changes_bytes + MIB;
+        ledger.note_growth(client, MIB, all_bytes);
+    }
+}
+
+#[test]
+fn a_frozen_client_holds_up_nobody_else() {
+    let mut ledger = ledger();
+    freeze(&mut ledger, FIRST, Class::Large);
+    freeze(&mut ledger, FIRST, Class::Small);
+    assert!(is_granted_at_once(&mut ledger, response(SECOND, Class::Large, 500 * MIB)));
+    assert!(is_granted_at_once(&mut ledger, response(SECOND, Class::Small, MIB)));
+}
+
+#[test]
+fn small_claims_pass_large_ones_that_wait_even_of_their_own_client() {
+    let mut ledger = ledger();
+    for client in [FIRST, SECOND, BUILDER] {
+        freeze(&mut ledger, client, Class::Large);
+    }
+    for client in [FIRST, THIRD, BUILDER] {
+        assert!(is_granted_at_once(&mut ledger, response(client, Class::Small, 4 * MIB)));
+    }
+}
+
+#[test]
+fn large_claims_are_granted_in_order() {
+    let mut ledger = ledger();
+    ledger.add(FIRST, Use::Work, ledger.ceiling_bytes(Level::Readers, Class::Large) - 100 * MIB);
+    let larger = ask(&mut ledger, response(SECOND, Class::Large, 400 * MIB));
+    let smaller = ask(&mut ledger, response(THIRD, Class::Large, 50 * MIB));
+    assert_eq!(answer(&mut ledger, smaller), None);
+    assert_eq!(ledger.review(Instant::now() + 2 * LARGE_STALL_TIMEOUT), [], "work ends by itself");
+    ledger.subtract(FIRST, Use::Work, 400 * MIB);
+    ledger.grant();
+    assert_eq!([larger, smaller].map(|asked| answer(&mut ledger, asked)), [Some(Ok(())); 2]);
+}
+
+#[test]
+fn readers_cannot_take_the_reserve() {
+    let mut ledger = ledger();
+    for client in [FIRST, SECOND, THIRD] {
+        grow_to_the_limit(&mut ledger, client);
+        freeze(&mut ledger, client, Class::Large);
+        freeze(&mut ledger, client, Class::Small);
+    }
+    let reserve_bytes = ledger.sizes.reserve_bytes;
+    assert!(is_granted_at_once(&mut ledger, write(BUILDER, reserve_bytes)));
+}
+
+#[test]
+fn the_client_that_holds_the_most_gives_way() {
+    let mut ledger = ledger();
+    grow_to_the_limit(&mut ledger, FIRST);
+    grow_to_the_limit(&mut ledger, SECOND);
+    let modest = ask(&mut ledger, write(THIRD, 100 * MIB));
+    let greedy = ask(&mut ledger, write(FIRST, 100 * MIB));
+    let shortages = ledger.review(Instant::now());
+    assert_eq!(answer(&mut ledger, greedy), Some(Err(Level::Client(FIRST))));
+    assert_eq!(answer(&mut ledger, modest), None);
+    let [Shortage { client: FIRST, bytes, is_of_messages: false }] = shortages[..] else {
+        panic!("{shortages:?}");
+    };
+
+    let levels = [Level::Client(FIRST), Level::Readers, Level::Everyone];
+    let mut changes = HashMap::from(levels.map(|at| (at, ledger.held(at).changes_bytes - bytes)));
+    changes.insert(Level::Client(SECOND), ledger.held(Level::Client(SECOND)).changes_bytes);
+    ledger.set_changes(&changes);
+    assert_eq!(ledger.review(Instant::now()), []);
+    assert_eq!(answer(&mut ledger, modest), Some(Ok(())));
+}
+
+#[test]
+fn stuck_messages_are_taken_back_only_after_a_pause_that_is_too_long() {
+    let mut ledger = ledger();
+    let started = Instant::now();
+    freeze(&mut ledger, FIRST, Class::Large);
+    freeze(&mut ledger, SECOND, Class::Large);
+    assert_eq!(ledger.review(started + Duration::from_secs(5)), []);
+    let shortages = ledger.review(Instant::now() + LARGE_STALL_TIMEOUT);
+    assert!(!shortages.is_empty());
+    assert!(shortages.iter().all(|it| it.client == FIRST && it.is_of_messages), "{shortages:?}");
+}
+
+#[test]
+fn following_another_fork_adds_nothing() {
+    let mut ledger = ledger();
+    ledger.note_growth(FIRST, 30 * MIB, 30 * MIB);
+    ledger.note_growth(SECOND, 30 * MIB, 30 * MIB);
+    assert_eq!(ledger.held(Level::Readers).changes_bytes, 30 * MIB);
+}
+
+#[test]
+fn a_withdrawn_claim_holds_nothing() {
+    let mut ledger = ledger();
+    let too_much = ledger.ceiling_bytes(Level::Everyone, Class::Large);
+    for bytes in [MIB, too_much] {
+        let (ticket, claim) = ask(&mut ledger, response(FIRST, Class::Large, bytes));
+        ledger.withdraw(ticket, &claim);
+    }
+    assert_eq!((ledger.held(Level::Everyone), ledger.waiters()), (Held::default(), 0));
+}
+
+#[test]
+fn four_thousand_validators_of_one_identity_fit_on_six_cores_of_4_gib() {
+    for servers in [3, 6] {
+        // The kernel keeps a little.
+        let sizes = Sizes::new(&Limits::default(), (3900 << 20) * 6 / servers, 1 << 16);
+        let mut ledger = Ledger::new(sizes);
+        ledger.server_bytes = 300 * MIB;
+        // Placement asks four servers. The last slot's fork and a subscription are held too.
+        let connections = servers.min(4) * super::super::CONNECTION_BYTES;
+        let each = connections + 2 * (super::super::FORK_BYTES + super::super::CALL_BYTES);
+        let block_bytes = 100 * MIB;
+        assert!(4000 * each / servers + block_bytes < ledger.limit_bytes(Level::Client(FIRST)));
+    }
+}

@@ -1,0 +1,334 @@
+//! The one account of all the memory that clients can make a server hold.
+//!
+//! A [`Permit`] stands for some bytes. It belongs to a [`Holder`], which is a connection, a fork or
+//! a read at a block, and that belongs to an identity's [`Account`]. [`ledger`] has the rules, and
+//! [`reclaim`] evicts the holders of a client that must give way.
+
+mod ledger;
+mod place;
+pub(crate) mod reclaim;
+
+pub(crate) use ledger::{Class, Held, Level, Use};
+pub(crate) use place::{Place, Reserved};
+
+use crate::{
+    credentials::{Access, Identity},
+    sizes::Sizes,
+};
+use forkwood_trees::{Code, Error, Result};
+use ledger::{Claim, ClientId, Ledger, Ticket};
+use parking_lot::Mutex;
+use std::{
+    collections::HashMap,
+    future::poll_fn,
+    sync::{
+        Arc, OnceLock, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    task::Poll,
+    time::Instant,
+};
+use tokio::sync::Notify;
+
+/// The buffers of TLS and HTTP/2 when all are full.
+pub(crate) const CONNECTION_BYTES: u64 = 128 << 10;
+/// A call's task, its small request and its response.
+const CALL_BYTES: u64 = 32 << 10;
+/// A fork's allowance for messages, its task, and the piece of its stream that is being read.
+const FORK_BYTES: u64 = place::ALLOWANCE_BYTES + (48 << 10);
+
+pub(crate) struct Admission {
+    pub sizes: Sizes,
+    ledger: Mutex<Ledger>,
+    /// By name, and by whether it may only read.
+    accounts: Mutex<HashMap<(String, bool), Weak<Account>>>,
+    accounts_opened: AtomicU64,
+    /// Told when a claim has to wait.
+    pressure: Notify,
+}
+
+impl Admission {
+    pub fn new(sizes: Sizes) -> Arc<Self> {
+        Arc::new(Self {
+            ledger: Mutex::new(Ledger::new(sizes.clone())),
+            sizes,
+            accounts: Mutex::default(),
+            accounts_opened: AtomicU64::new(0),
+            pressure: Notify::new(),
+        })
+    }
+
+    pub fn account(self: &Arc<Self>, identity: &Identity) -> Arc<Account> {
+        let is_reader = identity.roles.iter().all(|role| *role == Access::Reader);
+        let key = (identity.name.clone(), is_reader);
+        let mut accounts = self.accounts.lock();
+        if let Some(account) = accounts.get(&key).and_then(Weak::upgrade) {
+            return account;
+        }
+        let account = Arc::new(Account {
+            name: identity.name.clone(),
+            id: ClientId { number: self.accounts_opened.fetch_add(1, Relaxed), is_reader },
+            admission: self.clone(),
+            holders: Mutex::default(),
+        });
+        if accounts.len() == accounts.capacity() {
+            accounts.retain(|_, account| account.strong_count() > 0);
+        }
+        accounts.insert(key, Arc::downgrade(&account));
+        account
+    }
+
+    /// What a level holds, and its limit.
+    pub fn usage(&self, level: Level) -> (Held, u64) {
+        let ledger = self.ledger.lock();
+        (ledger.held(level), ledger.limit_bytes(level))
+    }
+
+    pub fn waiters(&self) -> usize {
+        self.ledger.lock().waiters()
+    }
+}
+
+/// One identity's part of the account.
+pub(crate) struct Account {
+    pub name: String,
+    id: ClientId,
+    admission: Arc<Admission>,
+    holders: Mutex<Vec<Weak<Holder>>>,
+}
+
+impl Account {
+    pub fn sizes(&self) -> &Sizes {
+        &self.admission.sizes
+    }
+
+    /// A holder that nothing evicts, for a peer's connection.
+    pub fn trusted_holder(self: &Arc<Self>) -> Arc<Holder> {
+        Arc::new(Holder {
+            account: self.clone(),
+            seat_bytes: AtomicU64::new(0),
+            message_bytes: AtomicU64::new(0),
+            evicted_at: OnceLock::new(),
+            evicted: Notify::new(),
+        })
+    }
+
+    /// Takes on a connection or a fork, or refuses it as `overloaded`.
+    pub fn admit(self: &Arc<Self>, usage: Use) -> Result<Seat> {
+        let seat = self.trusted_holder().admit(usage)?;
+        let mut holders = self.holders.lock();
+        if holders.len() == holders.capacity() {
+            holders.retain(|holder| holder.strong_count() > 0);
+        }
+        holders.push(Arc::downgrade(seat.holder()));
+        Ok(seat)
+    }
+}
+
+/// What can be evicted by itself.
+pub(crate) struct Holder {
+    pub account: Arc<Account>,
+    seat_bytes: AtomicU64,
+    message_bytes: AtomicU64,
+    evicted_at: OnceLock<Instant>,
+    evicted: Notify,
+}
+
+impl Holder {
+    /// Takes on new work, or refuses it as `overloaded`.
+    pub fn admit(self: &Arc<Self>, usage: Use) -> Result<Seat> {
+        let (bytes, what) = match usage {
+            Use::Connection => (CONNECTION_BYTES, "connections"),
+            Use::Call => (CALL_BYTES, "calls"),
+            Use::Fork => (FORK_BYTES, "forks"),
+            _ => unreachable!("only what lasts has a seat"),
+        };
+        let claim = self.claim(Class::Small, usage, bytes, bytes);
+        let mut ledger = self.ledger().lock();
+        if let Err(level) = ledger.enter(claim.client, usage) {
+            let (who, most) = (name_of(level), ledger.count_limit(level, usage));
+            return Err(Code::Overloaded.because(format!("{who} at the limit of {most} {what}")));
+        }
+        if let Err(level) = ledger.take(&claim) {
+            ledger.leave(claim.client, usage);
+            return Err(out_of_memory(level));
+        }
+        Ok(Seat(self.permit(usage, bytes)))
+    }
+
+    /// Waits for memory. It fails only if the client cannot have that much even once its messages
+    /// have gone.
+    pub async fn reserve(
+        self: &Arc<Self>,
+        class: Class,
+        usage: Use,
+        bytes: u64,
+        growth_bytes: u64,
+    ) -> Result<Permit> {
+        let claim = self.claim(class, usage, bytes, growth_bytes);
+        let mut waiting = Waiting { ledger: self.ledger(), claim, ticket: None };
+        let decision = poll_fn(|cx| {
+            let mut ledger = waiting.ledger.lock();
+            let is_new = waiting.ticket.is_none();
+            if is_new && !ledger.has_waiters() && ledger.take(&claim).is_ok() {
+                return Poll::Ready(Ok(()));
+            }
+            let enqueue = || ledger.enqueue(claim, cx.waker().clone());
+            let ticket = *waiting.ticket.get_or_insert_with(enqueue);
+            if is_new {
+                ledger.grant();
+            }
+            let Some(decision) = ledger.decision(ticket, &claim, cx.waker()) else {
+                self.account.admission.pressure.notify_one();
+                return Poll::Pending;
+            };
+            waiting.ticket = None;
+            Poll::Ready(decision)
+        });
+        decision.await.map_err(out_of_memory)?;
+        Ok(self.permit(usage, bytes))
+    }
+
+    /// A permit for no bytes yet, which [`Permit::resize`] can grow.
+    pub fn for_messages(self: &Arc<Self>) -> Permit {
+        self.permit(Use::Message, 0)
+    }
+
+    /// Returns once this holder must let go of all that it has.
+    pub async fn until_evicted(&self) -> Error {
+        let evicted = self.evicted.notified();
+        if self.evicted_at.get().is_none() {
+            evicted.await;
+        }
+        Code::Overloaded.because(EVICTION_REASON)
+    }
+
+    fn evict(&self) {
+        self.evicted_at.get_or_init(Instant::now);
+        self.evicted.notify_waiters();
+    }
+
+    fn ledger(&self) -> &Mutex<Ledger> {
+        &self.account.admission.ledger
+    }
+
+    fn claim(&self, class: Class, usage: Use, bytes: u64, growth_bytes: u64) -> Claim {
+        Claim { client: self.account.id, class, usage, bytes, growth_bytes }
+    }
+
+    /// For bytes that the ledger has counted.
+    fn permit(self: &Arc<Self>, usage: Use, bytes: u64) -> Permit {
+        let mut permit = Permit { holder: self.clone(), usage, bytes: 0 };
+        permit.set(usage, bytes);
+        permit
+    }
+
+    fn meter(&self, usage: Use) -> Option<&AtomicU64> {
+        match usage {
+            Use::Connection | Use::Call | Use::Fork => Some(&self.seat_bytes),
+            Use::Upload | Use::Message => Some(&self.message_bytes),
+            Use::Work => None,
+        }
+    }
+}
+
+const EVICTION_REASON: &str =
+    "the server is short of memory, and this client holds more than its share";
+
+fn name_of(level: Level) -> &'static str {
+    match level {
+        Level::Client(_) => "this client is",
+        Level::Readers => "the readers are",
+        Level::Everyone => "the server is",
+    }
+}
+
+fn out_of_memory(level: Level) -> Error {
+    Code::Overloaded.because(match level {
+        Level::Client(_) => "this client would pass its share of the server's memory",
+        _ => EVICTION_REASON,
+    })
+}
+
+/// Withdraws a claim if its owner stops waiting.
+struct Waiting<'a> {
+    ledger: &'a Mutex<Ledger>,
+    claim: Claim,
+    ticket: Option<Ticket>,
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        if let Some(ticket) = self.ticket {
+            let mut ledger = self.ledger.lock();
+            ledger.withdraw(ticket, &self.claim);
+            ledger.grant();
+        }
+    }
+}
+
+/// Memory that is given back when this is dropped.
+pub(crate) struct Permit {
+    holder: Arc<Holder>,
+    usage: Use,
+    bytes: u64,
+}
+
+impl Permit {
+    /// Grows or shrinks at once, for messages that have arrived and so cannot wait.
+    pub fn resize(&mut self, bytes: u64) -> Result<()> {
+        if bytes <= self.bytes {
+            self.turn_into(self.usage, bytes);
+            return Ok(());
+        }
+        let claim = self.holder.claim(Class::Small, self.usage, bytes - self.bytes, 0);
+        self.holder.ledger().lock().take(&claim).map_err(out_of_memory)?;
+        self.set(self.usage, bytes);
+        Ok(())
+    }
+
+    /// Keeps `bytes` for another use, and gives back the rest.
+    fn turn_into(&mut self, usage: Use, bytes: u64) {
+        if (usage, bytes) != (self.usage, self.bytes) {
+            let client = self.holder.account.id;
+            let mut ledger = self.holder.ledger().lock();
+            ledger.subtract(client, self.usage, self.bytes);
+            ledger.add(client, usage, bytes);
+            ledger.grant();
+            drop(ledger);
+            self.set(usage, bytes);
+        }
+    }
+
+    fn set(&mut self, usage: Use, bytes: u64) {
+        if let Some(meter) = self.holder.meter(self.usage) {
+            meter.fetch_sub(self.bytes, Relaxed);
+        }
+        if let Some(meter) = self.holder.meter(usage) {
+            meter.fetch_add(bytes, Relaxed);
+        }
+        (self.usage, self.bytes) = (usage, bytes);
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.turn_into(self.usage, 0);
+    }
+}
+
+/// The memory of one connection, call or fork, which also counts against the limit on their number.
+pub(crate) struct Seat(Permit);
+
+impl Seat {
+    pub fn holder(&self) -> &Arc<Holder> {
+        &self.0.holder
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        let Permit { holder, usage, .. } = &self.0;
+        holder.ledger().lock().leave(holder.account.id, *usage);
+    }
+}

@@ -1,0 +1,131 @@
+//! The memory of one fork, or of one read at a block, as each of its requests goes through.
+
+use super::{Account, Class, Holder, Permit, Seat, Use};
+use forkwood_trees::{Code, Result};
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+/// What a place may hold of messages without asking the account: a write and a dozen reads.
+pub(super) const ALLOWANCE_BYTES: u64 = 64 << 10;
+/// A request that takes more than this while it arrives is an upload, which has a deadline.
+const SMALL_REQUEST_BYTES: u64 = 1 << 20;
+
+pub(crate) struct Place {
+    seat: Seat,
+    allowance_left: AtomicU64,
+}
+
+/// Memory that a place has found for a message, or for the work of making one.
+pub(crate) enum Reserved {
+    Allowance(Allowance),
+    Small(Permit),
+    /// Others may be waiting for this.
+    Large(Permit),
+}
+
+pub(crate) struct Allowance {
+    place: Arc<Place>,
+    bytes: u64,
+}
+
+impl Drop for Allowance {
+    fn drop(&mut self) {
+        self.place.allowance_left.fetch_add(self.bytes, Relaxed);
+    }
+}
+
+impl Reserved {
+    pub fn is_large(&self) -> bool {
+        matches!(self, Self::Large(_))
+    }
+}
+
+impl Place {
+    pub fn take(account: &Arc<Account>) -> Result<Arc<Self>> {
+        let seat = account.admit(Use::Fork)?;
+        Ok(Arc::new(Self { seat, allowance_left: ALLOWANCE_BYTES.into() }))
+    }
+
+    pub fn holder(&self) -> &Arc<Holder> {
+        self.seat.holder()
+    }
+
+    /// Memory for a request that has yet to be read.
+    pub async fn reserve_request(self: &Arc<Self>, bytes: u64) -> Result<Reserved> {
+        if let Some(own) = self.take_allowance(bytes) {
+            return Ok(own);
+        }
+        self.check_size(bytes)?;
+        if bytes <= SMALL_REQUEST_BYTES {
+            self.holder().reserve(Class::Small, Use::Message, bytes, 0).await.map(Reserved::Small)
+        } else {
+            self.holder().reserve(Class::Upload, Use::Upload, bytes, 0).await.map(Reserved::Large)
+        }
+    }
+
+    /// Memory for running a request: for its answers, for what it needs only meanwhile, and for
+    /// what it may add to its fork.
+    pub async fn reserve_work(
+        self: &Arc<Self>,
+        answers_bytes: u64,
+        scratch_bytes: u64,
+        growth_bytes: u64,
+    ) -> Result<Reserved> {
+        let bytes = answers_bytes + scratch_bytes + growth_bytes;
+        if growth_bytes == 0
+            && let Some(own) = self.take_allowance(bytes)
+        {
+            return Ok(own);
+        }
+        self.check_size(answers_bytes)?;
+        let is_small = bytes <= self.holder().account.sizes().small_claim_bytes();
+        let class = if is_small { Class::Small } else { Class::Large };
+        let permit = self.holder().reserve(class, Use::Work, bytes, growth_bytes).await?;
+        Ok(if is_small { Reserved::Small(permit) } else { Reserved::Large(permit) })
+    }
+
+    /// Notes what a request added to the fork, while the memory for its work is still held.
+    /// `all_bytes` is what the changes of all forks take now.
+    pub fn note_growth(&self, bytes: u64, all_bytes: u64) {
+        let holder = self.holder();
+        holder.ledger().lock().note_growth(holder.account.id, bytes, all_bytes);
+    }
+
+    /// Of the memory in which a response was made, keeps what its encoding takes.
+    pub fn keep(self: &Arc<Self>, work: Reserved, bytes: u64) -> Reserved {
+        match work {
+            Reserved::Allowance(mut own) => {
+                let spare_bytes = own.bytes.saturating_sub(bytes);
+                own.bytes -= spare_bytes;
+                self.allowance_left.fetch_add(spare_bytes, Relaxed);
+                Reserved::Allowance(own)
+            }
+            Reserved::Small(mut permit) | Reserved::Large(mut permit) => {
+                self.take_allowance(bytes).unwrap_or_else(|| {
+                    permit.turn_into(Use::Message, bytes);
+                    match bytes {
+                        ..=SMALL_REQUEST_BYTES => Reserved::Small(permit),
+                        _ => Reserved::Large(permit),
+                    }
+                })
+            }
+        }
+    }
+
+    fn take_allowance(self: &Arc<Self>, bytes: u64) -> Option<Reserved> {
+        self.allowance_left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(bytes)).ok()?;
+        Some(Reserved::Allowance(Allowance { place: self.clone(), bytes }))
+    }
+
+    fn check_size(&self, bytes: u64) -> Result<()> {
+        let most = self.holder().account.sizes().large_headroom_bytes;
+        if bytes <= most {
+            return Ok(());
+        }
+        Err(Code::InvalidArgument.because(format!(
+            "a request needs {bytes} bytes of memory and this server gives one {most}; split it"
+        )))
+    }
+}

@@ -1,0 +1,124 @@
+//! Counts what each client's forks hold, and takes memory back from the client that must give way.
+
+use super::{
+    Account, Admission, EVICTION_REASON, Holder, Level,
+    ledger::{ClientId, Shortage},
+};
+use crate::{
+    forks::{LiveFork, Signal},
+    node::Node,
+};
+use forkwood_store::WINDOW_KEY_BYTES;
+use std::{
+    cmp::Reverse,
+    collections::{HashMap, HashSet},
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+use tokio::time::{sleep, timeout};
+
+const PERIOD: Duration = Duration::from_millis(100);
+/// Between rounds while claims wait, so that counting takes a small part of one core.
+const SHORTEST_PERIOD: Duration = Duration::from_millis(10);
+/// What an evicted holder still has after this long is stuck in its connection.
+const EVICTION_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(crate) async fn run(node: Arc<Node>) {
+    loop {
+        node.off_thread(round).await;
+        sleep(SHORTEST_PERIOD).await;
+        let _ = timeout(PERIOD - SHORTEST_PERIOD, node.admission.pressure.notified()).await;
+    }
+}
+
+/// Each fork with its holdings: their ids, which forks may share, and their bytes.
+type Forks = Vec<(Arc<LiveFork>, Vec<(usize, u64)>)>;
+
+fn round(node: &Node) {
+    node.memory.sample();
+    let store = node.replica.store().ok();
+    let with_holdings = |fork: Arc<LiveFork>| {
+        let holdings = fork.watcher.holdings().iter().map(|it| (it.id, it.bytes)).collect();
+        (fork, holdings)
+    };
+    let forks: Forks = node.forks.all().into_iter().map(with_holdings).collect();
+    let mut changes = count(&forks);
+    changes.insert(Level::Everyone, store.as_ref().map_or(0, |store| store.fork_bytes()));
+    let window_bytes = store.map_or(0, |store| store.window_keys() * WINDOW_KEY_BYTES);
+
+    let mut ledger = node.admission.ledger.lock();
+    ledger.set_changes(&changes);
+    ledger.server_bytes = window_bytes;
+    if let Some(excess_bytes) = node.memory.excess_bytes() {
+        ledger.squeeze(excess_bytes);
+    }
+    let shortages = ledger.review(Instant::now());
+    drop(ledger);
+    for shortage in shortages {
+        if let Some(account) = node.admission.find(shortage.client) {
+            evict(&account, shortage, &forks);
+        }
+    }
+}
+
+/// The bytes of changes that each client, and all readers, keep alive.
+fn count(forks: &Forks) -> HashMap<Level, u64> {
+    let mut seen = HashSet::new();
+    let mut bytes = HashMap::new();
+    for (fork, holdings) in forks {
+        let client = fork.owner.id;
+        let levels = [Some(Level::Client(client)), client.is_reader.then_some(Level::Readers)];
+        for level in levels.into_iter().flatten() {
+            let new = holdings.iter().filter(|(id, _)| seen.insert((level, *id)));
+            *bytes.entry(level).or_default() += new.map(|(_, bytes)| bytes).sum::<u64>();
+        }
+    }
+    bytes
+}
+
+/// Evicts the account's largest holders, until they and those just evicted cover the shortage.
+fn evict(account: &Account, shortage: Shortage, forks: &Forks) {
+    let own_forks = || forks.iter().filter(|(fork, _)| fork.owner.id == account.id);
+    let mut sharers = HashMap::<_, u64>::new();
+    for (id, _) in own_forks().flat_map(|(_, holdings)| holdings) {
+        *sharers.entry(id).or_default() += 1;
+    }
+    let fork_of: HashMap<_, _> =
+        own_forks().map(|entry| (Arc::as_ptr(entry.0.place.holder()), entry)).collect();
+    let bytes_of = |holder: &Arc<Holder>| {
+        if shortage.is_of_messages {
+            return holder.message_bytes.load(Relaxed);
+        }
+        let holdings = fork_of.get(&Arc::as_ptr(holder)).into_iter().flat_map(|entry| &entry.1);
+        let changes_bytes: u64 = holdings.map(|(id, bytes)| bytes / sharers[id]).sum();
+        changes_bytes + holder.seat_bytes.load(Relaxed)
+    };
+
+    let holders: Vec<_> = account.holders.lock().iter().filter_map(Weak::upgrade).collect();
+    let mut holders: Vec<_> = holders.into_iter().map(|it| (bytes_of(&it), it)).collect();
+    let is_stuck =
+        |holder: &Holder| holder.evicted_at.get().is_some_and(|at| at.elapsed() > EVICTION_TIMEOUT);
+    let has_stuck_messages = holders.iter().any(|(bytes, holder)| *bytes > 0 && is_stuck(holder));
+    holders.retain(|(_, holder)| !is_stuck(holder));
+    holders.sort_by_key(|(bytes, holder)| (holder.evicted_at.get().is_none(), Reverse(*bytes)));
+
+    let mut covered_bytes = 0;
+    for (bytes, holder) in holders {
+        let fork = fork_of.get(&Arc::as_ptr(&holder)).map(|entry| &entry.0);
+        // Only closing a connection frees what is stuck in it, and its forks can resume.
+        let may_free_some = bytes > 0 || (has_stuck_messages && fork.is_none());
+        if covered_bytes < shortage.bytes && may_free_some {
+            covered_bytes += bytes;
+            holder.evict();
+            if let Some(fork) = fork {
+                let _ = fork.signals.try_send(Signal::Lost(fork.watcher.revoke(EVICTION_REASON)));
+            }
+        }
+    }
+}
+
+impl Admission {
+    fn find(&self, client: ClientId) -> Option<Arc<Account>> {
+        self.accounts.lock().values().filter_map(Weak::upgrade).find(|it| it.id == client)
+    }
+}
