@@ -75,7 +75,7 @@ impl Disk {
     }
 
     pub fn read(&self, path: &Path) -> io::Result<Vec<u8>> {
-        at(path, fs::read(path))
+        at(path, fs::read(path).map_err(crate::unreadable_is_damage))
     }
 
     /// The names in a directory, sorted.

@@ -43,7 +43,7 @@ impl File {
 
     /// Fills all of `bytes`.
     pub fn read_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
-        at(&self.path, self.file.read_exact_at(bytes, offset))
+        at(&self.path, self.file.read_exact_at(bytes, offset).map_err(crate::unreadable_is_damage))
     }
 
     pub fn len(&self) -> io::Result<u64> {

@@ -156,13 +156,37 @@ impl Journal {
 
     /// Durable after [`Journal::sync`]. After an error the journal may be appended to again.
     pub fn append(&mut self, record: &[u8]) -> io::Result<()> {
-        let len = u32::try_from(record.len()).map_err(|_| io::ErrorKind::FileTooLarge)?;
+        let framed = self.frame(record, self.len)?;
         self.trim()?;
-        let checksum = checksum(record, self.header.tag, self.len);
-        let framed = [&len.to_le_bytes()[..], &checksum, record].concat();
         self.file.write_at(&framed, self.len).inspect_err(|_| self.ragged = true)?;
         self.len += framed.len() as u64;
         Ok(())
+    }
+
+    /// Where `records` would lie, if the first were at `offset`.
+    pub fn places(offset: u64, records: &[Vec<u8>]) -> impl Iterator<Item = (Range<u64>, &[u8])> {
+        records.iter().scan(offset.max(HEADER_BYTES as u64), |next, record| {
+            let start = *next;
+            *next += (FRAME_BYTES + record.len()) as u64;
+            Some((start..*next, record.as_slice()))
+        })
+    }
+
+    /// Durably writes damaged records again, as they were, from `offset` on.
+    pub fn restore(&mut self, offset: u64, records: &[&[u8]]) -> io::Result<()> {
+        let mut framed = Vec::new();
+        for record in records {
+            framed.extend(self.frame(record, offset + framed.len() as u64)?);
+        }
+        assert!(offset + framed.len() as u64 <= self.len, "only `append` lengthens a journal");
+        self.file.write_at(&framed, offset)?;
+        self.file.write_at(&self.header.encode(), 0)?;
+        self.file.sync()
+    }
+
+    fn frame(&self, record: &[u8], offset: u64) -> io::Result<Vec<u8>> {
+        let len = u32::try_from(record.len()).map_err(|_| io::ErrorKind::FileTooLarge)?;
+        Ok([&len.to_le_bytes()[..], &checksum(record, self.header.tag, offset), record].concat())
     }
 
     pub fn sync(&mut self) -> io::Result<()> {

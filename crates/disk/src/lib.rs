@@ -28,3 +28,11 @@ use std::{io, path::Path};
 fn at<T>(path: &Path, result: io::Result<T>) -> io::Result<T> {
     result.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
 }
+
+/// A sector that the disk cannot read is lost as surely as one that fails its checksum.
+fn unreadable_is_damage(error: io::Error) -> io::Error {
+    match error.raw_os_error() {
+        Some(libc::EIO) => io::Error::new(io::ErrorKind::InvalidData, error),
+        _ => error,
+    }
+}

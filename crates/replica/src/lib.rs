@@ -3,6 +3,7 @@
 
 mod admin;
 mod adverts;
+mod agreement;
 mod barrier;
 mod codec;
 mod config;
@@ -26,6 +27,7 @@ mod position;
 mod recent;
 mod relay;
 mod replica;
+mod scrub;
 mod status;
 mod submit;
 mod voter;
@@ -37,3 +39,4 @@ pub use peer::ENTRY_BYTES_HEADER;
 pub use peer::{CONVERSATION_MARK, Conversations};
 pub use replica::Replica;
 pub use status::{AdminCommand, Phase, ReplicaStatus};
+pub use voter::verify_log;

@@ -1,13 +1,13 @@
 //! Starts a replica's tasks, and stops them.
 
 use crate::{
-    Role, adverts, barrier,
+    Role, adverts, agreement, barrier,
     consensus::Action,
     copy, era, feed,
     node::{Node, blocking},
     peer::StorePeers,
     position::Position,
-    relay,
+    relay, scrub,
     submit::submit,
     voter,
 };
@@ -23,6 +23,7 @@ const LAST_ENTRY_PATIENCE: Duration = Duration::from_secs(2);
 
 pub async fn start(node: Arc<Node>) -> Result<()> {
     era::check_not_overruled(&node)?;
+    agreement::check_not_diverged(&node)?;
     if Store::exists(&node.config.data_dir) {
         match open_store(&node).await {
             Err(error) if error.code == Code::Corrupt && node.config.members.len() > 1 => {
@@ -35,6 +36,7 @@ pub async fn start(node: Arc<Node>) -> Result<()> {
         Role::Voter => {
             node.progress.lock().waiting = Some("it is reading its log".into());
             node.tasks.spawn(voter::supervise(node.clone()));
+            node.spawn(scrub::scrub_log(node.clone()));
         }
         Role::Follower => {
             node.machine.want(u64::MAX);
@@ -43,6 +45,8 @@ pub async fn start(node: Arc<Node>) -> Result<()> {
         }
     }
     node.tasks.spawn(era::stop_when_overruled(node.clone()));
+    node.tasks.spawn(agreement::stop_when_diverged(node.clone()));
+    node.spawn(scrub::scrub_chain(node.clone()));
     node.spawn(copy::run(node.clone()));
     node.spawn(feed::run(node.clone()));
     node.spawn(barrier::run(node.clone()));

@@ -4,15 +4,16 @@
 //! Raft cannot: after a state copy, or when the leader's log no longer reaches back.
 
 use crate::{
-    consensus::{self, Action, Entry},
+    consensus::{self, Action, Entry, LogId},
     position::Position,
     recent::Recent,
 };
 use forkwood_store::{LayerSource, Proposal, Store, Verdict};
 use forkwood_trees::{Code, Error, Result};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use std::{
-    collections::HashMap,
+    collections::{HashMap, VecDeque},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -21,6 +22,8 @@ use std::{
 };
 use tokio::sync::{oneshot, watch};
 
+/// Peers that are further apart compare again when the one behind has caught up.
+const MOST_DIGESTS: usize = 4096;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// `turn` is taken before any other lock.
@@ -41,6 +44,16 @@ pub struct Machine {
     waiters: Mutex<HashMap<u128, oneshot::Sender<Verdict>>>,
     busy_since: Mutex<Option<Instant>>,
     trouble: Mutex<Option<Error>>,
+    /// Of the newest positions, oldest first.
+    digests: Mutex<VecDeque<Digest>>,
+}
+
+/// What a store holds after a count of entries. Sound replicas agree on it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Digest {
+    pub applied: u64,
+    last: Option<LogId>,
+    chain: u128,
 }
 
 impl Machine {
@@ -83,6 +96,8 @@ impl Machine {
         self.durable.store(position.applied(), Ordering::SeqCst);
         *self.trouble.lock() = None;
         self.recent.send_replace(Recent::after(position.applied()));
+        self.digests.lock().clear();
+        self.note_digest(&store, &position);
         self.store.send_replace(Some(store));
         self.position.send_replace(Arc::new(position));
     }
@@ -92,8 +107,23 @@ impl Machine {
         self.want(self.applied());
         self.durable.store(0, Ordering::SeqCst);
         *self.trouble.lock() = None;
+        self.digests.lock().clear();
         self.position.send_modify(|position| Arc::make_mut(position).last = None);
         self.store.send_replace(None)
+    }
+
+    /// The newest that is kept for at most `applied` entries.
+    pub fn digest_up_to(&self, applied: u64) -> Option<Digest> {
+        self.digests.lock().iter().rfind(|digest| digest.applied <= applied).copied()
+    }
+
+    fn note_digest(&self, store: &Store, position: &Position) {
+        let (applied, last, chain) = (position.applied(), position.last, store.chain_digest());
+        let mut digests = self.digests.lock();
+        if digests.len() == MOST_DIGESTS {
+            digests.pop_front();
+        }
+        digests.push_back(Digest { applied, last, chain });
     }
 
     pub fn want(&self, count: u64) {
@@ -146,6 +176,10 @@ impl Machine {
         if position.applied() != entry.log_id.index {
             return Ok(());
         }
+        if position.last >= Some(entry.log_id) {
+            let (id, last) = (entry.log_id, position.last);
+            return Err(Code::Corrupt.because(format!("entry {id} cannot follow entry {last:?}")));
+        }
         self.busy_since.lock().get_or_insert_with(Instant::now);
         // Followers further out start on the entry while this server is still applying it.
         if self.recent.borrow().committed() != entry.log_id.index + 1 {
@@ -158,6 +192,7 @@ impl Machine {
         };
         let (next, command) = position.after(entry, is_repeat);
         let verdict = store.apply(next.stamp(), &command, peers).await?;
+        self.note_digest(&store, &next);
         let waiter = submission.and_then(|s| self.waiters.lock().remove(&s.nonce));
         // In one step, so that whoever sees either the verdict or the position finds the other.
         self.position.send_modify(|position| {

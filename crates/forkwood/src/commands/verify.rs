@@ -17,6 +17,8 @@ impl Args {
     pub fn run(self) -> Result<()> {
         let dir = self.data.display();
         let verified = verify(&self.data).with_context(|| format!("{dir} does not verify"))?;
+        forkwood_replica::verify_log(&self.data)
+            .with_context(|| format!("{dir} does not verify"))?;
         let Verified { tip, base_leaves, layers, parts_held, parts } = verified;
         output::line(format_args!(
             "{dir} is sound up to block {tip}: {} leaves in the base, and {layers} layer(s).",

@@ -16,6 +16,7 @@ use openraft::{
 };
 use parking_lot::{Mutex, MutexGuard};
 use segments::Segments;
+pub use segments::verify;
 use std::{
     fmt::Debug,
     io,
@@ -23,11 +24,11 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::{Duration, Instant},
 };
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use writer::Job;
 
 #[derive(Clone)]
@@ -48,6 +49,8 @@ struct Shared {
     vote_saved: Mutex<Option<(Instant, Duration)>>,
     closing: AtomicBool,
     damaged: AtomicBool,
+    /// This many entries lie in or before a segment that the scrub found damaged.
+    condemned: AtomicU64,
 }
 
 impl Log {
@@ -63,6 +66,7 @@ impl Log {
             vote_saved: Mutex::default(),
             closing: AtomicBool::new(false),
             damaged: AtomicBool::new(false),
+            condemned: AtomicU64::new(0),
         });
         let (jobs, queue) = mpsc::channel(writer::QUEUE_JOBS);
         let for_writer = shared.clone();
@@ -85,6 +89,41 @@ impl Log {
     /// Whether a read has met a bad checksum.
     pub fn is_damaged(&self) -> bool {
         self.shared.damaged.load(Ordering::Relaxed)
+    }
+
+    /// From the oldest file to the newest, whether or not those between are still there.
+    pub async fn segment_numbers(&self) -> io::Result<Range<u64>> {
+        let shared = self.shared.clone();
+        let list = move || segments::numbers(&shared.disk, &shared.dir);
+        let numbers = tokio::task::spawn_blocking(list).await??;
+        Ok(numbers.first().map_or(0, |first| *first)..numbers.last().map_or(0, |last| last + 1))
+    }
+
+    /// Checks one segment, and returns the bytes read. A damaged one is deleted as soon as the
+    /// store has its entries, so the log is whole again and has only become shorter.
+    pub async fn scrub(&self, number: u64) -> io::Result<u64> {
+        let shared = self.shared.clone();
+        let read = move || segments::records(&shared.disk, &shared.dir, number);
+        // A first read may meet the writer in the middle of the header.
+        let error = match tokio::task::spawn_blocking(move || read().or_else(|_| read())).await? {
+            Ok(records) => return Ok(records.iter().map(|record| record.len() as u64).sum()),
+            Err(error) => error,
+        };
+        if !matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::NotFound) {
+            return Err(error);
+        }
+        let (reply, condemned) = oneshot::channel();
+        self.jobs.send(Job::Condemn(number, reply)).await.map_err(|_| closed())?;
+        if let Some(count) = condemned.await.map_err(|_| closed())? {
+            tracing::warn!(%error, "a log segment is damaged; purging the log past it");
+            self.shared.condemned.fetch_max(count, Ordering::Relaxed);
+        }
+        Ok(0)
+    }
+
+    /// How many entries should be purged, to be rid of damaged segments.
+    pub fn condemned(&self) -> u64 {
+        self.shared.condemned.load(Ordering::Relaxed)
     }
 
     pub fn vote_saved(&self) -> Option<(Instant, Duration)> {

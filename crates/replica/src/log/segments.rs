@@ -33,29 +33,33 @@ pub struct Segments {
     /// As written so far. They are written again before a segment is deleted.
     vote: Option<Vote>,
     purged: Option<LogId>,
+    /// The active segment is damaged, and takes no more records.
+    must_seal: bool,
 }
 
 impl Segments {
     /// Replays the files. Damage is [`io::ErrorKind::InvalidData`].
     pub fn open(disk: &Disk, dir: &Path, segment_bytes: u64) -> io::Result<(Self, Index)> {
         disk.create_dir(dir)?;
-        let mut numbers: Vec<u64> = disk.list(dir)?.iter().filter_map(|n| n.parse().ok()).collect();
+        let mut numbers = numbers(disk, dir)?;
         let newest = numbers.pop().unwrap_or(0);
         let mut index = Index::default();
         let mut sealed = VecDeque::new();
         for number in numbers {
-            let records = Journal::read(disk, &path(dir, number), MAGIC, VERSION)?;
+            let records = records(disk, dir, number)?;
             let segment = replay(&mut index, number, records)?;
             index.evict(number, &segment.entries);
             sealed.push_back(segment);
         }
         let (journal, records) = Journal::open(disk, &path(dir, newest), MAGIC, VERSION)?;
         let active = replay(&mut index, newest, records)?;
-        if index.has_gap() {
-            return Err(damaged(format!("{}: entries are missing", dir.display())));
-        }
+        check_no_gap(&index, dir)?;
         let (disk, dir, vote, purged) = (disk.clone(), dir.to_owned(), index.vote, index.purged);
-        Ok((Self { disk, dir, segment_bytes, sealed, active, journal, vote, purged }, index))
+        let must_seal = false;
+        Ok((
+            Self { disk, dir, segment_bytes, sealed, active, journal, vote, purged, must_seal },
+            index,
+        ))
     }
 
     /// May be called again after an error.
@@ -74,9 +78,21 @@ impl Segments {
         self.journal.sync()
     }
 
+    /// Seals a damaged segment. Returns how many entries must be purged for it to be deleted, or
+    /// `None` if it has been.
+    pub fn condemn(&mut self, number: u64) -> Option<u64> {
+        self.must_seal |= number == self.active.number;
+        let all = self.sealed.iter().chain([&self.active]);
+        let doomed = all.take_while(|segment| segment.number <= number);
+        let end = |segment: &Segment| segment.entries.iter().map(|id| id.index + 1).max();
+        doomed.map(|segment| end(segment).unwrap_or(0)).max()
+    }
+
     /// Starts a new segment if this one is full, and deletes purged ones. Follows a sync.
     pub fn tidy(&mut self, index: &Mutex<Index>) -> io::Result<()> {
-        if self.journal.bytes() >= self.segment_bytes || self.active.entries.len() >= MOST_ENTRIES {
+        let is_full =
+            self.journal.bytes() >= self.segment_bytes || self.active.entries.len() >= MOST_ENTRIES;
+        if is_full || self.must_seal {
             let number = self.active.number + 1;
             self.journal = Journal::open(&self.disk, &path(&self.dir, number), MAGIC, VERSION)?.0;
             // The segment that is sealed now stays in memory, as peers may be about to read it.
@@ -85,6 +101,7 @@ impl Segments {
             }
             let full = std::mem::replace(&mut self.active, Segment { number, entries: Vec::new() });
             self.sealed.push_back(full);
+            self.must_seal = false;
         }
         let purged = self.purged.map(|last| last.index);
         let spent = |segment: &&Segment| segment.entries.iter().all(|id| Some(id.index) <= purged);
@@ -105,12 +122,38 @@ impl Segments {
 /// The entries of a sealed segment, checked again.
 pub fn read(disk: &Disk, dir: &Path, number: u64) -> io::Result<Vec<Entry>> {
     let mut entries = Vec::new();
-    for bytes in Journal::read(disk, &path(dir, number), MAGIC, VERSION)? {
+    for bytes in records(disk, dir, number)? {
         if let Record::Entry(entry) = decode(&bytes)? {
             entries.push(entry);
         }
     }
     Ok(entries)
+}
+
+/// Replays the files without changing them.
+pub fn verify(disk: &Disk, dir: &Path) -> io::Result<()> {
+    let mut index = Index::default();
+    for number in numbers(disk, dir)? {
+        let segment = replay(&mut index, number, records(disk, dir, number)?)?;
+        index.evict(number, &segment.entries);
+    }
+    check_no_gap(&index, dir)
+}
+
+/// In order.
+pub fn numbers(disk: &Disk, dir: &Path) -> io::Result<Vec<u64>> {
+    Ok(disk.list(dir)?.iter().filter_map(|name| name.parse().ok()).collect())
+}
+
+pub fn records(disk: &Disk, dir: &Path, number: u64) -> io::Result<Vec<Vec<u8>>> {
+    Journal::read(disk, &path(dir, number), MAGIC, VERSION)
+}
+
+fn check_no_gap(index: &Index, dir: &Path) -> io::Result<()> {
+    match index.has_gap() {
+        true => Err(damaged(format!("{}: entries are missing", dir.display()))),
+        false => Ok(()),
+    }
 }
 
 fn replay(index: &mut Index, number: u64, records: Vec<Vec<u8>>) -> io::Result<Segment> {

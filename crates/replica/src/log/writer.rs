@@ -4,7 +4,7 @@ use super::{Shared, index::Record, segments::Segments};
 use crate::consensus::Types;
 use openraft::storage::IOFlushed;
 use std::{io, sync::Arc, sync::atomic::Ordering, time::Duration};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 const FULL_DISK_PAUSE: Duration = Duration::from_millis(100);
 pub const QUEUE_JOBS: usize = 1024;
@@ -12,6 +12,8 @@ pub const QUEUE_JOBS: usize = 1024;
 pub enum Job {
     /// The callback learns when these and all earlier records are durable.
     Write(Vec<Record>, IOFlushed<Types>),
+    /// See [`Segments::condemn`].
+    Condemn(u64, oneshot::Sender<Option<u64>>),
     /// Ends the thread, even if the log still has handles.
     Close,
 }
@@ -26,6 +28,7 @@ pub fn run(mut segments: Segments, shared: Arc<Shared>, mut jobs: mpsc::Receiver
         for job in batch.drain(..) {
             match job {
                 Job::Write(_, callback) => callback.io_completed(outcome()),
+                Job::Condemn(number, reply) => drop(reply.send(segments.condemn(number))),
                 Job::Close => return,
             }
         }

@@ -46,6 +46,10 @@ pub enum Request {
     Layer { block: BlockNumber, wait_ms: u64 },
     /// All the adverts that the sender knows: those that the receiver does, as a [`Board`].
     Adverts(Board),
+    /// The receiver's newest digest for at most that many entries: `Option<Digest>`.
+    Digest { applied: u64 },
+    /// Records of the `chain` file from that offset: `Vec<Vec<u8>>`.
+    ChainRecords { from: u64 },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use crate::{
     adverts, barrier, codec,
     era::{self, Eras},
     feed, layers,
-    node::Node,
+    node::{Node, blocking},
     voter,
 };
 use bytes::Bytes;
@@ -121,6 +121,11 @@ async fn answer(node: &Arc<Node>, from: crate::ServerId, request: Request) -> Re
         Request::SkipTo { vote, meta } => encode(&node.run()?.skip_to(node, vote, meta).await?),
         Request::Probe { surveyor } => encode(&node.run()?.probed(node, from, surveyor).await),
         Request::Adverts(heard) => encode(&adverts::answer(node, heard)),
+        Request::Digest { applied } => encode(&node.machine.digest_up_to(applied)),
+        Request::ChainRecords { from } => {
+            let store = node.machine.store()?;
+            encode(&blocking(move || store.chain_records(from)).await??)
+        }
         Request::Ping => encode(&node.health()),
         Request::HoldLog => encode(&node.run().map(|run| run.hold_log())?),
         Request::Store(request) => return node.machine.store()?.answer(request).await,

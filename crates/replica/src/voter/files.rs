@@ -2,8 +2,12 @@
 
 use crate::{ReplicaConfig, log::Log};
 use forkwood_disk::Disk;
-use std::{io, path::PathBuf};
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
 
+const RAFT: &str = "raft";
 /// The segments.
 const LOG: &str = "log";
 /// The last log that failed a checksum, for an operator to look at.
@@ -22,7 +26,7 @@ impl Files {
     pub fn new(config: &ReplicaConfig) -> Self {
         Self {
             disk: config.store.disk.clone(),
-            dir: config.data_dir.join("raft"),
+            dir: config.data_dir.join(RAFT),
             segment_bytes: (config.log_keep_bytes / 4).clamp(4 << 10, 16 << 20),
         }
     }
@@ -69,4 +73,10 @@ impl Files {
         self.disk.remove_all(&self.dir.join(INTACT))?;
         self.disk.sync_dir(&self.dir)
     }
+}
+
+/// Checks every record of a stopped voter's log. Any other data directory has none, and passes.
+pub fn verify_log(data_dir: &Path) -> io::Result<()> {
+    let path = data_dir.join(RAFT).join(LOG);
+    if path.exists() { crate::log::verify(&Disk::default(), &path) } else { Ok(()) }
 }

@@ -14,7 +14,7 @@ mod survey;
 mod upkeep;
 
 pub use admin::{Order, administer};
-pub use files::Files;
+pub use files::{Files, verify_log};
 pub use handover::hand_over;
 pub use run::Run;
 

@@ -121,7 +121,7 @@ async fn trim(node: &Node, run: &Run, raft: &Raft) -> Result<()> {
     let keep_bytes = node.config.log_keep_bytes.saturating_add(if held { HELD_BYTES } else { 0 });
     let (first_kept, purged) = {
         let index = run.log.index();
-        (index.tail_within(keep_bytes), index.purged)
+        (index.tail_within(keep_bytes).max(run.log.condemned()), index.purged)
     };
     // Raft itself stops at the snapshot, which is what the store has synced.
     if first_kept > purged.next_index() {

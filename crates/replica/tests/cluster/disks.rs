@@ -2,9 +2,9 @@
 
 use crate::harness::{Cluster, files_in};
 use forkwood_disk::{Disk, Simulator};
-use forkwood_replica::{Phase, ServerId};
+use forkwood_replica::{Phase, ServerId, verify_log};
 use forkwood_trees::Code;
-use std::path::Path;
+use std::{os::unix::fs::FileExt, path::Path};
 
 /// Three voters, each on a simulated disk.
 async fn simulated() -> (Cluster, Vec<Simulator>) {
@@ -124,4 +124,34 @@ async fn a_flipped_bit_anywhere_is_repaired_from_a_peer() {
         let header = cluster.commit(1).await;
         cluster.assert_all_at(&header).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_in_old_records_of_every_voter_is_mended_while_they_run() {
+    let cluster = Cluster::of(3).await;
+    for _ in 0..300 {
+        cluster.commit_leaves(1, 1).await;
+    }
+    let chain = |id| std::fs::read(cluster.data_dir(id).join("chain")).unwrap();
+    let mut sound = Vec::new();
+    for id in 1..=3 {
+        cluster.current(id).await.sync().await.unwrap();
+        sound.push(chain(id));
+        for place in ["chain", "raft/log/000000000000"] {
+            let file = std::fs::File::options().write(true).open(cluster.data_dir(id).join(place));
+            file.unwrap().write_all_at(&vec![0; 1 << (4 * id)], 10_000 * id).unwrap();
+        }
+        assert!(verify_log(&cluster.data_dir(id)).is_err());
+    }
+    for (id, sound) in (1..).zip(sound) {
+        cluster.until("the chain is as it was", || chain(id)[28..sound.len()] == sound[28..]).await;
+        cluster.until("the log is sound", || verify_log(&cluster.data_dir(id)).is_ok()).await;
+    }
+    let header = cluster.commit(2).await;
+    for id in 1..=3 {
+        assert_eq!(cluster.status(id).copied_bytes, 0);
+        cluster.kill(id).await;
+    }
+    cluster.start_all(1..=3).await;
+    cluster.assert_all_at(&header).await;
 }

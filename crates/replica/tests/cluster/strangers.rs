@@ -2,6 +2,7 @@
 
 use crate::harness::{Cluster, HISTORY_BLOCKS, genesis};
 use forkwood_replica::{Phase, Replica};
+use forkwood_store::{NoPeers, Store};
 use forkwood_trees::{Code, Genesis};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -29,4 +30,25 @@ async fn a_data_directory_serves_one_cluster_and_is_founded_once() {
     cluster.edit(1, |config| config.cluster = "other".into());
     let error = Replica::start(cluster.config(1)).await.err().unwrap();
     assert!(error.message.contains("belongs to the cluster `test`"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_whose_chain_has_diverged_stops_and_the_others_go_on() {
+    let cluster = Cluster::founded(3, 1, |_| {}).await;
+    cluster.start_all(1..=4).await;
+    cluster.assert_all_at(&*cluster.commit(1).await).await;
+    for id in [3, 4] {
+        let (_, command) = cluster.propose(id, 5).await;
+        cluster.shut_down(id).await;
+        let store = Store::open(&cluster.data_dir(id), Default::default()).unwrap();
+        store.apply(store.stamp(), &command, &NoPeers).await.unwrap().unwrap();
+        drop(store);
+        cluster.start(id).await;
+        cluster.until_says(id, "has diverged from that of servers [1, 2]").await;
+        assert!(cluster.replica(id).store().is_err());
+        cluster.shut_down(id).await;
+        let restart = Replica::start(cluster.config(id)).await.err().unwrap();
+        assert!(restart.message.contains("has diverged"), "{restart}");
+    }
+    cluster.assert_all_at(&*cluster.commit(2).await).await;
 }

@@ -17,7 +17,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 const CHECKPOINT: &str = "checkpoint";
-const MAGIC: &[u8] = b"FKWDCIDX\x01\0\0\0";
+const MAGIC: &[u8] = b"FKWDCIDX\x02\0\0\0";
+/// Such a checkpoint has no digest, so the index is built again.
+const MAGIC_1: &[u8] = b"FKWDCIDX\x01\0\0\0";
 /// Bounds the memory that indexing a long file takes.
 const EVENTS_A_STEP: usize = 8192;
 
@@ -95,7 +97,11 @@ impl Indexer {
 
     fn load(&self, journal: &Bytes) -> Result<Replay> {
         let bytes = self.disk.read(&self.dir.join(CHECKPOINT))?;
-        let body = record::open(&bytes, 0).and_then(|body| body.strip_prefix(MAGIC));
+        let body = record::open(&bytes, 0);
+        if body.is_some_and(|body| body.starts_with(MAGIC_1)) {
+            return Ok(Replay::default());
+        }
+        let body = body.and_then(|body| body.strip_prefix(MAGIC));
         let decoded = body.and_then(|body| postcard::from_bytes(body).ok());
         let (mut saved, runs): (Replay, Vec<RunId>) =
             decoded.ok_or_else(|| record::damaged("the checkpoint of the chain's index".into()))?;

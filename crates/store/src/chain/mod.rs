@@ -56,6 +56,8 @@ pub(crate) struct Chain {
     finalized: Height,
     oldest: Height,
     history_blocks: u64,
+    /// A running hash of every header, in the order of their numbers.
+    headers_digest: u128,
     /// Those that the archive lacks, each after the count of events before it.
     #[serde(skip)]
     verdicts: BTreeMap<AttemptId, (u64, Accepted<Arc<Header>>)>,
@@ -64,6 +66,10 @@ pub(crate) struct Chain {
 }
 
 type Accepted<T> = std::result::Result<T, Refusal>;
+
+fn hash(value: &impl Serialize) -> u128 {
+    xxhash_rust::xxh3::xxh3_128(&postcard::to_stdvec(value).expect("it is plain data"))
+}
 
 impl Chain {
     /// Fails for a chain that was never founded, on which nothing else may be called.
@@ -192,6 +198,12 @@ impl Chain {
             next_number: self.numbering.next(),
             history_blocks: self.history_blocks,
         }
+    }
+
+    /// It leaves out attempts, since founders may have built the same blocks separately.
+    pub fn digest(&self) -> u128 {
+        let heights = (self.finalized, self.oldest, self.history_blocks);
+        hash(&(self.headers_digest, self.tip().number, self.numbering.next(), heights))
     }
 
     pub fn archive(&self) -> &Arc<Archive> {

@@ -98,6 +98,7 @@ impl Chain {
         let mut verdict = None;
         if let Some(header) = event.new_block() {
             self.numbering.take();
+            self.headers_digest = super::hash(&(self.headers_digest, &header));
             self.canonical.push_back(header.number);
             self.headers.insert(header.number, header);
         }

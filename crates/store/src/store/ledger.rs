@@ -53,7 +53,16 @@ impl Ledger {
     /// The file with every event added so far. For another server, see [`Ledger::adopt`].
     pub fn snapshot(&self) -> Result<Bytes> {
         self.sync()?;
+        self.saved()
+    }
+
+    /// The file with the events that are durable.
+    pub fn saved(&self) -> Result<Bytes> {
         Ok(Bytes::from_owner(self.journal.lock().snapshot()?))
+    }
+
+    pub fn restore(&self, offset: u64, records: &[&[u8]]) -> Result<()> {
+        Ok(self.journal.lock().restore(offset, records)?)
     }
 
     pub fn adopt(disk: &Disk, path: &Path) -> Result<()> {

@@ -2,6 +2,7 @@
 
 mod apply;
 mod archiving;
+mod chain_file;
 mod embedded;
 #[cfg(test)]
 mod golden;
@@ -11,6 +12,7 @@ mod peering;
 mod pruning;
 mod upkeep;
 
+pub use chain_file::ChainCheck;
 pub(crate) use ledger::Ledger;
 pub(crate) use open::{BASE, CHAIN, CHAIN_DRAFT, CHAIN_INDEX, Stopped, lock, lock_store};
 

@@ -1,0 +1,124 @@
+//! Compares this server's chain with the voters', and stops a server whose chain differs.
+//!
+//! Replicas cannot diverge unless an assumption has failed or the code is wrong. If they do, a
+//! server that goes on would give other answers for the same block, and no client could tell.
+
+use crate::{
+    ServerId,
+    machine::Digest,
+    node::{Node, blocking},
+    peer::{Lane, Request},
+    relay,
+};
+use forkwood_trees::{Code, Error, Result};
+use futures::future::join_all;
+use std::{sync::Arc, time::Duration};
+
+const COMPARE_EVERY: Duration = Duration::from_secs(1);
+const PEER_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long silent voters get to break a tie, before both sides of it stop.
+const MOST_TIED_ROUNDS: u32 = 5;
+/// An empty file in the data directory of a server that a majority of the voters contradicts.
+const DIVERGED: &str = "diverged";
+
+#[derive(Debug, PartialEq)]
+enum Finding {
+    Agrees,
+    /// Some voters differ, and no majority is known to be on either side.
+    Tied(Vec<ServerId>),
+    Outvoted(Vec<ServerId>),
+}
+
+pub async fn stop_when_diverged(node: Arc<Node>) {
+    let Some(finding) = node.stop.run_until_cancelled(watch(&node)).await else { return };
+    let (Finding::Tied(others) | Finding::Outvoted(others)) = &finding else { return };
+    let error = Code::Corrupt.because(format!(
+        "the chain of server {} has diverged from that of servers {others:?}; keep a copy of its \
+         data directory, and empty it if theirs is the right one",
+        node.me.id
+    ));
+    tracing::error!(%error, "stopping");
+    let is_outvoted = matches!(finding, Finding::Outvoted(_));
+    let (store, config) = (node.machine.discard(), node.config.clone());
+    node.halt(error);
+    let noted = blocking(move || {
+        drop(store);
+        let marker = config.data_dir.join(DIVERGED);
+        is_outvoted.then(|| config.store.disk.write_atomic(&marker, &[]))
+    });
+    if let Ok(Some(Err(error))) = noted.await {
+        tracing::error!(%error, "after a restart, this server must find again that it diverged");
+    }
+}
+
+pub fn check_not_diverged(node: &Node) -> Result<(), Error> {
+    if !node.config.data_dir.join(DIVERGED).exists() {
+        return Ok(());
+    }
+    Err(Code::PermissionDenied.because(format!(
+        "the chain of server {} has diverged from the voters'; empty its data directory",
+        node.me.id
+    )))
+}
+
+/// Returns the finding on which this server must stop.
+async fn watch(node: &Node) -> Finding {
+    let mut tied_rounds = 0;
+    loop {
+        tokio::time::sleep(COMPARE_EVERY).await;
+        let position = node.machine.position();
+        // Many followers would be too many for the voters, so each asks its relay first.
+        if !position.is_voter(node.me.id)
+            && let Ok(relay) = relay::choose(node)
+            && agrees_with(node, relay).await == Some(true)
+            && tied_rounds == 0
+        {
+            continue;
+        }
+        let ask = |id| async move { (id, agrees_with(node, id).await) };
+        match judge(&join_all(position.voters.voter_ids().map(ask)).await) {
+            Finding::Agrees => tied_rounds = 0,
+            Finding::Tied(_) if tied_rounds < MOST_TIED_ROUNDS => tied_rounds += 1,
+            finding => return finding,
+        }
+    }
+}
+
+/// `None` if the peer is silent, or too far ahead or behind to compare.
+async fn agrees_with(node: &Node, peer: ServerId) -> Option<bool> {
+    if peer == node.me.id {
+        return Some(true);
+    }
+    let request = Request::Digest { applied: node.machine.applied() };
+    let reply = node.links.call::<Option<Digest>>(peer, Lane::Control, &request, PEER_TIMEOUT);
+    let theirs = reply.await.ok()??;
+    let own =
+        node.machine.digest_up_to(theirs.applied).filter(|it| it.applied == theirs.applied)?;
+    Some(own == theirs)
+}
+
+fn judge(voters: &[(ServerId, Option<bool>)]) -> Finding {
+    let with = |answer| voters.iter().filter(move |(_, agrees)| *agrees == Some(answer));
+    let others: Vec<_> = with(false).map(|(id, _)| *id).collect();
+    if others.is_empty() || with(true).count() > voters.len() / 2 {
+        Finding::Agrees
+    } else if others.len() > voters.len() / 2 {
+        Finding::Outvoted(others)
+    } else {
+        Finding::Tied(others)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_majority_settles_a_difference() {
+        let (same, other) = (Some(true), Some(false));
+        assert_eq!(judge(&[(1, same), (2, None), (3, None)]), Finding::Agrees);
+        assert_eq!(judge(&[(1, same), (2, same), (3, other)]), Finding::Agrees);
+        assert_eq!(judge(&[(1, same), (2, None), (3, other)]), Finding::Tied(vec![3]));
+        assert_eq!(judge(&[(1, same), (2, other), (3, other)]), Finding::Outvoted(vec![2, 3]));
+    }
+}
