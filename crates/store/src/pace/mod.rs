@@ -68,6 +68,15 @@ impl Pace {
     }
 }
 
+/// `None` if `work` is not done after `limit`. It needs no timer of the caller's runtime.
+pub(crate) async fn timeout<T>(limit: Duration, work: impl Future<Output = T>) -> Option<T> {
+    tokio::select! {
+        biased;
+        done = work => Some(done),
+        () = async { bulk::rest(limit).await } => None,
+    }
+}
+
 /// Starts work that the current request does not wait for, at its client's expense.
 pub(crate) fn spawn(job: impl Job<()>) {
     Work::current_or_own().start(Role::Request, job);

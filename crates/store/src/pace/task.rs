@@ -6,7 +6,6 @@ use super::work::{Job, Share, Work};
 use futures::FutureExt;
 use futures::future::Shared;
 use std::sync::Arc;
-use std::time::Duration;
 
 /// A job on the bulk threads. It is cancelled when the last clone is dropped.
 #[derive(Clone)]
@@ -26,14 +25,6 @@ impl<T: Clone + Send + 'static> Background<T> {
     pub async fn wait(&self) -> T {
         let _loan = Loan::to(self.work.clone());
         self.outcome.clone().await
-    }
-
-    pub async fn wait_at_most(&self, timeout: Duration) -> Option<T> {
-        tokio::select! {
-            biased;
-            outcome = self.wait() => Some(outcome),
-            () = bulk::rest(timeout) => None,
-        }
     }
 
     pub fn finished(&self) -> Option<T> {

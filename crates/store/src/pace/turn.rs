@@ -1,6 +1,5 @@
 //! The right to do work that several forks need. Whoever waits for it lends the holder its priority.
 
-use super::bulk;
 use super::work::Work;
 use parking_lot::Mutex;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
@@ -48,11 +47,7 @@ impl<Aim: Clone> Turn<Aim> {
 impl<Aim> Taken<Aim> {
     /// Waits for the turn to end, and returns false if it has not after `timeout`.
     pub async fn ends_within(self, timeout: Duration) -> bool {
-        tokio::select! {
-            biased;
-            () = self.wait() => true,
-            () = bulk::rest(timeout) => false,
-        }
+        super::timeout(timeout, self.wait()).await.is_some()
     }
 
     async fn wait(mut self) {

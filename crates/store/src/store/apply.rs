@@ -152,7 +152,7 @@ impl Inner {
     /// The proposal's layer, if it was proved here or can be adopted from a fork here.
     async fn local_draft(&self, proposal: &Proposal) -> Option<Arc<Draft>> {
         if let Some(proved) = self.forest.drafts.find(proposal.base, &proposal.trees)
-            && let Some(Ok(draft)) = proved.job.wait_at_most(PUBLICATION_TIMEOUT).await
+            && let Some(Ok(draft)) = pace::timeout(PUBLICATION_TIMEOUT, proved.job.wait()).await
         {
             return Some(draft);
         }

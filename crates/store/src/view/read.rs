@@ -3,16 +3,20 @@
 use super::View;
 use super::tree::Tree;
 use crate::pace::{self, Pace};
-use forkwood_trees::{Answer, BlockNumber, Code, Field, LeafIndex, Read, Result, TreeId};
-use futures::future::try_join_all;
+use forkwood_trees::{Answer, BlockNumber, Code, Error, Field, LeafIndex, Read, Result, TreeId};
+use futures::FutureExt;
+use futures::future::{join_all, try_join_all};
 use smallvec::SmallVec;
 use std::convert::Infallible;
+use std::time::Duration;
 
 /// About a slice, if all are path reads that miss the cache.
 const READS_A_STEP: usize = 32;
 const VALUES_A_STEP: usize = 128;
 /// The fewest paths that are worth waking a core for.
 const PATHS_A_PIECE: usize = 16;
+/// A read that is tried again alone, and takes this long, needs whatever failed its batch.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The reads of one kind, with the places of their answers.
 #[derive(Default)]
@@ -86,9 +90,32 @@ impl View {
             let answers = &mut answers[start..];
             let done = self.answer(reads, answers).await;
             if let Err(error) = self.block.if_still_valid(done) {
-                answers.iter_mut().filter(|a| a.is_ok()).for_each(|a| *a = Err(error.clone()));
+                self.answer_singly(reads, answers, error).boxed().await;
             }
         }
+    }
+
+    /// After `error` has failed a batch, finds which of its reads can be answered all the same.
+    async fn answer_singly(&self, reads: &[&Read], answers: &mut [Result<Answer>], error: Error) {
+        let is_hopeless = reads.len() == 1 || self.block.revoked().is_some();
+        let retry = async |read: &Read| {
+            let (mut view, reads, mut answers) = (self.clone(), [read], [Ok(Answer::Written)]);
+            let done = pace::timeout(RETRY_TIMEOUT, view.answer(&reads, &mut answers)).await?;
+            let [answer] = answers;
+            Some(self.block.if_still_valid(done).and(answer))
+        };
+        let mut retries = Vec::new();
+        for (read, answer) in reads.iter().zip(answers).filter(|(_, answer)| answer.is_ok()) {
+            *answer = Err(error.clone());
+            if !is_hopeless {
+                retries.push(async {
+                    if let Some(retried) = retry(read).await {
+                        *answer = retried;
+                    }
+                });
+            }
+        }
+        join_all(retries).await;
     }
 
     fn check(&self, read: &Read) -> Result<()> {

@@ -8,6 +8,7 @@ mod history;
 mod net;
 
 mod archive;
+mod dead_holder;
 mod failing_disk;
 mod padding;
 mod peer_requests;
