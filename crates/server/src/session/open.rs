@@ -3,6 +3,7 @@
 use super::{Sent, Session};
 use crate::{
     admission::{Place, Seat},
+    credentials::Access,
     forks::{LiveFork, Signal},
     lag::MaxLag,
     load::Busy,
@@ -11,6 +12,7 @@ use crate::{
     stream::{Stream, refusal},
 };
 use forkwood_client::wire::{Request, RequestBody, Response, ResponseBody};
+use forkwood_store::Owner;
 use forkwood_trees::{BlockNumber, Code, ForkId, Result};
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -106,7 +108,11 @@ async fn open(
         Some(block) => node.with_block(block, max_lag).await?,
         None => node.current(max_lag).await?,
     };
-    let fork = store.fork(block)?;
+    let mut fork = store.fork(block)?;
+    fork.set_owner(match caller.identity.require(Access::Committer) {
+        Ok(()) => Owner::Committer(caller.identity.name.clone()),
+        Err(_) => Owner::Reader,
+    })?;
     let (sender, signals) = mpsc::channel(1);
     let (watcher, owner) = (fork.watcher(), caller.account.clone());
     let (opened, busy) = (Instant::now(), Arc::new(busy));
