@@ -1,6 +1,9 @@
 //! The client's calls for operators.
 
-use crate::{AdminCommand, Client, ForkInfo, Server, ServerStatus, chain::settle, proto};
+use crate::{
+    AdminCommand, Client, ForkInfo, Server, ServerStatus, client::unary, proto, servers::Purpose,
+    turns::Failed,
+};
 use bytes::Bytes;
 use forkwood_trees::Result;
 use futures::future::join_all;
@@ -44,6 +47,7 @@ impl Client {
         }
         let attempt = rand::random::<[u8; 16]>().into();
         let request = proto::AdminRequest { command: Some(command), attempt };
-        self.send::<proto::Empty>("Administer", &request).await.map(drop).map_err(settle)
+        let sent = self.on_first(Purpose::Admin, |turn| unary(turn, "Administer", &request)).await;
+        sent.map(|proto::Empty {}| ()).map_err(Failed::for_a_change)
     }
 }

@@ -9,7 +9,7 @@ use crate::{
     turns::{Failed, Turn},
     wire,
 };
-use forkwood_trees::{AttemptId, BlockNumber, Code, Error, Header, Height, Result};
+use forkwood_trees::{AttemptId, BlockNumber, Code, Header, Height, Result};
 use prost::Message;
 
 impl Client {
@@ -42,7 +42,8 @@ impl Client {
         // Runs also if this future is dropped, when the outcome is just as unknown.
         let mut doubt = Doubt { client: self, key: (from, to), attempt: Some(attempt) };
         let verdict = self.rewind_as(attempt, from, to).await;
-        let verdict = verdict.map_err(|error| settle(Failed(error, earlier.is_some())));
+        let verdict = verdict
+            .map_err(|error| Failed { error, may_have_happened: earlier.is_some() }.for_a_change());
         if !verdict.as_ref().is_err_and(|error| error.code == Code::OutcomeUnknown) {
             doubt.attempt = None;
         }
@@ -58,14 +59,20 @@ impl Client {
     ) -> Result<Header> {
         let attempt = attempt.0.to_be_bytes().into();
         let request = proto::RewindRequest { attempt, from: from.0, to: to.0 };
-        self.send::<proto::Header>("Rewind", &request).await.map_err(settle)?.try_into()
+        self.send::<proto::Header>("Rewind", &request)
+            .await
+            .map_err(Failed::for_a_change)?
+            .try_into()
     }
 
     /// Forbids rewinds to below this block.
     pub async fn finalize(&self, block: BlockNumber) -> Result<()> {
         let attempt = rand::random::<[u8; 16]>().into();
         let request = proto::FinalizeRequest { number: block.0, attempt };
-        self.send::<proto::Empty>("Finalize", &request).await.map(drop).map_err(settle)
+        self.send::<proto::Empty>("Finalize", &request)
+            .await
+            .map(drop)
+            .map_err(Failed::for_a_change)
     }
 
     /// The one verdict on a commit or rewind: its header, its refusal, or `not_committed` if it had
@@ -74,16 +81,12 @@ impl Client {
         let request = proto::Attempt { id: attempt.0.to_be_bytes().into() };
         let verdict = self.send::<proto::Header>("Outcome", &request).await;
         // Whoever may not ask is told so. That is no verdict either.
-        let unless_denied = |Failed(error, _)| match error.code {
+        let unless_denied = |Failed { error, .. }| match error.code {
             Code::PermissionDenied => error,
             _ => wire::verdict_or_unknown(error),
         };
         verdict.map_err(unless_denied)?.try_into()
     }
-}
-
-pub(crate) fn settle(Failed(error, may_have_happened): Failed) -> Error {
-    if may_have_happened { wire::verdict_or_unknown(error) } else { error }
 }
 
 struct Doubt<'a> {
@@ -121,7 +124,7 @@ impl TipSubscription {
                         Ok((call.expect().await?, call))
                     };
                     let watched = self.client.on_first(Purpose::Call, watch).await;
-                    let (first, call) = watched.map_err(|failed| failed.0)?;
+                    let (first, call) = watched.map_err(|failed| failed.error)?;
                     self.call = Some(call);
                     Ok(first)
                 }

@@ -5,7 +5,7 @@ use crate::{
     connection::{Dialer, Failure},
     pipeline, proto,
     servers::{Link, Purpose},
-    turns::{Failed, Turn, first_answer},
+    turns::{Failed, Round, Turn, first_answer},
     wire::{self, Broken, Response, ResponseBody},
 };
 use forkwood_trees::{Answer, AttemptId, BlockNumber, Code, Genesis, Op, Read, Result};
@@ -22,8 +22,9 @@ use std::{
 
 /// A call that finds the list of servers older than this has it fetched again, without waiting.
 const SERVER_LIST_LIFE: Duration = Duration::from_secs(30);
-/// For a first list from a server that has just started, and does not know what all others offer.
-const PARTIAL_LIST_LIFE: Duration = Duration::from_secs(1);
+/// For a list whose servers take no call, and for a first one from a server that has just started
+/// and does not know what all others offer.
+const SHORT_LIST_LIFE: Duration = Duration::from_secs(1);
 
 /// A handle to a cluster. Clones share their connections, which are opened when first needed.
 #[derive(Clone)]
@@ -37,7 +38,8 @@ pub(crate) struct Cluster {
     pub protocol_revision: AtomicU32,
     genesis: Genesis,
     links: RwLock<Vec<Arc<Link>>>,
-    list_expires: Mutex<Instant>,
+    /// When the list was last asked for, and how long it may be used at most.
+    list_age: Mutex<(Instant, Duration)>,
     /// Unless the servers knew most writes of its last fork, a client is taken for a builder.
     pub builds: AtomicBool,
     /// By `from` and `to`, so that asking again learns the outcome and does not rewind again.
@@ -49,16 +51,16 @@ impl Client {
     pub async fn connect(config: &ClientConfig) -> Result<Self> {
         config.validate()?;
         let dialer = Dialer::new(config)?;
-        let described = describe_by_settings(&dialer).await?;
+        let described = describe(seeds(&dialer), Duration::from_millis(config.retry_ms)).await?;
         let is_partial = described.offered_cores.len() < described.servers.len();
-        let list_life = if is_partial { PARTIAL_LIST_LIFE } else { SERVER_LIST_LIFE };
+        let list_life = if is_partial { SHORT_LIST_LIFE } else { SERVER_LIST_LIFE };
         dialer.cluster.get_or_init(|| wire::cluster_header(&described.cluster_id));
         let cluster = Cluster {
             dialer,
             protocol_revision: AtomicU32::default(),
             genesis: Genesis::from_toml(&described.genesis_toml)?,
             links: RwLock::default(),
-            list_expires: Mutex::new(Instant::now() + list_life),
+            list_age: Mutex::new((Instant::now(), list_life)),
             builds: AtomicBool::new(true),
             rewinds_in_doubt: Mutex::default(),
         };
@@ -77,9 +79,17 @@ impl Client {
 
     /// Learns of servers that have joined or left. A client in use does this now and then.
     pub async fn refresh_servers(&self) -> Result<Vec<Server>> {
-        let described = match self.ask::<proto::Description>("Describe", &proto::Empty {}).await {
+        self.refresh_servers_within(Duration::from_millis(self.cluster.dialer.config.retry_ms))
+            .await
+    }
+
+    async fn refresh_servers_within(&self, timeout: Duration) -> Result<Vec<Server>> {
+        let described = match describe(self.known_links(), Duration::ZERO).await {
             // Every server may have been replaced, and a configured name lead to a new one.
-            Err(_) if self.only.is_none() => describe_by_settings(&self.cluster.dialer).await?,
+            Err(_) if self.only.is_none() => {
+                let (dialer, known) = (&self.cluster.dialer, self.known_links());
+                describe([seeds(dialer), known].concat(), timeout).await?
+            }
             described => described?,
         };
         self.cluster.list(described);
@@ -108,19 +118,19 @@ impl Client {
                 weight.check()?;
                 let request = wire::encode_ops(block.0, 0, &ops, weight.request_bytes, false);
                 let read = |turn| read_on(turn, request.clone(), ops.len());
-                self.on_first(Purpose::Call, read).await.map_err(|failed| failed.0)
+                self.on_first(Purpose::Call, read).await.map_err(|failed| failed.error)
             };
             answers.extend(asked.await.unwrap_or_else(|error| vec![Err(error); ops.len()]));
         }
         answers
     }
 
-    fn refresh_servers_if_due(&self) {
-        let (mut expires, now) = (self.cluster.list_expires.lock(), Instant::now());
-        if now > *expires {
-            *expires = now + SERVER_LIST_LIFE;
+    fn refresh_servers_if_due(&self, life: Duration) {
+        let mut age = self.cluster.list_age.lock();
+        if age.0.elapsed() > age.1.min(life) {
+            *age = (Instant::now(), SERVER_LIST_LIFE);
             let client = self.on_any();
-            tokio::spawn(async move { client.refresh_servers().await });
+            tokio::spawn(async move { client.refresh_servers_within(Duration::ZERO).await });
         }
     }
 
@@ -130,7 +140,7 @@ impl Client {
         method: &str,
         request: &impl Message,
     ) -> Result<T> {
-        self.send(method, request).await.map_err(|failed| failed.0)
+        self.send(method, request).await.map_err(|failed| failed.error)
     }
 
     /// A call that is safe to repeat.
@@ -139,8 +149,7 @@ impl Client {
         method: &str,
         request: &impl Message,
     ) -> Result<T, Failed> {
-        let purpose = if method == "Administer" { Purpose::Admin } else { Purpose::Call };
-        self.on_first(purpose, |turn| unary(turn, method, request)).await
+        self.on_first(Purpose::Call, |turn| unary(turn, method, request)).await
     }
 
     pub(crate) async fn on_first<T, F: Future<Output = Result<T, Failure>>>(
@@ -149,12 +158,22 @@ impl Client {
         call: impl Fn(Turn) -> F,
     ) -> Result<T, Failed> {
         let retry_ms = if self.only.is_some() { 0 } else { self.cluster.dialer.config.retry_ms };
-        first_answer(|| self.links(), purpose, Duration::from_millis(retry_ms), call).await
+        let links = |round| {
+            if round == Round::Again {
+                self.refresh_servers_if_due(SHORT_LIST_LIFE);
+            }
+            self.links()
+        };
+        first_answer(links, purpose, Duration::from_millis(retry_ms), call).await
     }
 
     /// The servers that this handle may call.
     pub(crate) fn links(&self) -> Vec<Arc<Link>> {
-        self.refresh_servers_if_due();
+        self.refresh_servers_if_due(SERVER_LIST_LIFE);
+        self.known_links()
+    }
+
+    fn known_links(&self) -> Vec<Arc<Link>> {
         let allowed = |link: &&Arc<Link>| self.only.is_none_or(|id| id == link.server.id);
         self.cluster.links.read().iter().filter(allowed).cloned().collect()
     }
@@ -179,23 +198,25 @@ impl Cluster {
     }
 }
 
-async fn describe_by_settings(dialer: &Arc<Dialer>) -> Result<proto::Description> {
+/// The ways to the configured addresses, which are dialled anew each time.
+fn seeds(dialer: &Arc<Dialer>) -> Vec<Arc<Link>> {
     let link = |address: &String| {
         Link::new(Server { address: address.clone(), ..Server::default() }, dialer.clone())
     };
-    let links: Vec<_> = dialer.config.servers.iter().map(link).collect();
-    let patience = Duration::from_millis(dialer.config.retry_ms);
-    let describe = |turn| unary(turn, "Describe", &proto::Empty {});
-    first_answer(|| links.clone(), Purpose::Call, patience, describe)
-        .await
-        .map_err(|failed| failed.0)
+    dialer.config.servers.iter().map(link).collect()
+}
+
+async fn describe(links: Vec<Arc<Link>>, timeout: Duration) -> Result<proto::Description> {
+    let ask = |turn| unary(turn, "Describe", &proto::Empty {});
+    let described = first_answer(|_| links.clone(), Purpose::Call, timeout, ask).await;
+    described.map_err(|failed| failed.error)
 }
 
 pub(crate) fn path_of(method: &str) -> String {
     format!("/forkwood.v1.Forkwood/{method}")
 }
 
-async fn unary<T: Message + Default>(
+pub(crate) async fn unary<T: Message + Default>(
     turn: Turn,
     method: &str,
     request: &impl Message,

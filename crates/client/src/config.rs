@@ -5,6 +5,13 @@ use forkwood_trees::{BadSetting, Code, Error, Result, parse_settings};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{collections::BTreeMap, fmt::Display, fs, path::Path};
 
+/// Outlasts a pause or a broken link of 5 s.
+const DEFAULT_RESUME_MS: u64 = 6000;
+
+fn is_default_resume(ms: &u64) -> bool {
+    *ms == DEFAULT_RESUME_MS
+}
+
 /// The content of `client.toml`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -13,10 +20,14 @@ pub struct ClientConfig {
     pub servers: Vec<String>,
     /// The address of a server that takes everything while it answers, such as one on this host.
     pub prefer: Option<String>,
-    /// A server that is silent for this long, pings included, counts as dead.
+    /// A server that is silent for this long, pings included, is passed over.
     pub liveness_ms: u64,
     /// For how long a call tries the servers again when none can take it.
     pub retry_ms: u64,
+    /// For how long a fork waits for a server that is silent or out of reach, before it is lost.
+    // Left out of a file unless it is set, so that clients of release 0.1 can read the file.
+    #[serde(skip_serializing_if = "is_default_resume")]
+    pub resume_ms: u64,
     /// Whether to send a digest in place of a write that the server is likely to know.
     pub digests: bool,
     /// Without it, only loopback servers can be reached.
@@ -29,7 +40,16 @@ pub struct ClientConfig {
 impl Default for ClientConfig {
     fn default() -> Self {
         let (servers, prefer, via) = Default::default();
-        Self { servers, prefer, liveness_ms: 900, retry_ms: 5000, digests: true, tls: None, via }
+        Self {
+            servers,
+            prefer,
+            liveness_ms: 900,
+            retry_ms: 5000,
+            resume_ms: DEFAULT_RESUME_MS,
+            digests: true,
+            tls: None,
+            via,
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 use crate::{
     pipeline::{self, Commit, Job},
     refusals::{Refusals, Report},
+    servers::Link,
 };
 use forkwood_trees::{
     Answer, AttemptId, BatchWitness, BlockNumber, Code, Error, ExpectedRoots, Field, ForkId,
@@ -23,7 +24,7 @@ use tokio::sync::{mpsc, oneshot};
 pub struct Fork {
     pub(crate) id: ForkId,
     pub(crate) base: Header,
-    pub(crate) server_id: u64,
+    pub(crate) link: Arc<Link>,
     pub(crate) attempt: Arc<Mutex<AttemptId>>,
     pub(crate) refusals: Refusals,
     pub(crate) jobs: mpsc::UnboundedSender<Job>,
@@ -57,7 +58,7 @@ impl Fork {
 
     /// The id of the server that holds the fork.
     pub fn server(&self) -> u64 {
-        self.server_id
+        self.link.server.id
     }
 
     /// The id of the commit that is in doubt, or else of the next one.

@@ -26,6 +26,7 @@ mod pipeline;
 mod placement;
 mod refusals;
 mod replay;
+mod rules;
 mod servers;
 mod tls;
 mod turns;

@@ -8,7 +8,7 @@
 
 use crate::{
     Client, Fork,
-    connection::Failure,
+    connection::{Failure, run_to_end},
     pipeline::{Pipeline, attach},
     proto,
     servers::{self, Purpose, Seat},
@@ -44,7 +44,7 @@ impl Client {
             Offer::Taken(fork) => Ok(fork),
             Offer::Busy { .. } => Err(Failure::Refused(Code::Overloaded.because("it is busy"))),
         };
-        self.on_first(Purpose::Fork, open).await.map_err(|failed| failed.0)
+        self.on_first(Purpose::Fork, open).await.map_err(|failed| failed.error)
     }
 
     /// Says that this client validates or reads, which it would otherwise learn from its first
@@ -64,7 +64,7 @@ impl Client {
         links.truncate(CANDIDATES);
         let (mut too_busy_percent, mut refusals) = (FIRST_LIMIT_PERCENT, Vec::new());
         for (link, offers) in links.iter().cycle().zip(1..=OFFERS) {
-            if link.is_shunned() {
+            if link.health.is_shunned() {
                 continue;
             }
             let turn = Turn::after_detours(link, 0);
@@ -97,7 +97,18 @@ impl Client {
         block: Option<BlockNumber>,
         too_busy_percent: Option<u64>,
     ) -> Result<Offer, Failure> {
-        let seat = Seat::take(&turn.link);
+        let (client, turn, seat) = (self.clone(), turn.clone(), Seat::take(&turn.link));
+        // If the caller gives up, the fork is dropped as it opens, which closes it.
+        run_to_end(async move { client.open(&turn, seat, block, too_busy_percent).await }).await
+    }
+
+    async fn open(
+        &self,
+        turn: &Turn,
+        seat: Seat,
+        block: Option<BlockNumber>,
+        too_busy_percent: Option<u64>,
+    ) -> Result<Offer, Failure> {
         let resume_token: u128 = rand::random();
         let open = Some(proto::Open {
             block: block.map(|block| block.0),

@@ -2,25 +2,26 @@
 
 use crate::{
     Server,
-    connection::{Connection, Dialer, Failure},
+    connection::{Connection, Dialer, Failure, Health, run_to_end},
 };
-use parking_lot::Mutex;
 use std::{
     cmp::Reverse,
     sync::{
         Arc,
         atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
-    time::{Duration, Instant},
+    time::Instant,
 };
+
+type Dialled = (Instant, Result<Connection, Failure>);
 
 /// The way to one server. Its connection is opened when first needed.
 pub(crate) struct Link {
     pub server: Server,
     pub dialer: Arc<Dialer>,
     /// Held while dialling, so that callers share one dial. Keeps the last dial's end and result.
-    dialled: tokio::sync::Mutex<Option<(Instant, Result<Connection, Failure>)>>,
-    shunned_until: Mutex<Option<Instant>>,
+    dialled: Arc<tokio::sync::Mutex<Option<Dialled>>>,
+    pub health: Arc<Health>,
     /// This client's live forks there.
     pub forks: AtomicUsize,
     /// What the server offers to clients. One that nobody has heard from yet counts as small.
@@ -34,45 +35,28 @@ pub(crate) struct Link {
 
 impl Link {
     pub fn new(server: Server, dialer: Arc<Dialer>) -> Arc<Self> {
-        let (dialled, shunned_until, forks, favoured) = Default::default();
+        let (dialled, health, forks, favoured) = Default::default();
         let (cores, draw) = (1.into(), draw().into());
-        Arc::new(Self { server, dialer, dialled, shunned_until, forks, cores, draw, favoured })
+        Arc::new(Self { server, dialer, dialled, health, forks, cores, draw, favoured })
     }
 
-    pub async fn connection(&self, dial_patience: u32) -> Result<Connection, Failure> {
+    pub async fn connection(&self, timeout_factor: u32) -> Result<Connection, Failure> {
         let asked = Instant::now();
-        let mut dialled = self.dialled.lock().await;
+        let mut dialled = self.dialled.clone().lock_owned().await;
         match &*dialled {
-            Some((_, Ok(connection))) if connection.is_open() => Ok(connection.clone()),
-            Some((ended, Err(failure))) if *ended > asked => Err(failure.clone()),
-            _ => {
-                let result = self.dialer.dial(&self.server.address, dial_patience).await;
-                *dialled = Some((Instant::now(), result.clone()));
-                result
-            }
+            Some((_, Ok(connection))) if connection.is_open() => return Ok(connection.clone()),
+            Some((ended, Err(failure))) if *ended > asked => return Err(failure.clone()),
+            _ => {}
         }
-    }
-
-    /// Puts the server last for a while, which varies so that its clients return one by one.
-    pub fn shun(&self) {
-        self.shun_for_about(Duration::from_secs(10));
-    }
-
-    pub fn shun_briefly(&self) {
-        self.shun_for_about(Duration::from_secs(1));
-    }
-
-    fn shun_for_about(&self, mean: Duration) {
-        let pause = mean.mul_f64(rand::random_range(0.5..1.5));
-        *self.shunned_until.lock() = Some(Instant::now() + pause);
-    }
-
-    pub fn forgive(&self) {
-        *self.shunned_until.lock() = None;
-    }
-
-    pub fn is_shunned(&self) -> bool {
-        self.shunned_until.lock().is_some_and(|until| until > Instant::now())
+        let (dialer, health) = (self.dialer.clone(), self.health.clone());
+        let address = self.server.address.clone();
+        // Callers with short deadlines would otherwise never finish a dial, nor learn that it fails.
+        run_to_end(async move {
+            let result = dialer.dial(&address, timeout_factor, health).await;
+            *dialled = Some((Instant::now(), result.clone()));
+            result
+        })
+        .await
     }
 
     /// Prefers this server to all others from now on.
@@ -89,7 +73,7 @@ impl Link {
     /// A server is tried only after all of a lower tier.
     pub fn tier(&self) -> impl Ord + use<> {
         let is_preferred = self.dialer.config.prefer.as_ref() == Some(&self.server.address);
-        (self.is_shunned(), !is_preferred, self.cores.load(Relaxed) == 0)
+        (self.health.is_shunned(), !is_preferred, self.cores.load(Relaxed) == 0)
     }
 }
 

@@ -1,8 +1,12 @@
-//! Making a connection, and giving it up when its server falls silent.
+//! Making a connection.
 
-use super::{Connection, Failure, Watch};
+use super::{
+    Connection, Failure, Health,
+    liveness::{TICKS, Watch, Watchdog},
+};
 use crate::{
     ClientConfig,
+    rules::Shun,
     wire::{self, Counted, Socket, Traffic},
 };
 use bytes::Bytes;
@@ -12,14 +16,10 @@ use http::{HeaderValue, uri::Authority};
 use std::{
     io,
     sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, Instant},
 };
-use tokio::{net::TcpStream, time::sleep};
+use tokio::net::TcpStream;
 use tokio_rustls::{TlsConnector, rustls, rustls::pki_types::ServerName};
-
-/// Silence is counted in ticks of this client's own timer, not by the clock, so that a client that
-/// was itself paused or starved does not blame the server.
-const TICKS: u32 = 8;
 
 /// How to reach servers.
 pub(crate) struct Dialer {
@@ -29,7 +29,13 @@ pub(crate) struct Dialer {
     tls: Option<TlsConnector>,
 }
 
-type Driver = h2::client::Connection<Box<dyn Socket>>;
+/// A connection whose server has answered a ping.
+pub(super) struct Greeted {
+    requests: SendRequest<Bytes>,
+    driver: h2::client::Connection<Box<dyn Socket>>,
+    pings: PingPong,
+    round_trip: Duration,
+}
 
 impl Dialer {
     pub fn new(config: &ClientConfig) -> Result<Arc<Self>> {
@@ -42,11 +48,16 @@ impl Dialer {
         Duration::from_millis(self.config.liveness_ms)
     }
 
-    /// Gives up after a silence of `patience` times the liveness.
+    pub(super) fn tick(&self) -> Duration {
+        self.liveness() / TICKS
+    }
+
+    /// Gives up after a silence of `timeout_factor` times the liveness.
     pub async fn dial(
         self: &Arc<Self>,
         address: &str,
-        patience: u32,
+        timeout_factor: u32,
+        health: Arc<Health>,
     ) -> Result<Connection, Failure> {
         let invalid = format!("{address:?} is not host:port");
         let authority = address.parse::<Authority>().ok().filter(|parsed| parsed.port().is_some());
@@ -55,14 +66,23 @@ impl Dialer {
         let watch = Arc::new(Watch::default());
         // A server that has begun a handshake is not left in the middle of it, or in a rush all
         // its work would go to handshakes that are never finished.
-        let silence =
-            async { while !self.is_silent_for(patience * TICKS, &watch.traffic).await {} };
-        let (requests, mut driver, pings) = tokio::select! {
+        let silence = async {
+            let (received, ticks) = (&watch.traffic.bytes_received, timeout_factor * TICKS);
+            while !watch.stays_at(received.load(Relaxed), ticks, self.tick()).await {}
+        };
+        let greeted = tokio::select! {
             biased;
             greeted = self.greet(&authority, watch.traffic.clone()) => greeted,
-            () = silence => Err(io::ErrorKind::TimedOut.into()),
+            () = silence => Err(io::Error::new(io::ErrorKind::TimedOut, "the server is silent")),
+        };
+        let greeted = greeted.map_err(|error| self.dial_failure(address, &error));
+        // Noted here, since the caller may have given up.
+        match &greeted {
+            Ok(_) => health.note_answer(),
+            Err(Failure::NotSent(_)) => health.note_silence(),
+            Err(_) => health.shun(Shun::Long),
         }
-        .map_err(|error| dial_failure(address, &error))?;
+        let Greeted { requests, mut driver, pings, round_trip } = greeted?;
 
         let connection = Connection {
             requests,
@@ -73,10 +93,17 @@ impl Dialer {
         };
         let dialer = self.clone();
         tokio::spawn(async move {
+            let watchdog = Watchdog {
+                dialer: &dialer,
+                server: &authority,
+                health: &health,
+                watch: &watch,
+                round_trip,
+            };
             let silent = tokio::select! {
                 biased;
                 _ = &mut driver => false,
-                silent = dialer.watch(&authority, &watch, pings) => silent,
+                () = watchdog.run(pings) => true,
             };
             // Before the driver is dropped, which is what fails the calls.
             watch.ended_silent.get_or_init(|| silent);
@@ -85,11 +112,11 @@ impl Dialer {
     }
 
     /// Connects, and waits for a pong: a frozen server's kernel still accepts connections.
-    async fn greet(
+    pub(super) async fn greet(
         &self,
         server: &Authority,
         traffic: Arc<Traffic>,
-    ) -> io::Result<(SendRequest<Bytes>, Driver, PingPong)> {
+    ) -> io::Result<Greeted> {
         let address = self.config.via.get(server.as_str()).map_or(server.as_str(), String::as_str);
         let tcp = TcpStream::connect(address).await?;
         if self.tls.is_none() && !tcp.peer_addr()?.ip().is_loopback() {
@@ -113,6 +140,7 @@ impl Dialer {
             .await
             .map_err(io_error)?;
         let mut pings = driver.ping_pong().expect("the pings are taken only here");
+        let pinged = Instant::now();
         tokio::select! {
             biased;
             ended = &mut driver => {
@@ -120,52 +148,19 @@ impl Dialer {
             }
             pong = pings.ping(Ping::opaque()) => pong.map_err(io_error),
         }?;
-        Ok((requests, driver, pings))
+        Ok(Greeted { requests, driver, pings, round_trip: pinged.elapsed().min(self.liveness()) })
     }
 
-    /// False as soon as a tick has brought any bytes.
-    async fn is_silent_for(&self, ticks: u32, traffic: &Traffic) -> bool {
-        let before = traffic.bytes_received.load(Relaxed);
-        for _ in 0..ticks {
-            sleep(self.liveness() / TICKS).await;
-            if traffic.bytes_received.load(Relaxed) != before {
-                return false;
-            }
-        }
-        true
-    }
-
-    /// Returns when the connection must be given up: true if the server is silent, and false if
-    /// only this connection is.
-    async fn watch(&self, server: &Authority, watch: &Watch, mut pings: PingPong) -> bool {
-        let received = || watch.traffic.bytes_received.load(Relaxed);
-        loop {
-            if watch.waiting.load(Relaxed) == 0 {
-                watch.started_waiting.notified().await;
-            }
-            let before = received();
-            let silent_for = async |ticks| {
-                self.is_silent_for(ticks, &watch.traffic).await && received() == before
-            };
-            if !silent_for(1).await || watch.waiting.load(Relaxed) == 0 {
-                continue;
-            }
-            // Only one ping can be under way, and any bytes at all count as its answer.
-            let _ = futures::poll!(std::future::poll_fn(|cx| pings.poll_pong(cx)));
-            let _ = pings.send_ping(Ping::opaque());
-            if !silent_for(TICKS / 2 - 1).await {
-                continue;
-            }
-            // A tick may have passed unseen before the silence began, hence one fewer.
-            tokio::select! {
-                biased;
-                silent = silent_for(TICKS / 2 - 1) => if silent { return true },
-                Ok(_) = self.greet(server, Arc::default()) => {
-                    if received() == before {
-                        return false;
-                    }
-                }
-            }
+    fn dial_failure(&self, address: &str, error: &io::Error) -> Failure {
+        use io::ErrorKind::{ConnectionRefused, InvalidData, PermissionDenied};
+        let why = format!("cannot reach {address}: {error}");
+        let is_tls = error.get_ref().is_some_and(|inner| inner.is::<rustls::Error>());
+        if is_tls || matches!(error.kind(), InvalidData | PermissionDenied) {
+            Failure::Distrusted(why)
+        } else if error.kind() == ConnectionRefused && !self.config.via.contains_key(address) {
+            Failure::Down(why)
+        } else {
+            Failure::NotSent(why)
         }
     }
 }
@@ -174,14 +169,4 @@ fn io_error(error: h2::Error) -> io::Error {
     // The only thing that HTTP/2 keeps of a TLS alert is its kind.
     let kind = error.get_io().map_or(io::ErrorKind::Other, io::Error::kind);
     io::Error::new(kind, error)
-}
-
-fn dial_failure(address: &str, error: &io::Error) -> Failure {
-    use io::ErrorKind::{ConnectionRefused, InvalidData, PermissionDenied, TimedOut};
-    let why = format!("cannot reach {address}: {error}");
-    let is_tls = error.get_ref().is_some_and(|inner| inner.is::<rustls::Error>());
-    if is_tls || matches!(error.kind(), InvalidData | PermissionDenied) {
-        return Failure::Distrusted(Code::PermissionDenied.because(why));
-    }
-    Failure::NotSent { why, gone: matches!(error.kind(), ConnectionRefused | TimedOut) }
 }

@@ -1,19 +1,22 @@
 //! One HTTP/2 connection to a server, and its gRPC calls.
 
 mod dialer;
+mod health;
+mod liveness;
 
 pub(crate) use dialer::Dialer;
+pub(crate) use health::Health;
 
-use crate::wire::{self, Broken, Inbox, Traffic};
+use crate::{
+    rules::FailureKind,
+    wire::{self, Broken, Inbox},
+};
 use bytes::Bytes;
 use forkwood_trees::{Code, Error, Result};
 use h2::{RecvStream, SendStream, client::SendRequest};
 use http::{HeaderMap, HeaderValue, uri::Authority};
-use std::sync::{
-    Arc, OnceLock,
-    atomic::{AtomicUsize, Ordering::Relaxed},
-};
-use tokio::sync::Notify;
+use liveness::Watch;
+use std::sync::Arc;
 
 const USER_AGENT: &str = concat!("forkwood-rust/", env!("CARGO_PKG_VERSION"));
 
@@ -23,39 +26,35 @@ pub(crate) enum Failure {
     /// The server's own word.
     Refused(Error),
     /// No connection was made, as one end does not trust the other. Another server's may differ.
-    Distrusted(Error),
-    /// The call was not sent. `gone` if the server is dead or frozen, not just out of reach once.
-    NotSent { why: String, gone: bool },
+    Distrusted(String),
+    /// Nothing listens at the server's address, so its forks are gone.
+    Down(String),
+    NotSent(String),
     /// The call may have arrived.
-    Cut { why: String, gone: bool },
+    Cut(String),
+}
+
+impl Failure {
+    pub fn kind(&self) -> FailureKind {
+        match self {
+            Self::Refused(error) => FailureKind::Refused(error.code),
+            Self::Distrusted(_) => FailureKind::Distrusted,
+            Self::Down(_) => FailureKind::Down,
+            Self::NotSent(_) => FailureKind::NotSent,
+            Self::Cut(_) => FailureKind::Cut,
+        }
+    }
 }
 
 impl From<Failure> for Error {
     fn from(failure: Failure) -> Self {
         match failure {
-            Failure::Refused(error) | Failure::Distrusted(error) => error,
-            Failure::NotSent { why, .. } | Failure::Cut { why, .. } => {
+            Failure::Refused(error) => error,
+            Failure::Distrusted(why) => Code::PermissionDenied.because(why),
+            Failure::Down(why) | Failure::NotSent(why) | Failure::Cut(why) => {
                 Code::Unavailable.because(why)
             }
         }
-    }
-}
-
-#[derive(Default)]
-struct Watch {
-    traffic: Arc<Traffic>,
-    /// Calls that wait for the server. An idle connection is not watched, and costs nothing.
-    waiting: AtomicUsize,
-    started_waiting: Notify,
-    ended_silent: OnceLock<bool>,
-}
-
-/// Keeps the connection under watch.
-struct Waiting<'a>(&'a Watch);
-
-impl Drop for Waiting<'_> {
-    fn drop(&mut self) {
-        self.0.waiting.fetch_sub(1, Relaxed);
     }
 }
 
@@ -95,18 +94,19 @@ impl Connection {
         if let Some(ms) = self.max_lag_ms {
             request.headers_mut().insert(wire::MAX_LAG_HEADER, ms.into());
         }
-        let _waiting = self.waiting();
+        let unanswered_bytes = first.len();
+        let _waiting = self.watch.waiting(unanswered_bytes);
         let started = async { self.requests.clone().ready().await?.send_request(request, false) };
         let (response, mut outbox) = started.await.map_err(|error| {
             self.watch.ended_silent.get_or_init(|| false);
-            Failure::NotSent { why: format!("{}: {error}", self.authority), gone: false }
+            Failure::NotSent(format!("{}: {error}", self.authority))
         })?;
         // If this fails then so does the response, and with the better reason.
         let _ = outbox.send_data(first, last);
         let (head, body) = response.await.map_err(|error| self.cut(error.into()))?.into_parts();
         self.check_status(&head.headers)?;
         let inbox = Inbox::new(body, wire::MAX_RESPONSE_BYTES);
-        Ok(Call { connection: self.clone(), outbox, inbox })
+        Ok(Call { connection: self.clone(), unanswered_bytes, outbox, inbox })
     }
 
     /// A call with one request and one response.
@@ -118,18 +118,11 @@ impl Connection {
         Ok(response)
     }
 
-    fn waiting(&self) -> Waiting<'_> {
-        if self.watch.waiting.fetch_add(1, Relaxed) == 0 {
-            self.watch.started_waiting.notify_one();
-        }
-        Waiting(&self.watch)
-    }
-
     pub fn cut(&self, broken: Broken) -> Failure {
         let (Broken::Transport(why) | Broken::Protocol(why)) = broken;
-        let gone = self.watch.ended_silent.get() == Some(&true);
-        let why = if gone { "the server went silent" } else { &why };
-        Failure::Cut { why: format!("{}: {why}", self.authority), gone }
+        let was_silent = self.watch.ended_silent.get() == Some(&true);
+        let why = if was_silent { "the server went silent" } else { &why };
+        Failure::Cut(format!("{}: {why}", self.authority))
     }
 
     fn check_status(&self, headers: &HeaderMap) -> Result<(), Failure> {
@@ -144,6 +137,8 @@ impl Connection {
 /// A call in progress.
 pub(crate) struct Call {
     pub connection: Connection,
+    /// What may still be on its way to the server, and so explains a silence.
+    pub unanswered_bytes: usize,
     outbox: SendStream<Bytes>,
     inbox: Inbox<RecvStream>,
 }
@@ -161,7 +156,7 @@ impl Call {
     /// The next message, or `None` once the call has succeeded. Safe to cancel.
     pub async fn receive(&mut self) -> Result<Option<Bytes>, Failure> {
         let connection = &self.connection;
-        let _waiting = connection.waiting();
+        let _waiting = connection.watch.waiting(self.unanswered_bytes);
         let message = self.inbox.next().await.map_err(|broken| connection.cut(broken))?;
         if message.is_none() {
             let trailers = self.inbox.trailers().await.map_err(|broken| connection.cut(broken))?;
@@ -175,4 +170,11 @@ impl Call {
         let message = self.receive().await?;
         message.ok_or_else(|| self.connection.cut(Broken::Protocol("no response".into())))
     }
+}
+
+/// Runs `work` on a task of its own, so that it goes on if its caller gives up.
+pub(crate) async fn run_to_end<T: Send + 'static>(
+    work: impl Future<Output = Result<T, Failure>> + Send + 'static,
+) -> Result<T, Failure> {
+    tokio::spawn(work).await.unwrap_or_else(|error| Err(Failure::Cut(error.to_string())))
 }

@@ -12,7 +12,8 @@ use crate::{
     wire::{self, Response, ResponseBody, Weight},
 };
 use forkwood_trees::{
-    Answer, AttemptId, Code, Error, ExpectedRoots, Field, ForkId, Header, Op, Result, TreeId,
+    Answer, AttemptId, BlockNumber, Code, Error, ExpectedRoots, Field, ForkId, Header, Op, Result,
+    TreeId,
 };
 use parking_lot::Mutex;
 use smallvec::{SmallVec, smallvec};
@@ -83,6 +84,7 @@ pub(crate) struct Pipeline {
     client: Client,
     seat: Seat,
     id: ForkId,
+    base: BlockNumber,
     resume_token: u128,
     refusals: Refusals,
     call: Call,
@@ -120,7 +122,7 @@ impl Pipeline {
         resume_token: u128,
         base: Header,
     ) -> Fork {
-        let server_id = seat.0.server.id;
+        let link = seat.0.clone();
         let (sender, jobs) = mpsc::unbounded_channel();
         let attempt = Arc::new(Mutex::new(AttemptId(rand::random())));
         let refusals = Refusals::default();
@@ -128,6 +130,7 @@ impl Pipeline {
             client,
             seat,
             id,
+            base: base.number,
             resume_token,
             refusals: refusals.clone(),
             call,
@@ -143,7 +146,7 @@ impl Pipeline {
             known_lead: 0,
         };
         tokio::spawn(pipeline.run());
-        Fork { id, base, server_id, attempt, refusals, jobs: sender }
+        Fork { id, base, link, attempt, refusals, jobs: sender }
     }
 
     async fn run(mut self) {
@@ -173,6 +176,7 @@ impl Pipeline {
             && !commit_waits
             && self.unanswered.len() < WINDOW_REQUESTS
             && self.unanswered_bytes < WINDOW_BYTES;
+        self.call.unanswered_bytes = self.unanswered_bytes;
         let job = match self.next_job.take_if(|_| has_room) {
             Some(job) => Some(job),
             None => tokio::select! {
@@ -330,6 +334,9 @@ impl Pipeline {
                 }
             }
             ResponseBody::Verdict(verdict) if self.unanswered.is_empty() => {
+                if let Some(loss) = self.loss_if_stuck(&verdict).await {
+                    return Ok(Some(End::Lost(loss)));
+                }
                 let Commit { reply, .. } = self.commit.take().ok_or_else(misfit)?;
                 self.acked = seq;
                 return Ok(self.take_verdict(verdict, reply));
@@ -351,6 +358,11 @@ impl Pipeline {
         drop(reply.send(verdict.clone().into()));
         verdict.ok().map(End::Committed)
     }
+}
+
+/// Why a fork that has won answers nothing more.
+pub(crate) fn became(block: &Header) -> Error {
+    Code::ForkNotFound.because(format!("it became block {}", block.number))
 }
 
 fn misfit() -> Failure {

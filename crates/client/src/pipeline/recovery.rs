@@ -1,31 +1,30 @@
 //! What a pipeline does when its stream fails: resume the fork, or report its loss truthfully.
 
-use super::{Commit, End, Job, Pipeline, attach, misfit};
+use super::{Commit, End, Job, Pipeline, attach, became, misfit};
 use crate::{
     connection::Failure,
     proto,
+    rules::FailureKind,
     turns::Turn,
     wire::{Response, ResponseBody, verdict_or_unknown},
 };
-use forkwood_trees::{Code, Error, Result};
-use std::time::Duration;
+use forkwood_trees::{Code, Error, Header, Result};
+use std::time::{Duration, Instant};
+use tokio::time::{sleep, timeout};
 
-const RESUME_TRIES: u32 = 10;
+const RESUME_PAUSE_MS: std::ops::Range<u64> = 25..100;
 
 impl Pipeline {
     /// Takes the fork up on a new stream, or says why it is lost.
     pub(super) async fn resume(&mut self, mut failure: Failure) -> Result<()> {
-        let pause = self.client.cluster.dialer.liveness() / (2 * RESUME_TRIES);
-        for tries in 0..RESUME_TRIES {
-            let may_be_there = match &failure {
-                Failure::NotSent { gone, .. } | Failure::Cut { gone, .. } => !gone,
-                Failure::Refused(error) => error.code == Code::Overloaded,
-                Failure::Distrusted(_) => false,
-            };
-            if !may_be_there {
-                break;
+        let dialer = self.client.cluster.dialer.clone();
+        let limit = Duration::from_millis(dialer.config.resume_ms);
+        let mut waited = Duration::ZERO;
+        while failure.kind().rule().resumes && waited <= limit {
+            let started = Instant::now();
+            if !waited.is_zero() {
+                sleep(Duration::from_millis(rand::random_range(RESUME_PAUSE_MS))).await;
             }
-            tokio::time::sleep(if tries == 0 { Duration::ZERO } else { pause }).await;
             let resume = Some(proto::Resume {
                 fork: self.id.0.to_be_bytes().into(),
                 resume_token: self.resume_token.to_be_bytes().into(),
@@ -40,11 +39,28 @@ impl Pipeline {
                 Ok(_) => failure = misfit(),
                 Err(again) => failure = again,
             }
+            // A try that took longer than any dial does was itself paused.
+            waited += started.elapsed().min(dialer.liveness() + Duration::from_secs(1));
         }
         if !matches!(failure, Failure::Refused(_)) {
-            self.seat.0.shun();
+            self.seat.0.health.shun(failure.kind().rule().shun);
         }
         Err(Code::ForkNotFound.because(Error::from(failure).message))
+    }
+
+    /// Gives the fork up if its server cannot tell a commit's outcome though the others can, as when
+    /// its disk hangs. To ask them bars the attempt, so one that may yet win gets a second chance.
+    pub(super) async fn loss_if_stuck(&self, verdict: &Result<Header>) -> Option<Error> {
+        let unknown = verdict.as_ref().err().filter(|error| error.code == Code::OutcomeUnknown)?;
+        self.seat.0.health.shun(FailureKind::Refused(unknown.code).rule().shun);
+        let tip =
+            timeout(self.client.cluster.dialer.liveness(), self.client.tip()).await.ok()?.ok()?;
+        // A server that gave the tip is forgiven, and is not stuck.
+        let is_stuck =
+            self.seat.0.health.is_shunned() && (self.attempt_in_doubt || tip.number != self.base);
+        is_stuck.then(|| {
+            Code::ForkNotFound.because(format!("its server is stuck: {}", unknown.message))
+        })
     }
 
     /// Answers what is left, and every later job, without the fork's server.
@@ -54,10 +70,7 @@ impl Pipeline {
         let (lost, mut won) = match end {
             End::Closed => return,
             End::Lost(error) => (error, None),
-            End::Committed(block) => (
-                Code::ForkNotFound.because(format!("it became block {}", block.number)),
-                Some(block),
-            ),
+            End::Committed(block) => (became(&block), Some(block)),
         };
         for (count, reply) in unanswered.into_iter().flat_map(|request| request.replies) {
             drop(reply.send(vec![Err(lost.clone()); count].into()));

@@ -1,7 +1,10 @@
 //! Headers, ids and errors as generated messages and gRPC statuses, and back.
 
 use super::protobuf::{field_from_bytes, malformed};
-use crate::proto::{self, ErrorCode};
+use crate::{
+    proto::{self, ErrorCode},
+    rules::FailureKind,
+};
 use forkwood_trees::{BlockNumber, Code, Error, Header, Height, Result, TreeState};
 use http::HeaderValue;
 use tonic::{Code as Grpc, Status, metadata::BinaryMetadataValue};
@@ -47,14 +50,8 @@ pub fn from_status(status: &Status) -> Option<Error> {
 
 /// Once a change may have reached the log, only a verdict can say that it did not happen.
 pub fn verdict_or_unknown(error: Error) -> Error {
-    match error.code {
-        Code::Unavailable
-        | Code::Overloaded
-        | Code::Corrupt
-        | Code::Storage
-        | Code::PermissionDenied => Code::OutcomeUnknown.because(error.message),
-        _ => error,
-    }
+    let is_verdict = FailureKind::Refused(error.code).rule().is_verdict;
+    if is_verdict { error } else { Code::OutcomeUnknown.because(error.message) }
 }
 
 /// A cluster's name as gRPC encodes a binary header: in base64, without padding.

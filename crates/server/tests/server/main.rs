@@ -6,6 +6,7 @@ mod commit_outcome;
 mod digests;
 mod draining;
 mod expected_roots;
+mod failover;
 mod fork_order;
 mod last_resort;
 mod limits;

@@ -66,6 +66,17 @@ impl Proxy {
     pub fn freeze(&self) {
         self.state.send_modify(|state| state.replies_held_below = u64::MAX);
     }
+
+    /// Breaks the open connections, and lets new ones work again.
+    pub fn thaw(&self) {
+        self.hold_replies();
+        self.cut();
+    }
+
+    /// From now on nothing reaches the server, on new connections too.
+    pub fn isolate(&self) {
+        self.state.send_modify(|state| state.requests_held_below = u64::MAX);
+    }
 }
 
 async fn relay(client: TcpStream, server: String, state: Arc<watch::Sender<State>>, number: u64) {

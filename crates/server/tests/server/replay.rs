@@ -8,7 +8,7 @@ use futures::FutureExt;
 #[tokio::test(flavor = "multi_thread")]
 async fn a_lost_fork_is_rebuilt_with_its_checkpoints_and_without_its_failed_writes() {
     let mut cluster = Cluster::of(3).await;
-    let mut fork = ReplayableFork::open(&cluster.admin().await, None).await.unwrap();
+    let mut fork = ReplayableFork::open(&cluster.direct_client().await, None).await.unwrap();
     let spent = Write::default().with(TreeId::NULLIFIERS, [Field::from(1)]);
     let ops = vec![
         notes(1..9).into(),

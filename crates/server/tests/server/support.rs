@@ -117,6 +117,12 @@ impl Cluster {
         self.client("admin", Access::Admin).await
     }
 
+    /// An admin that goes past the proxies, and so can tell a dead server from a broken link.
+    pub async fn direct_client(&self) -> Client {
+        let config = self.client_config("admin", Access::Admin);
+        Client::connect(&ClientConfig { via: Default::default(), ..config }).await.unwrap()
+    }
+
     /// An ordinary gRPC channel to server 1.
     pub async fn channel(&self, name: &str, role: Access) -> Channel {
         self.channel_to(1, name, role).await

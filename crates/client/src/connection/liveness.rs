@@ -1,0 +1,163 @@
+//! Telling a silent server, or a dead connection, from one that is merely idle, distant or slow.
+
+use super::{Dialer, Health};
+use crate::wire::{STREAM_WINDOW_BYTES, Traffic};
+use h2::{Ping, PingPong};
+use http::uri::Authority;
+use std::{
+    future::poll_fn,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+use tokio::{sync::Notify, time::sleep};
+
+/// Silence is counted in ticks of this client's own timer, not by the clock, so that a client that
+/// was itself paused or starved does not blame the server. So many make up `liveness_ms`.
+pub(super) const TICKS: u32 = 8;
+/// After this many ticks of silence the server is passed over, and replayable forks start anew.
+const SUSPECT_TICKS: u32 = 3;
+/// A ping waits behind the requests before it, which are given the time that this rate needs.
+const SLOW_UPLINK_BYTES_PER_S: f64 = 128e3;
+const MAX_DOUBLINGS: u32 = 4;
+
+/// What a connection's calls tell its watch.
+#[derive(Default)]
+pub(super) struct Watch {
+    pub traffic: Arc<Traffic>,
+    /// Calls that wait for the server. An idle connection is not watched, and costs nothing.
+    waiting: AtomicUsize,
+    /// What those calls have sent and had no answer to.
+    unanswered_bytes: AtomicUsize,
+    /// The bytes received when a call last began to wait. While that is all, an answer is owed,
+    /// even if its caller has given up.
+    received_before_call: AtomicU64,
+    started_waiting: Notify,
+    /// Set when the connection has ended: true if it was given up for its silence.
+    pub ended_silent: OnceLock<bool>,
+}
+
+/// Keeps the connection under watch.
+pub(super) struct Waiting<'a> {
+    watch: &'a Watch,
+    bytes: usize,
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.watch.waiting.fetch_sub(1, Relaxed);
+        self.watch.unanswered_bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+impl Watch {
+    pub fn waiting(&self, unanswered_bytes: usize) -> Waiting<'_> {
+        // Flow control lets no more than this be on its way.
+        let bytes = unanswered_bytes.min(STREAM_WINDOW_BYTES as usize);
+        self.unanswered_bytes.fetch_add(bytes, Relaxed);
+        self.received_before_call.store(self.received(), Relaxed);
+        if self.waiting.fetch_add(1, Relaxed) == 0 {
+            self.started_waiting.notify_one();
+        }
+        Waiting { watch: self, bytes }
+    }
+
+    fn received(&self) -> u64 {
+        self.traffic.bytes_received.load(Relaxed)
+    }
+
+    fn is_owed_an_answer(&self) -> bool {
+        self.waiting.load(Relaxed) > 0 || self.received_before_call.load(Relaxed) == self.received()
+    }
+
+    /// False as soon as a tick ends with more bytes received than `before`.
+    pub async fn stays_at(&self, before: u64, ticks: u32, tick: Duration) -> bool {
+        for _ in 0..ticks {
+            sleep(tick).await;
+            if self.received() != before {
+                return false;
+            }
+        }
+        true
+    }
+}
+
+/// Watches one connection.
+pub(super) struct Watchdog<'a> {
+    pub dialer: &'a Dialer,
+    pub server: &'a Authority,
+    pub health: &'a Health,
+    pub watch: &'a Watch,
+    /// The shortest that a ping has taken.
+    pub round_trip: Duration,
+}
+
+impl Watchdog<'_> {
+    /// Returns when the connection must be given up.
+    pub async fn run(mut self, mut pings: PingPong) {
+        loop {
+            if !self.watch.is_owed_an_answer() {
+                self.watch.started_waiting.notified().await;
+            }
+            let before = self.watch.received();
+            if !self.stays_at(before, 1).await || !self.watch.is_owed_an_answer() {
+                continue;
+            }
+            // Only one ping can be under way, and any bytes at all count as its answer.
+            let _ = futures::poll!(poll_fn(|cx| pings.poll_pong(cx)));
+            let pinged = pings.send_ping(Ping::opaque()).map(|()| Instant::now());
+            tokio::select! {
+                biased;
+                Ok(_) = poll_fn(|cx| pings.poll_pong(cx)) => if let Ok(pinged) = pinged {
+                    self.note_round_trip(pinged.elapsed());
+                },
+                is_dead = self.stays_silent(before) => if is_dead { return },
+            }
+            self.health.note_answer();
+        }
+    }
+
+    fn note_round_trip(&mut self, round_trip: Duration) {
+        self.round_trip = self.round_trip.min(round_trip);
+        if round_trip < self.dialer.tick() {
+            self.health.replacements.store(0, Relaxed);
+        }
+    }
+
+    /// Follows a silence from its second tick on, and says whether it is the connection's end.
+    async fn stays_silent(&self, before: u64) -> bool {
+        if !self.stays_at(before, self.grace_ticks() + SUSPECT_TICKS - 1).await {
+            return false;
+        }
+        self.health.note_silence();
+        if !self.stays_at(before, TICKS / 2 - SUSPECT_TICKS).await {
+            return false;
+        }
+        tokio::select! {
+            biased;
+            // A tick may have passed unseen before the silence began, hence one fewer.
+            is_silent = self.stays_at(before, TICKS / 2 - 1) => is_silent,
+            // If the server greets a new connection, only this one is dead.
+            Ok(_) = self.dialer.greet(self.server, Arc::default()) => {
+                let is_dead = self.watch.received() == before;
+                self.health.replacements.fetch_add(is_dead.into(), Relaxed);
+                self.health.note_answer();
+                is_dead
+            }
+        }
+    }
+
+    /// The silence that distance and this client's own upload explain.
+    fn grace_ticks(&self) -> u32 {
+        let doublings = self.health.replacements.load(Relaxed).min(MAX_DOUBLINGS);
+        let bytes = self.watch.unanswered_bytes.load(Relaxed).min(STREAM_WINDOW_BYTES as usize);
+        let upload = Duration::from_secs_f64((bytes << doublings) as f64 / SLOW_UPLINK_BYTES_PER_S);
+        (self.round_trip + upload).div_duration_f64(self.dialer.tick()) as u32
+    }
+
+    async fn stays_at(&self, before: u64, ticks: u32) -> bool {
+        self.watch.stays_at(before, ticks, self.dialer.tick()).await
+    }
+}

@@ -1,0 +1,73 @@
+//! A fork's acknowledged changes, from which an equal fork can be made.
+
+use crate::{Client, Fork};
+use forkwood_trees::{Answer, Code, Header, Op, Read, Result};
+use futures::{StreamExt, stream};
+
+/// Bounds the witnesses that a replay has in memory.
+const BATCHES_IN_FLIGHT: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Record {
+    /// Batched as they were submitted, so that no request is larger than one that a server took.
+    changes: Vec<Vec<Op>>,
+    /// The last that were read, and how many batches came before them.
+    roots: Option<(usize, Answer)>,
+}
+
+impl Record {
+    pub fn note(&mut self, ops: Vec<Op>, answers: &[Result<Answer>]) {
+        let mut batch = Vec::new();
+        for (op, answer) in ops.into_iter().zip(answers) {
+            match (op, answer) {
+                (Op::Read(Read::Roots), Ok(roots)) => {
+                    self.push(std::mem::take(&mut batch));
+                    self.roots = Some((self.changes.len(), roots.clone()));
+                }
+                (Op::Read(_), _) | (_, Err(_)) => {}
+                (change, Ok(_)) => batch.push(change),
+            }
+        }
+        self.push(batch);
+    }
+
+    fn push(&mut self, batch: Vec<Op>) {
+        if !batch.is_empty() {
+            self.changes.push(batch);
+        }
+    }
+
+    /// Makes a new fork of `base` with the changes, and checks it against the last roots.
+    pub async fn replay(&self, client: &Client, base: &Header) -> Result<Fork> {
+        let fork = client.fork(Some(base.number)).await?;
+        if fork.base() != base {
+            let why = format!("block {} is not the one that was forked", base.number);
+            return Err(Code::Corrupt.because(why));
+        }
+        let checked = self.roots.as_ref().map_or(0, |(batches, _)| *batches);
+        apply(&fork, &self.changes[..checked]).await?;
+        if let Some((_, seen)) = &self.roots {
+            let roots = Answer::Roots(fork.roots().await?);
+            if roots != *seen {
+                return Err(Code::Corrupt.because(format!("replay gave {roots:?}, not {seen:?}")));
+            }
+        }
+        apply(&fork, &self.changes[checked..]).await?;
+        Ok(fork)
+    }
+}
+
+async fn apply(fork: &Fork, batches: &[Vec<Op>]) -> Result<()> {
+    let submitted = stream::iter(0..batches.len()).map(|at| fork.submit(batches[at].clone()));
+    let mut answered = submitted.buffered(BATCHES_IN_FLIGHT);
+    while let Some(answers) = answered.next().await {
+        match answers.into_iter().find_map(Result::err) {
+            Some(refusal) if refusal.code.is_about_content() => {
+                return Err(Code::Corrupt.because(format!("replay was refused: {refusal}")));
+            }
+            Some(error) => return Err(error),
+            None => {}
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,116 @@
+//! A pause loses no fork, and holds up neither a replayable fork nor a caller with a deadline.
+
+use crate::support::*;
+use forkwood_client::{Client, ClientConfig, ReplayableFork};
+use forkwood_server::credentials::Access;
+use forkwood_trees::*;
+use futures::FutureExt;
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// It never gives a fork up, so only a rebuild can get past a silent server.
+async fn watchful_client(cluster: &Cluster) -> Client {
+    let config = cluster.client_config("a", Access::Admin);
+    let config = ClientConfig { liveness_ms: 1000, resume_ms: 3_600_000, ..config };
+    Client::connect(&config).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fork_outlives_dials_that_its_server_leaves_unanswered() {
+    let cluster = Cluster::of(1).await;
+    let fork = watchful_client(&cluster).await.fork(None).await.unwrap();
+    let (proxy, before) = (cluster.proxy(1), cluster.proxy(1).connections_accepted());
+    proxy.freeze();
+    let written = fork.write(notes(1..4));
+    until(async || proxy.connections_accepted() >= before + 3).await;
+    proxy.thaw();
+    written.await.unwrap();
+    assert_eq!(note_count(&fork).await, 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replayable_fork_leaves_a_silent_server_and_applies_each_write_once() {
+    let cluster = Cluster::of(3).await;
+    let client = watchful_client(&cluster).await;
+    let mut fork = ReplayableFork::open(&client, None).await.unwrap();
+    let before = [notes(1..9).into(), Read::Roots.into(), Op::Checkpoint, notes(9..20).into()];
+    let after = [notes(20..30).into(), Read::Roots.into(), Op::Revert, Read::Roots.into()];
+    let plain = client.fork(None).await.unwrap();
+    let expected = plain.submit([&before[..], &after].concat()).await;
+
+    fork.submit(before.into()).await;
+    let silent = fork.server();
+    cluster.proxy(silent).freeze();
+    assert_eq!(fork.submit(after.into()).await, expected[4..]);
+    assert_ne!(fork.server(), silent);
+    assert_eq!(Ok(Answer::Roots(fork.commit(vec![]).await.unwrap().trees)), expected[1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commit_on_a_silent_server_makes_one_block_whether_or_not_it_arrived() {
+    for arrives in [true, false] {
+        let cluster = Cluster::of(3).await;
+        let client = watchful_client(&cluster).await;
+        let mut fork = ReplayableFork::open(&client, None).await.unwrap();
+        fork.submit(vec![notes(1..9).into()]).await;
+        let proxy = cluster.proxy(fork.server());
+        if arrives {
+            proxy.freeze()
+        } else {
+            proxy.isolate()
+        }
+        let block = fork.commit(vec![]).await.unwrap();
+        assert_eq!((block.number, block.trees[0].size), (BlockNumber(1), 8));
+
+        // Its base is the tip again, so a second attempt would win.
+        client.rewind(block.number, block.parent).await.unwrap();
+        assert_eq!(fork.rebuild().await.unwrap_err().code, Code::ForkNotFound);
+        assert_eq!(fork.commit(vec![]).await.unwrap(), block);
+        assert_eq!(client.tip().await.unwrap().number, BlockNumber(0));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fork_that_rebuilds_when_lost_hides_its_servers_death() {
+    let mut cluster = Cluster::of(3).await;
+    let client = cluster.direct_client().await;
+    let mut fork = ReplayableFork::open(&client, None).await.unwrap().rebuilding_when_lost();
+    fork.submit(vec![notes(1..9).into()]).await;
+    for commits in [false, true] {
+        let dead = fork.server();
+        cluster.stop(dead).await;
+        if commits {
+            assert_eq!(fork.commit(vec![]).await.unwrap().trees[0].size, 9);
+        } else {
+            assert_eq!(fork.submit(vec![notes(9..10).into()]).await, [Ok(Answer::Written)]);
+        }
+        cluster.start(dead);
+        until(async || client.on(dead).tip().await.is_ok()).await;
+    }
+    assert_eq!(fork.rebuilds(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn calls_with_a_short_deadline_leave_a_silent_server() {
+    let cluster = Cluster::of(3).await;
+    let config = cluster.client_config("a", Access::Reader);
+    let prefer = Some(config.servers[0].clone());
+    let client =
+        Client::connect(&ClientConfig { prefer, liveness_ms: 4000, ..config }).await.unwrap();
+    client.tip().await.unwrap();
+    cluster.proxy(1).freeze();
+    until(async || timeout(Duration::from_millis(300), client.tip()).await.is_ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fork_whose_caller_gives_up_while_it_opens_is_closed() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.admin().await;
+    client.tip().await.unwrap();
+    for _ in 0..10 {
+        client.fork(None).now_or_never();
+    }
+    until(async || counter(&client, 1, "forks_opened").await == 10).await;
+    until(async || client.forks_on(1).await.unwrap().is_empty()).await;
+    assert_eq!(counter(&client, 1, "forks_lost").await, 0);
+}
