@@ -9,7 +9,8 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [stored-levels](stored-levels.md) | Which levels to store, and which to recompute |
 | | [padding](padding.md) | How to make Aztec's empty leaves nearly free |
 | Forks | [trails](trails.md) | How validators share one execution |
-| | [previews](previews.md) | How a server runs a block before its validators do |
+| | [previews](previews.md), [publishing](publishing.md) | How a server runs a block before its validators do, and nobody learns of it sooner |
+| | [proving-commits](proving-commits.md) | How one server's bad disk is kept out of the chain |
 | | [scheduling](scheduling.md) | How bulk work gives way to reads |
 | | [memory-budgets](memory-budgets.md) | How no client can run a server out of memory |
 | Storage | [layers-and-links](layers-and-links.md) | How a layer is the same bytes on every server |

@@ -1,5 +1,7 @@
 # Running a block ahead of its validators
 
+[Publishing](publishing.md) has since replaced the offers and marks described here.
+
 ## Problem
 
 A slot is two chains of 296 round trips: the proposer's, and then that of the first validator on each other server, which had

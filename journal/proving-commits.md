@@ -1,0 +1,52 @@
+# Proving a commit
+
+## Problem
+
+One lost 4 KiB write on one follower made all three voters accept a nullifier twice. A checksum shows that a record was once
+written, not that it is the newest, and every other server took the layer of the fork's server on its checksums alone. The layer
+also gave fresh checksums to neighbours that were read a second time, so damage that no fork had touched could spread too.
+
+## What a fork takes from its base
+
+Only two things: the old versions of the leaves that it changes, and the siblings of their paths. A step is linked to a leaf only
+if that leaf's own key and link make it the low leaf, so the key indexes need no proof. If those leaves and siblings hash to the
+base's root, the new root is the right one.
+
+The hard part is that they must be *the very bytes that were used*. A record can be stale when the fork reads it and repaired when the
+proof does.
+
+| Design | Cost | Verdict |
+|---|---|---|
+| Copy every leaf and sibling into the trail as it is read | On paper: 15 MB more for each of 30 builders, of which 29 lose | No |
+| Read them again, and hash both the old and the new root from that | On paper: 0.73 million hashes for a default block | No: the fork has the new hashes already |
+| Have a second server check the layer against its own parent | A round trip and a proof on the commit's path, and nothing for an embedded store | No |
+| **Read them again, hash the old root, and compare with what the trail used** | 0.44 million hashes, and 8 bytes a node | Kept |
+
+The comparison needs no copies. A `Link` change and the `Add` after it spell out the low leaf as it was taken to be, and an `Update`
+all of it but the value, which is overwritten and so does not matter. Each overlay node has a 64-bit fingerprint of the siblings
+that went into its run. A later branch may cut a run short, but the siblings above the cut are then on or beside a changed path, so
+the proof has their old values too, and one fingerprint for the whole run is enough. The fingerprint guards against disks, which do not
+choose their errors.
+
+The proof hashes whole groups from their leaves' contents, and the layer is built from those same leaves.
+
+## Other servers
+
+The log entry carries a 128-bit digest of the layer's records, key lists included. A layer is the same bytes on every server, so a
+pulled one is checked by one pass of xxh3. One that is adopted from a validator's fork reads its neighbours from that server's own
+disk, and the same digest checks those. Equal roots alone would not: they say nothing of the neighbours' bytes, or of a group that is
+left out because a stale read made it look unchanged.
+
+The digest only saves work. If it is missing, as in a log of format 1, or differs, the server proves the block itself. So a later
+change to the layer's format cannot make an old log entry unusable. It rides in front of the steps because a new field would have
+changed how every stored entry is decoded.
+
+## When a proof fails
+
+All forks of that block on that server are lost, and not only those on the same branch: any of them may have read the same page, and
+telling which would need the copies that were avoided. The trail and the cache of low levels are dropped, and the store is told which
+groups' paths to examine.
+
+With the proof and before pages had ages, the three scripts that had put a double spend, a wrong root and an old balance on every
+voter each ended with `fork_not_found` at the commit and an untouched chain. Two still showed wrong *reads* on the damaged server,
+which no proof of a commit can stop.
