@@ -38,3 +38,14 @@ fn the_lifecycle_suite_ends_with_a_copied_state_that_verifies() {
     let names = names("lifecycle --history-blocks 4", |ms| ms["value"].as_f64() > Some(0.0));
     assert!(names.contains("empty disk") && names.ends_with("verify\n"), "{names}");
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn the_probe_is_answered_beside_each_neighbour() {
+    let suite = "neighbours --duration-ms 50 --memory-mib 512";
+    let names = names(suite, |figure| figure["value"].as_f64() > Some(0.0));
+    for neighbour in ["idle server", "large inserts", "frozen", "full share", "dead holder"] {
+        let probes = names.lines().filter(|name| name.starts_with("slowest"));
+        assert_eq!(probes.filter(|name| name.contains(neighbour)).count(), 4, "{names}");
+    }
+}

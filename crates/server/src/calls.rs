@@ -56,6 +56,12 @@ fn role_for(path: &str) -> Access {
     }
 }
 
+/// Whether a call may run beside the forks. Whatever is not listed may not.
+fn has_a_fixed_cost(path: &str) -> bool {
+    let method = path.strip_prefix("/forkwood.v1.Forkwood/");
+    matches!(method, Some("Tip" | "WatchTip" | "GetHeader" | "CanonicalAt" | "Outcome"))
+}
+
 impl Router {
     pub fn new(node: Arc<Node>) -> (Arc<Self>, HealthReporter) {
         let (reporter, health) = tonic_health::server::health_reporter();
@@ -109,8 +115,11 @@ impl Router {
             }
             return;
         }
-        let runtime: &Handle =
-            if role == Access::Peer { self.node.replica.runtime() } else { &self.node.runtime };
+        let runtime: &Handle = match role {
+            Access::Peer => self.node.replica.runtime(),
+            _ if has_a_fixed_cost(path) => &self.node.runtime,
+            _ => &self.node.control,
+        };
         let (routes, peer) = (self.routes.clone(), caller.connection.clone());
         let header = request.headers().get(ENTRY_BYTES_HEADER).filter(|_| role == Access::Peer);
         let entry_bytes = header.and_then(|bytes| bytes.to_str().ok()?.parse::<u64>().ok());

@@ -31,6 +31,8 @@ pub(crate) struct Node {
     pub replica: Replica,
     /// The runtime for clients' work. Peers' work runs on the replica's.
     pub runtime: Handle,
+    /// That of the [`crate::tasks::ControlThreads`].
+    pub control: Handle,
     pub admission: Arc<Admission>,
     pub forks: Forks,
     pub writes: Arc<RecentWrites>,
@@ -63,6 +65,7 @@ impl Node {
         config: ServerConfig,
         replica: Replica,
         tasks: Tasks,
+        control: Handle,
         monitor_address: SocketAddr,
     ) -> Arc<Self> {
         let memory = Memory::new(config.memory_bytes(), config.release_memory);
@@ -71,6 +74,7 @@ impl Node {
         Arc::new(Self {
             replica,
             runtime: Handle::current(),
+            control,
             forks: Forks::default(),
             writes: Arc::new(RecentWrites::new(sizes.write_cache_bytes)),
             admission: Admission::new(sizes),

@@ -1,8 +1,16 @@
 //! A server's life: founding its data, starting, and stopping without cutting a slot short.
 
 use crate::{
-    ServerConfig, admission, calls::Router, crowding, forks::LiveFork, lag, listener::Listener,
-    monitor, node::Node, tasks::Tasks, upkeep,
+    ServerConfig, admission,
+    calls::Router,
+    crowding,
+    forks::LiveFork,
+    lag,
+    listener::Listener,
+    monitor,
+    node::Node,
+    tasks::{ControlThreads, Tasks},
+    upkeep,
 };
 use forkwood_replica::Replica;
 use forkwood_trees::{Genesis, Result};
@@ -30,8 +38,9 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     let listener = Listener::bind(&config).await?;
     let monitor = monitor::Listener::bind(&config).await?;
     let replica = Replica::start(config.replica_config()?).await?;
+    let control = ControlThreads::start()?;
     let (tasks, owner) = Tasks::new();
-    let node = Node::new(config, replica, tasks, monitor.address);
+    let node = Node::new(config, replica, tasks, control.handle().clone(), monitor.address);
     crowding::advertise(&node);
     let (router, health) = Router::new(node.clone());
     health.set_service_status("", tonic_health::ServingStatus::NotServing).await;
@@ -40,7 +49,7 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     node.spawn(crowding::run(node.clone()));
     node.spawn(lag::run(node.clone()));
     node.spawn(listener.run(router));
-    node.spawn(monitor.run(node.clone()));
+    node.spawn_on(&node.control, monitor.run(node.clone()));
     let (id, address) = (node.config.id, &node.config.member()?.address);
     tracing::info!(id, address, monitor = %node.monitor_address, "listening");
 

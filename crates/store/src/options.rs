@@ -3,6 +3,7 @@
 use crate::Spread;
 use forkwood_disk::Disk;
 use std::time::Duration;
+use sysinfo::{Process, ProcessRefreshKind, ProcessesToUpdate};
 
 /// What a key takes in the window's index.
 pub const WINDOW_KEY_BYTES: u64 = 18;
@@ -40,7 +41,13 @@ pub struct Options {
 pub fn memory_bytes() -> u64 {
     let mut system = sysinfo::System::new();
     system.refresh_memory();
-    system.cgroup_limits().map_or(system.total_memory(), |c| c.total_memory)
+    // A container may see the host's whole tree of cgroups, or only its own as the root.
+    let own = sysinfo::Pid::from_u32(std::process::id());
+    let (only_own, no_details) =
+        (ProcessesToUpdate::Some(&[own]), ProcessRefreshKind::nothing().without_tasks());
+    system.refresh_processes_specifics(only_own, false, no_details);
+    let cgroups = [system.process(own).and_then(Process::cgroup_limits), system.cgroup_limits()];
+    cgroups.into_iter().flatten().map(|it| it.total_memory).fold(system.total_memory(), u64::min)
 }
 
 impl Default for Options {

@@ -1,6 +1,6 @@
 //! `forkwood timings`.
 
-use crate::timings::{Figure, Setup, aztec, lifecycle, operations, three_digits};
+use crate::timings::{Figure, Setup, aztec, lifecycle, neighbours, operations, three_digits};
 use crate::{arguments::history_blocks, output, signals::until_stopped};
 use anyhow::Result;
 use std::time::Duration;
@@ -36,6 +36,18 @@ enum Suite {
     },
     /// Every operation through the library, the client and `run`, with every key shape
     Operations,
+    /// A small fork's slowest answers beside large inserts, a frozen or greedy client, a dead holder
+    Neighbours {
+        /// How long the probe runs beside each
+        #[arg(long, default_value_t = 5000, value_parser = clap::value_parser!(u64).range(1..=60_000))]
+        duration_ms: u64,
+        /// The cores of the measured server
+        #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
+        cores: u16,
+        /// Its `memory_bytes`, in MiB
+        #[arg(long, default_value_t = 8192, value_parser = clap::value_parser!(u32).range(512..))]
+        memory_mib: u32,
+    },
     /// Seeding, restarts, catching up and `verify`
     Lifecycle {
         /// The history window, which is filled first
@@ -54,6 +66,14 @@ impl Args {
             Suite::Aztec { duration_ms } => {
                 let duration = Duration::from_millis(duration_ms);
                 self.print_figures(until_stopped(aztec::run(&setup, dir, duration)).await?)
+            }
+            Suite::Neighbours { duration_ms, cores, memory_mib } => {
+                let conditions = neighbours::Conditions {
+                    duration: Duration::from_millis(duration_ms),
+                    cores: cores.into(),
+                    memory_bytes: u64::from(memory_mib) << 20,
+                };
+                self.print_figures(until_stopped(neighbours::run(&setup, dir, &conditions)).await?)
             }
             Suite::Operations => {
                 self.print_rows(until_stopped(operations::run(&setup, dir)).await?)

@@ -3,6 +3,7 @@
 pub mod aztec;
 mod door;
 pub mod lifecycle;
+pub mod neighbours;
 pub mod operations;
 mod script_pipe;
 
@@ -97,4 +98,22 @@ async fn timed<T>(work: impl Future<Output = Result<T>>) -> Result<(Duration, T)
     let started = std::time::Instant::now();
     let value = work.await?;
     Ok((started.elapsed(), value))
+}
+
+/// Runs `spawn` on the first cores that this process may use. A child inherits that limit.
+#[cfg(target_os = "linux")]
+fn on_cores(cores: usize, spawn: impl FnOnce() -> Result<()>) -> Result<()> {
+    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+    let (allowed, mut chosen) = (sched_getaffinity(None)?, CpuSet::new());
+    let usable = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core));
+    usable.take(cores).for_each(|core| chosen.set(core));
+    sched_setaffinity(None, &chosen)?;
+    let spawned = spawn();
+    sched_setaffinity(None, &allowed)?;
+    spawned
+}
+
+#[cfg(not(target_os = "linux"))]
+fn on_cores(_: usize, _: impl FnOnce() -> Result<()>) -> Result<()> {
+    anyhow::bail!("these timings need Linux, to hold a server to a number of cores")
 }

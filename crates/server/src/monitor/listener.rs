@@ -51,7 +51,7 @@ impl Listener {
             let place = places.clone().acquire_owned().await.expect("it is never closed");
             let (tcp, from) = accept(&self.tcp).await;
             let conversation = converse(monitor.clone(), self.tls.clone(), tcp, from.ip());
-            node.spawn(async move {
+            node.spawn_on(&node.control, async move {
                 if let Ok(Err(error)) = timeout(PATIENCE, conversation).await {
                     tracing::debug!(%from, "monitor connection ended: {error}");
                 }

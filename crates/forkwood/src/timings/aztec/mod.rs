@@ -6,7 +6,7 @@
 mod paths;
 mod requests;
 
-use super::{Blocks, Figure, Setup, accepted, timed};
+use super::{Blocks, Figure, Setup, accepted, on_cores, timed};
 use anyhow::Result;
 use forkwood_bench::{Percentiles, Workload, data::process_cpu};
 use forkwood_client::{Client, Fork};
@@ -185,22 +185,4 @@ impl Suite<'_> {
         self.client = Client::connect(&self.cluster.client_config()?).await?;
         Ok(())
     }
-}
-
-/// Runs `spawn` on the first cores that this process may use. A child inherits that limit.
-#[cfg(target_os = "linux")]
-fn on_cores(cores: usize, spawn: impl FnOnce() -> Result<()>) -> Result<()> {
-    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-    let (allowed, mut chosen) = (sched_getaffinity(None)?, CpuSet::new());
-    let usable = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core));
-    usable.take(cores).for_each(|core| chosen.set(core));
-    sched_setaffinity(None, &chosen)?;
-    let spawned = spawn();
-    sched_setaffinity(None, &allowed)?;
-    spawned
-}
-
-#[cfg(not(target_os = "linux"))]
-fn on_cores(_: usize, _: impl FnOnce() -> Result<()>) -> Result<()> {
-    anyhow::bail!("these timings need Linux, to hold a server to a number of cores")
 }
