@@ -3,7 +3,7 @@
 //!     cargo run --release -p forkwood-store --example keys -- [ENTRIES] [BLOCKS] [SHAPE]
 
 use forkwood_disk::Disk;
-use forkwood_store::keys::{FoldedKeys, KeysBuilder, Search, SortedKeys, WindowKeys};
+use forkwood_store::keys::{FoldedKeys, KeysBuilder, Scope, Search, SortedKeys, WindowKeys};
 use forkwood_trees::{BlockNumber, Field, LeafIndex, Result, TreeId, seed::mix};
 use futures::executor::block_on;
 use rayon::prelude::*;
@@ -60,12 +60,12 @@ fn folded(shape: Shape, built: u64, blocks: u64) -> Result<()> {
     (0..built.div_ceil(BLOCK_KEYS)).into_par_iter().try_for_each(|n| {
         builder.add_unsorted(&entries(shape, n * BLOCK_KEYS..built.min((n + 1) * BLOCK_KEYS)))
     })?;
-    builder.finish(&key_at)?;
+    builder.finish(Scope { tree: TreeId(0), parts: [1].into() }, BlockNumber(0), &key_at)?;
     let (build_ms, start) = (ms(start), Instant::now());
     let index = FoldedKeys::open(&disk, dir.path())?;
     println!("  folded: {built} built unsorted in {build_ms:.0} ms, opened in {:.1}", ms(start));
 
-    let names = || index.files().into_iter().map(|(name, bytes)| (name, bytes.len()));
+    let names = || index.segments().into_iter();
     let (mut seen, mut written): (HashSet<_>, usize) = (names().collect(), 0);
     let (mut add_ms, mut size) = (Vec::new(), built);
     leaf_reads.store(0, Relaxed);

@@ -1,8 +1,9 @@
 //! Repairs what reads, folds and the scrub found damaged, while the store serves.
 //!
-//! Records and the bodies of layers come from any peer. Links and a whole base's key index are
-//! worked out again here, and a spread base fetches the index's part again.
+//! Records and the bodies of layers come from any peer. Links and the key index are worked out
+//! again here.
 
+use crate::base::index::Index;
 use crate::base::{Base, PartId, Record};
 use crate::chain::Chain;
 use crate::forest::Shelf;
@@ -58,7 +59,7 @@ impl<'a> Repair<'a> {
                 layers.iter().filter(|layer| still_damaged(self.layer(layer))).count() > 0;
         }
         noted.records.retain(|&(tree, record)| still_damaged(self.record(tree, record)));
-        noted.keys.retain(|&(part, tree)| still_damaged(self.keys(part, tree)));
+        noted.keys.retain(|&tree| still_damaged(self.keys(tree)));
         let mut damage = self.base.damage.lock();
         damage.layers |= noted.layers;
         damage.records.extend(noted.records);
@@ -85,25 +86,15 @@ impl<'a> Repair<'a> {
         })
     }
 
-    fn keys(&self, id: PartId, tree: TreeId) -> Result<bool> {
-        let keys = self.base.part(id).ok().and_then(|part| part.keys(tree));
-        let Some(error) = keys.and_then(|keys| keys.scrub(&mut |_| Ok(())).err()) else {
+    fn keys(&self, tree: TreeId) -> Result<bool> {
+        let is_sound = |index: Arc<Index>| index.keys.scrub(&mut |_| Ok(())).is_ok();
+        if !self.base.unindexed_trees().contains(&tree)
+            && self.base.index(tree).is_none_or(is_sound)
+        {
             return Ok(false);
-        };
-        tracing::warn!(%error, part = %id, "replacing a damaged key index");
-        match &self.base.remote {
-            Some(remote) if remote.reports_of(id).is_empty() => return Err(error),
-            Some(_) => self.base.give_up(id)?,
-            None => {
-                // Commits use the shared pool, and would wait there until this was over.
-                let pool = rayon::ThreadPoolBuilder::new()
-                    .num_threads(rayon::current_num_threads().div_ceil(2));
-                let pool =
-                    pool.build().map_err(|error| Code::Overloaded.because(error.to_string()))?;
-                pool.install(|| self.base.rebuild_keys(id, self.base.layout(tree)?))?;
-            }
         }
-        Ok(true)
+        tracing::warn!(%tree, "building the key index again");
+        self.base.rebuild_keys(self.base.layout(tree)?, &self.shelf.layers).map(|()| true)
     }
 
     /// The mapping shows the new bytes at once, and no sound record changes.

@@ -26,13 +26,12 @@ impl Forest {
         }
         let held: Vec<_> = self.base.held().iter().map(|part| part.id).collect();
         for id in held {
-            for layout in &self.base.layouts {
+            for layout in self.base.layouts.iter() {
                 let Ok(part) = self.base.part(id) else { break };
                 self.scrub_records(&part, layout, pace)?;
-                self.scrub_keys(&part, layout.tree, pace)?;
             }
         }
-        Ok(())
+        self.trees().try_for_each(|tree| self.scrub_keys(tree, pace))
     }
 
     pub fn scrub_layer(&self, layer: &Layer) {
@@ -65,12 +64,10 @@ impl Forest {
         Ok(())
     }
 
-    fn scrub_keys(&self, part: &Part, tree: TreeId, pace: Pace) -> Result<()> {
-        let Some(keys) = part.keys(tree) else { return Ok(()) };
-        match keys.scrub(&mut |bytes| pace(bytes / KEYS_HASTE)) {
-            Err(error) if error.code == Code::Corrupt => {
-                drop(self.base.damaged_keys(part.id, tree, error))
-            }
+    fn scrub_keys(&self, tree: TreeId, pace: Pace) -> Result<()> {
+        let Some(index) = self.base.index(tree) else { return Ok(()) };
+        match index.keys.scrub(&mut |bytes| pace(bytes / KEYS_HASTE)) {
+            Err(error) if error.code == Code::Corrupt => drop(self.base.damaged_keys(tree, error)),
             result => result?,
         }
         Ok(())

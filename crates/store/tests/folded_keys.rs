@@ -3,8 +3,8 @@
 mod shapes;
 
 use forkwood_disk::{Disk, Simulator};
-use forkwood_store::keys::{FoldedKeys, KeysBuilder, Search, Shape};
-use forkwood_trees::{BlockNumber, Code, Field, LeafIndex, Result};
+use forkwood_store::keys::{FoldedKeys, KeysBuilder, Scope, Search, Shape};
+use forkwood_trees::{BlockNumber, Code, Field, LeafIndex, Result, TreeId};
 use futures::executor::block_on;
 use rand::Rng;
 use shapes::{KeyShape, Keys};
@@ -12,6 +12,10 @@ use std::{collections::BTreeSet, fs, path::Path};
 
 /// Small enough that a few thousand keys fill many files in every level.
 const TINY: Shape = Shape { block_entries: 40, segment_entries: [100, 500, 900], run_entries: 700 };
+
+fn scope() -> Scope {
+    Scope { tree: TreeId(0), parts: [1].into() }
+}
 
 struct Leaves {
     source: Keys,
@@ -37,7 +41,7 @@ impl Leaves {
     fn build(&mut self, disk: &Disk, dir: &Path, count: usize) -> FoldedKeys {
         let builder = KeysBuilder::shaped(disk, dir, self.shape).unwrap();
         self.append(count).chunks(90).for_each(|keys| builder.add_unsorted(keys).unwrap());
-        builder.finish(&self.key_at()).unwrap();
+        builder.finish(scope(), BlockNumber(0), &self.key_at()).unwrap();
         FoldedKeys::open_shaped(disk, dir, self.shape).unwrap()
     }
 
@@ -50,16 +54,10 @@ impl Leaves {
             probes.extend([key, self.source.near(key)]);
         }
         let key = |index: &LeafIndex| self.keys[index.0 as usize];
-        let asked = probes.iter().map(|probe| (index, Search::Low, *probe));
-        let suggestions = block_on(FoldedKeys::suggestions(asked)).unwrap();
         let candidates = block_on(index.candidates(Search::Low, &probes)).unwrap();
-        for ((probe, found), suggestion) in probes.iter().zip(candidates).zip(suggestions) {
+        for (probe, found) in probes.iter().zip(candidates) {
             let low = set.range(..=(*probe, u64::MAX)).next_back().map(|(key, _)| *key);
             assert_eq!(found.iter().map(key).filter(|key| key <= probe).max(), low, "{probe}");
-            assert_eq!(suggestion.candidates, found);
-            if let Some(is_present) = suggestion.is_present {
-                assert_eq!((Some(key(&found[0])), is_present), (low, low == Some(*probe)));
-            }
         }
         for from in [0, self.source.rng.random_range(0..=size as u64), u64::MAX] {
             let found = block_on(index.candidates(Search::Find { from: LeafIndex(from) }, &probes))
@@ -91,7 +89,7 @@ fn blocks_of_every_key_shape_are_found_through_merges_and_restarts() {
             }
         }
         leaves.check(&index, leaves.keys.len());
-        assert_eq!(disk.list(dir.path()).unwrap().len(), index.files().len(), "{shape:?}");
+        assert_eq!(disk.list(dir.path()).unwrap().len(), index.segments().len() + 1, "{shape:?}");
     }
 }
 
@@ -120,7 +118,7 @@ fn sorted_ranges_and_stray_keys_build_one_compact_index() {
         keys.sort();
         keys.chunks(30_000).rev().for_each(|range| builder.add_sorted(range).unwrap());
         builder.add_unsorted(&leaves.append(2)).unwrap();
-        builder.finish(&leaves.key_at()).unwrap();
+        builder.finish(scope(), BlockNumber(0), &leaves.key_at()).unwrap();
         let index = FoldedKeys::open(&disk, dir.path()).unwrap();
         leaves.check(&index, 100_002);
         let limit = if shape == KeyShape::Nested { 20 } else { 11 };
@@ -137,7 +135,8 @@ fn a_power_cut_at_any_call_keeps_the_synced_blocks_and_the_rest_can_be_added_aga
         let index = leaves.build(&simulator.disk(), dir.path(), 200);
         let blocks: Vec<_> = (1..=4).map(|n| (BlockNumber(n), leaves.append(200))).collect();
         let fold = |index: &FoldedKeys, leaves: &Leaves, pair: &[(BlockNumber, Vec<_>)]| {
-            pair.iter().try_for_each(|(n, keys)| index.add(*n, keys, &leaves.key_at()))?;
+            pair.iter()
+                .try_for_each(|(n, keys)| index.add(*n, keys, &leaves.key_at()).map(drop))?;
             index.sync()
         };
         simulator.cut_power_after(calls);
@@ -150,7 +149,7 @@ fn a_power_cut_at_any_call_keeps_the_synced_blocks_and_the_rest_can_be_added_aga
         leaves.check(&index, 200 + 200 * index.block().0 as usize);
         fold(&index, &leaves, &blocks).unwrap();
         leaves.check(&index, 1000);
-        assert_eq!(disk.list(image.path()).unwrap().len(), index.files().len());
+        assert_eq!(disk.list(image.path()).unwrap().len(), index.segments().len() + 1);
         if synced == blocks.len() {
             return assert!(calls > 50, "the cuts should fall among many calls");
         }
@@ -174,16 +173,16 @@ fn an_add_that_failed_once_can_be_repeated() {
 }
 
 #[test]
-fn a_copy_of_the_files_is_whole_even_after_later_merges() {
-    let (dir, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    let mut leaves = Leaves::new(KeyShape::Random, 5);
-    let index = leaves.build(&Disk::default(), dir.path(), 3000);
-    let files = index.files();
-    let keys = leaves.append(3000);
-    index.add(BlockNumber(1), &keys, &leaves.key_at()).unwrap();
-    index.sync().unwrap();
-    files.iter().for_each(|(name, bytes)| fs::write(copy.path().join(name), bytes).unwrap());
-    leaves.check(&FoldedKeys::open(&Disk::default(), copy.path()).unwrap(), 3000);
+fn a_page_of_another_index_with_the_same_keys_and_names_does_not_pass() {
+    let (dir, other) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let build = |dir| Leaves::new(KeyShape::Random, 5).build(&Disk::default(), dir, 600);
+    let (name, _) = build(dir.path()).segments().remove(0);
+    drop(build(other.path()));
+    let mut bytes = fs::read(dir.path().join(&name)).unwrap();
+    bytes[..4096].copy_from_slice(&fs::read(other.path().join(&name)).unwrap()[..4096]);
+    fs::write(dir.path().join(&name), bytes).unwrap();
+    let index = FoldedKeys::open(&Disk::default(), dir.path()).unwrap();
+    assert_eq!(index.scrub(&mut |_| Ok(())).unwrap_err().code, Code::Corrupt);
 }
 
 #[test]
@@ -192,7 +191,8 @@ fn a_flipped_bit_anywhere_is_reported_and_never_changes_an_answer() {
     let (disk, mut leaves) = (Disk::default(), Leaves::new(KeyShape::Random, 6));
     let index = leaves.build(&disk, dir.path(), 600);
     let sound = block_on(index.candidates(Search::Low, &leaves.keys)).unwrap();
-    let files: Vec<_> = index.files().into_iter().map(|(name, b)| (name, b.to_vec())).collect();
+    let with_bytes = |name: String| (name.clone(), fs::read(dir.path().join(name)).unwrap());
+    let files: Vec<_> = disk.list(dir.path()).unwrap().into_iter().map(with_bytes).collect();
     drop(index);
     for (name, bytes) in files {
         for at in (0..bytes.len()).step_by(11) {

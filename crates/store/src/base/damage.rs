@@ -1,12 +1,9 @@
-//! Damage to the base: noting it, confirming it, and writing a sound record or index over it.
+//! Damage to the base: noting it, confirming it, and writing a sound record over it.
 
-use super::layout::{self, Layout};
-use super::part::{self, Part};
-use super::{Base, PartId, Record};
-use crate::keys::{FoldedKeys, KeysBuilder};
-use crate::record::{Group, group_level};
-use forkwood_trees::{BlockNumber, Code, Error, LeafIndex, Result, TreeId};
-use rayon::prelude::*;
+use super::layout::Layout;
+use super::part::Part;
+use super::{Base, Record};
+use forkwood_trees::{BlockNumber, Code, Error, Result, TreeId};
 use std::collections::BTreeSet;
 
 /// More than a stripe has. What is left out is found again later.
@@ -16,7 +13,7 @@ const MAX_NOTED_RECORDS: usize = 4096;
 #[derive(Default)]
 pub struct Damage {
     pub records: BTreeSet<(TreeId, Record)>,
-    pub keys: BTreeSet<(PartId, TreeId)>,
+    pub keys: BTreeSet<TreeId>,
     pub layers: bool,
 }
 
@@ -31,9 +28,9 @@ impl Base {
     }
 
     #[cold]
-    pub(crate) fn damaged_keys(&self, part: PartId, tree: TreeId, error: Error) -> Error {
+    pub(crate) fn damaged_keys(&self, tree: TreeId, error: Error) -> Error {
         if error.code == Code::Corrupt {
-            self.damage.lock().keys.insert((part, tree));
+            self.damage.lock().keys.insert(tree);
         }
         error
     }
@@ -72,45 +69,6 @@ impl Base {
             part.sync()?;
         }
         Ok(())
-    }
-
-    /// Builds a part's key index again, from leaves that must all be here. Folding waits meanwhile.
-    pub(crate) fn rebuild_keys(&self, id: PartId, layout: &Layout) -> Result<()> {
-        let (_writer, tree, part) = (self.writer.lock(), layout.tree, self.part(id)?);
-        let (manifest, dir) = (part.manifest(), self.part_dir(id));
-        let (size, draft) = (manifest.sizes[tree.at()], dir.join("keys.draft"));
-        self.disk.remove_all(&draft)?;
-        let builder = KeysBuilder::new(&self.disk, &draft)?;
-        layout::stripes(size).into_par_iter().try_for_each(|stripe| {
-            let (indices, mut keys) = (layout::stripe_leaves(stripe, size), Vec::new());
-            let part = self.part(layout.part_of(stripe))?;
-            part.warm_stripe(layout, stripe)?;
-            for group in layout::groups_of(layout.kind, &indices) {
-                let record = Record::Group(group);
-                let list = |bytes: &[u8]| {
-                    let leaves = Group::decode(layout.kind, group, bytes)?;
-                    let level = group_level(layout.kind);
-                    let all =
-                        (group << level..(group + 1) << level).map(|at| (at, leaves.leaf(at)));
-                    let listed = all.filter(|(at, leaf)| *at < size && !leaf.is_empty());
-                    keys.extend(listed.map(|(at, leaf)| (leaf.key, LeafIndex(at))));
-                    Ok(())
-                };
-                let listed = part.with_record(layout, record, list);
-                listed.map_err(|error| self.damaged_record(tree, record, error))?;
-            }
-            let ranges = self.routes.trees[tree.at()].read();
-            keys.retain(|(key, _)| ranges.part_of(layout, key) == id);
-            builder.add_unsorted(&keys)
-        })?;
-        let key_at = |index| self.key_at(layout, index, &[]);
-        builder.finish(&key_at)?;
-        let rebuilt = FoldedKeys::open(&self.disk, &draft)?;
-        rebuilt.add(manifest.folding.folded, &[], &key_at)?;
-        rebuilt.sync()?;
-        self.disk.rename(&draft, &part::new_keys_path(&dir, tree))?;
-        self.disk.sync_dir(&dir)?;
-        part.renew_keys(&self.disk, &dir, tree)
     }
 }
 

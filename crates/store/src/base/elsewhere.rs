@@ -1,15 +1,40 @@
 //! Reading the parts of a spread base that other servers hold.
 
-use super::query::{Query, Reply, Wanted};
-use super::{Base, Record, layout::Layout};
-use crate::keys::{Search, Suggestion};
+use super::fetched::{Answers, Retained};
+use super::query::Query;
+use super::{Base, Record};
+use crate::keys::Candidates;
 use crate::record::group_level;
-use crate::spread::{Remote, ahead};
-use forkwood_trees::{Code, Field, LeafIndex, Result, TreeId};
-use futures::future::join;
+use forkwood_trees::{Code, LeafIndex, Result, TreeId};
+use futures::{StreamExt, stream};
+
+/// Under a millisecond of work at each holder.
+const QUERIES_PER_ROUND: usize = 512;
+/// A long list keeps this many rounds under way.
+const ROUNDS_AT_ONCE: usize = 4;
+
+/// How hard to try for an answer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Effort {
+    /// It may not be needed, so holders that are down are not waited for.
+    Prefetch,
+    Insist,
+}
 
 impl Base {
-    /// Hands `decode` the records at `places`, from what was read ahead or else from their holders.
+    /// Fetches what a request is about to read, all in one round. It changes no answer, since
+    /// whatever is not at hand later is asked for then.
+    pub(crate) async fn prefetch(&self, queries: &[Query]) -> Retained {
+        let mut retained = Retained::default();
+        let keep = |_, queries: &[Query], answers| {
+            self.fetched.keep(&self.layouts, queries, answers, &mut retained);
+            Ok(())
+        };
+        let _each_read_finds_its_own_error = self.ask(queries, Effort::Prefetch, keep).await;
+        retained
+    }
+
+    /// Hands `decode` the records at `places`, from what is at hand or else from their holders.
     pub(super) async fn remote_records(
         &self,
         tree: TreeId,
@@ -17,128 +42,78 @@ impl Base {
         record: impl Fn(usize) -> Record,
         mut decode: impl FnMut(usize, &[u8]) -> Result<()>,
     ) -> Result<()> {
-        let layout = &self.layouts[tree.at()];
-        let mut decodes =
-            |place, bytes: Option<&[u8]>| bytes.is_some_and(|b| decode(place, b).is_ok());
-        {
-            let (recent, folded) = (self.remote()?.recent_paths.read(), self.folded());
-            places.retain(|&place| !decodes(place, recent.get(layout, record(place), folded)));
-        }
-        if !places.is_empty()
-            && let Some(ahead) = ahead::once_read().await
-        {
-            let (kept, folded) = (&ahead.records, self.folded());
-            places.retain(|&place| !decodes(place, kept.get(layout, record(place), folded)));
-        }
-        let queries: Vec<_> = places.iter().map(|&at| Query::record(layout, record(at))).collect();
-        let replies = self.ask_holders(&queries).await?;
-        places.into_iter().zip(replies).try_for_each(|(place, reply)| decode(place, &reply.records))
+        let (layout, folded) = (&self.layouts[tree.at()], self.folded());
+        places.retain(|&place| {
+            let decodes = |bytes: &[u8]| decode(place, bytes).is_ok();
+            self.fetched.with_record(layout, record(place), folded, decodes) != Some(true)
+        });
+        let queries: Vec<_> = places.iter().map(|&at| Query::record(tree, record(at))).collect();
+        let take = |first: usize, _: &[Query], answers: Answers| {
+            answers.found.iter().try_for_each(|it| decode(places[first + it.query], &it.records))
+        };
+        self.ask(&queries, Effort::Insist, take).await
     }
 
-    /// Searches for each key in the part that indexes it.
-    pub(crate) async fn search_parts(
+    /// The candidates of each search, from what is at hand or else from the holders. Their groups
+    /// are at hand for as long as `retained` lives.
+    pub(super) async fn remote_search(
         &self,
-        tree: TreeId,
-        search: Search,
-        keys: &[Field],
-    ) -> Result<Vec<Suggestion>> {
-        if keys.is_empty() {
-            return Ok(Vec::new());
-        }
-        let ahead = ahead::once_read().await;
-        let queries: Vec<_> = keys.iter().map(|key| self.key_query(tree, search, *key)).collect();
+        queries: &[Query],
+        retained: &mut Retained,
+    ) -> Result<Vec<Candidates>> {
         let folded = self.folded();
-        let known = |query| {
-            let reply = ahead.as_ref()?.searches.get(query)?;
-            (reply.folding.folded >= folded).then(|| reply.suggestion.clone())
+        let mut all: Vec<_> =
+            queries.iter().map(|it| self.fetched.candidates(it, folded)).collect();
+        let open: Vec<usize> = (0..all.len()).filter(|&place| all[place].is_none()).collect();
+        let asked: Vec<Query> = open.iter().map(|&place| queries[place]).collect();
+        let take = |first: usize, queries: &[Query], answers: Answers| {
+            for (&place, candidates) in open[first..].iter().zip(answers.candidates()) {
+                all[place] = Some(candidates);
+            }
+            self.fetched.keep(&self.layouts, queries, answers, retained);
+            Ok(())
         };
-        let found: Vec<_> = match queries.iter().map(known).collect() {
-            Some(found) => found,
-            None => self.ask(&queries).await?.into_iter().map(|reply| reply.suggestion).collect(),
-        };
-        if ahead::is_for_a_write() {
-            self.keep_paths(tree, &found).await?;
-        }
-        Ok(found)
-    }
-
-    /// A write changes its low leaves, and they are then hashed. So each comes with the nodes
-    /// beside its path, and hashing waits for no other server.
-    async fn keep_paths(&self, tree: TreeId, found: &[Suggestion]) -> Result<()> {
-        let (layout, recent) = (&self.layouts[tree.at()], &self.remote()?.recent_paths);
-        let candidates = found.iter().flat_map(|suggestion| &suggestion.candidates);
-        let mut groups: Vec<_> = candidates.filter_map(|&at| self.remote_group(tree, at)).collect();
-        groups.sort_unstable();
-        groups.dedup();
-        {
-            let (recent, folded) = (recent.read(), self.folded());
-            groups.retain(|&group| recent.get(layout, Record::Group(group), folded).is_none());
-        }
-        let queries: Vec<_> = groups.iter().map(|&group| Query::path(layout, group)).collect();
-        let replies = self.ask_holders(&queries).await?;
-        self.keep_recent(groups.into_iter().zip(replies).map(|(at, r)| (layout, at, r)).collect())
-    }
-
-    /// For the replies to queries for the paths of these groups.
-    pub(crate) fn keep_recent(&self, paths: Vec<(&Layout, u64, Reply)>) -> Result<()> {
-        if !paths.is_empty() {
-            let mut recent = self.remote()?.recent_paths.write();
-            paths.into_iter().for_each(|(layout, group, reply)| recent.keep(layout, group, reply));
-        }
-        Ok(())
-    }
-
-    pub(crate) fn key_query(&self, tree: TreeId, search: Search, key: Field) -> Query {
-        let part = self.routes.trees[tree.at()].read().part_of(&self.layouts[tree.at()], &key);
-        Query { part, tree, wanted: Wanted::Candidates(search, key) }
+        self.ask(&asked, Effort::Insist, take).await?;
+        Ok(all.into_iter().map(|found| found.expect("every search was settled")).collect())
     }
 
     /// The leaf's group, if it is in the base and on another server.
     pub(crate) fn remote_group(&self, tree: TreeId, index: LeafIndex) -> Option<u64> {
-        let layout = &self.layouts[tree.at()];
+        let layout = self.layouts.get(tree.at())?;
         let group = (index.0 < self.top.size(tree)).then(|| index.0 >> group_level(layout.kind))?;
         self.with_part(layout.locate(Record::Group(group)).part, |_| ()).is_none().then_some(group)
     }
 
-    /// Answers from the parts that are here, and meanwhile asks the holders of the others.
-    pub(crate) async fn ask(&self, queries: &[Query]) -> Result<Vec<Reply>> {
-        let sources = self.sources();
-        let is_here = |query: &Query| sources.of(query).is_some();
-        let (here, away): (Vec<Query>, Vec<Query>) = queries.iter().copied().partition(is_here);
-        let (theirs, own) = join(self.ask_holders(&away), self.answer(&here)).await;
-        let (mut theirs, mut own) = (theirs?.into_iter(), own.into_iter());
-        let (mut replies, mut damaged) = (Vec::with_capacity(queries.len()), Vec::new());
-        for (place, query) in queries.iter().enumerate() {
-            let reply =
-                if is_here(query) { own.next().and_then(Result::ok) } else { theirs.next() };
-            damaged.extend(reply.is_none().then_some(place));
-            replies.push(reply.unwrap_or_default());
+    /// Keeps the fetched paths of these leaves at hand.
+    pub(crate) fn retain_paths(&self, tree: TreeId, leaves: impl Iterator<Item = u64>) -> Retained {
+        if self.remote.is_none() {
+            return Retained::default();
         }
-        let again: Vec<Query> = damaged.iter().map(|&place| queries[place]).collect();
-        for (place, reply) in damaged.into_iter().zip(self.ask_holders(&again).await?) {
-            replies[place] = reply;
-        }
-        Ok(replies)
+        let layout = &self.layouts[tree.at()];
+        self.fetched.retain(layout, leaves.map(|index| index >> group_level(layout.kind)))
     }
 
-    async fn ask_holders(&self, queries: &[Query]) -> Result<Vec<Reply>> {
+    /// Shows `take` each round's queries and answers, with the place of its first query.
+    async fn ask(
+        &self,
+        queries: &[Query],
+        effort: Effort,
+        mut take: impl FnMut(usize, &[Query], Answers) -> Result<()>,
+    ) -> Result<()> {
         if queries.is_empty() {
-            return Ok(Vec::new());
+            return Ok(());
         }
-        // Sampled after each reply. The reader's layers reached at least this far back when it
-        // chose the base, and it checks its view against a block at least this new afterwards.
-        let check = |query: &Query, reply: &Reply| {
-            let own = self.top.folding();
-            if reply.folding.started > own.started {
-                return Err(Code::BlockPruned.because("its holder has folded past this server"));
-            }
-            reply.check(query, self.layouts[query.tree.at()].kind, own.folded)
-        };
-        self.remote()?.read(queries, check).await
-    }
-
-    fn remote(&self) -> Result<&Remote> {
         let lacking = || Code::Unavailable.because("a part of the base is not here");
-        self.remote.as_deref().ok_or_else(lacking)
+        let remote = self.remote.as_deref().ok_or_else(lacking)?;
+        let round = |first: usize| async move {
+            let queries = &queries[first..queries.len().min(first + QUERIES_PER_ROUND)];
+            (first, queries, remote.read(self, queries, effort).await)
+        };
+        let firsts = stream::iter((0..queries.len()).step_by(QUERIES_PER_ROUND));
+        let mut rounds = firsts.map(round).buffer_unordered(ROUNDS_AT_ONCE);
+        while let Some((first, queries, answers)) = rounds.next().await {
+            take(first, queries, answers?)?;
+        }
+        Ok(())
     }
 }

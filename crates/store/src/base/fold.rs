@@ -5,12 +5,10 @@
 
 use super::layout::{Layout, STRIPE_LEVEL, STRIPE_TILES};
 use super::part::Part;
-use super::query::Query;
 use super::short::Padding;
-use super::{Base, PartId, Record};
+use super::{Base, PartId};
 use crate::layer::Layer;
-use crate::record::{Group, group_level};
-use forkwood_trees::{BlockNumber, Field, LeafIndex, Result};
+use forkwood_trees::{BlockNumber, Result};
 use std::collections::BTreeMap;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
@@ -31,13 +29,12 @@ impl Base {
 
         let parts: Vec<_> =
             self.held().into_iter().skip(1).chain(joining.parts.iter().cloned()).collect();
-        self.fold_routes(layers)?;
-        self.fold_parts(&parts, step(layers, least_folded(&parts), self.horizon()), layers)?;
+        self.fold_parts(&parts, step(layers, least_folded(&parts), self.horizon()))?;
 
         let elsewhere = self.remote.as_ref().map(|r| r.folded_by_majority(&r.own_report(self)));
         let needed = [least_folded(&parts), joining.fetching_from, elsewhere].into_iter().flatten();
         let top_step = step(layers, Some(self.folded()), needed.fold(last.number(), Ord::min));
-        self.fold_parts([&self.top], top_step, layers)
+        self.fold_parts([&self.top], top_step)
     }
 
     /// How far this server may fold without failing another's reads.
@@ -54,29 +51,23 @@ impl Base {
         between(layers, least_folded(&self.held()[1..]), self.horizon()).len()
     }
 
-    fn fold_routes(&self, layers: Layers) -> Result<()> {
-        for layer in layers {
-            self.layouts.iter().try_for_each(|layout| self.routes.fold(layout, layer))?;
-        }
-        self.routes.sync()
-    }
-
-    /// Folds `step`, which is a stretch of `layers`, into those of `parts` that lack it. No two
+    /// Folds `step` into those of `parts` that lack it. No two
     /// of them have the same id.
     fn fold_parts<'a>(
         &self,
         parts: impl IntoIterator<Item = &'a Arc<Part>>,
         step: Layers,
-        layers: Layers,
     ) -> Result<()> {
         let Some(last) = step.last() else { return Ok(()) };
         let behind = |part: &&Part| part.folding().folded < last.number();
         let parts: Vec<&Part> = parts.into_iter().map(Arc::as_ref).filter(behind).collect();
 
         parts.iter().try_for_each(|part| part.start(last.number()))?;
-        for layout in &self.layouts {
+        for layout in self.layouts.iter() {
             step.iter().try_for_each(|layer| self.write_records(&parts, layout, layer))?;
-            self.add_keys(&parts, layout, step, layers)?;
+            if parts.iter().any(|part| part.id != PartId::TOP) {
+                self.fold_keys(layout, step)?;
+            }
         }
         parts.iter().try_for_each(|part| part.sync())?;
         parts.iter().try_for_each(|part| {
@@ -118,69 +109,6 @@ impl Base {
             self.written_bytes.fetch_add(written, Relaxed);
         }
         Ok(())
-    }
-
-    fn add_keys(
-        &self,
-        parts: &[&Part],
-        layout: &Layout,
-        step: Layers,
-        layers: Layers,
-    ) -> Result<()> {
-        let (tree, last) = (layout.tree, step[step.len() - 1].number());
-        let indexing = parts.iter().filter_map(|part| Some((part.id, (part.keys(tree)?, vec![]))));
-        let mut added: BTreeMap<_, _> = indexing.collect();
-        if added.is_empty() {
-            return Ok(());
-        }
-        for layer in step {
-            let ranges = self.routes.trees[tree.at()].read();
-            for (key, index) in layer.keys(tree)? {
-                if let Some((keys, entries)) = added.get_mut(&ranges.part_of(layout, &key))
-                    && keys.block() < layer.number()
-                {
-                    entries.push((key, index));
-                }
-            }
-        }
-        for (part, (keys, mut entries)) in added {
-            entries.sort();
-            keys.add(last, &entries, &|index| self.key_at(layout, index, layers))
-                .map_err(|error| self.damaged_keys(part, tree, error))?;
-        }
-        Ok(())
-    }
-
-    /// A leaf's key, which never changes, so that any version of its group will do. It blocks.
-    pub(crate) fn key_at(
-        &self,
-        layout: &Layout,
-        index: LeafIndex,
-        layers: Layers,
-    ) -> Result<Field> {
-        let (tree, group) = (layout.tree, index.0 >> group_level(layout.kind));
-        let key = |bytes: &[u8]| Ok(Group::decode(layout.kind, group, bytes)?.leaf(index.0).key);
-        let (record, folded) = (Record::Group(group), self.folded());
-        let part = layout.locate(record).part;
-        let local = || {
-            let found = self.part(part)?.with_record(layout, record, key);
-            found.map_err(|error| self.damaged_record(tree, record, error))
-        };
-        let Some(remote) = self.remote.clone() else { return local() };
-
-        let unfolded = layers.iter().filter(|layer| layer.number() > folded);
-        if index.0 >= self.top.size(tree)
-            && let Some(layer) = unfolded.into_iter().find(|layer| index.0 < layer.size(tree))
-        {
-            return key(layer.record_at(tree, record)?.unwrap_or_default());
-        }
-        local().or_else(|_| {
-            let (query, kind) = ([Query::record(layout, record)], layout.kind);
-            let link = remote.link()?.clone();
-            let read =
-                async move { remote.read(&query, |q, reply| reply.check(q, kind, folded)).await };
-            key(&link.wait(read)?[0].records)
-        })
     }
 }
 

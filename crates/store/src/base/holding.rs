@@ -73,6 +73,7 @@ impl Base {
         let leaving = self.dir.join("leaving");
         self.disk.remove_all(&leaving)?;
         self.disk.rename(&self.part_dir(id), &leaving)?;
+        self.unindex(id);
         self.set_part(id, None);
         self.disk.sync_dir(&self.dir)?;
         Ok(self.disk.remove_all(&leaving)?)

@@ -7,17 +7,20 @@
 pub(crate) mod column;
 pub(crate) mod damage;
 mod elsewhere;
+pub(crate) mod fetched;
 mod fold;
 mod holding;
+pub(crate) mod index;
 pub mod layout;
 pub(crate) mod manifest;
 pub(crate) mod part;
+pub(crate) mod parts;
 pub(crate) mod query;
 mod read;
 mod records;
-pub(crate) mod routes;
 pub(crate) mod short;
 
+pub(crate) use elsewhere::Effort;
 pub use layout::{PartId, Record};
 pub use manifest::Folding;
 
@@ -26,13 +29,14 @@ use crate::load::{self, Seeded};
 use crate::spread::Remote;
 use arc_swap::ArcSwap;
 use damage::Damage;
+use fetched::Fetched;
 use forkwood_disk::Disk;
-use forkwood_trees::{BlockNumber, Code, Genesis, Result, TreeId, TreeState};
+use forkwood_trees::{BlockNumber, Code, Error, Genesis, Result, TreeId, TreeState};
 use holding::Joining;
+use index::Indexes;
 use layout::Layout;
 use parking_lot::Mutex;
 use part::Part;
-use routes::Routes;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -42,17 +46,25 @@ pub struct Base {
     dir: PathBuf,
     genesis: Genesis,
     /// By tree.
-    pub(crate) layouts: Vec<Layout>,
+    pub(crate) layouts: Arc<[Layout]>,
     /// Its manifest speaks for the whole base: no part is folded less, or read if started further.
     top: Arc<Part>,
     /// By id, those that can be read here, the top included.
     parts: ArcSwap<Vec<Option<Arc<Part>>>>,
-    pub(crate) routes: Routes,
+    indexes: Indexes,
+    /// Why an index could not be opened. It is built again, but a check must still report it.
+    pub(crate) index_fault: Option<Error>,
+    fetched: Arc<Fetched>,
     /// Held by whoever writes to a part or changes `parts`. Readers never take it.
     writer: Mutex<Joining>,
     pub(crate) remote: Option<Arc<Remote>>,
     pub(crate) damage: Mutex<Damage>,
     written_bytes: AtomicU64,
+    /// Steps that have moved keys to a lower level of an index.
+    pub(crate) key_merges: AtomicU64,
+    /// Keys searched for as a holder, and the leaves that the index suggested for them.
+    pub(crate) keys_searched: AtomicU64,
+    pub(crate) leaves_suggested: AtomicU64,
 }
 
 impl Base {
@@ -76,14 +88,19 @@ impl Base {
         slots[PartId::TOP.at()] = Some(top.clone());
         let layout =
             |(tree, spec): (_, &forkwood_trees::TreeSpec)| Layout { tree, kind: spec.kind, parts };
-        let base = Self {
+        let mut base = Self {
             disk: disk.clone(),
             dir: dir.into(),
             genesis: genesis.clone(),
             layouts: genesis.iter().map(layout).collect(),
             top,
             parts: ArcSwap::from_pointee(slots),
-            routes: Routes::open(disk, &top_dir, genesis.trees.len())?,
+            indexes: genesis.iter().map(|_| Default::default()).collect(),
+            index_fault: None,
+            fetched: Arc::default(),
+            key_merges: AtomicU64::default(),
+            keys_searched: AtomicU64::default(),
+            leaves_suggested: AtomicU64::default(),
             writer: Mutex::default(),
             remote: None,
             damage: Mutex::default(),
@@ -95,6 +112,7 @@ impl Base {
         if parts == 1 && base.part(PartId(1)).is_err() {
             return Err(Code::Corrupt.because("the base's part is newer than its top"));
         }
+        base.index_fault = base.open_indexes();
         Ok(base)
     }
 
@@ -134,8 +152,15 @@ impl Base {
         self.top.folding().started
     }
 
+    /// [`Base::folded`] and [`Base::started`] at one moment.
+    pub(crate) fn folding(&self) -> Folding {
+        self.top.folding()
+    }
+
     pub fn disk_bytes(&self) -> u64 {
-        self.held().iter().map(|part| part.disk_bytes()).sum()
+        let indexes = self.layouts.iter().filter_map(|layout| self.index(layout.tree));
+        let keys: u64 = indexes.map(|index| index.keys.disk_bytes()).sum();
+        keys + self.held().iter().map(|part| part.disk_bytes()).sum::<u64>()
     }
 
     /// The bytes of the pages of records that folds have touched since the base was opened.
@@ -167,6 +192,6 @@ impl Base {
 }
 
 #[cold]
-fn not_held(id: PartId) -> forkwood_trees::Error {
+fn not_held(id: PartId) -> Error {
     Code::Unavailable.because(format!("this server does not hold the base's {id}"))
 }

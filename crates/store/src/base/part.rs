@@ -4,13 +4,10 @@ use super::column::ColumnFile;
 use super::layout::{Column, Layout, PartId, Record};
 use super::manifest::{self, Folding, Manifest};
 use super::short;
-use crate::keys::FoldedKeys;
-use arc_swap::ArcSwapOption;
 use forkwood_disk::{Disk, File};
 use forkwood_trees::{BlockNumber, Code, Field, Genesis, Result, TreeHasher, TreeId, TreeSpec};
 use parking_lot::Mutex;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 /// The files of records that each tree has in this part.
 pub fn columns(id: PartId) -> &'static [Column] {
@@ -24,8 +21,6 @@ pub struct Part {
     manifest_file: File,
     /// By tree, then as in [`columns`].
     files: Vec<ColumnFile>,
-    /// By tree.
-    keys: Vec<ArcSwapOption<FoldedKeys>>,
     /// By tree, the hashes of empty subtrees.
     zeros: Vec<Vec<Field>>,
 }
@@ -38,13 +33,11 @@ impl Part {
         if manifest.sizes.len() != genesis.trees.len() {
             return Err(Code::Corrupt.because(format!("{} is of another genesis", dir.display())));
         }
-        let (mut files, mut keys) = (Vec::new(), Vec::new());
+        let mut files = Vec::new();
         for (tree, _) in genesis.iter() {
             for &column in columns(id) {
                 files.push(ColumnFile::new(disk.open(&column_path(dir, tree, column))?)?);
             }
-            let index = (id != PartId::TOP).then(|| open_keys(disk, dir, tree));
-            keys.push(ArcSwapOption::from_pointee(index.transpose()?));
         }
         let zeros = |spec: &TreeSpec| {
             let hasher = TreeHasher::new(spec);
@@ -54,7 +47,7 @@ impl Part {
         let manifest_file = disk.open(&manifest_path)?;
         // A process may have died between writing the manifest and syncing it.
         manifest_file.sync()?;
-        Ok(Self { id, manifest: Mutex::new(manifest), manifest_file, files, keys, zeros })
+        Ok(Self { id, manifest: Mutex::new(manifest), manifest_file, files, zeros })
     }
 
     #[inline]
@@ -75,16 +68,6 @@ impl Part {
         let mut bytes = vec![0; record.bytes(layout.kind)];
         short::encode_padding(layout.kind, record, self.zeros(layout.tree), &mut bytes);
         bytes
-    }
-
-    pub fn keys(&self, tree: TreeId) -> Option<Arc<FoldedKeys>> {
-        self.keys[tree.at()].load_full()
-    }
-
-    /// Puts the index at [`new_keys_path`] in the place of the old one.
-    pub fn renew_keys(&self, disk: &Disk, dir: &Path, tree: TreeId) -> Result<()> {
-        self.keys[tree.at()].store(Some(Arc::new(open_keys(disk, dir, tree)?)));
-        Ok(())
     }
 
     pub fn manifest(&self) -> Manifest {
@@ -119,39 +102,14 @@ impl Part {
     }
 
     pub fn sync(&self) -> Result<()> {
-        self.files.iter().filter(|c| !c.is_empty()).try_for_each(|column| column.file.sync())?;
-        self.all_keys().try_for_each(|keys| keys.sync())
+        Ok(self.files.iter().filter(|c| !c.is_empty()).try_for_each(|column| column.file.sync())?)
     }
 
     pub fn disk_bytes(&self) -> u64 {
-        let records: u64 = self.files.iter().map(ColumnFile::disk_bytes).sum();
-        records + self.all_keys().map(|keys| keys.disk_bytes()).sum::<u64>()
-    }
-
-    fn all_keys(&self) -> impl Iterator<Item = Arc<FoldedKeys>> {
-        self.keys.iter().filter_map(ArcSwapOption::load_full)
+        self.files.iter().map(ColumnFile::disk_bytes).sum()
     }
 }
 
 pub fn column_path(dir: &Path, tree: TreeId, column: Column) -> PathBuf {
     dir.join(format!("{tree}.{column:?}").to_lowercase())
-}
-
-pub fn keys_path(dir: &Path, tree: TreeId) -> PathBuf {
-    dir.join(format!("{tree}.keys"))
-}
-
-/// Where a complete index waits to replace a damaged one.
-pub fn new_keys_path(dir: &Path, tree: TreeId) -> PathBuf {
-    dir.join(format!("{tree}.keys.new"))
-}
-
-fn open_keys(disk: &Disk, dir: &Path, tree: TreeId) -> Result<FoldedKeys> {
-    let (path, new) = (keys_path(dir, tree), new_keys_path(dir, tree));
-    if new.exists() {
-        disk.remove_all(&path)?;
-        disk.rename(&new, &path)?;
-        disk.sync_dir(dir)?;
-    }
-    FoldedKeys::open(disk, &path)
 }

@@ -1,41 +1,65 @@
-//! Reads of parts on behalf of another server.
+//! What one server asks of the holders of a spread base, and how a holder answers.
+//!
+//! Every holder gets the same queries, and answers for the parts that it has. A reply is as of the
+//! holder's fold, and its records are unchecked. So they are only what the *base* would give: the
+//! asker reads them through its own view, which takes from its layers whatever has changed since,
+//! and with that whatever a fold may have torn.
 
 use super::layout::{Layout, STRIPE_LEVEL};
-use super::part::Part;
+use super::parts::PartSet;
 use super::records::Maps;
-use super::{Base, Folding, PartId, Record, not_held};
-use crate::keys::{FoldedKeys, Search, Suggestion};
-use crate::peers::decode;
-use crate::record::{NodeAt, group_level};
-use bytes::Bytes;
+use super::{Base, Folding, PartId, Record, part::Part};
+use crate::keys::{Candidates, FoldedKeys, Search};
+use crate::record::{Group, NodeAt, group_level};
+use bytes::BytesMut;
 use forkwood_disk::Prefetch;
-use forkwood_trees::{BlockNumber, Code, Field, MAX_TREE_SIZE, Result, TreeId, TreeKind};
-use futures::future::join;
+use forkwood_trees::{
+    BlockNumber, Code, Field, LeafIndex, MAX_TREE_SIZE, Result, TreeId, TreeKind,
+};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{Ordering, fence};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Query {
-    pub part: PartId,
     pub tree: TreeId,
     pub wanted: Wanted,
+    /// Whether each group comes with the rest of its [`path_records`].
+    pub with_path: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Wanted {
     Record(Record),
-    /// What [`path_records`] lists for that group. Any of them may be missing or torn.
-    Path(u64),
-    Candidates(Search, Field),
+    /// The groups of the leaves that may answer the search.
+    Key(Search, Field),
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Reply<Records = Bytes> {
-    /// The last fold finished before the read, and the newest one started by its end.
+/// One holder's answers to a list of queries.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Reply {
+    /// The oldest fold finished before the read, and the newest one started by its end.
     pub folding: Folding,
-    /// The records, one after the other, unchecked.
-    pub records: Records,
-    pub suggestion: Suggestion,
+    /// The parts whose records it gives.
+    pub held: PartSet,
+    /// The parts in which it searched for every key.
+    pub searched: PartSet,
+    /// In the order of their queries.
+    pub hits: Vec<Hit>,
+    pub records: BytesMut,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hit {
+    /// The place of the query that it answers.
+    pub query: u32,
+    /// For a key, the leaf that may answer the search.
+    pub leaf: LeafIndex,
+    /// Whether that leaf's link shows it to be the key's low leaf, as of the holder's fold.
+    pub is_proof: bool,
+    /// Where its records lie in [`Reply::records`], one after the other.
+    pub bytes: Range<u32>,
 }
 
 /// All that a path through `group` needs from its stripe: the group, its root, and from the bottom
@@ -49,175 +73,161 @@ pub fn path_records(kind: TreeKind, group: u64) -> impl Iterator<Item = Record> 
 }
 
 impl Query {
-    pub fn record(layout: &Layout, record: Record) -> Self {
-        Self { part: layout.locate(record).part, tree: layout.tree, wanted: Wanted::Record(record) }
+    pub fn record(tree: TreeId, record: Record) -> Self {
+        Self { tree, wanted: Wanted::Record(record), with_path: false }
     }
 
-    pub fn path(layout: &Layout, group: u64) -> Self {
-        Self { wanted: Wanted::Path(group), ..Self::record(layout, Record::Group(group)) }
+    pub fn key(tree: TreeId, search: Search, key: Field) -> Self {
+        Self { tree, wanted: Wanted::Key(search, key), with_path: false }
     }
 
-    /// The first record of the reply.
-    pub fn first_record(&self) -> Option<Record> {
+    /// The record that a hit for this query starts with.
+    pub fn first_record(&self, kind: TreeKind, leaf: LeafIndex) -> Record {
         match self.wanted {
-            Wanted::Record(record) => Some(record),
-            Wanted::Path(group) => Some(Record::Group(group)),
-            Wanted::Candidates(..) => None,
-        }
-    }
-
-    fn records(&self, kind: TreeKind) -> impl Iterator<Item = Record> {
-        let path = if let Wanted::Path(group) = self.wanted { Some(group) } else { None };
-        let rest = path.into_iter().flat_map(move |group| path_records(kind, group).skip(1));
-        self.first_record().into_iter().chain(rest)
-    }
-}
-
-impl Reply {
-    /// Checks that it answers `query`, from a part that is folded at least to `folded`.
-    pub fn check(&self, query: &Query, kind: TreeKind, folded: BlockNumber) -> Result<()> {
-        match query.wanted {
-            _ if self.folding.folded < folded => {
-                Err(Code::Unavailable.because("its holder is behind"))
-            }
-            Wanted::Record(record) => record.check(kind, &self.records),
-            Wanted::Path(_) | Wanted::Candidates(..) => Ok(()),
+            Wanted::Record(record) => record,
+            Wanted::Key(..) => Record::Group(leaf.0 >> group_level(kind)),
         }
     }
 }
 
-pub fn encode_replies(replies: &[Result<Reply>]) -> Bytes {
-    let room = replies.iter().flatten().map(|reply| reply.records.len() + 32).sum();
-    postcard::to_extend(replies, Vec::with_capacity(room)).expect("a reply is plain data").into()
-}
-
-/// The replies share the message's memory.
-pub fn decode_replies(message: &Bytes) -> Result<Vec<Result<Reply>>> {
-    let share = |Reply::<&[u8]> { folding, records, suggestion }| {
-        let records = message.slice_ref(records);
-        Reply { folding, records, suggestion }
-    };
-    Ok(decode::<Vec<Result<_>>>(message)?.into_iter().map(|reply| reply.map(share)).collect())
-}
-
-/// What can be read on this server at one moment.
-pub(crate) struct Sources {
-    parts: Arc<Vec<Option<Arc<Part>>>>,
-}
-
-impl Sources {
-    /// What here can answer the query.
-    pub fn of(&self, query: &Query) -> Option<&Part> {
-        self.parts.get(query.part.at())?.as_deref()
-    }
-}
-
-/// A query that fits a part which is here.
-struct Accepted<'a> {
+/// A record of a part that is here, which a query names or a search has suggested.
+struct Located<'a> {
     place: usize,
     query: &'a Query,
-    part: &'a Part,
     layout: &'a Layout,
-    folding: Folding,
+    part: &'a Part,
+    leaf: LeafIndex,
+    first: Record,
+}
+
+impl Located<'_> {
+    fn records(&self) -> impl Iterator<Item = Record> + use<> {
+        let path = match self.first {
+            Record::Group(group) if self.query.with_path => {
+                Some(path_records(self.layout.kind, group))
+            }
+            _ => None,
+        };
+        [self.first].into_iter().chain(path.into_iter().flat_map(|records| records.skip(1)))
+    }
 }
 
 impl Base {
-    pub(crate) fn sources(&self) -> Sources {
-        Sources { parts: self.parts.load_full() }
-    }
-
-    /// One reply for each query. All of them wait for the disk together.
-    pub(crate) async fn answer(&self, queries: &[Query]) -> Vec<Result<Reply>> {
-        let sources = self.sources();
-        let (mut replies, mut by_key, mut by_position) = (Vec::new(), Vec::new(), Vec::new());
-        for (place, query) in queries.iter().enumerate() {
-            replies.push(self.accept(place, query, sources.of(query)).map(|accepted| {
-                let list = query.first_record().map_or(&mut by_key, |_| &mut by_position);
-                list.push(accepted);
-                Reply::default()
-            }));
+    /// Answers for the parts that are here. All the queries wait for the disk together.
+    pub(crate) async fn answer(&self, queries: &[Query]) -> Result<Reply> {
+        for query in queries {
+            let kind = self.layout(query.tree)?.kind;
+            if matches!(query.wanted, Wanted::Record(at) if !at.is_stored(kind, MAX_TREE_SIZE)) {
+                return Err(Code::InvalidArgument.because("a query for a record that no tree has"));
+            }
         }
-        let (candidates, records) = join(self.search_all(&by_key), read_all(&by_position)).await;
+        let parts = self.parts.load_full();
+        let here = || parts.iter().flatten().filter(|part| part.id != PartId::TOP);
+        let folded = here().map(|part| part.folding().folded).min().unwrap_or_default();
+        let mut reply = Reply { held: here().map(|part| part.id).collect(), ..Reply::default() };
+        let mut suggested = self.search_own(queries, &mut reply).await.into_iter();
+
+        let mut located = Vec::new();
+        for (place, query) in queries.iter().enumerate() {
+            let layout = &self.layouts[query.tree.at()];
+            let leaves = match query.wanted {
+                Wanted::Record(_) => [LeafIndex(0)].into_iter().collect(),
+                Wanted::Key(..) => suggested.next().unwrap_or_default(),
+            };
+            for leaf in leaves {
+                let first = query.first_record(layout.kind, leaf);
+                let part = parts[layout.locate(first).part.at()].as_deref();
+                if let Some(part) = part.filter(|part| part.id != PartId::TOP) {
+                    located.push(Located { place, query, layout, part, leaf, first });
+                }
+            }
+        }
+        warm(&located).await?;
+        located.iter().for_each(|located| self.copy_hit(located, &mut reply));
 
         // The samples of `started` must not be taken ahead of the reads above.
-        std::sync::atomic::fence(std::sync::atomic::Ordering::Acquire);
-        let found = by_key.iter().zip(candidates).chain(by_position.iter().zip(records));
-        for (accepted, reply) in found {
-            let folding = Folding { started: accepted.part.folding().started, ..accepted.folding };
-            replies[accepted.place] = reply.map(|reply| Reply { folding, ..reply });
-        }
-        replies
+        fence(Ordering::Acquire);
+        let indexed = self.layouts.iter().filter_map(|layout| self.index(layout.tree));
+        let started = here().map(|part| part.folding().started);
+        let started = started.chain(indexed.map(|index| index.keys.block())).max();
+        reply.folding = Folding { folded, started: started.unwrap_or(BlockNumber(0)) };
+        Ok(reply)
     }
 
-    fn accept<'a>(
-        &'a self,
-        place: usize,
-        query: &'a Query,
-        part: Option<&'a Part>,
-    ) -> Result<Accepted<'a>> {
-        let (part, layout) = (part.ok_or_else(|| not_held(query.part))?, self.layout(query.tree)?);
-        let fits = query.first_record().map_or(part.id != PartId::TOP, |record| {
-            record.is_stored(layout.kind, MAX_TREE_SIZE) && layout.locate(record).part == part.id
+    /// The candidates of each query by key, or none at all if an index is missing or damaged.
+    /// Sets the parts that were searched.
+    async fn search_own(&self, queries: &[Query], reply: &mut Reply) -> Vec<Candidates> {
+        let (mut searched, mut indexes) = (reply.held, Vec::<Arc<FoldedKeys>>::new());
+        for layout in self.layouts.iter() {
+            let Some(index) = self.index(layout.tree) else { return Vec::new() };
+            searched = searched.intersection(&index.parts);
+            indexes.push(index.keys.clone());
+        }
+        let keys = queries.iter().filter_map(|query| match &query.wanted {
+            Wanted::Key(search, key) => Some((query.tree.at(), *search, key)),
+            Wanted::Record(_) => None,
         });
-        if !fits {
-            return Err(Code::InvalidArgument.because("the query does not fit its part"));
-        }
-        Ok(Accepted { place, query, part, layout, folding: part.folding() })
-    }
-
-    async fn search_all(&self, queries: &[Accepted<'_>]) -> Vec<Result<Reply>> {
-        let asked = |&Accepted { query, part, .. }: &Accepted| {
-            let Wanted::Candidates(search, key) = query.wanted else {
-                unreachable!("queries by position are in another list")
-            };
-            (part.keys(query.tree).expect("it was accepted"), search, key)
-        };
-        match FoldedKeys::suggestions(queries.iter().map(asked)).await {
-            Ok(found) => {
-                let reply = |suggestion| Ok(Reply { suggestion, ..Reply::default() });
-                found.into_iter().map(reply).collect()
+        match FoldedKeys::candidates_in(&indexes, &keys.collect::<Vec<_>>()).await {
+            Ok(candidates) => {
+                reply.searched = searched;
+                let leaves: usize = candidates.iter().map(|found| found.len()).sum();
+                self.keys_searched.fetch_add(candidates.len() as u64, Ordering::Relaxed);
+                self.leaves_suggested.fetch_add(leaves as u64, Ordering::Relaxed);
+                candidates
             }
-            Err((place, error)) => {
-                let Query { part, tree, .. } = *queries[place].query;
-                vec![Err(self.damaged_keys(part, tree, error)); queries.len()]
+            Err((tree, error)) => {
+                self.damaged_keys(self.layouts[tree].tree, error);
+                Vec::new()
             }
         }
     }
-}
 
-async fn read_all(queries: &[Accepted<'_>]) -> Vec<Result<Reply>> {
-    if let Err(error) = warm(queries).await {
-        return vec![Err(error); queries.len()];
-    }
-    let length = |&Accepted { query, layout, .. }: &Accepted| -> usize {
-        query.records(layout.kind).map(|record| record.bytes(layout.kind)).sum()
-    };
-    let mut bytes = Vec::with_capacity(queries.iter().map(length).sum());
-    for &Accepted { query, part, layout, .. } in queries {
-        let mut maps = Maps::default();
-        for record in query.records(layout.kind) {
-            let end = bytes.len() + record.bytes(layout.kind);
-            let copy = |found: &[u8]| bytes.extend_from_slice(found);
+    /// Adds the records to the reply, unless the leaf shows that it is not the one searched for.
+    fn copy_hit(&self, located: &Located, reply: &mut Reply) {
+        let Located { place, query, layout, part, leaf, first } = *located;
+        let (start, mut maps, mut is_proof) = (reply.records.len(), Maps::default(), false);
+        for record in located.records() {
+            let end = reply.records.len() + record.bytes(layout.kind);
+            let copy = |found: &[u8]| reply.records.extend_from_slice(found);
             part.with_record_at(&mut maps, layout, record, layout.locate(record), copy);
-            bytes.resize(end, 0);
+            reply.records.resize(end, 0);
+            if record != first {
+                continue;
+            }
+            let bytes = &reply.records[start..];
+            let sound = match (query.wanted, first) {
+                (Wanted::Key(search, key), Record::Group(group)) => {
+                    Group::decode(layout.kind, group, bytes).map(|it| Some((search, key, it)))
+                }
+                _ => first.check(layout.kind, bytes).map(|()| None),
+            };
+            // A group that is torn, or older than the index, decides nothing. The asker's layers will.
+            match sound {
+                Ok(Some((search, key, group))) if !group.leaf(leaf.0).is_empty() => {
+                    let found = group.leaf(leaf.0);
+                    is_proof = search == Search::Low && found.is_low_leaf_of(&key);
+                    if !is_proof && found.key != key {
+                        return reply.records.truncate(start);
+                    }
+                }
+                Ok(_) => {}
+                Err(error) => drop(self.damaged_record(layout.tree, first, error)),
+            }
         }
+        let bytes = start as u32..reply.records.len() as u32;
+        reply.hits.push(Hit { query: place as u32, leaf, is_proof, bytes });
     }
-    let mut bytes = Bytes::from(bytes);
-    let reply = |query| Ok(Reply { records: bytes.split_to(length(query)), ..Reply::default() });
-    queries.iter().map(reply).collect()
 }
 
-async fn warm(queries: &[Accepted<'_>]) -> Result<()> {
+async fn warm(located: &[Located<'_>]) -> Result<()> {
     let mut prefetch = Prefetch::new();
-    for &Accepted { query, part, layout, .. } in queries {
-        // The records of a path that lie in a tile all lie in its group's.
-        query.first_record().into_iter().for_each(|r| part.want_mark(&mut prefetch, layout, r));
-    }
+    // The records of a path that lie in a tile all lie in its group's.
+    located.iter().for_each(|it| it.part.want_mark(&mut prefetch, it.layout, it.first));
     std::mem::take(&mut prefetch).wait().await?;
-    for &Accepted { query, part, layout, .. } in queries {
+    for it in located {
         let mut maps = Maps::default();
-        for record in query.records(layout.kind) {
-            part.want(&mut prefetch, &mut maps, layout, record, layout.locate(record));
+        for record in it.records() {
+            it.part.want(&mut prefetch, &mut maps, it.layout, record, it.layout.locate(record));
         }
     }
     Ok(prefetch.wait().await?)

@@ -1,11 +1,14 @@
 //! Batched reads of the base, which wait for cold pages and other servers without blocking.
 
+use super::fetched::Retained;
+use super::parts::PartSet;
+use super::query::Query;
 use super::records::Maps;
 use super::{Base, PartId, Record};
 use crate::keys::{Candidates, Search};
 use crate::record::{self, Group, NodeAt};
 use forkwood_disk::Prefetch;
-use forkwood_trees::{Field, LeafIndex, Result, TreeId};
+use forkwood_trees::{Code, Field, LeafIndex, Result, TreeId};
 
 /// Records read between two yields: tens of microseconds if warm, one wait for the disk if not.
 const SLICE_RECORDS: usize = 512;
@@ -36,9 +39,32 @@ impl Base {
         self.records(tree, groups.len(), |place| Record::Group(groups[place]), decode).await
     }
 
-    /// For each key, a few indices. If its low leaf is folded, that is one of them.
-    pub async fn low_candidates(&self, tree: TreeId, keys: &[Field]) -> Result<Vec<Candidates>> {
-        self.search(tree, Search::Low, keys).await
+    /// For each key, a few indices. If its low leaf is folded, that is one of them. Groups that
+    /// come from other servers, with their paths if asked, are at hand while `fetched` lives.
+    pub(crate) async fn low_candidates(
+        &self,
+        tree: TreeId,
+        keys: &[Field],
+        with_path: bool,
+        fetched: &mut Retained,
+    ) -> Result<Vec<Candidates>> {
+        self.search(tree, Search::Low, keys, with_path, fetched).await
+    }
+
+    /// [`Base::low_candidates`] without asking another server: none for a key that would need one.
+    pub(crate) async fn low_candidates_at_hand(
+        &self,
+        tree: TreeId,
+        keys: &[Field],
+        with_path: bool,
+    ) -> Result<Vec<Candidates>> {
+        if self.searches_alone() {
+            return self.search_own_index(tree, Search::Low, keys).await;
+        }
+        let folded = self.folded();
+        let query = |key: &Field| Query { with_path, ..Query::key(tree, Search::Low, *key) };
+        let at_hand = |key| self.fetched.candidates(&query(key), folded).unwrap_or_default();
+        Ok(keys.iter().map(at_hand).collect())
     }
 
     /// For each value, a few indices that include its lowest folded one from `from` on.
@@ -48,7 +74,19 @@ impl Base {
         values: &[Field],
         from: LeafIndex,
     ) -> Result<Vec<Candidates>> {
-        self.search(tree, Search::Find { from }, values).await
+        Ok(self.search_values(tree, values, from).await?.0)
+    }
+
+    /// [`Base::find_candidates`], and a handle that keeps their groups at hand.
+    pub(crate) async fn search_values(
+        &self,
+        tree: TreeId,
+        values: &[Field],
+        from: LeafIndex,
+    ) -> Result<(Vec<Candidates>, Retained)> {
+        let mut fetched = Retained::default();
+        let found = self.search(tree, Search::Find { from }, values, false, &mut fetched).await?;
+        Ok((found, fetched))
     }
 
     /// Hands each record's bytes to `decode`, which checks them.
@@ -112,16 +150,34 @@ impl Base {
         tree: TreeId,
         search: Search,
         keys: &[Field],
+        with_path: bool,
+        fetched: &mut Retained,
     ) -> Result<Vec<Candidates>> {
-        if self.layouts[tree.at()].parts > 1 {
-            let found = Box::pin(self.search_parts(tree, search, keys)).await?;
-            return Ok(found.into_iter().map(|suggestion| suggestion.candidates).collect());
+        if self.searches_alone() {
+            return self.search_own_index(tree, search, keys).await;
         }
-        let part = self.part(PartId(1))?;
-        let index = part.keys(tree).expect("a whole part indexes every tree");
-        index
-            .candidates(search, keys)
-            .await
-            .map_err(|error| self.damaged_keys(part.id, tree, error))
+        let query = |key: &Field| Query { with_path, ..Query::key(tree, search, *key) };
+        let queries: Vec<Query> = keys.iter().map(query).collect();
+        Box::pin(self.remote_search(&queries, fetched)).await
+    }
+
+    /// Whether look-ups by key involve no other server. A base with no peers has every part.
+    pub(crate) fn searches_alone(&self) -> bool {
+        self.remote.is_none()
+    }
+
+    async fn search_own_index(
+        &self,
+        tree: TreeId,
+        search: Search,
+        keys: &[Field],
+    ) -> Result<Vec<Candidates>> {
+        let index = self.indexes[tree.at()].load();
+        let all = PartSet::all(self.layouts[tree.at()].parts);
+        let Some(index) = index.as_ref().filter(|index| index.parts == all) else {
+            let message = format!("the key index of tree {tree} is being built again");
+            return Err(Code::Unavailable.because(message));
+        };
+        index.keys.candidates(search, keys).await.map_err(|error| self.damaged_keys(tree, error))
     }
 }

@@ -1,26 +1,59 @@
-//! Reading a block by key. The indexes suggest leaves, and the leaves themselves decide. Only where
-//! a leaf costs a round trip is an index taken at its word, if it is certain.
+//! Reading a block by key. The indexes suggest leaves, and the leaves themselves decide.
 
 use super::Block;
-use crate::keys::{Candidates, Search, Suggestion};
+use crate::base::fetched::Retained;
+use crate::keys::Candidates;
 use forkwood_trees::{Code, Field, Leaf, LeafIndex, LowLeaf, Result, TreeId};
+
+/// Where candidates for a low leaf come from.
+#[derive(Clone, Copy)]
+enum Source {
+    /// The base, as far as that needs no other server.
+    AtHand,
+    Window,
+    Base,
+}
 
 impl Block {
     /// The low leaf of each key, with its index.
     pub async fn low_leaves(&self, tree: TreeId, keys: &[Field]) -> Result<Vec<(u64, Leaf)>> {
+        self.find_low_leaves(tree, keys, false, &mut Retained::default()).await
+    }
+
+    /// [`Block::low_leaves`] for a write. While the handle lives, hashing those leaves' paths needs
+    /// no other server.
+    pub async fn low_leaves_to_change(
+        &self,
+        tree: TreeId,
+        keys: &[Field],
+    ) -> Result<(Vec<(u64, Leaf)>, Retained)> {
+        let mut fetched = Retained::default();
+        let lows = self.find_low_leaves(tree, keys, true, &mut fetched).await?;
+        let paths = self.forest.base.retain_paths(tree, lows.iter().map(|(index, _)| *index));
+        Ok((lows, paths))
+    }
+
+    async fn find_low_leaves(
+        &self,
+        tree: TreeId,
+        keys: &[Field],
+        with_paths: bool,
+        fetched: &mut Retained,
+    ) -> Result<Vec<(u64, Leaf)>> {
+        let base = &self.forest.base;
         let mut lows = vec![(0, Leaf::EMPTY); keys.len()];
         let mut open: Vec<usize> = (0..keys.len()).collect();
         // Most keys are old, so the base goes first. A fold may move a key from the window to the
         // base between the two look-ups, so the base goes last as well.
-        for in_window in [false, true, false] {
+        for source in [Source::AtHand, Source::Window, Source::Base] {
             if open.is_empty() {
                 break;
             }
             let asked: Vec<Field> = open.iter().map(|&want| keys[want]).collect();
-            let candidates = if in_window {
-                asked.iter().map(|key| self.recent_lows(tree, key)).collect()
-            } else {
-                self.forest.base.low_candidates(tree, &asked).await
+            let candidates = match source {
+                Source::AtHand => base.low_candidates_at_hand(tree, &asked, with_paths).await,
+                Source::Window => asked.iter().map(|key| self.recent_lows(tree, key)).collect(),
+                Source::Base => base.low_candidates(tree, &asked, with_paths, fetched).await,
             };
             let mut candidates = candidates?;
             // The likeliest candidate comes first, and nearly always makes the others needless.
@@ -49,41 +82,8 @@ impl Block {
 
     /// Where each key's low leaf is, for one who does not need the leaf.
     pub async fn low_indices(&self, tree: TreeId, keys: &[Field]) -> Result<Vec<LowLeaf>> {
-        let mut lows = match self.forest.base.remote {
-            Some(_) => Box::pin(self.certain_lows(tree, keys)).await?,
-            None => vec![None; keys.len()],
-        };
-        let open = keys.iter().zip(&lows).filter(|(_, low)| low.is_none());
-        let open: Vec<Field> = open.map(|(key, _)| *key).collect();
-        let found = self.low_leaves(tree, &open).await?.into_iter().zip(&open);
-        let mut found = found.map(|((index, leaf), key)| low_of(key, index, &leaf));
-        Ok(lows.drain(..).filter_map(|low| low.or_else(|| found.next())).collect())
-    }
-
-    /// Those that need no leaf of the base. Every key there is in this block too, so the last one
-    /// below an absent key has the low leaf, unless the window does.
-    async fn certain_lows(&self, tree: TreeId, keys: &[Field]) -> Result<Vec<Option<LowLeaf>>> {
-        let (base, folded) = (&self.forest.base, self.forest.base.folded());
-        let certain = |Suggestion { candidates, is_present }| {
-            Some(LowLeaf { index: *candidates.first()?, present: is_present? })
-        };
-        let mut lows: Vec<_> =
-            base.search_parts(tree, Search::Low, keys).await?.into_iter().map(certain).collect();
-        let recent = |(key, low): (_, &Option<LowLeaf>)| match low {
-            Some(LowLeaf { present: false, .. }) => self.recent_lows(tree, key),
-            _ => Ok(Candidates::new()),
-        };
-        let candidates = keys.iter().zip(&lows).map(recent).collect::<Result<Vec<_>>>()?;
-        if base.folded() != folded {
-            // Keys may have left the window between the two look-ups.
-            return Ok(vec![None; keys.len()]);
-        }
-        for (want, index, leaf) in self.read_candidates(tree, &candidates).await? {
-            if leaf.is_low_leaf_of(&keys[want]) {
-                lows[want] = Some(low_of(&keys[want], index, &leaf));
-            }
-        }
-        Ok(lows)
+        let lows = self.low_leaves(tree, keys).await?.into_iter().zip(keys);
+        Ok(lows.map(|((index, leaf), key)| low_of(key, index, &leaf)).collect())
     }
 
     fn recent_lows(&self, tree: TreeId, key: &Field) -> Result<Candidates> {
@@ -103,7 +103,8 @@ impl Block {
         let recent =
             |value| window.find_candidates(value, LeafIndex(from), |b| self.includes(b), newest);
         let mut candidates = values.iter().map(recent).collect::<Result<Vec<_>>>()?;
-        let folded = self.forest.base.find_candidates(tree, values, LeafIndex(from)).await?;
+        let (folded, _fetched) =
+            self.forest.base.search_values(tree, values, LeafIndex(from)).await?;
         candidates.iter_mut().zip(folded).for_each(|(all, folded)| all.extend(folded));
         let mut found: Vec<Option<u64>> = vec![None; values.len()];
         for (want, index, leaf) in self.read_candidates(tree, &candidates).await? {

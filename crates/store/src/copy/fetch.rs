@@ -15,7 +15,7 @@ use std::cell::Cell;
 use std::path::{Component, Path};
 use std::time::{Duration, Instant};
 
-/// The most work that a crash or a broken connection undoes, besides the index in hand.
+/// The most work that a crash or a broken connection undoes.
 const SAVE_EVERY: Duration = Duration::from_millis(500);
 
 /// All before this point is durable.
@@ -23,8 +23,7 @@ const SAVE_EVERY: Duration = Duration::from_millis(500);
 pub(crate) struct PartProgress {
     /// The donor's at the start, with the newest fold that any donor has started since.
     pub manifest: Manifest,
-    /// Files of records come first, and then indexes, which have no column.
-    pieces: Vec<(TreeId, Option<Column>)>,
+    pieces: Vec<(TreeId, Column)>,
     pieces_done: usize,
     offset: u64,
 }
@@ -46,10 +45,9 @@ impl Fetcher<'_> {
 
     pub fn start_part(&self, part: PartId) -> Result<PartProgress> {
         let manifest: Manifest = self.ask(CopyRequest::Manifest(part))?;
-        let columns = part::columns(part).iter().copied().map(Some);
+        let columns = part::columns(part).iter().copied();
         let trees = (0..manifest.sizes.len() as u8).map(TreeId);
-        let pieces = columns.chain((part != PartId::TOP).then_some(None));
-        let pieces = pieces.flat_map(|column| trees.clone().map(move |tree| (tree, column)));
+        let pieces = columns.flat_map(|column| trees.clone().map(move |tree| (tree, column)));
         Ok(PartProgress { pieces: pieces.collect(), manifest, pieces_done: 0, offset: 0 })
     }
 
@@ -69,44 +67,28 @@ impl Fetcher<'_> {
                 save(progress)?;
                 saved_at.set(Instant::now());
             }
-            Ok(())
+            Result::<()>::Ok(())
         };
         while let Some(&(tree, column)) = progress.pieces.get(progress.pieces_done) {
-            if let Some(column) = column {
-                let path = part::column_path(dir, tree, column);
-                let file = if progress.offset == 0 {
-                    self.disk.create(&path)
-                } else {
-                    self.disk.open(&path)
-                }?;
-                // Zeros are not written, so nothing of an earlier try may lie ahead.
-                file.set_len(progress.offset)?;
-                self.disk.sync_dir(dir)?;
-                loop {
-                    let request =
-                        CopyRequest::Column { part, tree, column, offset: progress.offset };
-                    let (folding, bytes): (Folding, Bytes) = self.ask(request)?;
-                    progress.saw(folding)?;
-                    if bytes.is_empty() {
-                        break;
-                    }
-                    write_stretch(&file, &bytes, progress.offset)?;
-                    progress.offset += bytes.len() as u64;
-                    (self.fetched)(bytes.len() as u64);
-                    save_if_due(&progress, &|| file.sync())?;
-                }
-                file.sync()?;
-            } else {
-                let keys_dir = part::keys_path(dir, tree);
-                self.disk.remove_all(&keys_dir)?;
-                self.disk.create_dir(&keys_dir)?;
-                progress.saw(self.start_part(part)?.manifest.folding)?;
-                let listing = self.ask(CopyRequest::Keys { loan: self.loan, part, tree })?;
-                let folding = self.start_part(part)?.manifest.folding;
-                self.files(&keys_dir, listing, &|| save_if_due(&progress, &|| Ok(())))?;
-                self.disk.sync_dir(&keys_dir)?;
+            let path = part::column_path(dir, tree, column);
+            let file =
+                if progress.offset == 0 { self.disk.create(&path) } else { self.disk.open(&path) }?;
+            // Zeros are not written, so nothing of an earlier try may lie ahead.
+            file.set_len(progress.offset)?;
+            self.disk.sync_dir(dir)?;
+            loop {
+                let request = CopyRequest::Column { part, tree, column, offset: progress.offset };
+                let (folding, bytes): (Folding, Bytes) = self.ask(request)?;
                 progress.saw(folding)?;
+                if bytes.is_empty() {
+                    break;
+                }
+                write_stretch(&file, &bytes, progress.offset)?;
+                progress.offset += bytes.len() as u64;
+                (self.fetched)(bytes.len() as u64);
+                save_if_due(&progress, &|| file.sync())?;
             }
+            file.sync()?;
             (progress.pieces_done, progress.offset) = (progress.pieces_done + 1, 0);
             save_if_due(&progress, &|| Ok(()))?;
         }

@@ -2,10 +2,10 @@
 //! pruning never waits. It ends when it is idle or too large, and the borrower then starts again.
 
 use super::{CHUNK_BYTES, CopyRequest, Listing, LoanId, Rest, chunk};
-use crate::base::{PartId, part, routes};
+use crate::base::part;
 use crate::layer::Layer;
 use crate::peers::encode;
-use crate::store::{BASE, CHAIN_DRAFT, Inner};
+use crate::store::{CHAIN_DRAFT, Inner};
 use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Code, Error, Result};
 use parking_lot::Mutex;
@@ -111,11 +111,6 @@ impl Inner {
                 folding.started = part.folding().started;
                 Ok(encode(&(folding, Bytes::from(bytes))))
             }
-            CopyRequest::Keys { loan, part, tree } => {
-                let Some(keys) = of_tree(part, tree)?.keys(tree) else { return no_such("keys") };
-                let files = keys.files();
-                loans.with(loan, |loan, _| Ok(encode(&loan.lend(files))))
-            }
             CopyRequest::FoldedLayers { loan, after } => loans.with(loan, |loan, gone| {
                 let (complete_after, after) =
                     (loan.layers_after.unwrap_or(gone), after.unwrap_or(gone));
@@ -131,11 +126,8 @@ impl Inner {
                 Ok(encode(&listed.collect::<Listing>()))
             }),
             CopyRequest::Rest { loan } => {
-                // The routes go first: they may lag behind the oldest block, but never lead it.
-                let table = base.routes.snapshot()?;
                 let (chain, oldest, shelf) = self.at_rest()?;
-                let routes = format!("{BASE}/{}/{}", PartId::TOP, routes::FILE_NAME);
-                let files = [(CHAIN_DRAFT.into(), chain), (routes, table)];
+                let files = [(CHAIN_DRAFT.into(), chain)];
                 let layers =
                     shelf.layers.values().map(|l| (layer_name(l.number()), l.file_bytes()));
                 let files = loans.with(loan, |loan, _| Ok(loan.lend(layers.chain(files))))?;

@@ -33,12 +33,10 @@ pub(crate) enum CopyRequest {
     Manifest(PartId),
     /// A chunk of a file of records, empty at its end: `(Folding, Bytes)`.
     Column { part: PartId, tree: TreeId, column: Column, offset: u64 },
-    /// Lends one index, in place of whatever files the loan had: `Listing`.
-    Keys { loan: LoanId, part: PartId, tree: TreeId },
     /// Lends each layer after `after` as it is folded, and lists those so far: `Listing`. With
     /// none, it starts at the present. `BlockPruned` if such a layer is gone.
     FoldedLayers { loan: LoanId, after: Option<BlockNumber> },
-    /// Lends the chain, the routes and all other layers, as of one moment: [`Rest`].
+    /// Lends the chain and all other layers, as of one moment: [`Rest`].
     Rest { loan: LoanId },
     /// A chunk of a lent file: `Bytes`.
     File { loan: LoanId, name: String, offset: u64 },

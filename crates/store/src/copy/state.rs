@@ -3,7 +3,6 @@
 use super::kept::set_parts_aside;
 use super::lend::{layer_name, layer_named};
 use super::{CopyRequest, Fetcher, Listing, LoanId, PartProgress, Rest, read_progress};
-use crate::base::routes::Routes;
 use crate::base::{PartId, manifest};
 use crate::layer::files::LayerFiles;
 use crate::peers::{Link, PeerId, Peers};
@@ -179,7 +178,6 @@ impl Copy<'_> {
         LayerFiles::new(disk, dir).sync_dir()?;
         let top_dir = dir.join(BASE).join(PartId::TOP.to_string());
         Ledger::adopt(disk, &dir.join(CHAIN_DRAFT))?;
-        Routes::adopt(disk, &top_dir)?;
         disk.write_atomic(&top_dir.join(manifest::FILE_NAME), &top.encode())?;
         disk.sync_dir(dir)?;
         progress.borrow_mut().fetched = true;
@@ -224,10 +222,13 @@ impl Copy<'_> {
 
     /// A flipped bit on the donor's disk costs one repair, not another copy.
     fn check(&self) -> Result<()> {
-        let (stopped, link) =
-            (Stopped::open(self.fetcher.disk, self.dir, CHAIN_DRAFT)?, self.fetcher.link);
+        let link = self.fetcher.link;
+        let mut stopped = Stopped::open(self.fetcher.disk, self.dir, CHAIN_DRAFT)?;
+        stopped.base.index_fault = None;
         loop {
-            let Err(error) = stopped.verify(&|_, _| link.check_open()) else { return Ok(()) };
+            let indexed = stopped.base.index_all_parts(&stopped.shelf.layers);
+            let checked = indexed.and_then(|()| stopped.verify(&|_, _| link.check_open()));
+            let Err(error) = checked else { return Ok(()) };
             link.check_open()?;
             stopped.base.damage.lock().layers = true;
             if Repair::of_stopped(&stopped, link).all_noted().repaired == 0 {

@@ -12,14 +12,12 @@ pub use watcher::ForkWatcher;
 use crate::command::Proposal;
 use crate::forest::Forest;
 use crate::pace::Share;
-use crate::spread::ahead;
-use crate::view::{Extent, View, encode_steps};
+use crate::view::{Extent, OPS_PER_PREFETCH, View, encode_steps};
 use forkwood_trees::{
     Answer, AttemptId, Code, ExpectedRoots, MAX_METADATA_BYTES, Op, Read, Result,
 };
 use memory::Estimator;
 use state::State;
-use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
@@ -86,11 +84,9 @@ impl Fork {
             let mut answers = Vec::with_capacity(count);
             let ran = async {
                 let mut state = state?;
-                let forest = state.view.block.forest.clone();
-                for stretch in ahead::stretches(count) {
-                    let foreseen = state.foresee(&ops[stretch.clone()]);
-                    let work = pin!(state.run(&ops[..stretch.end], &mut answers));
-                    ahead::beside(&forest.base, foreseen, work).await?;
+                for stretch in ops.chunks(OPS_PER_PREFETCH) {
+                    let _at_hand = state.prefetch(stretch).await;
+                    state.run(&ops[..answers.len() + stretch.len()], &mut answers).await?;
                 }
                 state.view.cursors.iter().for_each(|cursor| cursor.hash_early(&state.view.block));
                 Ok(state)

@@ -2,13 +2,13 @@
 
 use super::Owner;
 use super::memory::{CHECKPOINT_BYTES, LEAF_BYTES};
+use crate::base::fetched::Retained;
 use crate::drafts::Drafting;
 use crate::layer::digest::LayerDigest;
 use crate::pace::{Background, Pace, Share};
-use crate::spread::ahead::Foreseen;
 use crate::trail::{Cursor, Holding};
 use crate::view::{MAX_CHANGES, View};
-use forkwood_trees::{Answer, Code, Op, Read, Result, TreeState};
+use forkwood_trees::{Answer, Code, Op, Read, Result, TreeState, Write};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
@@ -84,11 +84,9 @@ impl State {
         Ok(())
     }
 
-    pub fn foresee(&self, ops: &[Op]) -> Option<Foreseen> {
-        let writes =
-            ops.iter().filter_map(|op| if let Op::Write(it) = op { Some(it) } else { None });
-        let written = writes.flat_map(|write| self.view.keys_to_look_up(write));
-        Foreseen::of(&self.view.block.forest.base, ops.iter().filter_map(as_read), written)
+    /// Fetches what `ops` will need from other servers.
+    pub async fn prefetch(&self, ops: &[Op]) -> Retained {
+        self.view.prefetch(ops.iter().filter_map(as_write), ops.iter().filter_map(as_read)).await
     }
 
     /// An error ends the fork. The operations that have no answer by then did not run.
@@ -235,6 +233,10 @@ impl State {
             Ok(())
         }
     }
+}
+
+fn as_write(op: &Op) -> Option<&Write> {
+    if let Op::Write(write) = op { Some(write) } else { None }
 }
 
 fn as_read(op: &Op) -> Option<&Read> {

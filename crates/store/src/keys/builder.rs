@@ -1,16 +1,16 @@
 //! Builds the on-disk index in bulk, on many threads.
 
 use super::{
-    KeyAt,
-    directory::{Directory, Version},
+    Leaves,
+    directory::{Directory, Scope, Version},
     entry::{Entry, settle, trim},
     level::Level,
-    merge::{BOTTOM, Merger, SPARE_BYTES, Shape, within},
+    merge::{BOTTOM, Levels, Merger, SPARE_BYTES, Shape, within},
     pieces,
     segment::Segment,
 };
 use forkwood_disk::Disk;
-use forkwood_trees::{Code, Field, LeafIndex, Result};
+use forkwood_trees::{BlockNumber, Code, Field, LeafIndex, Result};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use std::{collections::HashSet, mem, path::Path, sync::Arc};
@@ -43,9 +43,9 @@ impl KeysBuilder {
         runs.try_for_each(|keys| self.write_run(whole(keys).collect(), BOTTOM))
     }
 
-    pub fn add_unsorted(&self, keys: &[(Field, LeafIndex)]) -> Result<()> {
+    pub fn add_unsorted(&self, entries: &[impl Into<Entry> + Copy]) -> Result<()> {
         let mut unsorted = self.unsorted.lock();
-        unsorted.extend(whole(keys));
+        unsorted.extend(entries.iter().map(|&entry| entry.into()));
         if unsorted.len() < self.shape.run_entries {
             return Ok(());
         }
@@ -54,12 +54,12 @@ impl KeysBuilder {
         self.write_unsorted(run)
     }
 
-    /// Makes the index durable, as of block 0. `key_at` must serve every leaf that was added.
-    pub fn finish(self, key_at: KeyAt) -> Result<()> {
+    /// Makes the index durable, as of `block`. `leaves` must serve every leaf that was added.
+    pub fn finish(self, scope: Scope, block: BlockNumber, leaves: &dyn Leaves) -> Result<()> {
         self.write_unsorted(mem::take(&mut self.unsorted.lock()))?;
         let mut runs = mem::take(&mut *self.runs.lock());
         runs.sort_by_key(|run| *run.first());
-        let merger = Merger { directory: &self.directory, shape: &self.shape, key_at };
+        let merger = Merger { directory: &self.directory, shape: &self.shape, leaves };
         let (mut segments, mut rest) = (Vec::new(), &runs[..]);
         while !rest.is_empty() {
             let overlapping = rest.split_off(..overlapping(rest)).expect("it counts within `rest`");
@@ -70,7 +70,7 @@ impl KeysBuilder {
                 _ => segments.extend(merge(&merger, overlapping)?),
             }
         }
-        let mut version = Version::default();
+        let mut version = Version { block, scope, levels: Levels::default() };
         version.levels[BOTTOM] = Arc::new(Level::new(segments));
         self.directory.save(&version, &HashSet::new())
     }
@@ -82,7 +82,9 @@ impl KeysBuilder {
 
     fn write_run(&self, mut run: Vec<Entry>, level: usize) -> Result<()> {
         if !run.is_empty() {
-            trim(&mut run, SPARE_BYTES[level], &|_| unreachable!("every entry is whole"))?;
+            trim(&mut run, SPARE_BYTES[level], &|_: LeafIndex| {
+                unreachable!("every entry is whole")
+            })?;
             let run = self.directory.write(&run)?;
             self.runs.lock().push(run);
         }
@@ -113,7 +115,7 @@ fn merge(merger: &Merger, runs: &[Arc<Segment>]) -> Result<Vec<Arc<Segment>>> {
     // A little under a full segment, since a stretch's size is only an estimate.
     let stretch = fences.len() * (merger.shape.segment_entries[BOTTOM] * 7 / 8) / entries;
     let mut cuts: Vec<Entry> = fences.into_iter().step_by(stretch.max(1)).skip(1).collect();
-    cuts.iter_mut().try_for_each(|cut| cut.complete(merger.key_at))?;
+    cuts.iter_mut().try_for_each(|cut| cut.complete(merger.leaves))?;
     cuts.sort_unstable();
 
     let merge_stretch = |at: usize| {
@@ -126,10 +128,10 @@ fn merge(merger: &Merger, runs: &[Arc<Segment>]) -> Result<Vec<Arc<Segment>>> {
             let first = start.map_or(0, |start| run.fences.rank(start).saturating_sub(1));
             read.clear();
             run.read_pages_into(first..past, &mut read)?;
-            let wanted = within(&mut read, bounds, merger.key_at)?;
+            let wanted = within(&mut read, bounds, merger.leaves)?;
             merged.extend(&read[wanted]);
         }
-        settle(&mut merged, merger.key_at)?;
+        settle(&mut merged, merger.leaves)?;
         merger.write(BOTTOM, &mut merged)
     };
     let stretches: Result<Vec<_>> = (0..=cuts.len()).into_par_iter().map(merge_stretch).collect();

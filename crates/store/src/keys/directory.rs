@@ -8,11 +8,11 @@ use super::{
 };
 use crate::record::{self, CHECKSUM_BYTES};
 use forkwood_disk::Disk;
-use forkwood_trees::{BlockNumber, Code, Result};
+use forkwood_trees::{BlockNumber, Result, TreeId};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::HashSet,
+    collections::{BTreeSet, HashSet},
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -20,21 +20,30 @@ use std::{
     },
 };
 
-pub const MANIFEST: &str = "manifest";
+const MANIFEST: &str = "manifest";
 const MAGIC: &[u8; 8] = b"FWKEYS\0\0";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
+
+/// The leaves that an index has entries for: those of one tree in some parts of the base.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scope {
+    pub tree: TreeId,
+    pub parts: BTreeSet<u16>,
+}
 
 /// The index at one moment.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Version {
     /// The last block whose keys it holds.
     pub block: BlockNumber,
+    pub scope: Scope,
     pub levels: Levels,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Manifest {
     block: BlockNumber,
+    scope: Scope,
     levels: [Vec<Listing>; LEVELS],
 }
 
@@ -47,9 +56,13 @@ impl Version {
         self.segments().map(|segment| segment.listing.id).collect()
     }
 
-    pub fn manifest(&self) -> Vec<u8> {
+    fn manifest(&self) -> Vec<u8> {
         let list = |level: &Arc<Level>| level.segments.iter().map(|s| s.listing).collect();
-        let manifest = Manifest { block: self.block, levels: self.levels.each_ref().map(list) };
+        let manifest = Manifest {
+            block: self.block,
+            scope: self.scope.clone(),
+            levels: self.levels.each_ref().map(list),
+        };
         let head = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat();
         let mut bytes = postcard::to_extend(&manifest, head).expect("integers always serialize");
         bytes.extend([0; CHECKSUM_BYTES]);
@@ -73,7 +86,8 @@ impl Directory {
     /// Changes nothing on disk. What a crash left behind goes at the next [`Self::save`].
     pub fn open(disk: &Disk, path: &Path) -> Result<(Self, Version)> {
         let manifest = read_manifest(disk, &path.join(MANIFEST))?;
-        let mut version = Version { block: manifest.block, ..Version::default() };
+        let mut version =
+            Version { block: manifest.block, scope: manifest.scope, levels: Levels::default() };
         for (level, listings) in version.levels.iter_mut().zip(manifest.levels) {
             let open = |listing| Segment::open(disk, path, listing).map(Arc::new);
             *level =
@@ -124,11 +138,6 @@ fn read_manifest(disk: &Disk, path: &Path) -> Result<Manifest> {
     let sealed = disk.read(path)?;
     let body = record::open(&sealed, 0).and_then(|body| body.strip_prefix(MAGIC));
     let (version, body) = body.and_then(<[u8]>::split_first_chunk).ok_or_else(damaged)?;
-    match u32::from_le_bytes(*version) {
-        FORMAT_VERSION => postcard::from_bytes(body).map_err(|_| damaged()),
-        other => Err(Code::Storage.because(format!(
-            "{} has format version {other}, and this build reads {FORMAT_VERSION}",
-            path.display()
-        ))),
-    }
+    let is_current = u32::from_le_bytes(*version) == FORMAT_VERSION;
+    postcard::from_bytes(body).ok().filter(|_| is_current).ok_or_else(damaged)
 }

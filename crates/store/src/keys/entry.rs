@@ -1,7 +1,9 @@
 //! An index entry: a leaf's index and as much of its key as sets it apart from its neighbours.
 
-use super::KeyAt;
-use forkwood_trees::{Code, Field, LeafIndex, MAX_TREE_SIZE, Result};
+use super::Leaves;
+use super::reach::Reach;
+use forkwood_trees::{Code, Field, Leaf, LeafIndex, MAX_TREE_SIZE, Result};
+use std::cmp::Ordering;
 
 pub const KEY_BYTES: usize = 32;
 
@@ -11,36 +13,96 @@ pub type Words = [u64; 4];
 /// Stands for the one stored key that starts with the entry's known bytes.
 ///
 /// Entries are *apart* when neither one's known bytes start the other's, or both are whole. Entries
-/// that are apart sort as their keys do, and repeats of a key sort by index.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// that are apart sort as their keys do, and repeats of a key sort by index. The reach
+/// plays no part in the order.
+#[derive(Clone, Copy, Debug)]
 pub struct Entry {
     /// The known bytes followed by ones: the largest key that the entry could stand for.
     pub ceiling: Words,
-    /// The index, then a byte for the number of known bytes that is lowest for a whole key, so
+    /// The index, then the number of known bytes in a form that is lowest for a whole key, so
     /// that a probe for a key and an index never sorts after the entry that it looks for.
+    /// The lowest [`REACH_BITS`] are the reach.
     tag: u64,
+}
+
+const REACH_BITS: u32 = u16::BITS;
+const KNOWN_BITS: u32 = 6;
+
+impl Ord for Entry {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let rank = |entry: &Self| (entry.ceiling, entry.tag >> REACH_BITS);
+        rank(self).cmp(&rank(other))
+    }
+}
+
+impl PartialOrd for Entry {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Entry {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Entry {}
+
+impl From<(Field, LeafIndex)> for Entry {
+    #[inline]
+    fn from((key, index): (Field, LeafIndex)) -> Self {
+        Self::whole(&key, index)
+    }
 }
 
 impl Entry {
     #[inline]
-    pub fn new(key: Words, known: usize, index: u64) -> Self {
-        let (mask, tag) = (&PREFIX_MASKS[known], index << 8 | (known ^ KEY_BYTES) as u64);
+    pub(super) fn new(key: Words, known: usize, index: u64, reach: Reach) -> Self {
+        let mask = &PREFIX_MASKS[known];
+        let rank = index << KNOWN_BITS | (known ^ KEY_BYTES) as u64;
+        let tag = rank << REACH_BITS | u64::from(reach.0);
         Self { ceiling: std::array::from_fn(|n| key[n] | !mask[n]), tag }
     }
 
     #[inline]
     pub fn whole(key: &Field, index: LeafIndex) -> Self {
-        Self::new(words(key.as_bytes()), KEY_BYTES, index.0.min(MAX_TREE_SIZE))
+        Self::new(words(key.as_bytes()), KEY_BYTES, index.0.min(MAX_TREE_SIZE), Reach::UNBOUNDED)
+    }
+
+    /// The entry of an indexed tree's leaf, with its reach.
+    pub fn linked(leaf: &Leaf, index: LeafIndex) -> Self {
+        Self::new(words(leaf.key.as_bytes()), KEY_BYTES, index.0, Reach::of(leaf))
+    }
+
+    #[inline]
+    pub(super) fn reach(&self) -> Reach {
+        Reach(self.tag as u16)
+    }
+
+    /// False only if the leaf's next key is at most `key`.
+    #[inline]
+    pub fn reaches(&self, key: &Words) -> bool {
+        let reach = self.reach();
+        reach == Reach::UNBOUNDED || Reach::between(&self.ceiling, key) <= reach
+    }
+
+    /// All that this entry and another of the same leaf know.
+    fn joined(&self, other: &Self) -> Self {
+        let longer = if self.known() >= other.known() { self } else { other };
+        Self::new(longer.ceiling, longer.known(), self.index().0, self.reach().min(other.reach()))
     }
 
     #[inline]
     pub fn index(&self) -> LeafIndex {
-        LeafIndex(self.tag >> 8)
+        LeafIndex(self.tag >> (REACH_BITS + KNOWN_BITS))
     }
 
     #[inline]
     pub fn known(&self) -> usize {
-        (self.tag as usize & 63) ^ KEY_BYTES
+        ((self.tag >> REACH_BITS) as usize % (1 << KNOWN_BITS)) ^ KEY_BYTES
     }
 
     /// The smallest key that the entry could stand for.
@@ -63,16 +125,17 @@ impl Entry {
     }
 
     /// Learns the rest of the key from the leaf.
-    pub fn complete(&mut self, key_at: KeyAt) -> Result<()> {
+    pub fn complete(&mut self, leaves: &dyn Leaves) -> Result<()> {
         if self.known() < KEY_BYTES {
-            *self = self.checked_whole(key_at)?;
+            *self = self.checked_whole(leaves)?;
         }
         Ok(())
     }
 
     /// The entry with its leaf's whole key, or `Corrupt` if the two disagree.
-    pub fn checked_whole(&self, key_at: KeyAt) -> Result<Self> {
-        let whole = Self::whole(&key_at(self.index())?, self.index());
+    pub fn checked_whole(&self, leaves: &dyn Leaves) -> Result<Self> {
+        let key = words(leaves.key_at(self.index())?.as_bytes());
+        let whole = Self::new(key, KEY_BYTES, self.index().0, self.reach());
         if self.covers(&whole.ceiling) {
             return Ok(whole);
         }
@@ -81,11 +144,18 @@ impl Entry {
     }
 }
 
-/// Sorts entries from several sources, and completes those that are not apart.
-pub fn settle(entries: &mut [Entry], key_at: KeyAt) -> Result<()> {
+/// Sorts entries from several sources, joins those of one leaf, and completes those that are not apart.
+pub fn settle(entries: &mut Vec<Entry>, leaves: &dyn Leaves) -> Result<()> {
     loop {
         // The stable sort finds the sorted stretches, so this costs only a merge.
         entries.sort();
+        entries.dedup_by(|later, earlier| {
+            let is_same_leaf = later.index() == earlier.index();
+            if is_same_leaf {
+                *earlier = earlier.joined(later);
+            }
+            is_same_leaf
+        });
         let mut settled = true;
         for at in 1..entries.len() {
             let vaguer = if entries[at].known() <= entries[at - 1].known() { at } else { at - 1 };
@@ -94,9 +164,9 @@ pub fn settle(entries: &mut [Entry], key_at: KeyAt) -> Result<()> {
             if known < KEY_BYTES && shared >= known {
                 // Everything else with the same known bytes goes in this round too.
                 let twin = entries[at - 1].known() == entries[at].known();
-                entries[vaguer].complete(key_at)?;
+                entries[vaguer].complete(leaves)?;
                 if twin {
-                    entries[at - 1].complete(key_at)?;
+                    entries[at - 1].complete(leaves)?;
                 }
                 settled = false;
             }
@@ -109,16 +179,16 @@ pub fn settle(entries: &mut [Entry], key_at: KeyAt) -> Result<()> {
 
 /// Completes the two ends of a sorted list, which makes its range exact, and cuts the others down
 /// to `spare_bytes` more than keeps them apart.
-pub fn trim(entries: &mut [Entry], spare_bytes: usize, key_at: KeyAt) -> Result<()> {
+pub fn trim(entries: &mut [Entry], spare_bytes: usize, leaves: &dyn Leaves) -> Result<()> {
     let last = entries.len() - 1;
-    entries[0].complete(key_at)?;
-    entries[last].complete(key_at)?;
+    entries[0].complete(leaves)?;
+    entries[last].complete(leaves)?;
     let mut before = shared_bytes(&entries[0].ceiling, &entries[last.min(1)].ceiling);
     for at in 1..last {
         let entry = entries[at];
         let after = shared_bytes(&entry.ceiling, &entries[at + 1].ceiling);
         let known = entry.known().min(before.max(after) + 1 + spare_bytes);
-        entries[at] = Entry::new(entry.ceiling, known, entry.index().0);
+        entries[at] = Entry::new(entry.ceiling, known, entry.index().0, entry.reach());
         before = after;
     }
     Ok(())

@@ -1,20 +1,21 @@
 //! The base's ordered index of one tree's keys, on disk.
 
 use super::{
-    Candidates, KeyAt, Search, Suggestion,
-    directory::{Directory, MANIFEST, Version},
+    Candidates, Leaves, Search,
+    directory::{Directory, Scope, Version},
     entry::Entry,
     lookup,
     merge::{Levels, Merger, Shape},
     segment::Segment,
 };
 use arc_swap::ArcSwap;
-use bytes::Bytes;
 use forkwood_disk::Disk;
-use forkwood_trees::{BlockNumber, Code, Error, Field, LeafIndex, Result};
+use forkwood_trees::{BlockNumber, Code, Error, Field, Result};
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use std::{collections::HashSet, ops::Deref, path::Path, sync::Arc};
+use std::collections::{BTreeSet, HashSet};
+use std::path::Path;
+use std::sync::Arc;
 
 /// Maps keys to the few leaves that might hold them. Readers take a snapshot and no lock.
 pub struct FoldedKeys {
@@ -51,6 +52,20 @@ impl FoldedKeys {
         self.current.load().block
     }
 
+    pub fn scope(&self) -> Scope {
+        self.current.load().scope.clone()
+    }
+
+    /// Takes the parts that are not `held` out of the scope. Call it before an add that leaves
+    /// out their keys.
+    pub fn narrow(&self, held: &BTreeSet<u16>) {
+        let mut writer = self.writer.lock();
+        let mut version = Version::clone(&self.current.load());
+        writer.unsaved |= !version.scope.parts.is_subset(held);
+        version.scope.parts.retain(|part| held.contains(part));
+        self.current.store(Arc::new(version));
+    }
+
     pub fn entries(&self) -> u64 {
         self.current.load().segments().map(|segment| segment.len() as u64).sum()
     }
@@ -67,49 +82,49 @@ impl FoldedKeys {
     pub async fn candidates(&self, search: Search, keys: &[Field]) -> Result<Vec<Candidates>> {
         let version = self.current.load_full();
         let asked = keys.iter().map(|key| (&version.levels, search, key));
-        let choose = |_, probe: &_, brackets: &_| lookup::candidates(search, probe, brackets);
-        lookup::search(asked, choose).await.map_err(|(_, error)| error)
+        lookup::search(asked).await.map_err(|(_, error)| error)
     }
 
-    /// [`Self::candidates`] in many indexes at once, for one who would rather not read the leaves.
-    /// An error comes with the place of the search that met it.
-    pub async fn suggestions(
-        asked: impl Iterator<Item = (impl Deref<Target = Self>, Search, Field)>,
-    ) -> Result<Vec<Suggestion>, (usize, Error)> {
-        let asked: Vec<_> =
-            asked.map(|(index, search, key)| (index.current.load_full(), search, key)).collect();
-        let each = asked.iter().map(|(version, search, key)| (&version.levels, *search, key));
-        let choose = |place: usize, probe: &_, brackets: &_| {
-            lookup::suggestion(asked[place].1, probe, brackets)
-        };
-        lookup::search(each, choose).await
+    /// [`Self::candidates`] for keys of several indexes in one pass. Each key names its index by
+    /// its place in `indexes`. An error comes with the place of the index that is damaged.
+    pub async fn candidates_in(
+        indexes: &[Arc<Self>],
+        asked: &[(usize, Search, &Field)],
+    ) -> Result<Vec<Candidates>, (usize, Error)> {
+        let versions: Vec<_> = indexes.iter().map(|index| index.current.load_full()).collect();
+        let each = asked.iter().map(|&(at, search, key)| (&versions[at].levels, search, key));
+        lookup::search(each).await.map_err(|(place, error)| (asked[place].0, error))
     }
 
     /// Adds the keys of the blocks after [`Self::block`] up to `block`, and does their share of
-    /// merging. `key_at` must serve their leaves too. Repeating a call does no harm.
+    /// merging. `leaves` must serve their leaves too. Repeating a call does no harm.
+    /// A leaf that has an entry may be given again, to shorten its reach. Returns the steps that
+    /// moved entries to a lower level.
     pub fn add(
         &self,
         block: BlockNumber,
-        keys: &[(Field, LeafIndex)],
-        key_at: KeyAt,
-    ) -> Result<()> {
+        entries: &[impl Into<Entry> + Copy],
+        leaves: &dyn Leaves,
+    ) -> Result<u64> {
         let mut writer = self.writer.lock();
         let version = self.current.load_full();
         if block <= version.block {
-            return Ok(());
+            return Ok(0);
         }
-        let merger = Merger { directory: &self.directory, shape: &self.shape, key_at };
-        let entries = keys.iter().map(|(key, index)| Entry::whole(key, *index)).collect();
+        let mut steps = 0;
+        let merger = Merger { directory: &self.directory, shape: &self.shape, leaves };
+        let entries = entries.iter().map(|&entry| entry.into()).collect();
         let mut next = Some(merger.insert(&version.levels, entries)?);
         while let Some(levels) = next {
             self.publish(&mut writer, block, &levels)?;
             next = merger.sink(&levels)?;
+            steps += u64::from(next.is_some());
         }
-        Ok(())
+        Ok(steps)
     }
 
     fn publish(&self, writer: &mut Writer, block: BlockNumber, levels: &Levels) -> Result<()> {
-        let version = Arc::new(Version { block, levels: levels.clone() });
+        let version = Arc::new(Version { block, scope: self.scope(), levels: levels.clone() });
         writer.unsaved = true;
         let (kept, old) = (version.ids(), self.current.swap(version));
         // Removed before the kernel writes it back, a short-lived file never reaches the disk.
@@ -130,13 +145,10 @@ impl FoldedKeys {
         Ok(())
     }
 
-    /// The names and contents of a complete copy as of now, with the manifest last. They stay
-    /// readable whatever is merged later, and a name other than the manifest's is never reused
-    /// for other content while the index is open.
-    pub fn files(&self) -> Vec<(String, Bytes)> {
-        let version = self.current.load_full();
-        let file = |s: &Arc<Segment>| (s.listing.file_name(), Bytes::from_owner(s.map.clone()));
-        version.segments().map(file).chain([(MANIFEST.into(), version.manifest().into())]).collect()
+    /// The file name and the length of each segment.
+    pub fn segments(&self) -> Vec<(String, usize)> {
+        let version = self.current.load();
+        version.segments().map(|segment| (segment.listing.file_name(), segment.map.len())).collect()
     }
 
     /// Checks every stored page's checksums, without reading a leaf. `pace` is called with the
@@ -152,8 +164,9 @@ impl FoldedKeys {
     }
 
     /// Checks that every entry agrees with its leaf and is in order, and returns their number.
+    /// A leaf with entries in several levels counts for each.
     /// Whether every leaf has an entry is for the caller to check, by looking it up.
-    pub fn verify(&self, key_at: KeyAt) -> Result<u64> {
+    pub fn verify(&self, leaves: &dyn Leaves) -> Result<u64> {
         let version = self.current.load_full();
         let disorder = |segment: &Segment| {
             Code::Corrupt.because(format!("key segment {} is out of order", segment.listing.id))
@@ -166,7 +179,8 @@ impl FoldedKeys {
         let check = |segment: &Arc<Segment>| {
             let mut entries = Vec::new();
             segment.read_into(&mut entries)?;
-            entries.iter().try_for_each(|entry| entry.checked_whole(key_at).map(drop))?;
+            let mut held = entries.iter().filter(|entry| leaves.is_held(entry.index()));
+            held.try_for_each(|entry| entry.checked_whole(leaves).map(drop))?;
             let apart = |a: &Entry, b: &Entry| a.ceiling < b.floor() || a.is_repeated_by(b);
             let sound = entries.len() == segment.len() && entries.is_sorted_by(apart);
             if sound { Ok(entries.len() as u64) } else { Err(disorder(segment)) }

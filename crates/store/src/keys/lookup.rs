@@ -1,8 +1,8 @@
 //! Batched look-ups in the levels of the on-disk index.
 
 use super::{
-    Candidates, Search, Suggestion,
-    entry::{Entry, KEY_BYTES},
+    Candidates, Search,
+    entry::Entry,
     merge::{LEVELS, Levels},
     page::{Bracket, CELL_BYTES},
     segment::Segment,
@@ -17,6 +17,7 @@ const OVERLAPPED_KEYS: usize = 16;
 
 /// The search for one key in every level.
 struct Descent<'a> {
+    search: Search,
     probe: Entry,
     levels: [Progress<'a>; LEVELS],
 }
@@ -32,15 +33,14 @@ struct Progress<'a> {
     above: Option<&'a Entry>,
 }
 
-/// Brackets each key in every level of its index, and has `choose` name the candidates. It is told
-/// the key's place in `asked`, and so is the caller with an error.
+/// Brackets each key in every level of its index, and returns the candidates of each. An error
+/// comes with the place in `asked` of the key that met it.
 ///
 /// In a large index each step of a search misses the cache. So a step is taken for several keys
 /// and all levels in one short loop, where the processor can wait for the misses together.
-pub async fn search<'a, T>(
+pub async fn search<'a>(
     asked: impl Iterator<Item = (&'a Levels, Search, &'a Field)>,
-    choose: impl Fn(usize, &Entry, &[Bracket; LEVELS]) -> T,
-) -> Result<Vec<T>, (usize, Error)> {
+) -> Result<Vec<Candidates>, (usize, Error)> {
     let mut searches: Vec<Descent> = asked.map(Descent::begin).collect();
     let mut prefetch = Prefetch::new();
     for searches in searches.chunks_mut(OVERLAPPED_KEYS) {
@@ -71,7 +71,7 @@ pub async fn search<'a, T>(
         step(searches, |_, segment, progress| progress.want(segment, &mut hints));
         for search in searches {
             let brackets = search.finish().map_err(|error| (found.len(), error))?;
-            found.push(choose(found.len(), &search.probe, &brackets));
+            found.push(candidates(search.search, &search.probe, &brackets));
         }
     }
     Ok(found)
@@ -83,7 +83,7 @@ fn step<'a>(
     searches: &mut [Descent<'a>],
     mut take: impl FnMut(&Entry, &'a Segment, &mut Progress<'a>),
 ) {
-    for Descent { probe, levels } in searches {
+    for Descent { probe, levels, .. } in searches {
         for progress in levels {
             if let Some(segment) = progress.segment {
                 take(probe, segment, progress);
@@ -104,7 +104,7 @@ impl<'a> Descent<'a> {
             let segment = next.checked_sub(1).map(|at| &*level.segments[at]);
             Progress { segment, above: level.firsts.get(next), ..Progress::default() }
         });
-        Self { probe, levels }
+        Self { search, probe, levels }
     }
 
     #[inline]
@@ -139,38 +139,31 @@ impl Progress<'_> {
 }
 
 #[inline]
-pub fn candidates(search: Search, probe: &Entry, brackets: &[Bracket; LEVELS]) -> Candidates {
+fn candidates(search: Search, probe: &Entry, brackets: &[Bracket; LEVELS]) -> Candidates {
     match search {
-        Search::Low => lows(probe, brackets).iter().map(|entry| entry.index()).collect(),
+        Search::Low => low_candidates(probe, brackets),
         Search::Find { .. } => find_candidates(probe, brackets),
     }
 }
 
-pub fn suggestion(search: Search, probe: &Entry, brackets: &[Bracket; LEVELS]) -> Suggestion {
-    if search != Search::Low {
-        return Suggestion { candidates: find_candidates(probe, brackets), is_present: None };
-    }
-    let entries = lows(probe, brackets);
-    let is_present = match entries[..] {
-        [only] if !only.covers(&probe.ceiling) => Some(false),
-        [only] if only.known() == KEY_BYTES => Some(true),
-        _ => None,
-    };
-    Suggestion { candidates: entries.iter().map(|entry| entry.index()).collect(), is_present }
-}
-
-/// The entries that may be the largest at or below the probe's key, the largest first.
+/// The leaves that may be the low leaf of the probe's key, the one with the largest key first.
 #[inline]
-fn lows<'a>(
-    probe: &'a Entry,
-    brackets: &'a [Bracket; LEVELS],
-) -> SmallVec<[&'a Entry; 2 * LEVELS]> {
+fn low_candidates(probe: &Entry, brackets: &[Bracket; LEVELS]) -> Candidates {
     let belows = || brackets.iter().filter_map(|bracket| bracket.below.as_ref());
     let at_least = belows().map(Entry::floor).max().unwrap_or_default();
     let mut entries: SmallVec<[&Entry; 2 * LEVELS]> = covering(probe, brackets).collect();
     entries.extend(belows().filter(|below| below.ceiling >= at_least));
     entries.sort_unstable_by(|a, b| b.cmp(a));
-    entries
+    // A leaf whose gap has shrunk has an entry in several levels, and the shortest reach holds.
+    let short = entries.iter().filter(|entry| !entry.reaches(&probe.ceiling));
+    let short: Candidates = short.map(|entry| entry.index()).collect();
+    let mut candidates = Candidates::new();
+    for index in entries.iter().map(|entry| entry.index()) {
+        if !short.contains(&index) && !candidates.contains(&index) {
+            candidates.push(index);
+        }
+    }
+    candidates
 }
 
 /// The entries that may have the probe's key at or after its index, the lowest index first.
@@ -179,6 +172,7 @@ fn find_candidates(probe: &Entry, brackets: &[Bracket; LEVELS]) -> Candidates {
     let indices = covering(probe, brackets).map(Entry::index);
     let mut indices: Candidates = indices.filter(|index| *index >= probe.index()).collect();
     indices.sort_unstable();
+    indices.dedup();
     indices
 }
 

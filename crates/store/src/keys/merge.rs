@@ -1,7 +1,7 @@
 //! How entries enter the top level and sink to the bottom one, a few files at a time.
 
 use super::{
-    KeyAt,
+    Leaves,
     directory::Directory,
     entry::{Entry, KEY_BYTES, settle, trim},
     level::Level,
@@ -48,7 +48,7 @@ impl Default for Shape {
 pub struct Merger<'a> {
     pub directory: &'a Directory,
     pub shape: &'a Shape,
-    pub key_at: KeyAt<'a>,
+    pub leaves: &'a dyn Leaves,
 }
 
 /// Moves what some segments of one level hold for one segment of the next.
@@ -66,8 +66,8 @@ impl Merger<'_> {
         let top = &levels[0];
         if let Some((least, most)) = entries.iter().min().zip(entries.iter().max()) {
             let homes = top.existing(top.home_of(least)..top.home_of(most) + 1);
-            read(&top.segments[homes.clone()], &mut entries)?;
-            settle(&mut entries, self.key_at)?;
+            self.read(&top.segments[homes.clone()], &mut entries)?;
+            settle(&mut entries, self.leaves)?;
             levels[0] = top.replace(homes, self.write(0, &mut entries)?);
         }
         Ok(levels)
@@ -87,12 +87,12 @@ impl Merger<'_> {
         let step = steps.max_by(|a, b| a.gain.total_cmp(&b.gain)).expect("there is always a home");
 
         let mut staying = Vec::new();
-        read(&from.segments[step.sources.clone()], &mut staying)?;
-        let moving = within(&mut staying, to.bounds_of(step.home), self.key_at)?;
+        self.read(&from.segments[step.sources.clone()], &mut staying)?;
+        let moving = within(&mut staying, to.bounds_of(step.home), self.leaves)?;
         let mut moving: Vec<Entry> = staying.drain(moving).collect();
         let home = to.existing(step.home..step.home + 1);
-        read(&to.segments[home.clone()], &mut moving)?;
-        settle(&mut moving, self.key_at)?;
+        self.read(&to.segments[home.clone()], &mut moving)?;
+        settle(&mut moving, self.leaves)?;
 
         let mut levels = levels.clone();
         levels[upper + 1] = to.replace(home, self.write(upper + 1, &mut moving)?);
@@ -100,11 +100,18 @@ impl Merger<'_> {
         Ok(Some(levels))
     }
 
+    fn read(&self, segments: &[Arc<Segment>], entries: &mut Vec<Entry>) -> Result<()> {
+        entries.reserve(segments.iter().map(|segment| segment.len()).sum());
+        segments.iter().try_for_each(|segment| segment.read_into(entries))?;
+        entries.retain(|entry| self.leaves.is_held(entry.index()));
+        Ok(())
+    }
+
     /// Writes sorted entries that are apart as segments of equal size.
     pub fn write(&self, level: usize, entries: &mut [Entry]) -> Result<Vec<Arc<Segment>>> {
         let each = piece_len(entries.len(), self.shape.segment_entries[level]);
         let write = |entries: &mut [Entry]| {
-            trim(entries, SPARE_BYTES[level], self.key_at)?;
+            trim(entries, SPARE_BYTES[level], self.leaves)?;
             self.directory.write(entries)
         };
         entries.chunks_mut(each).map(write).collect()
@@ -137,20 +144,15 @@ fn plan(from: &Level, to: &Level, home: usize) -> Step {
 pub fn within(
     entries: &mut [Entry],
     [start, end]: [Option<&Entry>; 2],
-    key_at: KeyAt,
+    leaves: &dyn Leaves,
 ) -> Result<Range<usize>> {
     let len = entries.len();
     let mut place = |bound: &Entry| {
         let at = entries.partition_point(|entry| entry.ceiling < bound.ceiling);
         if let Some(unsure) = entries.get_mut(at).filter(|entry| entry.covers(&bound.ceiling)) {
-            unsure.complete(key_at)?;
+            unsure.complete(leaves)?;
         }
         Result::<usize>::Ok(entries.partition_point(|entry| entry < bound))
     };
     Ok(start.map_or(Ok(0), &mut place)?..end.map_or(Ok(len), place)?)
-}
-
-fn read(segments: &[Arc<Segment>], entries: &mut Vec<Entry>) -> Result<()> {
-    entries.reserve(segments.iter().map(|segment| segment.len()).sum());
-    segments.iter().try_for_each(|segment| segment.read_into(entries))
 }

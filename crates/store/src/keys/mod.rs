@@ -1,7 +1,7 @@
 //! Ordered indexes from keys to leaves: on disk for the base, in memory for the window.
 //!
-//! They store fragments of keys, unless told otherwise. The leaves have the whole keys, and are
-//! read when a fragment is not enough.
+//! They store fragments of keys. The leaves have the whole keys, and are read when a fragment is
+//! not enough.
 
 mod builder;
 mod directory;
@@ -12,10 +12,13 @@ mod level;
 mod lookup;
 mod merge;
 mod page;
+mod reach;
 mod segment;
 mod window;
 
 pub use builder::KeysBuilder;
+pub use directory::Scope;
+pub use entry::Entry;
 pub use folded::FoldedKeys;
 pub use merge::Shape;
 pub use window::{SortedKeys, WindowKeys};
@@ -35,16 +38,22 @@ pub enum Search {
     Find { from: LeafIndex },
 }
 
-/// Candidates, with what the index alone can tell of them.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Suggestion {
-    pub candidates: Candidates,
-    /// If known, there is one candidate: that of the key itself, or else of the last key below it.
-    pub is_present: Option<bool>,
+/// The leaves that an index on disk is about.
+pub trait Leaves: Sync {
+    /// Reads a stored leaf's key. It may block.
+    fn key_at(&self, index: LeafIndex) -> Result<Field>;
+
+    /// False for a leaf that this server has given up. Merges drop its entry.
+    fn is_held(&self, _index: LeafIndex) -> bool {
+        true
+    }
 }
 
-/// Reads a stored leaf's key. It may block.
-pub type KeyAt<'a> = &'a (dyn Fn(LeafIndex) -> Result<Field> + Sync);
+impl<F: Fn(LeafIndex) -> Result<Field> + Sync> Leaves for F {
+    fn key_at(&self, index: LeafIndex) -> Result<Field> {
+        self(index)
+    }
+}
 
 /// The length that cuts `len` items into the fewest even pieces of at most `most`.
 fn piece_len(len: usize, most: usize) -> usize {

@@ -4,6 +4,7 @@
 //! others, so a warm look-up checks and reads only two cells.
 
 use super::entry::{Entry, KEY_BYTES, bytes, shared_bytes, splice, word_after, words};
+use super::reach::Reach;
 use crate::record::{self, CHECKSUM_BYTES};
 use forkwood_disk::PAGE_BYTES;
 use forkwood_trees::{Error, Result};
@@ -12,6 +13,8 @@ pub const CELL_BYTES: usize = 128;
 const CELLS: usize = PAGE_BYTES / CELL_BYTES;
 const BODY_BYTES: usize = CELL_BYTES - CHECKSUM_BYTES;
 const HEAD_BYTES: usize = 2;
+/// The bit of an entry's head that says that two bytes of reach follow its index.
+const HAS_REACH: usize = 1 << 15;
 
 /// The stored entries on either side of a probe.
 #[derive(Clone, Copy, Default)]
@@ -51,7 +54,7 @@ pub fn encode(entries: &[Entry], salt: u64, out: &mut Vec<u8>) -> usize {
 }
 
 /// An entry is a head (bytes shared with the one before, bytes known, bytes of index), the known
-/// bytes that are not shared, and the index. A zero head ends the cell.
+/// bytes that are not shared, the index, and the reach if it is bounded. A zero head ends the cell.
 fn encode_cell<'a>(
     mut previous: &'a Entry,
     entries: &'a [Entry],
@@ -64,17 +67,20 @@ fn encode_cell<'a>(
         let shared = shared_bytes(&previous.ceiling, &entry.ceiling).min(known);
         let index_bytes = (index | 1).ilog2() as usize / 8 + 1;
         let index_at = at + HEAD_BYTES + known - shared;
-        if index_at + index_bytes > room {
+        let has_reach = usize::from(entry.reach() != Reach::UNBOUNDED);
+        let end = index_at + index_bytes + 2 * has_reach;
+        if end > room {
             break;
         }
         // Copies of a fixed length are several times faster; the next one overwrites the excess.
         let mut key = [0; 2 * KEY_BYTES];
         key[..KEY_BYTES].copy_from_slice(&bytes(&entry.ceiling));
-        let head = (shared | known << 6 | index_bytes << 12) as u16;
+        let head = (shared | known << 6 | index_bytes << 12 | (has_reach * HAS_REACH)) as u16;
         out[at..][..HEAD_BYTES].copy_from_slice(&head.to_le_bytes());
         out[at + HEAD_BYTES..][..KEY_BYTES].copy_from_slice(&key[shared..][..KEY_BYTES]);
-        out[index_at..][..8].copy_from_slice(&index.to_le_bytes());
-        (previous, at, taken) = (entry, index_at + index_bytes, taken + 1);
+        let numbers = index | u64::from(entry.reach().0) << (8 * index_bytes);
+        out[index_at..][..8].copy_from_slice(&numbers.to_le_bytes());
+        (previous, at, taken) = (entry, end, taken + 1);
     }
     out[at..CELL_BYTES + KEY_BYTES].fill(0);
     taken
@@ -157,8 +163,7 @@ impl<'a> Page<'a> {
 
     #[cold]
     fn damaged(&self) -> Error {
-        let (segment, page) = (self.salt >> PAGE_SALT_BITS, self.salt % (1 << PAGE_SALT_BITS));
-        record::damaged(format!("page {page} of key segment {segment}"))
+        record::damaged("a page of the key index".into())
     }
 }
 
@@ -183,25 +188,28 @@ impl Iterator for Cell<'_> {
         // Where the key would start if its shared bytes were stored too.
         let key_at = self.at + HEAD_BYTES - shared;
         let tail = words(self.page[key_at..].first_chunk()?);
-        let index = u64::from_le_bytes(*self.page[key_at + known..].first_chunk()?);
+        let numbers = u64::from_le_bytes(*self.page[key_at + known..].first_chunk()?);
         let key = splice(&self.previous.ceiling, shared, &tail);
-        self.previous = Entry::new(key, known, index & ((1 << (8 * index_bytes)) - 1));
-        self.at = key_at + known + index_bytes;
+        let index = numbers & ((1 << (8 * index_bytes)) - 1);
+        let (reach, reach_bytes) = match head & HAS_REACH {
+            0 => (Reach::UNBOUNDED, 0),
+            _ => (Reach((numbers >> (8 * index_bytes)) as u16), 2),
+        };
+        self.previous = Entry::new(key, known, index, reach);
+        self.at = key_at + known + index_bytes + reach_bytes;
         Some(self.previous)
     }
 }
 
-const PAGE_SALT_BITS: u32 = 20;
-
-/// Ties a page's checksums to its place, so that a misplaced page cannot pass.
+/// Ties a page's checksums to its segment and its place there, so that no other page can pass.
 #[inline]
-pub fn page_salt(segment: u64, page: usize) -> u64 {
-    segment << PAGE_SALT_BITS | page as u64
+pub fn page_salt(segment_salt: u64, page: usize) -> u64 {
+    segment_salt.wrapping_add((page * CELLS) as u64)
 }
 
 #[inline]
 fn cell_salt(page_salt: u64, cell: usize) -> u64 {
-    page_salt * CELLS as u64 + cell as u64
+    page_salt.wrapping_add(cell as u64)
 }
 
 #[inline]

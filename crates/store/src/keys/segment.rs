@@ -4,6 +4,7 @@ use super::{
     entry::{Entry, KEY_BYTES, bytes, words},
     fences::Fences,
     page::{self, Page, page_salt},
+    reach::Reach,
 };
 use crate::record::{self, CHECKSUM_BYTES};
 use forkwood_disk::{Disk, Map, PAGE_BYTES, Prefetch};
@@ -11,13 +12,16 @@ use forkwood_trees::Result;
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, path::Path};
 
-const FENCE_BYTES: usize = KEY_BYTES + 1 + INDEX_BYTES;
+const FENCE_BYTES: usize = KEY_BYTES + 1 + INDEX_BYTES + 2;
 const INDEX_BYTES: usize = 5;
 
 /// What the manifest records about a segment.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Listing {
     pub id: u64,
+    /// Drawn at random, and part of every checksum in the file. So a page of another tree, another
+    /// server or an earlier segment of the same name fails.
+    salt: u64,
     pub entries: usize,
     pub pages: usize,
 }
@@ -28,7 +32,7 @@ impl Listing {
     }
 
     fn fences_salt(&self) -> u64 {
-        !page_salt(self.id, self.pages)
+        !page_salt(self.salt, self.pages)
     }
 }
 
@@ -44,17 +48,19 @@ impl Segment {
     /// Writes trimmed entries to a new file, which is not synced.
     pub fn write(disk: &Disk, dir: &Path, id: u64, entries: &[Entry]) -> Result<Self> {
         let mut out = Vec::with_capacity(12 * entries.len() + 2 * PAGE_BYTES);
+        let salt = rand::random();
         let (mut fences, mut rest) = (Vec::new(), entries);
         while let Some(first) = rest.first() {
-            rest = &rest[page::encode(rest, page_salt(id, fences.len()), &mut out)..];
+            rest = &rest[page::encode(rest, page_salt(salt, fences.len()), &mut out)..];
             fences.push(*first);
         }
-        let listing = Listing { id, entries: entries.len(), pages: fences.len() };
+        let listing = Listing { id, salt, entries: entries.len(), pages: fences.len() };
         fences.extend(entries.last());
         for fence in &fences {
             out.extend(bytes(&fence.ceiling));
             out.push(fence.known() as u8);
             out.extend(&fence.index().0.to_le_bytes()[..INDEX_BYTES]);
+            out.extend(fence.reach().0.to_le_bytes());
         }
         out.extend([0; CHECKSUM_BYTES]);
         record::seal(&mut out[listing.pages * PAGE_BYTES..], listing.fences_salt());
@@ -79,9 +85,10 @@ impl Segment {
         let stored = record::open(&sealed, listing.fences_salt()).ok_or_else(damaged)?;
         let fences = stored.chunks_exact(FENCE_BYTES).map(|fence| {
             let mut index = [0; 8];
-            index[..INDEX_BYTES].copy_from_slice(&fence[KEY_BYTES + 1..]);
+            index[..INDEX_BYTES].copy_from_slice(&fence[KEY_BYTES + 1..][..INDEX_BYTES]);
+            let reach = Reach(u16::from_le_bytes(*fence.last_chunk().expect("a fence is longer")));
             let key = words(record::field(fence).as_bytes());
-            Entry::new(key, fence[KEY_BYTES].into(), u64::from_le_bytes(index))
+            Entry::new(key, fence[KEY_BYTES].into(), u64::from_le_bytes(index), reach)
         });
         Ok(Self { listing, map: file.map()?.scattered(), fences: Fences::new(fences.collect()) })
     }
@@ -104,7 +111,7 @@ impl Segment {
     pub fn page(&self, page: usize) -> Page<'_> {
         Page {
             bytes: &self.map[page * PAGE_BYTES..][..PAGE_BYTES],
-            salt: page_salt(self.listing.id, page),
+            salt: page_salt(self.listing.salt, page),
             first: &self.fences[page],
             next: &self.fences[page + 1],
         }

@@ -21,6 +21,12 @@ impl AsRef<[u8]> for Mapped {
     }
 }
 
+impl Layer {
+    pub fn parent_number(&self) -> BlockNumber {
+        self.parent
+    }
+}
+
 impl LayerFiles {
     pub fn new(disk: &Disk, data_dir: &Path) -> Self {
         Self { disk: disk.clone(), dir: data_dir.join("layers") }

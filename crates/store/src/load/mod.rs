@@ -12,7 +12,6 @@ pub use roots::StripeRoots;
 pub use source::{LeafSource, Seeded};
 
 use crate::base::manifest::{self, Manifest};
-use crate::base::routes::Routes;
 use crate::base::{Folding, PartId, layout::Layout};
 use crate::spread::Spread;
 use forkwood_disk::Disk;
@@ -50,16 +49,14 @@ pub fn load_spread(
     disk.remove_all(dir)?;
     dirs.clone().try_for_each(|(_, dir)| disk.create_dir(&dir))?;
 
-    let routes = Routes::open(disk, &dir.join(PartId::TOP.to_string()), genesis.trees.len())?;
     let loaded = AtomicU64::new(0);
     let advance = |leaves| progress(loaded.fetch_add(leaves, Relaxed) + leaves);
     let load_tree = |(tree, spec): (_, &TreeSpec)| {
         let layout = Layout { tree, kind: spec.kind, parts };
-        TreeLoader::new(disk, dir, spec, layout, &held, source, &routes)?.run(&advance)
+        TreeLoader::new(disk, dir, spec, layout, &held, source)?.run(&advance)
     };
     let trees: Vec<_> = genesis.iter().collect();
     let states: Vec<TreeState> = trees.into_par_iter().map(load_tree).collect::<Result<_>>()?;
-    routes.sync()?;
     for (part, dir) in dirs {
         let sizes = states.iter().map(|state| state.size).collect();
         let manifest = Manifest { part, parts, folding: Folding::default(), sizes };

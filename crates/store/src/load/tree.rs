@@ -1,12 +1,11 @@
-//! Loads one tree: its stripes, its top and its key indexes.
+//! Loads one tree: its stripes, its top and its key index.
 
 use super::{LeafSource, subtree};
 use crate::base::column::write_stretch;
 use crate::base::layout::{self, Column, Layout, STRIPE_TILES};
 use crate::base::part;
-use crate::base::routes::{Cuts, Ranges, Routes};
-use crate::base::{PartId, Record, short};
-use crate::keys::KeysBuilder;
+use crate::base::{PartId, Record, index, short};
+use crate::keys::{KeysBuilder, Scope};
 use crate::record;
 use forkwood_disk::{Disk, File};
 use forkwood_trees::{
@@ -18,20 +17,17 @@ use std::{collections::BTreeMap, ops::Range, path::Path};
 /// Sorted keys handed to an index at a time.
 const SORTED_KEYS: u64 = 1 << 19;
 /// About how many of those are in memory on all threads together, at 21 MB each.
-const SHARES_AT_ONCE: usize = 64;
-/// Keys drawn for each part, to cut the first ranges to within a few percent of even.
-const SAMPLES_A_PART: u64 = 1024;
+const BATCHES_AT_ONCE: usize = 64;
 
 pub(super) struct TreeLoader<'a> {
     layout: Layout,
     hasher: TreeHasher,
     source: &'a dyn LeafSource,
     size: u64,
-    ranges: Ranges,
     top: File,
     /// By column.
     files: BTreeMap<PartId, Vec<File>>,
-    keys: BTreeMap<PartId, KeysBuilder>,
+    keys: KeysBuilder,
 }
 
 impl<'a> TreeLoader<'a> {
@@ -42,30 +38,25 @@ impl<'a> TreeLoader<'a> {
         layout: Layout,
         held: &[PartId],
         source: &'a dyn LeafSource,
-        routes: &Routes,
     ) -> Result<Self> {
         let tree = layout.tree;
         let create = |id: PartId, column| {
             disk.create(&part::column_path(&dir.join(id.to_string()), tree, column))
         };
-        let (mut files, mut keys) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        let mut files = BTreeMap::<_, Vec<_>>::new();
         for &id in held {
             for &column in part::columns(id) {
                 files.entry(id).or_default().push(create(id, column)?);
             }
-            let keys_dir = part::keys_path(&dir.join(id.to_string()), tree);
-            keys.insert(id, KeysBuilder::new(disk, &keys_dir)?);
         }
-        routes.add(&first_cuts(&layout, source)?)?;
         Ok(Self {
             layout,
             hasher: TreeHasher::new(spec),
             source,
             size: source.size(tree),
-            ranges: routes.trees[tree.at()].read().clone(),
             top: create(PartId::TOP, Column::Nodes)?,
             files,
-            keys,
+            keys: KeysBuilder::new(disk, &index::keys_path(dir, tree))?,
         })
     }
 
@@ -76,9 +67,8 @@ impl<'a> TreeLoader<'a> {
             let indices = layout::stripe_leaves(stripe, self.size);
             advance(indices.end - indices.start);
             let known = self.source.stripe_root(tree, stripe);
-            let needs_leaves = self.files.contains_key(&self.layout.part_of(stripe))
-                || indices.start < self.source.sorted_from(tree);
-            if let Some(root) = known.filter(|_| !needs_leaves) {
+            let is_held = self.files.contains_key(&self.layout.part_of(stripe));
+            if let Some(root) = known.filter(|_| !is_held) {
                 return Ok(root);
             }
             let leaves = self.source.leaves(tree, indices.clone())?;
@@ -88,12 +78,12 @@ impl<'a> TreeLoader<'a> {
                     "the root given for stripe {stripe} of tree {tree} is wrong"
                 )));
             }
-            let unsorted = (indices.start..self.source.sorted_from(tree)).zip(&leaves);
-            let listed = unsorted.filter(|(_, leaf)| !leaf.is_empty());
-            self.deal(
-                listed.map(|(at, leaf)| (leaf.key, LeafIndex(at))),
-                KeysBuilder::add_unsorted,
-            )?;
+            if is_held {
+                let unsorted = (indices.start..self.sorted_from()).zip(&leaves);
+                let listed = unsorted.filter(|(_, leaf)| !leaf.is_empty());
+                let entries = listed.map(|(at, leaf)| index::entry(&self.layout, at, leaf));
+                self.keys.add_unsorted(&entries.collect::<Vec<_>>())?;
+            }
             Ok(root)
         };
         let roots = layout::stripes(self.size).into_par_iter().map(load).collect::<Result<_>>()?;
@@ -106,9 +96,9 @@ impl<'a> TreeLoader<'a> {
         self.top.sync()?;
 
         self.add_sorted_keys()?;
-        for keys in self.keys.into_values() {
-            keys.finish(&|index| self.source.key(tree, index))?;
-        }
+        let scope = Scope { tree, parts: self.files.keys().map(|part| part.0).collect() };
+        let key_at = |index: LeafIndex| self.source.key(tree, index);
+        self.keys.finish(scope, BlockNumber(0), &key_at)?;
         self.files.values().flatten().try_for_each(File::sync)?;
         Ok(state)
     }
@@ -154,56 +144,21 @@ impl<'a> TreeLoader<'a> {
         Ok(root)
     }
 
+    /// The first leaf whose key comes from the source's sorted list. That list has every part's
+    /// keys and no reach, so it serves only a base of one part.
+    fn sorted_from(&self) -> u64 {
+        if self.layout.parts == 1 { self.source.sorted_from(self.layout.tree) } else { self.size }
+    }
+
     fn add_sorted_keys(&self) -> Result<()> {
-        let Layout { tree, kind, parts } = self.layout;
-        // Keys that are dealt by hash give each part only its share of a batch.
-        let pieces = if kind.is_indexed() { 1 } else { u64::from(parts) };
-        let places =
-            self.source.sorted_from(tree)..if self.keys.is_empty() { 0 } else { self.size };
-        let batches: Vec<u64> = places.step_by((pieces * SORTED_KEYS) as usize).collect();
-        let shares_a_batch = pieces.min(self.keys.len() as u64).max(1) as usize;
-        let batches_a_thread = batches.len().div_ceil(SHARES_AT_ONCE.div_ceil(shares_a_batch));
+        let batches: Vec<u64> =
+            (self.sorted_from()..self.size).step_by(SORTED_KEYS as usize).collect();
+        let batches_a_thread = batches.len().div_ceil(BATCHES_AT_ONCE);
         batches.into_par_iter().with_min_len(batches_a_thread).try_for_each(|first| {
-            let starts = (0..pieces).map(|piece| first + piece * SORTED_KEYS);
-            let sorted =
-                |start| self.source.sorted(tree, start..self.size.min(start + SORTED_KEYS));
-            self.deal(
-                starts.filter(|&start| start < self.size).flat_map(sorted),
-                KeysBuilder::add_sorted,
-            )
+            let places = first..self.size.min(first + SORTED_KEYS);
+            self.keys.add_sorted(&self.source.sorted(self.layout.tree, places))
         })
     }
-
-    /// Gives each part that is held its share of the keys, in their order.
-    fn deal(
-        &self,
-        keys: impl Iterator<Item = (Field, LeafIndex)>,
-        add: impl Fn(&KeysBuilder, &[(Field, LeafIndex)]) -> Result<()>,
-    ) -> Result<()> {
-        let mut shares: BTreeMap<_, _> = self.keys.keys().map(|&id| (id, Vec::new())).collect();
-        for entry in keys {
-            if let Some(share) = shares.get_mut(&self.ranges.part_of(&self.layout, &entry.0)) {
-                share.push(entry);
-            }
-        }
-        shares.iter().filter(|(_, s)| !s.is_empty()).try_for_each(|(id, s)| add(&self.keys[id], s))
-    }
-}
-
-/// One range of keys for each part. Every server draws the same samples.
-fn first_cuts(layout: &Layout, source: &dyn LeafSource) -> Result<Cuts> {
-    let (tree, parts, size) = (layout.tree, u64::from(layout.parts), source.size(layout.tree));
-    let samples =
-        if parts > 1 && layout.kind.is_indexed() { size.min(parts * SAMPLES_A_PART) } else { 0 };
-    let draw = |sample: u64| source.key(tree, LeafIndex(sample * size / samples));
-    let mut keys: Vec<Field> = (0..samples).into_par_iter().map(draw).collect::<Result<_>>()?;
-    keys.sort_unstable();
-    // Padding reads as the key zero.
-    keys.dedup();
-    let start = |range: u64| {
-        Some((*keys.get((range * keys.len() as u64 / parts) as usize)?, layout.part_of(range)))
-    };
-    Ok(Cuts { tree, block: BlockNumber(0), starts: (0..parts).filter_map(start).collect() })
 }
 
 /// That range of `buffer`, which grows to hold it.

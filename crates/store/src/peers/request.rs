@@ -2,7 +2,6 @@
 
 use super::Lane;
 use crate::base::Record;
-use crate::base::query::Query;
 use crate::copy::CopyRequest;
 use crate::publish::Announcement;
 use crate::spread::Report;
@@ -15,8 +14,8 @@ use std::time::Duration;
 pub(crate) enum Request {
     /// The sender's report, for the receiver's: `Report`.
     Report(Report),
-    /// `Vec<Result<Reply>>`, one for each query.
-    Read(Vec<Query>),
+    /// Lists of queries, each encoded as a `Vec<Query>`: one `Reply` for them all.
+    Read(Vec<Bytes>),
     /// A record to repair one with: `(BlockNumber, Bytes)`. It is as at the canonical block
     /// `as_of`, unless a later block up to the one in the reply changes it.
     Record {

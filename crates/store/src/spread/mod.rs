@@ -7,25 +7,23 @@
 //!
 //! [`Folding`]: crate::base::Folding
 
-pub(crate) mod ahead;
-mod courier;
-mod dispatch;
-mod hedge;
-pub(crate) mod kept;
+mod batcher;
+mod read;
 mod rebuild;
 mod remote;
 mod roster;
+mod round;
+mod routes;
 
 pub(crate) use remote::Remote;
 pub(crate) use roster::{Report, report_period};
 
-use crate::base::PartId;
+use crate::base::{PartId, parts::MAX_PARTS};
 use crate::peers::PeerId;
 use forkwood_trees::{BadSetting, Code, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-const MAX_PARTS: u16 = 1024;
 /// New servers take over whole parts, so a copy can grow to this many times its first holders.
 const PARTS_PER_HOLDER: u16 = 4;
 

@@ -20,7 +20,8 @@ impl Remote {
             let handed_over = base.handed_over_path(part);
             let holders = self.reports_of(part);
             let takes_over = |other: &Report| {
-                let is_current = other.folded[&part] >= base.folded();
+                let is_current =
+                    other.folded[&part] >= base.folded() && other.indexed.contains(part);
                 let has_the_claim =
                     other.holds.contains(&part) && (!wanted || other.server > own.server);
                 other.copy == own.copy

@@ -1,7 +1,8 @@
 //! What a server knows of the other servers of a spread base, and how it reaches them.
 
 use super::roster::{Roster, late_after};
-use super::{Report, Spread, courier::Courier, dispatch::Dispatcher, kept::RecentPaths};
+use super::routes::{Holder, Routes};
+use super::{Report, Spread, batcher::Batcher};
 use crate::Options;
 use crate::base::{Base, PartId};
 use crate::peers::{Link, PeerId, Request};
@@ -9,21 +10,18 @@ use arc_swap::ArcSwap;
 use forkwood_trees::{BlockNumber, Code, Result};
 use parking_lot::RwLock;
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
-use tokio::task::AbortHandle;
 
 /// Several periods of the reports, so that a short lease cannot make healthy servers look silent.
 const SHORTEST_SILENCE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Remote {
     pub spread: Spread,
-    pub recent_paths: RwLock<RecentPaths>,
-    /// By part, its other holders: this server's own copy first, so that requests are few and full.
-    pub(super) holders: ArcSwap<Vec<Vec<Arc<Courier>>>>,
-    pub(super) dispatcher: Arc<Dispatcher>,
-    dispatching: OnceLock<AbortHandle>,
+    pub(super) routes: ArcSwap<Routes>,
+    /// How often a request has waited for holders.
+    pub rounds: AtomicU64,
     peer_count: AtomicUsize,
     link: OnceLock<(PeerId, Link)>,
     known: RwLock<Known>,
@@ -31,7 +29,7 @@ pub(crate) struct Remote {
 
 struct Known {
     roster: Roster,
-    couriers: BTreeMap<PeerId, Arc<Courier>>,
+    batchers: BTreeMap<PeerId, Arc<Batcher>>,
 }
 
 impl Remote {
@@ -40,15 +38,19 @@ impl Remote {
         let (silence, patience) =
             ((options.lease / 2).max(SHORTEST_SILENCE), options.pin_deadline + options.lease);
         let roster = Roster::new(spread.copies, silence, patience, Instant::now());
-        let known = RwLock::new(Known { roster, couriers: BTreeMap::new() });
-        let (recent_paths, holders, dispatcher, dispatching, peer_count, link) = Default::default();
-        Self { spread, recent_paths, holders, dispatcher, dispatching, peer_count, link, known }
+        let known = RwLock::new(Known { roster, batchers: BTreeMap::new() });
+        Self {
+            spread,
+            routes: ArcSwap::default(),
+            rounds: AtomicU64::default(),
+            peer_count: AtomicUsize::default(),
+            link: OnceLock::new(),
+            known,
+        }
     }
 
     pub fn connect(&self, me: PeerId, link: &Link) {
         self.link.get_or_init(|| (me, link.clone()));
-        let dispatch = || self.dispatcher.clone().run(link.clone(), self.spread.first_holders());
-        self.dispatching.get_or_init(|| link.runtime.spawn(dispatch()).abort_handle());
     }
 
     pub fn link(&self) -> Result<&Link> {
@@ -64,6 +66,7 @@ impl Remote {
             holds: self.spread.holds.clone(),
             permits: base.started(),
             folded: parts.map(|part| (part.id, part.folding().folded)).collect(),
+            indexed: base.indexed_parts(),
         }
     }
 
@@ -71,30 +74,46 @@ impl Remote {
         self.link()?;
         let mut known = self.known.write();
         if !report.folded.is_empty() {
-            let start = || Arc::new(Courier::new(report.server));
-            let late_at = Instant::now() + late_after(self.peer_count.load(Relaxed));
-            known.couriers.entry(report.server).or_insert_with(start).expect_report(late_at);
+            let start = || Arc::new(Batcher::new(report.server));
+            known.batchers.entry(report.server).or_insert_with(start);
         }
         let has_moved = match known.roster.reports.get(&report.server) {
             Some((_, last)) => {
-                last.copy != report.copy || !last.folded.keys().eq(report.folded.keys())
+                (last.copy, last.indexed) != (report.copy, report.indexed)
+                    || !last.folded.keys().eq(report.folded.keys())
             }
             None => !report.folded.is_empty(),
         };
         known.roster.reports.insert(report.server, (Instant::now(), report));
         if has_moved {
-            self.holders.store(Arc::new(known.holders(&self.spread)));
+            self.rank_holders(&known);
         }
         Ok(())
     }
 
     pub fn due_for_reports(&self, own: &Report, peers: &[PeerId]) -> Vec<PeerId> {
         self.peer_count.store(peers.len(), Relaxed);
-        self.known.read().roster.due(own, self.spread.parts, peers, Instant::now())
+        let known = self.known.write();
+        self.rank_holders(&known);
+        known.roster.due(own, self.spread.parts, peers, Instant::now())
     }
 
     pub async fn trade_reports(&self, peer: PeerId, own: Report) -> Result<()> {
-        self.hear(self.link()?.ask(peer, &Request::Report(own)).await?)
+        let asked_at = Instant::now();
+        self.hear(self.link()?.ask(peer, &Request::Report(own)).await?)?;
+        self.known.read().batchers.get(&peer).inspect(|it| it.note_distance(asked_at.elapsed()));
+        Ok(())
+    }
+
+    /// The caller holds the lock for writing, so that an older ranking never replaces a newer.
+    fn rank_holders(&self, known: &Known) {
+        let late_after = late_after(self.peer_count.load(Relaxed));
+        let holder = |(server, batcher)| {
+            let (heard_at, report): &(Instant, Report) = &known.roster.reports[server];
+            Holder { report, batcher, is_late: heard_at.elapsed() > late_after }
+        };
+        let holders = known.batchers.iter().map(holder).collect();
+        self.routes.store(Arc::new(Routes::new(&self.spread, holders)));
     }
 
     /// The recent reports of the other servers that hold `part`.
@@ -133,26 +152,5 @@ impl Remote {
         let known = self.known.read();
         let parts = (1..=self.spread.parts).map(PartId);
         parts.map(|part| known.roster.folded_by_majority(part, own)).min().unwrap_or_default()
-    }
-}
-
-impl Drop for Remote {
-    fn drop(&mut self) {
-        self.dispatching.get().inspect(|task| task.abort());
-    }
-}
-
-impl Known {
-    fn holders(&self, spread: &Spread) -> Vec<Vec<Arc<Courier>>> {
-        let report = |server| &self.roster.reports[server].1;
-        let mut couriers: Vec<_> = self.couriers.iter().collect();
-        couriers.sort_by_key(|(server, _)| report(server).copy.wrapping_sub(spread.copy));
-        let mut holders = vec![Vec::new(); usize::from(spread.parts) + 1];
-        for (server, courier) in couriers {
-            for part in report(server).folded.keys() {
-                holders.get_mut(part.at()).into_iter().for_each(|of| of.push(courier.clone()));
-            }
-        }
-        holders
     }
 }

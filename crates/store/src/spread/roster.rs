@@ -1,6 +1,6 @@
 //! What a server has heard from the others, and how far that lets it fold. Pure.
 
-use crate::base::PartId;
+use crate::base::{PartId, parts::PartSet};
 use crate::peers::PeerId;
 use forkwood_trees::BlockNumber;
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,8 @@ pub(crate) struct Report {
     pub permits: BlockNumber,
     /// The parts that it serves, each with its last finished fold.
     pub folded: BTreeMap<PartId, BlockNumber>,
+    /// Those of them in which it can search for keys.
+    pub indexed: PartSet,
 }
 
 impl Report {
@@ -118,7 +120,14 @@ mod tests {
 
     fn report(server: PeerId, copy: u16, permits: u64, folded: u64) -> Report {
         let folded = [(PartId(1), BlockNumber(folded))].into();
-        Report { server, copy, holds: BTreeSet::new(), permits: BlockNumber(permits), folded }
+        Report {
+            server,
+            copy,
+            holds: BTreeSet::new(),
+            permits: BlockNumber(permits),
+            folded,
+            indexed: PartSet::all(1),
+        }
     }
 
     #[test]

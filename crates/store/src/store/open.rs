@@ -118,6 +118,12 @@ impl Store {
             Stopped::with_ledger(&options.disk, dir, CHAIN)?;
         let (base, chain, layers) = (base.placed(&options)?, chain.into_inner(), shelf.layers);
         take_parts_back(&options.disk, dir, &base, &chain)?;
+        if let Some(fault) = &base.index_fault {
+            tracing::warn!("{}; building it again", fault.message);
+        }
+        if let Err(error) = base.index_all_parts(&layers) {
+            tracing::warn!(%error, "a key index could not be built, and will be tried again");
+        }
         let genesis = chain.genesis()?.clone();
         layer_files.retain(|block| layers.contains_key(&block))?;
         let mut all_layers: Vec<_> = layers.values().cloned().collect();

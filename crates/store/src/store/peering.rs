@@ -1,7 +1,7 @@
 //! A store among others: answering their requests, and the background work that needs them.
 
 use super::{Inner, Store};
-use crate::base::query::encode_replies;
+use crate::base::query::Query;
 use crate::copy::chunk;
 use crate::forest::Shelf;
 use crate::layer::Layer;
@@ -22,7 +22,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const BASE_TIMEOUT: Duration = Duration::from_millis(500);
 const BLOCKS_BEFORE_DUE: u64 = 8;
 const SCRUB_PAUSE: Duration = Duration::from_secs(1);
-/// A courier never puts this many in one request.
+/// A batcher never puts this many in one request.
 const MAX_REQUEST_QUERIES: usize = 4096;
 
 impl Store {
@@ -47,11 +47,15 @@ impl Store {
                 let remote = base.remote.as_ref().ok_or_else(whole)?;
                 remote.hear(report).map(|()| encode(&remote.own_report(base)))
             }
-            Request::Read(queries) => {
+            Request::Read(lists) => {
+                let mut queries = Vec::new();
+                for list in lists {
+                    queries.append(&mut decode::<Vec<Query>>(&list)?);
+                }
                 if queries.len() > MAX_REQUEST_QUERIES {
                     return Err(Code::InvalidArgument.because("a request for too many records"));
                 }
-                Ok(encode_replies(&base.answer(&queries).await))
+                Ok(encode(&base.answer(&queries).await?))
             }
             Request::Record { tree, record, as_of } => {
                 pace::off_thread(move || {
@@ -147,7 +151,9 @@ impl Inner {
 
     pub(super) fn settle_parts(&self, open: &AtomicBool) {
         let (base, disk) = (&self.forest.base, &self.forest.options.disk);
-        if let Some(Err(error)) = base.remote.as_ref().map(|remote| remote.settle_parts(base, disk))
+        let Some(remote) = &base.remote else { return };
+        let settled = remote.settle_parts(base, disk);
+        if let Err(error) = settled.and(base.index_all_parts(&self.forest.shelf.load_full().layers))
         {
             tracing::warn!(%error, "a part of the base could not be moved, and will be tried again");
             drop(rest(RETRY_PAUSE, open));

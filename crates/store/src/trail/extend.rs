@@ -5,7 +5,6 @@ use super::segment::{Segment, Turnoff};
 use super::{CHANGES_A_STEP, Cursor};
 use crate::block::Block;
 use crate::pace::{self, Pace};
-use crate::spread::ahead::for_a_write;
 use forkwood_trees::{Code, Field, Item, Leaf, LeafIndex, Result, TreeKind, TreeSpec};
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,13 +47,16 @@ impl Cursor {
         Ok(())
     }
 
-    /// Whether the low leaves of these steps are likely to be looked up next, in one job, and for
-    /// this fork alone.
-    pub fn will_look_up(&self, steps: &[Item]) -> bool {
-        steps.len() <= STEPS_A_SLICE
-            && self.count > 0
-            && !self.segment.is_followed()
-            && self.segment.ends_at(self.count)
+    /// Whether the low leaves of these steps are likely to be looked up next, and for this fork
+    /// alone. Where several forks share the end of a segment, only one of them will.
+    pub fn will_look_up(&self, block: &Block, steps: &[Item]) -> bool {
+        let Some(&first) = steps.first() else { return false };
+        if self.segment.ends_at(self.count) {
+            return !self.segment.is_followed();
+        }
+        self.clone().follow(&[first]) == 0
+            && self.segment.branch(self.turnoff(first)).is_none()
+            && !self.may_join_published(block, first)
     }
 
     /// Moves over the first steps that this segment already has next, and counts them.
@@ -215,7 +217,12 @@ impl Cursor {
         let keys: Vec<Field> = steps.iter().filter(|s| !s.is_empty()).map(|s| s.key).collect();
         let job = |keys: &[Field]| {
             let (block, tree, keys) = (block.clone(), self.tree, keys.to_vec());
-            for_a_write(async move { block.low_leaves(tree, &keys).await })
+            let segment = self.segment.clone();
+            async move {
+                let (lows, paths) = block.low_leaves_to_change(tree, &keys).await?;
+                segment.keep_paths(paths);
+                Ok(lows)
+            }
         };
         pace::in_parallel(keys.chunks(STEPS_A_SLICE).map(job).collect()).await
     }

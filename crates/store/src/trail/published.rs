@@ -110,6 +110,15 @@ impl Cursor {
         false
     }
 
+    /// Whether a published segment has `step` next, as a cheap sign that this cursor will join it.
+    pub(super) fn may_join_published(&self, block: &Block, step: Item) -> bool {
+        let trie = block.trails[self.tree.at()].trie.lock();
+        let unseen = trie.published.iter().filter(|it| it.serial > self.ruled_out);
+        let segments: Vec<_> = unseen.filter_map(|it| it.segment.upgrade()).collect();
+        drop(trie);
+        segments.into_iter().any(|segment| Self { segment, ..self.clone() }.follow(&[step]) == 1)
+    }
+
     async fn has_the_changes_of(&self, other: &Self) -> bool {
         let mut pace = Pace::new();
         let (mut own, mut others) = (Vec::new(), Vec::new());

@@ -3,6 +3,7 @@
 use super::Audience;
 use super::log::{CHANGE_BYTES, Change, Log};
 use super::points::Hashes;
+use crate::base::fetched::Retained;
 use crate::block::PartialTree;
 use crate::pace::{self, Pace, Turn};
 use forkwood_trees::Item;
@@ -38,6 +39,8 @@ pub(super) struct Segment {
     pub is_published: bool,
     /// On a published segment, all that hashing any of its points needs from the block.
     pub proved: OnceLock<Arc<PartialTree>>,
+    /// On a spread base, the paths of the leaves that it changes, for hashing and proving them.
+    paths: Mutex<Vec<Retained>>,
     /// A branch lives while a fork uses it.
     branches: Mutex<HashMap<Turnoff, Weak<Segment>>>,
     /// For resolving one run of steps at the end. Its aim is where they start, and the first.
@@ -63,6 +66,7 @@ impl Segment {
             log: RwLock::new(Log::new(first)),
             is_published: false,
             proved: OnceLock::new(),
+            paths: Mutex::default(),
             branches: Mutex::default(),
             extending: Turn::new(),
             branching: Turn::new(),
@@ -134,6 +138,13 @@ impl Segment {
         }
     }
 
+    pub fn keep_paths(&self, paths: Retained) {
+        if paths.bytes() > 0 {
+            self.charge(paths.bytes());
+            self.paths.lock().push(paths);
+        }
+    }
+
     pub fn charged_bytes(&self) -> u64 {
         self.charged_bytes.load(Relaxed)
     }
@@ -153,6 +164,7 @@ impl Drop for Segment {
                 std::mem::take(self.log.get_mut()),
                 std::mem::take(self.hashes.get_mut()),
                 self.proved.take(),
+                std::mem::take(self.paths.get_mut()),
             ));
         }
     }

@@ -1,16 +1,16 @@
 //! Checks one tree of the base: each stripe from its leaves up, the top, and the key index.
 
 use super::{Advance, stored::Stored};
-use crate::base::PartId;
+use crate::base::index::has_reach;
 use crate::base::layout::{self, STRIPE_LEVEL};
-use crate::keys::{FoldedKeys, Search};
+use crate::base::parts::PartSet;
+use crate::keys::{FoldedKeys, Leaves, Search};
 use crate::load::subtree;
 use crate::record::{self, NodeAt};
 use crate::store::Stopped;
 use forkwood_trees::{Field, Leaf, LeafIndex, Result};
 use futures::executor::block_on;
 use rayon::prelude::*;
-use std::collections::BTreeMap;
 
 #[derive(Default)]
 struct Stripe {
@@ -18,7 +18,6 @@ struct Stripe {
     root: Option<Field>,
     leaves: u64,
     list_balance: u128,
-    indexed: u64,
 }
 
 impl Stopped {
@@ -47,22 +46,9 @@ impl Stopped {
                 stripes.iter().map(|s| s.list_balance).fold(0, u128::wrapping_add),
             )?;
         }
-        let mut entries = 0;
-        for part in self.base.held() {
-            let Some(keys) = part.keys(tree) else { continue };
-            let noted = |error| self.base.damaged_keys(part.id, tree, error);
-            if !self.base.is_complete() {
-                keys.scrub(&mut |_| Ok(())).map_err(noted)?;
-                continue;
-            }
-            let key_at = |index: LeafIndex| {
-                let group = stored.group(index.0 >> record::group_level(stored.layout.kind))?;
-                Ok(group.map_or(Field::ZERO, |leaves| leaves[index.0 as usize % leaves.len()].key))
-            };
-            entries += keys.verify(&key_at).map_err(noted)?;
-        }
-        if entries > stripes.iter().map(|stripe| stripe.indexed).sum() {
-            return Err(stored.fault("the key index has more entries than there are keys"));
+        if let Some(index) = self.base.index(tree) {
+            let checked = index.keys.verify(&StoredLeaves { stored, parts: index.parts });
+            checked.map_err(|error| self.base.damaged_keys(tree, error))?;
         }
         Ok(leaves)
     }
@@ -85,41 +71,64 @@ impl Stopped {
             matched = matched.clone().and_then(|()| stored.expect(at, hash));
         });
         matched?;
+        self.look_up(stored, stripe, &leaves)?;
         Ok(Stripe {
             root: Some(root),
             leaves: leaves.len() as u64,
             list_balance: stored.list_balance(indices.start, &leaves)?,
-            indexed: self.look_up(stored, indices.start, &leaves)?,
         })
     }
 
-    /// Finds each leaf that should be in an index that is here, and returns how many those are.
-    fn look_up(&self, stored: &Stored, first: u64, leaves: &[Leaf]) -> Result<u64> {
-        let (tree, mut by_part) = (stored.layout.tree, BTreeMap::<PartId, Vec<_>>::new());
-        let ranges = self.base.routes.trees[tree.at()].read();
-        for (index, leaf) in (first..).zip(leaves).filter(|(_, leaf)| !leaf.is_empty()) {
-            let part = ranges.part_of(stored.layout, &leaf.key);
-            by_part.entry(part).or_default().push((leaf.key, LeafIndex(index)));
+    /// Finds each leaf of a stripe in the index, and in an indexed tree the last key of its gap.
+    fn look_up(&self, stored: &Stored, stripe: u64, leaves: &[Leaf]) -> Result<()> {
+        let (tree, part) = (stored.layout.tree, stored.layout.part_of(stripe));
+        let Some(index) = self.base.index(tree).filter(|index| index.parts.contains(part)) else {
+            return Ok(());
+        };
+        let indexed_size =
+            self.chain.read().header(index.keys.block()).read()?.trees[tree.at()].size;
+        let listed = (stripe << STRIPE_LEVEL..indexed_size).map(LeafIndex).zip(leaves);
+        let listed: Vec<_> = listed.filter(|(_, leaf)| !leaf.is_empty()).collect();
+        let entries: Vec<_> = listed.iter().map(|&(at, leaf)| (leaf.key, at)).collect();
+        let missing = first_missing(&index.keys, &entries).and_then(|missing| match missing {
+            None if has_reach(stored.layout) => first_short(&index.keys, &listed),
+            missing => Ok(missing),
+        });
+        match missing.map_err(|error| self.base.damaged_keys(tree, error))? {
+            Some(index) => Err(stored.fault(format!("the key index lacks leaf {index}"))),
+            None => Ok(()),
         }
-        let mut found = 0;
-        for (id, mut entries) in by_part {
-            let Some(keys) = self.base.part(id).ok().and_then(|part| part.keys(tree)) else {
-                continue;
-            };
-            if !(self.base.folded()..=stored.block).contains(&keys.block()) {
-                return Err(stored.fault(format!("the key index is at block {}", keys.block())));
-            }
-            let indexed_size = self.chain.read().header(keys.block()).read()?.trees[tree.at()].size;
-            entries.retain(|(_, index)| index.0 < indexed_size);
-            let missing =
-                first_missing(&keys, &entries).map_err(|e| self.base.damaged_keys(id, tree, e))?;
-            if let Some(index) = missing {
-                return Err(stored.fault(format!("the key index lacks leaf {index}")));
-            }
-            found += entries.len() as u64;
-        }
-        Ok(found)
     }
+}
+
+struct StoredLeaves<'a> {
+    stored: &'a Stored<'a>,
+    parts: PartSet,
+}
+
+impl Leaves for StoredLeaves<'_> {
+    fn key_at(&self, index: LeafIndex) -> Result<Field> {
+        let group = self.stored.group(index.0 >> record::group_level(self.stored.layout.kind))?;
+        Ok(group.map_or(Field::ZERO, |leaves| leaves[index.0 as usize % leaves.len()].key))
+    }
+
+    fn is_held(&self, index: LeafIndex) -> bool {
+        self.parts.contains(self.stored.layout.part_of(index.0 >> STRIPE_LEVEL))
+    }
+}
+
+/// The first leaf whose entry does not reach to the end of its gap.
+fn first_short(keys: &FoldedKeys, leaves: &[(LeafIndex, &Leaf)]) -> Result<Option<LeafIndex>> {
+    let last_in_gap = |leaf: &Leaf| {
+        let mut bytes = leaf.next_key.to_bytes();
+        let Some(at) = bytes.iter().rposition(|&byte| byte != 0) else { return leaf.key };
+        bytes[at] -= 1;
+        bytes[at + 1..].fill(u8::MAX);
+        Field::from_trusted_bytes(bytes)
+    };
+    let asked: Vec<Field> = leaves.iter().map(|(_, leaf)| last_in_gap(leaf)).collect();
+    let mut found = leaves.iter().zip(block_on(keys.candidates(Search::Low, &asked))?);
+    Ok(found.find(|((index, _), candidates)| !candidates.contains(index)).map(|((at, _), _)| *at))
 }
 
 fn first_missing(keys: &FoldedKeys, entries: &[(Field, LeafIndex)]) -> Result<Option<LeafIndex>> {

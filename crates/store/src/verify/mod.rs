@@ -50,6 +50,7 @@ impl Stopped {
         progress: &(dyn Fn(u64, u64) -> Result<()> + Sync),
     ) -> Result<Verified> {
         self.index_damage.clone().map_or(Ok(()), Err)?;
+        self.base.index_fault.clone().map_or(Ok(()), Err)?;
         self.chain.read().archive().scrub(&mut |_| Ok(()))?;
         let oldest = self.chain.read().header(self.base.started()).read()?;
         let layer_work = |layer: &crate::layer::Layer| layer.disk_bytes() / 64;

@@ -1,10 +1,12 @@
 //! A view: a block and, for each tree, a cursor. Forks and reads at a block both use it.
 
 mod insert;
+mod prefetch;
 mod read;
 mod tree;
 mod write;
 
+pub(crate) use prefetch::OPS_PER_PREFETCH;
 pub(crate) use write::{
     MAX_CHANGES, Steps, decode_steps, decode_tree_steps, encode_steps, take_field,
 };
@@ -13,7 +15,6 @@ pub use {insert::MAX_INSERT_ITEMS, write::MAX_WRITE_ITEMS};
 use crate::block::Block;
 use crate::chain::Chain;
 use crate::pace::Share;
-use crate::spread::ahead::{self, Foreseen};
 use crate::trail::Cursor;
 use forkwood_trees::{Answer, Code, Read, Result, TreeId, TreeSpec, TreeState};
 use futures::future::try_join_all;
@@ -111,11 +112,9 @@ impl Snapshot {
     pub async fn read_as(mut self, share: &Share, reads: Vec<Read>) -> Vec<Result<Answer>> {
         let read = async move {
             let mut answers = Vec::with_capacity(reads.len());
-            let forest = self.0.block.forest.clone();
-            for reads in ahead::stretches(reads.len()).map(|stretch| &reads[stretch]) {
-                let work = async { self.0.read(&Vec::from_iter(reads), &mut answers).await };
-                let foreseen = Foreseen::of(&forest.base, reads, []);
-                ahead::beside(&forest.base, foreseen, std::pin::pin!(work)).await;
+            for reads in reads.chunks(OPS_PER_PREFETCH) {
+                let _at_hand = self.0.prefetch([].into_iter(), reads.iter()).await;
+                self.0.read(&Vec::from_iter(reads), &mut answers).await;
             }
             answers
         };

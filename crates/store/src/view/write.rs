@@ -74,7 +74,7 @@ impl View {
     pub fn keys_to_look_up(&self, write: &Write) -> impl Iterator<Item = (TreeId, Field)> {
         let lists = write.trees.iter().filter(|(tree, items)| {
             self.spec(*tree).is_ok_and(|spec| spec.kind.is_indexed())
-                && self.cursors[tree.at()].will_look_up(items)
+                && self.cursors[tree.at()].will_look_up(&self.block, items)
         });
         lists.flat_map(|(tree, items)| {
             items.iter().filter(|item| !item.is_empty()).map(|item| (*tree, item.key))

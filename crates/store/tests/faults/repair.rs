@@ -36,7 +36,7 @@ async fn the_scrub_repairs_records_layers_links_and_indexes_that_nobody_reads() 
             flips += 1;
         }
     }
-    let index = files(&dirs[0].path().join("base/part-1/1.keys"));
+    let index = files(&dirs[0].path().join("base/keys/1"));
     flip(index.iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap(), 100);
     eventually("all is repaired", async || {
         store.stats().repairs > flips

@@ -1,5 +1,7 @@
 //! Three copies of a base, each spread over two servers, answer as a whole base does.
 
+mod keys;
+
 use crate::history::{History, KeyShape, applied, ascending, files, flip, quick_options};
 use crate::net::{Net, eventually};
 use bytes::Bytes;
@@ -129,7 +131,7 @@ const PATIENT: Duration = Duration::from_secs(600);
 const HASTY: Duration = Duration::from_secs(2);
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn every_key_shape_reads_true_while_folding_and_is_spread_evenly() {
+async fn every_key_shape_reads_true_while_folding() {
     let descending: KeyShape = |n| Field::from(u64::MAX - n);
     let clustered: KeyShape = |n| {
         let mut bytes = Field::from_noise(n % 4).to_bytes();
@@ -147,14 +149,6 @@ async fn every_key_shape_reads_true_while_folding_and_is_spread_evenly() {
         cluster.check().await;
         let leaves: u64 = cluster.up[&1].chain().oldest.trees.iter().map(|tree| tree.size).sum();
         assert_eq!(cluster.stop_and_verify().await, leaves);
-
-        let entries = |part: u16| {
-            let dir = cluster.disks[&[4, 1][usize::from(part % 2)]].0.path();
-            let path = dir.join(format!("base/part-{part}/1.keys"));
-            forkwood_store::keys::FoldedKeys::open(&Default::default(), &path).unwrap().entries()
-        };
-        let entries: Vec<u64> = (1..=8).map(entries).collect();
-        assert!(entries.iter().all(|&part| part * 4 < entries.iter().sum()), "{entries:?}");
     }
 }
 
@@ -312,7 +306,7 @@ async fn damage_on_one_holder_is_read_around_and_repaired() {
         Cluster::new(History::new(25, 20_000, 0, 1, Field::from_noise).await, PATIENT).await;
     let dir = cluster.disks[&1].0.path().join("base");
     flip(&dir.join("part-1/0.leaves"), 0);
-    flip(&files(&dir.join("part-3/1.keys"))[0], 100);
+    flip(&files(&dir.join("keys/1"))[0], 100);
     cluster.history.check(&cluster.up[&1], 1).await;
     eventually("both are repaired", async || cluster.up[&1].stats().repairs >= 2).await;
     cluster.holds(1, &[1, 3, 5, 7]).await;

@@ -60,7 +60,7 @@ async fn an_index_of_other_keys_is_found() {
     let ((_, dir), other) = (stopped_store(0).await, tempdir().unwrap());
     let other_history = History::new(6, 12_000, 0, 1, Field::from_noise).await;
     drop(other_history.create(other.path(), &quick_options(other.path())).unwrap());
-    let keys = Path::new("base/part-1/1.keys");
+    let keys = Path::new("base/keys/1");
     fs::remove_dir_all(dir.path().join(keys)).unwrap();
     fs::rename(other.path().join(keys), dir.path().join(keys)).unwrap();
     assert!(verify(dir.path()).unwrap_err().message.contains("key index"));

@@ -1,0 +1,247 @@
+//! One list of queries on its way to the holders, and what their replies have settled so far.
+//!
+//! A record is settled by its holder. A low leaf is settled by the first leaf whose link proves
+//! it, and otherwise, like a value of an append-only tree, once every part has been searched.
+
+use crate::base::fetched::{Answers, Found};
+use crate::base::layout::Layout;
+use crate::base::parts::PartSet;
+use crate::base::query::{Query, Reply, Wanted};
+use crate::base::{Effort, Folding};
+use crate::peers::encode;
+use bytes::Bytes;
+use forkwood_trees::{BlockNumber, Code, Error, Result};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::sync::Notify;
+
+pub(super) struct Round {
+    pub queries: Vec<Query>,
+    /// The same bytes go to every holder.
+    pub encoded: Bytes,
+    layouts: Arc<[Layout]>,
+    /// The asker has every layer after `folded`, and all its views descend from `started`.
+    own: Folding,
+    effort: Effort,
+    is_open: AtomicBool,
+    state: Mutex<State>,
+    /// Notified when all is settled, or when a holder has failed.
+    pub changed: Notify,
+}
+
+struct State {
+    /// By query.
+    settled: Vec<bool>,
+    open_keys: usize,
+    /// The places of the queries for records that are not settled.
+    open_records: Vec<usize>,
+    unsearched: PartSet,
+    found: Vec<Found>,
+    /// The oldest fold among the replies that were used.
+    folded: BlockNumber,
+    /// Parts whose holder has replied without settling them.
+    failed: PartSet,
+    /// Holders that have been asked and have not replied.
+    awaited: usize,
+    /// The last one, except that `BlockPruned` stays.
+    failure: Option<Error>,
+    /// How long the message with the last reply that was needed waited to leave.
+    wait: Duration,
+}
+
+/// What the asker has to act on.
+pub(super) struct Progress {
+    /// The parts that can still settle something.
+    pub needed: PartSet,
+    /// Those of them that a holder has failed since the last call.
+    pub failed: PartSet,
+    pub awaited: usize,
+}
+
+impl Round {
+    pub fn new(queries: Vec<Query>, layouts: Arc<[Layout]>, own: Folding, effort: Effort) -> Self {
+        let is_record = |&place: &usize| matches!(queries[place].wanted, Wanted::Record(_));
+        let open_records: Vec<usize> = (0..queries.len()).filter(is_record).collect();
+        let state = State {
+            settled: vec![false; queries.len()],
+            open_keys: queries.len() - open_records.len(),
+            open_records,
+            unsearched: PartSet::all(layouts[0].parts),
+            found: Vec::with_capacity(queries.len()),
+            folded: BlockNumber(u64::MAX),
+            failed: PartSet::default(),
+            awaited: 0,
+            failure: None,
+            wait: Duration::ZERO,
+        };
+        Self {
+            encoded: encode(&queries),
+            queries,
+            layouts,
+            own,
+            effort,
+            is_open: AtomicBool::new(true),
+            state: Mutex::new(state),
+            changed: Notify::new(),
+        }
+    }
+
+    /// Whether a reply would still be of use.
+    pub fn is_open(&self) -> bool {
+        self.is_open.load(Relaxed)
+    }
+
+    pub fn close(&self) {
+        self.is_open.store(false, Relaxed);
+    }
+
+    pub fn has_keys(&self) -> bool {
+        self.state.lock().open_keys > 0
+    }
+
+    /// The parts that other servers must be asked for first, if this one searches `own` itself.
+    pub fn parts_to_ask(&self, own: &PartSet) -> PartSet {
+        let state = self.state.lock();
+        self.needed(&state).difference(own).union(&self.parts_of_records(&state))
+    }
+
+    /// Must come before the holder is asked.
+    pub fn expect_reply(&self) {
+        self.state.lock().awaited += 1;
+    }
+
+    pub fn progress(&self) -> Progress {
+        let mut state = self.state.lock();
+        let needed = self.needed(&state);
+        let failed = std::mem::take(&mut state.failed).intersection(&needed);
+        Progress { needed, failed, awaited: state.awaited }
+    }
+
+    /// Takes the reply of a holder that was asked for `parts`. This round's queries start at
+    /// `first_query` among those that it answers. Returns false if the holder has failed.
+    pub fn deliver(
+        &self,
+        parts: &PartSet,
+        reply: Result<&Reply, &Error>,
+        first_query: u32,
+        wait: Duration,
+    ) -> bool {
+        if !self.is_open() {
+            return reply.is_ok_and(|reply| self.check(reply).is_ok());
+        }
+        let mut state = self.state.lock();
+        state.awaited -= 1;
+        state.wait = wait;
+        let taken =
+            reply.map_err(Error::clone).and_then(|reply| self.take(&mut state, reply, first_query));
+        if let Err(error) = taken
+            && state.failure.as_ref().is_none_or(|last| last.code != Code::BlockPruned)
+        {
+            state.failure = Some(error);
+        }
+        let needed = self.needed(&state);
+        let failed = needed.intersection(parts);
+        state.failed = state.failed.union(&failed);
+        let is_stuck = state.awaited == 0;
+        drop(state);
+        if needed.is_empty() {
+            self.close();
+        }
+        if needed.is_empty() || is_stuck || !failed.is_empty() {
+            self.changed.notify_one();
+        }
+        failed.is_empty()
+    }
+
+    /// Safety rests on this check alone, whatever the servers have told each other.
+    fn check(&self, reply: &Reply) -> Result<()> {
+        if reply.folding.started > self.own.started {
+            Err(Code::BlockPruned.because("its holder has folded past this server"))
+        } else if reply.folding.folded < self.own.folded {
+            Err(Code::Unavailable.because("its holder is behind"))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn take(&self, state: &mut State, reply: &Reply, first_query: u32) -> Result<()> {
+        self.check(reply)?;
+        let folded = reply.folding.folded;
+        state.folded = state.folded.min(folded);
+        let mut damage = Ok(());
+        for hit in &reply.hits[reply.hits.partition_point(|hit| hit.query < first_query)..] {
+            let place = (hit.query - first_query) as usize;
+            let Some(query) = self.queries.get(place) else { break };
+            let malformed = || Code::Unavailable.because("a holder's reply is malformed");
+            let bytes = reply.records.get(hit.bytes.start as usize..hit.bytes.end as usize);
+            let bytes = bytes.ok_or_else(malformed)?;
+            if state.settled[place] {
+                continue;
+            }
+            match query.wanted {
+                Wanted::Record(record) => {
+                    // A record that was only foreseen may be torn, and then is not needed.
+                    let kind = self.layouts[query.tree.at()].kind;
+                    if self.effort == Effort::Insist
+                        && let Err(error) = record.check(kind, bytes)
+                    {
+                        damage = Err(error);
+                        continue;
+                    }
+                    state.settled[place] = true;
+                }
+                Wanted::Key(..) if hit.is_proof => {
+                    state.settled[place] = true;
+                    state.open_keys -= 1;
+                }
+                Wanted::Key(..) => {}
+            }
+            state.found.push(Found { query: place, leaf: hit.leaf, folded, records: bytes.into() });
+        }
+        let State { settled, open_records, .. } = state;
+        open_records.retain(|&place| !settled[place]);
+        state.unsearched = state.unsearched.difference(&reply.searched);
+        damage
+    }
+
+    fn needed(&self, state: &State) -> PartSet {
+        let for_keys = if state.open_keys > 0 { state.unsearched } else { PartSet::default() };
+        for_keys.union(&self.parts_of_records(state))
+    }
+
+    fn parts_of_records(&self, state: &State) -> PartSet {
+        let part = |&place: &usize| match self.queries[place] {
+            Query { tree, wanted: Wanted::Record(record), .. } => {
+                self.layouts[tree.at()].locate(record).part
+            }
+            _ => unreachable!("keys are counted apart"),
+        };
+        state.open_records.iter().map(part).collect()
+    }
+
+    /// Why something is not settled.
+    pub fn error(&self) -> Error {
+        let state = self.state.lock();
+        let failure = state.failure.as_ref();
+        let is_passed_over = failure.is_some_and(|error| error.code == Code::BlockPruned);
+        let code = if is_passed_over { Code::BlockPruned } else { Code::Unavailable };
+        let why = failure.map_or("no holder has answered", |error| &error.message);
+        let part = self.needed(&state).iter().next().expect("an unsettled round needs a part");
+        code.because(format!("no copy of the base's {part} can be used: {why}"))
+    }
+
+    /// Ends the round, and returns what is settled and how long it waited to leave.
+    pub fn finish(&self) -> (Answers, Duration) {
+        self.close();
+        let mut state = self.state.lock();
+        let is_searched = state.unsearched.is_empty();
+        let is_settled = |(query, &settled): (&Query, &bool)| {
+            settled || (is_searched && matches!(query.wanted, Wanted::Key(..)))
+        };
+        let settled = self.queries.iter().zip(&state.settled).map(is_settled).collect();
+        let found = std::mem::take(&mut state.found);
+        (Answers { settled, found, folded: state.folded }, state.wait)
+    }
+}

@@ -1,0 +1,69 @@
+//! Foreseeing what a request needs of a spread base, so that it waits for the holders once.
+//!
+//! What a read or a write needs from the base does not depend on the writes before it. So all of it
+//! is fetched before the request runs.
+
+use super::View;
+use crate::base::Record;
+use crate::base::fetched::Retained;
+use crate::base::query::Query;
+use crate::keys::Search;
+use forkwood_trees::{Field, Read, TreeId, Write};
+
+/// Bounds what one request keeps at hand, to about 4 MB. The rest is fetched as it is needed.
+const MAX_QUERIES: usize = 4096;
+/// The operations that are foreseen together.
+pub(crate) const OPS_PER_PREFETCH: usize = 2048;
+
+impl View {
+    /// Keeps what it has fetched at hand for as long as the result lives. With a whole base it
+    /// does nothing.
+    pub async fn prefetch<'a>(
+        &self,
+        writes: impl Iterator<Item = &'a Write>,
+        reads: impl Iterator<Item = &'a Read>,
+    ) -> Retained {
+        let base = &self.block.forest.base;
+        if base.searches_alone() {
+            return Retained::default();
+        }
+        // A write changes its low leaves, so hashing will need the nodes beside their paths.
+        let written = writes.flat_map(|write| self.keys_to_look_up(write));
+        let to_change =
+            |(tree, key)| Query { with_path: true, ..Query::key(tree, Search::Low, key) };
+        let mut queries: Vec<Query> = written.map(to_change).take(MAX_QUERIES).collect();
+        reads.for_each(|read| self.foresee(read, &mut queries));
+        Box::pin(base.prefetch(&queries)).await
+    }
+
+    /// Adds nothing for a read that is invalid.
+    fn foresee(&self, read: &Read, queries: &mut Vec<Query>) {
+        let room = MAX_QUERIES.saturating_sub(queries.len());
+        match *read {
+            Read::Leaf { tree, index } | Read::Path { tree, index } => {
+                let with_path = matches!(read, Read::Path { .. });
+                let group = self.block.forest.base.remote_group(tree, index).filter(|_| room > 0);
+                queries.extend(
+                    group.map(|at| Query { with_path, ..Query::record(tree, Record::Group(at)) }),
+                );
+            }
+            Read::LowLeaf { tree, key } if room > 0 => {
+                queries.extend(self.search(tree, Search::Low, key))
+            }
+            Read::Find { tree, ref values, from } => {
+                let search = |value: &Field| self.search(tree, Search::Find { from }, *value);
+                queries.extend(values.iter().take(room).filter_map(search));
+            }
+            _ => {}
+        }
+    }
+
+    /// `None` if this view's own writes answer it.
+    fn search(&self, tree: TreeId, search: Search, key: Field) -> Option<Query> {
+        if self.spec(tree).ok()?.kind.is_indexed() {
+            let is_own = self.cursors[tree.at()].logs().low_leaf(key).is_some();
+            return (!is_own).then(|| Query::key(tree, Search::Low, key));
+        }
+        (search != Search::Low && !key.is_zero()).then(|| Query::key(tree, search, key))
+    }
+}

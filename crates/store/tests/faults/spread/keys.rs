@@ -1,0 +1,69 @@
+//! A holder's key index follows from its leaves, whatever is done to its files.
+
+use super::{Cluster, PATIENT};
+use crate::history::{History, files, quick_options};
+use forkwood_store::Store;
+use forkwood_trees::Field;
+use std::fs;
+use std::path::Path;
+use tempfile::tempdir;
+
+fn replace(from: &Path, to: &Path) {
+    let _may_be_absent = fs::remove_dir_all(to);
+    for file in files(from) {
+        let copy = to.join(file.strip_prefix(from).unwrap());
+        fs::create_dir_all(copy.parent().unwrap()).unwrap();
+        fs::copy(file, copy).unwrap();
+    }
+}
+
+/// Each harm is reported by `verify`, and mended by a start.
+async fn harm_in_turn(history: &History, dir: &Path, harms: &[&dyn Fn()]) {
+    for harm in harms {
+        harm();
+        assert!(Store::verify(dir, &|_, _| ()).unwrap_err().message.contains("key index"));
+        history.check(&Store::open(dir, quick_options(dir)).unwrap(), 7).await;
+        Store::verify(dir, &|_, _| ()).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_index_that_is_older_newer_missing_or_another_trees_is_built_again() {
+    let history = History::new(50, 3000, 24, 100, Field::from_noise).await;
+    let (dir, older, newer) = (tempdir().unwrap(), tempdir().unwrap(), tempdir().unwrap());
+    let keys = dir.path().join("base/keys");
+    let store = history.create(dir.path(), &quick_options(dir.path())).unwrap();
+    history.run_to(&store, 8).await;
+    replace(&keys, older.path());
+    history.run_to(&store, 16).await;
+    drop(store);
+    let ahead = history.create(newer.path(), &quick_options(newer.path())).unwrap();
+    history.run_to(&ahead, 24).await;
+    drop(ahead);
+    let harms: [&dyn Fn(); 5] = [
+        &|| replace(older.path(), &keys),
+        &|| replace(&newer.path().join("base/keys"), &keys),
+        &|| replace(&keys.join("2"), &keys.join("0")),
+        &|| fs::remove_file(&files(&keys.join("0"))[0]).unwrap(),
+        &|| fs::remove_dir_all(&keys).unwrap(),
+    ];
+    harm_in_turn(&history, dir.path(), &harms).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn another_holders_index_is_not_believed() {
+    let history = History::new(51, 30_000, 10, 200, Field::from_noise).await;
+    let mut cluster = Cluster::new(history, PATIENT).await;
+    cluster.run_to(10).await;
+    cluster.folded().await;
+    for id in 1..=6 {
+        cluster.stop(id).await;
+    }
+    let keys = |id| cluster.disks[&id].0.path().join("base/keys");
+    replace(&keys(4), &keys(1));
+    // Copy 1 alone answers, so every key of server 1's parts must come from its own index.
+    cluster.start(1);
+    cluster.start(4);
+    cluster.history.check(&cluster.up[&1], 29).await;
+    cluster.stop_and_verify().await;
+}
