@@ -80,7 +80,7 @@ pub async fn finish(probe: &Probe, start: &Start) {
 }
 
 async fn audit(probe: &Probe, start: &Start) -> Result<()> {
-    let newest = eventually(async || probe.fork(None).await?.commit().await).await?.number;
+    let newest = eventually(|| probe.commit(Vec::new())).await?.number;
     let headers = (0..newest.0).map(|block| eventually(move || probe.header(BlockNumber(block))));
     stream::iter(headers).buffer_unordered(16).try_for_each(async |_| Ok(())).await?;
 

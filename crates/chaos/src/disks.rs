@@ -1,19 +1,24 @@
-//! Harm to a server's data directory: emptying it, putting an old copy back, flipping a bit.
+//! Harm to a server's data directory, and the wait for its repair.
 
-use crate::{ServerId, testbed::Testbed};
-use anyhow::{Context, Result, ensure};
-use rand::{Rng, seq::IndexedRandom};
+use crate::{
+    ServerId,
+    damage::{Damage, Target},
+    testbed::Testbed,
+};
+use anyhow::{Result, ensure};
+use rand::Rng;
 use std::{
-    fs::{self, File},
-    os::unix::fs::FileExt,
+    fs,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
+use tokio::task::block_in_place;
 
 /// For a paused server's threads to come out of their system calls.
 const PAUSE_SETTLES: Duration = Duration::from_millis(100);
 /// The scrub may take 30 s to come round, and a server tries its peers for 15 s before it copies.
-const REPAIR_PATIENCE: Duration = Duration::from_secs(120);
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(120);
+const LONGEST_INSPECTION_PAUSE: Duration = Duration::from_secs(4);
 
 impl Testbed {
     /// Kills the server and empties its disk.
@@ -28,26 +33,34 @@ impl Testbed {
     }
 
     async fn snapshot(&self, id: ServerId, to: &Path) -> Result<()> {
-        self.cluster.pause(id)?;
-        tokio::time::sleep(PAUSE_SETTLES).await;
         remove_tree(to)?;
-        let copied = copy_tree(&self.cluster.data_dir(id), to);
-        self.cluster.resume(id).and(copied)
+        self.while_paused(id, || copy_tree(&self.cluster.data_dir(id), to)).await
     }
 
-    /// Waits until `forkwood verify` passes on a snapshot of each disk that has had a bit flipped.
-    pub async fn flips_are_repaired(&self) -> Result<()> {
-        let flipped = std::mem::take(&mut *self.flipped.lock());
-        for id in flipped {
-            let (copy, started) =
-                (self.cluster.data_dir(id).with_file_name("inspected"), Instant::now());
+    async fn while_paused<T>(&self, id: ServerId, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        self.cluster.pause(id)?;
+        tokio::time::sleep(PAUSE_SETTLES).await;
+        let done = block_in_place(work);
+        self.cluster.resume(id).and(done)
+    }
+
+    /// Waits until `forkwood verify` passes on a snapshot of each disk that has been damaged.
+    pub async fn damage_is_repaired(&self) -> Result<()> {
+        for id in self.cluster.damaged() {
+            let copy = self.cluster.data_dir(id).with_file_name("inspected");
+            let (started, mut pause) = (Instant::now(), Duration::from_millis(250));
             while let Err(error) = self.snapshot(id, &copy).await.and(self.verify(&copy).await) {
                 ensure!(
-                    started.elapsed() < REPAIR_PATIENCE,
+                    started.elapsed() < REPAIR_TIMEOUT,
                     "server {id} is not repaired: {error:#}"
                 );
-                tokio::time::sleep(Duration::from_secs(1)).await;
+                tokio::time::sleep(pause).await;
+                pause = LONGEST_INSPECTION_PAUSE.min(2 * pause);
+                self.settle().await?;
             }
+            // `verify` knows nothing of what a server checks when it starts.
+            self.settle().await?;
+            self.cluster.note_repair(id);
         }
         Ok(())
     }
@@ -69,21 +82,22 @@ impl Testbed {
         copy_tree(&self.saved_dir(id), &self.cluster.data_dir(id))
     }
 
-    /// Flips one bit of one file at or under `place` in the data directory, and says which.
-    pub fn flip_bit(&self, id: ServerId, place: &str, rng: &mut impl Rng) -> Result<String> {
-        let mut files = files_under(&self.cluster.data_dir(id).join(place));
-        files.retain(|file| !file.to_string_lossy().contains("damaged-log"));
-        self.flipped.lock().insert(id);
-        let length = |path: &PathBuf| fs::metadata(path).map_or(0, |metadata| metadata.len());
-        let path = files.choose_weighted(rng, |path| length(path).isqrt());
-        let path = path.with_context(|| format!("server {id} has no bytes in {place}"))?;
-        // Preallocated space holds nothing that could be served.
-        let used = fs::read(path)?.iter().rposition(|&byte| byte != 0).unwrap_or(0) as u64;
-        let (offset, bit) = (rng.random_range(0..=used), rng.random_range(0..8));
-        let (file, mut byte) = (File::options().read(true).write(true).open(path)?, [0]);
-        file.read_exact_at(&mut byte, offset)?;
-        file.write_all_at(&[byte[0] ^ 1 << bit], offset)?;
-        Ok(format!("bit {bit} of byte {offset} of {}", path.display()))
+    /// Damages what lies at or under `place` in a server's data directory, and says how. Older
+    /// content comes from the last [`save_disk`](Self::save_disk). A running server runs on, unless
+    /// the damage cannot hit one, in which case it is killed.
+    pub async fn damage(
+        &self,
+        id: ServerId,
+        damage: Damage,
+        place: &str,
+        rng: &mut impl Rng,
+    ) -> Result<String> {
+        if !damage.can_hit_a_running_server() {
+            self.cluster.kill(id).await?;
+        }
+        self.cluster.note_damage(id);
+        let target = Target { dir: &self.cluster.data_dir(id), older: &self.saved_dir(id), place };
+        self.while_paused(id, || target.inflict(damage, rng)).await
     }
 
     fn saved_dir(&self, id: ServerId) -> PathBuf {

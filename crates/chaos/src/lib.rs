@@ -3,10 +3,12 @@
 //! The [`load`] and the [`audit`] call the cluster through a [`probe`], which writes the
 //! [`history`]. Afterwards [`check`] holds that history against the guarantees, with a [`model`]
 //! of the trees. None of those knows how the faults were made. On one machine the [`nemesis`]
-//! makes them, in a [`testbed`] whose traffic crosses a [`network`] of proxies.
+//! makes them, in a [`testbed`] whose traffic crosses a [`network`] of proxies. The
+//! [`trials`] do [`damage`] to one disk after another.
 
 pub mod audit;
 pub mod check;
+pub mod damage;
 pub mod disks;
 pub mod history;
 pub mod load;
@@ -16,6 +18,7 @@ pub mod network;
 pub mod probe;
 mod runs;
 pub mod testbed;
+pub mod trials;
 
 pub use forkwood_server::ServerId;
-pub use runs::{Options, record, run};
+pub use runs::{Configs, Options, Shape, record, run};

@@ -1,6 +1,6 @@
 //! Loopback proxies between the parties of a local cluster, which can be stalled, slowed or cut.
 
-use crate::ServerId;
+use crate::{ServerId, testbed::Disturbances};
 use std::{
     collections::BTreeMap,
     io,
@@ -19,6 +19,8 @@ use tokio::{
 };
 
 const CHUNK_BYTES: usize = 32 << 10;
+/// The largest burst that passes a black hole. Heartbeats and questions are far smaller.
+const BLACK_HOLE_BYTES: usize = 4000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Party {
@@ -26,17 +28,29 @@ pub enum Party {
     Server(ServerId),
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 struct Conditions {
     /// Stalled bytes arrive after the healing, as retransmitted packets would.
     requests_stalled: bool,
     replies_stalled: bool,
+    /// A connection stalls at its first large request, as on a path that drops large packets.
+    black_hole: bool,
     /// For each connection and direction.
     bytes_per_s: Option<u64>,
     /// Connections end when this changes.
     cuts: u64,
     /// Where the server listens. Nowhere until it has been given an address.
     target: Option<SocketAddr>,
+}
+
+impl Conditions {
+    fn healed(&self) -> Self {
+        Self { cuts: self.cuts, target: self.target, ..Self::default() }
+    }
+
+    fn stall_request(&self, bytes: usize) -> bool {
+        self.requests_stalled || self.black_hole && bytes > BLACK_HOLE_BYTES
+    }
 }
 
 /// The connections that one party makes to one server.
@@ -51,11 +65,15 @@ pub struct Network {
     links: BTreeMap<(Party, ServerId), Link>,
     _listeners: JoinSet<()>,
     held_ports: Vec<TcpSocket>,
+    disturbances: Arc<Disturbances>,
 }
 
 impl Network {
     /// Links for servers 1 to `servers`.
-    pub async fn new(servers: ServerId) -> io::Result<Self> {
+    pub(crate) async fn new(
+        servers: ServerId,
+        disturbances: Arc<Disturbances>,
+    ) -> io::Result<Self> {
         let (mut links, mut listeners) = (BTreeMap::new(), JoinSet::new());
         for from in (1..=servers).map(Party::Server).chain([Party::Clients]) {
             for to in (1..=servers).filter(|&to| from != Party::Server(to)) {
@@ -66,7 +84,7 @@ impl Network {
                 listeners.spawn(accept(listener, watched, bytes));
             }
         }
-        Ok(Self { links, _listeners: listeners, held_ports: Vec::new() })
+        Ok(Self { links, _listeners: listeners, held_ports: Vec::new(), disturbances })
     }
 
     /// What `from` dials to reach `to`.
@@ -105,12 +123,12 @@ impl Network {
 
     /// Stalls the replies to the calls that a party makes, until those connections are cut.
     pub fn stall_replies(&self, between: impl Fn(Party, Party) -> bool) {
-        self.change(between, |link| link.replies_stalled = true);
+        self.disturb(between, |link| link.replies_stalled = true);
     }
 
     /// Stalls the calls that a party makes, and not its replies to the calls of others.
     pub fn stall_calls(&self, between: impl Fn(Party, Party) -> bool) {
-        self.change(between, |link| link.requests_stalled = true);
+        self.disturb(between, |link| link.requests_stalled = true);
     }
 
     /// Stalls both ways between `servers` and the other servers. Clients still reach all.
@@ -118,20 +136,51 @@ impl Network {
         self.stall(|a, b| crosses(servers, a, b) || crosses(servers, b, a));
     }
 
+    /// Ends all connections between servers, with what was stalled in them, and partitions anew.
+    pub fn repartition(&self, servers: &[ServerId]) {
+        for (&(from, to), link) in
+            self.links.iter().filter(|((from, _), _)| *from != Party::Clients)
+        {
+            let to = Party::Server(to);
+            let stalled = crosses(servers, from, to) || crosses(servers, to, from);
+            self.disturbances.begin(None);
+            link.conditions.send_modify(|now| {
+                *now = Conditions {
+                    requests_stalled: stalled,
+                    replies_stalled: stalled,
+                    cuts: now.cuts + 1,
+                    ..now.healed()
+                }
+            });
+        }
+    }
+
+    /// Stalls each connection at its first large request. Small ones pass until then.
+    pub fn black_hole(&self, between: impl Fn(Party, Party) -> bool) {
+        self.disturb(between, |link| link.black_hole = true);
+    }
+
     pub fn throttle(&self, between: impl Fn(Party, Party) -> bool, bytes_per_s: u64) {
-        self.change(between, |link| link.bytes_per_s = Some(bytes_per_s));
+        self.disturb(between, |link| link.bytes_per_s = Some(bytes_per_s));
     }
 
     /// Ends connections, and loses what was stalled in them. New ones get their replies.
     pub fn cut(&self, between: impl Fn(Party, Party) -> bool) {
-        self.change(between, |link| (link.cuts, link.replies_stalled) = (link.cuts + 1, false));
+        self.disturb(between, |link| (link.cuts, link.replies_stalled) = (link.cuts + 1, false));
     }
 
     pub fn heal(&self) {
-        let heal = |link: &mut Conditions| {
-            *link = Conditions { cuts: link.cuts, target: link.target, ..Conditions::default() };
-        };
-        self.change(|_, _| true, heal);
+        self.change(|_, _| true, |link| *link = link.healed());
+    }
+
+    pub fn is_clear(&self) -> bool {
+        let mut all = self.links.values().map(|link| *link.conditions.borrow());
+        all.all(|conditions| conditions == conditions.healed())
+    }
+
+    fn disturb(&self, between: impl Fn(Party, Party) -> bool, change: impl Fn(&mut Conditions)) {
+        self.disturbances.begin(None);
+        self.change(between, change);
     }
 
     fn change(&self, between: impl Fn(Party, Party) -> bool, change: impl Fn(&mut Conditions)) {
@@ -181,8 +230,8 @@ async fn relay(
     tokio::select! {
         biased;
         _ = watched.wait_for(|now| now.cuts != cuts) => Ok(()),
-        end = pump(from_caller, to_server, conditions.clone(), cuts, &bytes, |now| now.requests_stalled) => end,
-        end = pump(from_server, to_caller, conditions, cuts, &bytes, |now| now.replies_stalled) => end,
+        end = pump(from_caller, to_server, conditions.clone(), cuts, &bytes, Conditions::stall_request) => end,
+        end = pump(from_server, to_caller, conditions, cuts, &bytes, |now, _| now.replies_stalled) => end,
     }
 }
 
@@ -192,13 +241,14 @@ async fn pump(
     mut conditions: watch::Receiver<Conditions>,
     cuts: u64,
     bytes: &AtomicU64,
-    is_stalled: fn(&Conditions) -> bool,
+    is_stalled: fn(&Conditions, usize) -> bool,
 ) -> io::Result<()> {
     let mut chunk = vec![0; CHUNK_BYTES];
     loop {
         // The end of a connection is stalled like its bytes.
         let length = from.read(&mut chunk).await.unwrap_or(0);
-        let now = *conditions.wait_for(|now| !is_stalled(now)).await.map_err(io::Error::other)?;
+        let now =
+            *conditions.wait_for(|now| !is_stalled(now, length)).await.map_err(io::Error::other)?;
         if length == 0 || now.cuts != cuts {
             return Ok(());
         }

@@ -6,19 +6,25 @@ use crate::{
     history::Recorder,
     load::{Load, Workload},
     nemesis::{Fault, Nemesis},
-    probe::{Probe, eventually},
+    probe::{Identities, Probe, eventually},
     testbed::Testbed,
 };
 use anyhow::Result;
 use forkwood_client::{Client, ClientConfig};
-use forkwood_server::local::LocalOptions;
-use std::{path::Path, time::Duration};
+use forkwood_server::{ServerConfig, local::LocalOptions};
+use futures::future::try_join_all;
+use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use std::{path::Path, sync::Arc, time::Duration};
 
 /// So little that a server which was away for long has to copy the state.
 const LOG_KEEP_BYTES: u64 = 256 << 10;
 /// One pin or silent server holds back every fold of a spread base. With the default lease and
 /// deadline, the faults would come faster than those end, and would meet hardly any folds.
-const SPREAD_PATIENCE_MS: u64 = 4000;
+const SPREAD_LEASE_MS: u64 = 4000;
+/// A run of this length must have reached the code that [`Options::required_counters`] names.
+const LONG_RUN: Duration = Duration::from_secs(60);
+/// Blocks of this many transactions are previewed, and fill a level of the key index in a long run.
+const LARGE_BLOCK_TXS: u64 = 1000;
 
 pub struct Options {
     pub cluster: LocalOptions,
@@ -26,6 +32,52 @@ pub struct Options {
     pub workload: Workload,
     pub duration: Duration,
     pub faults: Vec<Fault>,
+}
+
+/// The sizes that a seed draws, so that different seeds reach different code.
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    pub txs_per_block: u64,
+    pub history_blocks: u64,
+    pub voters: u64,
+    pub followers: u64,
+    pub parts: u64,
+}
+
+impl Shape {
+    pub fn draw(seed: u64) -> Self {
+        let rng = &mut StdRng::seed_from_u64(!seed);
+        let mut one_of = |values: &[u64]| *values.choose(rng).expect("no list below is empty");
+        let voters = one_of(&[3, 3, 4, 5]);
+        Self {
+            voters,
+            txs_per_block: one_of(&[4, 12, 12, 100, LARGE_BLOCK_TXS, LARGE_BLOCK_TXS]),
+            history_blocks: one_of(&[3, 8, 8, 40]),
+            followers: one_of(&[0, 1, 2]),
+            parts: if voters == 3 { one_of(&[1, 2, 2, 3]) } else { one_of(&[1, 1, 1, 2]) },
+        }
+    }
+}
+
+impl Options {
+    fn required_counters(&self) -> Vec<String> {
+        let is_large = self.workload.txs_per_block >= LARGE_BLOCK_TXS;
+        let counters = [
+            ("blocks_adopted", true),
+            ("blocks_pulled", true),
+            ("folded_bytes", true),
+            ("previews", is_large),
+        ];
+        let required = counters.into_iter().filter(|&(_, due)| due && self.duration >= LONG_RUN);
+        required.map(|(name, _)| name.into()).collect()
+    }
+}
+
+pub(crate) fn shorten_spread_leases(config: &mut ServerConfig) {
+    if config.spread.is_some() {
+        config.limits.lease_ms = Some(SPREAD_LEASE_MS);
+        config.limits.pin_deadline_ms = Some(SPREAD_LEASE_MS);
+    }
 }
 
 /// Runs load and faults on a new cluster in `dir`. `program` is the `forkwood` binary.
@@ -38,12 +90,10 @@ pub async fn run(
     let Options { cluster, workload, duration, faults } = options;
     let testbed = Testbed::start(program, dir, cluster, |config| {
         config.log_keep_bytes = Some(LOG_KEEP_BYTES);
-        if cluster.parts > 1 {
-            config.limits.lease_ms = Some(SPREAD_PATIENCE_MS);
-            config.limits.pin_deadline_ms = Some(SPREAD_PATIENCE_MS);
-        }
+        shorten_spread_leases(config);
     });
-    let testbed = testbed.await?;
+    let mut testbed = testbed.await?;
+    testbed.required_counters = options.required_counters();
     let load = testbed.load(workload.clone());
     let nemesis = Nemesis { testbed: &testbed, seed: workload.seed, faults, log };
     if let Err(error) = nemesis.run(*duration).await {
@@ -53,17 +103,29 @@ pub async fn run(
     testbed.finish(load).await
 }
 
+/// The client configs with which [`record`] acts.
+pub struct Configs {
+    pub admin: ClientConfig,
+    pub committers: Vec<ClientConfig>,
+    pub readers: Vec<ClientConfig>,
+}
+
 /// Runs the load on an existing cluster, audits it, and writes the history. Several hosts may do
 /// this at once, each with a number and a seed of its own.
 pub async fn record(
-    cluster: &ClientConfig,
+    configs: &Configs,
     history: &Path,
     host: u32,
     workload: Workload,
     duration: Duration,
 ) -> Result<()> {
-    let client = eventually(|| Client::connect(cluster)).await?;
-    let probe = Probe::new(client, Recorder::create(history, host)?);
+    let connect = |config| eventually(move || Client::connect(config));
+    let identities = Identities {
+        admin: connect(&configs.admin).await?,
+        committers: try_join_all(configs.committers.iter().map(connect)).await?,
+        readers: try_join_all(configs.readers.iter().map(connect)).await?,
+    };
+    let probe = Probe::new(identities, Arc::new(Recorder::create(history, host)?));
     let start = audit::start(&probe).await?;
     let load = Load::start(&probe, &start, workload);
     tokio::time::sleep(duration).await;

@@ -57,10 +57,15 @@ impl<'a> Disturbances<'a> {
     }
 
     /// Whether the event's server can have read a harmed disk in that time.
-    pub fn disk(&self, from_us: u64, event: &Event) -> bool {
+    pub fn own_disk(&self, from_us: u64, event: &Event) -> bool {
         let Some(calm) = self.calm_before(from_us) else { return true };
         let mut harmed = self.between(from_us, event.got_us).filter_map(|span| span.disk);
         harmed.any(|disk| calm.spread || event.server.is_none_or(|server| server == disk))
+    }
+
+    pub fn any_disk(&self, from_us: u64, event: &Event) -> bool {
+        self.calm_before(from_us).is_none()
+            || self.between(from_us, event.got_us).any(|span| span.disk.is_some())
     }
 
     pub fn calm_calls(&self, events: &[Event]) -> u64 {

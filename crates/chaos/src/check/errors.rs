@@ -3,11 +3,11 @@
 use super::{
     Promise, Violation,
     disturbances::Disturbances,
-    views::{ForkHistory, Forks},
+    views::{ForkHistory, Forks, has_a_failed_write},
     window::Window,
 };
 use crate::history::{Call, Event, Label};
-use forkwood_trees::{Code, Op};
+use forkwood_trees::Code;
 use std::collections::HashSet;
 
 pub struct Errors<'a> {
@@ -55,7 +55,9 @@ impl<'a> Errors<'a> {
                 let asks = matches!(event.call, Call::Outcome { .. });
                 (changes || asks || fork.is_some()) && under_fault()
             }
-            Code::Corrupt | Code::Storage => self.disturbances.disk(from_us, event),
+            Code::Corrupt => self.disturbances.own_disk(from_us, event),
+            // The leader's full disk refuses a commit through any server.
+            Code::Storage => self.disturbances.any_disk(from_us, event),
             Code::ForkNotFound => {
                 fork.is_some_and(|fork| under_fault() || self.may_have_ended(fork, event))
             }
@@ -88,7 +90,8 @@ impl<'a> Errors<'a> {
             }
             Call::Commit { .. } => {
                 code == Code::StaleBase
-                    || self.fork_of(event).is_some_and(|fork| is_behind_a_refusal(fork, event))
+                    || code == Code::InvalidArgument
+                        && self.fork_of(event).is_some_and(|fork| is_behind_a_refusal(fork, event))
             }
             Call::Rewind { from, to, .. } => {
                 matches!(code, Code::StaleBase | Code::Finalized)
@@ -114,7 +117,7 @@ impl<'a> Errors<'a> {
         let Some(calm) = self.disturbances.calm_before(fork.opened.sent_us) else { return true };
         let elapsed_ms = |from: &Event, to: &Event| to.got_us.saturating_sub(from.sent_us) / 1000;
         let mut last_use = fork.opened;
-        for &(_, call) in fork.calls.iter().take_while(|(_, call)| call.sent_us <= event.sent_us) {
+        for &(_, call) in fork.calls.iter().take_while(|(_, call)| call.sent_us <= event.got_us) {
             let has_won = matches!(call.call, Call::Commit { got: Ok(_), .. });
             if has_won || elapsed_ms(last_use, call) >= calm.lease_ms {
                 return true;
@@ -139,9 +142,7 @@ impl<'a> Errors<'a> {
 fn is_behind_a_refusal(fork: &ForkHistory, commit: &Event) -> bool {
     let mut earlier = fork.calls.iter().take_while(|(_, call)| !std::ptr::eq(*call, commit));
     earlier.any(|(_, call)| match &call.call {
-        Call::Ops { ops, got, .. } if call.got_us >= commit.sent_us => {
-            ops.iter().zip(got).any(|(op, got)| !matches!(op, Op::Read(_)) && got.is_err())
-        }
+        Call::Ops { ops, got, .. } if call.got_us >= commit.sent_us => has_a_failed_write(ops, got),
         _ => false,
     })
 }

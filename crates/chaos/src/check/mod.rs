@@ -15,6 +15,7 @@ use crate::{
     model::View,
 };
 use anyhow::Context;
+pub(crate) use report::counts;
 pub use report::{Promise, Report, Tally, Violation};
 use std::time::Duration;
 

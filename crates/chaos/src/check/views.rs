@@ -35,6 +35,7 @@ pub fn gather_forks<'a>(events: &'a [Event], violations: &mut Vec<Violation>) ->
                 }
             }
             Call::Ops { fork, turn, .. }
+            | Call::CommitRanAhead { fork, turn }
             | Call::Rebuild { fork, turn, .. }
             | Call::Commit { fork, turn, .. } => {
                 forks.entry(*fork).and_modify(|fork| fork.calls.push((*turn, event)));
@@ -96,7 +97,15 @@ impl<'a> Views<'a> {
     /// The fork's last state, unless its base is unknown. Reports only the first violation.
     fn replay(&self, fork: &ForkHistory, violations: &mut Vec<Violation>) -> Option<View> {
         let view = self.states.get(&fork.base)?.clone();
-        let mut replay = Replay { views: self, base: fork.base, view, written: false, ended: None };
+        let mut replay = Replay {
+            views: self,
+            base: fork.base,
+            view,
+            written: false,
+            last_was_refused: false,
+            ran_ahead_of_refusal: false,
+            ended: None,
+        };
         let results = fork.calls.iter().map(|&(turn, event)| {
             replay.call(&event.call).map_err(|(promise, what)| {
                 promise.broken(event, format!("fork of block {}, turn {turn}: {what}", fork.base))
@@ -156,6 +165,10 @@ struct Replay<'a> {
     base: BlockNumber,
     view: View,
     written: bool,
+    /// Whether a write of the last batch was refused.
+    last_was_refused: bool,
+    /// Whether the next commit was called before its caller could know of that.
+    ran_ahead_of_refusal: bool,
     /// Why nothing more may run on the fork, and the promise that says so.
     ended: Option<(Promise, &'static str)>,
 }
@@ -170,9 +183,14 @@ impl Replay<'_> {
             }
             // Every op runs, even behind a wrong one, so that a block gets all its writes.
             Call::Ops { ops, got, .. } => {
+                self.last_was_refused = has_a_failed_write(ops, got);
                 let results: Vec<_> =
                     ops.iter().zip(got).map(|(op, got)| self.op(op, got)).collect();
                 results.into_iter().collect()
+            }
+            Call::CommitRanAhead { .. } => {
+                self.ran_ahead_of_refusal = self.last_was_refused;
+                Ok(())
             }
             Call::Rebuild { got: Ok(()), .. } => {
                 self.ended = None;
@@ -180,11 +198,16 @@ impl Replay<'_> {
             }
             Call::Commit { attempt, .. } => {
                 let attempt = &self.views.attempts[attempt];
+                let must_fail = std::mem::take(&mut self.ran_ahead_of_refusal);
                 if std::ptr::eq(&attempt.sent.call, call)
                     && matches!(attempt.verdict, Some((_, Ok(_))))
                 {
                     self.must_be_open("a commit")?;
                     self.ended = Some((Promise::ForkOrder, "the commit that won"));
+                    if must_fail {
+                        let what = "a commit won, though it was called ahead of a write's refusal";
+                        return Err((Promise::ForkOrder, what.into()));
+                    }
                 }
                 Ok(())
             }
@@ -225,6 +248,10 @@ impl Replay<'_> {
         self.ended
             .map_or(Ok(()), |(promise, end)| Err((promise, format!("{what} ran behind {end}"))))
     }
+}
+
+pub fn has_a_failed_write(ops: &[Op], got: &[Result<Got>]) -> bool {
+    ops.iter().zip(got).any(|(op, got)| !matches!(op, Op::Read(_)) && got.is_err())
 }
 
 fn scan(view: &View, tree: TreeId, indices: Range<u64>) -> Result<Got, Code> {

@@ -99,6 +99,11 @@ pub enum Call {
         ops: Vec<Op>,
         got: Vec<Result<Got>>,
     },
+    /// The fork's next commit was called before the answers to this turn had reached the caller.
+    CommitRanAhead {
+        fork: Label,
+        turn: u32,
+    },
     /// A replayable fork was made again, with its acknowledged writes.
     Rebuild {
         fork: Label,
@@ -217,6 +222,7 @@ impl Call {
         matches!(
             self,
             Self::Start { .. }
+                | Self::CommitRanAhead { .. }
                 | Self::Fault { .. }
                 | Self::Calm(_)
                 | Self::Disturbed { .. }

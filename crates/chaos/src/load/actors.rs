@@ -2,7 +2,7 @@
 
 use super::{Shared, slot};
 use crate::probe::Probe;
-use forkwood_trees::{BlockNumber, Code, Header, Height, Result};
+use forkwood_trees::{BlockNumber, Code, Header, Height, Read, Result};
 use futures::future::join_all;
 use rand::Rng;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
@@ -27,7 +27,7 @@ pub async fn reorg(shared: Arc<Shared>) {
     let bases = bases.into_iter().filter(|_| !shared.rewinds_starve());
     let racers = join_all(bases.map(|base| async move {
         let mut traffic = shared.traffic();
-        if let Some(fork) = slot::execute(shared, &mut traffic, base, &[]).await {
+        if let Some(fork) = slot::execute(&shared.probe, &mut traffic, base, &[]).await {
             slot::race(shared, &mut traffic, fork).await;
         }
     }));
@@ -52,7 +52,7 @@ async fn ancestor(shared: &Shared, probe: &Probe, of: &Header, depth: u64) -> Op
 /// Reads a block in, just past or just ahead of the window, by number or through a pin.
 pub async fn read_history(shared: Arc<Shared>) {
     let mut traffic = shared.traffic();
-    let probe = shared.probe.anywhere(&mut traffic.rng);
+    let probe = shared.probe.as_reader(&mut traffic.rng).anywhere(&mut traffic.rng);
     let newest = shared.probe.newest_seen().0;
     let oldest = newest.saturating_sub(shared.history_blocks * 3 / 2).max(shared.start.0);
     let block = BlockNumber(traffic.rng.random_range(oldest..=newest + 1));
@@ -74,4 +74,27 @@ pub async fn use_held_fork(shared: Arc<Shared>) {
     if fork.submit(ops).await && fork.read_some(&mut traffic).await {
         shared.keep(&mut traffic, fork);
     }
+}
+
+/// Asks every server for the tip.
+pub async fn ask_for_tips(shared: Arc<Shared>) {
+    join_all(shared.probe.each_server().iter().map(Probe::tip)).await;
+}
+
+/// Builds slowly on a replayable fork, which is rebuilt when it is lost and sometimes before.
+pub async fn build_through_losses(shared: Arc<Shared>) {
+    let mut traffic = shared.traffic();
+    let builder = shared.probe.as_committer(&mut traffic.rng);
+    let Ok(mut fork) = builder.replayable_fork().await else { return };
+    let pause = shared.workload.slot_period * traffic.rng.random_range(0..3);
+    for _ in 0..3 {
+        let changes = traffic.block(shared.workload.txs_per_block.div_ceil(4));
+        let lives = fork.submit(traffic.with_reads(&changes, &fork.base().trees)).await;
+        if (!lives || traffic.rng.random_ratio(1, 4)) && fork.rebuild().await.is_err() {
+            return;
+        }
+        tokio::time::sleep(pause).await;
+    }
+    fork.submit(vec![Read::Roots.into()]).await;
+    drop(fork.commit().await);
 }

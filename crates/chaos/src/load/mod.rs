@@ -44,6 +44,13 @@ pub struct Workload {
     pub slots_per_reorg: Option<u32>,
 }
 
+impl Workload {
+    /// Leaves a few cores enough time for blocks of this size.
+    pub fn slot_period_for(txs_per_block: u64) -> Duration {
+        Self::default().slot_period.max(Duration::from_micros(500 * txs_per_block))
+    }
+}
+
 impl Default for Workload {
     /// Small, frequent blocks: the faults then meet many commits, rewinds and folds.
     fn default() -> Self {
@@ -72,7 +79,7 @@ struct Shared {
     abandoned: Mutex<VecDeque<RecordedFork>>,
 }
 
-/// A running workload. Dropping it aborts calls without recording them, so call [`Load::stop`].
+/// A running workload. Dropping it abandons the calls under way, so call [`Load::stop`].
 pub struct Load {
     shared: Arc<Shared>,
     stopping: watch::Sender<bool>,
@@ -101,21 +108,19 @@ impl Load {
         });
         load.every(period / 2, actors::read_history);
         load.every(period / (1 + held_forks / 200), actors::use_held_fork);
+        load.every(period * 4, actors::build_through_losses);
+        load.every(period, actors::ask_for_tips);
         if let Some(slots) = reorgs {
             // Off the slots' beat, so that rewinds land at every moment of a slot.
             load.every(period * slots + period / 7, actors::reorg);
         }
         for server in probe.each_server() {
-            let (subscriber, mut stopping) = (server.clone(), load.stopping.subscribe());
+            let mut stopping = load.stopping.subscribe();
             load.actors.spawn(async move {
                 tokio::select! {
-                    () = subscriber.follow_tips() => {}
+                    () = server.follow_tips() => {}
                     _ = stopping.changed() => {}
                 }
-            });
-            load.every(period, move |_| {
-                let server = server.clone();
-                async move { drop(server.tip().await) }
             });
         }
         load

@@ -1,7 +1,7 @@
 //! One slot: builders, validators that replay the proposal, and a race to commit it.
 
 use super::{Shared, traffic::Traffic};
-use crate::probe::RecordedFork;
+use crate::probe::{Probe, RecordedFork};
 use forkwood_trees::{BlockNumber, Op};
 use futures::future::join_all;
 use rand::Rng;
@@ -18,7 +18,11 @@ pub async fn run(shared: Arc<Shared>) {
         let changes = traffic.block(txs);
         crowd.spawn(take_part(shared.clone(), traffic, None, changes));
     }
-    if let Some(proposer) = execute(&shared, &mut traffic, None, &proposal).await {
+    let builder = shared.probe.as_committer(&mut traffic.rng);
+    if let Some(mut proposer) = execute(&builder, &mut traffic, None, &proposal).await {
+        if traffic.rng.random_ratio(3, 4) {
+            proposer.submit(vec![Op::Publish]).await;
+        }
         let base = Some(proposer.base().number);
         for _ in 0..workload.validators {
             let mut traffic = shared.traffic();
@@ -42,8 +46,17 @@ async fn take_part(
     base: Option<BlockNumber>,
     changes: Vec<Op>,
 ) {
-    let Some(fork) = execute(&shared, &mut traffic, base, &changes).await else { return };
-    if traffic.rng.random_ratio(1, if base.is_some() { 3 } else { 6 }) {
+    let races = traffic.rng.random_ratio(1, if base.is_some() { 3 } else { 6 });
+    let identity = match races || base.is_none() {
+        true => shared.probe.as_committer(&mut traffic.rng),
+        false => shared.probe.as_reader(&mut traffic.rng),
+    };
+    let Some(mut fork) = execute(&identity, &mut traffic, base, &changes).await else { return };
+    // A rival proposal.
+    if base.is_none() && traffic.rng.random_ratio(1, 4) {
+        fork.submit(vec![Op::Publish]).await;
+    }
+    if races {
         race(&shared, &mut traffic, fork).await;
     } else {
         shared.hold(&mut traffic, fork);
@@ -51,12 +64,12 @@ async fn take_part(
 }
 
 pub async fn execute(
-    shared: &Shared,
+    identity: &Probe,
     traffic: &mut Traffic,
     base: Option<BlockNumber>,
     changes: &[Op],
 ) -> Option<RecordedFork> {
-    let mut fork = shared.probe.anywhere(&mut traffic.rng).fork(base).await.ok()?;
+    let mut fork = identity.anywhere(&mut traffic.rng).fork(base).await.ok()?;
     let ops = traffic.with_reads(changes, &fork.base().trees);
     let (mut rest, mut in_flight) = (&ops[..], Vec::new());
     while !rest.is_empty() {
@@ -74,8 +87,10 @@ pub async fn execute(
 
 /// Commits, sometimes right behind a write that is still in flight. A loser carries on.
 pub async fn race(shared: &Shared, traffic: &mut Traffic, mut fork: RecordedFork) {
-    let last_write = traffic.rng.random_ratio(1, 4).then(|| fork.submit(vec![traffic.write(1)]));
-    let (verdict, _) = tokio::join!(fork.commit(), join_all(last_write));
+    let verdict = match traffic.rng.random_ratio(1, 4) {
+        true => fork.commit_behind(traffic.write(1)).await,
+        false => fork.commit().await,
+    };
     match verdict {
         Ok(header) => {
             let elsewhere = shared.probe.anywhere(&mut traffic.rng);
@@ -85,8 +100,7 @@ pub async fn race(shared: &Shared, traffic: &mut Traffic, mut fork: RecordedFork
             }
         }
         Err(_) if traffic.rng.random_ratio(1, 4) => {
-            let write = fork.submit(vec![traffic.write(1)]);
-            drop(tokio::join!(write, fork.commit()));
+            drop(fork.commit_behind(traffic.write(1)).await)
         }
         Err(_) => shared.hold(traffic, fork),
     }

@@ -1,11 +1,12 @@
 //! A fork whose operations and commits are written to the history.
 
-use super::{Probe, RETRY_PAUSE, digests, is_unknown};
-use crate::history::{Call, Label, metadata_of};
+use super::{Probe, RETRY_PAUSE, digests, each, is_unknown, lives};
+use crate::history::{Call, Got, Label, Pending, metadata_of};
 use crate::load::Traffic;
 use forkwood_client::Fork;
-use forkwood_trees::{BlockNumber, Header, Op, Result};
-use std::time::Duration;
+use forkwood_trees::{AttemptId, BlockNumber, Header, Op, Result};
+use futures::future::maybe_done;
+use std::{pin::pin, time::Duration};
 
 pub struct RecordedFork {
     fork: Fork,
@@ -16,12 +17,17 @@ pub struct RecordedFork {
 
 impl Probe {
     pub async fn fork(&self, block: Option<BlockNumber>) -> Result<RecordedFork> {
-        let (label, sent_us) = (self.recorder().label(), self.recorder().now_us());
+        let label = self.recorder().label();
+        let describe = |got: Result<&Fork>| {
+            let got = got.map(|fork| (fork.id().to_string(), fork.base().clone()));
+            Call::Fork { fork: label, block, got }
+        };
+        let mut pending = Pending::begin(self.recorder().clone(), self.server, describe);
         let fork = self.client.fork(block).await;
-        let got = fork.as_ref().map(|fork| (fork.id().to_string(), fork.base().clone()));
-        let server = fork.as_ref().map(Fork::server).ok().or(self.server);
-        let call = Call::Fork { fork: label, block, got: got.map_err(Clone::clone) };
-        self.recorder().record(sent_us, server, call);
+        if let Ok(fork) = &fork {
+            pending.taken_by(fork.server());
+        }
+        pending.end(&fork);
         fork.map(|fork| RecordedFork { probe: self.on(fork.server()), fork, label, turns: 0 })
     }
 }
@@ -33,13 +39,19 @@ impl RecordedFork {
 
     /// Submits at the call. The future records the answers, and says whether the fork still lives.
     pub fn submit(&mut self, ops: Vec<Op>) -> impl Future<Output = bool> + use<> {
-        let (fork, turn, probe) = (self.label, self.turn(), self.probe.clone());
-        let (sent_us, answers) = (probe.recorder().now_us(), self.fork.submit(ops.clone()));
+        let (fork, turn, sent) = (self.label, self.turn(), ops.clone());
+        let describe = move |got: Result<&Vec<Result<Got>>>| Call::Ops {
+            fork,
+            turn,
+            ops: sent.clone(),
+            got: each(got.cloned(), sent.len()),
+        };
+        let pending = Pending::begin(self.probe.recorder().clone(), self.probe.server, describe);
+        let answers = self.fork.submit(ops);
         async move {
             let got = digests(answers.await);
-            let lives =
-                got.iter().all(|got| got.as_ref().err().is_none_or(|e| e.code.is_about_content()));
-            probe.recorder().record(sent_us, probe.server, Call::Ops { fork, turn, ops, got });
+            let lives = lives(&got);
+            pending.end(&Ok(got));
             lives
         }
     }
@@ -52,15 +64,38 @@ impl RecordedFork {
     /// Asks until the verdict is known. Some attempts are also asked about elsewhere, after the
     /// commit or in a race with it.
     pub async fn commit(&mut self) -> Result<Header> {
-        let (attempt, id, probe) =
-            (self.probe.recorder().label(), self.fork.attempt(), self.probe.clone());
+        let (attempt, id) = (self.probe.recorder().label(), self.fork.attempt());
+        let sent = self.send_commit(attempt);
+        self.await_verdict(attempt, id, sent).await
+    }
+
+    /// Commits without waiting for the answer to a last write.
+    pub async fn commit_behind(&mut self, write: Op) -> Result<Header> {
+        let (attempt, id) = (self.probe.recorder().label(), self.fork.attempt());
+        let mut written = pin!(maybe_done(self.submit(vec![write])));
+        let turn = self.turns;
+        let sent = self.send_commit(attempt);
+        // Tokio's budget could make an answer that has arrived look as if it had not.
+        if futures::poll!(tokio::task::unconstrained(written.as_mut())).is_pending() {
+            self.probe.recorder().note(Call::CommitRanAhead { fork: self.label, turn });
+        }
+        tokio::join!(self.await_verdict(attempt, id, sent), written).0
+    }
+
+    async fn await_verdict(
+        &mut self,
+        attempt: Label,
+        id: AttemptId,
+        sent: impl Future<Output = Result<Header>>,
+    ) -> Result<Header> {
+        let probe = self.probe.clone();
         let racing_question = async {
-            if attempt % 16 == 0 {
+            if attempt.is_multiple_of(16) {
                 tokio::time::sleep(Duration::from_micros(1)).await;
                 drop(probe.outcome(attempt, id).await);
             }
         };
-        let (mut verdict, ()) = tokio::join!(biased; self.send_commit(attempt), racing_question);
+        let (mut verdict, ()) = tokio::join!(sent, racing_question);
         if attempt % 4 == 1 {
             drop(probe.outcome(attempt, id).await);
         }
@@ -70,13 +105,21 @@ impl RecordedFork {
             tokio::time::sleep(RETRY_PAUSE).await;
             verdict = self.send_commit(attempt).await;
         }
-        verdict
+        verdict.inspect(|header| probe.saw(header))
     }
 
-    async fn send_commit(&mut self, attempt: Label) -> Result<Header> {
+    /// Sends at the call.
+    fn send_commit(&mut self, attempt: Label) -> impl Future<Output = Result<Header>> + use<> {
         let (fork, turn) = (self.label, self.turn());
-        let asked = async { self.fork.commit(metadata_of(attempt)).await };
-        self.probe.record(asked, |got| Call::Commit { fork, turn, attempt, got }).await
+        let describe =
+            move |got: Result<&Header>| Call::Commit { fork, turn, attempt, got: got.cloned() };
+        let pending = Pending::begin(self.probe.recorder().clone(), self.probe.server, describe);
+        let verdict = self.fork.commit(metadata_of(attempt));
+        async move {
+            let verdict = verdict.await;
+            pending.end(&verdict);
+            verdict
+        }
     }
 
     fn turn(&mut self) -> u32 {

@@ -1,8 +1,10 @@
 //! The public client, with every call written to the history.
 
 mod fork;
+mod replayable;
 
 pub use fork::RecordedFork;
+pub use replayable::RecordedReplayable;
 
 use crate::{
     ServerId,
@@ -10,7 +12,7 @@ use crate::{
 };
 use forkwood_client::Client;
 use forkwood_trees::{
-    AttemptId, BlockNumber, Code, Header, Height, LeafIndex, Read, Result, TreeId,
+    Answer, AttemptId, BlockNumber, Code, Header, Height, LeafIndex, Op, Read, Result, TreeId,
 };
 use rand::{Rng, seq::IndexedRandom};
 use std::{
@@ -28,24 +30,34 @@ pub const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct Probe {
+    /// Not tied to a server.
+    identity: Client,
+    /// `identity`, tied to `server` if there is one.
     client: Client,
     server: Option<ServerId>,
     shared: Arc<Shared>,
 }
 
+/// The clients that the load acts as. The admin stands in for a role that has none.
+pub struct Identities {
+    pub admin: Client,
+    pub committers: Vec<Client>,
+    pub readers: Vec<Client>,
+}
+
 struct Shared {
-    /// Not tied to a server.
-    client: Client,
-    recorder: Recorder,
+    identities: Identities,
+    recorder: Arc<Recorder>,
     newest_seen: AtomicU64,
     rewinds_won: AtomicU64,
 }
 
 impl Probe {
-    pub fn new(client: Client, recorder: Recorder) -> Self {
-        let (newest_seen, rewinds_won) = Default::default();
-        let shared = Shared { client: client.clone(), recorder, newest_seen, rewinds_won };
-        Self { client, server: None, shared: Arc::new(shared) }
+    /// The probe acts as the admin, until it is told otherwise.
+    pub fn new(identities: Identities, recorder: Arc<Recorder>) -> Self {
+        let admin = identities.admin.clone();
+        let shared = Shared { identities, recorder, newest_seen: 0.into(), rewinds_won: 0.into() };
+        Self { identity: admin.clone(), client: admin, server: None, shared: Arc::new(shared) }
     }
 
     /// For calls that the history does not hold, such as status and administration.
@@ -53,12 +65,38 @@ impl Probe {
         &self.client
     }
 
-    pub fn recorder(&self) -> &Recorder {
+    pub fn recorder(&self) -> &Arc<Recorder> {
         &self.shared.recorder
     }
 
+    pub fn as_committer(&self, rng: &mut impl Rng) -> Self {
+        self.as_one_of(&self.shared.identities.committers, rng)
+    }
+
+    pub fn as_reader(&self, rng: &mut impl Rng) -> Self {
+        self.as_one_of(&self.shared.identities.readers, rng)
+    }
+
+    fn as_one_of(&self, identities: &[Client], rng: &mut impl Rng) -> Self {
+        self.on_any_as(identities.choose(rng).unwrap_or(&self.shared.identities.admin))
+    }
+
+    fn on_any_as(&self, identity: &Client) -> Self {
+        let shared = self.shared.clone();
+        Self { identity: identity.clone(), client: identity.clone(), server: None, shared }
+    }
+
+    /// Has every identity learn of the servers that have joined or left.
+    pub async fn refresh_servers(&self) -> Result<()> {
+        let Identities { admin, committers, readers } = &self.shared.identities;
+        for client in committers.iter().chain(readers).chain([admin]) {
+            client.refresh_servers().await?;
+        }
+        Ok(())
+    }
+
     pub fn on(&self, server: ServerId) -> Self {
-        Self { client: self.client.on(server), server: Some(server), shared: self.shared.clone() }
+        Self { client: self.identity.on(server), server: Some(server), ..self.clone() }
     }
 
     pub fn each_server(&self) -> Vec<Self> {
@@ -69,7 +107,7 @@ impl Probe {
     pub fn anywhere(&self, rng: &mut impl Rng) -> Self {
         match self.client.servers().choose(rng) {
             Some(server) if rng.random_ratio(3, 4) => self.on(server.id),
-            _ => Self { client: self.shared.client.clone(), server: None, ..self.clone() },
+            _ => self.on_any_as(&self.identity),
         }
     }
 
@@ -86,25 +124,30 @@ impl Probe {
     }
 
     pub async fn tip(&self) -> Result<Header> {
-        self.record(self.client.tip(), |got| Call::Tip { got }).await
+        self.track_header(self.client.tip(), |got| Call::Tip { got }).await
     }
 
     pub async fn header(&self, block: BlockNumber) -> Result<Header> {
-        self.record(self.client.header(block), |got| Call::Header { block, got }).await
+        self.track_header(self.client.header(block), |got| Call::Header { block, got }).await
     }
 
-    /// Records the tips of a subscription, for ever. They may lag, so each says only that its
-    /// block exists, with that header.
+    /// Records the tips of a subscription, for as long as its server is a member. They may lag, so
+    /// each says only that its block exists, with that header.
     pub async fn follow_tips(&self) {
         let mut tips = self.client.subscribe_tip();
-        loop {
+        while self.client.servers().iter().any(|listed| self.server == Some(listed.id)) {
+            // The wait for a block that may never come is no call, so it cannot be abandoned.
             let sent_us = self.recorder().now_us();
-            let Ok(tip) = tips.next().await else {
-                tokio::time::sleep(RETRY_PAUSE).await;
-                continue;
-            };
-            let call = Call::Header { block: tip.number, got: Ok(tip) };
-            self.recorder().record(sent_us, self.server, call);
+            match tips.next().await {
+                Ok(tip) => {
+                    let call = Call::Header { block: tip.number, got: Ok(tip) };
+                    self.recorder().record(sent_us, self.server, call);
+                }
+                Err(error) => {
+                    self.recorder().record(sent_us, self.server, Call::Tip { got: Err(error) });
+                    tokio::time::sleep(RETRY_PAUSE).await;
+                }
+            }
         }
     }
 
@@ -115,13 +158,14 @@ impl Probe {
                 got => got.map(Some),
             }
         };
-        self.record(asked, |got| Call::CanonicalAt { height, got }).await
+        self.track(asked, |got| Call::CanonicalAt { height, got }).await
     }
 
     pub async fn read(&self, block: BlockNumber, reads: Vec<Read>) -> Result<()> {
-        let asked = async { digests(self.client.read(block, reads.clone()).await) };
-        let got = self.record(asked, |got| Call::Read { block, reads: reads.clone(), got }).await;
-        got.into_iter().try_for_each(|got| got.map(drop))
+        let asked = async { Ok(digests(self.client.read(block, reads.clone()).await)) };
+        let describe =
+            |got| Call::Read { block, reads: reads.clone(), got: each(got, reads.len()) };
+        self.track(asked, describe).await?.into_iter().try_for_each(|got| got.map(drop))
     }
 
     pub async fn scan(&self, block: BlockNumber, tree: TreeId, run: Range<u64>) -> Result<Got> {
@@ -134,14 +178,22 @@ impl Probe {
             answers.extend(read(vec![find_all(tree, &answers)]).await?);
             Ok(Got::digest(&answers))
         };
-        self.record(asked, |got| Call::Scan { block, tree, indices: run.clone(), got }).await
+        self.track(asked, |got| Call::Scan { block, tree, indices: run.clone(), got }).await
+    }
+
+    /// Tries once to commit a block of these changes on the tip.
+    pub async fn commit(&self, changes: Vec<Op>) -> Result<Header> {
+        let mut fork = self.fork(None).await?;
+        fork.submit(changes).await;
+        fork.commit().await
     }
 
     /// Asks until the verdict is known.
     pub async fn rewind(&self, from: BlockNumber, to: BlockNumber) -> Result<Header> {
         let (attempt, id) = (self.recorder().label(), AttemptId(rand::random()));
         let asked = self.client.rewind_as(id, from, to);
-        let mut verdict = self.record(asked, |got| Call::Rewind { attempt, from, to, got }).await;
+        let describe = |got| Call::Rewind { attempt, from, to, got };
+        let mut verdict = self.track_header(asked, describe).await;
         if attempt % 4 == 0 {
             drop(self.outcome(attempt, id).await);
         }
@@ -159,27 +211,34 @@ impl Probe {
     }
 
     pub async fn finalize(&self, block: BlockNumber) -> Result<()> {
-        self.record(self.client.finalize(block), |got| Call::Finalize { block, got }).await
+        self.track(self.client.finalize(block), |got| Call::Finalize { block, got }).await
     }
 
     /// Asks any server.
     async fn outcome(&self, attempt: Label, id: AttemptId) -> Result<Header> {
         let other = self.anywhere(&mut rand::rng());
-        other.record(other.client.outcome(id), |got| Call::Outcome { attempt, got }).await
+        other.track_header(other.client.outcome(id), |got| Call::Outcome { attempt, got }).await
     }
 
-    /// `asked` must not have been sent before it is first polled.
-    async fn record<T: Clone>(
+    /// `asked` must not be sent before it is first polled.
+    async fn track<T: Clone>(
         &self,
-        asked: impl Future<Output = T>,
-        call: impl FnOnce(T) -> Call,
-    ) -> T {
-        let sent_us = self.recorder().now_us();
-        let got = asked.await;
-        let call = call(got.clone());
-        self.shared.newest_seen.fetch_max(call.header().map_or(0, |h| h.number.0), Relaxed);
-        self.recorder().record(sent_us, self.server, call);
-        got
+        asked: impl Future<Output = Result<T>>,
+        describe: impl Fn(Result<T>) -> Call,
+    ) -> Result<T> {
+        self.recorder().track(self.server, asked, |got| describe(got.cloned())).await
+    }
+
+    async fn track_header(
+        &self,
+        asked: impl Future<Output = Result<Header>>,
+        describe: impl Fn(Result<Header>) -> Call,
+    ) -> Result<Header> {
+        self.track(asked, describe).await.inspect(|header| self.saw(header))
+    }
+
+    fn saw(&self, header: &Header) {
+        self.shared.newest_seen.fetch_max(header.number.0, Relaxed);
     }
 }
 
@@ -187,8 +246,18 @@ fn is_unknown(verdict: &Result<Header>) -> bool {
     verdict.as_ref().is_err_and(|error| error.code == Code::OutcomeUnknown)
 }
 
-fn digests(answers: Vec<Result<forkwood_trees::Answer>>) -> Vec<Result<Got>> {
+fn digests(answers: Vec<Result<Answer>>) -> Vec<Result<Got>> {
     answers.into_iter().map(|answer| answer.map(Got::from)).collect()
+}
+
+/// One result for each of a batch's operations, also if the batch was abandoned.
+fn each(got: Result<Vec<Result<Got>>>, count: usize) -> Vec<Result<Got>> {
+    got.unwrap_or_else(|error| vec![Err(error); count])
+}
+
+/// Whether these answers leave their fork usable.
+fn lives(got: &[Result<Got>]) -> bool {
+    got.iter().all(|got| got.as_ref().err().is_none_or(|error| error.code.is_about_content()))
 }
 
 /// Repeats a call until it succeeds, or gives its last error after [`PATIENCE`].

@@ -3,35 +3,47 @@
 use crate::output;
 use anyhow::{Result, ensure};
 use forkwood_chaos::{
-    Options,
+    Configs, Options, Shape,
     check::{Report, check},
+    damage::Damage,
     history::read_histories,
     load::Workload,
     nemesis::Fault,
     testbed::HISTORY_FILE,
+    trials::{Summary, Trials},
 };
 use forkwood_client::ClientConfig;
 use forkwood_server::local::LocalOptions;
 use forkwood_trees::{Genesis, Seed};
-use std::{path::PathBuf, time::Duration};
+use std::{
+    num::NonZeroUsize,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+/// A trial mostly waits.
+const CLUSTERS_PER_CORE: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Fixes the data and the schedule of faults
+    /// Fixes the data, the schedule of faults, and every size that is not given
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// For how long to run the load
     #[arg(long, default_value_t = 60)]
     seconds: u64,
-    #[arg(long, default_value_t = 80, value_parser = clap::value_parser!(u64).range(2..))]
-    slot_ms: u64,
-    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u64).range(1..=100_000))]
-    txs_per_block: u64,
+    /// [default: 80, and more for large blocks]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(2..))]
+    slot_ms: Option<u64>,
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..=100_000))]
+    txs_per_block: Option<u64>,
     /// Print the report as one JSON object
     #[arg(long)]
     json: bool,
     #[command(flatten)]
     local: Local,
+    #[command(flatten)]
+    disks: Disks,
     #[command(flatten)]
     elsewhere: Elsewhere,
 }
@@ -43,21 +55,38 @@ struct Local {
     /// Keep the cluster's files and the history here. A failed run's are always kept
     #[arg(long)]
     dir: Option<PathBuf>,
-    #[arg(long, default_value_t = 3)]
-    voters: u64,
-    #[arg(long, default_value_t = 0)]
-    followers: u64,
+    #[arg(long)]
+    voters: Option<u64>,
+    #[arg(long)]
+    followers: Option<u64>,
     /// How many servers share one copy of the base
-    #[arg(long, default_value_t = 1)]
-    parts: u64,
-    #[arg(long, default_value_t = 8)]
-    history_blocks: u64,
+    #[arg(long)]
+    parts: Option<u64>,
+    #[arg(long)]
+    history_blocks: Option<u64>,
     /// Seed the state with this many leaves
     #[arg(long, default_value_t = 20_000)]
     leaves: u64,
     /// The kinds of fault to draw from
-    #[arg(long, value_delimiter = ',', num_args = 0.., default_values_t = Fault::ALL.to_vec())]
+    #[arg(long, value_delimiter = ',', num_args = 0.., default_values_t = Fault::usual())]
     faults: Vec<Fault>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Trials of bad disks")]
+struct Disks {
+    /// Run this many short trials, with seeds from --seed on. Each damages one server's disk
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..), conflicts_with_all = [
+        "cluster", "check", "seconds", "slot_ms", "txs_per_block", "voters", "followers", "parts",
+        "history_blocks", "leaves", "faults",
+    ])]
+    trials: Option<u64>,
+    /// The kinds of damage to draw from
+    #[arg(long, value_delimiter = ',', requires = "trials", default_values_t = Damage::ALL.to_vec())]
+    damage: Vec<Damage>,
+    /// How many clusters run trials at once [default: 3 for each core]
+    #[arg(long, requires = "trials")]
+    at_once: Option<NonZeroUsize>,
 }
 
 #[derive(clap::Args)]
@@ -66,6 +95,12 @@ struct Elsewhere {
     /// Only run the load, on this test cluster, and record it. Commits junk and rewinds
     #[arg(long, value_name = "CLIENT.TOML", requires = "record")]
     cluster: Option<PathBuf>,
+    /// Build blocks as these identities, and not as the admin of --cluster
+    #[arg(long, value_name = "CLIENT.TOML", num_args = 1.., requires = "cluster")]
+    committers: Vec<PathBuf>,
+    /// Validate and read as these identities
+    #[arg(long, value_name = "CLIENT.TOML", num_args = 1.., requires = "cluster")]
+    readers: Vec<PathBuf>,
     /// The history file to create
     #[arg(long, value_name = "FILE", requires = "cluster")]
     record: Option<PathBuf>,
@@ -82,49 +117,105 @@ struct Elsewhere {
 
 impl Args {
     pub async fn run(self) -> Result<()> {
-        let Elsewhere { cluster, record, host, check: histories, clock_error_ms } = &self.elsewhere;
-        let duration = Duration::from_secs(self.seconds);
-        let workload = Workload {
-            seed: self.seed ^ u64::from(*host) << 48,
-            slot_period: Duration::from_millis(self.slot_ms),
-            txs_per_block: self.txs_per_block,
-            ..Workload::default()
-        };
-        let report = if let (Some(cluster), Some(history)) = (cluster, record) {
-            let cluster = ClientConfig::load(cluster)?;
-            forkwood_chaos::record(&cluster, history, (*host).into(), workload, duration).await?;
-            eprintln!(
-                "recorded, and not yet checked: forkwood chaos --check {}",
-                history.display()
-            );
-            return Ok(());
-        } else if histories.is_empty() {
-            self.local.run(workload, duration).await?
-        } else {
-            check(&read_histories(histories)?, Duration::from_millis(*clock_error_ms))?
+        let Elsewhere { cluster, record, check: histories, clock_error_ms, .. } = &self.elsewhere;
+        if let Some(count) = self.disks.trials {
+            return self.run_trials(count).await;
+        }
+        if let (Some(cluster), Some(history)) = (cluster, record) {
+            return self.record(cluster, history).await;
+        }
+        let report = match histories.is_empty() {
+            true => self.run_locally().await?,
+            false => check(&read_histories(histories)?, Duration::from_millis(*clock_error_ms))?,
         };
         if self.json { output::json(&report) } else { output::line(&report) }?;
         ensure!(report.passed(), "the history breaks the guarantees");
         Ok(())
     }
+
+    fn workload(&self) -> Workload {
+        let seed = self.seed ^ u64::from(self.elsewhere.host) << 48;
+        let txs_per_block = self.txs_per_block.unwrap_or(Shape::draw(seed).txs_per_block);
+        let slot_period = self.slot_ms.map(Duration::from_millis);
+        let slot_period = slot_period.unwrap_or(Workload::slot_period_for(txs_per_block));
+        Workload { seed, slot_period, txs_per_block, ..Workload::default() }
+    }
+
+    async fn record(&self, admin: &Path, history: &Path) -> Result<()> {
+        let Elsewhere { committers, readers, host, .. } = &self.elsewhere;
+        let load_all =
+            |paths: &[PathBuf]| paths.iter().map(ClientConfig::load).collect::<Result<_, _>>();
+        let configs = Configs {
+            admin: ClientConfig::load(admin)?,
+            committers: load_all(committers)?,
+            readers: load_all(readers)?,
+        };
+        let duration = Duration::from_secs(self.seconds);
+        forkwood_chaos::record(&configs, history, (*host).into(), self.workload(), duration)
+            .await?;
+        eprintln!("recorded, and not yet checked: forkwood chaos --check {}", history.display());
+        Ok(())
+    }
+
+    async fn run_locally(&self) -> Result<Report> {
+        let (local, drawn, workload) = (&self.local, Shape::draw(self.seed), self.workload());
+        let seed = Some(Seed { seed: 1, leaves: local.leaves });
+        let cluster = LocalOptions {
+            voters: local.voters.unwrap_or(drawn.voters),
+            followers: local.followers.unwrap_or(drawn.followers),
+            parts: local.parts.unwrap_or(drawn.parts),
+            history_blocks: local.history_blocks.unwrap_or(drawn.history_blocks),
+            genesis: Genesis { seed, ..Genesis::default() },
+        };
+        let LocalOptions { voters, followers, parts, history_blocks, .. } = cluster;
+        ensure!(voters >= 3, "faults need at least three voters");
+        eprintln!(
+            "--voters {voters} --followers {followers} --parts {parts} \
+             --history-blocks {history_blocks} --txs-per-block {}",
+            workload.txs_per_block
+        );
+        let duration = Duration::from_secs(self.seconds);
+        let options = Options { cluster, workload, duration, faults: local.faults.clone() };
+        let program = std::env::current_exe()?;
+        let run = async |dir: &Path| forkwood_chaos::run(&program, dir, &options, &log).await;
+        self.in_directory(run, Report::passed).await
+    }
+
+    async fn run_trials(&self, count: u64) -> Result<()> {
+        let cores = std::thread::available_parallelism()?.get();
+        let run = async |dir: &Path| {
+            let trials = Trials {
+                program: std::env::current_exe()?,
+                dir: dir.into(),
+                seeds: self.seed..self.seed.saturating_add(count),
+                damages: self.disks.damage.clone(),
+                at_once: self.disks.at_once.map_or(CLUSTERS_PER_CORE * cores, NonZeroUsize::get),
+            };
+            trials.run(log).await
+        };
+        let summary = self.in_directory(run, Summary::passed).await?;
+        if self.json { output::json(&summary) } else { output::line(&summary) }?;
+        ensure!(summary.passed(), "a trial broke the guarantees");
+        Ok(())
+    }
+
+    /// Runs in `--dir`, or in a temporary directory that stays if the run fails.
+    async fn in_directory<T>(
+        &self,
+        run: impl AsyncFnOnce(&Path) -> Result<T>,
+        passed: fn(&T) -> bool,
+    ) -> Result<T> {
+        let mut temporary = tempfile::TempDir::with_prefix("forkwood-chaos-")?;
+        let dir = self.local.dir.clone().unwrap_or_else(|| temporary.path().into());
+        let ended = run(&dir).await;
+        if !ended.as_ref().is_ok_and(passed) {
+            temporary.disable_cleanup(self.local.dir.is_none());
+            eprintln!("the run failed; the logs and {HISTORY_FILE} are in {}", dir.display());
+        }
+        ended
+    }
 }
 
-impl Local {
-    async fn run(self, workload: Workload, duration: Duration) -> Result<Report> {
-        let Self { dir, voters, followers, parts, history_blocks, leaves, faults } = self;
-        ensure!(voters >= 3, "faults need at least three voters");
-        let seed = workload.seed;
-        let genesis = Genesis { seed: Some(Seed { seed: 1, leaves }), ..Genesis::default() };
-        let cluster = LocalOptions { voters, followers, parts, genesis, history_blocks };
-        let options = Options { cluster, workload, duration, faults };
-        let mut temporary = tempfile::TempDir::with_prefix("forkwood-chaos-")?;
-        let path = dir.clone().unwrap_or_else(|| temporary.path().into());
-        let log = |line: &str| eprintln!("{line}");
-        let report = forkwood_chaos::run(&std::env::current_exe()?, &path, &options, &log).await;
-        if !report.as_ref().is_ok_and(Report::passed) {
-            temporary.disable_cleanup(dir.is_none());
-            eprintln!("seed {seed} failed; the logs and {HISTORY_FILE} are in {}", path.display());
-        }
-        report
-    }
+fn log(line: &str) {
+    eprintln!("{line}");
 }

@@ -2,7 +2,7 @@
 
 use crate::rig::{Rig, WINDOW, commit, seeded, small_block};
 use anyhow::Result;
-use forkwood_chaos::audit;
+use forkwood_chaos::{audit, damage::Damage};
 use rand::{SeedableRng, rngs::StdRng};
 
 /// The audit needs every leaf from the damaged server, and `verify` a whole disk afterwards.
@@ -17,7 +17,7 @@ async fn flip(place: &str, while_running: bool) -> Result<()> {
             rig.cluster.stop(id).await?;
         }
         for _ in 0..3 {
-            rig.probe.fault("flipped-bit", rig.flip_bit(id, place, rng)?);
+            rig.probe.fault("flipped-bit", rig.damage(id, Damage::FlipBit, place, rng).await?);
         }
         rig.cluster.start(id)?;
         let load = rig.usual_load();
@@ -56,7 +56,10 @@ async fn in_a_layer_that_every_peer_has_folded_since() -> Result<()> {
     let rig = Rig::new(seeded(2000)).await?;
     commit(&rig.probe.on(1), small_block(0)).await?;
     rig.cluster.stop(1).await?;
-    rig.probe.fault("flipped-bit", rig.flip_bit(1, "layers", &mut StdRng::seed_from_u64(1))?);
+    rig.probe.fault(
+        "flipped-bit",
+        rig.damage(1, Damage::FlipBit, "layers", &mut StdRng::seed_from_u64(1)).await?,
+    );
     let load = rig.usual_load();
     rig.more_blocks(8 * WINDOW).await?;
     load.stop().await;

@@ -106,12 +106,7 @@ impl Rig {
 
 /// Commits a block of these changes on the tip, however many tries that takes.
 pub async fn commit(probe: &Probe, changes: Vec<Op>) -> Result<Header> {
-    let attempt = async || {
-        let mut fork = probe.fork(None).await?;
-        fork.submit(changes.clone()).await;
-        fork.commit().await
-    };
-    Ok(eventually(attempt).await?)
+    Ok(eventually(|| probe.commit(changes.clone())).await?)
 }
 
 pub fn small_block(number: u64) -> Vec<Op> {

@@ -18,6 +18,7 @@ impl Simulated {
     /// `prepare` arms the disk before the server opens it.
     pub async fn start(rig: &Rig, id: ServerId, prepare: impl FnOnce(&Simulator)) -> Result<Self> {
         rig.cluster.stop(id).await?;
+        rig.cluster.note_failing_disk(id);
         let mut config = rig.cluster.config(id)?;
         let (data_dir, disk) = (config.data_dir.clone(), Simulator::new(&config.data_dir)?);
         prepare(&disk);

@@ -165,6 +165,11 @@ impl LocalCluster {
         Some(self.process(id).pid().ok()??.as_raw_nonzero().get().unsigned_abs())
     }
 
+    /// How the server ended, if it was started here and has ended since.
+    pub fn exit_status(&self, id: ServerId) -> Option<std::process::ExitStatus> {
+        self.process(id).exit_status()
+    }
+
     fn direct_config(&self, id: ServerId) -> Result<ClientConfig> {
         let servers = vec![self.config(id)?.member()?.address.clone()];
         Ok(ClientConfig { servers, retry_ms: 0, ..self.client_config()? })

@@ -7,7 +7,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use std::fs::File;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 const STOP_GRACE: Duration = Duration::from_secs(20);
@@ -39,6 +39,11 @@ impl Process {
             return Ok(Some(Pid::from_child(child)));
         }
         pid_file::holder(&self.pid_file)
+    }
+
+    /// How the last process that was started here ended, if it has.
+    pub fn exit_status(&self) -> Option<ExitStatus> {
+        self.child.lock().as_mut()?.try_wait().ok()?
     }
 
     /// Does nothing if it runs. Unless `detached`, it ends with this process, even on SIGKILL.

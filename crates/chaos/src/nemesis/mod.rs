@@ -1,13 +1,15 @@
 //! Draws rounds of faults from a seed, and inflicts them.
 
+mod voters;
+
 use crate::{
     ServerId,
+    damage::Damage,
     network::{Party, crosses},
-    probe::eventually,
     testbed::Testbed,
 };
-use anyhow::{Context, Result, ensure};
-use forkwood_client::{AdminCommand, Server};
+use anyhow::{Context, Result};
+use forkwood_client::AdminCommand;
 use forkwood_trees::seed::mix;
 use rand::{
     Rng, SeedableRng,
@@ -16,6 +18,11 @@ use rand::{
 };
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
+
+/// Outlasts the time for which the checker excuses errors after a fault.
+const CALM_SPELL: Duration = Duration::from_millis(3500);
+/// An older copy of a disk is a window and a fold old, but waits for no more blocks than this.
+const MOST_BLOCKS_TO_AGE: u64 = 12;
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumString, strum::VariantArray,
@@ -45,19 +52,46 @@ pub enum Fault {
     DropReplies,
     EmptyDisk,
     RollBackDisk,
-    /// In the log, the chain file, a layer or the base, shortly before a restart.
+    /// This and the next five are a [`Damage`], shortly before a restart.
     FlipBit,
+    LostWrite,
+    MisdirectedWrite,
+    OlderFile,
+    MixedFiles,
+    MissingFile,
     HandOver,
     ReplaceVoter,
+    /// A change of the voters meets a partition, kills or a lost disk.
+    CutChangeShort,
 }
 
 impl Fault {
     pub const ALL: &[Self] = <Self as strum::VariantArray>::VARIANTS;
 
+    /// What a run draws from unless it is told otherwise.
+    pub fn usual() -> Vec<Self> {
+        let is_usual = |fault: &&Self| fault.damage().is_none_or(|d| d == Damage::FlipBit);
+        Self::ALL.iter().filter(is_usual).copied().collect()
+    }
+
     /// The guarantees cover the loss of a minority of disks, so none is lost while another
     /// server is still catching up.
     fn needs_a_whole_cluster(self) -> bool {
-        matches!(self, Self::EmptyDisk | Self::RollBackDisk | Self::FlipBit | Self::ReplaceVoter)
+        let changes_voters = matches!(self, Self::ReplaceVoter | Self::CutChangeShort);
+        let loses_a_disk = matches!(self, Self::EmptyDisk | Self::RollBackDisk);
+        changes_voters || loses_a_disk || self.damage().is_some()
+    }
+
+    fn damage(self) -> Option<Damage> {
+        Some(match self {
+            Self::FlipBit => Damage::FlipBit,
+            Self::LostWrite => Damage::LostWrite,
+            Self::MisdirectedWrite => Damage::MisdirectedWrite,
+            Self::OlderFile => Damage::OlderFile,
+            Self::MixedFiles => Damage::MixedFiles,
+            Self::MissingFile => Damage::MissingFile,
+            _ => return None,
+        })
     }
 }
 
@@ -103,6 +137,7 @@ impl Nemesis<'_> {
             let victims = self.victims(fault, rng).await?;
             (self.log)(&format!("block {}: {fault} {victims:?}", testbed.probe.newest_seen()));
             testbed.probe.fault(fault, format!("{victims:?}"));
+            testbed.disturbances.begin(None);
             self.inflict(fault, &victims, &mut StdRng::from_rng(rng)).await?;
         }
         sleep(lasts).await;
@@ -110,6 +145,9 @@ impl Nemesis<'_> {
         if settles {
             testbed.settle().await?;
             testbed.more_blocks(3).await?;
+            if rng.random_ratio(1, 4) {
+                sleep(CALM_SPELL).await;
+            }
         }
         Ok(())
     }
@@ -174,13 +212,28 @@ impl Nemesis<'_> {
                 drop(probe.client().administer(AdminCommand::HandOver(victims[0])).await)
             }
             Fault::ReplaceVoter => self.testbed.replace_voter(victims[0], outward).await?,
+            Fault::CutChangeShort => self.testbed.cut_change_short(rng, self.log).await?,
             _ => {
+                if fault == Fault::RollBackDisk || fault.damage().is_some() {
+                    self.keep_older_copies(victims, rng).await?;
+                }
                 for &id in victims {
                     self.inflict_on(fault, id, rng).await?;
                 }
             }
         }
         Ok(())
+    }
+
+    /// A copy from an earlier round sometimes stays, so that some are very old.
+    async fn keep_older_copies(&self, victims: &[ServerId], rng: &mut StdRng) -> Result<()> {
+        for &id in victims {
+            if rng.random() || !self.testbed.has_saved_disk(id) {
+                self.testbed.save_disk(id).await?;
+            }
+        }
+        let blocks = (self.testbed.start.history_blocks + 2).min(MOST_BLOCKS_TO_AGE);
+        self.testbed.more_blocks(blocks).await
     }
 
     async fn inflict_on(&self, fault: Fault, id: ServerId, rng: &mut StdRng) -> Result<()> {
@@ -190,23 +243,15 @@ impl Nemesis<'_> {
             Fault::Pause => return cluster.pause(id),
             Fault::Kill => return cluster.kill(id).await,
             Fault::EmptyDisk => testbed.empty_disk(id).await?,
-            Fault::RollBackDisk => {
-                if rng.random() || !testbed.has_saved_disk(id) {
-                    testbed.save_disk(id).await?;
-                    testbed.more_blocks(4).await?;
+            Fault::RollBackDisk => testbed.roll_back_disk(id).await?,
+            _ => {
+                if let Some(damage) = fault.damage() {
+                    let done = testbed.damage(id, damage, "", rng).await;
+                    (self.log)(&done.unwrap_or_else(|error| format!("no damage: {error}")));
+                    sleep(millis(rng, 0..500)).await;
                 }
-                testbed.roll_back_disk(id).await?;
-            }
-            Fault::FlipBit => {
-                let place = ["raft/log", "chain", "layers", "base"][rng.random_range(0..4)];
-                // The server may have no such file, or have just removed the one that was drawn.
-                (self.log)(
-                    &testbed.flip_bit(id, place, rng).unwrap_or_else(|e| format!("no flip: {e}")),
-                );
-                sleep(millis(rng, 0..500)).await;
                 cluster.kill(id).await?;
             }
-            _ => cluster.kill(id).await?,
         }
         cluster.start(id)?;
         if fault == Fault::KillTwice || rng.random() {
@@ -214,36 +259,6 @@ impl Nemesis<'_> {
             cluster.kill(id).await?;
         }
         Ok(())
-    }
-}
-
-impl Testbed {
-    /// Brings the spare in with an empty disk, and makes `old` the spare. `old` may be dead.
-    pub async fn replace_voter(&self, old: ServerId, kill_first: bool) -> Result<()> {
-        let new = self.members().spare;
-        ensure!(self.members().voters.contains(&old), "server {old} is not a voter");
-        self.empty_disk(new).await?;
-        let spread = self.cluster.config(old)?.spread;
-        self.cluster.edit_config(new, |config| config.spread = spread)?;
-        self.cluster.start(new)?;
-        let address = self.cluster.config(new)?.member()?.address.clone();
-        let administer = async |command: AdminCommand| {
-            let sent = eventually(|| self.probe.client().administer(command.clone()));
-            sent.await.with_context(|| format!("{command:?}"))
-        };
-        administer(AdminCommand::AddVoter(Server { id: new, address, ..Server::default() }))
-            .await?;
-        if kill_first {
-            self.cluster.kill(old).await?;
-        }
-        administer(AdminCommand::RemoveServer(old)).await?;
-        self.cluster.kill(old).await?;
-        {
-            let mut members = self.members.lock();
-            members.voters.iter_mut().filter(|id| **id == old).for_each(|id| *id = new);
-            members.spare = old;
-        }
-        self.status_when(new, |status| status.ready).await.map(drop)
     }
 }
 

@@ -1,0 +1,68 @@
+//! A replayable fork whose operations, rebuilds and commits are written to the history.
+
+use super::{Probe, RETRY_PAUSE, digests, each, is_unknown, lives};
+use crate::history::{Call, Label, metadata_of};
+use forkwood_client::ReplayableFork;
+use forkwood_trees::{Header, Op, Result};
+
+/// A rebuild may move it to any server, so its calls name none.
+pub struct RecordedReplayable {
+    fork: ReplayableFork,
+    probe: Probe,
+    label: Label,
+    turns: u32,
+}
+
+impl Probe {
+    /// Forks the tip, on a server of the client's choice.
+    pub async fn replayable_fork(&self) -> Result<RecordedReplayable> {
+        let (probe, label) = (self.on_any_as(&self.identity), self.recorder().label());
+        let describe = |got: Result<&ReplayableFork>| {
+            // It has no lasting id.
+            let got = got.map(|fork| (format!("replayable {label}"), fork.base().clone()));
+            Call::Fork { fork: label, block: None, got }
+        };
+        let opened = ReplayableFork::open(&probe.client, None);
+        let fork = self.recorder().track(None, opened, describe).await?;
+        Ok(RecordedReplayable { fork, probe, label, turns: 0 })
+    }
+}
+
+impl RecordedReplayable {
+    pub fn base(&self) -> &Header {
+        self.fork.base()
+    }
+
+    /// Says whether the fork still lives.
+    pub async fn submit(&mut self, ops: Vec<Op>) -> bool {
+        let (fork, turn) = (self.label, self.turn());
+        let asked = async { Ok(digests(self.fork.submit(ops.clone()).await)) };
+        let describe = |got| Call::Ops { fork, turn, ops: ops.clone(), got: each(got, ops.len()) };
+        self.probe.track(asked, describe).await.is_ok_and(|got| lives(&got))
+    }
+
+    pub async fn rebuild(&mut self) -> Result<()> {
+        let (fork, turn) = (self.label, self.turn());
+        self.probe.track(self.fork.rebuild(), |got| Call::Rebuild { fork, turn, got }).await
+    }
+
+    /// Asks until the verdict is known.
+    pub async fn commit(&mut self) -> Result<Header> {
+        let attempt = self.probe.recorder().label();
+        loop {
+            let (fork, turn) = (self.label, self.turn());
+            let asked = self.fork.commit(metadata_of(attempt));
+            let describe = |got| Call::Commit { fork, turn, attempt, got };
+            let verdict = self.probe.track_header(asked, describe).await;
+            if !is_unknown(&verdict) {
+                return verdict;
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    fn turn(&mut self) -> u32 {
+        self.turns += 1;
+        self.turns
+    }
+}

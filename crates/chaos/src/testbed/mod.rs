@@ -1,0 +1,347 @@
+//! A local cluster of real processes behind proxies, with a probe that records its history.
+
+mod disturbances;
+mod servers;
+
+pub(crate) use disturbances::Disturbances;
+pub use servers::Servers;
+
+use crate::{
+    ServerId,
+    audit::{self, Start},
+    check::{Report, check},
+    history::{Call, Calm, Recorder, read_histories},
+    load::{Load, Workload},
+    network::{Network, Party},
+    probe::{Identities, Probe, RETRY_PAUSE, eventually},
+};
+use anyhow::{Context, Result, ensure};
+use forkwood_client::{Client, ClientConfig, ServerStatus};
+use forkwood_server::{
+    Role, ServerConfig,
+    credentials::{Access, Authority, DEFAULT_DAYS},
+    layout::CLIENT_FILE,
+    local::{LocalCluster, LocalOptions},
+};
+use forkwood_trees::Code;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::task::{JoinSet, block_in_place};
+
+pub const HISTORY_FILE: &str = "history.jsonl";
+
+const IDENTITIES_PER_ROLE: u32 = 2;
+/// A server that ends by itself this often during one wait will not recover.
+const MOST_EXITS: u32 = 3;
+/// The servers' counters that show which of their code a run has reached.
+const COVERAGE_COUNTERS: [&str; 10] = [
+    "blocks_adopted",
+    "blocks_pulled",
+    "blocks_rehashed",
+    "copied_bytes",
+    "folded_bytes",
+    "forks_resumed",
+    "key_merges",
+    "previews",
+    "proofs_failed",
+    "repairs",
+];
+
+pub struct Testbed {
+    pub cluster: Servers,
+    pub network: Network,
+    pub probe: Probe,
+    pub start: Start,
+    pub members: Mutex<Members>,
+    /// Counters that must have left zero on some server by the end.
+    pub required_counters: Vec<String>,
+    pub(crate) disturbances: Arc<Disturbances>,
+    pub(crate) program: PathBuf,
+    emptied_as_told: AtomicU64,
+    reached: Mutex<BTreeMap<String, u64>>,
+    dir: PathBuf,
+    _stall_watch: JoinSet<std::io::Result<()>>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Members {
+    pub voters: Vec<ServerId>,
+    /// Followers, and holders of a part of the base.
+    pub others: Vec<ServerId>,
+    /// Configured as a voter, but outside the cluster and not running.
+    pub spare: ServerId,
+}
+
+impl Members {
+    pub fn all(&self) -> Vec<ServerId> {
+        [&self.voters[..], &self.others].concat()
+    }
+}
+
+impl Testbed {
+    /// `program` is the `forkwood` binary. Returns when every server serves.
+    pub async fn start(
+        program: &Path,
+        dir: &Path,
+        options: &LocalOptions,
+        configure: impl Fn(&mut ServerConfig),
+    ) -> Result<Self> {
+        let cluster = block_in_place(|| LocalCluster::create(dir, program, options, &|_| ()))?;
+        let (voters, others) = cluster.servers().iter().partition(|&&id| id <= options.voters);
+        let members =
+            Members { voters, others, spare: cluster.add(Role::Voter, &Default::default())?.id };
+        let recorder = Arc::new(Recorder::create(&dir.join(HISTORY_FILE), 0)?);
+        let disturbances = Arc::new(Disturbances::new(recorder.clone()));
+        let cluster = Servers::new(cluster, recorder.clone(), disturbances.clone());
+        let mut network = Network::new(members.spare, disturbances.clone()).await?;
+        let mut admin = cluster.client_config()?;
+        for id in cluster.servers() {
+            let address = cluster.config(id)?.member()?.address.clone();
+            network.route(id, address.parse()?)?;
+            admin.via.insert(address, network.address(Party::Clients, id).to_string());
+            cluster.edit_config(id, |config| {
+                (config.dial, config.monitor) = (network.dial_table(id), None);
+                configure(config);
+            })?;
+        }
+        members.all().into_iter().try_for_each(|id| cluster.start(id))?;
+        try_join_all(members.all().into_iter().map(|id| cluster.serving(id))).await?;
+
+        let mut stall_watch = JoinSet::new();
+        let watched = File::create(dir.join("stall-watch"))?;
+        stall_watch.spawn(disturbances::watch_for_stalls(recorder.clone(), watched));
+        let identities = Identities {
+            admin: Client::connect(&admin).await?,
+            committers: connect_as(Access::Committer, dir, &admin).await?,
+            readers: connect_as(Access::Reader, dir, &admin).await?,
+        };
+        let probe = Probe::new(identities, recorder);
+        let testbed = Self {
+            cluster,
+            network,
+            start: audit::start(&probe).await?,
+            probe,
+            members: Mutex::new(members),
+            required_counters: Vec::new(),
+            disturbances,
+            program: program.into(),
+            emptied_as_told: 0.into(),
+            reached: Mutex::default(),
+            dir: dir.into(),
+            _stall_watch: stall_watch,
+        };
+        testbed.settle().await?;
+        Ok(testbed)
+    }
+
+    pub fn load(&self, workload: Workload) -> Load {
+        Load::start(&self.probe, &self.start, workload)
+    }
+
+    pub fn members(&self) -> Members {
+        self.members.lock().clone()
+    }
+
+    /// Of the servers that claim to lead, the one with the latest term.
+    pub async fn leader(&self) -> Option<ServerId> {
+        let statuses = self.probe.client().status().await.into_iter().flat_map(|(_, got)| got);
+        let leaders = statuses.filter(|status| status.leader == Some(status.id));
+        leaders.max_by_key(|status| status.term).map(|status| status.id)
+    }
+
+    /// Waits until the server's status satisfies `holds`.
+    pub async fn status_when(
+        &self,
+        id: ServerId,
+        holds: impl Fn(&ServerStatus) -> bool,
+    ) -> Result<ServerStatus> {
+        let status = async || match self.status(id).await {
+            Ok(status) if holds(&status) => Ok(status),
+            Ok(status) => Err(Code::Unavailable.because(format!("{status:?}"))),
+            Err(error) => {
+                drop(self.probe.client().refresh_servers().await);
+                Err(error)
+            }
+        };
+        eventually(status).await.with_context(|| format!("waiting for server {id}"))
+    }
+
+    /// A restart resets the counters, so every status that is seen adds to what has been reached.
+    async fn status(&self, id: ServerId) -> forkwood_trees::Result<ServerStatus> {
+        let status = self.probe.client().status_of(id).await?;
+        let mut reached = self.reached.lock();
+        for name in COVERAGE_COUNTERS {
+            let most = reached.entry(name.into()).or_default();
+            *most = status.counters.get(name).copied().unwrap_or(0).max(*most);
+        }
+        Ok(status)
+    }
+
+    /// Waits until the load has made this many more blocks.
+    pub async fn more_blocks(&self, count: u64) -> Result<()> {
+        let goal = self.probe.newest_seen().0 + count;
+        while let seen = self.probe.newest_seen()
+            && seen.0 < goal
+        {
+            let halted = || Code::Unavailable.because(format!("no block came after {seen}"));
+            eventually(async || (self.probe.newest_seen() > seen).then_some(()).ok_or_else(halted))
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Waits until the load has dropped a block again.
+    pub async fn another_rewind(&self) -> Result<()> {
+        let (before, none) =
+            (self.probe.rewinds_won(), || Code::Unavailable.because("no rewind won"));
+        Ok(eventually(async || (self.probe.rewinds_won() > before).then_some(()).ok_or_else(none))
+            .await?)
+    }
+
+    /// Ends every fault that can be ended. Does not wait for the servers.
+    pub fn heal(&self) -> Result<()> {
+        self.network.heal();
+        self.members().all().into_iter().try_for_each(|id| {
+            self.cluster.resume(id)?;
+            self.cluster.start(id)
+        })
+    }
+
+    /// Waits until every member has caught up. If no fault is left, the cluster counts as calm.
+    pub async fn settle(&self) -> Result<()> {
+        let (members, faults_before) = (self.members().all(), self.disturbances.count());
+        let is_calm = self.network.is_clear() && self.cluster.are_unharmed(&members);
+        let caught_up = async |&id| {
+            self.status_when(id, |status| status.ready && status.missing_parts.is_empty()).await?;
+            let server = self.probe.on(id);
+            eventually(|| server.tip()).await.with_context(|| format!("asking server {id}"))
+        };
+        tokio::select! {
+            all = try_join_all(members.iter().map(caught_up)) => all?,
+            failure = self.operate() => return failure,
+        };
+        if is_calm {
+            self.disturbances.end(faults_before, self.calm(members)?);
+        }
+        Ok(())
+    }
+
+    /// Does what an operator would: restarts a server that has ended, and empties the disk of a
+    /// damaged one that asks for it. Returns only if that does not help.
+    async fn operate(&self) -> Result<()> {
+        let mut exits = 0;
+        loop {
+            for id in self.members().all() {
+                let has_exited = self.cluster.notice_exit(id);
+                exits += u32::from(has_exited);
+                ensure!(exits < MOST_EXITS, "server {id} exits at every start");
+                if self.asks_to_be_emptied(id).await {
+                    self.probe.fault("emptied-as-told", format!("server {id}"));
+                    self.emptied_as_told.fetch_add(1, Relaxed);
+                    self.empty_disk(id).await?;
+                    self.cluster.note_repair(id);
+                    self.cluster.start(id)?;
+                } else if has_exited {
+                    self.cluster.start(id)?;
+                }
+            }
+            tokio::time::sleep(2 * RETRY_PAUSE).await;
+        }
+    }
+
+    /// How often a server has asked for its disk to be emptied.
+    pub fn emptied_as_told(&self) -> u64 {
+        self.emptied_as_told.load(Relaxed)
+    }
+
+    async fn asks_to_be_emptied(&self, id: ServerId) -> bool {
+        let says_so = |status: ServerStatus| servers::names_the_cure(&status.waiting_for);
+        self.cluster.has_given_up(id)
+            || self.cluster.damaged().contains(&id) && self.status(id).await.is_ok_and(says_so)
+    }
+
+    fn calm(&self, servers: Vec<ServerId>) -> Result<Calm> {
+        let config = self.cluster.config(servers[0])?;
+        let options = config.store_options();
+        // A small budget may end a pin at any age.
+        let has_a_budget = config.limits.pin_budget_bytes.is_some();
+        Ok(Calm {
+            servers,
+            lease_ms: options.lease.as_millis().try_into()?,
+            pin_ms: if has_a_budget { 0 } else { options.pin_deadline.as_millis().try_into()? },
+            spread: config.spread.is_some(),
+        })
+    }
+
+    /// Waits until every member has caught up and has a sound disk.
+    pub async fn become_whole(&self) -> Result<()> {
+        self.damage_is_repaired().await?;
+        self.settle().await
+    }
+
+    /// Heals, audits every server, stops them, verifies their disks and checks the history.
+    pub async fn finish(self, load: impl Into<Option<Load>>) -> Result<Report> {
+        self.heal()?;
+        let settled = self.become_whole().await;
+        if let Some(load) = load.into() {
+            load.stop().await;
+        }
+        match settled {
+            Ok(()) => audit::finish(&self.probe, &self.start).await,
+            Err(error) => self.probe.stuck(format!("{error:#}")),
+        }
+        self.conclude().await
+    }
+
+    /// The second half of [`finish`](Self::finish), from the stopping on.
+    pub(crate) async fn conclude(self) -> Result<Report> {
+        futures::future::join_all(self.members().all().into_iter().map(|id| self.status(id))).await;
+        let (counters, required) = (self.reached.lock().clone(), self.required_counters.clone());
+        self.probe.recorder().note(Call::Reached { counters, required });
+        self.cluster.down().await?;
+        for id in self.cluster.servers() {
+            if let Err(error) = self.inspect(id).await {
+                self.probe.stuck(format!("server {id}: {error:#}"));
+            }
+        }
+        self.probe.recorder().flush()?;
+        let history = [self.dir.join(HISTORY_FILE)];
+        tokio::task::spawn_blocking(move || check(&read_histories(&history)?, Duration::ZERO))
+            .await?
+    }
+
+    async fn inspect(&self, id: ServerId) -> Result<()> {
+        let log = std::fs::read_to_string(self.cluster.log_path(id)).unwrap_or_default();
+        let panic: Vec<_> =
+            log.lines().skip_while(|line| !line.contains("panicked")).take(2).collect();
+        ensure!(panic.is_empty(), "{}", panic.join(" "));
+        if self.members().all().contains(&id) {
+            self.verify(&self.cluster.data_dir(id)).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Issues certificates for some identities of one role, and connects as each.
+async fn connect_as(role: Access, dir: &Path, admin: &ClientConfig) -> Result<Vec<Client>> {
+    let authority = Authority::open(&dir.join("authority"))?;
+    let mut clients = Vec::new();
+    for number in 1..=IDENTITIES_PER_ROLE {
+        let name = format!("{}-{number}", role.name());
+        let home = dir.join(&name);
+        let tls = authority.issue(&home, &name, role, &[], DEFAULT_DAYS)?;
+        let tls = tls.beside(&home.join(CLIENT_FILE));
+        clients.push(Client::connect(&ClientConfig { tls: Some(tls), ..admin.clone() }).await?);
+    }
+    Ok(clients)
+}

@@ -1,0 +1,167 @@
+//! A local cluster's processes, with a record of every exit that no fault caused.
+
+use super::disturbances::Disturbances;
+use crate::{
+    ServerId,
+    history::{Call, Recorder},
+};
+use anyhow::Result;
+use forkwood_server::local::LocalCluster;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeSet, os::unix::process::ExitStatusExt, process::ExitStatus, sync::Arc,
+};
+
+const SIGKILL: i32 = 9;
+const SIGTERM: i32 = 15;
+
+/// Its own methods take the place of [`LocalCluster`]'s, which would go unrecorded.
+pub struct Servers {
+    cluster: LocalCluster,
+    recorder: Arc<Recorder>,
+    disturbances: Arc<Disturbances>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Started here, and not ended here since.
+    running: BTreeSet<ServerId>,
+    paused: BTreeSet<ServerId>,
+    /// Whose disks may still be damaged.
+    damaged: BTreeSet<ServerId>,
+    /// Damaged ones that have exited, and told the operator to empty their data directory.
+    gave_up: BTreeSet<ServerId>,
+}
+
+impl std::ops::Deref for Servers {
+    type Target = LocalCluster;
+
+    fn deref(&self) -> &LocalCluster {
+        &self.cluster
+    }
+}
+
+impl Servers {
+    pub(super) fn new(
+        cluster: LocalCluster,
+        recorder: Arc<Recorder>,
+        disturbances: Arc<Disturbances>,
+    ) -> Self {
+        Self { cluster, recorder, disturbances, state: Mutex::default() }
+    }
+
+    /// Does not wait for it to serve, and does nothing if it runs.
+    pub fn start(&self, id: ServerId) -> Result<()> {
+        self.notice_exit(id);
+        self.cluster.start(id)?;
+        self.state.lock().running.insert(id);
+        Ok(())
+    }
+
+    pub async fn kill(&self, id: ServerId) -> Result<()> {
+        self.end(id, self.cluster.kill(id), |status| status.signal() == Some(SIGKILL)).await
+    }
+
+    /// A server that has only just started has no handler for SIGTERM yet.
+    pub async fn stop(&self, id: ServerId) -> Result<()> {
+        let is_clean = |status: ExitStatus| status.success() || status.signal() == Some(SIGTERM);
+        self.end(id, self.cluster.stop(id), is_clean).await
+    }
+
+    pub async fn down(&self) -> Result<()> {
+        try_join_all(self.servers().into_iter().map(|id| self.stop(id))).await.map(drop)
+    }
+
+    pub fn pause(&self, id: ServerId) -> Result<()> {
+        self.disturbances.begin(None);
+        self.state.lock().paused.insert(id);
+        self.cluster.pause(id)
+    }
+
+    pub fn resume(&self, id: ServerId) -> Result<()> {
+        self.state.lock().paused.remove(&id);
+        self.cluster.resume(id)
+    }
+
+    async fn end(
+        &self,
+        id: ServerId,
+        signal: impl Future<Output = Result<()>>,
+        is_expected: impl Fn(ExitStatus) -> bool,
+    ) -> Result<()> {
+        self.notice_exit(id);
+        self.disturbances.begin(None);
+        let was_running = {
+            let mut state = self.state.lock();
+            state.paused.remove(&id);
+            state.running.remove(&id)
+        };
+        signal.await?;
+        if let Some(status) = self.exit_status(id).filter(|&s| was_running && !is_expected(s)) {
+            self.explain_exit(id, status);
+        }
+        Ok(())
+    }
+
+    /// Records it if the server has ended by itself, and says whether it had.
+    pub fn notice_exit(&self, id: ServerId) -> bool {
+        let Some(status) = self.exit_status(id) else { return false };
+        let was_running = self.state.lock().running.remove(&id);
+        if was_running {
+            self.disturbances.begin(None);
+            self.explain_exit(id, status);
+        }
+        was_running
+    }
+
+    fn explain_exit(&self, id: ServerId, status: ExitStatus) {
+        let log = std::fs::read_to_string(self.log_path(id)).unwrap_or_default();
+        let last_words = log.lines().last().unwrap_or_default();
+        let mut state = self.state.lock();
+        if state.damaged.contains(&id) && status.code() == Some(1) && names_the_cure(last_words) {
+            state.gave_up.insert(id);
+        } else {
+            let what = format!("it ended by itself ({status}), after: {last_words}");
+            self.recorder.record(self.recorder.now_us(), Some(id), Call::Crash { what });
+        }
+    }
+
+    /// For a disk that is about to refuse calls, and will need no repair.
+    pub fn note_failing_disk(&self, id: ServerId) {
+        self.disturbances.begin(Some(id));
+    }
+
+    /// Call this before the damage.
+    pub fn note_damage(&self, id: ServerId) {
+        self.note_failing_disk(id);
+        self.state.lock().damaged.insert(id);
+    }
+
+    pub(crate) fn note_repair(&self, id: ServerId) {
+        let mut state = self.state.lock();
+        state.damaged.remove(&id);
+        state.gave_up.remove(&id);
+    }
+
+    pub(crate) fn damaged(&self) -> BTreeSet<ServerId> {
+        self.state.lock().damaged.clone()
+    }
+
+    pub(crate) fn has_given_up(&self, id: ServerId) -> bool {
+        self.state.lock().gave_up.contains(&id)
+    }
+
+    pub(super) fn are_unharmed(&self, ids: &[ServerId]) -> bool {
+        let state = self.state.lock();
+        let is_sound = |id| !state.paused.contains(id) && !state.damaged.contains(id);
+        ids.iter().all(|id| state.running.contains(id) && is_sound(id))
+    }
+}
+
+/// Whether a server's message tells the operator to empty its data directory.
+pub(crate) fn names_the_cure(message: &str) -> bool {
+    let message = message.to_lowercase();
+    message.contains("empt") && message.contains("data directory")
+}
