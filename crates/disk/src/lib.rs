@@ -11,6 +11,7 @@ mod file;
 mod journal;
 mod map;
 mod prefetch;
+mod scratch;
 mod sim;
 mod unreadable;
 
@@ -19,6 +20,7 @@ pub use file::File;
 pub use journal::Journal;
 pub use map::{Map, PAGE_BYTES, read_ahead};
 pub use prefetch::Prefetch;
+pub use scratch::Scratch;
 pub use sim::{Harm, Moment, Simulator, WriteFault};
 pub use unreadable::unreadable_pages;
 

@@ -1,13 +1,13 @@
 //! A directory that gets its name only once it is complete, so a part never passes for the whole.
 
 use anyhow::{Context, Result};
+use forkwood_disk::Scratch;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use tempfile::TempDir;
 
 /// Dropping it deletes what was written.
 pub struct Unfinished {
-    draft: TempDir,
+    draft: Scratch,
     destination: PathBuf,
 }
 
@@ -19,9 +19,9 @@ impl Unfinished {
         if destination.exists() {
             fs::remove_dir(&destination).with_context(|| format!("cannot replace {name}"))?;
         }
-        let draft = fs::create_dir_all(parent)
-            .and_then(|()| TempDir::with_prefix_in("unfinished-", parent))
-            .with_context(|| format!("cannot create {name}"))?;
+        let last_name = destination.file_name().context("bad path")?.to_string_lossy();
+        let draft =
+            Scratch::new(parent, &last_name).with_context(|| format!("cannot create {name}"))?;
         Ok(Self { draft, destination })
     }
 

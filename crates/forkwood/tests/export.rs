@@ -88,3 +88,17 @@ fn wrong_leaves_are_located_and_leave_no_store() {
         assert!(!forkwood_store::Store::exists(&shell.path("new")));
     }
 }
+
+#[test]
+fn the_next_run_deletes_the_scratch_files_of_one_that_was_killed() {
+    let shell = exported();
+    for left in ["new/unfinished-import", "unfinished-again"] {
+        std::fs::create_dir_all(shell.path(left)).unwrap();
+        shell.write(&format!("{left}/left-behind"), "scratch");
+    }
+    shell.ok("import --from out --data new");
+    shell.ok("export --data new --to again");
+    for gone in ["new/unfinished-import", "unfinished-again", "again/left-behind"] {
+        assert!(!shell.path(gone).exists(), "{gone}");
+    }
+}

@@ -10,6 +10,9 @@ pub enum Pending {
     SetLen(u64),
     /// Each name's new inode, or none if it is removed.
     Names(BTreeMap<OsString, Option<usize>>),
+    /// The old name of what was moved to another directory. It stays until this one is synced, since
+    /// no power cut leaves a renamed file with neither name.
+    MovedAway(OsString),
 }
 
 #[derive(Clone, Default)]
@@ -55,6 +58,7 @@ impl Inode {
             Pending::Write(offset, bytes) => self.len = self.len.max(offset + bytes.len() as u64),
             Pending::SetLen(len) => self.len = *len,
             Pending::Names(changes) => rename(&mut self.names, changes),
+            Pending::MovedAway(name) => drop(self.names.remove(name)),
         }
         self.pending.push(change);
     }
@@ -78,7 +82,9 @@ impl Inode {
         survives: &mut dyn FnMut() -> bool,
     ) -> io::Result<()> {
         let mut content = self.durable.clone();
-        self.pending.iter().for_each(|change| content.apply(change, survives));
+        let may_survive =
+            self.pending.iter().filter(|change| !matches!(change, Pending::MovedAway(_)));
+        may_survive.for_each(|change| content.apply(change, survives));
         if !self.is_dir {
             return fs::write(to, content.bytes);
         }
@@ -94,6 +100,7 @@ impl Content {
             Pending::Write(offset, bytes) => self.write(*offset as usize, bytes, survives),
             Pending::SetLen(len) if survives() => self.bytes.resize(*len as usize, 0),
             Pending::Names(changes) if survives() => rename(&mut self.names, changes),
+            Pending::MovedAway(name) => drop(self.names.remove(name)),
             Pending::SetLen(_) | Pending::Names(_) => {}
         }
     }

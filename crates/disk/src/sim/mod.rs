@@ -251,7 +251,8 @@ impl State {
             }
             Change::Rename { to } => {
                 self.name(&[(to, self.resolve(path))])?;
-                self.name(&[(path, None)])?;
+                let old_dir = self.resolve(parent(path))?;
+                self.inodes[old_dir].push(Pending::MovedAway(path.file_name()?.into()));
             }
             Change::Remove => self.name(&[(path, None)])?,
             Change::SyncDir => {

@@ -4,6 +4,7 @@ use super::staged::StagedTree;
 use super::{Roots, tree_file};
 use crate::progress;
 use anyhow::{Context, Result};
+use forkwood_disk::Scratch;
 use forkwood_store::load::{LeafSource, load};
 use forkwood_store::{Options, Store};
 use forkwood_trees::{Code, Genesis, Leaf, TreeId, TreeState};
@@ -36,8 +37,8 @@ pub fn create_store(
             .tree_named(name)
             .with_context(|| from.join(super::ROOTS_FILE).display().to_string())?;
     }
-    std::fs::create_dir_all(data).with_context(|| format!("cannot create {}", data.display()))?;
-    let scratch = tempfile::TempDir::with_prefix_in("unfinished-", data)?;
+    let scratch = Scratch::new(data, "import");
+    let scratch = scratch.with_context(|| format!("cannot create {}", data.display()))?;
     let staged = stage(from, genesis, scratch.path())?;
     let bar = progress::bar("Loading leaves", staged.0.iter().map(StagedTree::size).sum());
     let options = Options::default();

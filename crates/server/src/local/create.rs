@@ -51,7 +51,7 @@ impl LocalCluster {
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
 
         // The slow work comes first and aside, so a failure leaves no cluster half made.
-        let staging = tempfile::TempDir::with_prefix_in("unfinished-", dir)?;
+        let staging = forkwood_disk::Scratch::new(dir, "cluster")?;
         let staged = |id: u64| staging.path().join(id.to_string());
         let (holders, ids) = (voters * parts, 1..=voters * parts + followers);
         // The first server with each share of the base seeds it, and the others copy its files.

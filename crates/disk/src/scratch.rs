@@ -1,0 +1,52 @@
+//! A directory for a command's unfinished work, which does not outlive the command's next run.
+
+use crate::at;
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+/// Dropping it deletes the directory. What a killed process left is deleted by the next one.
+pub struct Scratch {
+    path: PathBuf,
+    _lock: fs::File,
+}
+
+impl Scratch {
+    /// Makes `unfinished-NAME` in `parent`, which is made if need be. Fails while another has it.
+    pub fn new(parent: &Path, name: &str) -> io::Result<Self> {
+        let path = parent.join(format!("unfinished-{name}"));
+        at(&path, fs::create_dir_all(&path))?;
+        let lock = at(&path, fs::File::open(&path))?;
+        let in_use = |_| io::Error::other("another command is at work there");
+        at(&path, lock.try_lock().map_err(in_use))?;
+        let disk = crate::Disk::default();
+        disk.list(&path)?.iter().try_for_each(|left| disk.remove_all(&path.join(left)))?;
+        Ok(Self { path, _lock: lock })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        // It is gone already if it was renamed. Otherwise the next run tries again.
+        let _ = fs::remove_dir_all(&self.path);
+    }
+}
+
+#[test]
+fn what_a_killed_run_left_is_deleted_and_a_live_run_is_left_alone() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::create_dir_all(dir.path().join("unfinished-x/left")).unwrap();
+    let scratch = Scratch::new(dir.path(), "x").unwrap();
+    assert!(!scratch.path().join("left").exists());
+
+    fs::write(scratch.path().join("live"), "").unwrap();
+    assert!(Scratch::new(dir.path(), "x").is_err());
+    assert!(scratch.path().join("live").exists());
+    drop(scratch);
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+}
