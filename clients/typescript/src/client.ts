@@ -1,6 +1,7 @@
 // The handle to a cluster: opens forks, and asks about and changes the chain.
 
 import { randomBytes } from 'node:crypto';
+import type { Channel } from './channel.js';
 import { type ClientConfig, loadConfig, withDefaults } from './config.js';
 import { ForkwoodError, hasCode } from './errors.js';
 import { Fork } from './fork.js';
@@ -8,6 +9,7 @@ import * as proto from './generated/forkwood.js';
 import { Genesis } from './genesis.js';
 import { options, whole } from './input.js';
 import { Pipeline } from './pipeline.js';
+import { Replayer, type Spares } from './replay/replayer.js';
 import { Snapshot } from './snapshot.js';
 import { watchTip } from './tip-watch.js';
 import { Cluster, type Routing } from './transport/cluster.js';
@@ -22,12 +24,23 @@ export interface ForkOptions {
   server?: number;
   /** Renews the lease this often until the fork ends. Default: only its operations do. */
   keepAliveMs?: number;
+  /**
+   * Keeps a record of the changes. When its server falls silent or loses it, the fork is rebuilt
+   * on another, and goes on with whichever answers first.
+   */
+  replayable?: boolean;
 }
 
 export class Client implements AsyncDisposable {
   readonly genesis: Genesis;
   readonly #cluster: Cluster;
-  readonly #pipelines = new Set<Pipeline>();
+  readonly #channels = new Set<Channel>();
+  readonly #spares: Spares = {
+    open: (block) => this.#open(block),
+    hasOthers: () => this.servers.length > 1,
+    outcome: (attempt) => this.#outcome(attempt),
+    tip: () => this.#askHeader('Tip', []),
+  };
   /** By `from` and `to`, so that asking again learns the outcome and does not rewind again. */
   readonly #rewindsInDoubt = new Map<string, Buffer>();
 
@@ -55,25 +68,18 @@ export class Client implements AsyncDisposable {
 
   /** An unwritten fork is also how to pin a snapshot. */
   async fork(given: ForkOptions = {}): Promise<Fork> {
-    const { block, server, keepAliveMs } = options(
-      '`fork`',
-      given,
-      'block',
-      'server',
-      'keepAliveMs',
-    );
+    const known = ['block', 'server', 'keepAliveMs', 'replayable'] as const;
+    const { block, server, keepAliveMs, replayable } = options('`fork`', given, ...known);
     if (block !== undefined) whole('block', block);
-    const open = (link: Link, maxLagMs?: number) =>
-      Pipeline.open(link, block, (attempt) => this.#outcome(attempt), maxLagMs);
-    const pipeline = await this.#cluster.onFirst(open, { forFork: true, server });
-    if (pipeline.isCrowded) this.#cluster.chooseFavouriteAnew();
-    const fork = new Fork(this.genesis, pipeline);
+    const pipeline = await this.#open(block, server);
+    const channel = replayable ? new Replayer(pipeline, this.#spares) : pipeline;
+    const fork = new Fork(this.genesis, channel);
     const renew = () => void fork.sizes().catch(() => {});
     const timer = keepAliveMs ? setInterval(renew, keepAliveMs).unref() : undefined;
-    this.#pipelines.add(pipeline);
-    void pipeline.ended.then(() => {
+    this.#channels.add(channel);
+    void channel.ended.then(() => {
       clearInterval(timer);
-      this.#pipelines.delete(pipeline);
+      this.#channels.delete(channel);
     });
     return fork;
   }
@@ -166,12 +172,20 @@ export class Client implements AsyncDisposable {
 
   /** Closes the forks that are still open, then the connections. */
   async close(): Promise<void> {
-    await Promise.all([...this.#pipelines].map((pipeline) => pipeline.close()));
+    await Promise.all([...this.#channels].map((channel) => channel.close()));
     this.#cluster.close();
   }
 
   [Symbol.asyncDispose](): Promise<void> {
     return this.close();
+  }
+
+  async #open(block: number | undefined, server?: number): Promise<Pipeline> {
+    const open = (link: Link, maxLagMs?: number) =>
+      Pipeline.open(link, block, this.#spares, maxLagMs);
+    const pipeline = await this.#cluster.onFirst(open, { forFork: true, server });
+    if (pipeline.isCrowded) this.#cluster.chooseFavouriteAnew();
+    return pipeline;
   }
 
   #outcome(id: Buffer, isQuestion = false): Promise<proto.Header> {

@@ -13,10 +13,12 @@ export interface ClientConfig {
   prefer?: string;
   /** PEM contents. Without them, only loopback servers can be reached. */
   tls?: { ca: Buffer | string; cert: Buffer | string; key: Buffer | string };
-  /** A server that is silent for this long, pings included, counts as dead. Default 900. */
+  /** A server that is silent for this long, pings included, is passed over. Default 900. */
   livenessMs?: number;
   /** For how long a call tries the servers again when none can take it. Default 5,000. */
   retryMs?: number;
+  /** For how long a fork waits for a server that is silent or out of reach. Default 6,000. */
+  resumeMs?: number;
   /** The address to dial in place of a server's own, for proxies and tunnels. */
   via?: Record<string, string>;
 }
@@ -24,14 +26,32 @@ export interface ClientConfig {
 export type Settings = ClientConfig & Required<Omit<ClientConfig, 'tls' | 'prefer'>>;
 
 export function withDefaults(config: ClientConfig): Settings {
-  options('the settings', config, 'servers', 'prefer', 'tls', 'livenessMs', 'retryMs', 'via');
-  const { servers, prefer, tls, livenessMs = 900, retryMs = 5000, via = {} } = config;
+  options(
+    'the settings',
+    config,
+    'servers',
+    'prefer',
+    'tls',
+    'livenessMs',
+    'retryMs',
+    'resumeMs',
+    'via',
+  );
+  const {
+    servers,
+    prefer,
+    tls,
+    livenessMs = 900,
+    retryMs = 5000,
+    resumeMs = 6000,
+    via = {},
+  } = config;
   entries('`via`', via);
-  if (!servers?.length || !(livenessMs > 0) || !(retryMs >= 0)) {
-    const needs = '`servers`, a liveness above 0 and a retry time of at least 0';
+  if (!servers?.length || !(livenessMs > 0) || !(retryMs >= 0 && resumeMs >= 0)) {
+    const needs = '`servers`, a liveness above 0 and other times of at least 0';
     throw new ForkwoodError('invalid_argument', `the client's settings need ${needs}`);
   }
-  return { servers, prefer, tls, livenessMs, retryMs, via };
+  return { servers, prefer, tls, livenessMs, retryMs, resumeMs, via };
 }
 
 const isString = (value: unknown) => typeof value === 'string';
@@ -43,6 +63,7 @@ const KEYS = new Map<string, (value: unknown) => boolean>([
   ['prefer', isString],
   ['liveness_ms', Number.isSafeInteger],
   ['retry_ms', Number.isSafeInteger],
+  ['resume_ms', Number.isSafeInteger],
   // The Rust client's. This one always sends whole writes.
   ['digests', (value) => typeof value === 'boolean'],
   ['via', isTableOfStrings],
@@ -60,6 +81,7 @@ interface File {
   prefer?: string;
   liveness_ms?: number;
   retry_ms?: number;
+  resume_ms?: number;
   via?: Record<string, string>;
   tls?: { ca: string; cert: string; key: string };
 }
@@ -73,14 +95,23 @@ export async function loadConfig(path: string): Promise<ClientConfig> {
       if (!fits) throw new Error(`unknown key \`${key}\``);
       if (!fits(value)) throw new Error(`\`${key}\` has the wrong form`);
     }
-    const { servers, prefer, liveness_ms, retry_ms, via, tls } = table as unknown as File;
+    const { servers, prefer, liveness_ms, retry_ms, resume_ms, via, tls } =
+      table as unknown as File;
     const read = (file: string) => readFile(resolve(dirname(path), file));
     const pem = tls && {
       ca: await read(tls.ca),
       cert: await read(tls.cert),
       key: await read(tls.key),
     };
-    return { servers, prefer, livenessMs: liveness_ms, retryMs: retry_ms, via, tls: pem };
+    return {
+      servers,
+      prefer,
+      livenessMs: liveness_ms,
+      retryMs: retry_ms,
+      resumeMs: resume_ms,
+      via,
+      tls: pem,
+    };
   } catch (error) {
     throw new ForkwoodError('invalid_argument', `${path}: ${(error as Error).message}`);
   }

@@ -21,10 +21,12 @@ export function hasCode(error: unknown, ...codes: ErrorCode[]): error is Forkwoo
   return error instanceof ForkwoodError && codes.includes(error.code);
 }
 
-/** A code from a newer server is `unavailable`, which promises the least. */
+/** Of a code from a later version, nothing is known. */
 export function errorNamed(name: string | undefined, reason: string): ForkwoodError {
-  const known = name !== undefined && name.toUpperCase() in proto.ErrorCode;
-  return new ForkwoodError(known ? (name.toLowerCase() as ErrorCode) : 'unavailable', reason);
+  const known =
+    name !== undefined &&
+    Boolean(proto.ErrorCode[name.toUpperCase() as keyof typeof proto.ErrorCode]);
+  return new ForkwoodError(known ? (name.toLowerCase() as ErrorCode) : 'outcome_unknown', reason);
 }
 
 export function errorFromWire({ code, message }: proto.Error): ForkwoodError {

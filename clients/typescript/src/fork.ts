@@ -1,10 +1,10 @@
 // The handle to a fork, and its writes.
 
+import type { Change, Channel } from './channel.js';
 import { type Field, orZero, pack, unpack } from './field.js';
 import type * as proto from './generated/forkwood.js';
 import type { Genesis } from './genesis.js';
 import { entries, invalid, list, whole } from './input.js';
-import type { Change, Pipeline } from './pipeline.js';
 import { type Answer, type Op, PendingOp } from './request.js';
 import type {
   BatchWitness,
@@ -26,38 +26,40 @@ import { type AnswerOf, leafFromWire, ofKind, View } from './view.js';
  */
 export class Fork extends View implements AsyncDisposable {
   readonly base: Header;
-  /** The id of the server that holds the fork. */
-  readonly server: number;
-  readonly #pipeline: Pipeline;
+  readonly #channel: Channel;
   /** The changes whose promises are not settled yet. */
   readonly #unheard = new Set<Change>();
 
   /** @internal */
-  constructor(genesis: Genesis, pipeline: Pipeline) {
+  constructor(genesis: Genesis, channel: Channel) {
     super(genesis);
-    this.#pipeline = pipeline;
-    this.base = genesis.header(pipeline.base);
-    this.server = pipeline.link.server.id;
+    this.#channel = channel;
+    this.base = genesis.header(channel.base);
+  }
+
+  /** The id of the server that holds the fork. This and the next two change when it is rebuilt. */
+  get server(): number {
+    return this.#channel.link.server.id;
   }
 
   /** In hex, as `forkwood forks` lists it. */
   get id(): string {
-    return this.#pipeline.id.toString('hex');
+    return this.#channel.id.toString('hex');
   }
 
   /** The id of the commit that is in doubt, or else of the next one, for `Client.outcome`. */
   get attempt(): string {
-    return this.#pipeline.attempt.toString('hex');
+    return this.#channel.attempt.toString('hex');
   }
 
   /** Whether the last commit's outcome is still to be learned. */
   get inDoubt(): boolean {
-    return this.#pipeline.inDoubt;
+    return this.#channel.inDoubt;
   }
 
   /** @internal */
   protected submit(op: PendingOp): void {
-    this.#pipeline.submit(op);
+    this.#channel.submit(op);
   }
 
   /** Atomic over all its trees. */
@@ -136,12 +138,12 @@ export class Fork extends View implements AsyncDisposable {
       root: pack([root instanceof Uint8Array ? root : root.root]),
     }));
     const content = { metadata: Buffer.from(metadata), roots: expected };
-    return this.genesis.header(await this.#pipeline.commit(content, [...this.#unheard]));
+    return this.genesis.header(await this.#channel.commit(content, [...this.#unheard]));
   }
 
   /** Lets go of the fork once the operations already submitted have run. It never fails. */
   close(): Promise<void> {
-    return this.#pipeline.close();
+    return this.#channel.close();
   }
 
   [Symbol.asyncDispose](): Promise<void> {

@@ -3,14 +3,20 @@
 
 import { randomBytes } from 'node:crypto';
 import { setTimeout as sleep } from 'node:timers/promises';
-import { Deferred } from './batcher.js';
+import {
+  type Change,
+  type Channel,
+  Commit,
+  type CommitContent,
+  type Elsewhere,
+} from './channel.js';
 import { errorFromWire, ForkwoodError, hasCode } from './errors.js';
 import * as proto from './generated/forkwood.js';
 import { invalid } from './input.js';
-import { enqueue, type PendingOp, Request } from './request.js';
+import { enqueue, Request, type Submission } from './request.js';
 import type { Call } from './transport/call.js';
 import { decode, encode } from './transport/codec.js';
-import { Unreachable } from './transport/failure.js';
+import { kindOf, ruleFor, Unreachable } from './transport/failure.js';
 import type { Link } from './transport/link.js';
 
 /** Unanswered requests, and their bytes, beyond which jobs wait in the queue. */
@@ -18,27 +24,7 @@ const WINDOW_REQUESTS = 256;
 const WINDOW_BYTES = 4 << 20;
 /** The server keeps a response until it hears of it, so a large one is acknowledged at once. */
 const LARGE_RESPONSE_BYTES = 256 << 10;
-const RESUME_TRIES = 10;
-
-/** A call that alters the fork. */
-export interface Change {
-  readonly refusal: Error | undefined;
-}
-
-type CommitContent = Omit<proto.Commit, 'attempt'>;
-
-class Commit extends Deferred<proto.Header> {
-  constructor(
-    readonly content: CommitContent,
-    /** The changes that its caller could not yet know to be refused. */
-    readonly trustsIn: Change[],
-  ) {
-    super();
-  }
-}
-
-/** Asks any server for an attempt's verdict. */
-export type AskOutcome = (attempt: Buffer) => Promise<proto.Header>;
+const RESUME_PAUSE_MS = 60;
 
 interface Attached extends Required<proto.Opened> {
   call: Call;
@@ -47,7 +33,7 @@ interface Attached extends Required<proto.Opened> {
   lastRun: number;
 }
 
-export class Pipeline {
+export class Pipeline implements Channel {
   readonly id: Buffer;
   readonly base: proto.Header;
   /** The server would have the next fork go elsewhere. */
@@ -74,7 +60,7 @@ export class Pipeline {
 
   private constructor(
     readonly link: Link,
-    private readonly askOutcome: AskOutcome,
+    private readonly elsewhere: Elsewhere,
     private readonly resumeToken: Buffer,
     attached: Attached,
   ) {
@@ -85,7 +71,7 @@ export class Pipeline {
   static async open(
     link: Link,
     block: number | undefined,
-    ask: AskOutcome,
+    elsewhere: Elsewhere,
     maxLagMs?: number,
   ): Promise<Pipeline> {
     // Counted before the wait, so that forks that are opened at once spread too.
@@ -93,14 +79,14 @@ export class Pipeline {
     try {
       const resumeToken = randomBytes(16);
       const attached = await attach(link, { open: { block, resumeToken } }, maxLagMs);
-      return new Pipeline(link, ask, resumeToken, attached);
+      return new Pipeline(link, elsewhere, resumeToken, attached);
     } catch (error) {
       link.forks -= 1;
       throw error;
     }
   }
 
-  submit(op: PendingOp): void {
+  submit(op: Submission): void {
     if (this.#gone) op.reject(this.#gone);
     else enqueue(this.#queue, op);
     this.#fillSoon();
@@ -145,6 +131,7 @@ export class Pipeline {
       if (job instanceof Request) this.#unansweredBytes += job.bytes;
       this.#send(job, this.#acked + this.#unanswered.push(job));
     }
+    this.#call.unansweredBytes = this.#unansweredBytes;
     this.#call.setWaiting(this.#unanswered.length > 0 || this.#closing);
   }
 
@@ -197,7 +184,9 @@ export class Pipeline {
     let reason: string | undefined;
     while (reason === undefined) {
       try {
-        reason = this.#take(await this.#call?.receive());
+        const message = await this.#call?.receive();
+        if (this.#unanswered[0] instanceof Commit) reason = await this.#whyStuck(message);
+        reason ??= this.#take(message);
       } catch (error) {
         reason = await this.#resume(error as ForkwoodError);
       }
@@ -218,7 +207,7 @@ export class Pipeline {
   /** Takes one response, and says why if the fork has ended with it. */
   #take(message: Buffer | undefined): string | undefined {
     if (!message && this.#closing) return 'it was closed';
-    if (!message) throw new Unreachable('the server ended the stream', true, false);
+    if (!message) throw new Unreachable('cut', 'the server ended the stream');
     const { seq, answers, verdict: { verdict } = {} } = decode(proto.ForkResponse, message);
     const [job] = this.#unanswered;
     const misfit = () => new ForkwoodError('unavailable', 'a response fits no request');
@@ -250,21 +239,39 @@ export class Pipeline {
     }
   }
 
+  /**
+   * Gives the fork up if its server cannot tell a commit's outcome though the others can, as when
+   * its disk hangs. To ask them bars the attempt, so one that may yet win gets a second chance.
+   */
+  async #whyStuck(message: Buffer | undefined): Promise<string | undefined> {
+    const verdict = message && decode(proto.ForkResponse, message).verdict?.verdict;
+    const error = verdict?.$case === 'error' ? errorFromWire(verdict.value) : undefined;
+    if (error?.code !== 'outcome_unknown') return undefined;
+    const { health, settings } = this.link;
+    health.shun(ruleFor(error.code).shun);
+    const asked = this.elsewhere.tip().catch(() => undefined);
+    const tip = await Promise.race([asked, sleep(settings.livenessMs, undefined)]);
+    // A server that gave the tip is forgiven, and is not stuck.
+    const isStuck = tip && health.isShunned && (this.inDoubt || tip.number !== this.base.number);
+    return isStuck ? `its server is stuck: ${error.reason}` : undefined;
+  }
+
   /** Takes the fork up on a new stream, or says why it is lost. */
   async #resume(first: ForkwoodError): Promise<string | undefined> {
     this.#call?.cancel();
     this.#call = undefined;
     this.#closing = false;
     let failure = first;
-    for (let tries = 0; tries < RESUME_TRIES; tries++) {
-      if (!(failure instanceof Unreachable) || failure.gone) break;
+    const { resumeMs, livenessMs } = this.link.settings;
+    for (let waitedMs = 0; waitedMs <= resumeMs && ruleFor(kindOf(failure)).resumes; ) {
       // An idle fork waits for its next use, by when the network may well be back.
       while (this.#unanswered.length + this.#queue.length === 0) {
         await new Promise<void>((resolve) => {
           this.#onJob = resolve;
         });
       }
-      if (tries > 0) await sleep(this.link.settings.livenessMs / (2 * RESUME_TRIES));
+      const startedMs = performance.now();
+      if (waitedMs > 0) await sleep(RESUME_PAUSE_MS * (0.5 + Math.random()));
       try {
         const resume = {
           acked: this.#acked,
@@ -279,8 +286,10 @@ export class Pipeline {
       } catch (error) {
         failure = error as ForkwoodError;
       }
+      // A try that took longer than any dial does was itself paused.
+      waitedMs += Math.min(performance.now() - startedMs, 2 * livenessMs + 1000);
     }
-    if (failure instanceof Unreachable) this.link.shun();
+    if (failure instanceof Unreachable) this.link.health.shun(ruleFor(failure.kind).shun);
     return failure.reason ?? String(failure);
   }
 
@@ -288,7 +297,7 @@ export class Pipeline {
     if (this.#won) return this.#won;
     if (!this.inDoubt) throw gone;
     try {
-      this.#won = await this.askOutcome(this.attempt);
+      this.#won = await this.elsewhere.outcome(this.attempt);
       this.inDoubt = false;
       return this.#won;
     } catch (error) {
@@ -309,7 +318,7 @@ async function attach(
   call.send([encode(proto.ForkRequest, first)]);
   try {
     const { seq, opened } = decode(proto.ForkResponse, await call.expect());
-    if (!opened?.base) throw new Unreachable('the fork did not open', true, false);
+    if (!opened?.base) throw new Unreachable('cut', 'the fork did not open');
     return { ...opened, call, base: opened.base, lastRun: seq };
   } catch (error) {
     call.cancel();

@@ -20,8 +20,16 @@ const MAX_LOOKUPS = 1 << 21;
  */
 const SHARED_REQUEST_BYTES = 32 << 10;
 
+/** An operation as a pipeline sees it. */
+export interface Submission {
+  readonly bytes: Uint8Array;
+  settle(answer: proto.Answer): void;
+  reject(error: unknown): void;
+}
+
 /** Encoded at once, so that the caller may reuse its buffers. */
-export class PendingOp extends Deferred<Answer> {
+export class PendingOp extends Deferred<Answer> implements Submission {
+  readonly kind: Op['$case'];
   /** As a repeated field, which both kinds of request number alike: such parts can be joined. */
   readonly bytes: Uint8Array;
   /** Set as the server's refusal arrives, before any caller can have seen it. */
@@ -29,6 +37,7 @@ export class PendingOp extends Deferred<Answer> {
 
   constructor(op: Op) {
     super();
+    this.kind = op.$case;
     if (op.$case === 'insert')
       limit('inserted items', fields(op.value?.items?.keys), MAX_INSERTED_ITEMS);
     if (op.$case === 'find') limit('look-ups', fields(op.value?.values), MAX_LOOKUPS);
@@ -62,11 +71,11 @@ function limit(what: string, given: number, most: number): void {
 
 /** Operations that travel in one message. */
 export class Request {
-  readonly ops: PendingOp[] = [];
+  readonly ops: Submission[] = [];
   bytes = 0;
 
   /** False if the operation needs a request of its own. */
-  add(op: PendingOp): boolean {
+  add(op: Submission): boolean {
     const fits = this.ops.length < MAX_OPS && this.bytes + op.bytes.length <= SHARED_REQUEST_BYTES;
     if (!fits && this.ops.length > 0) return false;
     this.ops.push(op);
@@ -91,7 +100,7 @@ export class Request {
 }
 
 /** Adds the operation to the last request of a queue, or else to a new one. */
-export function enqueue(queue: unknown[], op: PendingOp): void {
+export function enqueue(queue: unknown[], op: Submission): void {
   const last = queue.at(-1);
   if (last instanceof Request && last.add(op)) return;
   const request = new Request();

@@ -29,7 +29,7 @@ export class Snapshot extends View {
             maxLagMs,
           );
           if (!request.settle(answers)) {
-            throw new Unreachable('the response does not fit the reads', true, false);
+            throw new Unreachable('cut', 'the response does not fit the reads');
           }
         },
         { server },

@@ -61,7 +61,7 @@ test('a commit whose reply is lost gives the block that it became', async () => 
 });
 
 test('a commit that won out of reach is unknown, and later known, even after a rewind', async () => {
-  await using network = await Network.before(cluster, { retryMs: 100 });
+  await using network = await Network.before(cluster, { retryMs: 100, resumeMs: 100 });
   const fork = await network.client.fork();
   network.down = true;
   network.loseReplies();
@@ -77,7 +77,7 @@ test('a commit that won out of reach is unknown, and later known, even after a r
 });
 
 test('a commit that never arrived is unknown, and later a lost fork', async () => {
-  await using network = await Network.before(cluster, { retryMs: 100 });
+  await using network = await Network.before(cluster, { retryMs: 100, resumeMs: 100 });
   const fork = await network.client.fork();
   network.down = true;
   network.loseRequests();
@@ -89,7 +89,7 @@ test('a commit that never arrived is unknown, and later a lost fork', async () =
 });
 
 test('a rewind that is asked again learns its outcome, and does not run again', async () => {
-  await using network = await Network.before(cluster, { retryMs: 100 });
+  await using network = await Network.before(cluster, { retryMs: 100, resumeMs: 100 });
   const dropped = await (await network.client.fork()).commit();
   await network.client.tip();
   network.down = true;

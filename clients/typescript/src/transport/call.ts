@@ -8,14 +8,10 @@ import { Unreachable } from './failure.js';
 const PREFIX_BYTES = 5;
 /** Above the largest answer that the server's limits allow. */
 const MAX_RESPONSE_BYTES = 255 << 20;
-/** For statuses without a code of Forkwood's own, by gRPC's number. */
-const PLAIN_STATUSES: Record<string, string> = {
-  3: 'invalid_argument',
-  7: 'permission_denied',
-  16: 'permission_denied',
-};
 
 export class Call {
+  /** What may still be on its way to the server, and so explains a silence. */
+  unansweredBytes = 0;
   #chunks: Buffer[] = [];
   #bufferedBytes = 0;
   /** `null` after a clean end. */
@@ -47,8 +43,10 @@ export class Call {
     if (this.#end !== undefined) return;
     const message = Buffer.concat([Buffer.alloc(PREFIX_BYTES), ...parts]);
     message.writeUInt32BE(message.length - PREFIX_BYTES, 1);
-    if (last) this.stream.end(message);
-    else this.stream.write(message);
+    if (last) {
+      this.unansweredBytes = message.length;
+      this.stream.end(message);
+    } else this.stream.write(message);
   }
 
   finishSending(): void {
@@ -77,7 +75,7 @@ export class Call {
     this.setWaiting(true);
     const message = await this.receive();
     this.setWaiting(false);
-    if (!message) throw new Unreachable('the server ended the call early', true, false);
+    if (!message) throw new Unreachable('cut', 'the server ended the call early');
     return message;
   }
 
@@ -102,7 +100,7 @@ export class Call {
     if (this.#bufferedBytes < PREFIX_BYTES) return undefined;
     const length = this.#front(PREFIX_BYTES).readUInt32BE(1);
     if (length > MAX_RESPONSE_BYTES) {
-      this.cancel(new Unreachable(`a response of ${length} bytes is too large`, true, false));
+      this.cancel(new Unreachable('cut', `a response of ${length} bytes is too large`));
       return undefined;
     }
     const end = PREFIX_BYTES + length;
@@ -130,7 +128,7 @@ function refusal(headers: IncomingHttpHeaders): ForkwoodError | null {
   const status = String(headers['grpc-status']);
   if (status === '0') return null;
   const reason = unescapeLeniently(String(headers['grpc-message'] ?? `gRPC status ${status}`));
-  const code = headers['forkwood-code']?.toString() ?? PLAIN_STATUSES[status];
-  // Any other status may be a proxy's, and says nothing about what the server did.
-  return code ? errorNamed(code, reason) : new Unreachable(reason, true, false);
+  const code = headers['forkwood-code']?.toString();
+  // A status without it may be a proxy's, and says nothing about what the server did.
+  return code ? errorNamed(code, reason) : new Unreachable('cut', reason);
 }

@@ -2,21 +2,24 @@
 
 import { setTimeout as sleep } from 'node:timers/promises';
 import type { Settings } from '../config.js';
-import { ForkwoodError, hasCode } from '../errors.js';
+import { ForkwoodError } from '../errors.js';
 import * as proto from '../generated/forkwood.js';
-import { Unreachable } from './failure.js';
+import { kindOf, ruleFor, verdictOrUnknown } from './failure.js';
 import { type ClusterFacts, Link } from './link.js';
 
 /** A call that finds the list of servers older than this has it fetched again, without waiting. */
 const SERVER_LIST_LIFE_MS = 30_000;
-/** For a first list from a server that has just started, and does not know what all others offer. */
-const PARTIAL_LIST_LIFE_MS = 1000;
+/**
+ * For a list whose servers take no call, and for a first one from a server that has just started
+ * and does not know what all others offer.
+ */
+const SHORT_LIST_LIFE_MS = 1000;
 /** After this many servers have sent a call on, all may be behind, so it waits where it is. */
 const MOST_DETOURS = 5;
 /** A server gives up waiting by itself after this. */
-const SERVER_PATIENCE_MS = 5000;
-/** Asking a server that sent a call on costs one round trip, and after an election it is well. */
-const BRIEF_SHUN_MS = 1000;
+const SERVER_TIMEOUT_MS = 5000;
+
+type CallOn<T> = (link: Link, maxLagMs?: number) => Promise<T>;
 
 export interface Routing {
   /** Goes where this client has the fewest forks. Other calls stay with one server. */
@@ -30,37 +33,50 @@ export interface Routing {
 }
 
 export class Cluster {
-  #links: Link[];
+  #links: Link[] = [];
   readonly #facts: ClusterFacts = {};
-  #listExpiresMs = 0;
+  /** When the list was last asked for, and how long it may be used at most. */
+  #list = { askedMs: 0, lifeMs: Number.POSITIVE_INFINITY };
   #closed = false;
   /** Servers that have left, but still hold forks of this client. */
   #retired: Link[] = [];
+  /** The ways to the configured addresses, while they are being asked. */
+  readonly #seeds = new Set<Link>();
 
-  constructor(private readonly settings: Settings) {
-    const seed = (address: string) =>
-      new Link({ id: 0, address, voter: false }, settings, this.#facts);
-    this.#links = settings.servers.map(seed);
-  }
+  constructor(private readonly settings: Settings) {}
 
   get servers(): proto.Server[] {
     return this.#links.map((link) => ({ ...link.server }));
   }
 
-  /** Learns the servers from any one of them. */
-  async describe(): Promise<proto.Description> {
-    this.#listExpiresMs = performance.now() + SERVER_LIST_LIFE_MS;
-    const described = await this.onFirst((link) => link.unary('Describe', [], proto.Description));
+  /** Learns the servers from any one of them, or else from the configured addresses. */
+  async describe(timeoutMs = this.settings.retryMs): Promise<proto.Description> {
+    this.#list = { askedMs: performance.now(), lifeMs: SERVER_LIST_LIFE_MS };
+    const ask = (link: Link) => link.unary('Describe', [], proto.Description);
+    const askSeeds = async () => {
+      const seed = (address: string) =>
+        new Link({ id: 0, address, voter: false }, this.settings, this.#facts);
+      const seeds = this.settings.servers.map(seed);
+      for (const link of seeds) this.#seeds.add(link);
+      try {
+        return await this.#goRound(() => this.#ranked(seeds, {}), ask, timeoutMs);
+      } finally {
+        for (const link of seeds) this.#seeds.delete(link) && link.close();
+      }
+    };
+    // Every server may have been replaced, and a configured name lead to a new one.
+    const described = await this.#goRound(() => this.#ranked(this.#links, {}), ask, 0).catch(
+      askSeeds,
+    );
     const isPartial = described.servers.some(({ id }) => !(id in described.offeredCores));
-    if (isPartial && !this.#facts.id)
-      this.#listExpiresMs = performance.now() + PARTIAL_LIST_LIFE_MS;
+    if (isPartial && !this.#facts.id) this.#list.lifeMs = SHORT_LIST_LIFE_MS;
     this.#facts.id ??= described.clusterId;
     this.#facts.protocolRevision = described.protocolRevision;
-    if (!this.#closed) this.#list(described);
+    if (!this.#closed) this.#takeList(described);
     return described;
   }
 
-  #list({ servers, offeredCores }: proto.Description): void {
+  #takeList({ servers, offeredCores }: proto.Description): void {
     const known = [...this.#links, ...this.#retired];
     const same = (a: proto.Server, b: proto.Server) => a.id === b.id && a.address === b.address;
     this.#links = servers
@@ -75,70 +91,84 @@ export class Cluster {
     for (const link of left) if (link.forks === 0) link.close();
   }
 
+  /** Gets a call to a server that can take it. */
+  onFirst<T>(call: CallOn<T>, routing: Routing = {}): Promise<T> {
+    const links = (round: number) => {
+      const lifeMs = Math.min(
+        this.#list.lifeMs,
+        round > 0 ? SHORT_LIST_LIFE_MS : Number.POSITIVE_INFINITY,
+      );
+      if (performance.now() - this.#list.askedMs > lifeMs) this.describe(0).catch(() => {});
+      return this.#ranked(this.#links, routing);
+    };
+    return this.#goRound(
+      links,
+      call,
+      routing.server === undefined ? this.settings.retryMs : 0,
+      routing,
+    );
+  }
+
   /**
-   * Goes round the servers until the retry time is over, but never ends on a round in which one
-   * might have answered had the call waited.
+   * Goes round the servers until the time is over, but never ends on a round in which one might
+   * have answered had the call waited.
    */
-  async onFirst<T>(
-    call: (link: Link, maxLagMs?: number) => Promise<T>,
-    routing: Routing = {},
+  async #goRound<T>(
+    rankedLinks: (round: number) => Link[],
+    call: CallOn<T>,
+    timeoutMs: number,
+    { change, isQuestion }: Routing = {},
   ): Promise<T> {
-    if (performance.now() > this.#listExpiresMs) this.describe().catch(() => {});
-    const deadlineMs =
-      performance.now() + (routing.server === undefined ? this.settings.retryMs : 0);
-    let mayHaveHappened = routing.change === 'in_doubt';
-    let last = this.#closed
-      ? new ForkwoodError('unavailable', 'the client is closed')
-      : new ForkwoodError('unavailable', 'the cluster has no such server');
+    const deadlineMs = performance.now() + timeoutMs;
+    let mayHaveHappened = change === 'in_doubt';
+    const why = this.#closed ? 'the client is closed' : 'the cluster has no such server';
+    let last = new ForkwoodError('unavailable', why);
+    const failure = () => {
+      const isDenied = isQuestion && last.code === 'permission_denied';
+      return change && mayHaveHappened && !isDenied ? verdictOrUnknown(last) : last;
+    };
     let detours = 0;
-    for (let pauseMs = 20; !this.#closed; pauseMs = Math.min(2 * pauseMs, 400)) {
+    for (let round = 0; !this.#closed; round++) {
       let worthRepeating = false;
       const detoursBefore = detours;
-      const links = this.#ranked(routing);
+      const links = rankedLinks(round);
       for (const link of links) {
         const maxLagMs = links.length > 1 ? this.#maxLagMs(detours) : undefined;
         try {
           const answer = await call(link, maxLagMs);
-          link.forgive();
+          link.health.forgive();
           return answer;
         } catch (error) {
-          const passing = hasCode(error, 'unavailable', 'overloaded', 'outcome_unknown');
-          const isInDoubt = routing.change && mayHaveHappened && !routing.isQuestion;
-          if (isInDoubt && hasCode(error, 'permission_denied')) {
-            throw new ForkwoodError('outcome_unknown', error.reason);
-          }
-          if (!passing && !hasCode(error, 'corrupt', 'storage')) throw error;
-          last = error;
-          worthRepeating ||= passing;
-          mayHaveHappened ||=
-            last instanceof Unreachable ? last.sent : last.code === 'outcome_unknown';
-          const declined = last.code === 'unavailable' && !(last instanceof Unreachable);
-          const sentOn = declined && maxLagMs !== undefined;
-          if (sentOn) detours += 1;
-          link.shun(sentOn ? BRIEF_SHUN_MS : undefined);
+          if (!(error instanceof ForkwoodError)) throw error;
+          const isSentOn = kindOf(error) === 'unavailable' && maxLagMs !== undefined;
+          const rule = ruleFor(isSentOn ? 'sent_on' : kindOf(error));
+          link.health.shun(rule.shun);
+          detours += Number(isSentOn);
+          mayHaveHappened ||= rule.mayHaveHappened;
+          // One server's own fault must not hide that the others are worth trying later.
+          if (rule.retry !== 'elsewhere' || !worthRepeating) last = error;
+          if (rule.retry === 'never') throw failure();
+          worthRepeating ||= rule.retry === 'later';
         }
       }
       if (!worthRepeating || (performance.now() >= deadlineMs && detours === detoursBefore)) break;
-      await sleep((pauseMs * (1 + Math.random())) / 2);
+      await sleep((Math.min(20 << Math.min(round, 5), 400) * (1 + Math.random())) / 2);
     }
-    // Once a change may have reached a server, only a verdict can say that it did not happen.
-    throw routing.change && mayHaveHappened
-      ? new ForkwoodError('outcome_unknown', last.reason)
-      : last;
+    throw failure();
   }
 
   /** Each detour allows more lag, so that an election does not use them all up at once. */
   #maxLagMs(detours: number): number | undefined {
     const ms = Math.ceil(this.settings.livenessMs * (detours + 1));
-    return detours < MOST_DETOURS && ms < SERVER_PATIENCE_MS ? ms : undefined;
+    return detours < MOST_DETOURS && ms < SERVER_TIMEOUT_MS ? ms : undefined;
   }
 
-  #ranked({ forFork, server }: Routing): Link[] {
-    const allowed = this.#links.filter((link) => server === undefined || link.server.id === server);
+  #ranked(links: Link[], { forFork, server }: Routing): Link[] {
+    const allowed = links.filter((link) => server === undefined || link.server.id === server);
     const isPreferred = (link: Link) => link.server.address === this.settings.prefer;
     return allowed.sort(
       (a, b) =>
-        Number(a.isShunned) - Number(b.isShunned) ||
+        Number(a.health.isShunned) - Number(b.health.isShunned) ||
         Number(isPreferred(b)) - Number(isPreferred(a)) ||
         Number(a.cores === 0) - Number(b.cores === 0) ||
         (forFork ? a.forks - b.forks : 0) ||
@@ -152,6 +182,6 @@ export class Cluster {
 
   close(): void {
     this.#closed = true;
-    for (const link of [...this.#links, ...this.#retired]) link.close();
+    for (const link of [...this.#links, ...this.#retired, ...this.#seeds]) link.close();
   }
 }

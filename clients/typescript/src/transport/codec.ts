@@ -12,6 +12,6 @@ export function decode<T>(type: MessageFns<T>, message: Buffer): T {
   try {
     return type.decode(message);
   } catch (error) {
-    throw new Unreachable(`a malformed response: ${(error as Error).message}`, true, true);
+    throw new Unreachable('cut', `a malformed response: ${(error as Error).message}`);
   }
 }

@@ -8,9 +8,10 @@ import {
 } from 'node:http2';
 import type { Socket } from 'node:net';
 import type { Settings } from '../config.js';
-import { ForkwoodError } from '../errors.js';
+import type { ForkwoodError } from '../errors.js';
 import { Call } from './call.js';
 import { Unreachable } from './failure.js';
+import { Health } from './health.js';
 import { isLoopback, openSocket, shielded } from './socket.js';
 
 /**
@@ -18,6 +19,13 @@ import { isLoopback, openSocket, shielded } from './socket.js';
  * loop is not blamed on the server. That is why gRPC libraries' keep-alives are not used.
  */
 const TICKS = 8;
+/** After this many ticks of silence the server is passed over, and replayable forks start anew. */
+const SUSPECT_TICKS = 3;
+/** A ping waits behind the requests before it, which are given the time that this rate needs. */
+const SLOW_UPLINK_BYTES_PER_MS = 128;
+const MAX_DOUBLINGS = 4;
+/** A dial needs two round trips before its first byte, and a distant server must fit. */
+const DIAL_TICKS_AFTER_SILENCE = 2 * TICKS;
 /** A server keeps this much of a fork's responses for a resume, so no more may be on its way. */
 const STREAM_WINDOW_BYTES = 256 << 10;
 const CONNECTION_WINDOW_BYTES = 1 << 30;
@@ -32,11 +40,16 @@ export class Connection {
   #failGreeting: (error: ForkwoodError) => void = () => {};
   #ended: ForkwoodError | undefined;
   #timer: NodeJS.Timeout | undefined;
+  /** The shortest that a ping has taken. */
+  #roundTripMs = Number.POSITIVE_INFINITY;
+  /** What the present silence was given at its start. */
+  #graceTicks = 0;
   #secondOpinion: Connection | undefined;
 
   constructor(
     private readonly address: string,
     private readonly settings: Settings,
+    private readonly health: Health,
   ) {
     this.#socket = openSocket(address, settings).setNoDelay();
     this.#session = connectHttp2(`http://${address}`, {
@@ -57,11 +70,10 @@ export class Connection {
         if (this.#session.destroyed) return;
         if (!settings.tls && !isLoopback(this.#socket)) {
           const why = "a server beyond loopback needs `tls` in the client's settings";
-          return this.close(new ForkwoodError('permission_denied', `${address}: ${why}`));
+          return this.close(new Unreachable('distrusted', `${address}: ${why}`));
         }
         this.#session.setLocalWindowSize(CONNECTION_WINDOW_BYTES);
-        this.#session.ping((error) => {
-          if (error) return;
+        this.#ping(() => {
           this.#waiting.delete(this);
           resolve();
         });
@@ -75,9 +87,11 @@ export class Connection {
   }
 
   call(method: string, headers: OutgoingHttpHeaders): Call {
-    if (!this.isOpen) throw new Unreachable(`${this.address} has hung up`, false, false);
+    if (!this.isOpen) throw new Unreachable('not_sent', `${this.address} has hung up`);
     const stream = this.#session.request({
       ':method': 'POST',
+      // Node.js would drop the brackets of an IPv6 address.
+      ':authority': this.address,
       ':path': `/forkwood.v1.Forkwood/${method}`,
       'content-type': 'application/grpc',
       te: 'trailers',
@@ -91,6 +105,9 @@ export class Connection {
     };
     const call: Call = new Call(stream, watch, (error) => this.#ended ?? this.#explain(error));
     this.#calls.add(call);
+    stream.once('error', (error: NodeJS.ErrnoException) => {
+      if (error.code === 'ERR_HTTP2_OUT_OF_STREAMS') this.close(this.#explain(error));
+    });
     stream.once('close', () => this.#calls.delete(call));
     return call;
   }
@@ -112,9 +129,12 @@ export class Connection {
     const why = `${this.address}: ${error?.message.trim() ?? 'the connection was closed'}`;
     const greeting = this.#waiting.has(this);
     if (greeting && /SSL|TLS|CERT|SIGNATURE/.test(error?.code ?? '')) {
-      return new ForkwoodError('permission_denied', why);
+      return new Unreachable('distrusted', why);
     }
-    return new Unreachable(why, !greeting, error?.code === 'ECONNREFUSED');
+    const isDown =
+      error?.code === 'ECONNREFUSED' && !Object.hasOwn(this.settings.via, this.address);
+    if (isDown) return new Unreachable('down', why);
+    return new Unreachable(greeting ? 'not_sent' : 'cut', why);
   }
 
   #watch(): void {
@@ -129,6 +149,7 @@ export class Connection {
     const tick = () => {
       silentTicks = this.#socket.bytesRead === bytesRead ? silentTicks + 1 : 0;
       bytesRead = this.#socket.bytesRead;
+      if (silentTicks === 0 && !this.#waiting.has(this)) this.health.noteAnswer();
       if (this.#waiting.size === 0) {
         clearInterval(this.#timer);
         this.#timer = undefined;
@@ -142,20 +163,58 @@ export class Connection {
     this.#timer = setInterval(tick, this.settings.livenessMs / TICKS);
   }
 
-  #afterSilence(ticks: number, stillSilent: () => boolean): void {
-    const greeting = this.#waiting.has(this);
-    const giveUp = (gone: boolean) =>
-      this.close(new Unreachable(`${this.address} has fallen silent`, !greeting, gone));
-    // A tick may have passed unseen before the silence began, hence one fewer.
-    if (ticks >= TICKS - 1) giveUp(true);
-    if (greeting || this.#ended || this.#session.destroyed) return;
-    if (ticks === 1) this.#session.ping(() => {});
-    if (ticks === TICKS / 2) {
-      // If the server greets a new connection, only this one is dead, and forks can resume.
-      const fresh = new Connection(this.address, this.settings);
-      this.#secondOpinion = fresh;
-      const done = () => fresh.close(new Unreachable('it was only a probe', false, false));
-      void fresh.greeted.then(() => stillSilent() && giveUp(false)).then(done, done);
+  #afterSilence(silentTicks: number, stillSilent: () => boolean): void {
+    if (this.#waiting.has(this)) {
+      // A tick may have passed unseen before the silence began, hence one fewer.
+      if (silentTicks < (this.health.isSilent ? DIAL_TICKS_AFTER_SILENCE : TICKS - 1)) return;
+      this.health.noteSilence();
+      this.close(new Unreachable('not_sent', `${this.address} is silent`));
+      return;
     }
+    if (this.#ended || this.#session.destroyed || silentTicks === 0) return;
+    if (silentTicks === 1) {
+      this.#graceTicks = this.#explainedTicks();
+      this.#ping(() => {});
+    }
+    const ticks = silentTicks - this.#graceTicks;
+    const giveUp = () => this.close(new Unreachable('cut', `${this.address} has fallen silent`));
+    if (ticks === SUSPECT_TICKS) this.health.noteSilence();
+    if (ticks >= TICKS - 1) giveUp();
+    if (ticks === TICKS / 2) {
+      // If the server greets a new connection, only this one is dead.
+      const fresh = new Connection(this.address, this.settings, new Health());
+      this.#secondOpinion = fresh;
+      const replace = () => {
+        if (!stillSilent()) return;
+        this.health.replacements += 1;
+        this.health.noteAnswer();
+        giveUp();
+      };
+      const done = () => fresh.close(new Unreachable('not_sent', 'it was only a probe'));
+      void fresh.greeted.then(replace).then(done, done);
+    }
+  }
+
+  /** The silence that distance and this client's own upload explain. */
+  #explainedTicks(): number {
+    const unanswered = [...this.#calls].reduce((sum, call) => sum + call.unansweredBytes, 0);
+    // Flow control lets no more than a window be on its way.
+    const bytes = Math.min(unanswered, STREAM_WINDOW_BYTES);
+    const uploadMs =
+      (bytes << Math.min(this.health.replacements, MAX_DOUBLINGS)) / SLOW_UPLINK_BYTES_PER_MS;
+    const { livenessMs } = this.settings;
+    return Math.floor(((Math.min(this.#roundTripMs, livenessMs) + uploadMs) * TICKS) / livenessMs);
+  }
+
+  #ping(onPong: () => void): void {
+    const isGreeting = this.#waiting.has(this);
+    this.#session.ping((error, roundTripMs) => {
+      if (error) return;
+      this.#roundTripMs = Math.min(this.#roundTripMs, roundTripMs);
+      if (!isGreeting && roundTripMs < this.settings.livenessMs / TICKS)
+        this.health.replacements = 0;
+      this.health.noteAnswer();
+      onPong();
+    });
   }
 }

@@ -7,6 +7,7 @@ import type { Call } from './call.js';
 import { decode } from './codec.js';
 import { Connection } from './connection.js';
 import { Unreachable } from './failure.js';
+import { Health } from './health.js';
 
 /** What the first server has told of its cluster. All links of a client share one. */
 export interface ClusterFacts {
@@ -20,9 +21,9 @@ export class Link {
   forks = 0;
   /** What the server offers to clients. One that nobody has heard from yet counts as small. */
   cores = 1;
+  readonly health = new Health();
   #draw = Math.random();
   #connection: Connection | undefined;
-  #shunnedUntilMs = 0;
   #closed: ForkwoodError | undefined;
 
   constructor(
@@ -47,7 +48,7 @@ export class Link {
   async call(method: string, maxLagMs?: number): Promise<Call> {
     if (this.#closed) throw this.#closed;
     if (!this.#connection?.isOpen) {
-      this.#connection = new Connection(this.server.address, this.settings);
+      this.#connection = new Connection(this.server.address, this.settings, this.health);
     }
     const connection = this.#connection;
     await connection.greeted;
@@ -69,21 +70,8 @@ export class Link {
     return decode(reply, await call.expect());
   }
 
-  /** Puts the server last for a while, which varies so that its clients return one by one. */
-  shun(meanMs = 10_000): void {
-    this.#shunnedUntilMs = performance.now() + meanMs * (0.5 + Math.random());
-  }
-
-  forgive(): void {
-    this.#shunnedUntilMs = 0;
-  }
-
-  get isShunned(): boolean {
-    return this.#shunnedUntilMs > performance.now();
-  }
-
   close(): void {
-    this.#closed = new Unreachable('the client is closed', true, true);
-    this.#connection?.close(this.#closed);
+    this.#closed = new Unreachable('down', 'the client is closed');
+    this.#connection?.close(new Unreachable('cut', this.#closed.reason));
   }
 }

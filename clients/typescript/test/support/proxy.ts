@@ -8,12 +8,15 @@ import type { LocalCluster } from './cluster.js';
 interface Pair {
   client: Socket;
   server: Socket;
+  address: string;
 }
 
 export class Network implements AsyncDisposable {
   client!: Client;
   /** While set, new connections are hung up on. */
   down = false;
+  /** Like `down`, for the server with this address. */
+  unreachable: string | undefined;
   /** While set, new connections go to this address. */
   divertedTo: string | undefined;
   readonly #listeners: Server[] = [];
@@ -30,11 +33,15 @@ export class Network implements AsyncDisposable {
 
   async #listen(address: string): Promise<string> {
     const listener = createServer({ noDelay: true }, (client) => {
-      if (this.down) return void client.destroy();
+      if (this.down || address === this.unreachable) return void client.destroy();
       const { hostname, port } = new URL(`tcp://${this.divertedTo ?? address}`);
-      const pair = { client, server: connect({ host: hostname, port: +port, noDelay: true }) };
+      const pair = {
+        address,
+        client,
+        server: connect({ host: hostname, port: +port, noDelay: true }),
+      };
       this.#pairs.add(pair);
-      for (const socket of Object.values(pair)) {
+      for (const socket of [pair.client, pair.server]) {
         socket.on('error', () => {}).on('close', () => this.#cut(pair));
       }
       client.pipe(pair.server).pipe(client);
@@ -42,6 +49,10 @@ export class Network implements AsyncDisposable {
     this.#listeners.push(listener);
     await once(listener.listen(0, '127.0.0.1'), 'listening');
     return `127.0.0.1:${(listener.address() as AddressInfo).port}`;
+  }
+
+  #pairsTo(address: string | undefined): Pair[] {
+    return [...this.#pairs].filter((pair) => pair.address === (address ?? pair.address));
   }
 
   #cut(pair: Pair): void {
@@ -56,13 +67,13 @@ export class Network implements AsyncDisposable {
   }
 
   /** The open connections stay open, but what the servers send on them is lost. */
-  loseReplies(): void {
-    for (const { client, server } of this.#pairs) server.unpipe(client).resume();
+  loseReplies(address?: string): void {
+    for (const { client, server } of this.#pairsTo(address)) server.unpipe(client).resume();
   }
 
   /** Likewise for what the client sends. */
-  loseRequests(): void {
-    for (const { client, server } of this.#pairs) client.unpipe(server).resume();
+  loseRequests(address?: string): void {
+    for (const { client, server } of this.#pairsTo(address)) client.unpipe(server).resume();
   }
 
   async [Symbol.asyncDispose](): Promise<void> {

@@ -1,0 +1,52 @@
+// A fork's acknowledged changes, from which an equal fork can be made.
+
+import { isDeepStrictEqual } from 'node:util';
+import { errorFromWire, ForkwoodError } from '../errors.js';
+import type * as proto from '../generated/forkwood.js';
+import type { Pipeline } from '../pipeline.js';
+import type { Op, PendingOp } from '../request.js';
+
+const REPLAYED: Op['$case'][] = ['write', 'insert', 'checkpoint', 'revert', 'keep', 'publish'];
+
+interface Entry {
+  bytes: Uint8Array;
+  /** Set if the entry is a reading of the roots. */
+  roots?: proto.Roots;
+}
+
+export class Record {
+  readonly #entries: Entry[] = [];
+  #lastRoots: Entry | undefined;
+
+  note({ kind, bytes }: PendingOp, { answer }: proto.Answer): void {
+    if (!answer || answer.$case === 'error') return;
+    if (REPLAYED.includes(kind)) this.#entries.push({ bytes });
+    if (answer.$case === 'roots' && !this.#entries.at(-1)?.roots) {
+      this.#lastRoots = { bytes, roots: answer.value };
+      this.#entries.push(this.#lastRoots);
+    }
+  }
+
+  get length(): number {
+    return this.#entries.length;
+  }
+
+  /** Applies the changes, and checks the last roots that were read. */
+  async replay(on: Pipeline): Promise<void> {
+    const entries = this.#entries.filter((it) => !it.roots || it === this.#lastRoots);
+    await Promise.all(entries.map((entry) => apply(on, entry)));
+  }
+}
+
+function apply(on: Pipeline, { bytes, roots }: Entry): Promise<void> {
+  return new Promise((resolve, reject) => {
+    const settle = ({ answer }: proto.Answer) => {
+      const error = answer?.$case === 'error' ? errorFromWire(answer.value) : undefined;
+      if (error?.code === 'fork_not_found') reject(error);
+      else if (error || (roots && !isDeepStrictEqual(answer?.value, roots))) {
+        reject(new ForkwoodError('corrupt', `replay gave ${error?.message ?? 'other roots'}`));
+      } else resolve();
+    };
+    on.submit({ bytes, settle, reject });
+  });
+}

@@ -1,0 +1,252 @@
+// A fork that moves to another server when its own falls silent or loses it.
+
+import { isDeepStrictEqual } from 'node:util';
+import { Deferred } from '../batcher.js';
+import {
+  type Change,
+  type Channel,
+  Commit,
+  type CommitContent,
+  type Elsewhere,
+} from '../channel.js';
+import { errorFromWire, ForkwoodError, hasCode } from '../errors.js';
+import * as proto from '../generated/forkwood.js';
+import type { Pipeline } from '../pipeline.js';
+import { PendingOp } from '../request.js';
+import type { Link } from '../transport/link.js';
+import { Record } from './record.js';
+
+/** New forks that are made in a row, with no answer between them, before a loss is reported. */
+const MAX_REBUILDS = 3;
+
+export interface Spares extends Elsewhere {
+  open(block: number): Promise<Pipeline>;
+  /** Whether there is another server to turn to while one is silent. */
+  hasOthers(): boolean;
+}
+
+export class Replayer implements Channel {
+  readonly base: proto.Header;
+  inDoubt = false;
+
+  #current: Pipeline;
+  /** Why `#current` is of no more use. Its answers are then ignored. */
+  #loss: ForkwoodError | undefined;
+  readonly #record = new Record();
+  /** Operations that `#current` has and has not answered. A set keeps its order. */
+  readonly #forwarded = new Set<PendingOp>();
+  /** A commit or a close, which waits for all before it, and then whatever came after it. */
+  readonly #held: (PendingOp | Commit | 'close')[] = [];
+  /** Whether the first of `#held` has started. */
+  #isBusy = false;
+  /** Set while an attempt to commit waits for its verdict. Asks another server for it. */
+  #askAnother: (() => void) | undefined;
+  #rebuilding: Promise<void> | undefined;
+  #rebuildsInARow = 0;
+  #gone: ForkwoodError | undefined;
+  #won: proto.Header | undefined;
+  readonly #end = new Deferred<void>();
+
+  constructor(
+    first: Pipeline,
+    private readonly spares: Spares,
+  ) {
+    this.#current = first;
+    this.base = first.base;
+    first.link.health.onSilence.add(this.#onSilence);
+  }
+
+  get id(): Buffer {
+    return this.#current.id;
+  }
+
+  get link(): Link {
+    return this.#current.link;
+  }
+
+  get attempt(): Buffer {
+    return this.#current.attempt;
+  }
+
+  get ended(): Promise<void> {
+    return this.#end.promise;
+  }
+
+  submit(op: PendingOp): void {
+    if (this.#held.length > 0) this.#held.push(op);
+    else this.#forward(op);
+  }
+
+  commit(content: CommitContent, trustsIn: Change[]): Promise<proto.Header> {
+    const commit = new Commit(content, trustsIn);
+    this.#held.push(commit);
+    this.#startHeld();
+    return commit.promise;
+  }
+
+  close(): Promise<void> {
+    this.#held.push('close');
+    this.#startHeld();
+    return this.ended;
+  }
+
+  #forward(op: PendingOp): void {
+    if (this.#gone) {
+      op.reject(this.#gone);
+      return;
+    }
+    this.#forwarded.add(op);
+    if (this.#loss) this.#lose(this.#loss);
+    else this.#send(op);
+    if (this.link.health.isSilent) this.#onSilence();
+  }
+
+  #send(op: PendingOp): void {
+    const pipeline = this.#current;
+    const counts = () => pipeline === this.#current && !this.#loss;
+    const reject = (error: unknown) => counts() && this.#lose(error as ForkwoodError);
+    const settle = (answer: proto.Answer) => {
+      const error = answer.answer?.$case === 'error' ? answer.answer.value : undefined;
+      if (error?.code === proto.ErrorCode.FORK_NOT_FOUND) reject(errorFromWire(error));
+      if (!counts()) return;
+      this.#forwarded.delete(op);
+      this.#rebuildsInARow = 0;
+      this.#record.note(op, answer);
+      op.settle(answer);
+      this.#startHeld();
+    };
+    pipeline.submit({ bytes: op.bytes, settle, reject });
+  }
+
+  #startHeld(): void {
+    const [job] = this.#held;
+    if (!job || this.#isBusy || this.#forwarded.size > 0) return;
+    this.#isBusy = true;
+    const done =
+      job instanceof Commit
+        ? this.#commit(job).then(job.resolve, job.reject)
+        : this.#finish(new ForkwoodError('fork_not_found', 'it was closed'));
+    void done.then(() => {
+      this.#held.shift();
+      const next = this.#held.findIndex((held) => !(held instanceof PendingOp));
+      const ops = this.#held.splice(0, next < 0 ? this.#held.length : next);
+      for (const op of ops) this.#forward(op as PendingOp);
+      this.#isBusy = false;
+      this.#startHeld();
+    });
+  }
+
+  /** Tries on a new fork only once the log has barred the old one's attempt. */
+  async #commit({ content, trustsIn }: Commit): Promise<proto.Header> {
+    for (let tries = 0; !this.#won; tries++) {
+      while (this.#loss && !this.#gone && !this.inDoubt) await this.#rebuild();
+      if (this.#gone && !this.inDoubt) throw this.#gone;
+      try {
+        this.#won = await this.#verdict(content, trustsIn);
+        this.inDoubt = false;
+        void this.#finish(
+          new ForkwoodError('fork_not_found', `it became block ${this.#won.number}`),
+        );
+      } catch (error) {
+        this.inDoubt = hasCode(error, 'outcome_unknown');
+        if (hasCode(error, 'fork_not_found')) this.#loss = error;
+        if (!hasCode(error, 'not_committed', 'fork_not_found') || tries === MAX_REBUILDS)
+          throw error;
+      } finally {
+        this.#askAnother = undefined;
+      }
+    }
+    return this.#won;
+  }
+
+  /** One attempt's verdict: from the fork's server, or if that is silent, from any other. */
+  #verdict(content: CommitContent, trustsIn: Change[]): Promise<proto.Header> {
+    const { attempt } = this.#current;
+    const verdict = new Deferred<proto.Header>();
+    this.#current.commit(content, trustsIn).then(verdict.resolve, verdict.reject);
+    const askAnother = () =>
+      this.spares.outcome(attempt).then(verdict.resolve, (error) => {
+        if (this.#askAnother !== askAnother || hasCode(error, 'outcome_unknown')) return;
+        this.#loss = new ForkwoodError('fork_not_found', 'its server fell silent');
+        verdict.reject(error);
+      });
+    this.#askAnother = askAnother;
+    if (this.link.health.isSilent) this.#onSilence();
+    return verdict.promise;
+  }
+
+  readonly #onSilence = (): void => {
+    if (!this.spares.hasOthers()) return;
+    if (this.#askAnother) this.#askAnother();
+    else if (this.#forwarded.size > 0 && !this.inDoubt) void this.#rebuild();
+  };
+
+  #lose(why: ForkwoodError): void {
+    this.#loss = why;
+    // A commit may have won, so no second fork may exist.
+    if (this.inDoubt) this.#rejectForwarded(why);
+    else void this.#rebuild();
+  }
+
+  #rebuild(): Promise<void> {
+    this.#rebuilding ??= this.#makeSpare().then(
+      (spare) => {
+        this.#rebuilding = undefined;
+        this.#take(spare);
+      },
+      () => {
+        this.#rebuilding = undefined;
+        if (!this.#loss || this.inDoubt) return;
+        void (this.#rebuildsInARow < MAX_REBUILDS ? this.#rebuild() : this.#finish(this.#loss));
+      },
+    );
+    return this.#rebuilding;
+  }
+
+  async #makeSpare(): Promise<{ pipeline: Pipeline; replayed: number }> {
+    if (this.#loss && this.#rebuildsInARow++ >= MAX_REBUILDS) throw this.#loss;
+    const pipeline = await this.spares.open(this.base.number);
+    try {
+      if (!isDeepStrictEqual(pipeline.base, this.base)) {
+        throw new ForkwoodError('corrupt', 'its base is not the block that was forked');
+      }
+      const replayed = this.#record.length;
+      await this.#record.replay(pipeline);
+      return { pipeline, replayed };
+    } catch (error) {
+      void pipeline.close();
+      throw error;
+    }
+  }
+
+  /** Goes on with the spare, unless the old fork has answered first. */
+  #take({ pipeline, replayed }: { pipeline: Pipeline; replayed: number }): void {
+    const isFree = !this.#gone && !this.inDoubt && !this.#askAnother && !this.#won;
+    const isNeeded = this.#loss || this.link.health.isSilent;
+    if (!isFree || !isNeeded || replayed < this.#record.length) {
+      void pipeline.close();
+      if (isFree && isNeeded) void this.#rebuild();
+      return;
+    }
+    this.link.health.onSilence.delete(this.#onSilence);
+    void this.#current.close();
+    [this.#current, this.#loss] = [pipeline, undefined];
+    this.link.health.onSilence.add(this.#onSilence);
+    for (const op of this.#forwarded) this.#send(op);
+  }
+
+  #rejectForwarded(why: ForkwoodError): void {
+    for (const op of this.#forwarded) op.reject(why);
+    this.#forwarded.clear();
+    this.#startHeld();
+  }
+
+  async #finish(why: ForkwoodError): Promise<void> {
+    this.#gone ??= why;
+    this.link.health.onSilence.delete(this.#onSilence);
+    this.#rejectForwarded(why);
+    const closed = this.#current.close();
+    if (!this.link.health.isSilent) await closed;
+    this.#end.resolve();
+  }
+}
