@@ -52,7 +52,8 @@ impl Node {
 
 /// Forks that share their writes count once, but each one's commit is a copy of its own.
 pub(crate) async fn room_for_commit(fork: &Arc<Holder>, extent: Extent) -> Result<Permit> {
-    let room = fork.reserve(Class::Commit, Use::Work, commit_bytes(extent), 0);
+    let bytes = commit_bytes(extent).max(extent.proof_bytes.min(fork.account.sizes().block_bytes));
+    let room = fork.reserve(Class::Commit, Use::Work, bytes, 0);
     let full = |_| Code::Overloaded.because("other work fills the server's memory");
     timeout(COMMIT_MEMORY_TIMEOUT, room).await.map_err(full)?
 }

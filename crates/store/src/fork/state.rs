@@ -156,10 +156,12 @@ impl State {
         let is_done = self.is_published && self.drafting.strong_count() > 0;
         let Some(publisher) = self.owner.publisher().filter(|_| !is_done) else { return Ok(()) };
         let trees = self.view.roots().await?;
-        let (drafting, ends) = self.view.publish(trees, publisher, Share::current()).await;
-        self.drafting = Arc::downgrade(&drafting);
-        self.published = ends;
-        self.is_published = true;
+        if let Some((drafting, ends)) = self.view.publish(trees, publisher, Share::current()).await
+        {
+            self.drafting = Arc::downgrade(&drafting);
+            self.published = ends;
+            self.is_published = true;
+        }
         Ok(())
     }
 

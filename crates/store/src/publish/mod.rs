@@ -12,6 +12,7 @@ mod payload;
 mod receive;
 
 use crate::drafts::Drafting;
+use crate::forest::Forest;
 use crate::pace::{self, Background, Share};
 use crate::peers::{Link, PeerId};
 use crate::trail::Cursor;
@@ -19,7 +20,7 @@ use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Result, TreeState};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
@@ -37,6 +38,8 @@ pub(crate) struct Announcement {
     publisher: String,
     pub base: BlockNumber,
     trees: Vec<TreeState>,
+    /// About what it takes of a server's memory, besides its segments.
+    bytes: u64,
 }
 
 #[derive(Default)]
@@ -58,6 +61,41 @@ struct Publication {
     ends: Arc<Mutex<Vec<Cursor>>>,
     /// Set once this server has started on the block's layer.
     drafting: OnceLock<Weak<Drafting>>,
+    /// The store's meter for forks, which it counts against.
+    meter: Arc<AtomicU64>,
+}
+
+impl Publication {
+    fn new(
+        forest: &Forest,
+        announcement: Announcement,
+        share: Share,
+        payloads: Vec<Background<Result<Bytes>>>,
+    ) -> Arc<Self> {
+        forest.fork_bytes.fetch_add(announcement.bytes, Relaxed);
+        Arc::new(Self {
+            announcement,
+            since: Instant::now(),
+            share,
+            payloads,
+            ends: Arc::default(),
+            drafting: OnceLock::new(),
+            meter: forest.fork_bytes.clone(),
+        })
+    }
+}
+
+impl Drop for Publication {
+    fn drop(&mut self) {
+        self.meter.fetch_sub(self.announcement.bytes, Relaxed);
+    }
+}
+
+impl Forest {
+    /// A publication only saves time, so it must leave room for the forks.
+    fn has_room_to_publish(&self, bytes: u64) -> bool {
+        self.has_memory_to_spare() && bytes <= self.options.forks_spare_bytes
+    }
 }
 
 impl Publications {

@@ -12,8 +12,7 @@ use crate::view::View;
 use bytes::Bytes;
 use forkwood_trees::{Error, Result, TreeState};
 use futures::future::{join_all, try_join_all};
-use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::sync::Arc;
 
 /// A larger block is bulk work for other servers, and waits for its commit. Padding counts a
 /// quarter, since it takes memory until it is run.
@@ -21,15 +20,20 @@ const MAX_SENT_CHANGES: u64 = 1 << 18;
 
 impl View {
     /// Publishes a view that is hashed and has these `trees`. On return every fork of this server
-    /// can follow it. Gives the making of its layer, and the ends of the published segments.
+    /// can follow it. Gives the making of its layer, and the ends of the published segments, or
+    /// `None` if there is no memory for that.
     pub async fn publish(
         &self,
         trees: Vec<TreeState>,
         publisher: &str,
         share: Share,
-    ) -> (Arc<Drafting>, Vec<Cursor>) {
+    ) -> Option<(Arc<Drafting>, Vec<Cursor>)> {
         let (block, forest) = (&self.block, &self.block.forest);
         let (base, extent) = (block.header.number, self.extent());
+        if !forest.has_room_to_publish(extent.proof_bytes) {
+            tracing::warn!(publisher, %base, "a block was not published, for want of memory");
+            return None;
+        }
         let link = forest.publications.link.get();
         let link = link.filter(|_| extent.changes + extent.padding / 4 <= MAX_SENT_CHANGES);
         let gather = |cursor: &Cursor| {
@@ -42,15 +46,10 @@ impl View {
             publisher: publisher.into(),
             base,
             trees: trees.clone(),
+            bytes: extent.proof_bytes,
         };
-        let publication = Arc::new(Publication {
-            announcement: announcement.clone(),
-            since: Instant::now(),
-            share: share.clone(),
-            payloads: payloads.clone(),
-            ends: Arc::default(),
-            drafting: OnceLock::new(),
-        });
+        let publication =
+            Publication::new(forest, announcement.clone(), share.clone(), payloads.clone());
         let replaced = admit(&mut forest.publications.live.lock(), publication.clone());
         forest.drafts.forget(replaced);
         if let Some((_, link)) = link {
@@ -71,7 +70,7 @@ impl View {
         let job = Background::start(Some(share), copy.prove_published(trees.clone(), payloads));
         let drafting = forest.drafts.add(Drafting { base, trees, job });
         publication.drafting.get_or_init(|| Arc::downgrade(&drafting));
-        (drafting, ends)
+        Some((drafting, ends))
     }
 
     /// [`View::prove`] with the very multiproofs that other servers get, if they get any.

@@ -14,9 +14,9 @@ use bytes::Bytes;
 use forkwood_trees::{Code, Error, Result, TreeId, TreeState};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// Payloads spread along a tree of servers, so that none sends them more often than this.
 const FAN_OUT: usize = 4;
@@ -53,7 +53,7 @@ impl Forest {
         if announcement.origin == *me || announcement.trees.len() != self.genesis.trees.len() {
             return Err(gone());
         }
-        if !self.has_memory_to_spare() {
+        if !self.has_room_to_publish(announcement.bytes) {
             return Err(Code::Overloaded.because("there is no memory to spare for a publication"));
         }
         let earlier = live.iter().find(|it| it.announcement.publisher == announcement.publisher);
@@ -65,14 +65,8 @@ impl Forest {
             let fetching = link.runtime.spawn(fetch);
             Background::start(Some(share.clone()), async { fetching.await.map_err(|_| gone())? })
         };
-        let publication = Arc::new(Publication {
-            payloads: self.trees().map(start).collect(),
-            announcement,
-            since: Instant::now(),
-            share,
-            ends: Arc::default(),
-            drafting: OnceLock::new(),
-        });
+        let payloads = self.trees().map(start).collect();
+        let publication = Publication::new(self, announcement, share, payloads);
         let replaced = admit(&mut live, publication.clone());
         drop(live);
         self.drafts.forget(replaced);

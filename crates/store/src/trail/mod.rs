@@ -41,6 +41,12 @@ use std::time::{Duration, Instant};
 
 /// Changes copied under one hold of a segment's lock.
 const CHANGES_A_STEP: u32 = 2048;
+/// An old group's leaves, in a multiproof, in its encoding and in the layer.
+const PROVED_GROUP_BYTES: u64 = 1400;
+/// One level of its path: a sibling, a pair of a partial tree, and a node of the layer.
+const PROVED_LEVEL_BYTES: u64 = 160;
+/// A new leaf's record, key and share of the nodes.
+const LAYER_LEAF_BYTES: u64 = 200;
 const MAX_ROOTED: usize = 1024;
 const MAX_LINGERING: usize = 8;
 /// Long enough for a slot's commit to arrive after the validators here have closed their forks.
@@ -223,6 +229,16 @@ impl Cursor {
         let apart = added * u64::from((1 + padding / added.max(1)).ilog2());
         let hashes = 2 * added + apart + scattered * u64::from(unshared + 2);
         changes * (log::CHANGE_BYTES + 2 * node::NODE_BYTES) + hashes * node::HASH_BYTES
+    }
+
+    /// About what its proof, its layer and a publication's payload take together.
+    pub fn proof_bytes(&self, base_size: u64) -> u64 {
+        let changes = u64::from(self.change_count());
+        let added = self.size - base_size - u64::from(self.padding);
+        let groups = (changes - added).min(base_size / 4);
+        let levels = u32::from(top_level(base_size)).saturating_sub(groups.max(1).ilog2());
+        groups * (PROVED_GROUP_BYTES + u64::from(levels) * PROVED_LEVEL_BYTES)
+            + added * LAYER_LEAF_BYTES
     }
 
     /// What the segments that it keeps alive hold besides its own changes.

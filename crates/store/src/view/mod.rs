@@ -37,6 +37,8 @@ pub struct Extent {
     /// Writes of a leaf, new or old. A new key in an indexed tree makes two.
     pub changes: u64,
     pub padding: u64,
+    /// About the memory that proving it takes.
+    pub proof_bytes: u64,
 }
 
 impl View {
@@ -74,6 +76,7 @@ impl View {
             extent.new_leaves += cursor.size - self.block.size(cursor.tree) - padding;
             extent.changes += u64::from(cursor.change_count());
             extent.padding += padding;
+            extent.proof_bytes += cursor.proof_bytes(self.block.size(cursor.tree));
         }
         extent
     }
