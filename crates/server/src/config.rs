@@ -1,5 +1,6 @@
 //! One server's settings.
 
+use crate::credentials::Revoked;
 use crate::sizes::Sizes;
 use forkwood_client::{TlsFiles, read_settings};
 use forkwood_disk::Disk;
@@ -45,7 +46,7 @@ pub struct ServerConfig {
     pub tls: Option<TlsFiles>,
     /// Identities whose certificates this server refuses, such as those of removed servers.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub revoked: BTreeSet<String>,
+    pub revoked: BTreeSet<Revoked>,
     /// Without it the server holds the whole base.
     pub spread: Option<Spread>,
     #[serde(default)]

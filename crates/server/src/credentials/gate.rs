@@ -1,6 +1,6 @@
 //! The server's end of TLS: who gets in, and until when.
 
-use super::Identity;
+use super::{Identity, Revoked};
 use crate::ServerConfig;
 use forkwood_client::{in_file, wire::Socket};
 use forkwood_trees::Result;
@@ -13,7 +13,7 @@ use tokio_rustls::{
 
 pub(crate) struct Gate {
     tls: TlsAcceptor,
-    revoked: BTreeSet<String>,
+    revoked: BTreeSet<Revoked>,
     own: Identity,
 }
 
@@ -32,7 +32,7 @@ impl Gate {
         let socket = self.tls.accept(socket).await?;
         let certificate = socket.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let identity = Identity::from_certificate(certificate.ok_or(io::ErrorKind::InvalidData)?);
-        if self.revoked.contains(&identity.name) {
+        if self.revoked.iter().any(|entry| entry.names(&identity.name)) {
             return Err(io::Error::other(format!("{:?} is revoked", identity.name)));
         }
         Ok((identity, socket))

@@ -76,7 +76,7 @@ async fn a_client_without_the_clusters_certificate_is_turned_away() {
 async fn a_revoked_identity_is_turned_away_whatever_its_role() {
     let mut cluster = Cluster::of(1).await;
     cluster.stop(1).await;
-    cluster.configs[0].revoked.insert("gone".into());
+    cluster.configs[0].revoked.insert("gone".to_owned().try_into().unwrap());
     cluster.start(1);
     for role in Access::ALL {
         cluster.client("stays", role).await;
