@@ -6,9 +6,9 @@ use crate::{
     servers::Link,
 };
 use forkwood_trees::{
-    Answer, AttemptId, BatchWitness, BlockNumber, Code, Error, ExpectedRoots, Field, ForkId,
+    Answer, AttemptId, BatchWitness, BlockNumber, Code, Entry, Error, ExpectedRoots, Field, ForkId,
     Header, Item, Leaf, LeafIndex, LowLeaf, Op, Read, Result, SequentialWitness, TreeId, TreeState,
-    WitnessKind, Write,
+    Values, WitnessKind, Write,
 };
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -120,6 +120,14 @@ impl Fork {
         }
         fn find(tree: TreeId, values: Vec<Field>, from: LeafIndex) -> Vec<Option<LeafIndex>> {
             Read::Find { tree, values, from }, Answer::Find(indices) => indices
+        }
+        /// Each key's leaf or low leaf. With `paths`, each is a proof.
+        fn get(tree: TreeId, keys: Vec<Field>, paths: bool) -> Vec<Entry> {
+            Read::Get { tree, keys, paths }, Answer::Get(entries) => entries
+        }
+        /// Each key's value, or `None` if the tree lacks it.
+        fn values(tree: TreeId, keys: Vec<Field>) -> Values {
+            Read::Values { tree, keys }, Answer::Values(values) => values
         }
         fn leaf_block(tree: TreeId, indices: Vec<LeafIndex>) -> Vec<Option<BlockNumber>> {
             Read::LeafBlock { tree, indices }, Answer::LeafBlock(blocks) => blocks

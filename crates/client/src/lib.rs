@@ -21,6 +21,7 @@ mod chain;
 mod client;
 mod config;
 mod connection;
+mod executor;
 mod fork;
 mod pipeline;
 mod placement;
@@ -43,6 +44,7 @@ pub mod proto {
 pub use chain::TipSubscription;
 pub use client::Client;
 pub use config::{ClientConfig, in_file, read_settings};
+pub use executor::{ExecutorView, Fetches, KeyList, ViewOptions};
 pub use fork::Fork;
 pub use proto::{ForkInfo, Server, ServerStatus, admin_request::Command as AdminCommand};
 pub use replay::ReplayableFork;

@@ -58,7 +58,7 @@ impl Draw {
     fn op(&mut self) -> Op {
         let (tree, index) = (TreeId(self.0.random()), LeafIndex(self.number()));
         let batch = WitnessKind::Batch { subtree_height: self.below(3) as u8 };
-        match self.below(13) {
+        match self.below(18) {
             0 => Read::Roots.into(),
             1 => Read::Sizes.into(),
             2 => Read::Leaf { tree, index }.into(),
@@ -71,12 +71,23 @@ impl Draw {
             9 => Op::Insert { tree, items: self.items(), witness: batch },
             10 => Op::Checkpoint,
             11 => Op::Revert,
+            12 => Read::Get { tree, keys: self.many(Self::field), paths: self.0.random() }.into(),
+            13 => Read::Values { tree, keys: self.many(Self::field) }.into(),
+            14 => {
+                let keys = SharedKeys::Listed(self.many(Self::field).into());
+                Read::SharedValues { tree, keys }.into()
+            }
+            15 => {
+                let keys = SharedKeys::Named(KeysDigest::of(&self.many(Self::field)));
+                Read::SharedValues { tree, keys }.into()
+            }
+            16 => Op::Publish,
             _ => Op::Keep,
         }
     }
 
     fn answer(&mut self) -> Result<Answer> {
-        Ok(match self.below(13) {
+        Ok(match self.below(16) {
             0 => Answer::Roots(self.many(|d| TreeState { root: d.field(), size: d.number() })),
             1 => Answer::Sizes(self.many(Self::number)),
             2 => Answer::Leaf(Some(self.leaf())),
@@ -100,6 +111,17 @@ impl Draw {
                 subtree_path: self.many(Self::field),
             }),
             11 => Answer::Depth(self.below(3) as u32),
+            12 => {
+                let entry = |Witness { index, leaf, path }| Entry {
+                    index,
+                    present: index.0 % 2 == 0,
+                    leaf,
+                    path,
+                };
+                Answer::Get(self.witnesses().into_iter().map(entry).collect())
+            }
+            13 => Answer::Values(self.many(|d| d.maybe().map(|_| d.field())).into()),
+            14 => Answer::KeysUnknown,
             _ => return Err(Code::DuplicateKey.because("twice")),
         })
     }

@@ -105,3 +105,28 @@ fn a_genesis_file_gives_the_trees_and_its_mistakes_are_located() {
     shell.write("g.toml", genesis.replace('4', "99"));
     shell.fails("run --genesis g.toml", &["g.toml", "\"log\"", "height"]);
 }
+
+#[test]
+fn get_is_a_low_leaf_with_its_leaf_and_path() {
+    let shell = Shell::with_cluster("--voters 1");
+    let on = |op: &str, key: &str, value: Value| json!({"op": op, "fork": "a", "tree": "public_data", key: value});
+    let mut with_paths = on("get", "keys", json!(["0x500", "0x501"]));
+    with_paths["paths"] = true.into();
+    let lines = [
+        json!({"op": "fork", "name": "a"}),
+        json!({"op": "write", "fork": "a", "leaves": {"public_data": [["0x500", "0x7"]]}}),
+        on("leaf", "index", 128.into()),
+        with_paths,
+        on("path", "index", 128.into()),
+        on("get", "keys", json!(["0x500"])),
+        json!({"op": "get", "block": 0, "tree": "notes", "keys": []}),
+    ];
+    for target in ["", support::CLUSTER] {
+        let answers = shell.script(target, &lines);
+        let (leaf, path) = (&answers[2]["leaf"], &answers[4]["path"]);
+        let entry = |present| json!({"index": 128, "present": present, "leaf": leaf, "path": path});
+        assert_eq!(answers[3], json!({"entries": [entry(true), entry(false)]}));
+        assert_eq!(answers[5], json!({"entries": [{"index": 128, "present": true, "leaf": leaf}]}));
+        assert_eq!(answers[6]["error"], "invalid_argument");
+    }
+}

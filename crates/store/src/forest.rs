@@ -1,5 +1,7 @@
 //! The stored trees that all views of one store share: the base, the layers and their indexes.
 
+pub(crate) mod shared_batches;
+
 use crate::base::Base;
 use crate::block::{GroupHashes, Shortcuts};
 use crate::drafts::Drafts;
@@ -11,6 +13,7 @@ use arc_swap::ArcSwap;
 use forkwood_trees::{BlockNumber, Code, Genesis, Result, TreeHasher, TreeId, TreeSpec};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
+use shared_batches::SharedBatches;
 use std::panic::resume_unwind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -23,6 +26,7 @@ pub(crate) struct Forest {
     pub group_hashes: GroupHashes,
     pub publications: Publications,
     pub drafts: Drafts,
+    pub shared_batches: SharedBatches,
     pub proofs_failed: AtomicU64,
     /// The memory that forks hold.
     pub fork_bytes: Arc<AtomicU64>,
@@ -82,6 +86,7 @@ impl Forest {
             group_hashes: GroupHashes::new(options.hash_cache_bytes),
             publications: Publications::default(),
             drafts: Drafts::default(),
+            shared_batches: SharedBatches::new(options.hash_cache_bytes / 8),
             proofs_failed: AtomicU64::new(0),
             fork_bytes: Arc::default(),
             hashers: genesis.trees.iter().map(TreeHasher::new).collect(),

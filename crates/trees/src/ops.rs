@@ -1,6 +1,7 @@
 //! The operations on a view, and their answers.
 
 use crate::{BlockNumber, Field, Item, Leaf, LeafIndex, TreeId, TreeState, Witness};
+use crate::{Entry, SharedKeys, Values};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -34,6 +35,24 @@ pub enum Read {
     LeafBlock {
         tree: TreeId,
         indices: Vec<LeafIndex>,
+    },
+    /// Each key's leaf or low leaf, which with its path proves that the tree has or lacks the key.
+    /// This and the next two take indexed trees only.
+    Get {
+        tree: TreeId,
+        keys: Vec<Field>,
+        paths: bool,
+    },
+    /// The compact form of [`Read::Get`].
+    Values {
+        tree: TreeId,
+        keys: Vec<Field>,
+    },
+    /// [`Read::Values`] **of a fork's base**, for keys that are public. The server keeps the answer
+    /// for whoever asks next. Answered by [`Answer::Values`] or [`Answer::KeysUnknown`].
+    SharedValues {
+        tree: TreeId,
+        keys: SharedKeys,
     },
 }
 
@@ -116,6 +135,10 @@ pub enum Answer {
     Batch(BatchWitness),
     /// The checkpoints that are open afterwards.
     Depth(u32),
+    Get(Vec<Entry>),
+    Values(Values),
+    /// The server does not know the keys of that digest, so list them.
+    KeysUnknown,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

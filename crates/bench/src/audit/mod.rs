@@ -161,11 +161,11 @@ async fn audit_view(
             }
             let right = match &read {
                 Read::Roots => Answer::Roots(trees.iter_mut().map(PartialTree::state).collect()),
-                Read::Sizes | Read::LeafBlock { .. } => bail!("{read:?} is never sampled"),
                 Read::Leaf { tree, .. }
                 | Read::Path { tree, .. }
                 | Read::LowLeaf { tree, .. }
                 | Read::Find { tree, .. } => trees[tree.at()].answer(&read)?,
+                _ => bail!("{read:?} is never sampled"),
             };
             if answer != right {
                 faults.push(format!(

@@ -4,7 +4,8 @@ mod merkle;
 mod tree;
 
 use forkwood_trees::{
-    Answer, BlockNumber, Code, Genesis, Leaf, LeafIndex, Op, Read, TreeId, TreeState, WitnessKind,
+    Answer, BlockNumber, Code, Entry, Field, Genesis, Leaf, LeafIndex, LowLeaf, Op, Read, TreeId,
+    TreeState, WitnessKind,
 };
 use tree::Tree;
 
@@ -45,6 +46,13 @@ impl View {
                 let tree = tree(id)?;
                 Answer::Find(values.iter().map(|&value| tree.find(value, *from)).collect())
             }
+            Read::Get { tree: id, keys, paths } => Answer::Get(entries(tree(id)?, keys, *paths)?),
+            Read::Values { tree: id, keys } => {
+                let entries = entries(tree(id)?, keys, false)?.into_iter();
+                Answer::Values(entries.map(|e| e.present.then_some(e.leaf.value)).collect())
+            }
+            // The model of a fork does not keep its base, so the load must not send this.
+            Read::SharedValues { .. } => return Err(Code::InvalidArgument),
             Read::LeafBlock { tree: id, indices } => {
                 Answer::LeafBlock(indices.iter().map(|&index| added_by(*id, index)).collect())
             }
@@ -92,4 +100,15 @@ impl View {
     fn depth(&self) -> Answer {
         Answer::Depth(self.checkpoints.len() as u32)
     }
+}
+
+fn entries(tree: &Tree, keys: &[Field], paths: bool) -> Result<Vec<Entry>, Code> {
+    // An append-only tree refuses even an empty list.
+    tree.low_leaf(Field::ZERO)?;
+    let entry = |key: &Field| {
+        let LowLeaf { index, present } = tree.low_leaf(*key)?;
+        let leaf = tree.leaf(index)?.expect("a low leaf is below the size");
+        Ok(Entry { index, present, leaf, path: if paths { tree.path(index)? } else { Vec::new() } })
+    };
+    keys.iter().map(entry).collect()
 }

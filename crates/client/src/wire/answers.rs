@@ -1,14 +1,15 @@
 //! The encoding of `Answer`.
 
 use super::{
-    MAX_WITNESSED_ITEMS,
+    MAX_LOOKUPS, MAX_WITNESSED_ITEMS,
+    get::{decode_values, encode_values},
     ops::{decode_items, encode_items},
     protobuf::{Writer, list, malformed, numbers, one_of, parse},
 };
 use crate::proto;
 use forkwood_trees::{
-    Answer, BatchWitness, BlockNumber, Leaf, LeafIndex, LowLeaf, Result, SequentialWitness, TreeId,
-    Witness,
+    Answer, BatchWitness, BlockNumber, Entry, Leaf, LeafIndex, LowLeaf, Result, SequentialWitness,
+    TreeId, Witness,
 };
 
 /// -1 as a `sfixed64`.
@@ -50,6 +51,8 @@ pub(super) fn decode_answer(message: &[u8]) -> Result<Result<Answer>> {
         }
         11 => Answer::Depth(value.uint()?.try_into().map_err(|_| malformed("bad depth"))?),
         12 => Answer::Leaf(None),
+        13 => Answer::Get(list(value.bytes()?, 1, MAX_LOOKUPS, decode_entry)?),
+        14 => decode_values(value.bytes()?)?,
         15 => return Ok(Err(value.message::<proto::Error>()?.into())),
         _ => return Err(malformed("unknown answer")),
     }))
@@ -63,6 +66,12 @@ fn decode_leaf(message: &[u8]) -> Result<Leaf> {
         next_key: next_key.field()?,
         next_index: LeafIndex(next_index.uint()?),
     })
+}
+
+fn decode_entry(message: &[u8]) -> Result<Entry> {
+    let [index, leaf, path, present] = parse(message)?;
+    let (index, leaf) = (LeafIndex(index.uint()?), decode_leaf(leaf.bytes()?)?);
+    Ok(Entry { index, present: present.uint()? != 0, leaf, path: path.fields()? })
 }
 
 fn decode_witnesses(message: &[u8], tag: u64) -> Result<Vec<Witness>> {
@@ -83,6 +92,8 @@ pub(super) fn answer_bytes(answer: &Result<Answer>) -> usize {
         Ok(Answer::LeafBlock(found)) => 8 * found.len(),
         Ok(Answer::Sequential(w)) => witnesses(&w.low_leaves) + witnesses(&w.insertions),
         Ok(Answer::Batch(w)) => witnesses(&w.low_leaves) + 72 * w.sorted_leaves.len() + 2048,
+        Ok(Answer::Get(all)) => all.first().map_or(0, |e| 136 + 32 * e.path.len()) * all.len(),
+        Ok(Answer::Values(values)) => values.len() + 32 * values.iter().flatten().count(),
         Ok(Answer::Written | Answer::Depth(_) | Answer::LowLeaf(_)) => 0,
         _ => 112,
     }
@@ -123,6 +134,9 @@ pub(super) fn encode_answer(w: &mut Writer, answer: &Result<Answer>) {
         }),
         Answer::Depth(depth) => w.uint(11, (*depth).into()),
         Answer::Leaf(None) => w.bytes(12, &[]),
+        Answer::Get(entries) => w.nested(13, |w| entries.iter().for_each(|e| encode_entry(w, e))),
+        Answer::Values(values) => w.nested(14, |w| encode_values(w, values)),
+        Answer::KeysUnknown => w.nested(14, |w| w.uint(3, 1)),
     }
 }
 
@@ -133,6 +147,15 @@ fn encode_leaf(w: &mut Writer, leaf: &Leaf) {
         }
     }
     w.uint(4, leaf.next_index.0);
+}
+
+fn encode_entry(w: &mut Writer, entry: &Entry) {
+    w.nested(1, |w| {
+        w.uint(1, entry.index.0);
+        w.nested(2, |w| encode_leaf(w, &entry.leaf));
+        w.fields(3, entry.path.iter());
+        w.uint(4, entry.present.into());
+    });
 }
 
 fn encode_witnesses(w: &mut Writer, tag: u8, witnesses: &[Witness]) {

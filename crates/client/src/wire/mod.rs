@@ -6,6 +6,7 @@
 mod answers;
 mod convert;
 mod framing;
+mod get;
 mod messages;
 mod ops;
 mod protobuf;
@@ -17,7 +18,7 @@ pub use messages::{Request, RequestBody, Response, ResponseBody, encode_ops, fra
 pub use ops::{WireOp, WriteDigest, decode_op, decode_write, is_worth_a_digest, require_values};
 pub use socket::{Counted, Socket, Traffic};
 
-use forkwood_trees::{Code, Op, Read, Result};
+use forkwood_trees::{Code, Op, Read, Result, SharedKeys};
 use std::ops::Add;
 
 pub const FORK_PATH: &str = "/forkwood.v1.Forkwood/Fork";
@@ -34,10 +35,13 @@ pub const MAX_REQUEST_BYTES: usize = 128 << 20;
 /// Above the largest answer that the other limits allow.
 pub const MAX_RESPONSE_BYTES: usize = 255 << 20;
 pub const MAX_OPS: usize = 1024;
-/// Items in one request's inserts, whose answers are a hundred times their size.
+/// Items in one request's inserts, and keys whose paths it gets, whose answers are a hundred times their size.
 pub const MAX_WITNESSED_ITEMS: usize = 1 << 16;
-/// Values and indices in one request's `find` and `leaf_block` reads.
+/// Values and indices in one request's `find` and `leaf_block` reads. Each takes 8 bytes to answer.
 pub const MAX_LOOKUPS: usize = 1 << 21;
+/// The look-ups that a key of `get` counts as, by the size of its answer.
+const LOOKUPS_PER_LEAF: usize = 17;
+const LOOKUPS_PER_VALUE: usize = 5;
 
 // Fixed windows, the connection's large enough for all its streams: with HTTP/2's defaults, one
 // stream that nobody reads hangs the others.
@@ -71,6 +75,19 @@ impl Weight {
             Op::Read(Read::LeafBlock { indices, .. }) => {
                 Self { lookups: indices.len(), ..with(8 * indices.len()) }
             }
+            Op::Read(Read::Get { keys, paths: true, .. }) => {
+                Self { witnessed_items: keys.len(), ..with(32 * keys.len()) }
+            }
+            Op::Read(Read::Get { keys, .. }) => {
+                Self { lookups: LOOKUPS_PER_LEAF * keys.len(), ..with(32 * keys.len()) }
+            }
+            Op::Read(Read::Values { keys, .. }) => {
+                Self { lookups: LOOKUPS_PER_VALUE * keys.len(), ..with(32 * keys.len()) }
+            }
+            Op::Read(Read::SharedValues { keys, .. }) => {
+                let listed = if let SharedKeys::Listed(keys) = keys { keys.len() } else { 0 };
+                Self { lookups: LOOKUPS_PER_VALUE * keys.count(), ..with(32 * listed) }
+            }
             _ => one,
         }
     }
@@ -86,8 +103,8 @@ impl Weight {
         let limits = [
             ("ops", self.ops, MAX_OPS),
             ("bytes", self.request_bytes, MAX_REQUEST_BYTES),
-            ("inserted items", self.witnessed_items, MAX_WITNESSED_ITEMS),
-            ("look-ups", self.lookups, MAX_LOOKUPS),
+            ("inserted items and paths of keys", self.witnessed_items, MAX_WITNESSED_ITEMS),
+            ("look-ups (a value counts as 5 and a leaf as 17)", self.lookups, MAX_LOOKUPS),
         ];
         match limits.into_iter().find(|(_, given, limit)| given > limit) {
             None => Ok(()),

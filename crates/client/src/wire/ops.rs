@@ -1,5 +1,6 @@
 //! The encoding of `Op`.
 
+use super::get::{decode_get, encode_get, encode_get_shared, encode_get_values};
 use super::protobuf::{Value, Writer, each, list, malformed, numbers, one_of, parse_exactly};
 use forkwood_trees::{Code, Field, Item, LeafIndex, Op, Read, Result, TreeId, WitnessKind, Write};
 
@@ -48,6 +49,7 @@ pub fn decode_op(message: &[u8]) -> Result<WireOp<'_>> {
             return digest.map(WireOp::KnownWrite);
         }
         14 => empty(Op::Publish)?,
+        15 => Op::Read(decode_get(body)?),
         _ => return Err(malformed("unknown op")),
     }))
 }
@@ -182,5 +184,8 @@ fn encode_read(w: &mut Writer, read: &Read) {
         Read::LeafBlock { tree, indices } => {
             on(w, 7, tree, |w| w.numbers(2, indices.iter().map(|index| index.0)));
         }
+        Read::Get { tree, keys, paths } => on(w, 15, tree, |w| encode_get(w, keys, *paths)),
+        Read::Values { tree, keys } => on(w, 15, tree, |w| encode_get_values(w, keys)),
+        Read::SharedValues { tree, keys } => on(w, 15, tree, |w| encode_get_shared(w, keys)),
     }
 }

@@ -1,7 +1,7 @@
 //! The JSON shape of each answer.
 
 use forkwood_trees::{
-    Answer, BlockNumber, Code, Error, Field, Genesis, Header, Height, Item, Leaf, LeafIndex,
+    Answer, BlockNumber, Code, Entry, Error, Field, Genesis, Header, Height, Item, Leaf, LeafIndex,
     LowLeaf, Op, Read, TreeId, TreeKind, TreeState, Witness,
 };
 use serde::{Deserialize, Serialize, Serializer};
@@ -40,6 +40,9 @@ pub enum Reply {
     LeafBlock {
         blocks: Vec<Option<BlockNumber>>,
     },
+    Get {
+        entries: Vec<EntryJson>,
+    },
     Depth {
         depth: u32,
     },
@@ -58,7 +61,9 @@ pub enum Reply {
 /// The tree whose leaves the answer to `op` shows, if it shows any.
 pub fn tree_shown(op: &Op) -> Option<TreeId> {
     match op {
-        Op::Read(Read::Leaf { tree, .. }) | Op::Insert { tree, .. } => Some(*tree),
+        Op::Read(Read::Leaf { tree, .. } | Read::Get { tree, .. }) | Op::Insert { tree, .. } => {
+            Some(*tree)
+        }
         _ => None,
     }
 }
@@ -79,6 +84,13 @@ impl Reply {
             Answer::LowLeaf(low_leaf) => Self::LowLeaf(low_leaf),
             Answer::Find(indices) => Self::Find { indices },
             Answer::LeafBlock(blocks) => Self::LeafBlock { blocks },
+            Answer::Get(entries) => Self::Get {
+                entries: entries.into_iter().map(|entry| EntryJson::new(entry, kind())).collect(),
+            },
+            Answer::Values(_) | Answer::KeysUnknown => Self::Refused {
+                error: Code::Unavailable,
+                message: "the server gave the wrong kind of answer".into(),
+            },
             Answer::Depth(depth) => Self::Depth { depth },
             Answer::Sequential(sequential) => Self::Sequential {
                 low_leaves: witnesses(sequential.low_leaves),
@@ -188,5 +200,20 @@ impl ItemJson {
             TreeKind::IndexedMap => Self::Pair(item.key, item.value),
             _ => Self::Key(item.key),
         }
+    }
+}
+
+#[derive(Serialize)]
+pub struct EntryJson {
+    index: LeafIndex,
+    present: bool,
+    leaf: LeafJson,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    path: Vec<Field>,
+}
+
+impl EntryJson {
+    fn new(Entry { index, present, leaf, path }: Entry, kind: TreeKind) -> Self {
+        Self { index, present, leaf: LeafJson::new(leaf, kind), path }
     }
 }

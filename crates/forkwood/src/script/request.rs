@@ -141,6 +141,11 @@ impl<'a> Object<'a> {
                 values: self.get("values")?,
                 from: self.optional("from")?.map_or(LeafIndex(0), index),
             },
+            "get" => Read::Get {
+                tree: tree()?,
+                keys: self.get("keys")?,
+                paths: self.optional("paths")?.unwrap_or(false),
+            },
             "leaf_block" => Read::LeafBlock {
                 tree: tree()?,
                 indices: self.get::<Vec<_>>("indices")?.into_iter().map(index).collect(),

@@ -78,7 +78,12 @@ impl ScriptPipe {
             Op::Publish => json!({"op": "publish"}),
             Op::Read(read) => match read {
                 Read::Roots => json!({"op": "roots"}),
-                Read::Sizes => bail!("a script cannot ask for sizes alone"),
+                Read::Sizes | Read::Values { .. } | Read::SharedValues { .. } => {
+                    bail!("a script cannot ask for sizes or values alone")
+                }
+                Read::Get { tree, keys, paths } => {
+                    json!({"op": "get", "tree": name(tree), "keys": keys, "paths": paths})
+                }
                 Read::Leaf { tree, index } => {
                     json!({"op": "leaf", "tree": name(tree), "index": index})
                 }

@@ -51,7 +51,9 @@ impl Estimator {
                 }
                 Op::Checkpoint => cost.growth_bytes += CHECKPOINT_BYTES,
                 // A path hashes only its own tree, so the count stays.
-                Op::Read(Read::Path { .. }) => hashed_items = hashed_items.max(self.unhashed_items),
+                Op::Read(Read::Path { .. } | Read::Get { paths: true, .. }) => {
+                    hashed_items = hashed_items.max(self.unhashed_items);
+                }
                 Op::Read(Read::Roots) | Op::Publish => {
                     hashed_items = hashed_items.max(std::mem::take(&mut self.unhashed_items));
                 }

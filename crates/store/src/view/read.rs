@@ -1,5 +1,8 @@
 //! Answering a run of reads together, so that their look-ups and hashing are batched.
 
+mod get;
+mod shared_values;
+
 use super::View;
 use super::tree::Tree;
 use crate::pace::{self, Pace};
@@ -125,7 +128,10 @@ impl View {
                 self.check_indices(*tree, &[*index])
             }
             Read::LeafBlock { tree, indices } => self.check_indices(*tree, indices),
-            Read::LowLeaf { tree, .. } => self.indexed_spec(*tree).map(drop),
+            Read::LowLeaf { tree, .. }
+            | Read::Get { tree, .. }
+            | Read::Values { tree, .. }
+            | Read::SharedValues { tree, .. } => self.indexed_spec(*tree).map(drop),
             Read::Find { tree, .. } => self.spec(*tree).map(drop),
         }
     }
@@ -151,6 +157,15 @@ impl View {
                 }
                 Read::LeafBlock { tree, ref indices } => {
                     *answer = Answer::LeafBlock(self.leaf_blocks(tree, indices).await?);
+                }
+                Read::Get { tree, ref keys, paths } => {
+                    *answer = Answer::Get(Box::pin(self.get(tree, keys, paths)).await?);
+                }
+                Read::Values { tree, ref keys } => {
+                    *answer = Answer::Values(Box::pin(self.values(tree, keys)).await?);
+                }
+                Read::SharedValues { tree, ref keys } => {
+                    *answer = Box::pin(self.shared_values(tree, keys)).await?;
                 }
                 Read::Leaf { tree, index } => of(&mut trees, tree).leaves.push(place, index.0),
                 Read::Path { tree, index } => of(&mut trees, tree).paths.push(place, index.0),

@@ -145,7 +145,15 @@ impl Draw {
 
     pub fn read(&mut self, state: &State) -> Read {
         let (id, tree) = self.tree(state);
-        match self.below(20) {
+        match self.below(23) {
+            19..22 => {
+                let count = if self.below(100) == 0 { 1100 } else { self.below(5) };
+                let keys = (0..count).map(|_| self.any_key(tree)).collect();
+                match self.chance(40) {
+                    true => Read::Values { tree: id, keys },
+                    false => Read::Get { tree: id, keys, paths: self.chance(50) },
+                }
+            }
             0..2 => Read::Roots,
             2 => Read::Sizes,
             3..6 => Read::Leaf { tree: id, index: self.index(tree) },

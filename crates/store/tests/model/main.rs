@@ -15,6 +15,7 @@ mod limits;
 mod publishing;
 mod random_histories;
 mod replicas;
+mod shared_keys;
 mod shared_work;
 mod spread_base;
 

@@ -1,6 +1,6 @@
 //! The trees exactly as they are specified: lists of leaves, changed one leaf at a time.
 
-use forkwood_trees::{Answer, BatchWitness, BlockNumber, Code, Field, Genesis, Item, Leaf};
+use forkwood_trees::{Answer, BatchWitness, BlockNumber, Code, Entry, Field, Genesis, Item, Leaf};
 use forkwood_trees::{LeafIndex, LowLeaf, Op, Read, SequentialWitness, TreeId, TreeKind};
 use forkwood_trees::{TreeSpec, TreeState, Witness, WitnessKind};
 use std::collections::{BTreeMap, HashMap};
@@ -306,6 +306,26 @@ impl State {
                 let tree = self.tree(*tree, &[])?;
                 Answer::Find(values.iter().map(|value| tree.find(*value, *from)).collect())
             }
+            Read::Get { tree, keys, paths } => {
+                let tree = self.tree(*tree, &[]).filter(|tree| tree.indexed())?;
+                let entry = |key: &Field| {
+                    let (index, present) = (tree.low(*key), tree.listed.contains_key(key));
+                    let path = if *paths { tree.path(index as u64) } else { Vec::new() };
+                    Entry {
+                        index: LeafIndex(index as u64),
+                        present,
+                        leaf: tree.leaves[index],
+                        path,
+                    }
+                };
+                Answer::Get(keys.iter().map(entry).collect())
+            }
+            Read::Values { tree, keys } => {
+                let tree = self.tree(*tree, &[]).filter(|tree| tree.indexed())?;
+                let value = |key| tree.listed.get(key).map(|_| tree.leaves[tree.low(*key)].value);
+                Answer::Values(keys.iter().map(value).collect())
+            }
+            Read::SharedValues { .. } => unreachable!("the model does not keep a fork's base"),
             Read::LeafBlock { tree, indices } => {
                 let blocks = &self.tree(*tree, indices)?.blocks;
                 Answer::LeafBlock(

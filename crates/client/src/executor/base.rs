@@ -1,0 +1,200 @@
+//! Reading a view's base block: from the cache, or else in batches from any server.
+//!
+//! These reads name the block and not the fork, so they never wait behind the fork's writes.
+
+use super::{Key, cache::Cache};
+use crate::Client;
+use forkwood_trees::{
+    Answer, Code, Field, Header, KeysDigest, Read, Result, SharedKeys, TreeId, TreeKind, Values,
+};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use tokio::sync::{Semaphore, SetOnce};
+
+/// Well within what a request may hold.
+const KEYS_PER_READ: usize = 1 << 16;
+/// Later misses gather in one batch until one of these is answered.
+const BATCHES_IN_FLIGHT: usize = 4;
+/// A genesis has at most this many trees, and a list of the default size this many reads for each.
+const MAX_LISTS: usize = 64;
+
+/// Keys by tree, with nothing about their values. A proposal can carry it for the validators.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyList(pub Vec<(TreeId, Arc<[Field]>)>);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Fetches {
+    pub round_trips: u64,
+    pub keys: u64,
+    /// The reads that had to wait for a server.
+    pub misses: u64,
+}
+
+pub(super) struct Base {
+    pub header: Header,
+    pub cached_keys: usize,
+    client: Client,
+    state: Mutex<State>,
+    room_in_flight: Semaphore,
+}
+
+struct State {
+    cache: Cache,
+    /// The misses that have yet to be sent.
+    gathering: Option<(Vec<Key>, Arc<Answered>)>,
+    fetches: Fetches,
+}
+
+type Answered = SetOnce<Result<Vec<Option<Field>>>>;
+
+impl KeyList {
+    pub fn key_count(&self) -> usize {
+        self.0.iter().map(|(_, keys)| keys.len()).sum()
+    }
+}
+
+impl Base {
+    pub fn new(client: Client, header: Header, cached_keys: usize) -> Arc<Self> {
+        let cache = Cache::new(cached_keys);
+        let state = Mutex::new(State { cache, gathering: None, fetches: Fetches::default() });
+        let room_in_flight = Semaphore::new(BATCHES_IN_FLIGHT);
+        Arc::new(Self { header, cached_keys, client, state, room_in_flight })
+    }
+
+    pub fn check_kind(&self, tree: TreeId, kinds: &[TreeKind]) -> Result<()> {
+        let spec = self.client.genesis().tree(tree)?;
+        if kinds.contains(&spec.kind) {
+            return Ok(());
+        }
+        let why = format!("{} is {:?}, and this call needs {kinds:?}", spec.name, spec.kind);
+        Err(Code::InvalidArgument.because(why))
+    }
+
+    pub fn fetches(&self) -> Fetches {
+        self.state.lock().fetches
+    }
+
+    pub fn keys_read(&self) -> KeyList {
+        let by_tree = by_tree(&self.state.lock().cache.read).into_iter();
+        KeyList(by_tree.map(|(tree, keys)| (tree, keys.into())).collect())
+    }
+
+    /// The outer `None` is a miss.
+    pub fn peek(&self, key: Key) -> Option<Option<Field>> {
+        self.state.lock().cache.peek(key)
+    }
+
+    pub async fn read(self: &Arc<Self>, key: Key) -> Result<Option<Field>> {
+        let (answered, place) = {
+            let mut state = self.state.lock();
+            if let Some(value) = state.cache.read(key) {
+                return Ok(value);
+            }
+            state.fetches.misses += 1;
+            let (keys, answered) = state.gathering.get_or_insert_with(|| {
+                tokio::spawn(self.clone().fetch_gathered());
+                Default::default()
+            });
+            keys.push(key);
+            (answered.clone(), keys.len() - 1)
+        };
+        let value = answered.wait().await.as_ref().map_err(Clone::clone)?[place];
+        self.state.lock().cache.read(key);
+        Ok(value)
+    }
+
+    /// A task of its own, which runs once the caller has made all its reads and waits.
+    async fn fetch_gathered(self: Arc<Self>) {
+        let _in_flight = self.room_in_flight.acquire().await;
+        let gathered = self.state.lock().gathering.take();
+        let (keys, answered) = gathered.expect("each batch has one task");
+        _ = answered.set(self.fetch(&keys).await);
+    }
+
+    /// Reads the keys in one round trip, and caches them.
+    pub async fn fetch(&self, keys: &[Key]) -> Result<Vec<Option<Field>>> {
+        let lists = by_tree(keys);
+        let read =
+            |(tree, keys): &(TreeId, Vec<Field>)| Read::Values { tree: *tree, keys: keys.clone() };
+        let answers = self.ask(lists.iter().map(read).collect(), keys.len()).await;
+        let mut by_tree = vec![Vec::new(); self.header.trees.len()];
+        for ((tree, keys), answer) in lists.iter().zip(answers) {
+            by_tree[tree.at()].extend_from_slice(&self.remember(*tree, keys, answer?)?);
+        }
+        let mut by_tree: Vec<_> = by_tree.into_iter().map(Vec::into_iter).collect();
+        Ok(keys.iter().flat_map(|(tree, _)| by_tree[tree.at()].next()).collect())
+    }
+
+    pub async fn load(&self, list: &KeyList) {
+        let (mut lists, mut room) = (Vec::new(), self.cached_keys);
+        for (tree, keys) in list.0.iter().take(MAX_LISTS) {
+            let count = keys.len().min(room).min(KEYS_PER_READ);
+            let is_indexed = self.client.genesis().tree(*tree).is_ok_and(|t| t.kind.is_indexed());
+            if is_indexed && count > 0 {
+                room -= count;
+                lists.push((
+                    *tree,
+                    if count < keys.len() { keys[..count].into() } else { keys.clone() },
+                ));
+            }
+        }
+        let by_digest = |keys: &Arc<[Field]>| SharedKeys::Named(KeysDigest::of(keys));
+        let unknown = self.load_shared(lists, by_digest).await;
+        self.load_shared(unknown, |keys| SharedKeys::Listed(keys.clone())).await;
+    }
+
+    /// Gives back the lists that it could not load.
+    async fn load_shared(
+        &self,
+        mut lists: Vec<(TreeId, Arc<[Field]>)>,
+        form: impl Fn(&Arc<[Field]>) -> SharedKeys,
+    ) -> Vec<(TreeId, Arc<[Field]>)> {
+        if lists.is_empty() {
+            return lists;
+        }
+        let read =
+            |(tree, keys): &(TreeId, _)| Read::SharedValues { tree: *tree, keys: form(keys) };
+        let reads = lists.iter().map(read).collect();
+        let mut answers = self.ask(reads, 0).await.into_iter();
+        lists.retain(|(tree, keys)| {
+            let answer = answers.next().expect("each read has a result");
+            let is_loaded = answer.and_then(|answer| self.remember(*tree, keys, answer)).is_ok();
+            self.state.lock().fetches.keys += if is_loaded { keys.len() as u64 } else { 0 };
+            !is_loaded
+        });
+        lists
+    }
+
+    async fn ask(&self, reads: Vec<Read>, keys: usize) -> Vec<Result<Answer>> {
+        {
+            let fetches = &mut self.state.lock().fetches;
+            fetches.round_trips += 1;
+            fetches.keys += keys as u64;
+        }
+        self.client.read(self.header.number, reads).await
+    }
+
+    fn remember(&self, tree: TreeId, keys: &[Field], answer: Answer) -> Result<Values> {
+        match answer {
+            Answer::Values(values) if values.len() == keys.len() => {
+                let keys = keys.iter().map(|key| (tree, *key));
+                self.state.lock().cache.extend(keys.zip(values.iter().copied()));
+                Ok(values)
+            }
+            _ => Err(Code::Unavailable.because("the server's answer does not fit the keys")),
+        }
+    }
+}
+
+/// Each tree's keys in their order, in lists that one read can hold.
+fn by_tree(keys: &[Key]) -> Vec<(TreeId, Vec<Field>)> {
+    let mut lists: Vec<(TreeId, Vec<Field>)> = Vec::new();
+    for &(tree, key) in keys {
+        match lists.iter_mut().find(|(id, keys)| *id == tree && keys.len() < KEYS_PER_READ) {
+            Some((_, keys)) => keys.push(key),
+            None => lists.push((tree, vec![key])),
+        }
+    }
+    lists
+}

@@ -1,0 +1,123 @@
+//! The task that sends a view's writes to its fork, behind the execution.
+
+use crate::ReplayableFork;
+use forkwood_trees::{Answer, Code, Error, ExpectedRoots, Header, Op, Result, TreeState, Write};
+use std::sync::{Arc, OnceLock};
+use tokio::sync::{mpsc, oneshot};
+
+/// With the default size of a write, a request of about 2.5 MB.
+const MAX_JOBS_PER_REQUEST: usize = 32;
+
+/// Dropping it closes the fork.
+pub(super) struct Writer {
+    jobs: mpsc::UnboundedSender<Job>,
+    /// Why the fork lacks a write that the view has.
+    failure: Arc<OnceLock<Error>>,
+}
+
+enum Job {
+    Ops(Vec<Op>, RootsReply),
+    Commit(Vec<u8>, ExpectedRoots, Reply<Header>),
+}
+
+type Reply<T> = oneshot::Sender<Result<T>>;
+/// `None` for a write, which nobody waits for.
+type RootsReply = Option<Reply<Vec<TreeState>>>;
+
+impl Writer {
+    pub fn spawn(fork: ReplayableFork) -> Self {
+        let (jobs, queue) = mpsc::unbounded_channel();
+        let failure = Arc::<OnceLock<Error>>::default();
+        tokio::spawn(Task { fork, failure: failure.clone() }.run(queue));
+        Self { jobs, failure }
+    }
+
+    pub fn check_sound(&self) -> Result<()> {
+        self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    pub fn write(&self, write: Write) {
+        self.send(Job::Ops(vec![write.into()], None));
+    }
+
+    /// `ops` must hold one read of the roots.
+    pub fn roots_after(
+        &self,
+        ops: Vec<Op>,
+    ) -> impl Future<Output = Result<Vec<TreeState>>> + use<> {
+        let (reply, replied) = oneshot::channel();
+        self.send(Job::Ops(ops, Some(reply)));
+        async { replied.await.unwrap_or_else(|_| Err(stopped(Code::ForkNotFound))) }
+    }
+
+    pub fn commit(
+        &self,
+        metadata: Vec<u8>,
+        roots: ExpectedRoots,
+    ) -> impl Future<Output = Result<Header>> + use<> {
+        let (reply, replied) = oneshot::channel();
+        self.send(Job::Commit(metadata, roots, reply));
+        async { replied.await.unwrap_or_else(|_| Err(stopped(Code::OutcomeUnknown))) }
+    }
+
+    fn send(&self, job: Job) {
+        // The task outlives this handle unless the runtime has stopped, which a reply then reports.
+        _ = self.jobs.send(job);
+    }
+}
+
+struct Task {
+    fork: ReplayableFork,
+    failure: Arc<OnceLock<Error>>,
+}
+
+impl Task {
+    async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Job>) {
+        // The first write goes alone. If the server knows it, the others follow as digests.
+        let (mut jobs, mut limit) = (Vec::new(), 1);
+        while queue.recv_many(&mut jobs, limit).await > 0 && !queue.is_closed() {
+            limit = MAX_JOBS_PER_REQUEST;
+            let mut together = Vec::new();
+            for job in jobs.drain(..) {
+                match job {
+                    Job::Ops(ops, reply) => together.push((ops, reply)),
+                    Job::Commit(metadata, roots, reply) => {
+                        self.submit(std::mem::take(&mut together)).await;
+                        _ = reply.send(match self.failure.get() {
+                            Some(failure) => Err(failure.clone()),
+                            None => self.fork.commit_expecting(metadata, roots).await,
+                        });
+                    }
+                }
+            }
+            self.submit(together).await;
+        }
+    }
+
+    async fn submit(&mut self, jobs: Vec<(Vec<Op>, RootsReply)>) {
+        let ops: Vec<Op> = jobs.iter().flat_map(|(ops, _)| ops).cloned().collect();
+        let must_send = !ops.is_empty() && self.failure.get().is_none();
+        let answers = if must_send { self.fork.submit(ops).await } else { Vec::new() };
+        let mut answers = answers.into_iter();
+        for (ops, reply) in jobs {
+            let mut roots = Err(Code::Unavailable.because("the server gave no roots"));
+            for (op, answer) in ops.iter().zip(answers.by_ref()) {
+                match (op, answer) {
+                    (_, Ok(Answer::Roots(trees))) => roots = Ok(trees),
+                    (_, Ok(_)) => {}
+                    (Op::Read(_) | Op::Publish, Err(error)) => roots = Err(error),
+                    (_, Err(Error { code, message })) => {
+                        _ = self.failure.set(code.because(format!("a write failed: {message}")));
+                    }
+                }
+            }
+            if let Some(reply) = reply {
+                _ = reply.send(self.failure.get().cloned().map_or(roots, Err));
+            }
+        }
+    }
+}
+
+fn stopped(code: Code) -> Error {
+    code.because("the client's runtime has stopped")
+}

@@ -1,0 +1,82 @@
+//! The encoding of `Get` and of its answers.
+
+use super::ops::small;
+use super::protobuf::{Writer, malformed, parse, parse_exactly};
+use forkwood_trees::{Answer, Field, KeysDigest, Read, Result, SharedKeys, TreeId, Values};
+
+// The values of `Get.Form`.
+const LEAVES: u64 = 0;
+const PATHS: u64 = 1;
+const VALUES: u64 = 2;
+const SHARED_VALUES: u64 = 3;
+
+pub(super) fn decode_get(message: &[u8]) -> Result<Read> {
+    let [tree, keys, form, known] = parse_exactly(message)?;
+    let (tree, keys, form) = (TreeId(small(tree, "tree")?), keys.fields()?, form.uint()?);
+    if known.is_present() {
+        if form != SHARED_VALUES || !keys.is_empty() {
+            return Err(malformed("`known_keys` replaces `keys`, and only in SHARED_VALUES"));
+        }
+        let [hash, count] = parse_exactly(known.bytes()?)?;
+        let digest = KeysDigest {
+            hash: hash.bytes()?.try_into().map_err(|_| malformed("a digest takes 32 bytes"))?,
+            count: count.uint()?.try_into().map_err(|_| malformed("too many keys"))?,
+        };
+        return Ok(Read::SharedValues { tree, keys: SharedKeys::Named(digest) });
+    }
+    Ok(match form {
+        LEAVES | PATHS => Read::Get { tree, keys, paths: form == PATHS },
+        VALUES => Read::Values { tree, keys },
+        SHARED_VALUES => Read::SharedValues { tree, keys: SharedKeys::Listed(keys.into()) },
+        _ => return Err(malformed("unknown form of `get`")),
+    })
+}
+
+pub(super) fn encode_get(w: &mut Writer, keys: &[Field], paths: bool) {
+    encode_keys(w, keys, if paths { PATHS } else { LEAVES });
+}
+
+pub(super) fn encode_get_values(w: &mut Writer, keys: &[Field]) {
+    encode_keys(w, keys, VALUES);
+}
+
+pub(super) fn encode_get_shared(w: &mut Writer, keys: &SharedKeys) {
+    match keys {
+        SharedKeys::Listed(keys) => encode_keys(w, keys, SHARED_VALUES),
+        SharedKeys::Named(KeysDigest { hash, count }) => {
+            w.uint(3, SHARED_VALUES);
+            w.nested(4, |w| {
+                w.bytes(1, hash);
+                w.uint(2, (*count).into());
+            });
+        }
+    }
+}
+
+fn encode_keys(w: &mut Writer, keys: &[Field], form: u64) {
+    w.fields(2, keys.iter());
+    w.uint(3, form);
+}
+
+pub(super) fn encode_values(w: &mut Writer, values: &Values) {
+    w.bytes(1, &values.iter().map(|value| u8::from(value.is_some())).collect::<Vec<_>>());
+    let present = || values.iter().flatten();
+    if present().any(|value| !value.is_zero()) {
+        w.fields(2, present().collect::<Vec<_>>().into_iter());
+    }
+}
+
+pub(super) fn decode_values(message: &[u8]) -> Result<Answer> {
+    let [present, values, keys_unknown] = parse(message)?;
+    if keys_unknown.uint()? != 0 {
+        return Ok(Answer::KeysUnknown);
+    }
+    let (present, values) = (present.bytes()?, values.fields()?);
+    let count = present.iter().filter(|is_present| **is_present != 0).count();
+    if present.len() > super::MAX_LOOKUPS || !(values.is_empty() || values.len() == count) {
+        return Err(malformed("`Values` needs one value for each key that is present, or none"));
+    }
+    let mut values = values.into_iter();
+    let value = |is_present: &u8| (*is_present != 0).then(|| values.next().unwrap_or_default());
+    Ok(Answer::Values(present.iter().map(value).collect()))
+}

@@ -1,0 +1,226 @@
+//! An executor's view gives the answers and roots of a plain fork, in far fewer round trips.
+
+use crate::support::*;
+use forkwood_client::{Client, ExecutorView, Fork, KeyList, ReplayableFork, ViewOptions};
+use forkwood_server::credentials::Access;
+use forkwood_trees::*;
+use futures::future::try_join_all;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use std::sync::Arc;
+
+const SET: TreeId = TreeId::NULLIFIERS;
+const MAP: TreeId = TreeId::PUBLIC_DATA;
+
+async fn open(client: &Client, options: ViewOptions) -> (ExecutorView, u64) {
+    let fork = ReplayableFork::open(client, None).await.unwrap();
+    let server = fork.server();
+    (ExecutorView::of(client, fork, options), server)
+}
+
+fn one(tree: TreeId, item: impl Into<Item>) -> Write {
+    Write::default().with(tree, [item.into()])
+}
+
+/// A view, and a plain fork that is given the same calls one at a time.
+struct Twins {
+    view: ExecutorView,
+    plain: Fork,
+    random: StdRng,
+}
+
+impl Twins {
+    /// Few enough that keys come again, with zero and other prefilled ones among them.
+    fn key(&mut self) -> Field {
+        Field::from(self.random.random_range(0..60u64) * 50)
+    }
+
+    fn tree(&mut self) -> TreeId {
+        if self.random.random() { SET } else { MAP }
+    }
+
+    async fn plain_value(&self, tree: TreeId, key: Field) -> Option<Field> {
+        let low = self.plain.low_leaf(tree, key).await.unwrap();
+        let leaf = self.plain.leaf(tree, low.index).await.unwrap().unwrap();
+        low.present.then_some(leaf.value)
+    }
+
+    async fn step(&mut self) {
+        let (key, view) = (self.key(), self.view.clone());
+        let code = |depth: Result<u32>| depth.map_err(|error| error.code);
+        match self.random.random_range(0..20) {
+            0..5 => {
+                let count = self.random.random_range(1..6);
+                let keys: Vec<_> = (0..count).map(|_| (self.tree(), self.key())).collect();
+                let values = try_join_all(keys.iter().map(|&(tree, key)| view.get(tree, key)));
+                for ((tree, key), value) in keys.iter().zip(values.await.unwrap()) {
+                    assert_eq!(value, self.plain_value(*tree, *key).await, "{key} in {tree}");
+                }
+            }
+            5..9 => {
+                let value = Field::from(self.random.random_range(0..3));
+                view.put(MAP, key, value).unwrap();
+                self.plain.write(one(MAP, Item { key, value })).await.unwrap();
+            }
+            9..11 => {
+                let is_new = key.is_zero() || view.get(SET, key).await.unwrap().is_none();
+                assert_eq!(is_new, self.plain.write(one(SET, key)).await.is_ok());
+                if is_new {
+                    view.insert(SET, key).unwrap();
+                }
+            }
+            11 => {
+                view.append(TreeId::NOTES, key).unwrap();
+                self.plain.write(one(TreeId::NOTES, key)).await.unwrap();
+            }
+            12 | 13 => assert_eq!(view.checkpoint(), self.plain.checkpoint().await),
+            14 | 15 => assert_eq!(code(view.revert()), code(self.plain.revert().await)),
+            16 => assert_eq!(code(view.keep()), code(self.plain.keep().await)),
+            17 => assert_eq!(view.roots().await, self.plain.roots().await),
+            18 => {
+                let count = self.random.random_range(0..40);
+                let keys: Arc<[Field]> = (0..count).map(|_| self.key()).collect();
+                let tree = TreeId(self.random.random_range(0..7));
+                view.load(&KeyList(vec![(tree, keys)])).await;
+            }
+            _ => {
+                let scribble = |view: ExecutorView, &key| async move {
+                    view.put(MAP, key, view.get(SET, key).await?.unwrap_or(Field::from(9)))?;
+                    view.checkpoint()?;
+                    view.insert(SET, key)
+                };
+                view.dry_run(&[key, self.key(), self.key()], scribble).await.unwrap();
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn any_sequence_gives_what_a_plain_fork_gives_whatever_fails() {
+    let mut cluster = Cluster::configured(1, 2, |_| {}).await;
+    let (client, mut killed) = (cluster.admin().await, 0);
+    for seed in 0..24 {
+        println!("seed {seed}");
+        let mut random = StdRng::seed_from_u64(seed);
+        let options = ViewOptions {
+            cached_keys: [1, 8, 1000][random.random_range(0..3)],
+            items_per_write: [1, 7, 1000][random.random_range(0..3)],
+        };
+        // Server 1 is the only voter, and keeps the plain fork. The others fail.
+        let mut config = cluster.client_config(&format!("executor-{seed}"), Access::Committer);
+        config.prefer = Some(client.servers()[1 + seed as usize % 2].address.clone());
+        config.resume_ms = 300;
+        let (view, server) = open(&Client::connect(&config).await.unwrap(), options).await;
+        let plain = client.on(1).fork(Some(view.base().number)).await.unwrap();
+        let mut twins = Twins { view, plain, random };
+        let kill_at = (seed % 4 == 3 && server != 1).then(|| twins.random.random_range(0..150));
+        for step in 0..150 {
+            twins.step().await;
+            if kill_at == Some(step) {
+                cluster.stop(server).await;
+                killed += 1;
+            } else if twins.random.random_range(0..50) == 0 {
+                cluster.proxy(server).cut();
+            }
+        }
+        let roots = twins.plain.roots().await.unwrap();
+        assert_eq!(twins.view.commit(Vec::new()).await.unwrap().trees, roots);
+        if kill_at.is_some() {
+            cluster.start(server);
+            until(async || client.status_of(server).await.is_ok_and(|it| it.ready)).await;
+        }
+    }
+    assert!(killed >= 3, "only {killed} views lost their server");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refused_write_fails_every_later_call_and_the_commit() {
+    let cluster = Cluster::of(1).await;
+    let (client, spent) = (cluster.admin().await, Field::from(5));
+    for items_per_write in [1, 1000] {
+        let (view, _) = open(&client, ViewOptions { items_per_write, ..<_>::default() }).await;
+        view.checkpoint().unwrap();
+        view.insert(SET, spent).unwrap();
+        view.revert().unwrap();
+        assert_eq!(view.roots().await.unwrap(), view.base().trees, "a reverted write is not sent");
+
+        view.insert(SET, spent).unwrap();
+        _ = view.put(MAP, Field::from(500), Field::from(1));
+        assert_eq!(view.commit(Vec::new()).await.unwrap_err().code, Code::DuplicateKey);
+        assert_eq!(view.get(MAP, spent).await.unwrap_err().code, Code::DuplicateKey);
+        assert_eq!(view.append(TreeId::NOTES, spent).unwrap_err().code, Code::DuplicateKey);
+        assert_eq!(view.roots().await.unwrap_err().code, Code::DuplicateKey);
+    }
+    assert_eq!(client.tip().await.unwrap().number, BlockNumber(0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_on_the_wrong_kind_of_tree_or_after_the_commit_changes_nothing() {
+    let cluster = Cluster::of(1).await;
+    let (view, key) = (ExecutorView::open(&cluster.admin().await, None).await.unwrap(), 500.into());
+    let mut refused = vec![view.put(SET, key, key), view.insert(MAP, key), view.append(SET, key)];
+    refused.push(view.get(TreeId::NOTES, key).await.map(drop));
+    let block = view.commit(Vec::new()).await.unwrap();
+    refused.push(view.put(MAP, key, key));
+    assert!(refused.into_iter().all(|it| it.unwrap_err().code == Code::InvalidArgument));
+    assert_eq!(block.trees, view.base().trees);
+    assert_eq!(view.commit(Vec::new()).await, Ok(block));
+}
+
+/// Slot `n` of 200 points to slot `1000 + n`.
+async fn commit_pointers(client: &Client) -> Vec<Field> {
+    let slots: Vec<_> = (200..400).map(Field::from).collect();
+    let pointer = |key: &Field| Item { key: *key, value: Field::from(1000 + key.word(3)) };
+    let fork = client.fork(None).await.unwrap();
+    fork.write(Write::default().with(MAP, slots.iter().map(pointer))).await.unwrap();
+    fork.commit(Vec::new()).await.unwrap();
+    slots
+}
+
+/// Marks the slot that this one points to, and moves the pointer on.
+async fn follow(view: ExecutorView, slot: &Field) -> Result<()> {
+    let Some(target) = view.get(MAP, *slot).await? else { return Ok(()) };
+    let marks = view.get(MAP, target).await?.unwrap_or_default();
+    view.put(MAP, target, Field::from(marks.word(3) + 1))?;
+    view.put(MAP, *slot, Field::from(target.word(3) + 1000))
+}
+
+async fn execute(view: &ExecutorView, transactions: &[Field]) -> Vec<TreeState> {
+    for transaction in transactions {
+        follow(view.clone(), transaction).await.unwrap();
+    }
+    view.roots().await.unwrap()
+}
+
+#[tokio::test]
+async fn only_misses_cost_round_trips_and_a_dry_run_or_a_list_leaves_none() {
+    let cluster = Cluster::of(1).await;
+    let builder = cluster.client("builder", Access::Committer).await;
+    let slots = commit_pointers(&builder).await;
+    // Each slot's later transactions read keys that depend on what its earlier ones wrote.
+    let transactions = slots.repeat(3);
+    let cost = |view: &ExecutorView| (view.fetches().round_trips, view.fetches().misses);
+
+    let cold = ExecutorView::open(&builder, None).await.unwrap();
+    let roots = execute(&cold, &transactions).await;
+    assert_eq!(cost(&cold), (800, 800));
+
+    let together = ExecutorView::open(&builder, None).await.unwrap();
+    try_join_all(slots[..100].iter().map(|slot| together.get(MAP, *slot))).await.unwrap();
+    assert_eq!(cost(&together), (1, 100));
+
+    let warm = ExecutorView::open(&builder, None).await.unwrap();
+    warm.dry_run(&transactions, follow).await.unwrap();
+    assert_eq!(execute(&warm, &transactions).await, roots);
+    assert_eq!(cost(&warm), (2, 0));
+    let keys = warm.keys_read();
+    assert_eq!((keys.key_count(), &keys), (800, &cold.keys_read()));
+
+    // The builder's reads left nothing on the server, so the first validator has to send the keys.
+    for (name, round_trips) in [("first", 2), ("second", 1)] {
+        let view = ExecutorView::open(&cluster.client(name, Access::Reader).await, None).await;
+        let view = view.unwrap();
+        view.load(&keys).await;
+        assert_eq!(execute(&view, &transactions).await, roots);
+        assert_eq!(cost(&view), (round_trips, 0));
+    }
+}

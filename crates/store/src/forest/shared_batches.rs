@@ -1,0 +1,111 @@
+//! The recent answers to lists of keys that clients have called public.
+//!
+//! No other read comes here, so what a builder reads for itself leaves no trace.
+
+use crate::pace::Turn;
+use forkwood_trees::{BlockNumber, KeysDigest, TreeId, Values};
+use parking_lot::Mutex;
+use std::collections::{HashMap, VecDeque};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use tokio::{sync::SetOnce, time::Instant};
+
+/// A few slots.
+const LIFE: Duration = Duration::from_secs(30);
+/// What a batch takes without its values.
+const BATCH_BYTES: usize = 512;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct BatchId {
+    pub block: BlockNumber,
+    pub tree: TreeId,
+    pub digest: KeysDigest,
+}
+
+pub(crate) struct Batch {
+    pub added: Instant,
+    /// Set when the first look-up starts.
+    pub has_keys: SetOnce<()>,
+    pub look_up: Turn<()>,
+    values: OnceLock<Values>,
+}
+
+/// Forgets the oldest first.
+pub(crate) struct SharedBatches {
+    budget_bytes: usize,
+    kept: Mutex<Kept>,
+}
+
+#[derive(Default)]
+struct Kept {
+    batches: HashMap<BatchId, Arc<Batch>>,
+    oldest_first: VecDeque<BatchId>,
+    bytes: usize,
+}
+
+impl Batch {
+    pub fn values(&self) -> Option<Values> {
+        self.values.get().cloned()
+    }
+
+    fn bytes(&self) -> usize {
+        BATCH_BYTES + self.values.get().map_or(0, |values| size_of_val(&**values))
+    }
+}
+
+impl SharedBatches {
+    pub fn new(budget_bytes: u64) -> Self {
+        Self { budget_bytes: budget_bytes as usize, kept: Mutex::default() }
+    }
+
+    /// Also tells whether the batch is new.
+    pub fn find_or_add(&self, id: BatchId) -> (Arc<Batch>, bool) {
+        let mut kept = self.kept.lock();
+        kept.forget(self.budget_bytes);
+        if let Some(batch) = kept.batches.get(&id) {
+            return (batch.clone(), false);
+        }
+        let batch = Arc::new(Batch {
+            added: Instant::now(),
+            has_keys: SetOnce::new(),
+            look_up: Turn::new(),
+            values: OnceLock::new(),
+        });
+        kept.batches.insert(id, batch.clone());
+        kept.oldest_first.push_back(id);
+        kept.bytes += BATCH_BYTES;
+        (batch, true)
+    }
+
+    pub fn fill(&self, id: BatchId, batch: &Arc<Batch>, values: Values) {
+        let (bytes, mut kept) = (size_of_val(&*values), self.kept.lock());
+        let is_kept = kept.batches.get(&id).is_some_and(|found| Arc::ptr_eq(found, batch));
+        if batch.values.set(values).is_ok() && is_kept {
+            kept.bytes += bytes;
+            kept.forget(self.budget_bytes);
+        }
+    }
+}
+
+impl Kept {
+    fn forget(&mut self, budget_bytes: usize) {
+        while let Some(oldest) = self.oldest_first.front()
+            && (self.bytes > budget_bytes || self.batches[oldest].added.elapsed() > LIFE)
+        {
+            self.bytes -= self.batches.remove(oldest).expect("it was just read").bytes();
+            self.oldest_first.pop_front();
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_oldest_batches_give_way_to_the_budget() {
+    let (batches, values) = (SharedBatches::new(100_000), Values::from([None; 1000]));
+    let digest = KeysDigest::of(&[]);
+    let id = |block| BatchId { block: BlockNumber(block), tree: TreeId(1), digest };
+    for block in 0..10 {
+        batches.fill(id(block), &batches.find_or_add(id(block)).0, values.clone());
+    }
+    assert_eq!(batches.kept.lock().bytes, 2 * (33_000 + BATCH_BYTES));
+    assert_eq!([8, 9, 7].map(|block| batches.find_or_add(id(block)).1), [false, false, true]);
+}

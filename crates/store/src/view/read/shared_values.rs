@@ -1,0 +1,66 @@
+//! Answering a list of keys that many clients ask for, with one upload and one look-up.
+
+use crate::forest::shared_batches::{Batch, BatchId};
+use crate::pace;
+use crate::view::View;
+use forkwood_trees::{Answer, Field, KeysDigest, Result, SharedKeys, TreeId, Values};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::timeout_at;
+
+/// Validators ask within a millisecond of each other, and only the first should send the keys. The
+/// others wait this long for them, which is all that a frozen client can cost.
+const UPLOAD_TIMEOUT: Duration = Duration::from_millis(20);
+/// After this a fork no longer waits for another's look-up, and makes its own.
+const LOOK_UP_TIMEOUT: Duration = Duration::from_millis(500);
+
+impl View {
+    /// As of the block, whatever this view has written.
+    pub(super) async fn shared_values(&self, tree: TreeId, keys: &SharedKeys) -> Result<Answer> {
+        let (batches, block) = (&self.block.forest.shared_batches, self.block.header.number);
+        match keys {
+            SharedKeys::Named(digest) => {
+                let (batch, is_new) = batches.find_or_add(BatchId { block, tree, digest: *digest });
+                let values = if is_new { None } else { awaited(&batch).await };
+                Ok(values.map_or(Answer::KeysUnknown, Answer::Values))
+            }
+            SharedKeys::Listed(keys) => {
+                // The digest is this server's own work, so nobody can plant an answer under it.
+                let listed = keys.clone();
+                let digest = pace::sized(keys.len() / 8, move || KeysDigest::of(&listed)).await;
+                let id = BatchId { block, tree, digest };
+                Ok(Answer::Values(self.look_up_once(id, keys).await?))
+            }
+        }
+    }
+
+    async fn look_up_once(&self, id: BatchId, keys: &[Field]) -> Result<Values> {
+        let batches = &self.block.forest.shared_batches;
+        let (batch, _) = batches.find_or_add(id);
+        let _held = loop {
+            match batch.look_up.take(()) {
+                Ok(held) => break Some(held),
+                Err(taken) if !taken.clone().ends_within(LOOK_UP_TIMEOUT).await => break None,
+                Err(_) => {}
+            }
+        };
+        if let Some(values) = batch.values() {
+            return Ok(values);
+        }
+        _ = batch.has_keys.set(());
+        let base = Self::new(self.block.clone(), self.chain.clone());
+        let values = self.block.if_still_valid(base.values(id.tree, keys).await)?;
+        batches.fill(id, &batch, values.clone());
+        Ok(values)
+    }
+}
+
+async fn awaited(batch: &Arc<Batch>) -> Option<Values> {
+    if batch.values().is_none() {
+        timeout_at(batch.added + UPLOAD_TIMEOUT, batch.has_keys.wait()).await.ok()?;
+        if let Err(taken) = batch.look_up.take(()) {
+            taken.ends_within(LOOK_UP_TIMEOUT).await;
+        }
+    }
+    batch.values()
+}

@@ -1,0 +1,62 @@
+//! The questions and answers of reading an indexed tree by key.
+
+use crate::{Field, Leaf, LeafIndex, Witness};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// For each key its value, or `None` if the tree lacks it. A key of a set has the value zero.
+pub type Values = Arc<[Option<Field>]>;
+
+/// A key's own leaf, or else its low leaf.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub index: LeafIndex,
+    /// Whether the leaf holds the key itself.
+    pub present: bool,
+    pub leaf: Leaf,
+    /// Empty unless paths were asked for.
+    pub path: Vec<Field>,
+}
+
+impl From<Entry> for Witness {
+    fn from(Entry { index, leaf, path, .. }: Entry) -> Self {
+        Self { index, leaf, path }
+    }
+}
+
+/// Keys that are no secret, and that many clients ask for alike, such as those of a proposal.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SharedKeys {
+    Listed(Arc<[Field]>),
+    /// Stands for keys that some client has listed to this server already.
+    Named(KeysDigest),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeysDigest {
+    /// BLAKE3 of the keys end to end.
+    pub hash: [u8; 32],
+    pub count: u32,
+}
+
+impl SharedKeys {
+    pub fn count(&self) -> usize {
+        match self {
+            Self::Listed(keys) => keys.len(),
+            Self::Named(digest) => digest.count as usize,
+        }
+    }
+}
+
+impl KeysDigest {
+    pub fn of(keys: &[Field]) -> Self {
+        let (mut hasher, mut bytes) = (blake3::Hasher::new(), Vec::new());
+        // BLAKE3 is several times faster on long inputs.
+        for keys in keys.chunks(2048) {
+            bytes.clear();
+            keys.iter().for_each(|key| bytes.extend_from_slice(key.as_bytes()));
+            hasher.update(&bytes);
+        }
+        Self { hash: hasher.finalize().into(), count: keys.len() as u32 }
+    }
+}
