@@ -7,12 +7,13 @@ use crate::{
     cork::Corked,
     credentials::{Access, Gate, Identity},
     intake::{Intake, RESET_STREAM_LIFE, RESET_STREAMS},
-    node::Caller,
+    node::{Caller, Node},
     writes::Audience,
 };
 use bytes::Bytes;
 use forkwood_client::wire::{self, Counted, Socket};
 use forkwood_replica::CONVERSATION_MARK;
+use forkwood_store::Share;
 use forkwood_trees::{Code, Result};
 use h2::{Ping, PingPong};
 use std::{
@@ -153,7 +154,7 @@ async fn admit(router: Arc<Router>, tls: Option<Arc<Gate>>, tcp: TcpStream) -> R
     socket.get_mut().0.move_to_this_runtime()?;
     drop(moved);
     let connection = node.admission.account(&identity).trusted_holder();
-    let caller = caller(identity, connection);
+    let caller = caller(&node, identity, connection);
     let conversation = converse(router, caller, expiry, Box::new(socket), PEER_STREAM_WINDOW_BYTES);
     node.spawn_on(runtime, conversation);
     Ok(())
@@ -167,7 +168,7 @@ fn admit_client(
 ) -> Result<(), Failure> {
     let node = router.node.clone();
     let seat = node.admission.account(&who).admit(Use::Connection)?;
-    let caller = caller(who, seat.holder().clone());
+    let caller = caller(&node, who, seat.holder().clone());
     node.spawn(async move {
         converse(router, caller, expiry, socket, wire::STREAM_WINDOW_BYTES).await;
         drop(seat);
@@ -175,10 +176,16 @@ fn admit_client(
     Ok(())
 }
 
-fn caller(identity: Identity, connection: Arc<Holder>) -> Caller {
+fn caller(node: &Node, identity: Identity, connection: Arc<Holder>) -> Caller {
     let account = connection.account.clone();
     let audience = Audience::of(&identity);
-    Caller { account, connection, audience, identity: Arc::new(identity), cpu: <_>::default() }
+    Caller {
+        account,
+        connection,
+        audience,
+        identity: Arc::new(identity),
+        cpu: Share::on(&node.scheduler),
+    }
 }
 
 async fn converse(

@@ -14,7 +14,7 @@ use crate::{
 };
 use forkwood_client::wire::{Traffic, off_thread_if_large};
 use forkwood_replica::Replica;
-use forkwood_store::Share;
+use forkwood_store::{Scheduler, Share};
 use forkwood_trees::{Code, Result};
 use std::{
     net::SocketAddr,
@@ -33,6 +33,7 @@ pub(crate) struct Node {
     pub runtime: Handle,
     /// That of the [`crate::tasks::ControlThreads`].
     pub control: Handle,
+    pub scheduler: Scheduler,
     pub admission: Arc<Admission>,
     pub forks: Forks,
     pub writes: Arc<RecentWrites>,
@@ -75,6 +76,7 @@ impl Node {
             replica,
             runtime: Handle::current(),
             control,
+            scheduler: Scheduler::new(Handle::current()),
             forks: Forks::default(),
             writes: Arc::new(RecentWrites::new(sizes.write_cache_bytes)),
             admission: Admission::new(sizes),

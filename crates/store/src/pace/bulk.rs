@@ -39,10 +39,19 @@ static SPARE: LazyLock<&Pool> = LazyLock::new(|| {
 static SHORT_WORK: Lately = Lately(AtomicU64::new(0));
 static STARVED: Lately = Lately(AtomicU64::new(0));
 
+/// Chooses between the designs that are being compared: `idle`, `threads` or `runtime`.
+static MODE: LazyLock<String> =
+    LazyLock::new(|| std::env::var("FORKWOOD_BULK").unwrap_or("idle".into()));
+
+fn scheduler_for(work: &Work, role: Role) -> Option<&super::Scheduler> {
+    work.scheduler().filter(|_| *MODE == "runtime" && role != Role::Unsliced)
+}
+
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Role {
     Request,
     Helper,
+    Unsliced,
 }
 
 /// Starts `job` at once. Dropping the result cancels it.
@@ -50,6 +59,9 @@ pub(super) fn spawn<T: Send + 'static>(work: Arc<Work>, role: Role, job: impl Jo
     let job = in_quanta(work.clone(), role, job);
     let bulk = *BULK;
     let queue = move |job| {
+        if let Some(scheduler) = scheduler_for(&work, role) {
+            return scheduler.push(work.bulk_clock_ns(), job);
+        }
         let is_spare = role == Role::Helper && place_of_helpers(&work) == Place::Spare;
         if is_spare { *SPARE } else { bulk }.push(work.bulk_clock_ns(), job);
     };
@@ -70,11 +82,12 @@ async fn in_quanta<T>(work: Arc<Work>, role: Role, job: impl Job<T>) -> T {
             if role == Role::Helper && took >= STARVED_SLICE {
                 STARVED.note(ended, STARVED_SPANS * took);
             }
-            if gives_way(&work, ended) {
+            if *MODE != "runtime" && gives_way(&work, ended) {
                 offer_core(ended);
             }
             let waits = took < SLICE;
-            if polled.is_ready() || waits || used >= QUANTUM {
+            if polled.is_ready() || waits || scheduler_for(&work, role).is_some() || used >= QUANTUM
+            {
                 break polled;
             }
         };
@@ -117,7 +130,7 @@ pub(super) enum Place {
 
 pub(super) fn place_of_helpers(work: &Work) -> Place {
     let now = Instant::now();
-    if !work.is_bulk() || !gives_way(work, now) {
+    if *MODE != "idle" || !work.is_bulk() || !gives_way(work, now) {
         Place::WithTheRequest
     } else if STARVED.holds(now) {
         Place::Nowhere

@@ -8,11 +8,13 @@ mod discard;
 mod machine;
 mod parallel;
 mod pool;
+mod scheduler;
 mod task;
 mod turn;
 mod work;
 
 pub(crate) use discard::{discard, discard_in_pieces};
+pub use scheduler::Scheduler;
 pub(crate) use task::Background;
 pub use work::Share;
 pub(crate) use {parallel::in_parallel, parallel::on_idle_cores, turn::Turn};
@@ -43,7 +45,9 @@ fn since_epoch_ns(time: Instant) -> u64 {
 /// The cores that optional work may take just now: those that run no request, if the machine has
 /// that many idle.
 pub(crate) fn idle_cores() -> usize {
-    cores().saturating_sub(Work::running()).min(machine::idle_cores())
+    static POLLS: LazyLock<bool> = LazyLock::new(|| std::env::var("FORKWOOD_NO_LOADAVG").is_err());
+    let own = cores().saturating_sub(Work::running());
+    if *POLLS { own.min(machine::idle_cores()) } else { own }
 }
 
 /// Keeps long work within its slices.
@@ -98,7 +102,9 @@ pub(crate) async fn sized<T: Send + 'static>(
 ) -> T {
     match items {
         ..=4096 => work(),
-        4097..=65_536 => bulk::spawn(Work::current_or_own(), Role::Request, async { work() }).await,
+        4097..=65_536 => {
+            bulk::spawn(Work::current_or_own(), Role::Unsliced, async { work() }).await
+        }
         _ => off_thread(work).await,
     }
 }

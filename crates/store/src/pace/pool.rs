@@ -64,7 +64,7 @@ impl Pool {
 
 /// Start-time fair queueing. Each client has a clock that runs while it is served, and a client
 /// that was away rejoins at the present, so it can save nothing up.
-struct Queue<T> {
+pub(super) struct Queue<T> {
     /// By start time, then by arrival.
     waiting: BTreeMap<(Option<u64>, u64), T>,
     arrivals: u64,
@@ -79,13 +79,13 @@ impl<T> Default for Queue<T> {
 
 impl<T> Queue<T> {
     /// A job without a clock goes first.
-    fn push(&mut self, clock_ns: Option<&AtomicU64>, job: T) {
+    pub fn push(&mut self, clock_ns: Option<&AtomicU64>, job: T) {
         let start = clock_ns.map(|clock| clock.fetch_max(self.now_ns, Relaxed).max(self.now_ns));
         self.arrivals += 1;
         self.waiting.insert((start, self.arrivals), job);
     }
 
-    fn pop(&mut self) -> Option<T> {
+    pub fn pop(&mut self) -> Option<T> {
         let ((start_ns, _), job) = self.waiting.pop_first()?;
         self.now_ns = self.now_ns.max(start_ns.unwrap_or(0));
         Some(job)

@@ -1,7 +1,7 @@
 //! Accounting: whose work a thread is doing, and when that work has become bulk work.
 
 use super::bulk::{self, Role};
-use super::{SLICE, since_epoch_ns};
+use super::{SLICE, Scheduler, since_epoch_ns};
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -37,9 +37,15 @@ struct Usage {
     paid_until_ns: AtomicU64,
     /// Its place in the queue for bulk threads.
     bulk_clock_ns: AtomicU64,
+    scheduler: Option<Scheduler>,
 }
 
 impl Share {
+    /// A share whose bulk work runs on the scheduler's threads, and not on the store's own.
+    pub fn on(scheduler: &Scheduler) -> Self {
+        Self(Arc::new(Usage { scheduler: Some(scheduler.clone()), ..Usage::default() }))
+    }
+
     /// The share of the request that is running, or a new one outside any.
     pub(crate) fn current() -> Self {
         Work::current().and_then(|work| work.share.clone()).unwrap_or_default()
@@ -107,6 +113,11 @@ impl Work {
 
     pub fn weight(&self) -> u32 {
         1 + self.followers.load(Relaxed)
+    }
+
+    /// Work that others wait for has none, since it must not take turns with them.
+    pub fn scheduler(&self) -> Option<&Scheduler> {
+        self.share.as_ref().filter(|_| !self.is_awaited())?.0.scheduler.as_ref()
     }
 
     pub fn bulk_clock_ns(&self) -> Option<&AtomicU64> {
