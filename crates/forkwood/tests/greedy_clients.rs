@@ -137,14 +137,14 @@ async fn a_greedy_committer_cannot_take_any_server_past_its_memory() {
     let client = Client::connect(&config).await.unwrap();
     let fork_with = |server, first, notes| fork_with_notes(client.on(server), first, notes);
 
-    let too_large = fork_with(1, 1, 270_000).await.unwrap();
+    let too_large = fork_with(1, 1, 140_000).await.unwrap();
     assert_eq!(too_large.commit(vec![]).await.unwrap_err().code, Code::InvalidArgument);
     too_large.close().await;
 
-    // A window of these would take 900 MB for its keys.
+    // A window of these would take 600 MB for its keys.
     for block in 1.. {
-        assert!(block < 30, "there is no room for so many");
-        let fork = eventually(|| fork_with(1, block << 20, 200_000)).await.unwrap();
+        assert!(block < 50, "there is no room for so many");
+        let fork = eventually(|| fork_with(1, block << 20, 130_000)).await.unwrap();
         let verdict = fork.commit(vec![]).await;
         if let Some(refusal) = verdict.err().filter(|error| error.code == Code::Overloaded) {
             println!("large block {block}: {refusal}");
@@ -218,7 +218,7 @@ async fn commits_on_top_of_full_budgets_cannot_take_a_server_past_its_memory() {
     let (_cluster, own) = small_servers(&home, 1).await;
     let (client, greedy) = (Client::connect(&own).await.unwrap(), two_readers(&home, &own));
     let mut proposers = Vec::new();
-    for notes in [60_000; 20].into_iter().chain([250_000]) {
+    for notes in [60_000; 20].into_iter().chain([130_000]) {
         proposers.push(eventually(|| fork_with_notes(client.clone(), 1, notes)).await.unwrap());
     }
     let _forks = join_all(greedy.iter().map(|config| growing_forks(config, 20, nullifiers))).await;
@@ -229,6 +229,58 @@ async fn commits_on_top_of_full_budgets_cannot_take_a_server_past_its_memory() {
     let peak = client.status_of(1).await.unwrap().peak_memory_bytes;
     println!("after commits on full budgets: at most {} MiB", peak >> 20);
     assert!(peak < MEMORY_BYTES, "commits on top of it took the server to {peak} bytes");
+}
+
+/// The kernel refuses the server any private memory past its limit, which would abort it. That
+/// counts the threads' whole stacks too, and so is stricter than a container's limit.
+#[tokio::test(flavor = "multi_thread")]
+#[cfg(target_os = "linux")]
+async fn greedy_readers_and_a_greedy_committer_together_stay_under_a_real_cap() {
+    let dir = tempfile::tempdir().unwrap();
+    let home = dir.path().join("c");
+    let (cluster, own) = small_servers(&home, 1).await;
+    cluster.stop(1).await.unwrap();
+    let serve = "ulimit -d $2 && exec \"$0\" serve --config \"$1\" --stop-with-stdin";
+    let mut command = tokio::process::Command::new("sh");
+    command.args(["-c", serve, support::FORKWOOD]).arg(cluster.config_path(1));
+    // Otherwise the allocator maps a gigabyte that it does not use, and that would count.
+    command.arg((MEMORY_BYTES >> 10).to_string()).env("MIMALLOC_ARENA_EAGER_COMMIT", "0");
+    let command = command.stdin(std::process::Stdio::piped()).kill_on_drop(true);
+    let mut server = command.spawn().unwrap();
+    let _stdin = server.stdin.take();
+    let client = eventually(|| Client::connect(&own)).await.unwrap();
+    eventually(|| client.tip()).await.unwrap();
+
+    let greedy = two_readers(&home, &own);
+    let read_greedily = async |config| {
+        let _deaf = join_all((0..2).map(|_| unread_answers(config))).await;
+        let mut forks = Vec::new();
+        loop {
+            forks.append(&mut growing_forks(config, 20, nullifiers).await);
+        }
+    };
+    let commit_greedily = async {
+        for round in 1..=20 {
+            let race = async |racer: u64| {
+                let first = (4 * round + racer) << 20;
+                fork_with_notes(client.clone(), first, 130_000).await?.commit(vec![]).await
+            };
+            join_all((0..4).map(race)).await;
+            // Whatever became of those, readers cannot keep one block at a time from being saved.
+            let alone = eventually(|| fork_with_notes(client.clone(), round << 40, 20_000));
+            alone.await.unwrap().commit(vec![]).await.unwrap();
+        }
+        client.tip().await.unwrap().height.0
+    };
+    let blocks = tokio::select! {
+        blocks = commit_greedily => blocks,
+        _ = join_all(greedy.iter().map(read_greedily)) => unreachable!(),
+        ended = server.wait() => panic!("the server ended: {ended:?}"),
+    };
+    let status = client.status_of(1).await.unwrap();
+    let (peak, lost) = (status.peak_memory_bytes, status.counters["forks_lost"]);
+    println!("{blocks} blocks, {lost} forks lost, at most {} MiB", peak >> 20);
+    assert!(lost > 20, "the readers never reached their limit");
 }
 
 /// Until the server has read all that was sent, so that only the questions about it add bytes.

@@ -16,7 +16,7 @@ const PADDING_BYTES: u64 = 64;
 /// A leader holds an entry about this many times over: as received, logged, and sent to each voter.
 const ENTRY_COPIES: u64 = 16;
 /// A full window takes no block with more new leaves than this.
-const MOST_ORDINARY_LEAVES: u64 = 1 << 16;
+const ORDINARY_LEAVES: u64 = 1 << 16;
 const COMMIT_MEMORY_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -34,16 +34,21 @@ impl Node {
                 sizes.block_bytes
             )));
         }
-        // Ordinary blocks are always taken, so that a full window can move on.
         let store = self.replica.store()?;
-        let block_keys_bytes = sizes.ordinary_window_bytes / store.chain().history_blocks.max(1);
-        let ordinary_leaves = MOST_ORDINARY_LEAVES.min(block_keys_bytes / WINDOW_KEY_BYTES);
-        if extent.new_leaves > ordinary_leaves
-            && (store.window_keys() + extent.new_leaves) * WINDOW_KEY_BYTES > sizes.window_bytes
-        {
+        let window_bytes = (store.window_keys() + extent.new_leaves) * WINDOW_KEY_BYTES;
+        let most_leaves = if window_bytes <= sizes.window_bytes {
+            u64::MAX
+        } else if window_bytes <= sizes.ordinary_window_bytes {
+            ORDINARY_LEAVES
+        } else {
+            // Some blocks must always be taken, so that a full window can move on.
+            let each_bytes = sizes.ordinary_window_bytes / 2 / store.chain().history_blocks.max(1);
+            ORDINARY_LEAVES.min(each_bytes / WINDOW_KEY_BYTES)
+        };
+        if extent.new_leaves > most_leaves {
             return Err(Code::Overloaded.because(format!(
                 "the window's keys fill `window_budget_bytes`, so a block may have at most \
-                 {ordinary_leaves} new leaves"
+                 {most_leaves} new leaves"
             )));
         }
         Ok(())

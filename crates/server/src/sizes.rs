@@ -29,7 +29,7 @@ pub(crate) struct Sizes {
     pub block_bytes: u64,
     /// While the window's index is below this, a block may have any number of keys.
     pub window_bytes: u64,
-    /// Blocks that are each a window's part of this are taken even above `window_bytes`.
+    /// While it is below this, ordinary blocks are taken.
     pub ordinary_window_bytes: u64,
     pub hash_cache_bytes: u64,
     pub write_cache_bytes: u64,
