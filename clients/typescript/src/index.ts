@@ -1,6 +1,9 @@
 export { Client, type ForkOptions } from './client.js';
 export { type ClientConfig, loadConfig } from './config.js';
 export { type ErrorCode, ForkwoodError, hasCode } from './errors.js';
+export type { Fetches, KeyList } from './executor/base.js';
+export { ExecutorView, type ViewOptions } from './executor/executor-view.js';
+export type { ExecutorState } from './executor/state.js';
 export { type Field, field, MODULUS, toBigInt, toHex } from './field.js';
 export type { Fork } from './fork.js';
 export type { Server, ServerStatus } from './generated/forkwood.js';

@@ -50,6 +50,9 @@ export interface LowLeaf {
   present: boolean;
 }
 
+/** A key's own leaf, or else its low leaf. With its path it proves the key present or absent. */
+export interface Entry extends LowLeaf, Witness {}
+
 export interface Witness {
   index: number;
   leaf: Leaf;

@@ -1,12 +1,12 @@
 // The reads that forks and blocks both answer.
 
 import { ForkwoodError } from './errors.js';
-import { type Field, orZero, pack, unpack } from './field.js';
-import type * as proto from './generated/forkwood.js';
+import { FIELD_BYTES, type Field, orZero, pack, unpack } from './field.js';
+import * as proto from './generated/forkwood.js';
 import type { Genesis } from './genesis.js';
-import { list, whole } from './input.js';
+import { list, options, whole } from './input.js';
 import { type Answer, type Op, PendingOp } from './request.js';
-import type { Leaf, LowLeaf, Roots } from './types.js';
+import type { Entry, Leaf, LowLeaf, Roots } from './types.js';
 
 export type AnswerOf<Kind> = Extract<Answer, { $case: Kind }>['value'];
 
@@ -62,6 +62,52 @@ export abstract class View {
   async lowLeaf(tree: string, key: Field): Promise<LowLeaf> {
     const value = { tree: this.genesis.id(tree), key: pack([key]) };
     return this.run({ $case: 'lowLeaf', value }, 'lowLeaf');
+  }
+
+  /** Each key's leaf or low leaf, in one operation. Without `paths`, each `path` is empty. */
+  async get(
+    tree: string,
+    keys: readonly Field[],
+    given: { paths?: boolean } = {},
+  ): Promise<Entry[]> {
+    const form = options('`get`', given, 'paths').paths
+      ? proto.Get_Form.PATHS
+      : proto.Get_Form.LEAVES;
+    const value = { tree: this.genesis.id(tree), keys: pack(keys), form };
+    const { entries } = await this.run({ $case: 'get', value }, 'entries');
+    return entries.map(({ index, present, leaf, path }) => ({
+      index,
+      present,
+      leaf: leafFromWire(leaf),
+      path: unpack(path),
+    }));
+  }
+
+  /** Each key's value, or `undefined` if the tree lacks it. A key of a set has the value zero. */
+  values(tree: string, keys: readonly Field[]): Promise<(Field | undefined)[]> {
+    return this.#values(tree, keys, proto.Get_Form.VALUES);
+  }
+
+  /**
+   * Like `values`, for keys that are no secret: the server shares its work with whoever asks for
+   * the same. A fork answers for its base.
+   */
+  sharedValues(tree: string, keys: readonly Field[]): Promise<(Field | undefined)[]> {
+    return this.#values(tree, keys, proto.Get_Form.SHARED_VALUES);
+  }
+
+  async #values(
+    tree: string,
+    keys: readonly Field[],
+    form: proto.Get_Form,
+  ): Promise<(Field | undefined)[]> {
+    const value = { tree: this.genesis.id(tree), keys: pack(keys), form };
+    const { present, values } = await this.run({ $case: 'get', value }, 'values');
+    if (present.length * FIELD_BYTES !== value.keys.length) {
+      throw new ForkwoodError('unavailable', "the server's answer does not fit the keys");
+    }
+    const found = unpack(values).values();
+    return Array.from(present, (isPresent) => (isPresent ? orZero(found.next().value) : undefined));
   }
 
   /** For each value (in an indexed tree, key) the lowest index at or after `from` that holds it. */

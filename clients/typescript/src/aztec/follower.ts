@@ -129,7 +129,7 @@ export class Follower {
   /** The block is checked against its header before anything is dropped for it. */
   async #commit(parent: Header, tip: Header, block: L2Block, messages: Fr[]): Promise<Header> {
     const hash = (await block.hash()).toBuffer();
-    await using fork = await this.chain.client.fork({ block: parent.number });
+    await using fork = await this.chain.client.fork({ block: parent.number, replayable: true });
     const written = fork.write(blockLeaves(block, messages, hash));
     const [, roots] = await Promise.all([written, fork.roots()]);
     checkState(roots, block.header.state, 'synch block');

@@ -13,8 +13,8 @@ import type { BlockHeader } from '@aztec/stdlib/tx';
 import { WorldStateRevision } from '@aztec/stdlib/world-state';
 import { ForkwoodError } from '../errors.js';
 import type { Field } from '../field.js';
-import type { Fork } from '../fork.js';
 import type { Header, Roots } from '../types.js';
+import type { CachedFork } from './cached-fork.js';
 import { CallOrder } from './call-order.js';
 import type { Chain } from './chain.js';
 import * as convert from './convert.js';
@@ -29,37 +29,35 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
   readonly #order = new CallOrder();
   /** The fork as `updateArchive` left it at the end of its first block. */
   #block: { hash: Field; roots: Roots } | undefined;
-  /** The open checkpoints, once every call made so far has run. */
-  #depth = 0;
 
   /** @internal */
   constructor(
     chain: Chain,
     private readonly follower: Follower,
-    private readonly fork: Fork,
+    private readonly fork: CachedFork,
     private readonly closeDelayMs = 0,
   ) {
     super(chain, new WorldStateRevision(++forksMade, 0, true));
   }
 
-  protected once<T>(request: (fork: Fork) => Promise<T>): Promise<T> {
+  protected once<T>(request: (fork: CachedFork) => Promise<T>): Promise<T> {
     return this.#order.submit(() => request(this.fork));
   }
 
-  protected atomically<T>(requests: (fork: Fork) => Promise<T>): Promise<T> {
+  protected atomically<T>(requests: (fork: CachedFork) => Promise<T>): Promise<T> {
     return this.#order.alone(() => requests(this.fork));
   }
 
   async appendLeaves<ID extends MerkleTreeId>(treeId: ID, leaves: MerkleTreeLeafType<ID>[]) {
     const items = leaves.map((leaf) => convert.toItem(treeId, leaf));
-    await this.once((fork) => fork.write({ [TREES[treeId]]: items }));
+    await this.once((fork) => fork.write(TREES[treeId], items));
   }
 
   updateArchive(header: BlockHeader): Promise<void> {
     return this.atomically(async (fork) => {
       const [roots, hash] = await Promise.all([fork.roots(), header.hash()]);
       convert.checkState(roots, header.state, 'update archive tree');
-      const written = fork.write({ [TREES[MerkleTreeId.ARCHIVE]]: [hash.toBuffer()] });
+      const written = fork.write(TREES[MerkleTreeId.ARCHIVE], [hash.toBuffer()]);
       const [, archived] = await Promise.all([written, fork.roots()]);
       const blocks = (trees: Roots) => convert.stateOf(trees, MerkleTreeId.ARCHIVE).size;
       if (blocks(roots) === blocks(fork.base.trees)) {
@@ -96,16 +94,15 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
   }
 
   createCheckpoint(): Promise<number> {
-    this.#depth += 1;
     return this.once((fork) => fork.checkpoint());
   }
 
   commitCheckpoint(): Promise<void> {
-    return this.#pop('keep');
+    return this.once((fork) => fork.pop('keep'));
   }
 
   revertCheckpoint(): Promise<void> {
-    return this.#pop('revert');
+    return this.once((fork) => fork.pop('revert'));
   }
 
   commitAllCheckpointsTo(depth: number): Promise<void> {
@@ -116,17 +113,14 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
     return this.#popTo(depth, 'revert');
   }
 
-  async #pop(how: 'keep' | 'revert'): Promise<void> {
-    this.#depth = Math.max(0, this.#depth - 1);
-    await this.once((fork) => fork[how]());
-  }
-
-  async #popTo(depth: number, how: 'keep' | 'revert'): Promise<void> {
-    if (!(Number.isInteger(depth) && depth >= 0 && depth < this.#depth)) {
-      const message = `cannot go to depth ${depth} with ${this.#depth} checkpoints open`;
-      throw new ForkwoodError('no_checkpoint', message);
-    }
-    await Promise.all(Array.from({ length: this.#depth - depth }, () => this.#pop(how)));
+  #popTo(depth: number, how: 'keep' | 'revert'): Promise<void> {
+    return this.once(async (fork) => {
+      if (!(Number.isInteger(depth) && depth >= 0 && depth < fork.depth)) {
+        const message = `cannot go to depth ${depth} with ${fork.depth} checkpoints open`;
+        throw new ForkwoodError('no_checkpoint', message);
+      }
+      await Promise.all(Array.from({ length: fork.depth - depth }, () => fork.pop(how)));
+    });
   }
 
   /**

@@ -14,10 +14,18 @@ import type { BlockHeader, StateReference } from '@aztec/stdlib/tx';
 import type { WorldStateRevision } from '@aztec/stdlib/world-state';
 import { ForkwoodError } from '../errors.js';
 import { field } from '../field.js';
+import type { TreeState } from '../types.js';
 import type { View } from '../view.js';
 import type { Chain } from './chain.js';
 import * as convert from './convert.js';
 import { TREES } from './convert.js';
+
+/** What a reader needs of a fork or a block. */
+export interface TreeReads
+  extends Pick<View, 'roots' | 'leaf' | 'path' | 'lowLeaf' | 'find' | 'leafBlocks'> {
+  /** One tree's part of `roots`, if that can be cheaper. */
+  state?(tree: string): Promise<TreeState>;
+}
 
 export abstract class Reader implements MerkleTreeReadOperations {
   constructor(
@@ -26,10 +34,10 @@ export abstract class Reader implements MerkleTreeReadOperations {
   ) {}
 
   /** Runs one request on the view. */
-  protected abstract once<T>(request: (view: View) => Promise<T>): Promise<T>;
+  protected abstract once<T>(request: (view: TreeReads) => Promise<T>): Promise<T>;
 
   /** Runs several requests that must all see one state. */
-  protected abstract atomically<T>(requests: (view: View) => Promise<T>): Promise<T>;
+  protected abstract atomically<T>(requests: (view: TreeReads) => Promise<T>): Promise<T>;
 
   getInitialHeader(): BlockHeader {
     return this.chain.initialHeader;
@@ -40,7 +48,9 @@ export abstract class Reader implements MerkleTreeReadOperations {
   }
 
   async getTreeInfo(treeId: MerkleTreeId): Promise<TreeInfo> {
-    const { root, size } = convert.stateOf(await this.once((view) => view.roots()), treeId);
+    const { root, size } = await this.once(
+      async (view) => view.state?.(TREES[treeId]) ?? convert.stateOf(await view.roots(), treeId),
+    );
     const depth = this.chain.client.genesis.tree(TREES[treeId]).height;
     return { treeId, root, size: BigInt(size), depth };
   }

@@ -9,6 +9,7 @@ import type { BlockHeader } from '@aztec/stdlib/tx';
 import type { MerkleTreeAdminDatabase } from '@aztec/world-state';
 import type { Client } from '../client.js';
 import { invalid } from '../input.js';
+import { CachedFork } from './cached-fork.js';
 import { Chain } from './chain.js';
 import { Follower } from './follower.js';
 import { AztecFork } from './fork.js';
@@ -58,8 +59,13 @@ export class ForkwoodWorldState implements MerkleTreeAdminDatabase {
     const base = await (blockNumber === undefined
       ? this.#follower.latest()
       : this.#follower.at(blockNumber));
-    const fork = await this.chain.client.fork({ block: base.number, keepAliveMs: KEEP_ALIVE_MS });
-    return new AztecFork(this.chain, this.#follower, fork, options?.closeDelayMs);
+    const fork = await this.chain.client.fork({
+      block: base.number,
+      keepAliveMs: KEEP_ALIVE_MS,
+      replayable: true,
+    });
+    const cached = new CachedFork(fork, this.chain.client.genesis.trees);
+    return new AztecFork(this.chain, this.#follower, cached, options?.closeDelayMs);
   }
 
   /**

@@ -24,6 +24,8 @@ import {
   type Shape,
   stopHasher,
 } from '../support/aztec.js';
+import { type Caller, privateTransaction, publicTransfer } from '../support/aztec-calls.js';
+import { Random } from '../support/random.js';
 import { LocalCluster, REPOSITORY } from '../support/cluster.js';
 
 const { NULLIFIER_TREE, NOTE_HASH_TREE, PUBLIC_DATA_TREE, L1_TO_L2_MESSAGE_TREE, ARCHIVE } =
@@ -258,6 +260,51 @@ test('nested checkpoints', () =>
       await fork.sequentialInsert(NULLIFIER_TREE, own.random.fields(1));
       seen.push(await own.random.pick(steps)(), await fork.getStateReference());
     }
+    return seen;
+  }));
+
+for (const [transaction, calls, roundTrips] of [[publicTransfer, 84, 16], [privateTransaction, 9, 3]] as const) {
+  test(`a transaction of ${calls} calls gives the same answers in ${roundTrips} round trips`, () =>
+    same(async (state) => {
+      await using fork = await state.fork();
+      const [random, answers] = [new Random('calls'), [] as unknown[]];
+      let waits = 0;
+      const call: Caller = async (run) => {
+        // A request leaves only in the event loop's next turn.
+        const turn = setImmediate(() => waits++);
+        const answer = await run();
+        clearImmediate(turn);
+        answers.push(answer);
+        return answer;
+      };
+      for (let done = 0; done < 5; done++) await transaction(fork, random, call);
+      assert.equal(answers.length, 5 * calls);
+      if (state === ours) assert.ok(waits <= 5 * roundTrips, `${waits} waits`);
+      return answers;
+    }));
+}
+
+test('remembered answers follow writes and reverts', () =>
+  sameOnFork(async (fork) => {
+    const random = new Random('remembered');
+    const key = () => new Fr(500 + random.below(12));
+    const steps = [
+      () => fork.createCheckpoint(),
+      () => refused(fork.revertCheckpoint()),
+      () => refused(fork.commitCheckpoint()),
+      () => fork.appendLeaves(NOTE_HASH_TREE, [key()]),
+      () => fork.sequentialInsert(PUBLIC_DATA_TREE, [new PublicDataTreeLeaf(key(), key()).toBuffer()]),
+      () => fork.sequentialInsert(PUBLIC_DATA_TREE, []),
+      () => fork.getTreeInfo(random.pick([NOTE_HASH_TREE, PUBLIC_DATA_TREE])),
+      () => fork.getSiblingPath(random.pick([NOTE_HASH_TREE, PUBLIC_DATA_TREE]), 0n),
+      async () => {
+        const low = await fork.getPreviousValueIndex(PUBLIC_DATA_TREE, key().toBigInt());
+        const index = low?.index ?? 0n;
+        return [low, await fork.getLeafPreimage(PUBLIC_DATA_TREE, index), await fork.getSiblingPath(PUBLIC_DATA_TREE, index)];
+      },
+    ];
+    const seen: unknown[] = [];
+    for (let at = 0; at < 600; at++) seen.push(await random.pick(steps)());
     return seen;
   }));
 

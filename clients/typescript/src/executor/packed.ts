@@ -1,0 +1,43 @@
+// Fields as strings of 32 one-byte characters, which unlike buffers are immutable and can be keys.
+
+import { FIELD_BYTES, type Field, MODULUS } from '../field.js';
+import { invalid } from '../input.js';
+
+export type Packed = string;
+
+export const PACKED_ZERO: Packed = '\0'.repeat(FIELD_BYTES);
+const PACKED_MODULUS: Packed = Buffer.from(MODULUS.toString(16), 'hex').toString('latin1');
+
+/** Checks the range too, since one bad field would fail all that share its request. */
+export function toPacked(field: Field): Packed {
+  const packed = Buffer.isBuffer(field) ? field.toString('latin1') : '';
+  if (packed.length !== FIELD_BYTES || packed >= PACKED_MODULUS) {
+    throw invalid('a field is a buffer of 32 bytes, below the modulus');
+  }
+  return packed;
+}
+
+export function toField(packed: Packed): Field {
+  return Buffer.from(packed, 'latin1');
+}
+
+/** A key together with its tree's number. */
+export type Key = string;
+
+export function keyOf(tree: number, key: Packed): Key {
+  return String.fromCharCode(tree) + key;
+}
+
+/** The keys of each tree, by its number, in their order. */
+export function byTree(keys: Iterable<Key>): Map<number, Key[]> {
+  const lists = new Map<number, Key[]>();
+  for (const key of keys) {
+    const tree = key.charCodeAt(0);
+    if (!lists.get(tree)?.push(key)) lists.set(tree, [key]);
+  }
+  return lists;
+}
+
+export function fieldOf(key: Key): Field {
+  return toField(key.slice(1));
+}

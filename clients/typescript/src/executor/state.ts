@@ -1,0 +1,80 @@
+// What a transaction sees and does, in a real run and in a dry one.
+
+import type { Field } from '../field.js';
+import type { Genesis } from '../genesis.js';
+import { invalid } from '../input.js';
+import type { Tree } from '../types.js';
+import type { Value } from './cache.js';
+import type { Overlay } from './overlay.js';
+import { type Key, keyOf, PACKED_ZERO, type Packed, toField, toPacked } from './packed.js';
+
+/** Writes and checkpoints take effect at once, and cost no round trip. */
+export abstract class ExecutorState {
+  /** @internal */
+  constructor(
+    /** @internal */
+    protected readonly genesis: Genesis,
+    /** @internal */
+    protected readonly overlay: Overlay,
+  ) {}
+
+  /** @internal */
+  protected abstract read(key: Key): Value | Promise<Value>;
+
+  /** @internal */
+  protected abstract change<T>(change: () => T): T;
+
+  /**
+   * A slot's value, or `undefined` if the tree lacks the key. A key of a set has the value zero.
+   * Misses of one turn of the event loop share a request.
+   */
+  async get(tree: string, key: Field): Promise<Field | undefined> {
+    if (this.genesis.tree(tree).kind === 'append_only') throw invalid(`"${tree}" has no keys`);
+    const read = this.read(keyOf(this.genesis.id(tree), toPacked(key)));
+    const value = read instanceof Promise ? await read : read;
+    return value === null ? undefined : toField(value);
+  }
+
+  /** Sets a slot of an indexed map. */
+  put(tree: string, key: Field, value: Field): void {
+    this.#write(tree, 'indexed_map', toPacked(key), toPacked(value));
+  }
+
+  /**
+   * Adds a key to an indexed set. Only the server checks that it is new, and its refusal ends the
+   * view, so `get` the key first.
+   */
+  insert(tree: string, key: Field): void {
+    this.#write(tree, 'indexed_set', toPacked(key), PACKED_ZERO);
+  }
+
+  /** Adds a leaf to an append-only tree. */
+  append(tree: string, leaf: Field): void {
+    this.#write(tree, 'append_only', toPacked(leaf), PACKED_ZERO);
+  }
+
+  /**
+   * This and the next two give the checkpoints that are open afterwards. Writes stay in the client
+   * for as long as a checkpoint could revert them.
+   */
+  checkpoint(): number {
+    return this.change(() => this.overlay.checkpoint());
+  }
+
+  revert(): number {
+    return this.change(() => this.overlay.revert());
+  }
+
+  keep(): number {
+    return this.change(() => this.overlay.keep());
+  }
+
+  #write(name: string, kind: Tree['kind'], key: Packed, value: Packed): void {
+    const tree = this.genesis.tree(name);
+    if (tree.kind !== kind) throw invalid(`"${name}" is ${tree.kind}, and this call needs ${kind}`);
+    // An empty item is padding, and leaves the slot of key zero as it is.
+    const isReadable = kind !== 'append_only' && (key !== PACKED_ZERO || value !== PACKED_ZERO);
+    const readAs = isReadable ? keyOf(this.genesis.id(name), key) : undefined;
+    this.change(() => this.overlay.write({ tree, key, value }, readAs));
+  }
+}

@@ -1,0 +1,141 @@
+// An executor's view gives the answers and roots of a plain fork, in few round trips.
+
+import assert from 'node:assert/strict';
+import { after, test } from 'node:test';
+import { ExecutorView, type Fork, field, type KeyList, type ViewOptions } from '../src/index.js';
+import { LocalCluster } from './support/cluster.js';
+import { Network } from './support/proxy.js';
+import { Random } from './support/random.js';
+import { Ledger } from './support/transfers.js';
+
+const cluster = await LocalCluster.start();
+const client = await cluster.connect({ retryMs: 30_000 });
+const ledger = new Ledger('view', 2000);
+await ledger.found(client);
+after(async () => {
+  await client.close();
+  await cluster[Symbol.asyncDispose]();
+});
+
+async function plainGet(fork: Fork, tree: string, key: Buffer) {
+  const { index, present } = await fork.lowLeaf(tree, key);
+  return present ? (await fork.leaf(tree, index))?.value : undefined;
+}
+
+/** Takes the same random steps on both, with `disturb` now and then, and commits the view. */
+async function compare(seed: string, view: ExecutorView, plain: Fork, disturb: () => unknown) {
+  const random = new Random(seed);
+  // Few enough to repeat, with zero, the genesis's own and those of earlier blocks among them.
+  const key = () => field(random.pick([0, 100, 5000]) + random.below(40));
+  const same = async (ours: unknown, theirs: Promise<unknown>) => assert.deepEqual(await ours, await theirs, seed);
+  const pop = (how: 'keep' | 'revert') => () =>
+    same((async () => view[how]())().catch(({ code }) => code), plain[how]().catch(({ code }) => code));
+  const get = () => {
+    const [tree, wanted] = [random.pick(['nullifiers', 'public_data']), key()];
+    return same(view.get(tree, wanted), plainGet(plain, tree, wanted));
+  };
+  const steps = [
+    get,
+    () => Promise.all([get(), get(), get()]),
+    () => {
+      const [slot, value] = [key(), field(random.below(3))];
+      view.put('public_data', slot, value);
+      return plain.write({ public_data: [[slot, value]] });
+    },
+    async () => {
+      const nullifier = random.below(2) ? key() : random.field();
+      if (!nullifier.equals(field(0)) && (await view.get('nullifiers', nullifier))) return;
+      view.insert('nullifiers', nullifier);
+      await plain.write({ nullifiers: [nullifier] });
+    },
+    () => {
+      const note = key();
+      view.append('notes', note);
+      return plain.write({ notes: [note] });
+    },
+    () => same(view.checkpoint(), plain.checkpoint()),
+    pop('keep'),
+    pop('revert'),
+    () => (random.below(4) === 0 ? same(view.roots(), plain.roots()) : undefined),
+    () => view.dryRun([key()], async (state, slot) => state.put('public_data', slot, (await state.get('public_data', key())) ?? slot)),
+  ];
+  for (let step = 1; step <= 400; step++) {
+    await random.pick(steps)();
+    if (step % 150 === 0) await disturb();
+  }
+  const roots = await plain.roots();
+  assert.deepEqual((await view.commit(undefined, roots)).trees, roots, seed);
+}
+
+test('any steps give the answers and roots of a plain fork, through evictions and cuts', async () => {
+  await using network = await Network.before(cluster, { retryMs: 30_000 });
+  for (let seed = 0; seed < 12; seed++) {
+    const sizes: ViewOptions = { cachedKeys: [1, 5, 1000][seed % 3], itemsPerWrite: [1, 7, 50, 5000][seed % 4] };
+    await using view = await ExecutorView.open(network.client, sizes);
+    await using plain = await client.fork();
+    await compare(`steps ${seed}`, view, plain, () => network.cut());
+  }
+});
+
+test('and through the death of its servers', async () => {
+  await using view = await ExecutorView.open(client, { cachedKeys: 5, itemsPerWrite: 3 });
+  await using plain = await client.fork({ replayable: true });
+  await compare('deaths', view, plain, async () => {
+    await cluster.signal(view.server, 'SIGKILL');
+    await view.roots();
+    await cluster.up();
+  });
+});
+
+test('a write that the server refuses fails every later call and the commit', async () => {
+  await using view = await ExecutorView.open(client);
+  view.insert('nullifiers', field(1));
+  view.append('notes', field(1));
+  const refused = { code: 'duplicate_key' };
+  await assert.rejects(view.commit(), refused);
+  await assert.rejects(view.get('nullifiers', field(1)), refused);
+  await assert.rejects(view.roots(), refused);
+  assert.throws(() => view.checkpoint(), refused);
+  assert.deepEqual(await client.tip(), view.base);
+});
+
+test('a miss costs one round trip, a dry run spares most, and a key list all but one', async () => {
+  const transfers = ledger.draw(300);
+  const run = async (prepare: (view: ExecutorView) => unknown) => {
+    await using view = await ExecutorView.open(client);
+    await prepare(view);
+    for (const transfer of transfers) await ledger.execute(view, transfer);
+    return { roots: await view.roots(), keys: view.keysRead(), ...view.fetches };
+  };
+  const plain = await run(() => {});
+  assert.equal(plain.misses, Object.values(plain.keys).flat().length);
+  assert.equal(plain.roundTrips, plain.misses);
+
+  const dry = await run((view) => view.dryRun(transfers, ledger.execute));
+  assert.deepEqual([dry.roots, dry.keys], [plain.roots, plain.keys]);
+  assert.ok(dry.roundTrips <= 8 + dry.misses && dry.misses < 10, JSON.stringify(dry.misses));
+
+  const listed = await run((view) => view.load(plain.keys));
+  assert.deepEqual([listed.roots, listed.roundTrips, listed.misses], [plain.roots, 1, 0]);
+
+  const random = new Random('lists');
+  const badLists = [
+    { public_data: plain.keys.nullifiers, nullifiers: plain.keys.public_data?.slice(9) },
+    { notes: random.fields(3), other: random.fields(3), nullifiers: [Buffer.alloc(32, 0xff)] },
+    { nullifiers: Array(400_000).fill(random.field()) },
+    undefined,
+  ];
+  for (const list of badLists) {
+    assert.deepEqual((await run((view) => view.load(list as KeyList))).roots, plain.roots);
+  }
+});
+
+test("`get` gives each key's low leaf, leaf and path", async () => {
+  const tip = client.at((await client.tip()).number);
+  const keys = [field(3), ...new Random('get').fields(3)];
+  const expected = keys.map(async (key) => {
+    const low = await tip.lowLeaf('public_data', key);
+    return { ...low, leaf: await tip.leaf('public_data', low.index), path: await tip.path('public_data', low.index) };
+  });
+  assert.deepEqual(await tip.get('public_data', keys, { paths: true }), await Promise.all(expected));
+});
