@@ -36,7 +36,9 @@ async function listen(address: string): Promise<[string, string]> {
   const proxy = createServer({ noDelay: true }, (client) => {
     const server = connect({ host: hostname, port: Number(port), noDelay: true });
     const queue: (() => boolean)[] = [];
-    client.on('data', (data) => sendLater(() => server.write(data), performance.now() + DELAY_MS, queue));
+    client.on('data', (data) =>
+      sendLater(() => server.write(data), performance.now() + DELAY_MS, queue),
+    );
     server.pipe(client);
     client.on('error', () => {}).on('close', () => server.destroy());
     server.on('error', () => client.destroy());
@@ -46,5 +48,7 @@ async function listen(address: string): Promise<[string, string]> {
 }
 
 if (!isMainThread) {
-  parentPort?.postMessage(Object.fromEntries(await Promise.all((workerData as string[]).map(listen))));
+  parentPort?.postMessage(
+    Object.fromEntries(await Promise.all((workerData as string[]).map(listen))),
+  );
 }

@@ -17,7 +17,11 @@ await ledger.found(client);
 const rows: object[] = [];
 
 /** From the opening of the view to its roots. */
-async function execute(role: string, transfers: Transfer[], prepare: (view: ExecutorView) => unknown) {
+async function execute(
+  role: string,
+  transfers: Transfer[],
+  prepare: (view: ExecutorView) => unknown,
+) {
   const [startedMs, cpu] = [performance.now(), process.cpuUsage()];
   const view = await ExecutorView.open(client);
   await prepare(view);
@@ -32,8 +36,12 @@ async function execute(role: string, transfers: Transfer[], prepare: (view: Exec
 
 for (let block = 0; block < blocks; block++) {
   const transfers = ledger.draw(txs);
-  const builder = await execute('builder', transfers, (view) => view.dryRun(transfers, ledger.execute));
-  const validator = await execute('validator', transfers, (view) => view.load(builder.view.keysRead()));
+  const builder = await execute('builder', transfers, (view) =>
+    view.dryRun(transfers, ledger.execute),
+  );
+  const validator = await execute('validator', transfers, (view) =>
+    view.load(builder.view.keysRead()),
+  );
   assert.deepEqual(validator.roots, builder.roots);
   await Promise.all([validator.view.close(), builder.view.commit()]);
 }

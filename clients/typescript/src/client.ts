@@ -54,7 +54,7 @@ export class Client implements AsyncDisposable {
     const settings = withDefaults(typeof config === 'string' ? await loadConfig(config) : config);
     const cluster = new Cluster(settings);
     try {
-      return new Client(cluster, new Genesis((await cluster.describe()).trees));
+      return new Client(cluster, new Genesis(await cluster.describe()));
     } catch (error) {
       cluster.close();
       throw error;

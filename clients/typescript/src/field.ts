@@ -2,12 +2,14 @@
 
 import { ForkwoodError } from './errors.js';
 import { list } from './input.js';
+import { MODULUS } from './proofs/poseidon2.js';
+
+export { MODULUS };
 
 /** 32 big-endian bytes, below `MODULUS`. */
 export type Field = Buffer;
 
 export const FIELD_BYTES = 32;
-export const MODULUS = 0x30644e72e131a029b85045b68181585d2833e84879b9709143e1f593f0000001n;
 export const ZERO: Field = Buffer.alloc(FIELD_BYTES);
 
 /** Takes an integer, or `0x` and up to 64 hex digits. */

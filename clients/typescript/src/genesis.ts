@@ -1,5 +1,6 @@
 // A cluster's trees. Callers name them, and the protocol numbers them.
 
+import { parse } from 'smol-toml';
 import { ForkwoodError } from './errors.js';
 import { orZero } from './field.js';
 import type * as proto from './generated/forkwood.js';
@@ -11,8 +12,21 @@ export class Genesis {
   readonly trees: readonly Tree[];
 
   /** @internal */
-  constructor(trees: proto.Tree[]) {
-    this.trees = trees.map(({ name, kind, height }) => ({ name, kind: KINDS[kind], height }));
+  constructor({ trees, genesisToml }: proto.Description) {
+    const specs = parse(genesisToml, { integersAsBigInt: true }).trees as Record<
+      string,
+      bigint | undefined
+    >[];
+    this.trees = trees.map(({ name, kind, height }, id) => {
+      const { node_separator: nodeSeparator, leaf_separator: leafSeparator } = specs[id] ?? {};
+      return {
+        name,
+        kind: KINDS[kind],
+        height,
+        ...(nodeSeparator !== undefined && { nodeSeparator }),
+        ...(leafSeparator !== undefined && { leafSeparator }),
+      };
+    });
   }
 
   tree(name: string): Tree {

@@ -1,6 +1,7 @@
 // The values that calls take and give. Indices, sizes and block numbers are below 2^53.
 
 import type { Field } from './field.js';
+import type { TreeSpec } from './proofs/index.js';
 
 /** A leaf or key to write, or `[key, value]` for an indexed map. */
 export type Item = Field | readonly [key: Field, value: Field];
@@ -8,10 +9,8 @@ export type Item = Field | readonly [key: Field, value: Field];
 /** Items by the name of their tree. */
 export type Leaves = Readonly<Record<string, readonly Item[]>>;
 
-export interface Tree {
+export interface Tree extends TreeSpec {
   readonly name: string;
-  readonly kind: 'append_only' | 'indexed_set' | 'indexed_map';
-  readonly height: number;
 }
 
 export interface TreeState {

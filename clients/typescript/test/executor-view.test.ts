@@ -27,9 +27,13 @@ async function compare(seed: string, view: ExecutorView, plain: Fork, disturb: (
   const random = new Random(seed);
   // Few enough to repeat, with zero, the genesis's own and those of earlier blocks among them.
   const key = () => field(random.pick([0, 100, 5000]) + random.below(40));
-  const same = async (ours: unknown, theirs: Promise<unknown>) => assert.deepEqual(await ours, await theirs, seed);
+  const same = async (ours: unknown, theirs: Promise<unknown>) =>
+    assert.deepEqual(await ours, await theirs, seed);
   const pop = (how: 'keep' | 'revert') => () =>
-    same((async () => view[how]())().catch(({ code }) => code), plain[how]().catch(({ code }) => code));
+    same(
+      (async () => view[how]())().catch(({ code }) => code),
+      plain[how]().catch(({ code }) => code),
+    );
   const get = () => {
     const [tree, wanted] = [random.pick(['nullifiers', 'public_data']), key()];
     return same(view.get(tree, wanted), plainGet(plain, tree, wanted));
@@ -57,7 +61,10 @@ async function compare(seed: string, view: ExecutorView, plain: Fork, disturb: (
     pop('keep'),
     pop('revert'),
     () => (random.below(4) === 0 ? same(view.roots(), plain.roots()) : undefined),
-    () => view.dryRun([key()], async (state, slot) => state.put('public_data', slot, (await state.get('public_data', key())) ?? slot)),
+    () =>
+      view.dryRun([key()], async (state, slot) =>
+        state.put('public_data', slot, (await state.get('public_data', key())) ?? slot),
+      ),
   ];
   for (let step = 1; step <= 400; step++) {
     await random.pick(steps)();
@@ -70,7 +77,10 @@ async function compare(seed: string, view: ExecutorView, plain: Fork, disturb: (
 test('any steps give the answers and roots of a plain fork, through evictions and cuts', async () => {
   await using network = await Network.before(cluster, { retryMs: 30_000 });
   for (let seed = 0; seed < 12; seed++) {
-    const sizes: ViewOptions = { cachedKeys: [1, 5, 1000][seed % 3], itemsPerWrite: [1, 7, 50, 5000][seed % 4] };
+    const sizes: ViewOptions = {
+      cachedKeys: [1, 5, 1000][seed % 3],
+      itemsPerWrite: [1, 7, 50, 5000][seed % 4],
+    };
     await using view = await ExecutorView.open(network.client, sizes);
     await using plain = await client.fork();
     await compare(`steps ${seed}`, view, plain, () => network.cut());
@@ -105,28 +115,31 @@ test('a miss costs one round trip, a dry run spares most, and a key list all but
     await using view = await ExecutorView.open(client);
     await prepare(view);
     for (const transfer of transfers) await ledger.execute(view, transfer);
-    return { roots: await view.roots(), keys: view.keysRead(), ...view.fetches };
+    return { roots: await view.roots(), list: view.keysRead(), ...view.fetches };
   };
   const plain = await run(() => {});
-  assert.equal(plain.misses, Object.values(plain.keys).flat().length);
+  assert.equal(plain.misses, Object.values(plain.list).flat().length);
   assert.equal(plain.roundTrips, plain.misses);
 
   const dry = await run((view) => view.dryRun(transfers, ledger.execute));
-  assert.deepEqual([dry.roots, dry.keys], [plain.roots, plain.keys]);
+  assert.deepEqual([dry.roots, dry.list], [plain.roots, plain.list]);
   assert.ok(dry.roundTrips <= 8 + dry.misses && dry.misses < 10, JSON.stringify(dry.misses));
 
-  const listed = await run((view) => view.load(plain.keys));
+  const listed = await run((view) => view.load(plain.list));
   assert.deepEqual([listed.roots, listed.roundTrips, listed.misses], [plain.roots, 1, 0]);
 
   const random = new Random('lists');
   const badLists = [
-    { public_data: plain.keys.nullifiers, nullifiers: plain.keys.public_data?.slice(9) },
+    { public_data: plain.list.nullifiers, nullifiers: plain.list.public_data?.slice(9) },
     { notes: random.fields(3), other: random.fields(3), nullifiers: [Buffer.alloc(32, 0xff)] },
     { nullifiers: Array(400_000).fill(random.field()) },
     undefined,
   ];
   for (const list of badLists) {
-    assert.deepEqual((await run((view) => view.load(list as KeyList))).roots, plain.roots);
+    assert.deepEqual(
+      (await run((view) => view.load(list as unknown as KeyList))).roots,
+      plain.roots,
+    );
   }
 });
 
@@ -135,7 +148,14 @@ test("`get` gives each key's low leaf, leaf and path", async () => {
   const keys = [field(3), ...new Random('get').fields(3)];
   const expected = keys.map(async (key) => {
     const low = await tip.lowLeaf('public_data', key);
-    return { ...low, leaf: await tip.leaf('public_data', low.index), path: await tip.path('public_data', low.index) };
+    return {
+      ...low,
+      leaf: await tip.leaf('public_data', low.index),
+      path: await tip.path('public_data', low.index),
+    };
   });
-  assert.deepEqual(await tip.get('public_data', keys, { paths: true }), await Promise.all(expected));
+  assert.deepEqual(
+    await tip.get('public_data', keys, { paths: true }),
+    await Promise.all(expected),
+  );
 });

@@ -67,13 +67,14 @@ impl TreeKind {
 }
 
 impl Genesis {
-    pub const PROFILES: [&str; 2] = ["ledgerline", "aztec"];
+    pub const PROFILES: [&str; 3] = ["ledgerline", "aztec", "aztec-5"];
 
     /// A built-in genesis.
     pub fn profile(name: &str) -> Result<Self> {
         Self::from_toml(match name {
             "ledgerline" => include_str!("../profiles/ledgerline.toml"),
             "aztec" => include_str!("../profiles/aztec.toml"),
+            "aztec-5" => include_str!("../profiles/aztec-5.toml"),
             _ => return invalid(format!("profile {name:?} is not one of {:?}", Self::PROFILES)),
         })
     }

@@ -60,6 +60,13 @@ fn both_profiles_start_at_the_known_roots() {
 }
 
 #[test]
+fn the_aztec_5_profile_starts_at_the_archive_root_of_that_version() {
+    let archive = Genesis::profile("aztec-5").unwrap().trees.swap_remove(TreeId::ARCHIVE.at());
+    let known = "0x177a4955b31ecaafad999753938a44e526b54c5ba5d536688227f85f15cfbdf5";
+    assert_eq!(root(&archive), field(known));
+}
+
+#[test]
 fn the_first_archive_leaf_is_the_hash_of_an_empty_header() {
     for name in Genesis::PROFILES {
         let genesis = Genesis::profile(name).unwrap();

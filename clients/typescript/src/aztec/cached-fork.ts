@@ -138,6 +138,11 @@ export class CachedFork implements TreeReads {
     return block;
   }
 
+  /** Fails every later call. */
+  fail(why: ForkwoodError): void {
+    this.#failure ??= why;
+  }
+
   async close(): Promise<void> {
     await this.fork.close();
     this.#failure ??= new ForkwoodError('fork_not_found', 'it was closed');

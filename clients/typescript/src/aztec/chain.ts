@@ -61,7 +61,8 @@ export class Chain {
   static async open(client: Client, initialHeader?: BlockHeader): Promise<Chain> {
     const misfit = (why: string) => invalid(`${why}: use the aztec profile, unseeded`);
     for (const treeId of merkleTreeIds()) {
-      const { name, height } = client.genesis.tree(TREES[treeId]);
+      const { name, height, nodeSeparator } = client.genesis.tree(TREES[treeId]);
+      if (nodeSeparator !== undefined) throw misfit(`"${name}" is hashed as Aztec 4 does not`);
       if (height !== getTreeHeight(treeId)) throw misfit(`"${name}" has height ${height}`);
     }
     const [genesis, tip] = await Promise.all([client.header(0), client.tip()]);

@@ -10,7 +10,7 @@ import type {
 } from '@aztec/stdlib/interfaces/server';
 import { MerkleTreeId } from '@aztec/stdlib/trees';
 import type { BlockHeader } from '@aztec/stdlib/tx';
-import { WorldStateRevision } from '@aztec/stdlib/world-state';
+import { WorldStateRevisionWithHandle } from '@aztec/stdlib/world-state';
 import { ForkwoodError } from '../errors.js';
 import type { Field } from '../field.js';
 import type { Header, Roots } from '../types.js';
@@ -25,6 +25,23 @@ import { Reader } from './reader.js';
 /** Aztec's revisions number their forks. Forkwood's own ids are secrets, and too long for that. */
 let forksMade = 0;
 
+/**
+ * Aztec's C++ simulator asks a fork's revision for a handle. Its processor takes an error there for
+ * a bad transaction and goes on, so the fork fails too, which stops the processor at its next call.
+ */
+function revisionOf(fork: CachedFork): WorldStateRevisionWithHandle {
+  const get = () => {
+    const why =
+      "Aztec's C++ simulator needs a handle to a world state in its own process, which a fork on " +
+      'a cluster cannot give: use its TypeScript simulator, PublicTxSimulator';
+    const error = new ForkwoodError('invalid_argument', why);
+    fork.fail(error);
+    throw error;
+  };
+  const revision = new WorldStateRevisionWithHandle(++forksMade, 0, true, undefined);
+  return Object.defineProperty(revision, 'handle', { get, enumerable: false });
+}
+
 export class AztecFork extends Reader implements MerkleTreeWriteOperations {
   readonly #order = new CallOrder();
   /** The fork as `updateArchive` left it at the end of its first block. */
@@ -37,7 +54,7 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
     private readonly fork: CachedFork,
     private readonly closeDelayMs = 0,
   ) {
-    super(chain, new WorldStateRevision(++forksMade, 0, true));
+    super(chain, revisionOf(fork));
   }
 
   protected once<T>(request: (fork: CachedFork) => Promise<T>): Promise<T> {

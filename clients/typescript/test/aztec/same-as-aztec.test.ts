@@ -25,8 +25,8 @@ import {
   stopHasher,
 } from '../support/aztec.js';
 import { type Caller, privateTransaction, publicTransfer } from '../support/aztec-calls.js';
-import { Random } from '../support/random.js';
 import { LocalCluster, REPOSITORY } from '../support/cluster.js';
+import { Random } from '../support/random.js';
 
 const { NULLIFIER_TREE, NOTE_HASH_TREE, PUBLIC_DATA_TREE, L1_TO_L2_MESSAGE_TREE, ARCHIVE } =
   MerkleTreeId;
@@ -263,7 +263,10 @@ test('nested checkpoints', () =>
     return seen;
   }));
 
-for (const [transaction, calls, roundTrips] of [[publicTransfer, 84, 16], [privateTransaction, 9, 3]] as const) {
+for (const [transaction, calls, roundTrips] of [
+  [publicTransfer, 84, 16],
+  [privateTransaction, 9, 3],
+] as const) {
   test(`a transaction of ${calls} calls gives the same answers in ${roundTrips} round trips`, () =>
     same(async (state) => {
       await using fork = await state.fork();
@@ -293,14 +296,19 @@ test('remembered answers follow writes and reverts', () =>
       () => refused(fork.revertCheckpoint()),
       () => refused(fork.commitCheckpoint()),
       () => fork.appendLeaves(NOTE_HASH_TREE, [key()]),
-      () => fork.sequentialInsert(PUBLIC_DATA_TREE, [new PublicDataTreeLeaf(key(), key()).toBuffer()]),
+      () =>
+        fork.sequentialInsert(PUBLIC_DATA_TREE, [new PublicDataTreeLeaf(key(), key()).toBuffer()]),
       () => fork.sequentialInsert(PUBLIC_DATA_TREE, []),
       () => fork.getTreeInfo(random.pick([NOTE_HASH_TREE, PUBLIC_DATA_TREE])),
       () => fork.getSiblingPath(random.pick([NOTE_HASH_TREE, PUBLIC_DATA_TREE]), 0n),
       async () => {
         const low = await fork.getPreviousValueIndex(PUBLIC_DATA_TREE, key().toBigInt());
         const index = low?.index ?? 0n;
-        return [low, await fork.getLeafPreimage(PUBLIC_DATA_TREE, index), await fork.getSiblingPath(PUBLIC_DATA_TREE, index)];
+        return [
+          low,
+          await fork.getLeafPreimage(PUBLIC_DATA_TREE, index),
+          await fork.getSiblingPath(PUBLIC_DATA_TREE, index),
+        ];
       },
     ];
     const seen: unknown[] = [];

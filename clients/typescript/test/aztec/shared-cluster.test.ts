@@ -183,6 +183,14 @@ test("Aztec's own synchronizer drives it", async () => {
   assert.deepEqual([tip.height, finalized.height], [parent.number, parent.number]);
 });
 
+test("a fork that is asked for the C++ simulator's handle says why it has none, and stops", async () => {
+  await using fork = await node.fork();
+  await fork.createCheckpoint();
+  const why = { message: /C\+\+ simulator.*use its TypeScript simulator/ };
+  assert.throws(() => Reflect.get(fork.getRevision(), 'handle'), why);
+  await assert.rejects(fork.revertCheckpoint(), why);
+});
+
 test('a cluster of another profile is refused', async () => {
   await using other = await LocalCluster.start('--voters', '1');
   await using stranger = await other.connect();

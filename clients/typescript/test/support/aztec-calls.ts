@@ -1,7 +1,11 @@
 // The calls that Aztec's processor makes for one transaction, one at a time. Their kinds and numbers
 // were counted on Aztec; their order and keys are modelled.
 
-import { MAX_NOTE_HASHES_PER_TX, MAX_NULLIFIERS_PER_TX, NULLIFIER_SUBTREE_HEIGHT } from '@aztec/constants';
+import {
+  MAX_NOTE_HASHES_PER_TX,
+  MAX_NULLIFIERS_PER_TX,
+  NULLIFIER_SUBTREE_HEIGHT,
+} from '@aztec/constants';
 import { padArrayEnd } from '@aztec/foundation/collection';
 import { Fr } from '@aztec/foundation/curves/bn254';
 import type { IndexedTreeId, MerkleTreeWriteOperations } from '@aztec/stdlib/interfaces/server';
@@ -12,7 +16,11 @@ const { NULLIFIER_TREE, NOTE_HASH_TREE, PUBLIC_DATA_TREE, L1_TO_L2_MESSAGE_TREE 
 
 /** Runs one call, and may watch it. */
 export type Caller = <T>(call: () => Promise<T>) => Promise<T>;
-export type Transaction = (fork: MerkleTreeWriteOperations, random: Random, call: Caller) => Promise<void>;
+export type Transaction = (
+  fork: MerkleTreeWriteOperations,
+  random: Random,
+  call: Caller,
+) => Promise<void>;
 
 const draw = (random: Random) => Fr.fromBuffer(random.field());
 const account = (random: Random) => new Fr(1000 + random.below(200));
@@ -21,7 +29,8 @@ const slot = (key: Fr, random: Random) => [new PublicDataTreeLeaf(key, draw(rand
 /** 9 calls. */
 export const privateTransaction: Transaction = async (fork, random, call) => {
   const feePayer = account(random);
-  const padded = (length: number) => padArrayEnd<Fr, number>([draw(random), draw(random)], Fr.ZERO, length);
+  const padded = (length: number) =>
+    padArrayEnd<Fr, number>([draw(random), draw(random)], Fr.ZERO, length);
   const nullifiers = padded(MAX_NULLIFIERS_PER_TX).map((nullifier) => nullifier.toBuffer());
   await call(() => fork.createCheckpoint());
   await call(() => fork.getStateReference());
@@ -51,7 +60,8 @@ export const publicTransfer: Transaction = async (fork, random, call) => {
     await call(change);
     await roots(tree);
   };
-  const allRoots = () => roots(NULLIFIER_TREE, NOTE_HASH_TREE, PUBLIC_DATA_TREE, L1_TO_L2_MESSAGE_TREE);
+  const allRoots = () =>
+    roots(NULLIFIER_TREE, NOTE_HASH_TREE, PUBLIC_DATA_TREE, L1_TO_L2_MESSAGE_TREE);
 
   await call(() => fork.createCheckpoint());
   await allRoots();
@@ -68,8 +78,12 @@ export const publicTransfer: Transaction = async (fork, random, call) => {
     await write(PUBLIC_DATA_TREE, () => fork.sequentialInsert(PUBLIC_DATA_TREE, slot(key, random)));
   }
   await call(() => fork.commitCheckpoint());
-  await write(NOTE_HASH_TREE, () => fork.appendLeaves(NOTE_HASH_TREE, Array(MAX_NOTE_HASHES_PER_TX).fill(Fr.ZERO)));
-  await write(NULLIFIER_TREE, () => fork.appendLeaves(NULLIFIER_TREE, Array(MAX_NULLIFIERS_PER_TX - 1).fill(Fr.ZERO.toBuffer())));
+  await write(NOTE_HASH_TREE, () =>
+    fork.appendLeaves(NOTE_HASH_TREE, Array(MAX_NOTE_HASHES_PER_TX).fill(Fr.ZERO)),
+  );
+  await write(NULLIFIER_TREE, () =>
+    fork.batchInsert(NULLIFIER_TREE, Array(MAX_NULLIFIERS_PER_TX - 1).fill(Fr.ZERO.toBuffer()), 0),
+  );
   await allRoots();
   await call(() => fork.commitCheckpoint());
 };

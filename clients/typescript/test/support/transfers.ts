@@ -36,7 +36,10 @@ export class Ledger {
   /** Commits a block that gives each account a balance. */
   async found(client: Client): Promise<void> {
     const fork = await client.fork();
-    const slots = Array.from({ length: this.accounts }, (_, n) => [account(n), balance(Math.imul(n, 0x85ebca6b))] as const);
+    const slots = Array.from(
+      { length: this.accounts },
+      (_, n) => [account(n), balance(Math.imul(n, 0x85ebca6b))] as const,
+    );
     await fork.write({ public_data: slots });
     await fork.commit();
   }
@@ -57,7 +60,10 @@ export class Ledger {
   }
 
   /** The recipient follows from the sender's balance, and one in five does not exist yet. */
-  readonly execute = async (state: ExecutorState, { nullifiers, notes, sender }: Transfer): Promise<void> => {
+  readonly execute = async (
+    state: ExecutorState,
+    { nullifiers, notes, sender }: Transfer,
+  ): Promise<void> => {
     for (const nullifier of nullifiers) if (await state.get('nullifiers', nullifier)) return;
     const funds = (await state.get('public_data', sender))?.readUInt32BE(28) ?? 0;
     const recipient = account(funds % Math.floor(this.accounts * 1.25));

@@ -2,6 +2,7 @@
 
 use super::{
     Connection, Failure, Health,
+    driver::{Driver, Http2},
     liveness::{TICKS, Watch, Watchdog},
 };
 use crate::{
@@ -32,7 +33,7 @@ pub(crate) struct Dialer {
 /// A connection whose server has answered a ping.
 pub(super) struct Greeted {
     requests: SendRequest<Bytes>,
-    driver: h2::client::Connection<Box<dyn Socket>>,
+    driver: Http2,
     pings: PingPong,
     round_trip: Duration,
 }
@@ -82,11 +83,13 @@ impl Dialer {
             Err(Failure::NotSent(_)) => health.note_silence(),
             Err(_) => health.shun(Shun::Long),
         }
-        let Greeted { requests, mut driver, pings, round_trip } = greeted?;
+        let Greeted { requests, driver, pings, round_trip } = greeted?;
+        let driver = Driver::new(driver);
 
         let connection = Connection {
             requests,
             authority: authority.clone(),
+            driver: driver.clone(),
             watch: watch.clone(),
             cluster: self.cluster.get().cloned(),
             max_lag_ms: None,
@@ -102,11 +105,12 @@ impl Dialer {
             };
             let silent = tokio::select! {
                 biased;
-                _ = &mut driver => false,
+                () = driver.run() => false,
                 () = watchdog.run(pings) => true,
             };
-            // Before the driver is dropped, which is what fails the calls.
+            // First, so that the calls can say why they failed.
             watch.ended_silent.get_or_init(|| silent);
+            driver.stop();
         });
         Ok(connection)
     }

@@ -1,6 +1,7 @@
 //! One HTTP/2 connection to a server, and its gRPC calls.
 
 mod dialer;
+mod driver;
 mod health;
 mod liveness;
 
@@ -63,6 +64,7 @@ impl From<Failure> for Error {
 pub(crate) struct Connection {
     requests: SendRequest<Bytes>,
     authority: Authority,
+    driver: driver::Driver,
     watch: Arc<Watch>,
     cluster: Option<HeaderValue>,
     /// For the calls of this clone.
@@ -151,6 +153,12 @@ impl Call {
 
     pub fn finish_sending(&mut self) {
         let _ = self.outbox.send_data(Bytes::new(), true);
+    }
+
+    /// Like [`Self::finish_sending`], when the runtime is stopping and no task will run again.
+    pub fn finish_at_shutdown(&mut self) {
+        self.finish_sending();
+        self.connection.driver.flush_at_shutdown();
     }
 
     /// The next message, or `None` once the call has succeeded. Safe to cancel.

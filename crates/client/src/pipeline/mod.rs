@@ -112,6 +112,25 @@ enum End {
     Lost(Error),
 }
 
+/// Closes the fork if the runtime stops first. A program that drops its fork and exits would
+/// otherwise leave it on the server for a lease.
+struct Running(Option<Pipeline>);
+
+impl Running {
+    async fn run(mut self) {
+        let end = self.0.as_mut().expect("it runs once").serve().await;
+        self.0.take().expect("it runs once").answer_for_good(end).await;
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        if let Some(pipeline) = self.0.as_mut().filter(|_| !std::thread::panicking()) {
+            pipeline.call.finish_at_shutdown();
+        }
+    }
+}
+
 impl Pipeline {
     /// Takes over the stream of a fork that has just opened.
     pub fn spawn(
@@ -145,11 +164,11 @@ impl Pipeline {
             by_digest: false,
             known_lead: 0,
         };
-        tokio::spawn(pipeline.run());
+        tokio::spawn(Running(Some(pipeline)).run());
         Fork { id, base, link, attempt, refusals, jobs: sender }
     }
 
-    async fn run(mut self) {
+    async fn serve(&mut self) -> End {
         let end = loop {
             let failure = match self.step().await {
                 Ok(None) => continue,
@@ -163,7 +182,7 @@ impl Pipeline {
         if self.known_lead != 0 {
             self.client.cluster.builds.store(self.known_lead < 0, Relaxed);
         }
-        self.answer_for_good(end).await;
+        end
     }
 
     /// Starts one job or takes one response.

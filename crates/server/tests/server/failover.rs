@@ -114,3 +114,20 @@ async fn a_fork_whose_caller_gives_up_while_it_opens_is_closed() {
     until(async || client.forks_on(1).await.unwrap().is_empty()).await;
     assert_eq!(counter(&client, 1, "forks_lost").await, 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fork_is_closed_though_its_program_ends_right_after_dropping_it() {
+    let cluster = Cluster::of(1).await;
+    let config = cluster.client_config("a", Access::Reader);
+    let program = move || {
+        // It runs no task once its future has ended.
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(async {
+            Client::connect(&config).await.unwrap().fork(None).await.unwrap();
+        });
+    };
+    tokio::task::spawn_blocking(program).await.unwrap();
+    let observer = cluster.admin().await;
+    until(async || observer.forks_on(1).await.unwrap().is_empty()).await;
+    assert_eq!(counter(&observer, 1, "forks_lost").await, 0);
+}
