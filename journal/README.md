@@ -20,6 +20,8 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [chain-archive](chain-archive.md) | Where headers and verdicts are kept for good |
 | Replication | [delivering-blocks](delivering-blocks.md) | How a block's hashes reach every server |
 | | [catching-up](catching-up.md) | When a restarted voter may vote |
+| | [operators-commands](operators-commands.md) | How an operator's command takes effect once |
+| | [replica-self-checks](replica-self-checks.md) | How a replica finds that it has diverged, is damaged, is full or cannot be called |
 | | [state-copy](state-copy.md) | How to copy a state from a peer that keeps folding |
 | | [spread-base](spread-base.md) | How several servers share one copy of the base |
 | | [all-keys](all-keys.md) | How a request waits for the holders once and not twice |

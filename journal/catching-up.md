@@ -33,6 +33,41 @@ The first override only skipped the survey. Rereading it showed that a server wh
 it was back: openraft takes any entry below its commit index to match, and a follower asked for entries by index alone. It would have
 served other blocks under the same numbers, with no error. Eras close that, and a test holds it.
 
+## Changes of voters, and what a larger model found
+
+Version 0.1.0 lost an acknowledged block when a partition cut a removal short and a voter then came back empty beside the old leader. We
+believed that openraft makes every change through a joint step. It skips that step whenever the two sets' majorities must overlap, which is
+enough for Raft but not for a survey: the uncommitted set `{leader, B}` needed only the leader's answer. The model took the voters as fixed, so
+the docs could only say "argued, not checked". The same version elected no one if a floor held an uncommitted entry whose only holder was then
+emptied. The model had no notion of progress.
+
+| Option | Verdict |
+|---|---|
+| Also require the previous set while a change is uncommitted | Closes the reported case, and the model still loses a block with four voters: the leader and one other commit the smaller set, the leader forgets, and the two that it hears never saw the change |
+| Always take a joint step | A majority of the old set then holds every committed change, so a survey finds it. Needs `append_membership`, since `change_membership` decides for itself |
+| **Both, and the leader that leaves hands over before the last step** | Kept. With the joint step alone, the server that is being removed can lead unheard; that takes three terms to show |
+| Leave uncommitted entries out of the floor | Not possible. One holder and two forgetful voters are a majority of five, so no survey can tell |
+| **Survey again while below the floor, and keep the lowest** | Kept. Each survey is sound alone, as it is what a restart would do |
+
+The new model has a tree of entries in place of a set of terms, so that a leader can write changes. It checks progress as an invariant: from
+each state, let all servers survey all, and some candidate must be able to win. It also checks that a caught-up voter has every committed entry
+that it ever acknowledged. That fails one election sooner than a lost block does, so it reaches with two terms what would need three.
+
+That invariant found two more faults at once, in a rule that we had just argued to be right:
+
+| Found | After | Cure |
+|---|---|---|
+| Five voters, no change at all. B acknowledges an entry, wins the next term, and is emptied. It counts itself as "the leader, heard", while the old leader completes a majority with B's forgotten copy. Version 0.1.0 has this too | 8 steps, 221,000 states | Some answer must have an entry of that leader's, which implies all that it was elected with |
+| A newcomer is elected under a joint step that only it and B have. B forgets, hears all the old voters, and never asks the newcomer | 10 steps, 190,000 states | A survey of all includes servers that are being added. One that stays silent is dropped after a minute, or a failed addition would block every later restart of all |
+
+Forbidding a newcomer to campaign until its change is committed would also do, but then a majority that is up can be without a candidate. That
+was reasoned, not modelled.
+
+The first clause used to ask that a majority of each set had its log. It now asks for one of every majority, which differs only for even sets.
+Otherwise an uncommitted step from three voters to two, and one lost disk, would have needed an operator.
+
+The cost: a leader of five that restarts while another voter is dead waits for the other three to elect, if its entries reached no one.
+
 ## Snapshots carry no data
 
 Raft's snapshot is only a log position. A voter that is sent one gets the state as a follower would, from any peer, and then tells Raft

@@ -41,6 +41,13 @@ impl Disk {
         Ok(found.f_bavail.saturating_mul(found.f_frsize))
     }
 
+    /// Takes room on the file system of `dir` until the file is closed. It has no name.
+    pub fn reserve(&self, dir: &Path, bytes: u64) -> io::Result<fs::File> {
+        let file = at(dir, tempfile::tempfile_in(dir))?;
+        let taken = rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::empty(), 0, bytes);
+        at(dir, taken.map_err(Into::into)).map(|()| file)
+    }
+
     /// The failed sync that has stopped all writing, if any.
     pub fn failure(&self) -> Option<&str> {
         self.failed_sync.get().map(String::as_str)

@@ -9,13 +9,14 @@ use crate::{
     peer::{Lane, Request},
     relay,
 };
-use forkwood_trees::{Code, Result};
+use forkwood_trees::{Code, Error, Result};
+use parking_lot::Mutex;
 use std::{
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tokio::sync::{Notify, watch};
 
@@ -28,6 +29,8 @@ pub struct Barrier {
     /// The last round that succeeded, and its count. Each asker holds a receiver.
     answered: watch::Sender<(u64, u64)>,
     asked: Notify,
+    /// Since when every round has failed, and why the last did.
+    failing: Mutex<Option<(Instant, Error)>>,
 }
 
 impl Barrier {
@@ -40,6 +43,13 @@ impl Barrier {
         let answer = answers.wait_for(|(round, _)| *round > too_old).await;
         answer.expect("the sender is part of this barrier").1
     }
+
+    /// Why the tip cannot be confirmed here, if that has been so for `limit`.
+    pub fn lasting_failure(&self, limit: Duration) -> Option<String> {
+        let failing = self.failing.lock();
+        let (_, error) = failing.as_ref().filter(|(since, _)| since.elapsed() > limit)?;
+        Some(format!("it cannot confirm the tip: {}", error.message))
+    }
 }
 
 /// Runs the rounds.
@@ -47,11 +57,20 @@ pub async fn run(node: Arc<Node>) {
     let barrier = &node.barrier;
     loop {
         barrier.asked.notified().await;
-        while barrier.answered.receiver_count() > 0 {
+        // After a failure it goes on unasked, to learn when the server is ready again.
+        while barrier.answered.receiver_count() > 0 || barrier.failing.lock().is_some() {
             let round = barrier.rounds_begun.fetch_add(1, Ordering::SeqCst) + 1;
-            if let Ok(count) = ask(&node).await {
-                barrier.answered.send_replace((round, count));
-                break;
+            match ask(&node).await {
+                Ok(count) => {
+                    *barrier.failing.lock() = None;
+                    barrier.answered.send_replace((round, count));
+                    break;
+                }
+                Err(error) => {
+                    let mut failing = barrier.failing.lock();
+                    let since = failing.take().map_or_else(Instant::now, |(since, _)| since);
+                    *failing = Some((since, error));
+                }
             }
             tokio::time::sleep(RETRY_PAUSE).await;
         }

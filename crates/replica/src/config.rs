@@ -13,6 +13,9 @@ use tokio_rustls::rustls;
 /// Names one server within its cluster. Ids start at 1.
 pub type ServerId = u64;
 
+/// JavaScript's numbers, and so JSON's in practice, are exact only up to this.
+const MAX_SERVER_ID: ServerId = (1 << 53) - 1;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
@@ -82,6 +85,9 @@ impl ReplicaConfig {
         let ids: BTreeSet<_> = self.members.iter().map(|member| member.id).collect();
         if ids.len() != self.members.len() || ids.contains(&0) {
             return invalid("server ids start at 1, and no two members may share one".into());
+        }
+        if let Some(id) = ids.last().filter(|id| **id > MAX_SERVER_ID) {
+            return invalid(format!("server id {id} is above the largest, {MAX_SERVER_ID}"));
         }
         if self.voter_ids().next().is_none() {
             return invalid("the members include no voter".into());

@@ -47,6 +47,10 @@ pub async fn run(node: Arc<Node>) {
             node.clone().spawn(async move { hold_logs_until_current(&node).await });
             continue;
         };
+        // Its settings do not fit the cluster, and no second try would.
+        if error.code == Code::InvalidArgument {
+            return node.halt(error);
+        }
         let how = format!("it must copy the state, but cannot yet: {}", error.message);
         let mut progress = node.progress.lock();
         if node.machine.store().is_err() && progress.copying.replace(how.clone()) != Some(how) {

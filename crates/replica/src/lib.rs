@@ -27,6 +27,7 @@ mod position;
 mod recent;
 mod relay;
 mod replica;
+mod reserve;
 mod scrub;
 mod status;
 mod submit;

@@ -7,7 +7,7 @@ use crate::{
     node::{Node, blocking},
     peer::StorePeers,
     position::Position,
-    relay, scrub,
+    relay, reserve, scrub,
     submit::submit,
     voter,
 };
@@ -52,6 +52,7 @@ pub async fn start(node: Arc<Node>) -> Result<()> {
     node.spawn(barrier::run(node.clone()));
     node.spawn(adverts::run(node.clone()));
     node.spawn(become_current(node.clone()));
+    node.spawn(reserve::run(node.clone()));
     node.spawn(watch_disk(node.clone()));
     Ok(())
 }

@@ -37,6 +37,8 @@ pub struct Node {
     pub unsettled: Unsettled,
     /// An operator's override, until a survey has used it.
     pub skip_catch_up: AtomicBool,
+    /// The server has given up its reserve of disk.
+    pub is_short_of_disk: AtomicBool,
     pub runtime: Handle,
     pub tasks: TaskTracker,
     pub stop: CancellationToken,
@@ -77,6 +79,7 @@ impl Node {
             progress: Mutex::default(),
             unsettled: Unsettled::default(),
             skip_catch_up: AtomicBool::new(false),
+            is_short_of_disk: AtomicBool::new(false),
             runtime,
             tasks: TaskTracker::new(),
             stop: CancellationToken::new(),
@@ -206,12 +209,15 @@ impl Node {
             .or_else(|| stranger.then(|| "it is not one of the cluster's voters".into()))
             .or_else(|| (!self.in_touch()).then(|| self.out_of_touch()))
             .or_else(|| uncallable.as_ref().map(|why| format!("it cannot call the leader: {why}")));
+        let problem = problem.or_else(|| self.barrier.lasting_failure(self.touch_limit()));
+        let is_short = self.is_short_of_disk.load(Ordering::SeqCst);
+        let problem = problem.or_else(|| is_short.then(|| "its disk is nearly full".into()));
+        let is_cut_off = !self.hears_leader()
+            || uncallable.is_some()
+            || self.barrier.lasting_failure(self.touch_limit()).is_some();
+        let can_apply = position.last.is_some() && self.machine.trouble().is_none();
         let may_vote = run.is_some_and(Run::is_caught_up);
-        let once_caught_up = if self.hears_leader() && uncallable.is_none() {
-            Phase::Serving
-        } else {
-            Phase::CutOff
-        };
+        let once_caught_up = if is_cut_off { Phase::CutOff } else { Phase::Serving };
         let progress = self.progress.lock();
         if let Some(error) = self.stopped_by() {
             (Phase::Stopped, error.message.clone())
@@ -219,7 +225,7 @@ impl Node {
             (Phase::Copying, how.clone())
         } else if let Some(why) = &progress.waiting {
             (Phase::Waiting, why.clone())
-        } else if progress.current && position.last.is_some() && (may_vote || !is_voter) {
+        } else if progress.current && can_apply && (may_vote || !is_voter) {
             (once_caught_up, problem.unwrap_or_default())
         } else {
             (Phase::CatchingUp, problem.unwrap_or_else(|| "it is applying the log".into()))

@@ -1,9 +1,7 @@
 //! The handle through which a server uses its replica.
 
 use crate::{
-    AdminCommand, Advert, Member, ReplicaConfig, ReplicaStatus, ServerId, admin,
-    consensus::Action,
-    lifecycle,
+    AdminCommand, Advert, Member, ReplicaConfig, ReplicaStatus, ServerId, admin, lifecycle,
     node::{Node, joined},
     peer, submit,
 };
@@ -111,11 +109,11 @@ impl Replica {
         self.node.machine.store_with(count)
     }
 
-    /// Returns once the command is on a majority's disks and applied here. After
-    /// `outcome_unknown`, submit it again or fence its attempt.
+    /// Returns once the command is on a majority's disks, and applied here unless that takes
+    /// seconds. After `outcome_unknown`, submit it again or fence its attempt.
     pub async fn submit(&self, command: Command) -> Verdict {
         let node = self.node.clone();
-        let submitted = async move { submit::submit(&node, Action::Chain(command)).await };
+        let submitted = async move { submit::submit_for_client(&node, command).await };
         let task = AbortOnDropHandle::new(self.runtime().spawn(submitted));
         joined(task.await).map_err(|error| Code::OutcomeUnknown.because(error.message))?
     }

@@ -5,12 +5,14 @@ use crate::{
     node::Node,
     peer::{Lane, Request},
 };
-use forkwood_store::Verdict;
+use forkwood_store::{Command, Verdict};
 use forkwood_trees::{AttemptId, Code, Result};
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use std::{collections::VecDeque, future::pending, time::Duration};
 
 const PATIENCE: Duration = Duration::from_secs(10);
+const ASK_PEERS_EVERY: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 /// The newest attempts that this server has sent on without learning their verdict.
@@ -35,8 +37,11 @@ pub async fn submit(node: &Node, action: Action) -> Verdict {
     {
         return verdict;
     }
+    let for_lack_of_room = refusal(node, &action);
     if let Some(trouble) = node.trouble() {
-        return Err(refusal(node, &action).because(trouble));
+        let verdict =
+            if let Some(attempt) = attempt { ask_peers(node, attempt).await } else { None };
+        return verdict.unwrap_or_else(|| Err(for_lack_of_room.because(trouble)));
     }
     attempt.into_iter().for_each(|attempt| node.unsettled.add(attempt));
     node.machine.prepare(action.proposal());
@@ -46,10 +51,42 @@ pub async fn submit(node: &Node, action: Action) -> Verdict {
         tokio::select! {
             biased;
             Ok(verdict) = verdict => Ok(verdict),
-            never = keep_offering(node, &submission) => never,
+            why = keep_offering(node, &submission) => Ok(Err(for_lack_of_room.because(why))),
         }
     };
     node.within(PATIENCE, settled).await.map_err(|e| Code::OutcomeUnknown.because(e.message))?
+}
+
+/// As [`submit`], but a server whose own disk hangs gets the verdict from a peer.
+pub async fn submit_for_client(node: &Node, command: Command) -> Verdict {
+    let attempt = command.attempt();
+    let from_a_peer = async {
+        let Some(attempt) = attempt else { return pending().await };
+        loop {
+            tokio::time::sleep(ASK_PEERS_EVERY).await;
+            if let Some(verdict) = ask_peers(node, attempt).await {
+                return verdict;
+            }
+        }
+    };
+    tokio::select! {
+        verdict = submit(node, Action::Chain(command)) => verdict,
+        verdict = from_a_peer => verdict,
+    }
+}
+
+/// Any server that has a verdict has the final one.
+async fn ask_peers(node: &Node, attempt: AttemptId) -> Option<Verdict> {
+    let (request, position) = (Request::Verdict(attempt), node.machine.position());
+    let ask = |id| node.links.call::<Option<Verdict>>(id, Lane::Control, &request, ASK_PEERS_EVERY);
+    let voters = position.voters.voter_ids().filter(|id| *id != node.me.id);
+    let mut replies: FuturesUnordered<_> = voters.map(ask).collect();
+    while let Some(reply) = replies.next().await {
+        if let Ok(Some(verdict)) = reply {
+            return Some(verdict);
+        }
+    }
+    None
 }
 
 /// What to call a refusal. Only a commit is sure not to have been sent by another server.
@@ -62,8 +99,10 @@ fn refusal(node: &Node, action: &Action) -> Code {
     }
 }
 
-async fn keep_offering<T>(node: &Node, submission: &Submission) -> T {
+/// Returns only if the voters have no room for it, and no earlier offer can have been logged.
+async fn keep_offering(node: &Node, submission: &Submission) -> String {
     let mut ended = None;
+    let mut is_first_offer = true;
     loop {
         let leader = node.leader_other_than(ended).await;
         // Once an entry of a later leader is applied, this leader's entries are applied or gone.
@@ -71,15 +110,20 @@ async fn keep_offering<T>(node: &Node, submission: &Submission) -> T {
         tokio::select! {
             biased;
             () = superseded => ended = Some(leader),
-            () = offer(node, leader, submission) => {}
+            refused = offer(node, leader, submission) => {
+                if let Some(why) = refused.filter(|_| is_first_offer) {
+                    return why;
+                }
+            }
         }
+        is_first_offer = false;
         // The verdict may have come with that entry, and the caller looks at it first.
         tokio::task::yield_now().await;
     }
 }
 
-/// Returns only if the submission should be offered again.
-async fn offer(node: &Node, leader: Leadership, submission: &Submission) {
+/// Returns only if the submission may be offered again, with the reason if there is no room for it.
+async fn offer(node: &Node, leader: Leadership, submission: &Submission) -> Option<String> {
     let sent: Result<bool> = if leader.node_id == node.me.id {
         async { node.run()?.propose(node, leader, submission.clone()).await }.await
     } else {
@@ -88,8 +132,10 @@ async fn offer(node: &Node, leader: Leadership, submission: &Submission) {
     };
     // An attempt gets one verdict however often it is logged, and the roster is a set.
     let harmless_twice = !matches!(&submission.action, Action::Chain(c) if c.attempt().is_none());
+    let no_room = sent.clone().err().filter(|error| error.code == Code::Storage);
     if sent.unwrap_or(!harmless_twice) {
         pending::<()>().await;
     }
     let _ = tokio::time::timeout(RETRY_PAUSE, node.leader_other_than(Some(leader))).await;
+    no_room.map(|error| error.message)
 }

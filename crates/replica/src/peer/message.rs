@@ -5,7 +5,7 @@ use crate::{
     consensus::{Entry, Leadership, Submission, Types, Vote},
     voter::Order,
 };
-use forkwood_trees::BlockNumber;
+use forkwood_trees::{AttemptId, BlockNumber};
 use openraft::{
     alias::SnapshotMetaOf,
     raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse},
@@ -48,6 +48,8 @@ pub enum Request {
     Adverts(Board),
     /// The receiver's newest digest for at most that many entries: `Option<Digest>`.
     Digest { applied: u64 },
+    /// If the receiver has one: `Option<Verdict>`.
+    Verdict(AttemptId),
     /// Records of the `chain` file from that offset: `Vec<Vec<u8>>`.
     ChainRecords { from: u64 },
 }

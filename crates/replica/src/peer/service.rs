@@ -126,6 +126,7 @@ async fn answer(node: &Arc<Node>, from: crate::ServerId, request: Request) -> Re
             let store = node.machine.store()?;
             encode(&blocking(move || store.chain_records(from)).await??)
         }
+        Request::Verdict(attempt) => encode(&node.machine.store()?.verdict(attempt).await?),
         Request::Ping => encode(&node.health()),
         Request::HoldLog => encode(&node.run().map(|run| run.hold_log())?),
         Request::Store(request) => return node.machine.store()?.answer(request).await,

@@ -151,6 +151,7 @@ impl Run {
             caught_up,
             intact: self.intact || caught_up,
             fit,
+            is_short_of_disk: node.is_short_of_disk.load(Ordering::SeqCst),
             vote: index.vote,
             last: match position.last {
                 Some(applied) if !index.continues(applied) => Some(applied),
@@ -257,7 +258,8 @@ impl Run {
         raft.install_full_snapshot(vote, Snapshot { meta, snapshot: () }).await.map_err(stopped)
     }
 
-    /// True once committed, and false if not logged. After an error it may be either.
+    /// True once committed, and false if not logged. After an error it may be either, but `Storage`
+    /// means that it was not logged, and is not worth offering again.
     pub async fn propose(
         &self,
         node: &Node,
@@ -267,6 +269,9 @@ impl Run {
         let Some(raft) = self.raft.get().filter(|_| node.trouble().is_none()) else {
             return Ok(false);
         };
+        if submission.action.proposal().is_some() {
+            self.check_room(node)?;
+        }
         node.machine.prepare(submission.action.proposal());
         let (responder, committed, completed) = ProgressResponder::new();
         raft.write(submission).with_leader(leader).responder(responder).await.map_err(stopped)?;
@@ -279,6 +284,26 @@ impl Run {
             Err(ClientWriteError::ForwardToLeader(_)) => Ok(false),
             Err(error) => Err(Code::OutcomeUnknown.because(error.to_string())),
         }
+    }
+
+    /// A block is taken only while the voters with a reserve of disk are a majority.
+    fn check_room(&self, node: &Node) -> Result<()> {
+        let voters = self.voters(node);
+        let answers = self.answers.lock();
+        let is_short = |id: &ServerId| match answers.get(id) {
+            Some(answer) => answer.standing.is_short_of_disk,
+            None => *id == node.me.id && node.is_short_of_disk.load(Ordering::SeqCst),
+        };
+        for set in voters.get_joint_config() {
+            let short: Vec<_> = set.iter().copied().filter(is_short).collect();
+            if 2 * short.len() >= set.len() {
+                return Err(Code::Storage.because(format!(
+                    "the disks of voters {short:?} are nearly full; make room, or keep fewer \
+                     blocks with `forkwood admin history`"
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// On the leader: the committed entries, once a majority has confirmed that it still leads.

@@ -22,6 +22,7 @@ pub struct Standing {
     pub intact: bool,
     /// Whether it could take over the leadership.
     pub fit: bool,
+    pub is_short_of_disk: bool,
     pub vote: Option<Vote>,
     pub last: Option<LogId>,
     /// The log holds only the entries after this one.

@@ -3,6 +3,7 @@
 use crate::harness::{Cluster, files_in};
 use forkwood_disk::{Disk, Simulator};
 use forkwood_replica::{Phase, ServerId, verify_log};
+use forkwood_store::Command;
 use forkwood_trees::Code;
 use std::{os::unix::fs::FileExt, path::Path};
 
@@ -154,4 +155,41 @@ async fn damage_in_old_records_of_every_voter_is_mended_while_they_run() {
     }
     cluster.start_all(1..=3).await;
     cluster.assert_all_at(&header).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nearly_full_disks_take_no_blocks_but_still_elect_and_shorten_the_history() {
+    let (cluster, disks) = simulated().await;
+    let (leader, others) = cluster.leader().await;
+    let mut tip = cluster.commit(leader).await;
+    disks.iter().for_each(|disk| disk.set_capacity(1 << 20));
+    let refusal = loop {
+        let (_fork, command) = cluster.propose(others[0], 5).await;
+        match cluster.settle(others[0], command).await {
+            Ok(header) => tip = header,
+            Err(refusal) => break refusal,
+        }
+    };
+    assert_eq!(refusal.code, Code::Storage, "{refusal}");
+    cluster.kill(leader).await;
+    cluster.settle(others[0], Command::SetHistory { blocks: 1 }).await.unwrap();
+    cluster.assert_all_at(&tip).await;
+    disks.iter().for_each(|disk| disk.set_capacity(1 << 30));
+    for id in &others {
+        cluster.until("it has room", || cluster.status(*id).reason.is_empty()).await;
+    }
+    // The leader hears of it with its next probe.
+    while cluster.settle(others[0], cluster.propose(others[0], 5).await.1).await.is_err() {}
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_cannot_apply_a_commit_learns_its_verdict_from_a_peer() {
+    let (cluster, disks) = simulated().await;
+    let (leader, others) = cluster.leader().await;
+    let (_fork, command) = cluster.propose(others[0], 5).await;
+    disks[others[0] as usize - 1].set_full(true);
+    let header = cluster.replica(others[0]).submit(command.clone()).await.unwrap();
+    assert_eq!(cluster.current(leader).await.tip(), header);
+    assert_ne!(cluster.replica(others[0]).store().unwrap().tip(), header);
+    assert_eq!(cluster.replica(others[0]).submit(command).await.unwrap(), header);
 }

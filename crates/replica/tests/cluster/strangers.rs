@@ -2,7 +2,7 @@
 
 use crate::harness::{Cluster, HISTORY_BLOCKS, genesis};
 use forkwood_replica::{Phase, Replica};
-use forkwood_store::{NoPeers, Store};
+use forkwood_store::{NoPeers, Spread, Store};
 use forkwood_trees::{Code, Genesis};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -51,4 +51,21 @@ async fn a_server_whose_chain_has_diverged_stops_and_the_others_go_on() {
         assert!(restart.message.contains("has diverged"), "{restart}");
     }
     cluster.assert_all_at(&*cluster.commit(2).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_joiner_with_settings_that_cannot_work_stops_and_says_why() {
+    let cluster = Cluster::founded(1, 1, |_| {}).await;
+    cluster.start_all([1]).await;
+    let mut config = cluster.config(2);
+    config.id = 1 << 53;
+    config.members[1].id = config.id;
+    let refusal = Replica::start(config).await.err().unwrap();
+    assert!(refusal.message.contains("above the largest"), "{refusal}");
+
+    let spread = Spread { parts: 2, copies: 1, copy: 1, holds: Default::default() };
+    cluster.edit(2, |config| config.store.spread = Some(spread));
+    cluster.start(2).await;
+    let why = cluster.replica(2).stopped().await;
+    assert!(why.message.contains("the base is whole"), "{why}");
 }

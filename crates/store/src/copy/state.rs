@@ -90,7 +90,11 @@ impl Copy<'_> {
             let lent = || self.fetcher.ask::<Listing>(CopyRequest::FoldedLayers { loan, after });
             saved.fetched || !lent().is_err_and(|error| error.code == Code::BlockPruned)
         };
-        let progress = RefCell::new(saved.filter(can_resume).map_or_else(|| self.start(), Ok)?);
+        // The next try draws another id, and a donor has room for only a few loans.
+        let give_back =
+            |_: &_| drop(self.fetcher.ask::<()>(CopyRequest::Return(self.fetcher.loan)));
+        let start = || self.start().inspect_err(give_back);
+        let progress = RefCell::new(saved.filter(can_resume).map_or_else(start, Ok)?);
         if !progress.borrow().fetched {
             self.fetch(&progress)?;
         }

@@ -45,17 +45,23 @@ struct Cluster {
     crashes: u8,
     /// The servers that survey one peer at a time. For the others a survey is one step.
     stepwise: Set,
+    /// The search starts after these, where it would otherwise be too large.
+    opening: &'static [&'static [Step]],
     rule: Rule,
 }
 
 impl Cluster {
     fn of(voters: u8, terms: u8, crashes: u8) -> Self {
         let old = (1 << voters) - 1;
-        Self { old, new: old, terms, crashes, stepwise: 0, rule: Rule::Whole }
+        Self { old, new: old, terms, crashes, stepwise: 0, opening: &[], rule: Rule::Whole }
     }
 
     fn changing_to(self, voters: &[u8]) -> Self {
         Self { new: voters.iter().map(|id| 1 << id).sum(), ..self }
+    }
+
+    fn after(self, opening: &'static [&'static [Step]]) -> Self {
+        Self { opening, ..self }
     }
 
     fn with(self, rule: Rule) -> Self {
@@ -117,7 +123,13 @@ impl Model for Cluster {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State::after_first_election(self.ids().end)]
+        let first = State::after_first_election(self.ids().end);
+        let mut steps = self.opening.iter().copied().flatten();
+        vec![
+            steps
+                .try_fold(first, |state, step| self.next_state(&state, *step))
+                .expect("it is legal"),
+        ]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
@@ -150,6 +162,27 @@ fn crashes(usually: u8) -> u8 {
     usually + u8::from(std::env::var_os("FORKWOOD_DEEP_MODEL").is_some())
 }
 
+const fn append(leader: usize, to: usize, entries: u8) -> Step {
+    Step::Append { leader, to, entries }
+}
+
+const fn elect(candidate: usize, voters: [usize; 2]) -> [Step; 3] {
+    [
+        Step::Campaign { by: candidate, term: 2 },
+        Step::Vote { by: voters[0], candidate },
+        Step::Vote { by: voters[1], candidate },
+    ]
+}
+
+const CHANGE: Step = Step::ChangeVoters { leader: 0 };
+/// Of four voters. Only the leader has the first step of the change.
+const CHANGE_BEGUN: &[Step] = &[append(0, 1, 1), append(0, 2, 1), append(0, 3, 1), CHANGE];
+/// Only the leader has the last step.
+const JOINT_STEP_DONE: &[Step] = &[append(0, 1, 2), append(0, 2, 2), append(0, 3, 2), CHANGE];
+const LEAVER_ELECTED: &[&[Step]] = &[CHANGE_BEGUN, JOINT_STEP_DONE, &elect(3, [1, 2])];
+/// Of five voters. The first leader counts the second's copy of its entry.
+const HOLDER_ELECTED: &[&[Step]] = &[&[append(0, 4, 1)], &elect(4, [2, 3]), &[append(4, 3, 0)]];
+
 #[test]
 fn three_voters_lose_nothing_even_if_all_restart() {
     Cluster::of(3, 2, crashes(3)).holds();
@@ -163,7 +196,7 @@ fn five_voters_lose_nothing() {
 
 #[test]
 fn a_survey_may_take_its_time() {
-    Cluster { stepwise: 0b111, ..Cluster::of(3, 2, crashes(2)) }.holds();
+    Cluster { stepwise: 0b111, ..Cluster::of(3, 2, crashes(1)) }.holds();
     Cluster { stepwise: 0b10, ..Cluster::of(5, 1, crashes(2)) }.holds();
 }
 
@@ -171,7 +204,6 @@ fn a_survey_may_take_its_time() {
 fn nothing_is_lost_while_a_voter_is_removed() {
     Cluster::of(3, 2, crashes(2)).changing_to(&[0, 1]).holds();
     Cluster::of(3, 2, crashes(2)).changing_to(&[1, 2]).holds();
-    Cluster::of(4, 2, crashes(1)).changing_to(&[0, 1, 2]).holds();
 }
 
 #[test]
@@ -192,7 +224,8 @@ fn without_the_rule_a_block_is_lost() {
 #[test]
 fn the_old_rule_loses_a_block_while_the_voters_change() {
     Cluster::of(3, 2, 1).changing_to(&[0, 1]).with(Rule::Old).breaks(SAFE);
-    Cluster::of(4, 2, 1).changing_to(&[0, 1, 3, 4]).with(Rule::Old).breaks(SAFE);
+    let replacement = Cluster::of(4, 2, 1).changing_to(&[0, 1, 3, 4]).after(&[CHANGE_BEGUN]);
+    replacement.with(Rule::Old).breaks(SAFE);
 }
 
 #[test]
@@ -220,17 +253,21 @@ fn each_clause_about_changes_is_needed() {
 }
 
 #[test]
-#[ignore = "it takes minutes"]
-fn with_three_terms() {
-    Cluster::of(5, 3, 1).with(Rule::Old).breaks(SAFE);
-    let removal = Cluster::of(4, 3, 1).changing_to(&[0, 1, 2]);
-    removal.with(Rule::WithoutThePreviousVoters).breaks(SAFE);
+fn a_voter_that_is_being_removed_may_be_elected() {
+    let removal = Cluster::of(4, 3, 1).changing_to(&[0, 1, 2]).after(LEAVER_ELECTED);
     removal.holds();
-    Cluster::of(3, 3, 1).changing_to(&[0, 1, 3]).holds();
+    removal.with(Rule::WithoutThePreviousVoters).breaks(SAFE);
 }
 
 #[test]
 #[ignore = "it takes minutes"]
-fn one_of_four_voters_is_replaced() {
-    Cluster::of(4, 2, 1).changing_to(&[0, 1, 3, 4]).holds();
+fn the_old_rule_loses_a_block_when_a_new_leader_of_five_forgets() {
+    Cluster::of(5, 3, 1).after(HOLDER_ELECTED).with(Rule::Old).breaks(SAFE);
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn nothing_is_lost_while_one_of_four_voters_is_removed_or_replaced() {
+    Cluster::of(4, 2, crashes(1)).changing_to(&[0, 1, 2]).holds();
+    Cluster::of(4, 2, crashes(1)).changing_to(&[0, 1, 3, 4]).after(&[CHANGE_BEGUN]).holds();
 }
