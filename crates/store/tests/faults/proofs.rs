@@ -5,6 +5,7 @@
 //! store takes the mixture in as sound, which leaves the proof as the only guard.
 
 use crate::history::quick_options;
+use crate::net::{Net, eventually};
 use bytes::Bytes;
 use forkwood_store::{Command, Fork, LayerSource, NoPeers, Store};
 use forkwood_trees::{AttemptId, BlockNumber, Code, Field, Genesis, Item, Read, TreeId, Write};
@@ -161,4 +162,47 @@ async fn a_proposal_without_a_digest_is_proved_by_each_server() {
     let offer = Offer(twins.mixture(twins.records()));
     store.apply(vec![1], &Command::Commit(proposal), &offer).await.unwrap().unwrap();
     assert!(store.layer_bytes(FIRST) == Some(twins.layers[0].clone()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_published_block_is_run_and_followed_without_reading_the_base() {
+    let (twins, net) = (Twins::new().await, Net::default());
+    let (damaged, _dir) = twins.damaged(twins.records()).await;
+    net.join(1, &twins.sound);
+    net.join(2, &damaged);
+    let mut builder = written(&twins.sound, set([20, 81, 3], 5)).await;
+    builder.publish().await.unwrap();
+    eventually("it has been run", async || damaged.stats().previews == 1).await;
+
+    let mut reference = twins.sound.fork(None).unwrap();
+    let mut validator = damaged.fork(None).unwrap();
+    for slot in [20, 81, 3] {
+        let ops = [set([slot], 5).into(), Read::Roots.into()];
+        assert_eq!(validator.run(&ops).await, reference.run(&ops).await);
+    }
+    let command = Command::Commit(builder.propose(AttemptId(2), vec![]).await.unwrap());
+    for store in [&twins.sound, &damaged] {
+        store.apply(vec![2], &command, &NoPeers).await.unwrap().unwrap();
+    }
+    assert!(damaged.layer_bytes(SECOND) == twins.sound.layer_bytes(SECOND));
+    net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_a_damaged_server_publishes_is_followed_nowhere() {
+    let (twins, net) = (Twins::new().await, Net::default());
+    let (damaged, _dir) = twins.damaged(twins.records()).await;
+    let next = || set([20, 81], 5);
+    let roots = written(&twins.sound, next()).await.run_one(Read::Roots).await;
+    net.join(1, &twins.sound);
+    net.join(2, &damaged);
+    let mut builder = written(&damaged, next()).await;
+    let _may_be_lost_already = builder.publish().await;
+    eventually("the builder is lost", async || builder.lost().is_some()).await;
+    assert_eq!(builder.propose(AttemptId(2), vec![]).await.unwrap_err().code, Code::ForkNotFound);
+
+    assert_eq!(written(&twins.sound, next()).await.run_one(Read::Roots).await, roots);
+    net.dissolve().await;
+    assert_eq!((twins.sound.stats().previews, twins.sound.stats().proofs_failed), (0, 0));
+    assert_eq!(damaged.stats().proofs_failed, 1);
 }
