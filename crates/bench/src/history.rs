@@ -2,10 +2,11 @@
 //!
 //! Operations on forks are left out: the checker's model could not hold the state that they read.
 
+use crate::fork::{AnyFork, ForkKind};
 use crate::meter::{Kind, Meter};
-use crate::{recipe::Recipe, worker::RETRY_PAUSE};
+use crate::worker::RETRY_PAUSE;
 use forkwood_chaos::history::{Call, Label, Recorder, metadata_of};
-use forkwood_client::{Client, Fork};
+use forkwood_client::Client;
 use forkwood_trees::{BlockNumber, Code, Header, Result};
 use std::{ops::Deref, sync::Arc, time::Duration};
 
@@ -16,24 +17,9 @@ pub struct History {
 }
 
 pub struct RecordedFork {
-    fork: Fork,
+    fork: AnyFork,
     label: Label,
     history: Arc<History>,
-}
-
-/// Records its call as unanswered if it is dropped, since a cancelled commit may still win.
-struct Pending<'a, F: Fn() -> Call> {
-    recorder: &'a Recorder<Vec<u8>>,
-    sent_us: u64,
-    unanswered: F,
-    answered: Option<Call>,
-}
-
-impl<F: Fn() -> Call> Drop for Pending<'_, F> {
-    fn drop(&mut self) {
-        let call = self.answered.take().unwrap_or_else(&self.unanswered);
-        self.recorder.record(self.sent_us, None, call);
-    }
 }
 
 impl History {
@@ -43,31 +29,46 @@ impl History {
     }
 
     pub async fn tip(&self, client: &Client) -> Result<Header> {
-        let asked = self.record(client.tip(), |got| Call::Tip { got: got.cloned() });
+        let asked = self.recorder.track(None, client.tip(), |got| Call::Tip { got: got.cloned() });
         self.meter.measure(Kind::Header, asked).await
     }
 
     pub async fn header(&self, client: &Client, block: BlockNumber) -> Result<Header> {
         let call = |got: Result<&Header>| Call::Header { block, got: got.cloned() };
-        self.meter.measure(Kind::Header, self.record(client.header(block), call)).await
+        self.meter
+            .measure(Kind::Header, self.recorder.track(None, client.header(block), call))
+            .await
     }
 
     pub async fn finalize(&self, client: &Client, block: BlockNumber) -> Result<()> {
         let call = |got: Result<&()>| Call::Finalize { block, got: got.cloned() };
-        self.meter.measure(Kind::Finalize, self.record(client.finalize(block), call)).await
+        self.meter
+            .measure(Kind::Finalize, self.recorder.track(None, client.finalize(block), call))
+            .await
     }
 
     pub async fn fork(
         self: &Arc<Self>,
         client: &Client,
         block: Option<BlockNumber>,
+        kind: ForkKind,
     ) -> Result<RecordedFork> {
         let label = self.recorder.label();
-        let call = |got: Result<&Fork>| {
-            let got = got.map(|fork| (fork.id().to_string(), fork.base().clone()));
+        let call = |got: Result<&AnyFork>| {
+            let id = |fork: &AnyFork| match fork {
+                AnyFork::Plain(fork) => fork.id().to_string(),
+                _ => format!("replayable {label}"),
+            };
+            let got = got.map(|fork| (id(fork), fork.base().clone()));
             Call::Fork { fork: label, block, got }
         };
-        let fork = self.meter.measure(Kind::Fork, self.record(client.fork(block), call)).await?;
+        let fork = self
+            .meter
+            .measure(
+                Kind::Fork,
+                self.recorder.track(None, AnyFork::open(client, block, kind), call),
+            )
+            .await?;
         Ok(RecordedFork { fork, label, history: self.clone() })
     }
 
@@ -89,7 +90,7 @@ impl History {
         let mut attempt = self.recorder.label();
         loop {
             let asked = async { ask(attempt).await };
-            let got = self.record(asked, |got| call(attempt, got.cloned())).await;
+            let got = self.recorder.track(None, asked, |got| call(attempt, got.cloned())).await;
             let Err(error) = &got else { return got };
             match error.code {
                 Code::OutcomeUnknown => {}
@@ -101,34 +102,26 @@ impl History {
             tokio::time::sleep(RETRY_PAUSE).await;
         }
     }
-
-    /// `asked` must not have been sent before it is first polled.
-    async fn record<T>(
-        &self,
-        asked: impl Future<Output = Result<T>>,
-        call: impl Fn(Result<&T>) -> Call,
-    ) -> Result<T> {
-        let unanswered = || call(Err(Code::OutcomeUnknown.because("the call was cancelled")));
-        let (recorder, sent_us) = (&self.recorder, self.recorder.now_us());
-        let mut pending = Pending { recorder, sent_us, unanswered, answered: None };
-        let got = asked.await;
-        pending.answered.replace(call(got.as_ref().map_err(Clone::clone)));
-        got
-    }
 }
 
 impl RecordedFork {
-    pub async fn commit_to_verdict(&self, recipe: Recipe) -> Result<Header> {
-        let commit = |attempt| self.commit([recipe.to_metadata(), metadata_of(attempt)].concat());
+    pub async fn commit_to_verdict(&self, metadata: Vec<u8>) -> Result<Header> {
+        let commit = |attempt| self.commit([&metadata[..], &metadata_of(attempt)].concat());
         let call = |attempt, got| Call::Commit { fork: self.label, turn: 0, attempt, got };
         self.history.meter.measure(Kind::Commit, self.history.to_verdict(commit, call)).await
     }
 }
 
 impl Deref for RecordedFork {
-    type Target = Fork;
+    type Target = AnyFork;
 
-    fn deref(&self) -> &Fork {
+    fn deref(&self) -> &AnyFork {
         &self.fork
+    }
+}
+
+impl Drop for RecordedFork {
+    fn drop(&mut self) {
+        self.history.meter.tally().forks_rebuilt += self.fork.rebuilds();
     }
 }

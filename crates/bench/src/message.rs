@@ -3,6 +3,7 @@
 //! Only a history carries points in time, so the report does not need the hosts' clocks to agree.
 
 use crate::{chain::Advance, deal::Actor, recipe::Recipe, tally::Tally};
+use forkwood_client::KeyList;
 use forkwood_trees::{BlockNumber, Code, TreeState};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -18,6 +19,8 @@ pub struct Round {
 pub struct Proposal {
     pub recipe: Recipe,
     pub roots: Vec<TreeState>,
+    /// Those that its builder read, if it executed transfers.
+    pub keys: KeyList,
 }
 
 /// The coordinator's first word to a process, once it knows who has come.
@@ -37,7 +40,7 @@ pub enum Notice {
     /// This slot's time has come, and the last one's tally is due.
     Slot(u32),
     Build(Round),
-    Proposed(Round, Recipe),
+    Proposed(Round, Recipe, KeyList),
     /// Enough validators agree. The proposer and these validators send the commit.
     Agreed(Round, Vec<u32>),
     Dropped(Round),

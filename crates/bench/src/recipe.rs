@@ -3,7 +3,7 @@
 //! A proposal carries only the recipe, and a committed block keeps it as its metadata, so any
 //! process, and any later run, can name each leaf of the block without having seen it.
 
-use crate::{KeyShape, Workload, dice::Dice};
+use crate::{Execution, KeyShape, Workload, dice::Dice};
 use anyhow::{Result, ensure};
 use forkwood_trees::seed::{SeededTree, mix};
 use forkwood_trees::{BlockNumber, Field, Genesis, Item, LeafIndex, TreeId, Write};
@@ -13,6 +13,8 @@ use std::ops::Range;
 const MESSAGES_PER_BLOCK: u64 = 16;
 const CLUSTERS: u64 = 16;
 const METADATA_TAG: &[u8] = b"forkwood bench 1";
+/// A recipe does not name the leaves of such a block, since they depend on the state.
+const TRANSFERS_TAG: &[u8] = b"forkwood bench transfers";
 
 /// The trees that transactions write to. Their ids are 0, 1 and 2.
 pub const STATE_TREES: [TreeId; 3] = [TreeId::NOTES, TreeId::NULLIFIERS, TreeId::PUBLIC_DATA];
@@ -88,11 +90,17 @@ impl Recipe {
         Self { txs, update_share: 0.0, ..Self::new(workload, base, dice) }
     }
 
-    pub fn to_metadata(self) -> Vec<u8> {
-        postcard::to_extend(&self, METADATA_TAG.to_vec()).expect("a recipe holds only numbers")
+    pub fn to_metadata(self, execution: Execution) -> Vec<u8> {
+        let tag = if execution == Execution::Transfers { TRANSFERS_TAG } else { METADATA_TAG };
+        postcard::to_extend(&self, tag.to_vec()).expect("a recipe holds only numbers")
     }
 
-    /// `None` for a block that something else committed.
+    /// Whether a block with this metadata is the generator's.
+    pub fn is_generated(metadata: &[u8]) -> bool {
+        [METADATA_TAG, TRANSFERS_TAG].iter().any(|tag| metadata.starts_with(tag))
+    }
+
+    /// `None` for a block of transfers, or one that something else committed.
     pub fn from_metadata(metadata: &[u8]) -> Option<Self> {
         postcard::from_bytes(metadata.strip_prefix(METADATA_TAG)?).ok()
     }
@@ -209,7 +217,7 @@ impl Recipe {
         if tree == TreeId::PUBLIC_DATA { (item as f64 * self.update_share) as u64 } else { 0 }
     }
 
-    fn id_of(&self, is_past: impl Fn(u64) -> bool) -> u64 {
+    pub(crate) fn id_of(&self, is_past: impl Fn(u64) -> bool) -> u64 {
         self.detour.filter(|&(from, _)| is_past(from)).map_or(self.id, |(_, id)| id)
     }
 }

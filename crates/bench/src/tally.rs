@@ -2,6 +2,7 @@
 
 use crate::audit::Sample;
 use crate::meter::{Ended, Kind};
+use forkwood_client::Fetches;
 use forkwood_trees::{Code, Error};
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
@@ -92,6 +93,29 @@ pub fn millis(duration: Duration) -> f64 {
     duration.as_micros() as f64 / 1e3
 }
 
+/// What the views of some executions fetched from the servers, in all.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Fetched {
+    pub executions: u64,
+    pub round_trips: u64,
+    pub keys: u64,
+    /// Reads that waited for a server.
+    pub misses: u64,
+}
+
+impl Fetched {
+    pub(crate) fn add_run(&mut self, Fetches { round_trips, keys, misses }: Fetches) {
+        self.add(&Self { executions: 1, round_trips, keys, misses });
+    }
+
+    fn add(&mut self, other: &Self) {
+        self.executions += other.executions;
+        self.round_trips += other.round_trips;
+        self.keys += other.keys;
+        self.misses += other.misses;
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tally {
     pub operations: BTreeMap<Kind, Ended>,
@@ -102,6 +126,9 @@ pub struct Tally {
     pub replays: u64,
     pub peak_live_forks: u64,
     pub forks_lost: u64,
+    pub forks_rebuilt: u64,
+    /// Of the builders' and the validators' views.
+    pub fetches: BTreeMap<Kind, Fetched>,
     pub refusals: BTreeMap<Code, u64>,
     /// The first message that came with each code.
     pub refusal_examples: BTreeMap<Code, String>,
@@ -148,6 +175,10 @@ impl Tally {
         self.replays += other.replays;
         self.peak_live_forks += other.peak_live_forks;
         self.forks_lost += other.forks_lost;
+        self.forks_rebuilt += other.forks_rebuilt;
+        for (kind, fetched) in &other.fetches {
+            self.fetches.entry(*kind).or_default().add(fetched);
+        }
         for (code, count) in &other.refusals {
             *self.refusals.entry(*code).or_default() += count;
         }

@@ -20,6 +20,8 @@ pub struct Workload {
     pub slot_period_ms: u64,
     pub pace: Pace,
     pub initial_leaves: u64,
+    pub execution: Execution,
+    pub prefetch: bool,
     pub txs_per_block: Span<u64>,
     pub notes_per_tx: f64,
     pub nullifiers_per_tx: f64,
@@ -42,7 +44,10 @@ pub struct Workload {
     pub pipeline: usize,
     pub builders: u32,
     pub publish: bool,
-    pub revert_share: f64,
+    /// See [`Workload::revert_share`] for the default.
+    pub revert_share: Option<f64>,
+    pub replay_reverts: bool,
+    pub failover: bool,
     pub witness: WitnessMode,
     pub replayers: u32,
     pub hold_share: f64,
@@ -78,6 +83,15 @@ pub enum Pace {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+pub enum Execution {
+    /// Writes that are known beforehand, with reads between them that decide nothing.
+    Batches,
+    /// Transactions whose writes depend on what they read.
+    Transfers,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum KeyShape {
     Random,
     Ascending,
@@ -101,6 +115,8 @@ impl Default for Workload {
             slot_period_ms: 6000,
             pace: Pace::Clock,
             initial_leaves: 2_000_000_000,
+            execution: Execution::Batches,
+            prefetch: true,
             txs_per_block: Span::Exactly(8000),
             notes_per_tx: 2.0,
             nullifiers_per_tx: 2.0,
@@ -121,7 +137,9 @@ impl Default for Workload {
             pipeline: 11,
             builders: 30,
             publish: true,
-            revert_share: 0.0,
+            revert_share: None,
+            replay_reverts: false,
+            failover: true,
             witness: WitnessMode::None,
             replayers: 0,
             hold_share: 0.35,
@@ -179,7 +197,7 @@ impl Workload {
             ("read_own_share", self.read_own_share),
             ("hold_share", self.hold_share),
             ("abandon_share", self.abandon_share),
-            ("revert_share", self.revert_share),
+            ("revert_share", self.revert_share()),
         ] {
             within(key, [share; 2], 0.0, 1.0)?;
         }
@@ -213,8 +231,14 @@ impl Workload {
         within("bulk_leaves", whole(self.bulk_leaves), 1.0, MAX_BLOCK_LEAVES)?;
         let most_txs = (MAX_BLOCK_LEAVES / self.leaves_per_tx().max(1.0)).floor();
         within("txs_per_block", whole(self.txs_per_block), 0.0, most_txs)?;
+        if self.execution == Execution::Transfers {
+            let rule = "cannot be used with transfers";
+            BadSetting::unless(self.replayers == 0, "replayers", rule)?;
+            BadSetting::unless(self.witness == WitnessMode::None, "witness", rule)?;
+            BadSetting::unless(self.failover, "failover", "cannot be turned off with transfers")?;
+        }
         let rule = "must be below 1, or no block would end";
-        BadSetting::unless(self.revert_share < 1.0, "revert_share", rule)?;
+        BadSetting::unless(self.revert_share() < 1.0, "revert_share", rule)?;
         BadSetting::unless(
             !self.txs_per_write.is_empty() && !self.txs_per_write.contains(&0),
             "txs_per_write",
@@ -226,6 +250,10 @@ impl Workload {
             "read_mix",
             "must be four weights that are not negative and not all 0",
         )
+    }
+
+    pub fn revert_share(&self) -> f64 {
+        self.revert_share.unwrap_or(if self.execution == Execution::Transfers { 0.1 } else { 0.0 })
     }
 
     pub fn period(&self) -> Duration {

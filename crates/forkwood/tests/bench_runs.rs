@@ -2,7 +2,7 @@
 
 mod support;
 
-use forkwood_bench::{Options, Team, Workload};
+use forkwood_bench::{Execution, Options, Team, Workload};
 use forkwood_client::ClientConfig;
 use forkwood_trees::{Answer, Field};
 use rustix::process::{Pid, Signal, kill_process};
@@ -68,6 +68,9 @@ fn every_setting_runs_without_a_wrong_answer_on_one_growing_chain() {
     run("key_shape=ascending key_skew=1.2 txs_per_write=[1,7,100] batch_jitter=0.5 pipeline=0");
     run("key_shape=descending witness=batch revert_share=0.3 roots_every=2 pipeline=3");
     run("key_shape=clustered divergent_share=0.5 start_spread_ms=5 notes_per_tx=0.3");
+    run("revert_share=0.3 replay_reverts=true txs_per_write=[7] failover=false");
+    run("execution=transfers key_shape=clustered divergent_share=0.5 history_readers=1 \
+         history_depth=3 reorg_every=2 racers=2 finalize_lag=4");
     run("txs_per_block=[0,1] validators=0 reads_per_write=0 abandon_share=0.5");
     let busy = run("witness=sequential replayers=2 history_readers=2 history_depth=3 \
                     history_reads_per_s=1000 bulk_forks=1 bulk_leaves=[10,500] slots=8");
@@ -142,6 +145,43 @@ async fn a_single_false_value_link_or_low_leaf_is_caught() {
         let is_unsampled = |example: &String| example.starts_with("on block");
         assert!(report.wrong_examples.iter().any(is_unsampled), "{kind}: {report}");
     }
+}
+
+#[test]
+fn transfers_take_a_few_round_trips_with_prefetching_and_one_a_miss_without() {
+    let shell = shell();
+    let fetches = |settings: &str| {
+        let transfers = "--set execution=transfers --set key_skew=1.2 --set txs_per_block=200";
+        let report = shell.json(&format!("bench w.toml {CLUSTER} --json {transfers} {settings}"));
+        assert_clean(&report);
+        ["build", "validation"].map(|kind| {
+            let of_kind = &report["fetches"][kind];
+            ["executions", "round_trips", "misses"].map(|key| of_kind[key].as_u64().unwrap())
+        })
+    };
+    let [[builds, round_trips, misses], [validations, loads, validators_misses]] = fetches("");
+    assert_eq!((round_trips, misses, validators_misses), (2 * builds, 0, 0));
+    assert!((validations..=2 * validations).contains(&loads), "{loads} for {validations}");
+    for [executions, round_trips, misses] in fetches("--set prefetch=false --set slots=1") {
+        assert!(round_trips == misses && misses > 400 * executions, "{round_trips}, {misses}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_false_value_that_all_executors_read_alike_is_caught_by_the_reference() {
+    let shell = shell();
+    let config = ClientConfig::load(shell.path("c/client.toml")).unwrap();
+    let small: Workload = toml::from_str(SMALL).unwrap();
+    let workload = Workload { slots: 1, execution: Execution::Transfers, ..small };
+    let tamper = Arc::new(|answer: &mut Answer| {
+        if matches!(answer, Answer::Values(v) if v[0].is_some_and(|v| v.word(3) % 16 == 1)) {
+            *answer = Answer::Values([Some(Field::from(1))].into());
+        }
+    });
+    let options = Options { tamper: Some(tamper), ..Options::default() };
+    let report = forkwood_bench::run(&workload, &config, &options).await.unwrap();
+    assert_eq!(report.missed_slots, 0, "{report}");
+    assert!(report.wrong_examples[0].contains("Roots gave"), "{report}");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! The reference needs no copy of the state. It asks the cluster for the leaves and paths that a
 //! block touches in its base, checks that they hash to the base's roots, and goes on from there.
 
+mod plain;
 mod sponge;
 mod spot;
 mod tree;
@@ -10,11 +11,11 @@ mod tree;
 pub use spot::spot_check;
 
 use crate::recipe::{Origin, Recipe, STATE_TREES};
-use crate::{dice::Dice, tally::Tally};
+use crate::{Execution, Workload, dice::Dice, tally::Tally, transfers::Block};
 use anyhow::bail;
 use forkwood_client::Client;
 use forkwood_trees::{
-    Answer, BlockNumber, Code, Field, Header, LeafIndex, Read, Result, TreeId, TreeSpec,
+    Answer, BlockNumber, Code, Field, Header, LeafIndex, Read, Result, TreeId, TreeSpec, Write,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,7 @@ const REQUESTS_AT_ONCE: usize = 8;
 /// An answer of the view that has the first `txs` transactions of the recipe on its base.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sample {
+    pub execution: Execution,
     pub recipe: Recipe,
     pub txs: u64,
     pub read: Read,
@@ -58,7 +60,7 @@ pub struct Audited {
 /// Checks as many samples as the budget allows, and counts the wrong ones in `tally`.
 pub async fn audit(
     client: &Client,
-    origin: &Origin,
+    (workload, origin): (&Workload, &Origin),
     samples: Vec<Sample>,
     committed: &BTreeSet<u64>,
     oldest_readable: BlockNumber,
@@ -95,9 +97,17 @@ pub async fn audit(
         // The newest block first, since its base is the likeliest to be readable.
         let place = if leaves == 0 { count - 1 } else { dice.below(count as u64) as usize };
         let view = kinds[kind].swap_remove(place);
-        let (recipe, answers) = (view[0].recipe, view.len() as u64);
-        match audit_view(client, origin, view).await {
-            Ok(faults) => faults.into_iter().for_each(|fault| tally.found_wrong(fault)),
+        let recipe = view[0].recipe;
+        let checked = async {
+            let base = client.header(recipe.base).await?;
+            let steps = steps_of(client, (workload, origin), &base, view).await?;
+            Result::<_>::Ok((steps.len() as u64, audit_view(client, origin, base, steps).await?))
+        };
+        match checked.await {
+            Ok((answers, faults)) => {
+                audited.answers += answers;
+                faults.into_iter().for_each(|fault| tally.found_wrong(fault));
+            }
             Err(error) if error.code == Code::BlockPruned => {
                 audited.views_unreadable += 1;
                 leaves += LEAVES_A_BLOCK_AT_LEAST / 10;
@@ -109,26 +119,42 @@ pub async fn audit(
                 continue;
             }
         }
-        (audited.views, audited.answers) = (audited.views + 1, audited.answers + answers);
+        audited.views += 1;
         let added = STATE_TREES.map(|tree| recipe.leaves_before(tree, recipe.txs));
         leaves += added.iter().sum::<u64>().max(LEAVES_A_BLOCK_AT_LEAST);
     }
     audited
 }
 
-/// What is wrong among samples of one recipe.
+/// The samples of one recipe in order, each with what was written since the one before.
+async fn steps_of(
+    client: &Client,
+    (workload, origin): (&Workload, &Origin),
+    base: &Header,
+    mut samples: Vec<Sample>,
+) -> Result<Vec<(Write, Sample)>> {
+    let Sample { recipe, execution, .. } = samples[0];
+    if execution == Execution::Transfers {
+        let block = Block::new(origin, recipe, workload.revert_share());
+        let (values, mut write) = plain::execute(client, base, &block, &samples[0]).await?;
+        let before = values.into_iter().map(|sample| (Write::default(), sample));
+        let after = samples.into_iter().map(|sample| (std::mem::take(&mut write), sample));
+        return Ok(before.chain(after).collect());
+    }
+    samples.sort_by_key(|sample| sample.txs);
+    let mut written = 0;
+    let mut write_up_to = |txs| recipe.write(origin, std::mem::replace(&mut written, txs)..txs);
+    Ok(samples.into_iter().map(|sample| (write_up_to(sample.txs), sample)).collect())
+}
+
+/// What is wrong among these steps.
 async fn audit_view(
     client: &Client,
     origin: &Origin,
-    mut samples: Vec<Sample>,
+    base: Header,
+    steps: Vec<(Write, Sample)>,
 ) -> Result<Vec<String>> {
-    samples.sort_by_key(|sample| sample.txs);
-    let recipe = samples[0].recipe;
-    let base = client.header(recipe.base).await?;
-    let mut written = 0;
-    let mut write_up_to = |txs| recipe.write(origin, std::mem::replace(&mut written, txs)..txs);
-    let steps: Vec<_> = samples.into_iter().map(|s| (write_up_to(s.txs), s)).collect();
-
+    let block = base.number;
     let mut given = Vec::new();
     for (tree, spec) in origin.genesis.iter() {
         let (mut keys, mut indices) = (Vec::new(), BTreeSet::new());
@@ -140,10 +166,17 @@ async fn audit_view(
                     indices.insert(index.0);
                 }
                 Read::LowLeaf { tree: of, key } if *of == tree => keys.push(*key),
-                Read::Find { tree: of, values, .. } if *of == tree => keys.extend(values),
+                Read::Find { tree: of, values: more, .. }
+                | Read::Values { tree: of, keys: more }
+                    if *of == tree =>
+                {
+                    keys.extend(more)
+                }
                 _ => {}
             }
         }
+        keys.sort_unstable();
+        keys.dedup();
         given.push((spec.clone(), evidence(client, &base, tree, spec, keys, indices).await?));
     }
 
@@ -164,20 +197,20 @@ async fn audit_view(
                 Read::Leaf { tree, .. }
                 | Read::Path { tree, .. }
                 | Read::LowLeaf { tree, .. }
+                | Read::Values { tree, .. }
                 | Read::Find { tree, .. } => trees[tree.at()].answer(&read)?,
                 _ => bail!("{read:?} is never sampled"),
             };
             if answer != right {
                 faults.push(format!(
-                    "after {txs} transactions on block {}, {read:?} gave {answer:?}, not {right:?}",
-                    recipe.base
+                    "after {txs} transactions on block {block}, {read:?} gave {answer:?}, not {right:?}"
                 ));
             }
         }
         Ok(faults)
     };
     let checked = tokio::task::spawn_blocking(check).await.expect("the reference does not panic");
-    Ok(checked.unwrap_or_else(|fault| vec![format!("block {}: {fault:#}", recipe.base)]))
+    Ok(checked.unwrap_or_else(|fault| vec![format!("block {block}: {fault:#}")]))
 }
 
 /// The leaves and paths in `base` of these indices, of these keys and of the first free index.

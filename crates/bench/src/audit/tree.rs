@@ -94,6 +94,13 @@ impl PartialTree {
                 let (index, low) = self.low_leaf(*key)?;
                 Answer::LowLeaf(LowLeaf { index: LeafIndex(index), present: low.key == *key })
             }
+            Read::Values { keys, .. } => {
+                let value = |key: &Field| {
+                    let (_, low) = self.low_leaf(*key)?;
+                    Ok((low.key == *key).then_some(low.value))
+                };
+                Answer::Values(keys.iter().map(value).collect::<Result<_>>()?)
+            }
             Read::Find { values, .. } => {
                 let found = values.iter().map(|value| self.keys.get(value).copied().map(LeafIndex));
                 Answer::Find(found.collect())

@@ -1,7 +1,7 @@
 //! Filling the history window before the clock starts, so that folding runs during the slots.
 
 use super::Coordinator;
-use crate::{dice::Dice, recipe::Recipe};
+use crate::{Execution, dice::Dice, fork::ForkKind, recipe::Recipe};
 use anyhow::Result;
 use tokio::time::Instant;
 
@@ -19,10 +19,10 @@ impl Coordinator {
         let missing = (window + FOLDED_BLOCKS).saturating_sub(self.full_blocks().await);
         let (mut dice, started) = (Dice::new(self.workload.seed).named("fill"), Instant::now());
         for filled in 1..=missing {
-            let fork = self.history.fork(&self.client, None).await?;
+            let fork = self.history.fork(&self.client, None, ForkKind::Plain).await?;
             let recipe = Recipe::new(&self.workload, fork.base().number, &mut dice);
-            fork.write(recipe.write(&self.origin, 0..recipe.end())).await?;
-            let committed = fork.commit_to_verdict(recipe);
+            fork.run(recipe.write(&self.origin, 0..recipe.end()).into()).await?;
+            let committed = fork.commit_to_verdict(recipe.to_metadata(Execution::Batches));
             tokio::time::timeout(self.workload.patience(), committed).await??;
             if filled % 16 == 0 || filled == missing {
                 let seconds = started.elapsed().as_secs();

@@ -154,8 +154,9 @@ impl Coordinator {
             (results.take_samples(), Dice::new(self.workload.seed).named("audit"));
         let oldest = readings.last().map_or(0, |last| last.max(|status| status.oldest_readable));
         let (committed, tally) = (&results.committed, &mut results.unmeasured);
-        let (client, origin, oldest) = (&self.client, &self.origin, BlockNumber(oldest));
-        let mut audited = audit(client, origin, samples, committed, oldest, dice, tally).await;
+        let (client, given, oldest) =
+            (&self.client, (&self.workload, &*self.origin), BlockNumber(oldest));
+        let mut audited = audit(client, given, samples, committed, oldest, dice, tally).await;
         audited.spot_checked_leaves = results.spot_checked;
         let run = Run {
             processes,

@@ -1,7 +1,7 @@
 //! A rewind in mid-slot, with forks of the old tip racing it.
 
 use super::{Coordinator, slot::FIRST_ATTEMPT_AFTER_REWIND};
-use crate::{dice::Dice, message::Round, recipe::Recipe};
+use crate::{Execution, dice::Dice, fork::ForkKind, message::Round, recipe::Recipe};
 use forkwood_trees::{BlockNumber, Code, Result};
 use futures::future::{join_all, try_join_all};
 use std::sync::atomic::Ordering::SeqCst;
@@ -48,13 +48,14 @@ impl Coordinator {
                 let recipe = Recipe::new(&self.workload, from, &mut dice.numbered(racer));
                 let recipe = Recipe { txs: RACER_TXS, ..recipe };
                 async move {
-                    let fork = self.history.fork(&self.client, Some(from)).await?;
-                    fork.write(recipe.write(&self.origin, 0..RACER_TXS)).await?;
-                    Result::<_>::Ok((fork, recipe))
+                    let fork = self.history.fork(&self.client, Some(from), ForkKind::Plain).await?;
+                    fork.run(recipe.write(&self.origin, 0..RACER_TXS).into()).await?;
+                    Result::<_>::Ok((fork, recipe.to_metadata(Execution::Batches)))
                 }
             };
             let forks = try_join_all((0..racers).map(prepare)).await?;
-            let commits = forks.iter().map(|(fork, recipe)| fork.commit_to_verdict(*recipe));
+            let commits =
+                forks.iter().map(|(fork, metadata)| fork.commit_to_verdict(metadata.clone()));
             let rewind = self.history.rewind_to_verdict(&self.client, (from, to));
             let (rewound, commits) = tokio::join!(rewind, join_all(commits));
 

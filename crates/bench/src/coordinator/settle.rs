@@ -1,7 +1,7 @@
 //! What follows a slot's commit: waiting until every live server has the block, and checking it.
 
 use super::Coordinator;
-use crate::{audit::spot_check, dice::Dice, worker::RETRY_PAUSE};
+use crate::{audit::spot_check, dice::Dice, fork::ForkKind::Plain, worker::RETRY_PAUSE};
 use forkwood_trees::{BlockNumber, Code, Result};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
@@ -24,8 +24,8 @@ impl Coordinator {
     /// Asks until the server has the block. `None` if it does not answer, or is being drained.
     async fn forkable_on(&self, server: u64, block: BlockNumber) -> Option<Instant> {
         loop {
-            let code = self.history.fork(&self.client.on(server), Some(block)).await.err();
-            if matches!(code.map(|error| error.code), None | Some(Code::BlockPruned)) {
+            let forked = self.history.fork(&self.client.on(server), Some(block), Plain).await;
+            if forked.err().is_none_or(|error| error.code == Code::BlockPruned) {
                 return Some(Instant::now());
             }
             let status = self.client.status_of(server).await;

@@ -7,7 +7,7 @@ mod text;
 
 use crate::coordinator::{Results, SlotTimes};
 use crate::meter::{Ended, Kind};
-use crate::tally::{Percentiles, Tally, millis};
+use crate::tally::{Fetched, Percentiles, Tally, millis};
 use crate::{Workload, audit::Audited, workload::WARM_UP_SLOTS};
 use cost::{Reading, growth};
 use forkwood_client::Client;
@@ -49,6 +49,10 @@ pub struct Report {
     pub replays: u64,
     pub peak_live_forks: u64,
     pub forks_lost: u64,
+    /// Forks that a client replayed on another server, since theirs was silent or had lost them.
+    pub forks_rebuilt: u64,
+    /// Empty unless the workload executes transfers.
+    pub fetches: BTreeMap<Kind, Fetched>,
     pub refusals: BTreeMap<Code, u64>,
     pub refusal_examples: BTreeMap<Code, String>,
 
@@ -195,6 +199,8 @@ impl Report {
             replays: total.replays,
             peak_live_forks: per_slot.iter().map(|row| row.peak_live_forks).max().unwrap_or(0),
             forks_lost: total.forks_lost,
+            forks_rebuilt: total.forks_rebuilt,
+            fetches: total.fetches,
             refusals: total.refusals,
             refusal_examples: total.refusal_examples,
             servers: client.servers().len() as u64,

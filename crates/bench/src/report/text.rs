@@ -56,7 +56,13 @@ impl Report {
                     self.reads_per_s, self.writes_per_s, self.bulk_writes, self.replays
                 ),
             ),
-            ("forks", format!("{} live at most, {} lost", self.peak_live_forks, self.forks_lost)),
+            (
+                "forks",
+                format!(
+                    "{} live at most, {} lost, {} rebuilt elsewhere",
+                    self.peak_live_forks, self.forks_lost, self.forks_rebuilt
+                ),
+            ),
             (
                 "servers",
                 format!(
@@ -89,6 +95,13 @@ impl Report {
                 ),
             ),
         ];
+        for (kind, fetched) in &self.fetches {
+            let [round_trips, keys, misses] = [fetched.round_trips, fetched.keys, fetched.misses]
+                .map(|total| total as f64 / fetched.executions as f64);
+            let cost =
+                format!("{keys:.0} keys in {round_trips:.1} round trips, {misses:.1} misses");
+            facts.push(("fetched", format!("a {kind}: {cost}")));
+        }
         for (kind, Operations { answered, refused, abandoned, .. }) in &self.operations {
             if refused + abandoned > 0 {
                 let counts =

@@ -2,9 +2,11 @@
 
 use super::script::{Check, Manner, Script};
 use super::stage::{LiveFork, RETRY_PAUSE, Stage, may_pass};
-use crate::meter::Kind;
+use super::transfers;
+use crate::fork::{AnyFork, ForkKind};
+use crate::{Execution, meter::Kind};
 use crate::{audit::Sample, dice::Dice, recipe::Recipe, targets::Targets};
-use forkwood_client::{Client, Fork};
+use forkwood_client::{Client, KeyList};
 use forkwood_trees::{Answer, BlockNumber, Code, Op, Read, Result, TreeState};
 use futures::{FutureExt, StreamExt, stream::FuturesOrdered};
 use tokio::time::{Instant, sleep};
@@ -22,15 +24,28 @@ pub async fn execute(
     base: Option<BlockNumber>,
     recipe_on: impl Fn(BlockNumber) -> Recipe,
     manner: Manner,
+    proposed_keys: Option<&KeyList>,
     dice: &mut Dice,
 ) -> Option<Executed> {
+    let kind = match manner.execution {
+        Execution::Transfers => ForkKind::View,
+        // A replayable fork's requests cannot overlap.
+        Execution::Batches if stage.workload.failover && stage.workload.pipeline > 0 => {
+            ForkKind::Replayable
+        }
+        Execution::Batches => ForkKind::Plain,
+    };
     loop {
         let attempt = async {
-            let live = stage.fork(client, base).await?;
-            let (fork, chain) = (&live.fork, stage.chain());
+            let live = stage.fork(client, base, kind).await?;
+            let (fork, chain) = (&*live.fork, stage.chain());
             let recipe = recipe_on(fork.base().number);
-            let targets = stage.targets(&chain, fork.base(), &recipe);
-            let roots = send(stage, fork, Script::new(targets, manner, dice)).await?;
+            let roots = if let AnyFork::View(view) = fork {
+                transfers::execute(stage, view, recipe, manner, proposed_keys).await?
+            } else {
+                let targets = stage.targets(&chain, fork.base(), &recipe);
+                send(stage, fork, Script::new(targets, manner, dice)).await?
+            };
             Ok(Executed { live, recipe, roots })
         };
         match attempt.await {
@@ -42,7 +57,7 @@ pub async fn execute(
 }
 
 /// Sends the whole script, and gives the roots that it ends with.
-async fn send(stage: &Stage, fork: &Fork, mut script: Script<'_>) -> Result<Vec<TreeState>> {
+async fn send(stage: &Stage, fork: &AnyFork, mut script: Script<'_>) -> Result<Vec<TreeState>> {
     let mut receiver = Receiver { stage, targets: script.targets, roots: None };
     let mut in_flight = FuturesOrdered::new();
     loop {
@@ -117,8 +132,8 @@ impl Receiver<'_> {
     }
 
     fn check(&mut self, found: &mut Found, read: Option<Read>, check: Check, answer: Answer) {
-        let recipe = *self.targets.recipe;
-        let sample = |txs, read, answer| Sample { recipe, txs, read, answer };
+        let (execution, recipe) = (Execution::Batches, *self.targets.recipe);
+        let sample = |txs, read, answer| Sample { execution, recipe, txs, read, answer };
         match (check, read, answer) {
             (Check::Nothing, _, Answer::Depth(_)) => {}
             (Check::Written, _, Answer::Written) => found.writes += 1,

@@ -5,6 +5,7 @@ mod neighbours;
 mod roles;
 mod script;
 mod stage;
+mod transfers;
 
 pub use stage::RETRY_PAUSE;
 
@@ -109,8 +110,10 @@ impl Worker {
                 Notice::Chain(advance) => self.stage.advance(&advance),
                 Notice::Slot(slot) => self.start_slot(slot).await,
                 Notice::Build(round) => self.open(round),
-                Notice::Proposed(round, recipe) => {
-                    self.take_turns(round, Role::Validator, |turn| turn.validate(recipe));
+                Notice::Proposed(round, recipe, keys) => {
+                    self.take_turns(round, Role::Validator, |turn| {
+                        turn.validate(recipe, keys.clone())
+                    });
                 }
                 Notice::Agreed(round, racers) => {
                     self.rounds.get(&round).map(|open| open.racers.send_replace(Some(racers)));

@@ -2,7 +2,7 @@
 
 use super::stage::{RETRY_PAUSE, Stage};
 use super::{execute::execute, script::Manner};
-use crate::{WitnessMode, audit::Sample, dice::Dice, recipe::Recipe};
+use crate::{Execution, WitnessMode, audit::Sample, dice::Dice, fork::ForkKind, recipe::Recipe};
 use crate::{expected::Expected, meter::Kind, targets::Targets};
 use forkwood_client::Client;
 use forkwood_trees::{Answer, BlockNumber, Read, Result};
@@ -26,11 +26,12 @@ pub async fn write_in_bulk(stage: Arc<Stage>, client: Client, number: u32) {
             reads_per_write: 0,
             witness: WitnessMode::None,
             revert_share: 0.0,
+            execution: Execution::Batches,
             timed: false,
             sampled_in_common: false,
             sampled: number == 0,
         };
-        match execute(&stage, &client, None, recipe_on, manner, &mut dice).await {
+        match execute(&stage, &client, None, recipe_on, manner, None, &mut dice).await {
             Some(_) => stage.meter().tally().bulk_writes += 1,
             None => sleep(RETRY_PAUSE).await,
         }
@@ -76,7 +77,7 @@ impl HistoryReader<'_> {
         let (stage, workload) = (self.stage, &self.stage.workload);
         let base = self.stage.history.header(&self.client, block).await?;
         let pin = match self.pins {
-            true => Some(self.stage.fork(&self.client, Some(block)).await?),
+            true => Some(self.stage.fork(&self.client, Some(block), ForkKind::Plain).await?),
             false => None,
         };
         let recipe = Recipe { id: 0, txs: 0, ..Recipe::new(workload, block, &mut self.dice) };
@@ -116,7 +117,8 @@ impl HistoryReader<'_> {
         tally.reads += 1;
         fault.into_iter().for_each(|what| tally.found_wrong(what));
         if self.dice.chance(HISTORY_SAMPLES_PER_S / all_per_s) {
-            tally.samples.push(Sample { recipe: *view.recipe, txs: 0, read, answer });
+            let (execution, recipe) = (Execution::Batches, *view.recipe);
+            tally.samples.push(Sample { execution, recipe, txs: 0, read, answer });
         }
     }
 }

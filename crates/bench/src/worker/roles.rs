@@ -5,8 +5,8 @@ use super::script::Manner;
 use super::stage::Stage;
 use crate::message::{Entry, News, Progress, Proposal, Round};
 use crate::meter::{Kind, Outcome};
-use crate::{WitnessMode, Workload, dice::Dice, recipe::Recipe};
-use forkwood_client::Client;
+use crate::{WitnessMode, Workload, dice::Dice, fork::AnyFork, recipe::Recipe};
+use forkwood_client::{Client, KeyList};
 use forkwood_trees::{Code, Header, Result};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::watch;
@@ -34,10 +34,11 @@ impl Turn {
         let workload = &stage.workload;
         let proposes = self.round.proposer(workload) == self.number;
         let (mut dice, mut manner) = self.prepare("builder");
-        (manner.revert_share, manner.sampled) = (workload.revert_share, manner.sampled || proposes);
+        (manner.revert_share, manner.sampled) =
+            (workload.revert_share(), manner.sampled || proposes);
         let content = dice.named("block");
         let recipe_on = |base| Recipe::new(workload, base, &mut content.clone());
-        let building = execute(stage, &self.client, None, recipe_on, manner, &mut dice);
+        let building = execute(stage, &self.client, None, recipe_on, manner, None, &mut dice);
         let Some(mut built) = measured(stage, Kind::Build, building).await else { return };
         if !proposes {
             return stage.retire(built.live, built.roots, &mut dice);
@@ -48,14 +49,20 @@ impl Turn {
             _ = stage.meter().measure(Kind::Publish, built.live.fork.publish()).await;
         }
         let (recipe, roots) = (built.recipe, built.roots.clone());
-        self.tell(Progress::Proposed(Proposal { recipe, roots: roots.clone() })).await;
+        let keys = match &*built.live.fork {
+            AnyFork::View(view) if workload.prefetch => view.keys_read(),
+            _ => KeyList::default(),
+        };
+        self.tell(Progress::Proposed(Proposal { recipe, roots: roots.clone(), keys })).await;
         self.agreed_racers().await;
         let due = Instant::now();
         let outcome = loop {
             match commit(stage, &built).await {
                 Err(error) if matches!(error.code, Code::ForkNotFound | Code::NotCommitted) => {
                     let base = Some(recipe.base);
-                    match execute(stage, &self.client, base, |_| recipe, manner, &mut dice).await {
+                    match execute(stage, &self.client, base, |_| recipe, manner, None, &mut dice)
+                        .await
+                    {
                         Some(again) => built = again,
                         None => break Err(error),
                     }
@@ -70,19 +77,26 @@ impl Turn {
         self.raced(outcome, due).await;
     }
 
-    pub async fn validate(mut self, proposed: Recipe) {
+    pub async fn validate(mut self, proposed: Recipe, keys: KeyList) {
         let stage = &self.stage.clone();
         let workload = &stage.workload;
         let (mut dice, manner) = self.prepare("validator");
+        let revert_share = if workload.replay_reverts { workload.revert_share() } else { 0.0 };
         let sampled_in_common = self.number < SAMPLED_IN_COMMON;
-        let manner =
-            Manner { witness: WitnessMode::None, timed: true, sampled_in_common, ..manner };
+        let manner = Manner {
+            revert_share,
+            witness: WitnessMode::None,
+            timed: true,
+            sampled_in_common,
+            ..manner
+        };
         if workload.start_spread_ms > 0 {
             sleep(Duration::from_millis(workload.start_spread_ms).mul_f64(dice.unit())).await;
         }
         let recipe = self.round.block_of(workload, self.number, &proposed);
         let base = Some(recipe.base);
-        let validating = execute(stage, &self.client, base, |_| recipe, manner, &mut dice);
+        let validating =
+            execute(stage, &self.client, base, |_| recipe, manner, Some(&keys), &mut dice);
         let Some(done) = measured(stage, Kind::Validation, validating).await else { return };
         self.tell(Progress::Voted { validator: self.number, roots: done.roots.clone() }).await;
         if workload.racers > 1 && self.agreed_racers().await.contains(&self.number) {
@@ -101,7 +115,8 @@ impl Turn {
         let place = dice.below(replayable.len() as u64) as usize;
         let Some(&(block, recipe)) = replayable.get(place) else { return };
         let base = Some(recipe.base);
-        let Some(done) = execute(stage, &self.client, base, |_| recipe, manner, &mut dice).await
+        let Some(done) =
+            execute(stage, &self.client, base, |_| recipe, manner, None, &mut dice).await
         else {
             return;
         };
@@ -123,6 +138,7 @@ impl Turn {
             reads_per_write: workload.reads_per_write,
             witness: workload.witness,
             revert_share: 0.0,
+            execution: workload.execution,
             timed: false,
             sampled_in_common: false,
             sampled: dice.chance(SAMPLED_A_ROUND / f64::from(clients)),
@@ -162,7 +178,8 @@ async fn measured<T>(
 
 /// Commits the executed block, and checks that the new block is that one.
 async fn commit(stage: &Stage, done: &Executed) -> Result<Header> {
-    let header = done.live.fork.commit_to_verdict(done.recipe).await?;
+    let metadata = done.recipe.to_metadata(stage.workload.execution);
+    let header = done.live.fork.commit_to_verdict(metadata).await?;
     if header.trees != done.roots || header.parent != done.recipe.base {
         stage.found_wrong(format!("block {} is not its fork's", header.number));
     }

@@ -1,6 +1,8 @@
 //! The operations that execute a block: its writes, and the reads between them.
 
-use crate::{WitnessMode, dice::Dice, expected::Expected, recipe::Recipe, targets::Targets};
+use crate::{
+    Execution, WitnessMode, dice::Dice, expected::Expected, recipe::Recipe, targets::Targets,
+};
 use forkwood_trees::{Field, Op, Read, TreeId, WitnessKind, Write};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
@@ -8,6 +10,7 @@ use std::collections::VecDeque;
 /// How one client executes blocks.
 #[derive(Clone, Copy)]
 pub struct Manner {
+    pub execution: Execution,
     pub txs_per_write: u64,
     pub reads_per_write: u32,
     pub witness: WitnessMode,
@@ -35,6 +38,8 @@ pub struct Script<'a> {
     pub targets: Targets<'a>,
     pub manner: Manner,
     dice: &'a mut Dice,
+    /// Draws the extra writes in place of `dice`, if all who execute the block are to revert alike.
+    common_reverts: Option<Dice>,
     txs_written: u64,
     writes: u64,
     sampled_txs: [Option<u64>; 2],
@@ -50,8 +55,20 @@ impl<'a> Script<'a> {
             manner.sampled.then(|| dice.below(targets.recipe.end())),
             manner.sampled_in_common.then(|| Dice::new(*id).below(targets.recipe.end())),
         ];
+        let common_reverts =
+            targets.workload.replay_reverts.then(|| Dice::new(*id).named("revert"));
         let (own_values, ready) = Default::default();
-        Self { targets, manner, dice, txs_written: 0, writes: 0, sampled_txs, own_values, ready }
+        Self {
+            targets,
+            manner,
+            dice,
+            common_reverts,
+            txs_written: 0,
+            writes: 0,
+            sampled_txs,
+            own_values,
+            ready,
+        }
     }
 
     /// Operations that may be in flight together: a write waits for the reads before it.
@@ -85,8 +102,9 @@ impl<'a> Script<'a> {
         if checkpointed {
             self.ready.push_back((Op::Checkpoint, Check::Nothing));
         }
-        if self.dice.chance(self.manner.revert_share) {
-            let extra = Recipe { id: self.dice.word(), ..*recipe };
+        let reverts = self.common_reverts.as_mut().unwrap_or(self.dice);
+        if reverts.chance(self.manner.revert_share) {
+            let extra = Recipe { id: reverts.word(), ..*recipe };
             self.push_write(extra.write(self.targets.origin, txs.clone()), None);
             // These aim only at leaves that the revert leaves alone.
             self.push_reads(txs.start, Reads::UnderAnExtraWrite);

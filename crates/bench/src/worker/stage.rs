@@ -1,5 +1,6 @@
 //! What the clients of one process share, and the forks that they open.
 
+use crate::fork::ForkKind;
 use crate::history::{History, RecordedFork};
 use crate::message::News;
 use crate::meter::{Kind, Meter};
@@ -119,8 +120,13 @@ impl Stage {
         }
     }
 
-    pub async fn fork(&self, client: &Client, block: Option<BlockNumber>) -> Result<LiveFork> {
-        let fork = self.history.fork(client, block).await?;
+    pub async fn fork(
+        &self,
+        client: &Client,
+        block: Option<BlockNumber>,
+        kind: ForkKind,
+    ) -> Result<LiveFork> {
+        let fork = self.history.fork(client, block, kind).await?;
         let live = self.live_forks.fetch_add(1, Relaxed) + 1;
         let peak = &mut self.meter().tally().peak_live_forks;
         *peak = live.max(*peak);
@@ -149,7 +155,7 @@ impl Stage {
     async fn read_once_more(&self, live: LiveFork, roots: Vec<TreeState>) {
         let Ok(now) = self.meter().measure(Kind::HeldRead, live.fork.roots()).await else { return };
         self.meter().tally().reads += 1;
-        if now != roots {
+        if now.as_ref() != Some(&roots) {
             self.found_wrong(format!("a held fork's roots became {now:?}"));
         }
     }

@@ -242,6 +242,14 @@ impl ExecutorView {
         self.0.base.fetches()
     }
 
+    /// How often its writes have moved to a new fork.
+    pub fn rebuilds(&self) -> u64 {
+        match &self.0.mode {
+            Mode::Real { writer, .. } => writer.rebuilds(),
+            Mode::Dry(_) => 0,
+        }
+    }
+
     fn write(&self, tree: TreeId, kind: TreeKind, item: Item) -> Result<()> {
         self.0.base.check_kind(tree, &[kind])?;
         self.change(|overlay| {

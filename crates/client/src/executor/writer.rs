@@ -2,6 +2,7 @@
 
 use crate::ReplayableFork;
 use forkwood_trees::{Answer, Code, Error, ExpectedRoots, Header, Op, Result, TreeState, Write};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use tokio::sync::{mpsc, oneshot};
 
@@ -11,8 +12,14 @@ const MAX_JOBS_PER_REQUEST: usize = 32;
 /// Dropping it closes the fork.
 pub(super) struct Writer {
     jobs: mpsc::UnboundedSender<Job>,
+    progress: Arc<Progress>,
+}
+
+#[derive(Default)]
+struct Progress {
     /// Why the fork lacks a write that the view has.
-    failure: Arc<OnceLock<Error>>,
+    failure: OnceLock<Error>,
+    rebuilds: AtomicU64,
 }
 
 enum Job {
@@ -27,13 +34,17 @@ type RootsReply = Option<Reply<Vec<TreeState>>>;
 impl Writer {
     pub fn spawn(fork: ReplayableFork) -> Self {
         let (jobs, queue) = mpsc::unbounded_channel();
-        let failure = Arc::<OnceLock<Error>>::default();
-        tokio::spawn(Task { fork, failure: failure.clone() }.run(queue));
-        Self { jobs, failure }
+        let progress = Arc::<Progress>::default();
+        tokio::spawn(Task { fork, progress: progress.clone() }.run(queue));
+        Self { jobs, progress }
     }
 
     pub fn check_sound(&self) -> Result<()> {
-        self.failure.get().cloned().map_or(Ok(()), Err)
+        self.progress.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    pub fn rebuilds(&self) -> u64 {
+        self.progress.rebuilds.load(Relaxed)
     }
 
     pub fn write(&self, write: Write) {
@@ -68,7 +79,7 @@ impl Writer {
 
 struct Task {
     fork: ReplayableFork,
-    failure: Arc<OnceLock<Error>>,
+    progress: Arc<Progress>,
 }
 
 impl Task {
@@ -83,7 +94,7 @@ impl Task {
                     Job::Ops(ops, reply) => together.push((ops, reply)),
                     Job::Commit(metadata, roots, reply) => {
                         self.submit(std::mem::take(&mut together)).await;
-                        _ = reply.send(match self.failure.get() {
+                        _ = reply.send(match self.progress.failure.get() {
                             Some(failure) => Err(failure.clone()),
                             None => self.fork.commit_expecting(metadata, roots).await,
                         });
@@ -96,8 +107,9 @@ impl Task {
 
     async fn submit(&mut self, jobs: Vec<(Vec<Op>, RootsReply)>) {
         let ops: Vec<Op> = jobs.iter().flat_map(|(ops, _)| ops).cloned().collect();
-        let must_send = !ops.is_empty() && self.failure.get().is_none();
+        let must_send = !ops.is_empty() && self.progress.failure.get().is_none();
         let answers = if must_send { self.fork.submit(ops).await } else { Vec::new() };
+        self.progress.rebuilds.store(self.fork.rebuilds(), Relaxed);
         let mut answers = answers.into_iter();
         for (ops, reply) in jobs {
             let mut roots = Err(Code::Unavailable.because("the server gave no roots"));
@@ -107,12 +119,15 @@ impl Task {
                     (_, Ok(_)) => {}
                     (Op::Read(_) | Op::Publish, Err(error)) => roots = Err(error),
                     (_, Err(Error { code, message })) => {
-                        _ = self.failure.set(code.because(format!("a write failed: {message}")));
+                        _ = self
+                            .progress
+                            .failure
+                            .set(code.because(format!("a write failed: {message}")));
                     }
                 }
             }
             if let Some(reply) = reply {
-                _ = reply.send(self.failure.get().cloned().map_or(roots, Err));
+                _ = reply.send(self.progress.failure.get().cloned().map_or(roots, Err));
             }
         }
     }

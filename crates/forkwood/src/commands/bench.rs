@@ -104,7 +104,7 @@ impl Args {
             return Ok(());
         }
         let tip = Client::connect(config).await?.tip().await?;
-        if tip.number.0 == 0 || Recipe::from_metadata(&tip.metadata).is_some() {
+        if tip.number.0 == 0 || Recipe::is_generated(&tip.metadata) {
             return Ok(());
         }
         let consequence = format!(

@@ -4,7 +4,7 @@ use super::bench::{AUTHORITY_DIR, identities_from};
 use super::cluster;
 use crate::{output, signals};
 use anyhow::{Context, Result, bail, ensure};
-use forkwood_bench::{Options, Pace, Span, Workload};
+use forkwood_bench::{Execution, Options, Pace, Span, Workload};
 use forkwood_client::Client;
 use forkwood_server::local::{LocalCluster, LocalOptions};
 use forkwood_trees::{Answer, Genesis, Read, Seed};
@@ -52,6 +52,8 @@ fn sized_workload(cores: u32, slots: u32) -> Workload {
     Workload {
         slots,
         pace: Pace::Flat,
+        execution: Execution::Transfers,
+        key_skew: 1.0,
         hold_ms: Span::Exactly(2000),
         initial_leaves: 100_000 * u64::from(cores),
         txs_per_block: Span::Exactly((500 * u64::from(cores)).min(8000)),
@@ -64,8 +66,8 @@ fn sized_workload(cores: u32, slots: u32) -> Workload {
 async fn run_slots(cluster: &LocalCluster, dir: &Path, workload: &Workload) -> Result<()> {
     let Workload { builders, validators, txs_per_block, .. } = workload;
     output::line(format_args!(
-        "In each slot {builders} builder(s) each build a block of {} transactions on a fork,\n\
-         {validators} validators execute one of them again on their own forks, and it is committed.\n",
+        "In each slot {builders} builder(s) each execute {} transfers that depend on each other,\n\
+         {validators} validators execute one such block again on their own forks, and it is committed.\n",
         HumanCount(txs_per_block.ends()[0])
     ))?;
     let progress = Arc::new(|line: &str| eprintln!("{line}"));

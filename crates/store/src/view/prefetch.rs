@@ -54,6 +54,14 @@ impl View {
                 let search = |value: &Field| self.search(tree, Search::Find { from }, *value);
                 queries.extend(values.iter().take(room).filter_map(search));
             }
+            // Longer lists are asked for in steps that all leave at once, on any idle cores.
+            Read::Get { tree, ref keys, .. } | Read::Values { tree, ref keys }
+                if keys.len() <= room =>
+            {
+                let with_path = matches!(read, Read::Get { paths: true, .. });
+                let searches = keys.iter().filter_map(|key| self.search(tree, Search::Low, *key));
+                queries.extend(searches.map(|query| Query { with_path, ..query }));
+            }
             _ => {}
         }
     }

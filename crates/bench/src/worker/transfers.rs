@@ -1,0 +1,126 @@
+//! Executing a block of transfers through the client's view of a fork.
+
+use super::{script::Manner, stage::Stage};
+use crate::meter::{Kind, Outcome};
+use crate::transfers::{Block, State};
+use crate::{Execution, audit::Sample, recipe::Recipe};
+use forkwood_client::{ExecutorView, KeyList};
+use forkwood_trees::{Answer, Field, Read, Result, TreeId, TreeState};
+use futures::FutureExt;
+use std::{pin::pin, task::Poll};
+use tokio::time::Instant;
+
+/// `keys` are those of the proposal, for a validator. Gives the roots.
+pub async fn execute(
+    stage: &Stage,
+    view: &ExecutorView,
+    recipe: Recipe,
+    manner: Manner,
+    keys: Option<&KeyList>,
+) -> Result<Vec<TreeState>> {
+    let block = Block::new(&stage.origin, recipe, stage.workload.revert_share());
+    let mut state = Metered::new(stage, view.clone(), manner.timed);
+    let executed = async {
+        match keys {
+            _ if !stage.workload.prefetch => {}
+            Some(keys) => state.request(view.load(keys).map(Ok)).await?,
+            None => {
+                let block = &block;
+                let dry = |view, transfer| async move {
+                    block.execute_one(&mut Metered::new(stage, view, false), transfer).await
+                };
+                state.request(view.dry_run(&block.transfers, dry)).await?;
+            }
+        }
+        block.execute(&mut state).await?;
+        state.is_timed = false;
+        state.request(view.roots()).await
+    };
+    let executed = executed.await;
+
+    let mut tally = stage.meter().tally();
+    // A write's failure shows at whichever call comes next, so it is counted here.
+    let roots = executed.inspect_err(|error| tally.refused(error))?;
+    tally.reads += state.reads;
+    tally.writes += recipe.txs;
+    let kind = if manner.timed { Kind::Validation } else { Kind::Build };
+    tally.fetches.entry(kind).or_default().add_run(view.fetches());
+    if manner.sampled || manner.sampled_in_common {
+        let (read, answer) = (Read::Roots, Answer::Roots(roots.clone()));
+        let execution = Execution::Transfers;
+        tally.samples.push(Sample { execution, recipe, txs: recipe.end(), read, answer });
+    }
+    Ok(roots)
+}
+
+/// A view whose waits for a server are metered.
+struct Metered<'a> {
+    stage: &'a Stage,
+    view: ExecutorView,
+    /// Whether each wait counts as a validator's read.
+    is_timed: bool,
+    reads: u64,
+    misses: u64,
+}
+
+impl<'a> Metered<'a> {
+    fn new(stage: &'a Stage, view: ExecutorView, is_timed: bool) -> Self {
+        Self { stage, view, is_timed, reads: 0, misses: 0 }
+    }
+
+    async fn request<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
+        let request = self.stage.meter().begin(Kind::Request, Instant::now());
+        let request = request.with_validator_reads(self.is_timed.into());
+        let result = call.await;
+        request.end_as(if result.is_ok() { Outcome::Answered } else { Outcome::Refused });
+        result
+    }
+}
+
+impl State for Metered<'_> {
+    async fn get(&mut self, tree: TreeId, key: Field) -> Result<Option<Field>> {
+        self.reads += 1;
+        let mut get = pin!(self.view.get(tree, key));
+        let mut value = loop {
+            if let Poll::Ready(value) = futures::poll!(&mut get) {
+                break value?;
+            }
+            // A hit may be pending too, when it lets other tasks run.
+            let misses = self.view.fetches().misses;
+            if std::mem::replace(&mut self.misses, misses) < misses {
+                break self.request(get).await?;
+            }
+            tokio::task::yield_now().await;
+        };
+        if let Some(tamper) = &self.stage.tamper {
+            let mut answer = Answer::Values([value].into());
+            tamper(&mut answer);
+            value = if let Answer::Values(values) = answer { values[0] } else { None };
+        }
+        Ok(value)
+    }
+
+    fn put(&mut self, tree: TreeId, key: Field, value: Field) -> Result<()> {
+        self.view.put(tree, key, value)
+    }
+
+    fn insert(&mut self, tree: TreeId, key: Field) -> Result<()> {
+        self.view.insert(tree, key)
+    }
+
+    fn append(&mut self, tree: TreeId, leaf: Field) -> Result<()> {
+        self.view.append(tree, leaf)
+    }
+
+    fn checkpoint(&mut self) -> Result<()> {
+        self.view.checkpoint().map(drop)
+    }
+
+    fn revert(&mut self) -> Result<()> {
+        self.view.revert().map(drop)
+    }
+
+    fn keep(&mut self) -> Result<()> {
+        self.view.keep().map(drop)
+    }
+}
