@@ -1,10 +1,13 @@
-//! A block builder: executes transactions on a fork of the tip, commits it, and prints the
-//! proposal that `validator` checks.
+//! A block builder: executes transfers on a fork of the tip, commits it, and prints the proposal
+//! that `validator` checks.
 //!
 //!     cargo run --example builder -- client.toml > proposal.json
 
-use forkwood_client::{Client, ClientConfig};
-use forkwood_trees::{Code, Field, Item, TreeId, Write};
+mod rollup;
+
+use forkwood_client::{Client, ClientConfig, ExecutorView};
+use forkwood_trees::Code;
+use rollup::{Proposal, Transfer, execute};
 use std::error::Error;
 
 #[tokio::main]
@@ -13,23 +16,20 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let client = Client::connect(&ClientConfig::load(config)?).await?;
 
     loop {
-        let fork = client.fork(None).await?;
-        // A call has its place in the fork's order once it is made, so these share a round trip.
-        let results: Vec<_> =
-            mempool().into_iter().map(|tx| (fork.write(tx.clone()), tx)).collect();
-        let mut included = Vec::new();
-        for (result, transaction) in results {
-            match result.await {
-                Ok(()) => included.push(transaction),
-                // A write is atomic, so a double spend leaves nothing behind.
-                Err(error) if error.code == Code::DuplicateKey => eprintln!("left out: {error}"),
-                Err(error) => return Err(error.into()),
+        let (view, transfers) = (ExecutorView::open(&client, None).await?, mempool());
+        // A few round trips, however many transfers there are. No read below waits for a server.
+        view.dry_run(&transfers, execute).await?;
+        for (number, transfer) in transfers.iter().enumerate() {
+            if !execute(view.clone(), transfer).await? {
+                eprintln!("transfer {number} has failed");
             }
         }
-        let proposal = (fork.base().number, included, fork.roots().await?);
+        let (roots, keys) = (view.publish().await?, view.keys_read());
+        let proposal = Proposal { base: view.base().number, transfers, roots, keys };
 
+        // A real builder would send the proposal now, and wait for the validators' votes.
         let verdict = loop {
-            match fork.commit(b"built by the example".to_vec()).await {
+            match view.commit(b"built by the example".to_vec()).await {
                 // No majority answered in time. Asking again never commits twice.
                 Err(error) if error.code == Code::OutcomeUnknown => eprintln!("{error}"),
                 verdict => break verdict,
@@ -37,28 +37,25 @@ async fn main() -> Result<(), Box<dyn Error>> {
         };
         match verdict {
             Ok(block) => {
-                eprintln!(
-                    "committed block {} with {} transactions",
-                    block.number,
-                    proposal.1.len()
-                );
+                eprintln!("committed block {}", block.number);
                 println!("{}", serde_json::to_string(&proposal)?);
                 return Ok(());
             }
-            Err(error) if matches!(error.code, Code::StaleBase | Code::NotCommitted) => {
-                eprintln!("building again: {error}");
-            }
+            Err(error) if error.code == Code::StaleBase => eprintln!("building again: {error}"),
             Err(error) => return Err(error.into()),
         }
     }
 }
 
-/// The third transaction spends what the first has spent.
-fn mempool() -> [Write; 4] {
-    [(1, 0x1001), (2, 0x1002), (3, 0x1001), (4, 0x1003)].map(|(note, nullifier): (u64, u64)| {
-        Write::default()
-            .with(TreeId::NOTES, [Field::from(note)])
-            .with(TreeId::NULLIFIERS, [Field::from(nullifier)])
-            .with(TreeId::PUBLIC_DATA, [Item { key: 0x2000.into(), value: note.into() }])
-    })
+/// The second transfer can be paid only after the first, and the third is a double spend.
+fn mempool() -> Vec<Transfer> {
+    let transfer = |[nullifier, from, to, amount]: [u64; 4]| Transfer {
+        nullifier: nullifier.into(),
+        from: from.into(),
+        to: to.into(),
+        amount,
+    };
+    let transfers =
+        [[0x1001, 0xa11, 0xb0b, 60], [0x1002, 0xb0b, 0xca1, 150], [0x1001, 0xa11, 0xca1, 5]];
+    transfers.map(transfer).into()
 }
