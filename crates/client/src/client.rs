@@ -1,7 +1,7 @@
 //! Finding a cluster's servers, and getting a call to one that can take it.
 
 use crate::{
-    ClientConfig, Server,
+    ClientConfig, RequestTimes, Server,
     connection::{Dialer, Failure},
     pipeline, proto,
     servers::{Link, Purpose},
@@ -24,7 +24,7 @@ use std::{
 const SERVER_LIST_LIFE: Duration = Duration::from_secs(30);
 /// For a list whose servers take no call, and for a first one from a server that has just started
 /// and does not know what all others offer.
-const SHORT_LIST_LIFE: Duration = Duration::from_secs(1);
+pub(crate) const SHORT_LIST_LIFE: Duration = Duration::from_secs(1);
 
 /// A handle to a cluster. Clones share their connections, which are opened when first needed.
 #[derive(Clone)]
@@ -42,6 +42,11 @@ pub(crate) struct Cluster {
     list_age: Mutex<(Instant, Duration)>,
     /// Unless the servers knew most writes of its last fork, a client is taken for a builder.
     pub builds: AtomicBool,
+    /// What the caller has said of that, which stands.
+    pub said_it_builds: Mutex<Option<bool>>,
+    pub may_commit: bool,
+    /// `None` until the caller first asks for them.
+    pub request_times: Mutex<Option<RequestTimes>>,
     /// By `from` and `to`, so that asking again learns the outcome and does not rewind again.
     pub rewinds_in_doubt: Mutex<BTreeMap<(BlockNumber, BlockNumber), AttemptId>>,
 }
@@ -62,6 +67,9 @@ impl Client {
             links: RwLock::default(),
             list_age: Mutex::new((Instant::now(), list_life)),
             builds: AtomicBool::new(true),
+            said_it_builds: Mutex::default(),
+            may_commit: described.may_commit,
+            request_times: Mutex::default(),
             rewinds_in_doubt: Mutex::default(),
         };
         cluster.list(described);
@@ -125,7 +133,7 @@ impl Client {
         answers
     }
 
-    fn refresh_servers_if_due(&self, life: Duration) {
+    pub(crate) fn refresh_servers_if_due(&self, life: Duration) {
         let mut age = self.cluster.list_age.lock();
         if age.0.elapsed() > age.1.min(life) {
             *age = (Instant::now(), SERVER_LIST_LIFE);
@@ -181,7 +189,13 @@ impl Client {
 
 impl Cluster {
     fn list(&self, described: proto::Description) {
-        let proto::Description { mut servers, offered_cores, protocol_revision, .. } = described;
+        let proto::Description {
+            mut servers,
+            offered_cores,
+            protocol_revision,
+            validator_servers,
+            ..
+        } = described;
         self.protocol_revision.store(protocol_revision, Relaxed);
         servers.sort_by_key(|server| server.id);
         let mut links = self.links.write();
@@ -191,6 +205,7 @@ impl Cluster {
         };
         *links = servers.into_iter().map(link).collect();
         for link in links.iter() {
+            link.is_for_validators.store(validator_servers.contains(&link.server.id), Relaxed);
             if let Some(cores) = offered_cores.get(&link.server.id) {
                 link.cores.store(*cores, Relaxed);
             }

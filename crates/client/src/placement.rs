@@ -1,22 +1,24 @@
 //! Choosing a server for a new fork.
 //!
-//! A fork that re-executes a block shares its work with all the others on its server, so it stays
-//! with its client's random favourite, until that says that it is crowded. A fork that builds wants
-//! cores of its own, so it goes round a few servers with a limit on how busy they may be, which it
-//! raises until one takes it. The server checks the limit as it counts the fork, which holds even
-//! when all builders ask at once.
+//! A fork that re-executes a block shares its work with all the others on its server, so it goes to
+//! a near server among those that gather validators, and stays until that says that it is crowded.
+//! A fork that builds wants cores of its own, so it goes round a few other servers, nearest first,
+//! with a limit on how busy they may be, which it raises until one takes it. The server checks the
+//! limit as it counts the fork, which holds even when all builders ask at once.
 
 use crate::{
     Client, Fork,
+    client::SHORT_LIST_LIFE,
     connection::{Failure, run_to_end},
+    distance,
     pipeline::{Pipeline, attach},
     proto,
-    servers::{self, Purpose, Seat},
+    servers::{self, Link, Purpose, Seat},
     turns::Turn,
     wire::ResponseBody,
 };
 use forkwood_trees::{BlockNumber, Code, Result};
-use std::sync::atomic::Ordering::Relaxed;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 /// Servers that are asked, and how often in all. Each time costs a round trip.
 const CANDIDATES: usize = 8;
@@ -27,6 +29,9 @@ const FIRST_LIMIT_PERCENT: u64 = 25;
 /// at once then raise it in step, and the servers fill evenly.
 const OFFERS_A_LIMIT: usize = 2;
 
+/// A builder goes this much further than twice the least round trip, for an idle core.
+const WORTH_A_CORE: Duration = Duration::from_millis(2);
+
 enum Offer {
     Taken(Fork),
     Busy { load_percent: u64 },
@@ -35,9 +40,9 @@ enum Offer {
 impl Client {
     /// Forks a block, or the tip. An unwritten fork is also how to pin a snapshot.
     pub async fn fork(&self, block: Option<BlockNumber>) -> Result<Fork> {
-        if self.cluster.builds.load(Relaxed)
-            && let Some(fork) = self.fork_where_there_is_room(block).await
-        {
+        let builds = self.builds();
+        self.measure_distances(if builds { Purpose::Build } else { Purpose::Fork });
+        if builds && let Some(fork) = self.fork_where_there_is_room(block).await {
             return Ok(fork);
         }
         let open = async |turn: Turn| match self.offer(&turn, block, None).await? {
@@ -47,18 +52,48 @@ impl Client {
         self.on_first(Purpose::Fork, open).await.map_err(|failed| failed.error)
     }
 
-    /// Says that this client validates or reads, which it would otherwise learn from its first
-    /// writes. Its forks then go to its favourite without dialling others in search of a core.
+    /// Says that this client validates or reads, whatever its writes look like. Its forks then go
+    /// to its favourite without dialling others in search of a core.
     pub fn expect_no_building(&self) {
-        self.cluster.builds.store(false, Relaxed);
+        *self.cluster.said_it_builds.lock() = Some(false);
+    }
+
+    /// Says that this client's forks share no work with others, so each should have idle cores.
+    pub fn expect_building(&self) {
+        *self.cluster.said_it_builds.lock() = Some(true);
+    }
+
+    fn builds(&self) -> bool {
+        let guess = || {
+            // A validator that was sent away from the others would never see a write known again.
+            let is_gathered = self.links().iter().any(|link| link.is_for_validators.load(Relaxed));
+            self.cluster.builds.load(Relaxed) && (self.cluster.may_commit || !is_gathered)
+        };
+        let said = *self.cluster.said_it_builds.lock();
+        said.unwrap_or_else(guess)
+    }
+
+    /// In the background, so it is later forks that gain.
+    fn measure_distances(&self, purpose: Purpose) {
+        let mut links = self.links();
+        servers::rank(&mut links, purpose);
+        let best = links.first().map(|link| link.tier());
+        links.retain(|link| Some(link.tier()) == best);
+        if links.len() > 1 {
+            for link in links.into_iter().take(CANDIDATES).filter(|link| link.claim_measuring()) {
+                tokio::spawn(distance::measure(link));
+            }
+        }
     }
 
     async fn fork_where_there_is_room(&self, block: Option<BlockNumber>) -> Option<Fork> {
         let mut links = self.links();
-        servers::rank(&mut links, Purpose::Fork);
+        servers::rank(&mut links, Purpose::Build);
         let best = links.first()?.tier();
-        links.retain(|link| link.tier() == best);
-        if links.len() < 2 {
+        let farthest = links[0].distance().map(|nearest| 2 * nearest + WORTH_A_CORE);
+        let is_in_reach = |link: &Link| farthest.is_none() || link.distance() <= farthest;
+        links.retain(|link| link.tier() == best && is_in_reach(link));
+        if links.len() < 2 && farthest.is_none() {
             return None;
         }
         links.truncate(CANDIDATES);
@@ -114,12 +149,15 @@ impl Client {
             block: block.map(|block| block.0),
             too_busy_percent,
             resume_token: resume_token.to_be_bytes().into(),
+            timed: self.cluster.request_times.lock().is_some(),
         });
         let (call, response) = attach(turn, proto::ForkRequest { open, ..<_>::default() }).await?;
         Ok(match response.body {
             ResponseBody::Opened { fork, base, is_crowded } => {
                 if is_crowded {
                     self.links().iter().for_each(|link| link.draw_again());
+                    turn.link.note_crowded();
+                    self.refresh_servers_if_due(SHORT_LIST_LIFE);
                 }
                 Offer::Taken(Pipeline::spawn(self.on_any(), seat, call, fork, resume_token, base))
             }

@@ -4,14 +4,26 @@ use crate::{
     Server,
     connection::{Connection, Dialer, Failure, Health, run_to_end},
 };
+use parking_lot::Mutex;
 use std::{
     cmp::Reverse,
     sync::{
         Arc,
-        atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
-    time::Instant,
+    time::{Duration, Instant},
 };
+
+/// A validator that holds its last forks keeps its server, and a fleet in one process spreads.
+const FORKS_KEPT_TOGETHER: usize = 4;
+const CROWDED_LIFE: Duration = Duration::from_secs(300);
+
+#[derive(Default)]
+struct Nearness {
+    is_claimed: bool,
+    round_trip: Option<Duration>,
+    crowded_at: Option<Instant>,
+}
 
 type Dialled = (Instant, Result<Connection, Failure>);
 
@@ -31,13 +43,25 @@ pub(crate) struct Link {
     draw: AtomicU64,
     /// Higher for the server that was favoured later, and 0 for one that never was.
     favoured: AtomicU64,
+    /// The cluster gathers its validators on some servers, and this is one.
+    pub is_for_validators: AtomicBool,
+    nearness: Mutex<Nearness>,
 }
 
 impl Link {
     pub fn new(server: Server, dialer: Arc<Dialer>) -> Arc<Self> {
-        let (dialled, health, forks, favoured) = Default::default();
-        let (cores, draw) = (1.into(), draw().into());
-        Arc::new(Self { server, dialer, dialled, health, forks, cores, draw, favoured })
+        Arc::new(Self {
+            server,
+            dialer,
+            dialled: Arc::default(),
+            health: Arc::default(),
+            forks: 0.into(),
+            cores: 1.into(),
+            draw: draw().into(),
+            favoured: 0.into(),
+            is_for_validators: false.into(),
+            nearness: Mutex::default(),
+        })
     }
 
     pub async fn connection(&self, timeout_factor: u32) -> Result<Connection, Failure> {
@@ -59,7 +83,7 @@ impl Link {
         .await
     }
 
-    /// Prefers this server to all others from now on.
+    /// Prefers this server to all others that are as near, from now on.
     pub fn favour(&self) {
         static FAVOURS: AtomicU64 = AtomicU64::new(1);
         self.favoured.store(FAVOURS.fetch_add(1, Relaxed), Relaxed);
@@ -75,6 +99,32 @@ impl Link {
         let is_preferred = self.dialer.config.prefer.as_ref() == Some(&self.server.address);
         (self.health.is_shunned(), !is_preferred, self.cores.load(Relaxed) == 0)
     }
+
+    /// Whether to measure the round trip now. It says so once.
+    pub fn claim_measuring(&self) -> bool {
+        !std::mem::replace(&mut self.nearness.lock().is_claimed, true)
+    }
+
+    pub fn note_round_trip(&self, round_trip: Duration) {
+        self.nearness.lock().round_trip = Some(round_trip);
+    }
+
+    pub fn note_crowded(&self) {
+        self.nearness.lock().crowded_at = Some(Instant::now());
+    }
+
+    /// The round trip, if it is known. A crowded server counts as just past the near ones, or its
+    /// neighbours would choose it again.
+    pub fn distance(&self) -> Option<Duration> {
+        let nearness = self.nearness.lock();
+        let is_crowded = nearness.crowded_at.is_some_and(|at| at.elapsed() < CROWDED_LIFE);
+        nearness.round_trip.map(|time| if is_crowded { as_near_as(as_near_as(time)) } else { time })
+    }
+}
+
+/// The longest round trip that is not worth telling from this one.
+fn as_near_as(round_trip: Duration) -> Duration {
+    round_trip * 5 / 4 + Duration::from_micros(100)
 }
 
 fn draw() -> u64 {
@@ -83,8 +133,10 @@ fn draw() -> u64 {
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Purpose {
-    /// Goes where this client has the fewest.
+    /// Goes where validators gather, and stays with one server until it has several there.
     Fork,
+    /// Goes where validators do not gather, and where this client has the fewest forks.
+    Build,
     /// Stays with one server, and so with one connection.
     Call,
     /// Likewise, and waits there however far it lags.
@@ -93,10 +145,28 @@ pub(crate) enum Purpose {
 
 /// Sorts the servers into the order in which to try them.
 pub(crate) fn rank(links: &mut [Arc<Link>], purpose: Purpose) {
+    let class = |link: &Link| {
+        let is_for_validators = link.is_for_validators.load(Relaxed);
+        let is_amiss = match purpose {
+            Purpose::Fork => !is_for_validators,
+            Purpose::Build => is_for_validators,
+            Purpose::Call | Purpose::Admin => false,
+        };
+        (link.tier(), is_amiss)
+    };
+    let classes: Vec<_> = links.iter().map(|link| (class(link), link.distance())).collect();
+    let best = classes.iter().map(|(class, _)| class).min();
+    let distances = classes.iter().filter(|(class, _)| Some(class) == best).filter_map(|it| it.1);
+    let near = distances.min().map(as_near_as);
     links.sort_by_cached_key(|link| {
-        let forks = if purpose == Purpose::Fork { link.forks.load(Relaxed) } else { 0 };
+        let is_far = near.is_some_and(|near| link.distance().is_none_or(|own| own > near));
+        let forks = match purpose {
+            Purpose::Fork => link.forks.load(Relaxed) / FORKS_KEPT_TOGETHER,
+            Purpose::Build => link.forks.load(Relaxed),
+            Purpose::Call | Purpose::Admin => 0,
+        };
         let draw = link.draw.load(Relaxed) / u64::from(link.cores.load(Relaxed).max(1));
-        (link.tier(), forks, Reverse(link.favoured.load(Relaxed)), draw)
+        (class(link), is_far, forks, Reverse(link.favoured.load(Relaxed)), draw)
     });
 }
 
@@ -113,5 +183,50 @@ impl Seat {
 impl Drop for Seat {
     fn drop(&mut self) {
         self.0.forks.fetch_sub(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ClientConfig;
+
+    /// Servers 0, 1, ... at these round trips, with the first `gathering` of them for validators.
+    fn links(round_trips_us: &[u64], gathering: u64) -> Vec<Arc<Link>> {
+        let dialer = Dialer::new(&ClientConfig::default()).unwrap();
+        let link = |(id, us): (u64, &u64)| {
+            let link = Link::new(Server { id, ..Server::default() }, dialer.clone());
+            link.note_round_trip(Duration::from_micros(*us));
+            link.is_for_validators.store(id < gathering, Relaxed);
+            link
+        };
+        (0..).zip(round_trips_us).map(link).collect()
+    }
+
+    /// The servers that come first in some draw.
+    fn firsts(links: &[Arc<Link>], purpose: Purpose) -> Vec<u64> {
+        let first = |_| {
+            let mut links = links.to_vec();
+            links.iter().for_each(|link| link.draw_again());
+            rank(&mut links, purpose);
+            links[0].server.id
+        };
+        (0..200).map(first).collect::<std::collections::BTreeSet<_>>().into_iter().collect()
+    }
+
+    #[test]
+    fn validators_go_to_the_nearest_that_gather_and_builders_to_the_nearest_others() {
+        let links = links(&[2500, 1300, 1400, 900, 2400], 3);
+        assert_eq!(firsts(&links, Purpose::Fork), [1, 2]);
+        assert_eq!(firsts(&links, Purpose::Build), [3]);
+    }
+
+    #[test]
+    fn a_crowded_server_is_left_for_one_a_little_further_and_not_for_one_far_away() {
+        for (other_us, first) in [(1300, 1), (50_000, 0)] {
+            let links = links(&[1000, other_us], 0);
+            links[0].note_crowded();
+            assert_eq!(firsts(&links, Purpose::Fork), [first]);
+        }
     }
 }

@@ -28,8 +28,10 @@ const PATIENCE: Duration = Duration::from_millis(500);
 pub struct Advert {
     /// The cores that it offers to clients. 0 if it takes none.
     pub cores: u32,
-    /// The work that it can do for them just now, where a fast core is 100.
-    pub capacity: u32,
+    pub is_ready: bool,
+    pub is_voter: bool,
+    /// The copy of a spread base that it reads first. `None` with a whole base.
+    pub copy: Option<u16>,
     /// The clients that bring all their forks to it.
     pub regulars: u32,
 }

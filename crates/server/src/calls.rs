@@ -7,6 +7,7 @@ use crate::{
     intake::Body,
     intent::{self, Omission},
     lag::MaxLag,
+    monitor::Refusals,
     node::{Caller, Node},
     outbox::{Outbox, holding},
     reads,
@@ -86,7 +87,7 @@ impl Router {
     pub fn start(
         &self,
         caller: &Caller,
-        request: Request<Body>,
+        mut request: Request<Body>,
         mut respond: SendResponse<Bytes>,
         may_run_here: bool,
     ) {
@@ -96,6 +97,7 @@ impl Router {
         let call = match meant.and_then(|()| admit(caller, role)) {
             Ok(call) => call,
             Err(error) => {
+                self.node.counters.refusals.count(error.code);
                 let head = wire::to_status(error).into_http();
                 return drop(Outbox::open(&mut respond, head, true, request.body().entry.clone()));
             }
@@ -104,7 +106,11 @@ impl Router {
         if is_fork || is_read {
             let max_lag = MaxLag::of(request.headers());
             let omission = Omission::of(request.headers());
-            let Ok(stream) = Stream::accept(request.into_body(), respond, omission) else { return };
+            let refusals = self.node.counters.refusals.clone();
+            let Ok(stream) = Stream::accept(request.into_body(), respond, omission, refusals)
+            else {
+                return;
+            };
             let (node, caller) = (self.node.clone(), caller.clone());
             if is_fork {
                 return self.node.spawn(session::serve(node, caller, max_lag, stream, call));
@@ -120,15 +126,17 @@ impl Router {
             _ if has_a_fixed_cost(path) => &self.node.runtime,
             _ => &self.node.control,
         };
+        request.extensions_mut().insert(caller.identity.clone());
         let (routes, peer) = (self.routes.clone(), caller.connection.clone());
         let header = request.headers().get(ENTRY_BYTES_HEADER).filter(|_| role == Access::Peer);
         let entry_bytes = header.and_then(|bytes| bytes.to_str().ok()?.parse::<u64>().ok());
+        let refusals = self.node.counters.refusals.clone();
         self.node.spawn_on(runtime, async move {
             // Until then the entry stays with its sender, however many servers send one.
             let room = entry_bytes.map(|bytes| blocks::room_for_entry(&peer, bytes));
             let _room = OptionFuture::from(room).await;
             // A broken stream leaves nobody to tell.
-            let _ = through_tonic(routes, request, respond, Arc::new(call)).await;
+            let _ = through_tonic(routes, request, respond, Arc::new(call), &refusals).await;
         });
     }
 }
@@ -153,6 +161,7 @@ async fn through_tonic(
     request: Request<Body>,
     mut respond: SendResponse<Bytes>,
     call: Arc<Option<Seat>>,
+    refusals: &Refusals,
 ) -> Result<(), Broken> {
     let entry = request.body().entry.clone();
     let method = request.uri().path().strip_prefix(SERVICE_PATH).map(String::from);
@@ -172,6 +181,10 @@ async fn through_tonic(
         Ok(response) = routes.call(request) => response.into_parts(),
         _ = poll_fn(|cx| respond.poll_reset(cx)) => return Ok(()),
     };
+    let status = tonic::Status::from_header_map(&head.headers);
+    if let Some(refusal) = status.as_ref().and_then(wire::from_status) {
+        refusals.count(refusal.code);
+    }
     let is_all = http_body::Body::is_end_stream(&body);
     let mut outbox =
         Outbox::open(&mut respond, http::Response::from_parts(head, ()), is_all, entry)?;

@@ -1,15 +1,20 @@
-//! Asks some clients to move on when this server has well over its share of them.
+//! Which servers should take validators, and how many each. One with too many asks some to move on.
 //!
 //! A *regular* is a connection that brings its forks here whatever the load, as a validator's does.
 //! Regulars are counted and not forks, because their number holds from one slot to the next, so the
 //! other servers' adverts may be seconds old.
+//!
+//! On a spread base each server that takes validators sends every holder of its copy a stream of
+//! messages, which cost far more than the queries in them. So there the validators *gather* on as
+//! few servers as can carry them. Every server works out which from the same adverts.
 
 use crate::{credentials::Identity, node::Node};
-use forkwood_replica::Advert;
+use forkwood_replica::{Advert, ServerId};
 use forkwood_trees::BlockNumber;
 use parking_lot::Mutex;
 use std::{
-    collections::HashMap,
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -20,8 +25,16 @@ const PERIOD: Duration = Duration::from_secs(1);
 const PERIODS: usize = 3;
 /// A server whose advert is older is taken to be gone, with its regulars.
 const ADVERT_LIFE: Duration = Duration::from_secs(15);
-/// Without some slack, clients would follow the noise in the servers' speeds.
-const ALLOWED_PERCENT: u64 = 110;
+/// Of its share by cores. The slack lets clients stay with a server that is near them.
+const ALLOWED_PERCENT: u64 = 120;
+/// So that the clients of one that fails have another to go to at once.
+const LEAST_GATHERING_PER_COPY: usize = 2;
+/// A validator takes about 40 ms of CPU, so these leave the cores half idle while a slot validates.
+const REGULARS_PER_CORE: u64 = 12;
+/// A server goes on gathering until those before it would be less full than this without it.
+const RELEASE_PERCENT: u64 = 75;
+
+type Adverts = BTreeMap<ServerId, Advert>;
 
 #[derive(Default)]
 pub(crate) struct Crowding(Mutex<State>);
@@ -62,27 +75,79 @@ impl Crowding {
         self.0.lock().regulars.retain(|_, regular| is_present(regular));
     }
 
-    fn review(&self, own: Advert, others: &[Advert]) {
-        let sum = |of: fn(&Advert) -> u32| others.iter().chain([&own]).map(of).map(u64::from).sum();
-        let (regulars, capacity): (u64, u64) = (sum(|it| it.regulars), sum(|it| it.capacity));
-        let share = (ALLOWED_PERCENT * regulars).saturating_mul(own.capacity.into());
-        // One that offers nothing has clients only while they have nowhere else to go.
-        let allowed = if own.capacity == 0 { u64::MAX } else { share.div_ceil(100 * capacity) };
+    fn review(&self, me: ServerId, adverts: &Adverts) {
+        let allowed = allowed_regulars(me, adverts);
         let mut state = self.0.lock();
         state.excess.rotate_left(1);
         state.excess[0] = (state.regulars.len() as u64).saturating_sub(allowed);
     }
 }
 
-pub(crate) fn advertise(node: &Node) -> Advert {
-    let (load, takes_clients) = (&node.forks.load, node.config.takes_clients);
-    let advert = Advert {
-        cores: if takes_clients { load.cores as u32 } else { 0 },
-        capacity: if takes_clients && node.is_ready() { load.capacity() as u32 } else { 0 },
+fn is_open(advert: &Advert) -> bool {
+    advert.is_ready && advert.cores > 0
+}
+
+fn all_regulars(adverts: &Adverts) -> u64 {
+    adverts.values().map(|advert| u64::from(advert.regulars)).sum()
+}
+
+/// The servers that should take validators. With a whole base that is all which take clients.
+fn gathering(adverts: &Adverts) -> BTreeSet<ServerId> {
+    let mut copies = BTreeMap::<_, Vec<_>>::new();
+    for (id, advert) in adverts.iter().filter(|(_, advert)| is_open(advert)) {
+        copies.entry(advert.copy).or_default().push((*id, advert));
+    }
+    let copy_count = copies.len() as u64;
+    let mut chosen = BTreeSet::new();
+    for (copy, mut servers) in copies {
+        let demand = all_regulars(adverts).div_ceil(copy_count);
+        // Voters come last, as they have the log to write.
+        servers.sort_by_key(|(id, advert)| (Reverse(advert.cores), advert.is_voter, *id));
+        let mut room = 0;
+        for (rank, (id, advert)) in servers.into_iter().enumerate() {
+            let percent = if advert.regulars > 0 { RELEASE_PERCENT } else { 100 };
+            if copy.is_some() && rank >= LEAST_GATHERING_PER_COPY && 100 * demand <= percent * room
+            {
+                break;
+            }
+            chosen.insert(id);
+            room += REGULARS_PER_CORE * u64::from(advert.cores);
+        }
+    }
+    chosen
+}
+
+fn allowed_regulars(me: ServerId, adverts: &Adverts) -> u64 {
+    let gathering = gathering(adverts);
+    let cores = |id| u64::from(adverts[id].cores);
+    if !adverts.get(&me).is_some_and(is_open) {
+        // It has clients only while they have nowhere else to go.
+        u64::MAX
+    } else if gathering.contains(&me) {
+        let all_cores: u64 = gathering.iter().map(cores).sum();
+        (ALLOWED_PERCENT * all_regulars(adverts) * cores(&me)).div_ceil(100 * all_cores)
+    } else {
+        0
+    }
+}
+
+/// For `Describe`: the servers on which validators gather, or none if any server will do.
+pub(crate) fn validator_servers(node: &Node) -> Vec<ServerId> {
+    let adverts = node.replica.adverts(ADVERT_LIFE);
+    let gathering = gathering(&adverts);
+    let is_all = gathering.len() == adverts.values().filter(|advert| is_open(advert)).count();
+    if is_all { Vec::new() } else { gathering.into_iter().collect() }
+}
+
+pub(crate) fn advertise(node: &Node) {
+    let config = &node.config;
+    node.replica.advertise(Advert {
+        cores: if config.takes_clients { node.forks.load.cores as u32 } else { 0 },
+        is_ready: node.is_ready(),
+        is_voter: node.replica.status().role == forkwood_replica::Role::Voter,
+        copy: config.spread.as_ref().map(|spread| spread.copy),
         regulars: node.forks.crowding.regulars() as u32,
-    };
-    node.replica.advertise(advert);
-    advert
+    });
 }
 
 pub(crate) async fn run(node: Arc<Node>) {
@@ -90,9 +155,8 @@ pub(crate) async fn run(node: Arc<Node>) {
         tokio::time::sleep(PERIOD).await;
         let tip = node.replica.store().map(|store| store.tip().number);
         node.forks.crowding.forget_absent(tip.unwrap_or(BlockNumber(u64::MAX)));
-        let mut others = node.replica.adverts(ADVERT_LIFE);
-        others.remove(&node.config.id);
-        node.forks.crowding.review(advertise(&node), &Vec::from_iter(others.into_values()));
+        advertise(&node);
+        node.forks.crowding.review(node.config.id, &node.replica.adverts(ADVERT_LIFE));
     }
 }
 
@@ -102,29 +166,29 @@ mod tests {
 
     const BASE: BlockNumber = BlockNumber(5);
 
-    fn advert(capacity: u32, regulars: u32) -> Advert {
-        Advert { cores: 1, capacity, regulars }
+    fn advert(cores: u32, regulars: u32) -> Advert {
+        Advert { cores, is_ready: true, regulars, ..Advert::default() }
     }
 
     /// How many of 40 regulars are asked to move on after these reviews.
-    fn asked_to_move(capacity: u32, others: &[Advert], reviews: usize) -> usize {
+    fn asked_to_move(cores: u32, other: Advert, reviews: usize) -> usize {
         let crowding = Crowding::default();
         let connections: Vec<_> = (0..40).map(|_| Arc::new(Identity::local())).collect();
         let slot = || connections.iter().filter(|it| crowding.admit(it, BASE, false)).count();
         assert_eq!(slot(), 0);
-        (0..reviews).for_each(|_| crowding.review(advert(capacity, 40), others));
+        (0..reviews).for_each(|_| crowding.review(1, &[(1, advert(cores, 40)), (2, other)].into()));
         assert!(!crowding.admit(&Arc::new(Identity::local()), BASE, true), "builders see to it");
         slot()
     }
 
     #[test]
     fn only_a_lasting_excess_over_the_share_is_asked_to_move_on() {
-        assert_eq!(asked_to_move(400, &[advert(400, 20)], PERIODS), 7);
-        assert_eq!(asked_to_move(400, &[advert(400, 20)], PERIODS - 1), 0);
-        assert_eq!(asked_to_move(400, &[advert(400, 34)], PERIODS), 0);
-        assert_eq!(asked_to_move(800, &[advert(400, 20)], PERIODS), 0);
-        assert_eq!(asked_to_move(400, &[advert(0, 0)], PERIODS), 0);
-        assert_eq!(asked_to_move(0, &[advert(0, 0)], PERIODS), 0);
+        assert_eq!(asked_to_move(4, advert(4, 20), PERIODS), 4);
+        assert_eq!(asked_to_move(4, advert(4, 20), PERIODS - 1), 0);
+        assert_eq!(asked_to_move(4, advert(4, 34), PERIODS), 0);
+        assert_eq!(asked_to_move(8, advert(4, 20), PERIODS), 0);
+        assert_eq!(asked_to_move(4, advert(0, 0), PERIODS), 0);
+        assert_eq!(asked_to_move(0, advert(0, 0), PERIODS), 0);
     }
 
     #[test]
@@ -141,5 +205,39 @@ mod tests {
         assert_eq!(count_at(6), 2);
         drop(hangs_up);
         assert_eq!([count_at(6), count_at(7)], [1, 0]);
+    }
+
+    /// Three copies of 15 servers, with the validators evenly on `takers`.
+    fn spread(validators: u32, takers: std::ops::RangeInclusive<u64>) -> Adverts {
+        let each = validators / takers.clone().count() as u32;
+        let server = |id: u64| Advert {
+            copy: Some((id as u16 - 1) % 3 + 1),
+            is_voter: id <= 3,
+            ..advert(8, if takers.contains(&id) { each } else { 0 })
+        };
+        (1..=45).map(|id| (id, server(id))).collect()
+    }
+
+    #[test]
+    fn validators_gather_on_two_servers_of_each_copy() {
+        let scattered = spread(400, 1..=45);
+        assert_eq!(gathering(&scattered), (4..=9).collect());
+        assert_eq!([4, 10].map(|id| allowed_regulars(id, &scattered)), [72, 0]);
+    }
+
+    #[test]
+    fn more_servers_gather_when_those_fill_and_stop_only_well_below_that() {
+        assert_eq!(gathering(&spread(540, 4..=9)), (4..=9).collect());
+        assert_eq!(gathering(&spread(600, 4..=9)), (4..=12).collect());
+        assert_eq!(gathering(&spread(540, 4..=12)), (4..=12).collect());
+        assert_eq!(gathering(&spread(400, 4..=12)), (4..=9).collect());
+    }
+
+    #[test]
+    fn the_next_server_of_its_copy_stands_in_for_one_that_fails() {
+        let mut adverts = spread(400, 4..=9);
+        adverts.remove(&4);
+        adverts.get_mut(&8).unwrap().is_ready = false;
+        assert_eq!(gathering(&adverts), [5, 6, 7, 9, 10, 11].into());
     }
 }

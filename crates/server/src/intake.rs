@@ -73,6 +73,7 @@ impl Intake {
                 bytes: 0,
                 memory: self.holder.as_ref().map(Holder::for_messages),
                 reader: None,
+                last_arrival: Instant::now(),
             })
         });
         self.frames += queue.lock().fill();
@@ -148,6 +149,7 @@ struct Queue {
     bytes: usize,
     memory: Option<Permit>,
     reader: Option<Waker>,
+    last_arrival: Instant,
 }
 
 impl Queue {
@@ -168,6 +170,7 @@ impl Queue {
 
     fn push(&mut self, data: &[u8]) -> Result<(), Broken> {
         self.resize(self.bytes + data.len())?;
+        self.last_arrival = Instant::now();
         match self.pieces.back_mut().filter(|last| last.len() < SMALL_PIECE_BYTES) {
             Some(last) => {
                 last.reserve_exact(data.len());
@@ -200,6 +203,13 @@ pub(crate) struct Body {
     queue: Arc<Mutex<Queue>>,
     pub entry: Entry,
     resets: Arc<Resets>,
+}
+
+impl Body {
+    /// When the newest bytes were read from the connection.
+    pub fn last_arrival(&self) -> Instant {
+        self.queue.lock().last_arrival
+    }
 }
 
 impl Drop for Body {

@@ -1,25 +1,12 @@
-//! How many forks are at work and how fast the cores are, by which clients choose a server.
+//! How many forks are at work, by which builders choose a server.
 
-use forkwood_trees::HashKernel;
-use rustix::time::{ClockId, clock_gettime};
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
-
-/// One hash on a fast core that has its hardware to itself. Only ratios between servers matter.
-const FAST_HASH_NS: u64 = 800;
-const TIMED_HASHES: usize = 64;
-/// The hash's time follows about this many of the latest samples.
-const SAMPLES: u64 = 32;
 
 pub(crate) struct Load {
     pub cores: u64,
-    /// Virtual machines of one kind differ by up to 2 times, with what else runs on their hosts.
-    pub hash_ns: AtomicU64,
     busy_forks: Arc<AtomicU64>,
 }
 
@@ -35,16 +22,14 @@ pub(crate) struct Busy {
 impl Default for Load {
     fn default() -> Self {
         let cores = tokio::runtime::Handle::current().metrics().num_workers() as u64;
-        Self { cores, hash_ns: FAST_HASH_NS.into(), busy_forks: Arc::default() }
+        Self { cores, busy_forks: Arc::default() }
     }
 }
 
 impl Load {
-    /// Counts a new fork, or turns it away with the busy forks for every 100 cores. On slow cores
-    /// each fork counts for more, and so does the one that asks.
+    /// Counts a new fork, or turns it away with the busy forks for every 100 cores.
     pub fn begin(&self, too_busy_percent: Option<u64>) -> Result<Busy, u64> {
-        let weight_percent = self.weight_percent();
-        let percent = |busy: u64| ((busy + 1) * weight_percent - 100) / self.cores;
+        let percent = |busy: u64| 100 * busy / self.cores;
         let has_room = |busy| too_busy_percent.is_none_or(|limit| percent(busy) < limit.max(1));
         let admit = |busy| has_room(busy).then_some(busy + 1);
         match self.busy_forks.fetch_update(Relaxed, Relaxed, admit) {
@@ -55,30 +40,6 @@ impl Load {
             }),
             Err(busy) => Err(percent(busy)),
         }
-    }
-
-    /// The work that the cores can do, where a fast one is 100.
-    pub fn capacity(&self) -> u64 {
-        self.cores * 100 * 100 / self.weight_percent()
-    }
-
-    fn weight_percent(&self) -> u64 {
-        (100 * self.hash_ns.load(Relaxed) / FAST_HASH_NS).max(100)
-    }
-
-    /// Times a few hashes, if forks are at work: an idle machine is faster than it will be.
-    pub fn sample_speed(&self) {
-        if self.busy_forks.load(Relaxed) == 0 {
-            return;
-        }
-        let cpu = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-        let (started, mut hashes) = (cpu(), [[0; 32]; TIMED_HASHES]);
-        HashKernel::in_use().hash_batch(&[[[0; 32]; 2]; TIMED_HASHES], &mut hashes);
-        std::hint::black_box(hashes);
-        let (sample, mean) = ((cpu() - started).as_nanos() as u64, self.hash_ns.load(Relaxed));
-        // A pause of the whole machine can count as this thread's time.
-        let sample = (sample / TIMED_HASHES as u64).min(4 * mean);
-        self.hash_ns.store((mean * (SAMPLES - 1) + sample) / SAMPLES, Relaxed);
     }
 }
 

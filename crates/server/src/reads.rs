@@ -42,7 +42,7 @@ async fn answer(
     let length = stream.next_length().await.map_err(refusal)?.ok_or_else(not_reads)?;
     let memory = place.reserve_request(stream::request_bytes(length)).await?;
     let received = stream.receive(node, caller.audience, place, length, memory).await;
-    let (request, request_memory) = received.map_err(refusal)?;
+    let (request, request_memory, _) = received.map_err(refusal)?;
     let Request { seq: block, acked: 0, body: RequestBody::Ops(Some(mut batch)) } = request else {
         return Err(not_reads());
     };
@@ -63,8 +63,9 @@ async fn answer(
     node.counters.count_ops(answers.len(), 0);
 
     let answers = batch.with_refusals(answers);
+    node.counters.refusals.count_among(&answers);
     let body = ResponseBody::Answers { answers, write_was_known: false };
-    let response = stream::encode(Response { seq: 0, body }, memory, place).await;
+    let response = stream::encode(Response { seq: 0, body }, None, memory, place).await;
     drop(request_memory);
     stream.send(response.bytes).await.map_err(refusal)
 }

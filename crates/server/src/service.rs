@@ -1,6 +1,11 @@
 //! The calls that carry no operations. The connection has checked the caller's role already.
 
-use crate::{lag::MaxLag, node::Node};
+use crate::{
+    credentials::{Access, Identity},
+    crowding,
+    lag::MaxLag,
+    node::Node,
+};
 use forkwood_client::{
     proto::{self, Empty, admin_request, forkwood_server::Forkwood},
     wire::{PROTOCOL_REVISION, id_from_bytes, to_status},
@@ -74,7 +79,7 @@ impl Service {
 
 #[tonic::async_trait]
 impl Forkwood for Service {
-    async fn describe(&self, _: Request<Empty>) -> Reply<proto::Description> {
+    async fn describe(&self, request: Request<Empty>) -> Reply<proto::Description> {
         let store = self.0.replica.store().map_err(to_status)?;
         let server = |Member { id, address, role }| proto::Server {
             id,
@@ -90,6 +95,7 @@ impl Forkwood for Service {
             }),
             height: tree.height.into(),
         };
+        let caller = request.extensions().get::<Arc<Identity>>();
         let adverts = self.0.replica.adverts(Duration::MAX).into_iter();
         Ok(Response::new(proto::Description {
             cluster_id: self.0.config.cluster.clone(),
@@ -98,6 +104,8 @@ impl Forkwood for Service {
             trees: store.genesis().trees.iter().map(tree).collect(),
             genesis_toml: store.genesis().to_toml(),
             offered_cores: adverts.map(|(id, advert)| (id, advert.cores)).collect(),
+            validator_servers: crowding::validator_servers(&self.0),
+            may_commit: caller.is_some_and(|caller| caller.require(Access::Committer).is_ok()),
             protocol_revision: PROTOCOL_REVISION,
             lease_ms: self.0.lease.as_millis() as u64,
         }))

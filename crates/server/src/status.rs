@@ -1,12 +1,18 @@
 //! What a server counts and reports about itself.
 
-use crate::node::Node;
+use crate::{
+    monitor::{Refusals, Throttle},
+    node::Node,
+};
 use forkwood_client::ServerStatus;
 use forkwood_replica::Phase;
 use rustix::time::{ClockId, clock_gettime};
 use std::{
     collections::HashSet,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 #[derive(Default)]
@@ -20,6 +26,9 @@ pub(crate) struct Counters {
     pub forks_lost: AtomicU64,
     /// Refused because this server was behind.
     pub calls_sent_on: AtomicU64,
+    pub refusals: Arc<Refusals>,
+    pub slow_request_lines: Throttle,
+    pub lost_fork_lines: Throttle,
 }
 
 impl Counters {
@@ -48,7 +57,6 @@ impl Node {
             ("forks_lost", self.counters.forks_lost.load(Relaxed)),
             ("calls_sent_on", self.counters.calls_sent_on.load(Relaxed)),
             ("regulars", self.forks.crowding.regulars()),
-            ("hash_ns", self.forks.load.hash_ns.load(Relaxed)),
             ("log_bytes", replica.log_bytes),
             ("peer_bytes_sent", replica.peer_bytes_sent),
             ("copied_bytes", replica.copied_bytes),

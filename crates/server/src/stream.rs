@@ -5,15 +5,20 @@ use crate::{
     batch::Batch,
     intake::Body,
     intent::Omission,
+    monitor::{Refusals, Stages},
     node::Node,
     outbox::{Outbox, holding},
     writes::Audience,
 };
 use bytes::Bytes;
+use forkwood_client::proto::Timing;
 use forkwood_client::wire::{self, Broken, Inbox, Request, RequestBody, Response};
 use forkwood_trees::{Code, Error, Result, TreeId, TreeKind};
 use h2::server::SendResponse;
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tokio::time::timeout;
 
 /// An item of 32 bytes takes 64 when decoded, beside the message itself.
@@ -22,7 +27,7 @@ const MEMORY_PER_REQUEST_BYTE: u64 = 3;
 const KEPT_RESPONSE_BYTES: u64 = 512;
 
 /// A request with the memory that it holds. Its batch is `None` if a write was not known.
-pub(crate) type Received = (Request<Option<Batch>>, RequestMemory);
+pub(crate) type Received = (Request<Option<Batch>>, RequestMemory, Stages);
 
 /// For the request's bytes, and for the list of its ops.
 pub(crate) type RequestMemory = (Reserved, Option<Permit>);
@@ -38,6 +43,7 @@ pub(crate) struct Stream {
     outbox: Outbox,
     is_in_mid_message: bool,
     pub omission: Omission,
+    refusals: Arc<Refusals>,
 }
 
 impl Stream {
@@ -45,6 +51,7 @@ impl Stream {
         body: Body,
         mut respond: SendResponse<Bytes>,
         omission: Omission,
+        refusals: Arc<Refusals>,
     ) -> Result<Self, Broken> {
         let outbox = Outbox::open(&mut respond, <_>::default(), false, body.entry.clone())?;
         Ok(Self {
@@ -52,6 +59,7 @@ impl Stream {
             outbox,
             is_in_mid_message: false,
             omission,
+            refusals,
         })
     }
 
@@ -88,6 +96,8 @@ impl Stream {
             self.inbox.next().await?
         };
         let message = message.expect("a message whose length is known comes whole, or fails");
+        let arrived = self.inbox.source().last_arrival();
+        let stages = Stages { arrived, taken: Instant::now(), memory_wait: Duration::ZERO };
         let (node, omission) = (node.clone(), self.omission);
         let decode = move || {
             let needs_values = |tree| omission == Omission::IsRefused && is_map(&node, tree);
@@ -104,7 +114,7 @@ impl Stream {
                 for_ops.insert(place.holder().for_messages()).resize(batch.waiting_bytes());
             queued.map_err(|full| Broken::Transport(full.message))?;
         }
-        Ok((request, (memory, for_ops)))
+        Ok((request, (memory, for_ops), stages))
     }
 
     pub async fn send(&mut self, message: Bytes) -> Result<(), Broken> {
@@ -117,6 +127,7 @@ impl Stream {
     /// Ends the call in order, behind what has been sent. If a response was cut short, it resets
     /// the call instead, which frees that response now and not when the client reads.
     pub fn finish(mut self, result: Result<()>) {
+        self.refusals.count_among([&result]);
         if self.is_in_mid_message {
             return;
         }
@@ -136,8 +147,15 @@ pub(crate) struct Encoded {
     pub is_large: bool,
 }
 
-pub(crate) async fn encode(response: Response, memory: Reserved, place: &Arc<Place>) -> Encoded {
-    let bytes = wire::off_thread_if_large(response.bytes(), move || response.encode()).await;
+pub(crate) async fn encode(
+    response: Response,
+    timing: Option<Timing>,
+    memory: Reserved,
+    place: &Arc<Place>,
+) -> Encoded {
+    let bytes =
+        wire::off_thread_if_large(response.bytes(), move || response.encode_with(timing.as_ref()))
+            .await;
     let memory = place.keep(memory, bytes.capacity() as u64 + KEPT_RESPONSE_BYTES);
     Encoded { is_large: memory.is_large(), bytes: holding(bytes, memory) }
 }

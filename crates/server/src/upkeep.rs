@@ -1,6 +1,6 @@
 //! The server's chores: ending lost forks, and reporting health.
 
-use crate::{forks::Signal, node::Node, service::Service};
+use crate::{crowding, forks::Signal, node::Node, service::Service};
 use forkwood_client::proto::forkwood_server::ForkwoodServer;
 use forkwood_replica::Phase;
 use std::{sync::Arc, time::Duration};
@@ -9,11 +9,12 @@ use tonic::server::NamedService;
 use tonic_health::{ServingStatus, server::HealthReporter};
 
 const PERIOD: Duration = Duration::from_millis(100);
+/// A timer that is this late is logged, since every request in progress was as late.
+const LOGGED_PAUSE: Duration = Duration::from_millis(200);
 
 pub(crate) async fn run(node: Arc<Node>, health: HealthReporter) {
     let mut reported = None;
     loop {
-        node.forks.load.sample_speed();
         node.off_thread(|node| {
             sweep_forks(node);
             node.writes.forget_old();
@@ -24,12 +25,18 @@ pub(crate) async fn run(node: Arc<Node>, health: HealthReporter) {
         }
         let is_ready = node.is_ready();
         if reported.replace(is_ready) != Some(is_ready) {
+            crowding::advertise(&node);
             let status = if is_ready { ServingStatus::Serving } else { ServingStatus::NotServing };
             for service in ["", ForkwoodServer::<Service>::NAME] {
                 health.set_service_status(service, status).await;
             }
         }
-        tokio::time::sleep(PERIOD).await;
+        let due = Instant::now() + PERIOD;
+        tokio::time::sleep_until(due).await;
+        if due.elapsed() >= LOGGED_PAUSE {
+            let late_ms = due.elapsed().as_millis();
+            tracing::warn!(late_ms, "the server was paused, or its threads had no core");
+        }
     }
 }
 

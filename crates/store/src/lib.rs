@@ -39,7 +39,7 @@ pub use command::{Command, LayerSource, NoPeers, Proposal, Setting, Verdict};
 pub use copy::{copy_state, is_being_copied};
 pub use fork::{Fork, ForkWatcher, Owner};
 pub use options::{Options, WINDOW_KEY_BYTES, memory_bytes};
-pub use pace::{Pace, Scheduler, Share, use_cores};
+pub use pace::{HolderRounds, Pace, Scheduler, Share, TimeSplit, Timeline, use_cores};
 pub use spread::Spread;
 pub use store::{ChainCheck, Stats, Store};
 pub use verify::Verified;

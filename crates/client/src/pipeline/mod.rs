@@ -20,6 +20,7 @@ use smallvec::{SmallVec, smallvec};
 use std::{
     collections::VecDeque,
     sync::{Arc, atomic::Ordering::Relaxed},
+    time::Instant,
 };
 use tokio::sync::{mpsc, oneshot};
 
@@ -76,6 +77,7 @@ pub(crate) fn cut_into_requests(ops: Vec<Op>) -> SmallVec<[(Vec<Op>, Weight); 1]
 struct Unanswered {
     ops: Arc<Vec<Op>>,
     bytes: usize,
+    sent: Instant,
     /// Each with the number of answers that it takes.
     replies: SmallVec<[(usize, Reply); 1]>,
 }
@@ -250,7 +252,12 @@ impl Pipeline {
         }
         let bytes = weight.request_bytes;
         self.unanswered_bytes += bytes;
-        self.unanswered.push_back(Unanswered { ops: Arc::new(ops), bytes, replies });
+        self.unanswered.push_back(Unanswered {
+            ops: Arc::new(ops),
+            bytes,
+            sent: Instant::now(),
+            replies,
+        });
         self.send(self.unanswered.len() - 1).await;
     }
 
@@ -321,6 +328,7 @@ impl Pipeline {
 
     async fn take(&mut self, message: bytes::Bytes) -> Result<Option<End>, Failure> {
         let bytes = message.len();
+        self.note_time(&message);
         let response = wire::off_thread_if_large(bytes, move || Response::decode(&message)).await;
         let Response { seq, body } = response.map_err(Failure::Refused)?;
         if seq != self.acked + 1 {
@@ -363,6 +371,15 @@ impl Pipeline {
             _ => return Err(misfit()),
         }
         Ok(None)
+    }
+
+    fn note_time(&self, response: &[u8]) {
+        if let Some(times) = &mut *self.client.cluster.request_times.lock()
+            && let Some(request) = self.unanswered.front()
+            && let Ok(timing) = Response::decode_timing(response)
+        {
+            times.add(request.sent.elapsed(), &timing);
+        }
     }
 
     fn take_verdict(

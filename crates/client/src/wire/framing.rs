@@ -68,6 +68,10 @@ impl<S: Source> Inbox<S> {
         Self { stream, limit_bytes, unread, prefix, prefix_filled, partial }
     }
 
+    pub fn source(&self) -> &S {
+        &self.stream
+    }
+
     /// The length of the next message, or `None` at the stream's orderly end.
     pub async fn next_length(&mut self) -> Result<Option<usize>, Broken> {
         while self.prefix_filled < PREFIX_BYTES {

@@ -14,6 +14,9 @@ use forkwood_trees::{
     Answer, AttemptId, BlockNumber, ExpectedRoots, ForkId, Header, Op, Result, TreeId,
 };
 
+/// About what a `Timing` takes.
+const TIMING_BYTES: usize = 48;
+
 /// Builds one message behind its gRPC prefix.
 struct Encoder(Writer);
 
@@ -61,10 +64,22 @@ pub struct Request<T> {
 
 #[derive(Debug)]
 pub enum RequestBody<T> {
-    Open { block: Option<BlockNumber>, too_busy_percent: Option<u64>, resume_token: Option<u128> },
-    Resume { fork: ForkId, resume_token: Option<u128> },
+    Open {
+        block: Option<BlockNumber>,
+        too_busy_percent: Option<u64>,
+        resume_token: Option<u128>,
+        is_timed: bool,
+    },
+    Resume {
+        fork: ForkId,
+        resume_token: Option<u128>,
+    },
     Ops(T),
-    Commit { attempt: AttemptId, metadata: Vec<u8>, roots: ExpectedRoots },
+    Commit {
+        attempt: AttemptId,
+        metadata: Vec<u8>,
+        roots: ExpectedRoots,
+    },
 }
 
 impl<T> Request<T> {
@@ -75,11 +90,12 @@ impl<T> Request<T> {
             return Err(malformed("a request holds one of open, resume, ops and commit"));
         }
         let body = if open.is_present() {
-            let [block, too_busy_percent, token] = parse_exactly(open.bytes()?)?;
+            let [block, too_busy_percent, token, timed] = parse_exactly(open.bytes()?)?;
             RequestBody::Open {
                 block: optional_uint(block)?.map(BlockNumber),
                 too_busy_percent: optional_uint(too_busy_percent)?,
                 resume_token: optional_id(token)?,
+                is_timed: timed.uint()? != 0,
             }
         } else if resume.is_present() {
             let [fork, token] = parse_exactly(resume.bytes()?)?;
@@ -142,7 +158,11 @@ impl Response {
 
     /// The message behind its gRPC prefix.
     pub fn encode(&self) -> Vec<u8> {
-        let mut encoder = Encoder::new(self.bytes());
+        self.encode_with(None)
+    }
+
+    pub fn encode_with(&self, timing: Option<&proto::Timing>) -> Vec<u8> {
+        let mut encoder = Encoder::new(self.bytes() + timing.map_or(0, |_| TIMING_BYTES));
         let w = &mut encoder.0;
         if self.seq > 0 {
             w.uint(1, self.seq);
@@ -171,7 +191,16 @@ impl Response {
             ResponseBody::Resend => w.uint(5, 1),
             ResponseBody::Busy { load_percent } => w.uint(7, *load_percent),
         }
+        if let Some(timing) = timing {
+            w.message(8, timing);
+        }
         encoder.finish()
+    }
+
+    /// All zero if the response has none.
+    pub fn decode_timing(message: &[u8]) -> Result<proto::Timing> {
+        let [.., timing] = parse::<8>(message)?;
+        timing.message()
     }
 
     pub fn decode(message: &[u8]) -> Result<Self> {

@@ -35,6 +35,8 @@ impl Counted {
     pub fn new(tcp: TcpStream, traffic: Arc<Traffic>) -> io::Result<Self> {
         // Both ends write whole messages and then wait, so there is nothing to gain by delay.
         tcp.set_nodelay(true)?;
+        #[cfg(target_os = "linux")]
+        retransmit_promptly(&tcp);
         Ok(Self { tcp, traffic })
     }
 
@@ -48,6 +50,23 @@ impl Counted {
         self.traffic.bytes_sent.fetch_add(count as u64, Relaxed);
         count
     }
+}
+
+/// With one small message in flight, only TCP's timer notices a lost packet, and by default it
+/// waits 200 ms more than a round trip. Kernels before 6.15 refuse the option and keep that.
+#[cfg(target_os = "linux")]
+fn retransmit_promptly(tcp: &TcpStream) {
+    use nix::{
+        libc, setsockopt_impl,
+        sys::socket::{setsockopt, sockopt::SetUsize},
+    };
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    /// Two ticks of the slowest kernel clock, which is the least that every kernel takes.
+    const RETRANSMIT_AFTER_US: usize = 20_000;
+    #[derive(Clone)]
+    struct RtoMin;
+    setsockopt_impl!(RtoMin, libc::IPPROTO_TCP, TCP_RTO_MIN_US, usize, SetUsize);
+    let _ = setsockopt(tcp, RtoMin, &RETRANSMIT_AFTER_US);
 }
 
 impl AsyncRead for Counted {

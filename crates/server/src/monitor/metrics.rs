@@ -3,6 +3,7 @@
 use super::{
     Monitor,
     histogram::{Counts, Histogram},
+    time_split::PARTS,
 };
 use crate::admission::Level;
 use forkwood_client::{ServerStatus, TlsFiles};
@@ -12,7 +13,10 @@ use prometheus_client::{
     metrics::MetricType::{self, Counter, Gauge},
     registry::Registry,
 };
-use std::fmt;
+use std::{
+    fmt,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 /// The status's counters that are exported: their key there, their name here, and their meaning.
 #[rustfmt::skip]
@@ -42,11 +46,15 @@ const COUNTED: &[(&str, MetricType, &str, &str)] = &[
     ("log_bytes", Gauge, "log_bytes", "The replicated log on disk"),
 ];
 
+type Family = (&'static str, &'static str, &'static str, Vec<(String, f64)>);
+
 /// The values at one moment.
 #[derive(Debug, Default)]
 struct Scrape {
     labels: Vec<(&'static str, String)>,
     values: Vec<(MetricType, &'static str, &'static str, f64)>,
+    /// Counters with one label: their name, help and label, and the value for each label.
+    families: Vec<Family>,
     histograms: Vec<(&'static str, &'static str, f64, Counts)>,
 }
 
@@ -56,6 +64,7 @@ impl Monitor {
         let mut scrape = Scrape::default();
         scrape.add_status(&status);
         self.add_limits(&mut scrape);
+        self.add_requests(&mut scrape);
         let timings = &self.node.timings;
         scrape.time("read_seconds", "Requests that hold a read", &timings.read);
         scrape.time("write_seconds", "Requests that hold a write", &timings.write);
@@ -74,6 +83,25 @@ impl Monitor {
         let mut text = String::new();
         encode(&mut text, &registry).expect("writing to a string cannot fail");
         text
+    }
+
+    fn add_requests(&self, scrape: &mut Scrape) {
+        let split = &self.node.timings.split;
+        let parts = PARTS.into_iter().map(String::from).zip(split.parts_s()).collect();
+        scrape.families.push((
+            "request_seconds",
+            "Where forks' requests spent time",
+            "part",
+            parts,
+        ));
+        let refusals = self.node.counters.refusals.by_code().into_iter();
+        let refusals = refusals.map(|(code, count)| (code.to_string(), count as f64)).collect();
+        scrape.families.push(("refusals", "Refused ops, commits and calls", "code", refusals));
+        let count = |counter: &AtomicU64| counter.load(Relaxed) as f64;
+        scrape.values.extend([
+            (Counter, "requests", "Forks' requests with ops", count(&split.requests)),
+            (Counter, "request_rounds", "Their rounds to holders", count(&split.holder_rounds)),
+        ]);
     }
 
     fn add_limits(&self, scrape: &mut Scrape) {
@@ -153,6 +181,13 @@ impl Collector for Scrape {
             match kind {
                 Counter => metric.encode_counter::<NoLabelSet, _, f64>(value, None)?,
                 _ => metric.encode_gauge(value)?,
+            }
+        }
+        for (name, help, label, values) in &self.families {
+            let mut family = encoder.encode_descriptor(name, help, None, Counter)?;
+            for (key, value) in values {
+                let labels = [(*label, key.as_str())];
+                family.encode_family(&labels)?.encode_counter::<NoLabelSet, _, f64>(value, None)?;
             }
         }
         for (name, help, sum_s, counts) in &self.histograms {

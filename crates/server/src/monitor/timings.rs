@@ -1,6 +1,6 @@
 //! How long requests and slots take, as this server sees them.
 
-use super::histogram::Histogram;
+use super::{histogram::Histogram, time_split::TimeSplit};
 use forkwood_trees::{BlockNumber, Header, Op, Read};
 use parking_lot::Mutex;
 use std::{
@@ -21,6 +21,7 @@ pub(crate) struct Timings {
     pub commit: Histogram,
     /// From the first write to a fork of the tip, until a child of that tip is applied.
     pub slot: Histogram,
+    pub split: TimeSplit,
     /// Spares every later write the lock below.
     unwritten_tip: AtomicU64,
     first_write: Mutex<Option<(BlockNumber, Instant)>>,
@@ -50,9 +51,9 @@ impl Kinds {
 
 impl Timings {
     /// Call it when a request on a fork of `base` has run.
-    pub fn ran_on_fork(&self, base: BlockNumber, kinds: Kinds, started: Instant) {
+    pub fn ran_on_fork(&self, base: BlockNumber, kinds: Kinds, started: Instant, ended: Instant) {
         let Kinds { reads, roots, writes } = kinds;
-        let time = started.elapsed();
+        let time = ended - started;
         for (has, histogram) in [(reads, &self.read), (roots, &self.roots), (writes, &self.write)] {
             if has {
                 histogram.observe(time);

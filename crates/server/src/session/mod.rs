@@ -3,6 +3,7 @@
 
 mod commit;
 mod open;
+mod run;
 mod sent;
 
 pub(crate) use open::serve;
@@ -12,7 +13,7 @@ use crate::{
     batch::Batch,
     forks::Signal,
     load::Busy,
-    monitor::Kinds,
+    monitor::Stages,
     node::{Caller, Node},
     stream::{self, Received, RequestMemory, Stream},
 };
@@ -20,7 +21,7 @@ use bytes::Bytes;
 use commit::Doubt;
 use forkwood_client::wire::{Broken, Request, RequestBody, Response, ResponseBody};
 use forkwood_store::{Fork, Pace};
-use forkwood_trees::{Answer, Code, Error, Header, Op, Read, Result};
+use forkwood_trees::{Error, Header, Result};
 use sent::Sent;
 use std::{
     convert::Infallible,
@@ -50,6 +51,10 @@ struct Session {
     signals: mpsc::Receiver<Signal>,
     /// The number of the last request that ran.
     last_run: u64,
+    /// When the last ops had their answers.
+    last_ended: Instant,
+    /// The client has asked where the time of its requests goes.
+    is_timed: bool,
     sent: Sent,
     /// The client was told to send the next request again, so later ones are on their way.
     awaits_resend: bool,
@@ -96,7 +101,13 @@ impl Session {
             match stop {
                 Stop::Closed => break (self.fork.revoke("it was closed"), true),
                 Stop::Broken(Broken::Protocol(why)) => break (self.fork.revoke(&why), false),
-                Stop::Broken(Broken::Transport(_)) => stream = None,
+                Stop::Broken(Broken::Transport(why)) => {
+                    if let Some(unlogged) = self.node.counters.lost_fork_lines.admit() {
+                        let client = &self.caller.account.name;
+                        tracing::info!(client, unlogged, "a fork waits to be resumed: {why}");
+                    }
+                    stream = None;
+                }
                 Stop::Signal(Signal::Lost(why)) => break (why, false),
                 Stop::Signal(Signal::Resume { stream: new, acked: now_acked }) => {
                     self.node.counters.forks_resumed.fetch_add(1, Relaxed);
@@ -106,7 +117,11 @@ impl Session {
         };
         if !is_orderly {
             self.node.counters.forks_lost.fetch_add(1, Relaxed);
-            tracing::debug!(fork = %self.fork.id(), owner = self.caller.account.name, "{why}");
+            if let Some(unlogged) = self.node.counters.lost_fork_lines.admit() {
+                let (fork, client) = (self.fork.id(), &self.caller.account.name);
+                let is_connected = stream.is_some();
+                tracing::info!(%fork, client, is_connected, unlogged, "{}", why.message);
+            }
         }
         self.node.forks.remove(self.fork.id(), &self.caller.account, why.clone());
         // The fork's place is free by the time that the client hears of the end.
@@ -135,8 +150,8 @@ impl Session {
             self.send(stream, response).await?;
         }
         loop {
-            let (request, memory) = self.receive(stream).await?;
-            self.serve_request(stream, request, memory).await?;
+            let (request, memory, stages) = self.receive(stream).await?;
+            self.serve_request(stream, request, memory, stages).await?;
         }
     }
 
@@ -171,6 +186,7 @@ impl Session {
         stream: &mut Stream,
         Request { seq, acked, body }: Request<Option<Batch>>,
         request_memory: RequestMemory,
+        stages: Stages,
     ) -> Result<(), Stop> {
         let seq = seq.unwrap_or(0);
         self.sent.acknowledge(acked);
@@ -187,19 +203,10 @@ impl Session {
         }
         self.awaits_resend = matches!(body, RequestBody::Ops(None));
 
-        let (body, memory) = match body {
+        let (body, memory, timing) = match body {
             RequestBody::Ops(Some(batch)) => {
-                let place = self.place.clone();
-                let cost = self.fork.cost_of(&batch.ops);
-                let work = place.reserve_work(
-                    batch.answers_bytes(),
-                    cost.scratch_bytes,
-                    cost.growth_bytes,
-                );
-                let memory = self.wait_for_memory(work).await?;
-                let write_was_known = batch.write_was_known;
-                let answers = self.run_batch(batch).await;
-                (ResponseBody::Answers { answers, write_was_known }, memory)
+                let (body, memory, timing) = self.serve_batch(batch, stages).await?;
+                (body, memory, self.is_timed.then_some(timing))
             }
             RequestBody::Ops(None) => {
                 self.node.counters.digests_missed.fetch_add(1, Relaxed);
@@ -210,7 +217,8 @@ impl Session {
                 let started = Instant::now();
                 let verdict = self.commit(attempt, metadata, &roots, acked).await;
                 self.node.timings.commit.observe(started.elapsed());
-                (ResponseBody::Verdict(verdict), memory)
+                self.node.counters.refusals.count_among([&verdict]);
+                (ResponseBody::Verdict(verdict), memory, None)
             }
             RequestBody::Open { .. } | RequestBody::Resume { .. } => {
                 return Err(Broken::Protocol("a stream holds one fork".into()).into());
@@ -218,7 +226,7 @@ impl Session {
         };
         drop(request_memory);
         let has_won = matches!(body, ResponseBody::Verdict(Ok(_)));
-        let response = stream::encode(Response { seq, body }, memory, &self.place).await;
+        let response = stream::encode(Response { seq, body }, timing, memory, &self.place).await;
         self.last_run = seq;
         self.sent.push(seq, &response);
         let sent = self.send(stream, response.bytes).await;
@@ -250,32 +258,6 @@ impl Session {
         self.wait_for_memory(place.reserve_work(HEADER_RESPONSE_BYTES, 0, 0)).await
     }
 
-    async fn run_batch(&mut self, mut batch: Batch) -> Vec<Result<Answer>> {
-        let reads = batch.reads();
-        let changes = batch.ops.len() - reads;
-        self.node.counters.count_ops(reads, changes);
-        let runnable = self.doubt.as_mut().map_or(batch.ops.len(), |d| d.runnable(&batch.ops));
-        let mut ops = std::mem::take(&mut batch.ops);
-        ops.truncate(runnable);
-        let (kinds, started) = (Kinds::of(&ops), Instant::now());
-        let has_finished = matches!(ops.last(), Some(Op::Read(Read::Roots)));
-        let changes_at: Vec<_> = (0..ops.len()).filter(|at| ops[*at].is_change()).collect();
-        let bytes_before = self.fork.bytes();
-        let mut answers = self.fork.run_as(&self.caller.cpu, ops).await;
-        if changes > 0 {
-            let grown_bytes = self.fork.bytes().saturating_sub(bytes_before);
-            self.place.note_growth(grown_bytes, self.fork.all_forks_bytes());
-        }
-        if batch.has_refusals() || changes_at.iter().any(|at| answers[*at].is_err()) {
-            self.last_refusal = self.last_run + 1;
-        }
-        self.busy.ran(has_finished);
-        self.node.timings.ran_on_fork(self.fork.base().number, kinds, started);
-        let frozen = "the fork is frozen until the outcome of its commit is known";
-        answers.resize_with(reads + changes, || Err(Code::Unavailable.because(frozen)));
-        batch.with_refusals(answers)
-    }
-
     /// Sends a response that answers no request for good, and so is not kept.
     async fn tell(
         &mut self,
@@ -284,7 +266,7 @@ impl Session {
         body: ResponseBody,
     ) -> Result<(), Stop> {
         let memory = self.reserve_for_header().await?;
-        let response = stream::encode(Response { seq, body }, memory, &self.place).await;
+        let response = stream::encode(Response { seq, body }, None, memory, &self.place).await;
         self.send(stream, response.bytes).await
     }
 

@@ -70,7 +70,8 @@ async fn start(
     let first = timeout(FIRST_REQUEST_PATIENCE, stream.receive_short(FIRST_REQUEST_BYTES)).await;
     match first.unwrap_or(Ok(None)).map_err(refusal)? {
         Some(Request {
-            body: RequestBody::Open { block, too_busy_percent, resume_token }, ..
+            body: RequestBody::Open { block, too_busy_percent, resume_token, is_timed },
+            ..
         }) => {
             node.check_takes_forks()?;
             node.check_lag(max_lag)?;
@@ -78,6 +79,7 @@ async fn start(
                 Ok(busy) => {
                     let mut session =
                         open(node, caller, max_lag, block, resume_token, busy).await?;
+                    session.is_timed = is_timed;
                     let (base, minds_load) =
                         (session.fork.base().number, too_busy_percent.is_some());
                     session.is_crowded =
@@ -136,6 +138,8 @@ async fn open(
         is_crowded: false,
         signals,
         last_run: 0,
+        last_ended: opened,
+        is_timed: false,
         sent: Sent::default(),
         awaits_resend: false,
         last_refusal: 0,

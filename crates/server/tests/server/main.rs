@@ -22,3 +22,4 @@ mod resume;
 mod shared_connection;
 mod standard_grpc;
 mod support;
+mod timing;

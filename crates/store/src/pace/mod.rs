@@ -10,12 +10,15 @@ mod parallel;
 mod pool;
 mod scheduler;
 mod task;
+mod timeline;
 mod turn;
 mod work;
 
 pub(crate) use discard::{discard, discard_in_pieces};
 pub use scheduler::Scheduler;
 pub(crate) use task::Background;
+pub use timeline::{HolderRounds, TimeSplit, Timeline};
+pub(crate) use timeline::{Phase, enter};
 pub use work::Share;
 pub(crate) use {parallel::in_parallel, parallel::on_idle_cores, turn::Turn};
 

@@ -1,9 +1,11 @@
 //! Accounting: whose work a thread is doing, and when that work has become bulk work.
 
 use super::bulk::{self, Role};
+use super::timeline::{Observed, Timeline};
 use super::{SLICE, Scheduler, since_epoch_ns};
 use std::cell::RefCell;
 use std::future::poll_fn;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
@@ -29,7 +31,10 @@ thread_local! {
 
 /// One client's claim on the CPU. All work that runs under its clones counts together.
 #[derive(Clone, Default)]
-pub struct Share(Arc<Usage>);
+pub struct Share {
+    usage: Arc<Usage>,
+    timeline: Option<Arc<Timeline>>,
+}
 
 #[derive(Default)]
 struct Usage {
@@ -43,22 +48,34 @@ struct Usage {
 impl Share {
     /// A share whose bulk work runs on the scheduler's threads, and not on the store's own.
     pub fn on(scheduler: &Scheduler) -> Self {
-        Self(Arc::new(Usage { scheduler: Some(scheduler.clone()), ..Usage::default() }))
+        let usage = Usage { scheduler: Some(scheduler.clone()), ..Usage::default() };
+        Self { usage: Arc::new(usage), timeline: None }
+    }
+
+    /// The same share for one request, which from `started` on is followed by the timeline.
+    pub fn timed(&self, started: Instant) -> (Self, Arc<Timeline>) {
+        let timeline = Timeline::new(started);
+        (Self { usage: self.usage.clone(), timeline: Some(timeline.clone()) }, timeline)
+    }
+
+    fn observe<F>(&self, request: F) -> Observed<F> {
+        Observed { request, timeline: self.timeline.clone() }
     }
 
     /// The share of the request that is running, or a new one outside any.
     pub(crate) fn current() -> Self {
-        Work::current().and_then(|work| work.share.clone()).unwrap_or_default()
+        let usage = Work::current().and_then(|work| Some(work.share.as_ref()?.usage.clone()));
+        Self { usage: usage.unwrap_or_default(), timeline: None }
     }
 
     /// Runs a request in place, and moves it to the bulk threads if it turns out long.
     pub(crate) async fn run<T: Send + 'static>(&self, request: Boxed<T>) -> T {
-        Work::new(Some(self.clone()), false).run(Role::Request, request).await
+        Work::new(Some(self.clone()), false).run(Role::Request, self.observe(request)).await
     }
 
     /// Runs a request that is known to be long.
     pub(crate) async fn run_in_bulk<T: Send + 'static>(&self, request: Boxed<T>) -> T {
-        bulk::spawn(Work::new(Some(self.clone()), true), Role::Request, request).await
+        bulk::spawn(Work::new(Some(self.clone()), true), Role::Request, self.observe(request)).await
     }
 }
 
@@ -89,6 +106,10 @@ impl Work {
         RUNNING.with_borrow(|running| running.as_ref().map(|(work, _)| work.clone()))
     }
 
+    pub fn current_timeline() -> Option<Arc<Timeline>> {
+        RUNNING.with_borrow(|running| running.as_ref()?.0.share.as_ref()?.timeline.clone())
+    }
+
     pub fn current_or_own() -> Arc<Self> {
         Self::current().unwrap_or_else(|| Self::new(None, true))
     }
@@ -117,11 +138,11 @@ impl Work {
 
     /// Work that others wait for has none, since it must not take turns with them.
     pub fn scheduler(&self) -> Option<&Scheduler> {
-        self.share.as_ref().filter(|_| !self.is_awaited())?.0.scheduler.as_ref()
+        self.share.as_ref().filter(|_| !self.is_awaited())?.usage.scheduler.as_ref()
     }
 
     pub fn bulk_clock_ns(&self) -> Option<&AtomicU64> {
-        self.share.as_ref().map(|share| &share.0.bulk_clock_ns)
+        self.share.as_ref().map(|share| &share.usage.bulk_clock_ns)
     }
 
     /// Starts a job of this work that runs to its end by itself.
@@ -132,10 +153,14 @@ impl Work {
         }
     }
 
-    async fn run<T: Send + 'static>(self: Arc<Self>, role: Role, mut job: Boxed<T>) -> T {
+    async fn run<T: Send + 'static>(
+        self: Arc<Self>,
+        role: Role,
+        mut job: impl Job<T> + Unpin,
+    ) -> T {
         let in_place = poll_fn(|cx| {
             SHORT_SLICES.fetch_add(1, Relaxed);
-            let (polled, ended) = self.slice(|| job.as_mut().poll(cx));
+            let (polled, ended) = self.slice(|| Pin::new(&mut job).poll(cx));
             SHORT_SLICES.fetch_sub(1, Relaxed);
             match polled {
                 Poll::Pending if !self.is_bulk() => Poll::Pending,
@@ -172,7 +197,7 @@ impl Work {
     }
 
     fn charge(&self, used_ns: u64, now_ns: u64) {
-        let Some(Share(usage)) = &self.share else { return };
+        let Some(Share { usage, .. }) = &self.share else { return };
         let later = |until: u64| {
             let until = until.max(now_ns) + used_ns / CORES_A_CLIENT;
             Some(until.min(now_ns + 2 * AVERAGED_NS))

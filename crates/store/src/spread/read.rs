@@ -8,6 +8,7 @@ use crate::base::fetched::Answers;
 use crate::base::parts::PartSet;
 use crate::base::query::Query;
 use crate::base::{Base, Effort};
+use crate::pace::{self, Phase};
 use crate::peers::PeerId;
 use forkwood_trees::Result;
 use std::sync::Arc;
@@ -40,8 +41,10 @@ impl Remote {
             let round = Arc::new(round);
             let _closing = CloseOnDrop(&round);
             self.rounds.fetch_add(1, Relaxed);
+            let timed = pace::enter(Phase::Holders);
             self.run(base, &round, effort, deadline).await?;
-            let (answers, _wait) = round.finish();
+            let (answers, to_leave) = round.finish();
+            timed.end_round(to_leave, Duration::ZERO);
             if effort == Effort::Prefetch || answers.settled.iter().all(|&settled| settled) {
                 return Ok(answers);
             }

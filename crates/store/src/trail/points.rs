@@ -8,6 +8,7 @@ use super::plan::Siblings;
 use super::plan::Subtree;
 use super::rehash::rehash;
 use crate::block::Block;
+use crate::pace;
 use crate::record::top_level;
 use forkwood_trees::{Error, Result, TreeState};
 use futures::FutureExt;
@@ -96,6 +97,7 @@ impl Cursor {
         if self.is_hashed() {
             return Ok(());
         }
+        let _timed = pace::enter(pace::Phase::Hashing);
         let asked = Instant::now();
         // Held from here, so that it keeps the failure of whoever is waited for.
         let point = self.segment.hashes.lock().point(self.count);

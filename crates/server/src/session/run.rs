@@ -1,0 +1,89 @@
+//! Running one request's ops on the fork, and accounting for their memory and their time.
+
+use super::{Session, Stop};
+use crate::{
+    admission::Reserved,
+    batch::Batch,
+    monitor::{Kinds, Stages},
+};
+use forkwood_client::{proto::Timing, wire::ResponseBody};
+use forkwood_store::Share;
+use forkwood_trees::{Answer, Code, Op, Read, Result};
+use std::time::{Duration, Instant};
+
+/// A small request that takes this long is logged, with where its time went.
+const SLOW_REQUEST: Duration = Duration::from_millis(100);
+
+impl Session {
+    pub(super) async fn serve_batch(
+        &mut self,
+        batch: Batch,
+        mut stages: Stages,
+    ) -> Result<(ResponseBody, Reserved, Timing), Stop> {
+        let place = self.place.clone();
+        let cost = self.fork.cost_of(&batch.ops);
+        let work = place.reserve_work(batch.answers_bytes(), cost.scratch_bytes, cost.growth_bytes);
+        let decoded = Instant::now();
+        let memory = self.wait_for_memory(work).await?;
+        let started = Instant::now();
+        stages.memory_wait = started - decoded;
+        stages.arrived = stages.arrived.max(self.last_ended).min(stages.taken);
+
+        let (cpu, timeline) = self.caller.cpu.timed(started);
+        let write_was_known = batch.write_was_known;
+        let kinds = Kinds::of(&batch.ops);
+        let answers = self.run_batch(batch, &cpu).await;
+        self.last_ended = Instant::now();
+
+        let timing = stages.timing(&timeline, self.last_ended);
+        self.node.timings.split.add(&timing);
+        self.node.timings.ran_on_fork(self.fork.base().number, kinds, started, self.last_ended);
+        self.node.counters.refusals.count_among(&answers);
+        if self.last_ended - stages.arrived >= SLOW_REQUEST && !memory.is_large() {
+            self.log_slow(answers.len(), &timing);
+        }
+        Ok((ResponseBody::Answers { answers, write_was_known }, memory, timing))
+    }
+
+    async fn run_batch(&mut self, mut batch: Batch, cpu: &Share) -> Vec<Result<Answer>> {
+        let reads = batch.reads();
+        let changes = batch.ops.len() - reads;
+        self.node.counters.count_ops(reads, changes);
+        let runnable = self.doubt.as_mut().map_or(batch.ops.len(), |d| d.runnable(&batch.ops));
+        let mut ops = std::mem::take(&mut batch.ops);
+        ops.truncate(runnable);
+        let has_finished = matches!(ops.last(), Some(Op::Read(Read::Roots)));
+        let changes_at: Vec<_> = (0..ops.len()).filter(|at| ops[*at].is_change()).collect();
+        let bytes_before = self.fork.bytes();
+        let mut answers = self.fork.run_as(cpu, ops).await;
+        if changes > 0 {
+            let grown_bytes = self.fork.bytes().saturating_sub(bytes_before);
+            self.place.note_growth(grown_bytes, self.fork.all_forks_bytes());
+        }
+        if batch.has_refusals() || changes_at.iter().any(|at| answers[*at].is_err()) {
+            self.last_refusal = self.last_run + 1;
+        }
+        self.busy.ran(has_finished);
+        let frozen = "the fork is frozen until the outcome of its commit is known";
+        answers.resize_with(reads + changes, || Err(Code::Unavailable.because(frozen)));
+        batch.with_refusals(answers)
+    }
+
+    fn log_slow(&self, ops: usize, timing: &Timing) {
+        let Some(unlogged) = self.node.counters.slow_request_lines.admit() else { return };
+        let ms = |ns: u64| ns / 1_000_000;
+        tracing::info!(
+            client = self.caller.account.name,
+            ops,
+            total_ms = ms(timing.total_ns),
+            core_wait_ms = ms(timing.core_wait_ns),
+            memory_wait_ms = ms(timing.memory_wait_ns),
+            lookups_ms = ms(timing.lookups_ns),
+            hashing_ms = ms(timing.hashing_ns),
+            holders_ms = ms(timing.holders_ns),
+            holder_rounds = timing.holder_rounds,
+            unlogged,
+            "a request was slow"
+        );
+    }
+}
