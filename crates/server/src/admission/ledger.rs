@@ -82,6 +82,8 @@ pub(crate) struct Held {
     counts: [u64; 3],
     /// Forks' changes. What several forks share counts once.
     pub changes_bytes: u64,
+    /// The part of that which was noted since the last count began.
+    uncounted_bytes: u64,
 }
 
 impl Held {
@@ -127,6 +129,8 @@ pub(crate) struct Ledger {
     sizes: Sizes,
     /// What the server takes from the account for itself, such as the window's index.
     pub server_bytes: u64,
+    /// The part of the changes of all forks that no later request can have caused.
+    attributed_bytes: u64,
     everyone: Held,
     readers: Held,
     clients: HashMap<ClientId, Held>,
@@ -141,6 +145,7 @@ impl Ledger {
         Self {
             sizes,
             server_bytes: 0,
+            attributed_bytes: 0,
             everyone: Held::default(),
             readers: Held::default(),
             clients: HashMap::new(),
@@ -375,20 +380,41 @@ impl Ledger {
     /// Notes that a request has added at most `bytes` to a client's changes, and that the store
     /// now holds `all_bytes` of them. Work that another fork had done already adds nothing.
     pub fn note_growth(&mut self, client: ClientId, bytes: u64, all_bytes: u64) {
-        let bytes = bytes.min(all_bytes.saturating_sub(self.everyone.changes_bytes));
-        self.change(client, |held| held.changes_bytes += bytes);
+        let bytes = bytes.min(all_bytes.saturating_sub(self.attributed_bytes));
+        self.attributed_bytes = all_bytes.min(self.attributed_bytes + bytes);
+        self.change(client, |held| {
+            held.changes_bytes += bytes;
+            held.uncounted_bytes += bytes;
+        });
         self.everyone.changes_bytes = all_bytes;
+    }
+
+    /// Call it before counting for [`Ledger::set_changes`], which may miss what is noted meanwhile.
+    pub fn begin_count(&mut self) {
+        for held in self.clients.values_mut().chain([&mut self.readers, &mut self.everyone]) {
+            held.uncounted_bytes = 0;
+        }
     }
 
     /// Replaces the estimates of [`Ledger::note_growth`] with a count.
     pub fn set_changes(&mut self, bytes: &HashMap<Level, u64>) {
-        let at = |level| bytes.get(&level).copied().unwrap_or(0);
-        self.everyone.changes_bytes = at(Level::Everyone);
-        self.readers.changes_bytes = at(Level::Readers);
+        let set = |level, held: &mut Held| {
+            held.changes_bytes = bytes.get(&level).unwrap_or(&0) + held.uncounted_bytes;
+        };
+        set(Level::Everyone, &mut self.everyone);
+        set(Level::Readers, &mut self.readers);
         self.clients.retain(|client, held| {
-            held.changes_bytes = at(Level::Client(*client));
+            set(Level::Client(*client), held);
             *held != Held::default()
         });
+        // A write that is running is in the store's total, and is not yet any client's.
+        let all_bytes = self.everyone.changes_bytes;
+        self.attributed_bytes = match self.everyone.bytes_for(Use::Work) {
+            0 => all_bytes,
+            work_bytes => {
+                self.attributed_bytes.clamp(all_bytes.saturating_sub(work_bytes), all_bytes)
+            }
+        };
     }
 
     /// Lowers the limits to `bytes` below what is held, when the process is larger than counted.

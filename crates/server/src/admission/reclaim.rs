@@ -36,6 +36,7 @@ type Forks = Vec<(Arc<LiveFork>, Vec<(usize, u64)>)>;
 
 fn round(node: &Node) {
     node.memory.sample();
+    node.admission.ledger.lock().begin_count();
     let store = node.replica.store().ok();
     let with_holdings = |fork: Arc<LiveFork>| {
         let holdings = fork.watcher.holdings().iter().map(|it| (it.id, it.bytes)).collect();

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 /// A saved cursor for each tree.
 pub(super) const CHECKPOINT_BYTES: u64 = 1024;
 /// An appended leaf, once it is written and hashed.
-pub(super) const LEAF_BYTES: u64 = 360;
+pub(super) const LEAF_BYTES: u64 = 380;
 /// A new key and its low leaf, with a dozen levels of hashes to themselves.
 const KEY_BYTES: u64 = 1200;
 /// The copies of an item's changes, and their plan, while they are hashed.

@@ -7,6 +7,9 @@ use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+/// A request that adds this much has its holdings counted before the next can take them away.
+const MUCH_GROWTH_BYTES: u64 = 1 << 20;
+
 /// Observes a fork, or ends it, while something else is running it.
 #[derive(Clone)]
 pub struct ForkWatcher(Arc<Shared>);
@@ -126,8 +129,9 @@ impl ForkWatcher {
     pub(super) fn put_back(&self, state: State) {
         let mut slot = self.0.slot.lock();
         if slot.lost.is_none() {
+            let has_grown_much = state.bytes() > slot.bytes + MUCH_GROWTH_BYTES;
             (slot.bytes, slot.last_use) = (state.bytes(), Instant::now());
-            if std::mem::take(&mut slot.holdings_are_wanted) {
+            if std::mem::take(&mut slot.holdings_are_wanted) || has_grown_much {
                 slot.holdings = state.holdings();
             }
             slot.state = Some(state);

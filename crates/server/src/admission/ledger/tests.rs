@@ -109,6 +109,7 @@ fn the_client_that_holds_the_most_gives_way() {
     let levels = [Level::Client(FIRST), Level::Readers, Level::Everyone];
     let mut changes = HashMap::from(levels.map(|at| (at, ledger.held(at).changes_bytes - bytes)));
     changes.insert(Level::Client(SECOND), ledger.held(Level::Client(SECOND)).changes_bytes);
+    ledger.begin_count();
     ledger.set_changes(&changes);
     assert_eq!(ledger.review(Instant::now()), []);
     assert_eq!(answer(&mut ledger, modest), Some(Ok(())));
@@ -132,6 +133,24 @@ fn following_another_fork_adds_nothing() {
     ledger.note_growth(FIRST, 30 * MIB, 30 * MIB);
     ledger.note_growth(SECOND, 30 * MIB, 30 * MIB);
     assert_eq!(ledger.held(Level::Readers).changes_bytes, 30 * MIB);
+}
+
+#[test]
+fn a_count_in_the_middle_of_a_write_loses_none_of_it() {
+    for is_noted_first in [false, true] {
+        let mut ledger = ledger();
+        ledger.take(&write(FIRST, 30 * MIB)).unwrap();
+        ledger.begin_count();
+        let halfway = HashMap::from([(Level::Everyone, 15 * MIB)]);
+        if is_noted_first {
+            ledger.note_growth(FIRST, 30 * MIB, 30 * MIB);
+            ledger.set_changes(&halfway);
+        } else {
+            ledger.set_changes(&halfway);
+            ledger.note_growth(FIRST, 30 * MIB, 30 * MIB);
+        }
+        assert_eq!(ledger.held(Level::Client(FIRST)).changes_bytes, 30 * MIB);
+    }
 }
 
 #[test]
