@@ -73,14 +73,7 @@ impl Map {
     /// Starts the byte's way from memory to the processor's cache. Never faults.
     #[inline]
     pub(crate) fn hint(&self, offset: usize) {
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: a prefetch is only a hint, and is allowed for any address.
-        unsafe {
-            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-            _mm_prefetch::<_MM_HINT_T0>(self.as_ptr().wrapping_add(offset).cast());
-        }
-        #[cfg(not(target_arch = "x86_64"))]
-        let _ = offset;
+        hint(self.as_ptr().wrapping_add(offset));
     }
 
     /// Whether the page was in memory a moment ago. Mostly one load and no system call.
@@ -134,6 +127,19 @@ impl Map {
     fn bytes_of(&self, pages: &Range<usize>) -> Range<usize> {
         pages.start * PAGE_BYTES..self.len().min(pages.end * PAGE_BYTES)
     }
+}
+
+/// Starts the way of any address from memory to the processor's cache. Never faults.
+#[inline]
+pub(crate) fn hint<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch is only a hint, and is allowed for any address.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(address.cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = address;
 }
 
 /// Queues reads of whichever of `bytes` are mapped and cold. A copy would wait for each page in turn.

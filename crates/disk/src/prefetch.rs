@@ -44,6 +44,12 @@ impl Prefetch {
         }
     }
 
+    /// Starts the way of something that is not mapped from memory to the processor's cache.
+    #[inline]
+    pub fn hint<T>(value: &T) {
+        crate::map::hint(value);
+    }
+
     fn add_cold(&mut self, map: &Map, page: usize) {
         match self.cold.last_mut().filter(|(last, _)| last.is(map)) {
             Some((_, pages)) if pages.contains(&page) => {}

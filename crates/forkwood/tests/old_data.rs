@@ -100,6 +100,14 @@ fn serves_the_released_answers(layout: &str) {
     let dirs: Vec<String> = (1..=count).map(|id| format!("{layout}/node-{id}")).collect();
     let addresses: Vec<String> = dirs.iter().flat_map(|_| free_addresses::<1>()).collect();
     move_to_addresses(&shell, &dirs, &addresses);
+    for (dir, id) in dirs.iter().zip(1..) {
+        // A whole base needs no change to its config, so its first start can do the rest.
+        if shell.read(&format!("{dir}/server.toml")).contains("[spread]") || id == 2 {
+            let output = shell.output(&format!("upgrade --config {dir}/server.toml"), b"");
+            let must_copy = String::from_utf8(output.stderr).unwrap().contains("copy the state");
+            assert!(output.status.success() || (layout == "hollow" && must_copy), "{dir}");
+        }
+    }
     let mut servers: Vec<_> = dirs.iter().map(|dir| shell.serve(dir)).collect();
 
     shell.write("client.toml", format!("servers = {addresses:?}"));

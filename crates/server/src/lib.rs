@@ -8,6 +8,7 @@ mod batch;
 mod blocks;
 mod calls;
 mod config;
+mod config_upgrade;
 mod cork;
 pub mod credentials;
 mod crowding;
@@ -36,5 +37,6 @@ mod upkeep;
 mod writes;
 
 pub use config::{Limits, ServerConfig};
+pub use config_upgrade::upgrade_config;
 pub use forkwood_replica::{Member, Role, ServerId};
 pub use serve::{found, serve};

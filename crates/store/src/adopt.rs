@@ -1,19 +1,20 @@
-//! Turning a hashed view into the body of a layer, without hashing anything.
+//! Turning a hashed view into the body of a layer. Only the changed leaves are hashed again.
 
 use crate::block::{Block, Groups};
 use crate::layer::digest::LayerDigest;
 use crate::layer::write::TreeBody;
-use crate::pace;
+use crate::pace::{self, Pace};
 use crate::record;
 use crate::trail::{Change, Cursor};
 use crate::view::View;
 use bytes::Bytes;
-use forkwood_trees::{Error, Leaf, LeafIndex, Result, TreeKind, TreeState};
+use forkwood_trees::{Error, Field, Leaf, LeafIndex, Result, TreeHasher, TreeKind, TreeState};
 use futures::future::try_join_all;
 use std::convert::Infallible;
 use std::sync::Arc;
 
 const GROUPS_PER_JOB: usize = 1024;
+const HASHES_PER_STEP: usize = 64;
 
 /// The body of a layer whose block has no number yet.
 pub(crate) struct Draft {
@@ -56,7 +57,7 @@ impl View {
 
 /// `old` has the groups that `cursor` touched, as they are in `block`.
 pub(crate) async fn tree_body(
-    block: &Block,
+    block: &Arc<Block>,
     cursor: Cursor,
     state: TreeState,
     old: Arc<Groups>,
@@ -70,9 +71,12 @@ pub(crate) async fn tree_body(
         let groups = by_group(&changes[start..], kind).take(GROUPS_PER_JOB);
         let span = start..start + groups.map(<[_]>::len).sum::<usize>();
         start = span.end;
-        let (changes, old) = (changes.clone(), old.clone());
+        let (block, changes, old, tree) =
+            (block.clone(), changes.clone(), old.clone(), cursor.tree);
         jobs.push(async move {
-            Ok::<_, Infallible>(changed_groups(kind, old_size, &old, &changes[span]))
+            Ok::<_, Infallible>(
+                changed_groups(block.hasher(tree), old_size, &old, &changes[span]).await,
+            )
         });
     }
     let Ok(done) = pace::in_parallel(jobs).await;
@@ -94,32 +98,47 @@ fn by_group(changes: &[Change], kind: TreeKind) -> impl Iterator<Item = &[Change
 
 /// The positions and records of the groups that differ from the block's. Leaving out those that
 /// were written back as they were makes a layer depend on the state alone, not on the way to it.
-fn changed_groups(
-    kind: TreeKind,
+async fn changed_groups(
+    hasher: &TreeHasher,
     old_size: u64,
     old: &Groups,
     changes: &[Change],
 ) -> (Vec<u64>, Bytes) {
+    let (kind, mut pace) = (hasher.kind(), Pace::new());
+    let mut new_hashes = Vec::with_capacity(changes.len());
+    for changes in changes.chunks(HASHES_PER_STEP) {
+        pace.breathe().await;
+        new_hashes
+            .extend(hasher.leaves(&changes.iter().map(|change| change.leaf).collect::<Vec<_>>()));
+    }
+    let mut new_hashes = new_hashes.into_iter();
+
     let (width, group_bytes) = (record::group_leaves(kind), record::group_bytes(kind));
     let mut positions = Vec::new();
     let mut records = Vec::with_capacity(changes.len().min(GROUPS_PER_JOB) * group_bytes);
     let mut leaves = vec![Leaf::EMPTY; width];
+    let mut hashes = vec![Field::ZERO; width];
     for changes in by_group(changes, kind) {
         let position = changes[0].index / width as u64;
         if position * (width as u64) < old_size {
-            leaves.copy_from_slice(old.get(position, width).expect("touched groups were read"));
+            let (old_leaves, old_hashes) =
+                old.get(position, width).expect("touched groups were read");
+            leaves.copy_from_slice(old_leaves);
+            hashes.copy_from_slice(old_hashes);
         } else {
             leaves.fill(Leaf::EMPTY);
+            hashes.fill(Field::ZERO);
         }
         let mut differs = false;
-        for change in changes {
+        for (change, hash) in changes.iter().zip(&mut new_hashes) {
+            hashes[change.index as usize % width] = hash;
             let before = std::mem::replace(&mut leaves[change.index as usize % width], change.leaf);
             differs |= change.index >= old_size || before != change.leaf;
         }
         if differs {
             let start = records.len();
             records.resize(start + group_bytes, 0);
-            record::encode_group(kind, position, &leaves, &mut records[start..]);
+            record::encode_group(kind, position, &leaves, &hashes, &mut records[start..]);
             positions.push(position);
         }
     }

@@ -1,8 +1,11 @@
-//! The two stored records, which layers and the base share byte for byte.
+//! The two stored records, which layers, the base and servers' replies share.
 //!
 //! A record is both the unit of checksumming and the unit of copy-on-write. Folding therefore
-//! overwrites only whole records that no valid view reads, and doing it twice does no harm.
-//! Each checksum covers the record's position too, so a misplaced write cannot pass.
+//! changes only whole records that no valid view reads, and doing it twice does no harm.
+//!
+//! In its *portable* form a record's checksum covers its content and its position, and is the same
+//! on every server. In a file the checksum also has a [`Mask`], which ties it to that file and to
+//! its age, so that neither a misplaced write nor a lost one can pass.
 
 use forkwood_trees::{Code, Error, Field, Leaf, LeafIndex, Result, TreeKind};
 use serde::{Deserialize, Serialize};
@@ -10,7 +13,7 @@ use serde::{Deserialize, Serialize};
 const MIN_TOP_LEVEL: u8 = group_level(TreeKind::AppendOnly);
 pub const CHECKSUM_BYTES: usize = 4;
 pub const NODE_BYTES: usize = 32 + CHECKSUM_BYTES;
-pub const MAX_GROUP_BYTES: usize = group_bytes(TreeKind::AppendOnly);
+pub const MAX_GROUP_BYTES: usize = group_bytes(TreeKind::IndexedMap);
 const INDEX_BYTES: usize = 5;
 
 /// A node's place in its tree. Leaves are level 0.
@@ -32,9 +35,9 @@ impl NodeAt {
     }
 }
 
-/// The lowest stored level. The hashes below it are recomputed from a group of leaves. Every write
-/// to an indexed tree does that for an old group, so those are small; an append-only tree's old
-/// groups are never written, so they are large, which saves the disk that the others spend.
+/// The lowest stored level. The nodes below it are recomputed from the hashes in a group of leaves.
+/// Every write to an indexed tree does that for an old group, so those are small; an append-only
+/// tree's old groups are never written, so they are large, which saves the disk that the others spend.
 #[inline]
 pub const fn group_level(kind: TreeKind) -> u8 {
     if matches!(kind, TreeKind::AppendOnly) { 4 } else { 2 }
@@ -51,6 +54,81 @@ pub fn top_level(size: u64) -> u8 {
     (size.next_power_of_two().trailing_zeros() as u8).max(MIN_TOP_LEVEL)
 }
 
+/// What a file's checksums are combined with, by exclusive or.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mask(pub u32);
+
+impl Mask {
+    pub const NONE: Self = Self(0);
+
+    /// Puts the mask on the checksum at the end of `record`, or takes it off.
+    #[inline]
+    pub fn apply(self, record: &mut [u8]) {
+        if let Some(sum) = record.last_chunk_mut() {
+            *sum = (u32::from_le_bytes(*sum) ^ self.0).to_le_bytes();
+        }
+    }
+
+    /// The mask under which the checksum at the end of `record` holds, for this `salt`.
+    #[inline]
+    fn found_on(record: &[u8], salt: u64) -> Option<(&[u8], Self)> {
+        let (body, sum) = record.split_last_chunk()?;
+        Some((body, Self(u32::from_le_bytes(*sum) ^ u32::from_le_bytes(checksum(body, salt)))))
+    }
+
+    /// The body of a sealed record, if its checksum holds under this mask.
+    #[inline]
+    pub fn open(self, record: &[u8], salt: u64) -> Option<&[u8]> {
+        Self::found_on(record, salt).and_then(|(body, found)| (found == self).then_some(body))
+    }
+
+    /// The mask on the whole record at this place. A group counts as level 0.
+    #[inline]
+    pub fn of_record(at: NodeAt, record: &[u8]) -> Self {
+        Self::found_on(record, at.salt()).expect("a record ends with its checksum").1
+    }
+}
+
+impl std::ops::BitXor for Mask {
+    type Output = Self;
+
+    #[inline]
+    fn bitxor(self, other: Self) -> Self {
+        Self(self.0 ^ other.0)
+    }
+}
+
+/// A record as a file has it.
+#[derive(Clone, Copy)]
+pub struct Masked<'a> {
+    pub bytes: &'a [u8],
+    pub mask: Mask,
+}
+
+impl<'a> Masked<'a> {
+    pub fn portable(bytes: &'a [u8]) -> Self {
+        Self { bytes, mask: Mask::NONE }
+    }
+
+    pub fn to_portable(self) -> Vec<u8> {
+        let mut bytes = self.bytes.to_vec();
+        self.mask.apply(&mut bytes);
+        bytes
+    }
+
+    #[inline]
+    pub fn node(self, at: NodeAt) -> Result<Field> {
+        let body = self.mask.open(self.bytes, at.salt());
+        Ok(field(body.ok_or_else(|| damaged(format!("{at:?}")))?))
+    }
+
+    #[inline]
+    pub fn group(self, kind: TreeKind, group: u64) -> Result<Group<'a>> {
+        let body = self.mask.open(self.bytes, NodeAt { level: 0, position: group }.salt());
+        Ok(Group { kind, bytes: body.ok_or_else(|| damaged(format!("leaf group {group}")))? })
+    }
+}
+
 pub fn encode_node(at: NodeAt, hash: Field) -> [u8; NODE_BYTES] {
     let mut record = [0; NODE_BYTES];
     record[..32].copy_from_slice(hash.as_bytes());
@@ -60,7 +138,7 @@ pub fn encode_node(at: NodeAt, hash: Field) -> [u8; NODE_BYTES] {
 
 #[inline]
 pub fn decode_node(at: NodeAt, record: &[u8]) -> Result<Field> {
-    Ok(field(open(record, at.salt()).ok_or_else(|| damaged(format!("{at:?}")))?))
+    Masked::portable(record).node(at)
 }
 
 #[inline]
@@ -68,17 +146,27 @@ pub const fn group_bytes(kind: TreeKind) -> usize {
     group_leaves(kind) * leaf_bytes(kind) + CHECKSUM_BYTES
 }
 
-/// Fills `record`, which is [`group_bytes`] long. Positions past `leaves` are empty.
-pub fn encode_group(kind: TreeKind, group: u64, leaves: &[Leaf], record: &mut [u8]) {
+/// Fills `record`, which is [`group_bytes`] long. Positions past `leaves` are empty. `hashes` are
+/// those of the leaves.
+pub fn encode_group(
+    kind: TreeKind,
+    group: u64,
+    leaves: &[Leaf],
+    hashes: &[Field],
+    record: &mut [u8],
+) {
+    assert_eq!(leaves.len(), hashes.len(), "each leaf comes with its hash");
     record.fill(0);
-    for (leaf, bytes) in leaves.iter().zip(record.chunks_exact_mut(leaf_bytes(kind))) {
+    let slots = record.chunks_exact_mut(leaf_bytes(kind));
+    for ((leaf, hash), bytes) in leaves.iter().zip(hashes).zip(slots) {
         bytes[..32].copy_from_slice(leaf.key.as_bytes());
         if kind.is_indexed() {
             bytes[32..64].copy_from_slice(leaf.next_key.as_bytes());
             bytes[64..69].copy_from_slice(&leaf.next_index.0.to_le_bytes()[..INDEX_BYTES]);
+            bytes[leaf_bytes(kind) - 32..].copy_from_slice(hash.as_bytes());
         }
         if kind == TreeKind::IndexedMap {
-            bytes[69..].copy_from_slice(leaf.value.as_bytes());
+            bytes[69..101].copy_from_slice(leaf.value.as_bytes());
         }
     }
     seal(record, NodeAt { level: 0, position: group }.salt());
@@ -94,8 +182,7 @@ pub struct Group<'a> {
 impl<'a> Group<'a> {
     #[inline]
     pub fn decode(kind: TreeKind, group: u64, record: &'a [u8]) -> Result<Self> {
-        let bytes = open(record, NodeAt { level: 0, position: group }.salt());
-        Ok(Self { kind, bytes: bytes.ok_or_else(|| damaged(format!("leaf group {group}")))? })
+        Masked::portable(record).group(kind, group)
     }
 
     /// A group that is all padding.
@@ -107,18 +194,30 @@ impl<'a> Group<'a> {
     #[inline]
     pub fn leaf(&self, index: u64) -> Leaf {
         let offset = index as usize & (group_leaves(self.kind) - 1);
-        let bytes = &self.bytes[offset * leaf_bytes(self.kind)..];
+        Self::parse_leaf(self.kind, &self.bytes[offset * leaf_bytes(self.kind)..])
+    }
+
+    /// The leaf at the start of `bytes`.
+    #[inline]
+    pub fn parse_leaf(kind: TreeKind, bytes: &[u8]) -> Leaf {
         let mut leaf = Leaf { key: field(bytes), ..Leaf::EMPTY };
-        if self.kind.is_indexed() {
+        if kind.is_indexed() {
             let mut index = [0; 8];
             index[..INDEX_BYTES].copy_from_slice(&bytes[64..69]);
             leaf.next_key = field(&bytes[32..]);
             leaf.next_index = LeafIndex(u64::from_le_bytes(index));
         }
-        if self.kind == TreeKind::IndexedMap {
+        if kind == TreeKind::IndexedMap {
             leaf.value = field(&bytes[69..]);
         }
         leaf
+    }
+
+    /// The stored hash of the leaf with this index. An append-only tree's leaf is its own hash.
+    #[inline]
+    pub fn leaf_hash(&self, index: u64) -> Field {
+        let offset = index as usize & (group_leaves(self.kind) - 1);
+        field(&self.bytes[(offset + 1) * leaf_bytes(self.kind) - 32..])
     }
 
     /// Fills the `place`th run of [`group_leaves`] leaves.
@@ -126,6 +225,14 @@ impl<'a> Group<'a> {
         let width = group_leaves(self.kind);
         for (leaf, offset) in leaves[place * width..][..width].iter_mut().zip(0..) {
             *leaf = self.leaf(offset);
+        }
+    }
+
+    /// [`Group::copy_to`] for the leaves' stored hashes.
+    pub fn copy_hashes_to(&self, hashes: &mut [Field], place: usize) {
+        let width = group_leaves(self.kind);
+        for (hash, offset) in hashes[place * width..][..width].iter_mut().zip(0..) {
+            *hash = self.leaf_hash(offset);
         }
     }
 }
@@ -145,8 +252,7 @@ pub fn sealed(body: &[u8]) -> Vec<u8> {
 /// The body of a sealed record, if its checksum holds.
 #[inline]
 pub fn open(record: &[u8], salt: u64) -> Option<&[u8]> {
-    let (body, sum) = record.split_last_chunk::<CHECKSUM_BYTES>()?;
-    (checksum(body, salt) == *sum).then_some(body)
+    Mask::NONE.open(record, salt)
 }
 
 #[inline]
@@ -158,8 +264,8 @@ fn checksum(body: &[u8], salt: u64) -> [u8; CHECKSUM_BYTES] {
 const fn leaf_bytes(kind: TreeKind) -> usize {
     match kind {
         TreeKind::AppendOnly => 32,
-        TreeKind::IndexedSet => 64 + INDEX_BYTES,
-        TreeKind::IndexedMap => 96 + INDEX_BYTES,
+        TreeKind::IndexedSet => 96 + INDEX_BYTES,
+        TreeKind::IndexedMap => 128 + INDEX_BYTES,
     }
 }
 

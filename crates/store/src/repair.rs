@@ -153,7 +153,7 @@ impl Inner {
         }
         if let Some(bytes) = newest_change(&self.chain, &shelf, tree, record, shelf.folded, as_of)?
         {
-            return Ok((as_of, Bytes::copy_from_slice(bytes)));
+            return Ok((as_of, bytes.into()));
         }
         if !record.is_stored(layout.kind, header(&self.chain, shelf.folded)?.trees[tree.at()].size)
         {
@@ -193,14 +193,14 @@ pub(crate) fn pull_layer(
 }
 
 /// The record in the newest layer that has it, among `through` and its ancestors after `after`.
-fn newest_change<'s>(
+fn newest_change(
     chain: &RwLock<Chain>,
-    shelf: &'s Shelf,
+    shelf: &Shelf,
     tree: TreeId,
     record: Record,
     after: BlockNumber,
     through: BlockNumber,
-) -> Result<Option<&'s [u8]>> {
+) -> Result<Option<Vec<u8>>> {
     let mut block = header(chain, through)?.number;
     while block > after {
         let lacking = || Code::Unavailable.because(format!("layer {block} is not at hand"));

@@ -16,6 +16,7 @@ type Pace<'a> = &'a mut dyn FnMut(u64) -> Result<()>;
 impl Forest {
     /// One pass. It blocks.
     pub fn scrub(&self, pace: Pace) -> Result<()> {
+        self.base.mend_manifests();
         let blocks: Vec<_> = self.shelf.load().layers.keys().copied().collect();
         for block in blocks {
             let Some(layer) = self.shelf.load().layers.get(&block).cloned() else { continue };

@@ -40,6 +40,7 @@ impl Harm {
 }
 
 /// The files under a directory, as they were once. It holds them in memory.
+#[derive(PartialEq, Eq)]
 pub struct Moment {
     root: PathBuf,
     files: BTreeMap<PathBuf, Vec<u8>>,

@@ -20,6 +20,7 @@ mod run;
 mod serve;
 mod status;
 mod timings;
+pub mod upgrade;
 mod verify;
 
 pub use bench::start_seeded;
@@ -70,6 +71,8 @@ pub enum Command {
     Admin(admin::Command),
     /// Check every hash, link and index entry of a stopped server against its roots
     Verify(verify::Args),
+    /// Bring a stopped server's config and data up from an earlier release
+    Upgrade(upgrade::Args),
     /// Copy a running cluster's state into a directory, and verify it
     Backup(backup::Args),
     /// Make a verified data directory from a backup
@@ -105,6 +108,7 @@ impl Command {
             Self::Issue(command) => command.run(),
             Self::Admin(command) => command.run().await,
             Self::Verify(args) => args.run(),
+            Self::Upgrade(args) => args.run(),
             Self::Backup(args) => args.run().await,
             Self::Restore(args) => args.run(),
             Self::Export(args) => args.run().await,

@@ -25,6 +25,7 @@ pub enum Fork {
 
 impl Target {
     pub fn embedded(dir: &Path) -> Result<Self> {
+        crate::commands::upgrade::upgrade(dir)?;
         let store = Store::open(dir, Options::default())?;
         Ok(Self::Embedded { replicated: !store.stamp().is_empty(), store })
     }

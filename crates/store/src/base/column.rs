@@ -1,21 +1,22 @@
 //! One file of records: read through a mapping, and patched in place.
 
+use super::ages::{FileSalt, PageAges, Salt};
+use super::file_layout::FileLayout;
 use arc_swap::{ArcSwap, Guard};
-use forkwood_disk::{File, Map, PAGE_BYTES, Prefetch};
+use forkwood_disk::{File, Map, PAGE_BYTES};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{io, sync::Arc};
 
-/// Patches whose pages are fetched together.
-const PATCHES_AT_ONCE: usize = 4096;
 /// Linux caches a write in one piece of memory, and each later patch to that piece costs time in
 /// proportion to its size. So no write is larger than this.
-const MAX_WRITE_BYTES: usize = 32 << 10;
-
-/// Bytes for an offset.
-pub type Patch<'a> = (usize, &'a [u8]);
+pub const MAX_WRITE_BYTES: usize = 32 << 10;
 
 pub struct ColumnFile {
     pub file: File,
+    pub layout: FileLayout,
+    pub salt: FileSalt,
+    /// As at the last finished fold.
+    pub ages: PageAges,
     map: ArcSwap<Map>,
     /// Of `map`, and cheaper to ask.
     is_empty: AtomicBool,
@@ -56,9 +57,16 @@ pub fn write_stretch(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
 }
 
 impl ColumnFile {
-    pub fn new(file: File) -> io::Result<Self> {
+    pub fn new(file: File, layout: FileLayout, salt: Salt) -> io::Result<Self> {
         let map = file.map_growing(None)?;
-        Ok(Self { is_empty: map.is_empty().into(), map: ArcSwap::from_pointee(map), file })
+        Ok(Self {
+            file,
+            layout,
+            salt: salt.of_file(layout.part, layout.layout.tree, layout.column),
+            ages: PageAges::default(),
+            is_empty: map.is_empty().into(),
+            map: ArcSwap::from_pointee(map),
+        })
     }
 
     #[inline]
@@ -76,46 +84,15 @@ impl ColumnFile {
         self.map.load()
     }
 
+    /// [`ColumnFile::map`] for a long use.
+    pub fn shared_map(&self) -> Arc<Map> {
+        self.map.load_full()
+    }
+
     /// Shows readers what was written past the old end.
     pub fn remap(&self) -> io::Result<()> {
         self.map.store(Arc::new(self.file.map_growing(Some(&self.map()))?));
         self.is_empty.store(self.map().is_empty(), Ordering::Release);
         Ok(())
-    }
-
-    /// Writes patches that ascend and do not overlap, and returns the bytes of the pages touched.
-    ///
-    /// Patches that share a page go in one write, with the old bytes between them. Those stay the
-    /// same for a reader and in a torn write, provided that no one else is writing.
-    pub fn patch(&self, patches: &[Patch]) -> io::Result<u64> {
-        if patches.is_empty() {
-            return Ok(0);
-        }
-        let (old, mut buffer, mut pages) = (self.map.load_full(), Vec::new(), 0);
-        for patches in patches.chunks(PATCHES_AT_ONCE) {
-            // Left to itself, the kernel would read each cold page only when it is written.
-            let mut prefetch = Prefetch::new();
-            patches.iter().for_each(|&(at, bytes)| prefetch.want(&old, at..at + bytes.len()));
-            prefetch.wait_blocking()?;
-
-            let share_a_page = |&(before, bytes): &Patch, &(at, _): &Patch| {
-                (before + bytes.len()) / PAGE_BYTES == at / PAGE_BYTES
-                    && before / MAX_WRITE_BYTES == at / MAX_WRITE_BYTES
-            };
-            for run in patches.chunk_by(share_a_page) {
-                let start = run[0].0;
-                buffer.clear();
-                for &(at, bytes) in run {
-                    let between = (start + buffer.len()).min(old.len())..at.min(old.len());
-                    buffer.extend_from_slice(&old[between]);
-                    buffer.resize(at - start, 0);
-                    buffer.extend_from_slice(bytes);
-                }
-                self.file.write_at(&buffer, start as u64)?;
-                pages += (start + buffer.len()).div_ceil(PAGE_BYTES) - start / PAGE_BYTES;
-            }
-        }
-        self.remap()?;
-        Ok((pages * PAGE_BYTES) as u64)
     }
 }

@@ -5,10 +5,13 @@
 
 use super::layout::{Layout, STRIPE_LEVEL, STRIPE_TILES};
 use super::part::Part;
+use super::part_fold::PartFold;
+use super::records::Changes;
 use super::short::Padding;
 use super::{Base, PartId};
 use crate::layer::Layer;
-use forkwood_trees::{BlockNumber, Result};
+use crate::record::Masked;
+use forkwood_trees::{BlockNumber, Code, Result};
 use std::collections::BTreeMap;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
@@ -62,52 +65,63 @@ impl Base {
         let behind = |part: &&Part| part.folding().folded < last.number();
         let parts: Vec<&Part> = parts.into_iter().map(Arc::as_ref).filter(behind).collect();
 
-        parts.iter().try_for_each(|part| part.start(last.number()))?;
+        if parts.is_empty() {
+            return Ok(());
+        }
+        let folds = parts.iter().map(|part| PartFold::start(part, last.number()));
+        let mut folds = folds.collect::<Result<Vec<_>>>()?;
         for layout in self.layouts.iter() {
-            step.iter().try_for_each(|layer| self.write_records(&parts, layout, layer))?;
+            self.write_records(&mut folds, layout, step)?;
             if parts.iter().any(|part| part.id != PartId::TOP) {
                 self.fold_keys(layout, step)?;
             }
         }
         parts.iter().try_for_each(|part| part.sync())?;
-        parts.iter().try_for_each(|part| {
-            part.save(|manifest| {
-                manifest.folding.folded = last.number();
-                manifest.sizes = last.trees().map(|tree| last.size(tree)).collect();
-            })
-        })
+        let sizes: Vec<u64> = last.trees().map(|tree| last.size(tree)).collect();
+        folds.into_iter().try_for_each(|fold| fold.finish(sizes.clone()))
     }
 
-    fn write_records(&self, parts: &[&Part], layout: &Layout, layer: &Layer) -> Result<()> {
-        let lacking = parts.iter().filter(|part| part.folding().folded < layer.number());
-        let mut shares: BTreeMap<PartId, (&Part, Vec<_>)> =
-            lacking.map(|&part| (part.id, (part, Vec::new()))).collect();
-        if shares.is_empty() {
-            return Ok(());
-        }
-        let only_top = shares.keys().all(|&id| id == PartId::TOP);
+    /// Writes the newest version that `step` has of each of one tree's records.
+    fn write_records(&self, folds: &mut [PartFold], layout: &Layout, step: Layers) -> Result<()> {
+        let only_top = folds.iter().all(|fold| fold.part.id == PartId::TOP);
         let (tree, lowest) = (layout.tree, if only_top { STRIPE_LEVEL } else { 0 });
+        let lacks = |part: &Part, layer: &Layer| part.folding().folded < layer.number();
 
-        let Padding { short_tiles, records } =
-            Padding::of(layout.kind, layer.added(tree), &layer.positions(tree)?);
-        let records = records.into_iter().filter(|r| r.subtree(layout.kind).level >= lowest);
-        let padding: Vec<_> = records.map(|r| (r, self.top.padding(layout, r))).collect();
-        let padding = padding.iter().map(|(record, bytes)| Ok((*record, &bytes[..])));
-        for found in layer.records(tree, lowest).chain(padding) {
-            let (record, bytes) = found?;
-            if let Some((_, share)) = shares.get_mut(&layout.locate(record).part) {
-                share.push((record, bytes));
+        let (mut paddings, mut written) = (Vec::new(), 0);
+        for layer in step {
+            let Padding { short_tiles, records } =
+                Padding::of(layout.kind, layer.added(tree), &layer.positions(tree)?);
+            for fold in folds.iter().filter(|fold| !only_top && lacks(fold.part, layer)) {
+                let is_here = |tile: &u64| layout.part_of(tile / STRIPE_TILES) == fold.part.id;
+                written += fold.shorten(layout, short_tiles.iter().copied().filter(is_here))?;
+            }
+            let records = records.into_iter().filter(|r| r.subtree(layout.kind).level >= lowest);
+            paddings.push(records.map(|r| (r, self.top.padding(layout, r))).collect::<Vec<_>>());
+        }
+
+        let mut changes: Vec<_> =
+            folds.iter().map(|fold| Changes::new(fold.part, layout)).collect();
+        for (layer, padding) in step.iter().zip(&paddings) {
+            let lacking =
+                folds.iter().zip(&mut changes).filter(|(fold, _)| lacks(fold.part, layer));
+            let mut lacking: BTreeMap<_, _> =
+                lacking.map(|(fold, it)| (fold.part.id, it)).collect();
+            let padding =
+                padding.iter().map(|(record, bytes)| Ok((*record, Masked::portable(bytes))));
+            for found in layer.records(tree, lowest).chain(padding) {
+                let (record, bytes) = found?;
+                if let Some(changes) = lacking.get_mut(&layout.locate(record).part) {
+                    changes.add(record, bytes);
+                }
             }
         }
-        for (part, share) in shares.into_values() {
-            let is_here = |tile: &u64| layout.part_of(tile / STRIPE_TILES) == part.id;
-            let mut written = 0;
-            if part.id != PartId::TOP {
-                written += part.shorten(layout, short_tiles.iter().copied().filter(is_here))?;
-            }
-            written += part.write(layout, &share)?;
-            self.written_bytes.fetch_add(written, Relaxed);
+        let unreadable = |record| {
+            self.damaged_record(tree, record, Code::Storage.because("the disk cannot read it"));
+        };
+        for (fold, changes) in folds.iter_mut().zip(changes) {
+            written += fold.write(changes, &unreadable)?;
         }
+        self.written_bytes.fetch_add(written, Relaxed);
         Ok(())
     }
 }

@@ -233,7 +233,7 @@ impl Base {
             for found in layer.groups(tree) {
                 let (position, bytes) = found?;
                 if leaves.holds_group(position) {
-                    leaves.newer.entry(position).or_insert_with(|| bytes.to_vec());
+                    leaves.newer.entry(position).or_insert_with(|| bytes.to_portable());
                 }
             }
             at = layer.parent_number();

@@ -6,10 +6,12 @@
 //! the records of one path are close together.
 //!
 //! A *tile* is 64 leaves and the nodes below their root. One that is padding after its first few
-//! leaves is *short*: see [`super::short`].
+//! leaves is *short*: see [`super::short`]. The nodes inside each *half* of a tile lie among its
+//! leaves, and the half of an indexed set is exactly one page.
 
 use super::short;
-use crate::record::{self, NODE_BYTES, NodeAt, group_level};
+use crate::record::{self, Mask, NODE_BYTES, NodeAt, group_level};
+use forkwood_disk::PAGE_BYTES;
 use forkwood_trees::{TreeId, TreeKind};
 use serde::{Deserialize, Serialize};
 use std::{fmt, ops::Range};
@@ -18,9 +20,11 @@ pub const STRIPE_LEVEL: u8 = 12;
 pub const STRIPE_LEAVES: u64 = 1 << STRIPE_LEVEL;
 /// Nodes below this level lie among their leaves, so that one cold read mostly gets both. Those
 /// above are far fewer, and are kept together so that they stay in memory.
-pub const TILE_LEVEL: u8 = 6;
+pub const HALF_LEVEL: u8 = 5;
+pub const STRIPE_HALVES: u64 = 1 << (STRIPE_LEVEL - HALF_LEVEL);
+pub const TILE_LEVEL: u8 = HALF_LEVEL + 1;
 pub const STRIPE_TILES: u64 = 1 << (STRIPE_LEVEL - TILE_LEVEL);
-const PAIR_BYTES: u64 = 2 * NODE_BYTES as u64;
+pub const PAIR_BYTES: u64 = 2 * NODE_BYTES as u64;
 
 /// One share of the base, held and folded as a whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -75,6 +79,15 @@ impl Record {
         }
     }
 
+    /// The mask under which `bytes`, which are as long as the record, hold their checksum.
+    #[inline]
+    pub fn mask_of(self, bytes: &[u8]) -> Mask {
+        match self {
+            Self::Group(position) => Mask::of_record(NodeAt { level: 0, position }, bytes),
+            Self::Node(at) => Mask::of_record(at, bytes),
+        }
+    }
+
     #[inline]
     pub fn bytes(self, kind: TreeKind) -> usize {
         if matches!(self, Self::Group(_)) { record::group_bytes(kind) } else { NODE_BYTES }
@@ -116,24 +129,23 @@ impl Layout {
     /// Where the record lies unless its tile is short.
     #[inline]
     pub fn locate(&self, record: Record) -> Spot {
-        let unit = record::group_bytes(self.kind) as u64 + PAIR_BYTES;
-        let (lowest, tile_groups) = (group_level(self.kind), self.tile_groups());
-        let in_tile = |slot: u64| {
-            (slot >> (TILE_LEVEL - lowest)) % STRIPE_TILES * self.tile_bytes()
-                + (slot & (tile_groups - 1)) * unit
+        let (unit, lowest) = (self.cell_bytes(), group_level(self.kind));
+        let in_half = |slot: u64| {
+            (slot >> (HALF_LEVEL - lowest)) % STRIPE_HALVES * self.half_bytes()
+                + (slot & (self.half_groups() - 1)) * unit
         };
         let (stripe, column, offset) = match record {
             Record::Group(group) => {
-                (Some(group >> (STRIPE_LEVEL - lowest)), Column::Leaves, in_tile(group))
+                (Some(group >> (STRIPE_LEVEL - lowest)), Column::Leaves, in_half(group))
             }
             Record::Node(at) => {
                 let pair = |lowest: u8| ((at.position | 1) << (at.level - lowest)) - 1;
                 let side = (at.position & 1) * NODE_BYTES as u64;
                 let stripe = Some(at.first_leaf() >> STRIPE_LEVEL);
-                if at.level < TILE_LEVEL {
-                    (stripe, Column::Leaves, in_tile(pair(lowest)) + unit - PAIR_BYTES + side)
+                if at.level < HALF_LEVEL {
+                    (stripe, Column::Leaves, in_half(pair(lowest)) + unit - PAIR_BYTES + side)
                 } else if at.level < STRIPE_LEVEL {
-                    (stripe, Column::Nodes, pair(TILE_LEVEL) % STRIPE_TILES * PAIR_BYTES + side)
+                    (stripe, Column::Nodes, pair(HALF_LEVEL) % STRIPE_HALVES * PAIR_BYTES + side)
                 } else {
                     (None, Column::Nodes, pair(STRIPE_LEVEL) * PAIR_BYTES + side)
                 }
@@ -167,22 +179,32 @@ impl Layout {
     #[inline]
     fn share_bytes(&self, column: Column) -> u64 {
         match column {
-            Column::Leaves => self.tile_bytes(),
-            Column::Nodes => PAIR_BYTES,
+            Column::Leaves => 2 * self.half_bytes(),
+            Column::Nodes => 2 * PAIR_BYTES,
             Column::Short => short::tile_bytes(self.kind) as u64,
             Column::Marks => short::MARK_BYTES as u64,
         }
     }
 
     #[inline]
-    fn tile_groups(&self) -> u64 {
-        1 << (TILE_LEVEL - group_level(self.kind))
+    pub fn half_groups(&self) -> u64 {
+        1 << (HALF_LEVEL - group_level(self.kind))
     }
 
-    /// A tile's groups, with a pair of nodes between each two.
+    /// A group and the pair of nodes after it.
     #[inline]
-    fn tile_bytes(&self) -> u64 {
-        self.tile_groups() * (record::group_bytes(self.kind) as u64 + PAIR_BYTES) - PAIR_BYTES
+    pub fn cell_bytes(&self) -> u64 {
+        record::group_bytes(self.kind) as u64 + PAIR_BYTES
+    }
+
+    /// A half's groups, with a pair of nodes between each two. A set's nearly fill a page, and are
+    /// given all of it, so that a leaf and the low part of its path cost one read and one write.
+    #[inline]
+    pub fn half_bytes(&self) -> u64 {
+        match self.kind {
+            TreeKind::IndexedSet => PAGE_BYTES as u64,
+            _ => self.half_groups() * self.cell_bytes() - PAIR_BYTES,
+        }
     }
 }
 

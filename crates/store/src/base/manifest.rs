@@ -1,15 +1,16 @@
-//! A part's manifest: its format, and how far it is folded.
+//! A part's manifest: its format, how far it is folded, and what its pages are tied to.
 //!
 //! It fits one sector, so it is overwritten in place and never torn.
 
 use super::PartId;
+use super::ages::{LogEnd, Salt};
 use crate::record::{self, CHECKSUM_BYTES};
-use forkwood_trees::{BlockNumber, Code, Result};
+use forkwood_trees::{BlockNumber, Code, Error, Result};
 use serde::{Deserialize, Serialize};
 
 pub const FILE_NAME: &str = "manifest";
 const MAGIC: &[u8; 8] = b"FKWDBASE";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const SECTOR_BYTES: usize = 512;
 
 /// Every record is as at `folded`, except that one which a block up to `started` changes may be
@@ -30,9 +31,17 @@ pub struct Manifest {
     pub folding: Folding,
     /// Each tree's size at the folded block.
     pub sizes: Vec<u64>,
+    pub salt: Salt,
+    /// The ages of the part's pages at the folded block.
+    pub ages: LogEnd,
 }
 
 impl Manifest {
+    /// For a copy of the part, whose files have been through [`super::part::Part::export`].
+    pub fn for_a_copy(self) -> Self {
+        Self { salt: Salt::random(), ages: LogEnd::default(), ..self }
+    }
+
     pub fn encode(&self) -> [u8; SECTOR_BYTES] {
         let mut sector = [0; SECTOR_BYTES];
         sector[..8].copy_from_slice(MAGIC);
@@ -44,17 +53,26 @@ impl Manifest {
     }
 
     pub fn decode(sector: &[u8], part: PartId) -> Result<Self> {
-        let damaged = || record::damaged(format!("the manifest of the base's {part}"));
-        let body = record::open(sector, 0).and_then(|body| body.strip_prefix(MAGIC));
-        let (version, body) = body.and_then(<[u8]>::split_first_chunk).ok_or_else(damaged)?;
-        let version = u32::from_le_bytes(*version);
+        let (version, body) = open(sector, part)?;
         if version != VERSION {
             let message = format!("the base has format {version}, and this build reads {VERSION}");
-            return Err(Code::Storage.because(message));
+            // The top decides whether a base is upgraded, so an older part is from another moment.
+            return Err(
+                if version < VERSION { Code::Corrupt } else { Code::Storage }.because(message)
+            );
         }
-        postcard::from_bytes(body)
-            .ok()
-            .filter(|found: &Self| found.part == part)
-            .ok_or_else(damaged)
+        let found = postcard::from_bytes(body).ok().filter(|found: &Self| found.part == part);
+        found.ok_or_else(|| damaged(part))
     }
+}
+
+/// The format's version, and the content that follows it.
+pub fn open(sector: &[u8], part: PartId) -> Result<(u32, &[u8])> {
+    let body = record::open(sector, 0).and_then(|body| body.strip_prefix(MAGIC));
+    let (version, body) = body.and_then(<[u8]>::split_first_chunk).ok_or_else(|| damaged(part))?;
+    Ok((u32::from_le_bytes(*version), body))
+}
+
+pub fn damaged(part: PartId) -> Error {
+    record::damaged(format!("the manifest of the base's {part}"))
 }

@@ -4,17 +4,23 @@
 //! check, after each read, that its view still descends from the newest block being folded.
 //! A whole base is the top and one part. A spread one reads the parts that it lacks remotely.
 
+pub(crate) mod ages;
 pub(crate) mod column;
 pub(crate) mod damage;
 mod elsewhere;
+mod export;
 pub(crate) mod fetched;
+mod file_layout;
 mod fold;
+mod freshness;
 mod holding;
 pub(crate) mod index;
 pub mod layout;
 pub(crate) mod manifest;
 pub(crate) mod part;
+mod part_fold;
 pub(crate) mod parts;
+mod patch;
 pub(crate) mod query;
 mod read;
 mod records;

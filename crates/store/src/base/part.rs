@@ -1,13 +1,17 @@
 //! One part of the base on this disk: a directory of files that are folded together.
 
+use super::ages::{AgeLog, PageAges, Unsettled, Written};
 use super::column::ColumnFile;
+use super::file_layout::FileLayout;
 use super::layout::{Column, Layout, PartId, Record};
 use super::manifest::{self, Folding, Manifest};
 use super::short;
-use forkwood_disk::{Disk, File};
+use forkwood_disk::{Disk, File, PAGE_BYTES};
 use forkwood_trees::{BlockNumber, Code, Field, Genesis, Result, TreeHasher, TreeId, TreeSpec};
 use parking_lot::Mutex;
+use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 /// The files of records that each tree has in this part.
 pub fn columns(id: PartId) -> &'static [Column] {
@@ -19,6 +23,9 @@ pub struct Part {
     /// As on disk. A change is synced before it shows here.
     manifest: Mutex<Manifest>,
     manifest_file: File,
+    /// Follows from the manifest, and needs no lock.
+    unsettled: AtomicU64,
+    age_log: Mutex<AgeLog>,
     /// By tree, then as in [`columns`].
     files: Vec<ColumnFile>,
     /// By tree, the hashes of empty subtrees.
@@ -29,14 +36,24 @@ impl Part {
     /// Opens the directory `dir`, which holds part `id`.
     pub fn open(disk: &Disk, dir: &Path, id: PartId, genesis: &Genesis) -> Result<Self> {
         let manifest_path = dir.join(manifest::FILE_NAME);
+        let manifest_file = open_file(disk, &manifest_path)?;
         let manifest = Manifest::decode(&disk.read(&manifest_path)?, id)?;
         if manifest.sizes.len() != genesis.trees.len() {
             return Err(Code::Corrupt.because(format!("{} is of another genesis", dir.display())));
         }
         let mut files = Vec::new();
-        for (tree, _) in genesis.iter() {
+        for (tree, spec) in genesis.iter() {
             for &column in columns(id) {
-                files.push(ColumnFile::new(disk.open(&column_path(dir, tree, column))?)?);
+                let layout = Layout { tree, kind: spec.kind, parts: manifest.parts };
+                let path = column_path(dir, tree, column);
+                // Every record of a missing file fails its checksum, and is repaired.
+                let file =
+                    if path.try_exists()? { disk.open(&path)? } else { create(disk, dir, &path)? };
+                files.push(ColumnFile::new(
+                    file,
+                    FileLayout { layout, part: id, column },
+                    manifest.salt,
+                )?);
             }
         }
         let zeros = |spec: &TreeSpec| {
@@ -44,19 +61,44 @@ impl Part {
             (0..=spec.height).map(|level| hasher.zero(level)).collect()
         };
         let zeros = genesis.trees.iter().map(zeros).collect();
-        let manifest_file = disk.open(&manifest_path)?;
+        let age_log = Mutex::new(AgeLog::open(disk, dir, manifest.ages, &tables(&files))?);
+        let unsettled = AtomicU64::new(Unsettled::of(manifest.folding).to_bits());
         // A process may have died between writing the manifest and syncing it.
         manifest_file.sync()?;
-        Ok(Self { id, manifest: Mutex::new(manifest), manifest_file, files, zeros })
+        let part = Self {
+            id,
+            manifest: Mutex::new(manifest),
+            manifest_file,
+            unsettled,
+            age_log,
+            files,
+            zeros,
+        };
+        part.check_is_of_one_moment().map(|()| part)
     }
 
     #[inline]
     pub fn file(&self, tree: TreeId, column: Column) -> &ColumnFile {
-        &self.files[if self.id == PartId::TOP {
+        &self.files[self.file_number(tree, column)]
+    }
+
+    pub fn files(&self) -> &[ColumnFile] {
+        &self.files
+    }
+
+    #[inline]
+    pub(super) fn file_number(&self, tree: TreeId, column: Column) -> usize {
+        if self.id == PartId::TOP {
             tree.at()
         } else {
             Column::ALL.len() * tree.at() + column as usize
-        }]
+        }
+    }
+
+    /// The ages that pages may have besides those in their files' tables.
+    #[inline]
+    pub(super) fn unsettled(&self) -> Unsettled {
+        Unsettled::from_bits(self.unsettled.load(Ordering::Acquire))
     }
 
     pub fn zeros(&self, tree: TreeId) -> &[Field] {
@@ -83,14 +125,59 @@ impl Part {
         self.manifest.lock().folding
     }
 
-    /// Changes the manifest durably. Only the one writer of the part calls this.
-    pub fn save(&self, change: impl FnOnce(&mut Manifest)) -> Result<()> {
+    /// Changes the manifest on the disk, and returns it. Only the one writer of the part calls this.
+    fn save(&self, change: impl FnOnce(&mut Manifest)) -> Result<Manifest> {
         let mut manifest = self.manifest();
         change(&mut manifest);
         self.manifest_file.write_at(&manifest.encode(), 0)?;
         self.manifest_file.sync()?;
+        Ok(manifest)
+    }
+
+    fn show(&self, manifest: Manifest) {
+        self.unsettled.store(Unsettled::of(manifest.folding).to_bits(), Ordering::SeqCst);
         *self.manifest.lock() = manifest;
+    }
+
+    /// Ends a fold whose records are synced: `block` is now the age of the `written` pages.
+    pub(super) fn settle(
+        &self,
+        written: &Written,
+        block: BlockNumber,
+        sizes: Vec<u64>,
+    ) -> Result<()> {
+        let (tables, mut log) = (tables(&self.files), self.age_log.lock());
+        let pages =
+            self.files.iter().map(|file| file.map().len().div_ceil(PAGE_BYTES) as u64).sum();
+        let extended = log.extended(&tables, pages, written, block.into())?;
+        let manifest = self.save(|manifest| {
+            manifest.folding.folded = block;
+            manifest.sizes = sizes;
+            manifest.ages = extended.end();
+        })?;
+        // Until the manifest shows, readers admit the new age in any page.
+        for (table, pages) in tables.iter().zip(written) {
+            pages.iter().for_each(|&page| table.set(page, block.into()));
+        }
+        self.show(manifest);
+        log.replace_by(extended);
         Ok(())
+    }
+
+    /// Writes the manifest and the log of ages again if the disk no longer has them as they are
+    /// here, and returns whether it did. Otherwise only the next start would read them.
+    pub(super) fn mend_manifest(&self) -> Result<bool> {
+        let (mut log, mut sector) = (self.age_log.lock(), self.manifest().encode());
+        let expected = sector;
+        let is_sound = self.manifest_file.read_at(&mut sector, 0).is_ok() && sector == expected;
+        if is_sound && log.is_sound() {
+            return Ok(false);
+        }
+        let (compacted, file) = log.compacted(&tables(&self.files))?;
+        file.sync()?;
+        self.show(self.save(|manifest| manifest.ages = compacted.end())?);
+        log.replace_by(compacted);
+        Ok(true)
     }
 
     /// Must come before any record of `block` is written.
@@ -98,7 +185,7 @@ impl Part {
         if self.folding().started >= block {
             return Ok(());
         }
-        self.save(|manifest| manifest.folding.started = block)
+        self.save(|manifest| manifest.folding.started = block).map(|saved| self.show(saved))
     }
 
     pub fn sync(&self) -> Result<()> {
@@ -108,6 +195,23 @@ impl Part {
     pub fn disk_bytes(&self) -> u64 {
         self.files.iter().map(ColumnFile::disk_bytes).sum()
     }
+}
+
+fn tables(files: &[ColumnFile]) -> Vec<&PageAges> {
+    files.iter().map(|file| &file.ages).collect()
+}
+
+fn create(disk: &Disk, dir: &Path, path: &Path) -> io::Result<File> {
+    tracing::error!(path = %path.display(), "a file of the base is missing");
+    disk.create(path).and_then(|file| disk.sync_dir(dir).map(|()| file))
+}
+
+/// Opens a file of the base, whose absence is damage.
+pub fn open_file(disk: &Disk, path: &Path) -> Result<File> {
+    disk.open(path).map_err(|error| match error.kind() {
+        io::ErrorKind::NotFound => Code::Corrupt.because(error.to_string()),
+        _ => error.into(),
+    })
 }
 
 pub fn column_path(dir: &Path, tree: TreeId, column: Column) -> PathBuf {

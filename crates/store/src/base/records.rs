@@ -1,14 +1,21 @@
 //! Reading and writing the records of one part, whether their tiles are short or not.
 
-use super::column::{LastMap, Patch};
+use super::ages::Age;
+use super::column::{ColumnFile, LastMap};
 use super::layout::{Column, Layout, Record, STRIPE_TILES, Spot};
 use super::part::{self, Part};
+use super::patch::{Patch, Purpose};
 use super::{PartId, short};
-use crate::record::MAX_GROUP_BYTES;
-use forkwood_disk::Prefetch;
+use crate::record::{MAX_GROUP_BYTES, Mask, Masked};
+use forkwood_disk::{PAGE_BYTES, Prefetch};
 use forkwood_trees::Result;
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::atomic::{Ordering, fence};
+
+/// A checksum that a fold is just overwriting can be read half old and half new.
+const READS_UNDER_A_FOLD: usize = 3;
+static ZEROS: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
 
 /// By column, the mapping that a batch used last.
 pub type Maps<'a> = [LastMap<'a>; Column::ALL.len()];
@@ -35,10 +42,10 @@ impl Part {
     }
 
     fn tile(&self, layout: &Layout, tile: u64) -> Tile {
-        let marks = self.file(layout.tree, Column::Marks).map();
-        match marks.get(layout.tile_range(tile, Column::Marks)) {
+        let marks = self.file(layout.tree, Column::Marks);
+        match marks.map().get(layout.tile_range(tile, Column::Marks)) {
             None | Some([0, 0, 0, 0]) => Tile::Ordinary,
-            Some(mark) if mark == short::mark(tile) => Tile::Short,
+            Some(mark) if mark == short::mark(marks.salt, tile) => Tile::Short,
             Some(_) => Tile::Unknown,
         }
     }
@@ -75,11 +82,14 @@ impl Part {
         spot: Spot,
     ) {
         if let Found::At(column, bytes) = self.find(layout, record, spot) {
-            prefetch.want(maps[column as usize].of(self.file(layout.tree, column)), bytes);
+            let file = self.file(layout.tree, column);
+            file.ages.hint(last_page(&bytes));
+            prefetch.want(maps[column as usize].of(file), bytes);
         }
     }
 
-    /// Shows `read` the unchecked bytes of a record of this part; none if they cannot be found.
+    /// Shows `read` a record of this part in its portable form, unchecked: a stale or misplaced one
+    /// fails its checksum. It shows no bytes if they cannot be found.
     #[inline]
     pub fn with_record<T>(
         &self,
@@ -102,8 +112,13 @@ impl Part {
     ) -> T {
         match self.find(layout, record, spot) {
             Found::At(column, bytes) => {
-                let map = maps[column as usize].of(self.file(layout.tree, column));
-                read(map.get(bytes).unwrap_or_default())
+                let file = self.file(layout.tree, column);
+                let Some(stored) = maps[column as usize].of(file).get(bytes.clone()) else {
+                    return read(&[]);
+                };
+                let portable = &mut [0; MAX_GROUP_BYTES][..stored.len()];
+                self.unmask(file, last_page(&bytes), record, stored, portable);
+                read(portable)
             }
             Found::Padding => {
                 let bytes = &mut [0; MAX_GROUP_BYTES][..record.bytes(layout.kind)];
@@ -111,6 +126,35 @@ impl Part {
                 read(bytes)
             }
             Found::Nowhere => read(&[]),
+        }
+    }
+
+    /// Copies a record out of its page, and takes off the mask that the page's age calls for.
+    #[inline]
+    fn unmask(
+        &self,
+        file: &ColumnFile,
+        page: usize,
+        record: Record,
+        stored: &[u8],
+        copy: &mut [u8],
+    ) {
+        for tries_left in (0..READS_UNDER_A_FOLD).rev() {
+            let before = self.unsettled();
+            let mut age = file.ages.get(page);
+            fence(Ordering::Acquire);
+            copy.copy_from_slice(std::hint::black_box(stored));
+            fence(Ordering::Acquire);
+            let unsettled = before.until(self.unsettled());
+            if !unsettled.is_empty() {
+                let found = file.salt.age(record.mask_of(copy));
+                if unsettled.admits(age, found) {
+                    age = found;
+                } else if tries_left > 0 {
+                    continue;
+                }
+            }
+            return file.salt.mask(age).apply(copy);
         }
     }
 
@@ -129,41 +173,97 @@ impl Part {
         Ok(prefetch.wait_blocking()?)
     }
 
-    /// Marks new tiles, which ascend, as short. Returns the bytes of the pages touched.
-    pub fn shorten(&self, layout: &Layout, tiles: impl Iterator<Item = u64>) -> Result<u64> {
-        let mark = |tile| (layout.tile_range(tile, Column::Marks).start, short::mark(tile));
-        let marks: Vec<_> = tiles.map(mark).collect();
-        let patches: Vec<Patch> = marks.iter().map(|(at, mark)| (*at, &mark[..])).collect();
-        Ok(self.file(layout.tree, Column::Marks).patch(&patches)?)
+    /// Writes sound records of this part, in their portable form, over damaged ones. It does not
+    /// sync, and returns the bytes of the pages touched.
+    pub fn write(&self, layout: &Layout, records: &[(Record, &[u8])]) -> Result<u64> {
+        let mut changes = Changes::new(self, layout);
+        for &(record, bytes) in records {
+            changes.add(record, Masked::portable(bytes));
+            // The tile may be one that has lost its mark.
+            if layout.locate(record).column == Column::Leaves {
+                let tile = short::tile_of(layout.kind, record);
+                let slot = layout.tile_range(tile, Column::Short);
+                let short = self.file(layout.tree, Column::Short).map();
+                let has_slot = short.get(slot).is_some_and(|slot| slot != &ZEROS[..slot.len()]);
+                if has_slot && self.tile(layout, tile) == Tile::Ordinary {
+                    changes.no_longer_short.insert(tile);
+                }
+            }
+        }
+        let mut pages = 0;
+        for &column in part::columns(self.id) {
+            let ages = &self.file(layout.tree, column).ages;
+            pages += changes.write(column, |page| ages.get(page), &Purpose::Repair)?.len();
+        }
+        Ok((pages * PAGE_BYTES) as u64)
+    }
+}
+
+/// New records for one tree of one part, by the file that each goes to.
+pub struct Changes<'a> {
+    part: &'a Part,
+    pub layout: &'a Layout,
+    patches: [Vec<Patch<'a>>; Column::ALL.len()],
+    /// These tiles are ordinary from now on, and no old version may be left to be found.
+    no_longer_short: BTreeSet<u64>,
+}
+
+impl<'a> Changes<'a> {
+    pub fn new(part: &'a Part, layout: &'a Layout) -> Self {
+        Self { part, layout, patches: Default::default(), no_longer_short: BTreeSet::new() }
     }
 
-    /// Writes records of this part without syncing, and returns the bytes of the pages touched.
-    pub fn write(&self, layout: &Layout, records: &[(Record, &[u8])]) -> Result<u64> {
-        let (mut patches, mut unknown) = (Column::ALL.map(|_| Vec::new()), BTreeSet::new());
-        for &(record, bytes) in records {
-            let spot = layout.locate(record);
-            let (column, at) = match self.find(layout, record, spot.clone()) {
-                Found::At(column, at) => (column, at),
-                Found::Padding => continue,
-                Found::Nowhere => {
-                    unknown.insert(short::tile_of(layout.kind, record));
-                    (spot.column, spot.bytes)
-                }
-            };
-            patches[column as usize].push((at.start, bytes));
-        }
-        // Those tiles are ordinary from now on, and no old version may be left to be found.
-        let zeros = vec![0; short::tile_bytes(layout.kind)];
-        for column in [Column::Short, Column::Marks] {
-            let slots = unknown.iter().map(|&tile| layout.tile_range(tile, column));
-            patches[column as usize].extend(slots.map(|slot| (slot.start, &zeros[..slot.len()])));
-        }
-        let mut written = 0;
-        for &column in part::columns(self.id) {
-            // Each level ascends already, and the stable sort merges such runs.
-            patches[column as usize].sort_by_key(|&(offset, _)| offset);
-            written += self.file(layout.tree, column).patch(&patches[column as usize])?;
-        }
-        Ok(written)
+    /// It replaces any earlier version that was added.
+    pub fn add(&mut self, record: Record, Masked { bytes, mask }: Masked<'a>) {
+        let spot = self.layout.locate(record);
+        let (column, place) = match self.part.find(self.layout, record, spot.clone()) {
+            Found::At(column, place) => (column, place),
+            Found::Padding => return,
+            Found::Nowhere => {
+                self.no_longer_short.insert(short::tile_of(self.layout.kind, record));
+                (spot.column, spot.bytes)
+            }
+        };
+        self.patches[column as usize].push(Patch { offset: place.start, bytes, mask });
     }
+
+    /// Writes one file's share, each record with the age of its page, and returns the pages written.
+    pub fn write(
+        &mut self,
+        column: Column,
+        age_of: impl Fn(usize) -> Age,
+        purpose: &Purpose,
+    ) -> Result<Vec<usize>> {
+        let file = self.part.file(self.layout.tree, column);
+        let mut patches = std::mem::take(&mut self.patches[column as usize]);
+        for patch in &mut patches {
+            let page = last_page(&(patch.offset..patch.offset + patch.bytes.len()));
+            patch.mask = patch.mask ^ file.salt.mask(age_of(page));
+        }
+        if matches!(column, Column::Short | Column::Marks) {
+            let slots = self.no_longer_short.iter().map(|&at| self.layout.tile_range(at, column));
+            let zeros = |slot: Range<usize>| Patch {
+                offset: slot.start,
+                bytes: &ZEROS[..slot.len()],
+                mask: Mask::NONE,
+            };
+            patches.extend(slots.map(zeros));
+        }
+        // Each level ascends already, and the stable sort merges such runs.
+        patches.sort_by_key(|patch| patch.offset);
+        patches.dedup_by(|later, earlier| {
+            let is_replaced = later.offset == earlier.offset;
+            if is_replaced {
+                *earlier = *later;
+            }
+            is_replaced
+        });
+        Ok(file.patch(&patches, purpose)?)
+    }
+}
+
+/// The page whose age a record has: that of its checksum.
+#[inline]
+fn last_page(record: &Range<usize>) -> usize {
+    (record.end - 1) / PAGE_BYTES
 }

@@ -7,7 +7,8 @@
 //! Only a sound mark turns records into padding. Without one, a reader goes to the hole, and
 //! zeros fail their checksum. Repair then fills the hole, and the tile is an ordinary one.
 
-use super::layout::{self, Column, Layout, Record, TILE_LEVEL};
+use super::ages::{Age, FileSalt};
+use super::layout::{self, Column, HALF_LEVEL, Layout, Record, TILE_LEVEL};
 use crate::record::{self, NODE_BYTES, NodeAt, group_level};
 use forkwood_trees::{Field, TreeKind};
 use std::ops::Range;
@@ -28,16 +29,18 @@ const fn kept_groups(kind: TreeKind) -> usize {
     1 << (kept_level(kind) - group_level(kind))
 }
 
-/// The kept groups, their nodes from the bottom, and the path from those to the tile's root.
+/// The kept groups, their nodes from the bottom, and the path from those to their half's root.
 pub const fn tile_bytes(kind: TreeKind) -> usize {
-    let nodes = 2 * kept_groups(kind) - 2 + (TILE_LEVEL - kept_level(kind)) as usize;
+    let nodes = 2 * kept_groups(kind) - 2 + (HALF_LEVEL - kept_level(kind)) as usize;
     kept_groups(kind) * record::group_bytes(kind) + nodes * NODE_BYTES
 }
 
-/// Bound to its tile, and with a bit set in every byte, so that no part of it is ever zero.
+/// Bound to its file and tile, and with a bit set in every byte, so that no part of it is ever zero.
 #[inline]
-pub fn mark(tile: u64) -> [u8; MARK_BYTES] {
-    (xxhash_rust::xxh3::xxh3_64(&tile.to_le_bytes()) as u32 | 0x0101_0101).to_le_bytes()
+pub fn mark(salt: FileSalt, tile: u64) -> [u8; MARK_BYTES] {
+    let seed = salt.mask(Age::default()).0.into();
+    (xxhash_rust::xxh3::xxh3_64_with_seed(&tile.to_le_bytes(), seed) as u32 | 0x0101_0101)
+        .to_le_bytes()
 }
 
 /// The tile that a record of [`Column::Leaves`] is in.
@@ -69,7 +72,7 @@ pub fn locate(layout: &Layout, record: Record) -> Option<Range<usize>> {
 /// Fills `bytes` with the record as it is over padding. `zeros` are the empty subtrees' hashes.
 pub fn encode_padding(kind: TreeKind, record: Record, zeros: &[Field], bytes: &mut [u8]) {
     match record {
-        Record::Group(group) => record::encode_group(kind, group, &[], bytes),
+        Record::Group(group) => record::encode_group(kind, group, &[], &[], bytes),
         Record::Node(at) => {
             bytes.copy_from_slice(&record::encode_node(at, zeros[at.level as usize]));
         }
@@ -110,7 +113,7 @@ impl Padding {
                 padding.short_tiles.push(tile);
                 leaves.end = kept_end;
             }
-            for at in layout::nodes_of(leaves, lowest..TILE_LEVEL, added.end) {
+            for at in layout::nodes_of(leaves, lowest..HALF_LEVEL, added.end) {
                 if is_left_out(groups, at) {
                     padding.records.push(Record::Node(at));
                     padding
@@ -119,7 +122,7 @@ impl Padding {
                 }
             }
         }
-        let above = layout::nodes_of(added.clone(), TILE_LEVEL..u8::MAX, added.end);
+        let above = layout::nodes_of(added.clone(), HALF_LEVEL..u8::MAX, added.end);
         padding.records.extend(above.filter(|&at| is_left_out(groups, at)).map(Record::Node));
         padding
     }

@@ -3,7 +3,7 @@
 use super::Block;
 use crate::pace::Pace;
 use crate::record::{NodeAt, group_leaves, group_level};
-use forkwood_trees::{Field, Leaf, Result, TreeId, TreeKind};
+use forkwood_trees::{Field, Result, TreeId, TreeKind};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicU16, AtomicU64, Ordering::Relaxed};
 
@@ -151,8 +151,9 @@ impl Block {
         let (width, mut pace) = (group_leaves(kind), Pace::new());
         for missing in missing.chunks(GROUPS_A_READ) {
             let positions: Vec<u64> = missing.iter().map(|&want| groups[want].group).collect();
-            let mut leaves = vec![Leaf::EMPTY; missing.len() * width];
-            let read = self.groups(tree, &positions, |at, group| group.copy_to(&mut leaves, at));
+            let mut leaves = vec![Field::ZERO; missing.len() * width];
+            let read =
+                self.groups(tree, &positions, |at, group| group.copy_hashes_to(&mut leaves, at));
             // Other blocks use the cache too, so nothing doubtful may enter it.
             self.if_still_valid(read.await)?;
             let steps = missing.chunks(LEAVES_A_STEP / width).zip(leaves.chunks(LEAVES_A_STEP));
@@ -181,7 +182,8 @@ impl Block {
     }
 
     /// The [`Below`] of each group in turn, with the roots and what is not needed left zero.
-    fn hash_groups(&self, tree: TreeId, groups: &[&Needed], leaves: &[Leaf]) -> Vec<Field> {
+    /// `leaves` are the hashes of their leaves.
+    fn hash_groups(&self, tree: TreeId, groups: &[&Needed], leaves: &[Field]) -> Vec<Field> {
         let hasher = self.hasher(tree);
         let width = group_leaves(hasher.kind());
         let size = 2 * width - 1;
@@ -197,7 +199,7 @@ impl Block {
             }
             let hashes = if level == 0 {
                 let leaf = |&(group, place): &(usize, usize)| leaves[group * width + place];
-                hasher.leaves(&row.iter().map(leaf).collect::<Vec<_>>())
+                row.iter().map(leaf).collect()
             } else {
                 let children = |&(group, place): &(usize, usize)| {
                     [0, 1].map(|side| hashed[group * size + 2 * (place - width) + side])

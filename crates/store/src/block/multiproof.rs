@@ -17,6 +17,8 @@ pub(crate) struct Groups {
     pub positions: Vec<u64>,
     /// Those of each group in turn.
     pub leaves: Vec<Leaf>,
+    /// Those of the leaves: as stored if they were read, and computed once they are proved.
+    pub hashes: Vec<Field>,
 }
 
 /// What a disk or a peer says about a block. [`MultiProof::verify`] decides whether it is true.
@@ -27,10 +29,10 @@ pub(crate) struct MultiProof {
 }
 
 impl Groups {
-    /// The `width` leaves of the group at `position`, if it is here.
-    pub fn get(&self, position: u64, width: usize) -> Option<&[Leaf]> {
+    /// The `width` leaves of the group at `position`, and their hashes, if it is here.
+    pub fn get(&self, position: u64, width: usize) -> Option<(&[Leaf], &[Field])> {
         let place = self.positions.binary_search(&position).ok()?;
-        Some(&self.leaves[place * width..][..width])
+        Some((&self.leaves[place * width..][..width], &self.hashes[place * width..][..width]))
     }
 }
 
@@ -75,20 +77,30 @@ impl Block {
         let jobs = (0..positions.len()).step_by(GROUPS_PER_JOB).map(job).collect();
         let pieces = self.if_still_valid(pace::in_parallel(jobs).await)?;
         let join = move || {
-            let (leaves, siblings): (Vec<_>, Vec<_>) = pieces.into_iter().unzip();
-            (leaves.concat(), siblings.concat())
+            let ((leaves, hashes), siblings): ((Vec<_>, Vec<_>), Vec<_>) =
+                pieces.into_iter().unzip();
+            (leaves.concat(), hashes.concat(), siblings.concat())
         };
-        let (leaves, siblings) = pace::sized(positions.len(), join).await;
+        let (leaves, hashes, siblings) = pace::sized(positions.len(), join).await;
         let positions = Arc::unwrap_or_clone(positions);
-        Ok(MultiProof { groups: Groups { positions, leaves }, siblings })
+        Ok(MultiProof { groups: Groups { positions, leaves, hashes }, siblings })
     }
 
-    async fn group_leaves(&self, tree: TreeId, positions: &[u64]) -> Result<Vec<Leaf>> {
+    async fn group_leaves(
+        &self,
+        tree: TreeId,
+        positions: &[u64],
+    ) -> Result<(Vec<Leaf>, Vec<Field>)> {
         let width = group_leaves(self.hasher(tree).kind());
         let stored = positions.partition_point(|group| group * (width as u64) < self.size(tree));
         let mut leaves = vec![Leaf::EMPTY; positions.len() * width];
-        self.groups(tree, &positions[..stored], |at, group| group.copy_to(&mut leaves, at)).await?;
-        Ok(leaves)
+        let mut hashes = vec![Field::ZERO; leaves.len()];
+        self.groups(tree, &positions[..stored], |at, group| {
+            group.copy_to(&mut leaves, at);
+            group.copy_hashes_to(&mut hashes, at);
+        })
+        .await?;
+        Ok((leaves, hashes))
     }
 
     /// The level at which a multiproof's paths have all met. It covers the first free position.

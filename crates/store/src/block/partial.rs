@@ -34,7 +34,7 @@ impl MultiProof {
     pub async fn verify(self, block: &Arc<Block>, tree: TreeId) -> Option<PartialTree> {
         let (hasher, size) = (block.hasher(tree), block.size(tree));
         let (lowest, top) = (block.group_level(tree), block.multiproof_top(tree));
-        let Self { groups: Groups { positions, leaves }, siblings } = self;
+        let Self { groups: Groups { positions, leaves, .. }, siblings } = self;
         let is_well_formed = positions.is_sorted_by(|a, b| a < b)
             && positions.last().is_some_and(|&last| last <= size >> lowest)
             && positions.last().is_some_and(|&last| last >> (top - lowest) == 0)
@@ -50,6 +50,7 @@ impl MultiProof {
         .await;
 
         let (leaves, mut hashes) = block.hash_row(tree, leaves, TreeHasher::leaves).await;
+        let leaf_hashes = hashes.clone();
         let indices = positions.iter().flat_map(|group| group << lowest..(group + 1) << lowest);
         let mut below: Vec<u64> = indices.collect();
         let mut rows = Vec::with_capacity(top.into());
@@ -63,7 +64,7 @@ impl MultiProof {
         }
         assert_eq!(below, [0], "the paths of a multiproof meet at its top");
         let root = hasher.lift(hashes[0], top, hasher.height());
-        let groups = Arc::new(Groups { positions, leaves });
+        let groups = Arc::new(Groups { positions, leaves, hashes: leaf_hashes });
         (root == block.header.trees[tree.at()].root).then_some(PartialTree { groups, size, rows })
     }
 }
@@ -121,7 +122,7 @@ impl PartialTree {
     pub async fn low_leaves(self: &Arc<Self>, keys: Vec<Field>) -> Option<Vec<(u64, Leaf)>> {
         let groups = self.groups.clone();
         pace::sized(groups.leaves.len(), move || {
-            let Groups { positions, leaves } = &*groups;
+            let Groups { positions, leaves, .. } = &*groups;
             let filled = leaves.iter().enumerate().filter(|(_, leaf)| !leaf.is_empty());
             let mut by_key: Vec<_> = filled.map(|(place, leaf)| (leaf.key, place)).collect();
             by_key.sort_unstable_by_key(|&(key, _)| key);
@@ -139,7 +140,7 @@ impl PartialTree {
     pub fn bytes(&self) -> u64 {
         let pairs: usize = self.rows.iter().map(|row| row.pairs.capacity()).sum();
         let pair_bytes = size_of::<u64>() + size_of::<[Field; 2]>();
-        (pairs * pair_bytes + self.groups.leaves.len() * size_of::<Leaf>()) as u64
+        (pairs * pair_bytes + self.groups.leaves.len() * size_of::<(Leaf, Field)>()) as u64
     }
 }
 

@@ -44,7 +44,7 @@ impl Fetcher<'_> {
     }
 
     pub fn start_part(&self, part: PartId) -> Result<PartProgress> {
-        let manifest: Manifest = self.ask(CopyRequest::Manifest(part))?;
+        let manifest: Manifest = self.ask(CopyRequest::Manifest(part)).map(Manifest::for_a_copy)?;
         let columns = part::columns(part).iter().copied();
         let trees = (0..manifest.sizes.len() as u8).map(TreeId);
         let pieces = columns.flat_map(|column| trees.clone().map(move |tree| (tree, column)));
@@ -77,7 +77,13 @@ impl Fetcher<'_> {
             file.set_len(progress.offset)?;
             self.disk.sync_dir(dir)?;
             loop {
-                let request = CopyRequest::Column { part, tree, column, offset: progress.offset };
+                let request = CopyRequest::Column {
+                    part,
+                    tree,
+                    column,
+                    offset: progress.offset,
+                    salt: progress.manifest.salt,
+                };
                 let (folding, bytes): (Folding, Bytes) = self.ask(request)?;
                 progress.saw(folding)?;
                 if bytes.is_empty() {

@@ -102,12 +102,11 @@ impl Inner {
             CopyRequest::Column { part, column, .. } if !part::columns(part).contains(&column) => {
                 no_such("leaves")
             }
-            CopyRequest::Column { part, tree, column, offset } => {
+            CopyRequest::Column { part, tree, column, offset, salt } => {
                 let part = of_tree(part, tree)?;
-                let (mut folding, file) = (part.folding(), &part.file(tree, column).file);
-                let len = file.len()?.saturating_sub(offset).min(CHUNK_BYTES as u64);
-                let mut bytes = vec![0; len as usize];
-                file.read_at(&mut bytes, offset)?;
+                let (mut folding, chunk) =
+                    (part.folding(), offset..offset.saturating_add(CHUNK_BYTES as u64));
+                let bytes = part.export(base.layout(tree)?, column, chunk, salt)?;
                 folding.started = part.folding().started;
                 Ok(encode(&(folding, Bytes::from(bytes))))
             }

@@ -15,6 +15,7 @@ pub(crate) use lend::Loans;
 pub use state::{copy_state, is_being_copied};
 
 use crate::base::PartId;
+use crate::base::ages::Salt;
 use crate::base::layout::Column;
 use forkwood_trees::{BlockNumber, TreeId};
 use serde::{Deserialize, Serialize};
@@ -31,8 +32,8 @@ type Listing = Vec<(String, u64)>;
 pub(crate) enum CopyRequest {
     /// The part's `Manifest`.
     Manifest(PartId),
-    /// A chunk of a file of records, empty at its end: `(Folding, Bytes)`.
-    Column { part: PartId, tree: TreeId, column: Column, offset: u64 },
+    /// A chunk of a file of records, as a part with this salt stores it, empty at its end: `(Folding, Bytes)`.
+    Column { part: PartId, tree: TreeId, column: Column, offset: u64, salt: Salt },
     /// Lends each layer after `after` as it is folded, and lists those so far: `Listing`. With
     /// none, it starts at the present. `BlockPruned` if such a layer is gone.
     FoldedLayers { loan: LoanId, after: Option<BlockNumber> },

@@ -10,7 +10,7 @@ use crate::record::{self, CHECKSUM_BYTES};
 use forkwood_disk::Prefetch;
 use forkwood_trees::{BlockNumber, Result, TreeId, TreeKind};
 
-pub(super) const RECORD_BYTES: usize = 16 + CHECKSUM_BYTES;
+pub(crate) const RECORD_BYTES: usize = 16 + CHECKSUM_BYTES;
 
 /// Where a node is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,7 +43,8 @@ impl Layer {
         let section = &self.sections[tree.at()];
         let record =
             self.record(section.links, ordinal.wrapping_sub(section.counts.groups), RECORD_BYTES);
-        let body = record::open(record, ordinal.into()).ok_or_else(|| self.damaged("a link"))?;
+        let body = record::open(record, salt(self.number, tree, ordinal))
+            .ok_or_else(|| self.damaged("a link"))?;
         Ok([0, 8].map(|at| match word(&body[at..]) {
             u32::MAX => Place { ordinal: word(&body[at + 4..]), ..Place::BASE },
             back => Place {
@@ -65,7 +66,7 @@ impl Layer {
         let root = parent.map_or(Ok(Place::BASE), |layer| layer.root(tree))?;
         let children = |place| shelf.children(tree, place);
         let parent = ParentTree { root, size: counts.parent_size, children };
-        link(self.number, counts.kind, counts.state.size, self.positions(tree)?, parent)
+        link(self.number, tree, counts.kind, counts.state.size, self.positions(tree)?, parent)
     }
 
     /// Checks every link record of one tree.
@@ -86,6 +87,7 @@ pub(crate) struct ParentTree<F> {
 /// The links of one tree, for the layer of `block` that changes the groups at `positions`.
 pub(crate) fn link(
     block: BlockNumber,
+    tree: TreeId,
     kind: TreeKind,
     size: u64,
     positions: Vec<u64>,
@@ -94,7 +96,7 @@ pub(crate) fn link(
     let rows = levels(kind, positions, size);
     let mut first_ordinal: u32 = rows.iter().map(|row| row.len() as u32).sum();
     let root = first_ordinal.checked_sub(1).map_or(parent.root, |ordinal| Place { block, ordinal });
-    let mut encoded = vec![encode(block, first_ordinal, &[[root; 2]])];
+    let mut encoded = vec![encode(block, tree, first_ordinal, &[[root; 2]])];
 
     // Going down, `replaced` is what the parent has at each position of the row.
     let mut replaced = vec![parent.root];
@@ -125,13 +127,19 @@ pub(crate) fn link(
                 ordinal += 1;
             }
         }
-        encoded.push(encode(block, first_ordinal, &children));
+        encoded.push(encode(block, tree, first_ordinal, &children));
     }
     encoded.reverse();
     Ok(encoded.concat())
 }
 
-fn encode(block: BlockNumber, first_ordinal: u32, row: &[[Place; 2]]) -> Vec<u8> {
+/// Ties a link to its layer, its tree and its place.
+#[inline]
+pub(crate) fn salt(block: BlockNumber, tree: TreeId, ordinal: u32) -> u64 {
+    block.0 << 36 ^ u64::from(tree.0) << 32 ^ u64::from(ordinal)
+}
+
+fn encode(block: BlockNumber, tree: TreeId, first_ordinal: u32, row: &[[Place; 2]]) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(row.len() * RECORD_BYTES);
     for (children, ordinal) in row.iter().zip(first_ordinal..) {
         let start = bytes.len();
@@ -144,7 +152,7 @@ fn encode(block: BlockNumber, first_ordinal: u32, row: &[[Place; 2]]) -> Vec<u8>
             bytes.extend_from_slice(&back.to_le_bytes());
             bytes.extend_from_slice(&child.ordinal.to_le_bytes());
         }
-        push_checksum(&mut bytes, start, ordinal.into());
+        push_checksum(&mut bytes, start, salt(block, tree, ordinal));
     }
     bytes
 }

@@ -7,6 +7,9 @@
 //!
 //! New groups that are all padding are left out, and so are the nodes above only such groups. The
 //! group of the first new position is always there.
+//!
+//! A tree's checksums have a mask that follows from its root, its sizes and its changed groups, so no
+//! page of another layer or tree passes for one of its own.
 
 pub(crate) mod digest;
 pub(crate) mod files;
@@ -14,7 +17,9 @@ pub(crate) mod links;
 mod records;
 pub(crate) mod write;
 
-use crate::record::{self, CHECKSUM_BYTES, Group, NODE_BYTES, NodeAt, damaged, group_level};
+use crate::record::{
+    self, CHECKSUM_BYTES, Group, Mask, Masked, NODE_BYTES, NodeAt, damaged, group_level,
+};
 use bytes::Bytes;
 use forkwood_disk::{Map, Prefetch};
 use forkwood_trees::{BlockNumber, Code, Field, Header, LeafIndex, Result};
@@ -23,10 +28,10 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 const MAGIC: &[u8; 8] = b"FKWDLAYR";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 /// The magic, the version and the length of the head.
 const PREAMBLE_BYTES: usize = 16;
-const KEY_BYTES: usize = 32 + 8 + CHECKSUM_BYTES;
+pub(crate) const KEY_BYTES: usize = 32 + 8 + CHECKSUM_BYTES;
 
 #[derive(Serialize, Deserialize)]
 struct Head {
@@ -43,6 +48,7 @@ struct Counts {
     groups: u32,
     nodes: u32,
     keys: u32,
+    mask: Mask,
 }
 
 /// Where one tree's lists start in the file.
@@ -71,17 +77,12 @@ impl Layer {
     /// Reads the head of a body, with or without links. Records are checked as they are read.
     pub fn parse(bytes: Bytes) -> Result<Self> {
         let bad = || damaged("a layer's head".into());
-        let preamble = bytes.first_chunk::<PREAMBLE_BYTES>().ok_or_else(bad)?;
-        let [_, _, version, head_bytes] = [0, 1, 2, 3].map(|n| word(&preamble[4 * n..]));
-        let mut end = PREAMBLE_BYTES + head_bytes as usize;
-        let sealed = bytes.get(..end).and_then(|head| record::open(head, 0));
-        let head = sealed.filter(|head| head.starts_with(MAGIC)).ok_or_else(bad)?;
+        let (version, head, mut end) = open_head(&bytes)?;
         if version != VERSION {
             let message = format!("a layer has format {version}, and this build reads {VERSION}");
-            return Err(Code::Storage.because(message));
+            return Err(Code::Corrupt.because(message));
         }
-        let head = head.get(PREAMBLE_BYTES..).and_then(|head| postcard::from_bytes(head).ok());
-        let head: Head = head.ok_or_else(bad)?;
+        let head: Head = postcard::from_bytes(head).map_err(|_| bad())?;
 
         let mut take = |bytes: usize| {
             end += bytes;
@@ -152,7 +153,7 @@ impl Layer {
     /// The changed groups' positions, ascending.
     pub fn positions(&self, tree: TreeId) -> Result<Vec<u64>> {
         let section = &self.sections[tree.at()];
-        let list = record::open(&self.bytes[section.positions..section.groups], 0);
+        let list = section.counts.mask.open(&self.bytes[section.positions..section.groups], 0);
         let list = list.ok_or_else(|| self.damaged("the list of groups"))?;
         Ok(list.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect())
     }
@@ -172,8 +173,13 @@ impl Layer {
 
     #[inline]
     pub fn key(&self, tree: TreeId, ordinal: usize) -> Result<(Field, LeafIndex)> {
-        let record = self.record(self.sections[tree.at()].keys, ordinal as u32, KEY_BYTES);
-        let body = record::open(record, ordinal as u64).ok_or_else(|| self.damaged("a key"))?;
+        let section = &self.sections[tree.at()];
+        let record = self.record(section.keys, ordinal as u32, KEY_BYTES);
+        let body = section
+            .counts
+            .mask
+            .open(record, ordinal as u64)
+            .ok_or_else(|| self.damaged("a key"))?;
         let index = body.last_chunk().expect("a key record ends with its index");
         Ok((record::field(body), LeafIndex(u64::from_le_bytes(*index))))
     }
@@ -182,13 +188,14 @@ impl Layer {
     #[inline]
     pub(crate) fn group(&self, tree: TreeId, ordinal: u32, position: u64) -> Result<Group<'_>> {
         let kind = self.sections[tree.at()].counts.kind;
-        Group::decode(kind, position, self.group_record(tree, ordinal))
+        self.group_record(tree, ordinal)
+            .group(kind, position)
             .map_err(|_| self.damaged("a leaf group"))
     }
 
     #[inline]
     pub(crate) fn node(&self, tree: TreeId, ordinal: u32, at: NodeAt) -> Result<Field> {
-        record::decode_node(at, self.node_record(tree, ordinal)).map_err(|_| self.damaged("a node"))
+        self.node_record(tree, ordinal).node(at).map_err(|_| self.damaged("a node"))
     }
 
     #[inline]
@@ -211,14 +218,16 @@ impl Layer {
     }
 
     #[inline]
-    fn group_record(&self, tree: TreeId, ordinal: u32) -> &[u8] {
-        let section = &self.sections[tree.at()];
-        self.record(section.groups, ordinal, record::group_bytes(section.counts.kind))
+    fn group_record(&self, tree: TreeId, ordinal: u32) -> Masked<'_> {
+        let Section { counts, groups, .. } = &self.sections[tree.at()];
+        let bytes = self.record(*groups, ordinal, record::group_bytes(counts.kind));
+        Masked { bytes, mask: counts.mask }
     }
 
     #[inline]
-    fn node_record(&self, tree: TreeId, ordinal: u32) -> &[u8] {
-        self.record(self.sections[tree.at()].nodes, ordinal, NODE_BYTES)
+    fn node_record(&self, tree: TreeId, ordinal: u32) -> Masked<'_> {
+        let Section { counts, nodes, .. } = &self.sections[tree.at()];
+        Masked { bytes: self.record(*nodes, ordinal, NODE_BYTES), mask: counts.mask }
     }
 
     /// Empty if it lies outside the file, so that it fails its checksum like any other damage.
@@ -232,6 +241,20 @@ impl Layer {
     fn damaged(&self, what: &str) -> forkwood_trees::Error {
         damaged(format!("{what} in layer {}", self.number))
     }
+}
+
+/// A layer's format version, its checked head, and where that ends.
+pub(crate) fn open_head(bytes: &[u8]) -> Result<(u32, &[u8], usize)> {
+    let open = || {
+        let preamble = bytes.first_chunk::<PREAMBLE_BYTES>().filter(|it| it.starts_with(MAGIC))?;
+        let end = PREAMBLE_BYTES + word(&preamble[12..]) as usize;
+        Some((
+            word(&preamble[8..]),
+            record::open(bytes.get(..end)?, 0)?.get(PREAMBLE_BYTES..)?,
+            end,
+        ))
+    };
+    open().ok_or_else(|| damaged("a layer's head".into()))
 }
 
 /// The positions of `groups` and of their ancestors: one ascending row for each stored level.

@@ -2,13 +2,13 @@
 
 use super::{Layer, levels};
 use crate::base::Record;
-use crate::record::{NodeAt, group_level};
+use crate::record::{Masked, NodeAt, group_level};
 use bytes::Bytes;
 use forkwood_trees::{Result, TreeId};
 
 impl Layer {
     /// Each changed group's position and checked record, ascending.
-    pub fn groups(&self, tree: TreeId) -> impl Iterator<Item = Result<(u64, &[u8])>> {
+    pub fn groups(&self, tree: TreeId) -> impl Iterator<Item = Result<(u64, Masked<'_>)>> {
         flatten(self.positions(tree)).enumerate().map(move |(ordinal, position)| {
             let position = position?;
             self.group(tree, ordinal as u32, position)?;
@@ -17,7 +17,7 @@ impl Layer {
     }
 
     /// Each changed node's place and checked record, level by level from the bottom.
-    pub fn nodes(&self, tree: TreeId) -> impl Iterator<Item = Result<(NodeAt, &[u8])>> {
+    pub fn nodes(&self, tree: TreeId) -> impl Iterator<Item = Result<(NodeAt, Masked<'_>)>> {
         flatten(self.places(tree)).enumerate().map(move |(ordinal, at)| {
             let at = at?;
             self.node(tree, ordinal as u32, at)?;
@@ -30,7 +30,7 @@ impl Layer {
         &self,
         tree: TreeId,
         lowest_level: u8,
-    ) -> impl Iterator<Item = Result<(Record, &[u8])>> {
+    ) -> impl Iterator<Item = Result<(Record, Masked<'_>)>> {
         let groups = (lowest_level == 0).then(|| self.groups(tree)).into_iter().flatten();
         let groups = groups.map(|found| found.map(|(at, bytes)| (Record::Group(at), bytes)));
         let nodes = flatten(self.places(tree)).zip(0..).filter_map(move |(at, ordinal)| match at {
@@ -44,16 +44,16 @@ impl Layer {
         groups.chain(nodes)
     }
 
-    /// The unchecked bytes of one record, if the block changed it. Slow: readers follow links.
-    pub(crate) fn record_at(&self, tree: TreeId, record: Record) -> Result<Option<&[u8]>> {
+    /// One record, portable and unchecked, if the block changed it. Slow: readers follow links.
+    pub(crate) fn record_at(&self, tree: TreeId, record: Record) -> Result<Option<Vec<u8>>> {
         Ok(match record {
             Record::Group(group) => {
                 let ordinal = self.positions(tree)?.binary_search(&group).ok();
-                ordinal.map(|ordinal| self.group_record(tree, ordinal as u32))
+                ordinal.map(|ordinal| self.group_record(tree, ordinal as u32).to_portable())
             }
             Record::Node(at) => {
                 let ordinal = self.places(tree)?.position(|place| place == at);
-                ordinal.map(|ordinal| self.node_record(tree, ordinal as u32))
+                ordinal.map(|ordinal| self.node_record(tree, ordinal as u32).to_portable())
             }
         })
     }

@@ -1,9 +1,10 @@
 //! Encoding a layer's body.
 
 use super::{Counts, Head, KEY_BYTES, MAGIC, PREAMBLE_BYTES, VERSION, levels};
-use crate::record::{self, CHECKSUM_BYTES, NODE_BYTES, NodeAt};
-use bytes::Bytes;
-use forkwood_trees::{Field, Header, LeafIndex, TreeKind, TreeState};
+use crate::record::{self, CHECKSUM_BYTES, Mask, NODE_BYTES, NodeAt};
+use bytes::{Bytes, BytesMut};
+use forkwood_trees::{BlockNumber, Field, Header, LeafIndex, TreeKind, TreeState};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// One tree's part of a body. It does not depend on the block's number, so it can be made early.
 pub(crate) struct TreeBody {
@@ -13,7 +14,7 @@ pub(crate) struct TreeBody {
 }
 
 impl TreeBody {
-    /// `groups` are the records at `positions`, in pieces. `hashes` is given one ascending row of
+    /// `groups` are the portable records at `positions`, in pieces. `hashes` is given one ascending row of
     /// positions for each stored level, lowest first, and returns the nodes in the same shape.
     pub fn new(
         kind: TreeKind,
@@ -25,7 +26,16 @@ impl TreeBody {
         mut keys: Vec<(Field, LeafIndex)>,
     ) -> Self {
         let mut list: Vec<u8> = positions.iter().flat_map(|p| p.to_le_bytes()).collect();
+        let sizes = [parent_size, state.size].map(u64::to_le_bytes);
+        let identity = [state.root.as_bytes(), sizes.as_flattened()].concat();
+        let mask = Mask(xxh3_64_with_seed(&identity, xxh3_64_with_seed(&list, 0)) as u32);
         push_checksum(&mut list, 0, 0);
+        mask.apply(&mut list);
+        let groups = groups.into_iter().map(|piece| {
+            let mut piece = BytesMut::from(piece);
+            piece.chunks_exact_mut(record::group_bytes(kind)).for_each(|group| mask.apply(group));
+            piece.freeze()
+        });
 
         let mut rows = levels(kind, positions, state.size);
         let node_count: usize = rows.iter().map(Vec::len).sum();
@@ -35,6 +45,7 @@ impl TreeBody {
         {
             for (&position, hash) in row.iter().zip(hashes) {
                 nodes.extend_from_slice(&record::encode_node(NodeAt { level, position }, hash));
+                mask.apply(&mut nodes);
             }
         }
 
@@ -44,6 +55,7 @@ impl TreeBody {
             sorted.extend_from_slice(key.as_bytes());
             sorted.extend_from_slice(&index.0.to_le_bytes());
             push_checksum(&mut sorted, ordinal * KEY_BYTES, ordinal as u64);
+            mask.apply(&mut sorted);
         }
 
         let positions = rows.swap_remove(0);
@@ -56,6 +68,7 @@ impl TreeBody {
             groups: count(positions.len()),
             nodes: nodes_in,
             keys: keys_in,
+            mask,
         };
         let pieces = [list.into()].into_iter().chain(groups).chain([nodes.into(), sorted.into()]);
         Self { counts, positions, pieces: pieces.collect() }
@@ -64,8 +77,12 @@ impl TreeBody {
 
 /// The body of `header`'s layer, in pieces.
 pub(crate) fn body(header: &Header, trees: &[TreeBody]) -> Vec<Bytes> {
+    body_of(header.number, header.parent, trees)
+}
+
+pub(crate) fn body_of(number: BlockNumber, parent: BlockNumber, trees: &[TreeBody]) -> Vec<Bytes> {
     let counts = trees.iter().map(|tree| tree.counts).collect();
-    let head = Head { number: header.number, parent: header.parent, trees: counts };
+    let head = Head { number, parent, trees: counts };
     let head = postcard::to_stdvec(&head).expect("a head is plain data");
     let length = (head.len() + CHECKSUM_BYTES) as u32;
     let mut start = [&MAGIC[..], &VERSION.to_le_bytes(), &length.to_le_bytes()].concat();
@@ -77,7 +94,7 @@ pub(crate) fn body(header: &Header, trees: &[TreeBody]) -> Vec<Bytes> {
 }
 
 /// Seals the record that starts at `start` and runs to the end of `bytes`.
-pub(super) fn push_checksum(bytes: &mut Vec<u8>, start: usize, salt: u64) {
+pub(crate) fn push_checksum(bytes: &mut Vec<u8>, start: usize, salt: u64) {
     bytes.extend_from_slice(&[0; CHECKSUM_BYTES]);
     record::seal(&mut bytes[start..], salt);
 }

@@ -5,12 +5,14 @@
 
 mod roots;
 mod source;
+pub(crate) mod stripe;
 pub(crate) mod subtree;
 mod tree;
 
 pub use roots::StripeRoots;
 pub use source::{LeafSource, Seeded};
 
+use crate::base::ages::{LogEnd, Salt};
 use crate::base::manifest::{self, Manifest};
 use crate::base::{Folding, PartId, layout::Layout};
 use crate::spread::Spread;
@@ -51,15 +53,23 @@ pub fn load_spread(
 
     let loaded = AtomicU64::new(0);
     let advance = |leaves| progress(loaded.fetch_add(leaves, Relaxed) + leaves);
+    let salt = Salt::random();
     let load_tree = |(tree, spec): (_, &TreeSpec)| {
         let layout = Layout { tree, kind: spec.kind, parts };
-        TreeLoader::new(disk, dir, spec, layout, &held, source)?.run(&advance)
+        TreeLoader::new(disk, dir, spec, layout, salt, &held, source)?.run(&advance)
     };
     let trees: Vec<_> = genesis.iter().collect();
     let states: Vec<TreeState> = trees.into_par_iter().map(load_tree).collect::<Result<_>>()?;
     for (part, dir) in dirs {
         let sizes = states.iter().map(|state| state.size).collect();
-        let manifest = Manifest { part, parts, folding: Folding::default(), sizes };
+        let manifest = Manifest {
+            part,
+            parts,
+            folding: Folding::default(),
+            sizes,
+            salt,
+            ages: LogEnd::default(),
+        };
         disk.sync_dir(&dir)?;
         disk.write_atomic(&dir.join(manifest::FILE_NAME), &manifest.encode())?;
     }

@@ -11,11 +11,22 @@ pub fn hash_stripe(
     size: u64,
     stripe: u64,
     leaves: &[Leaf],
+    visit: impl FnMut(NodeAt, Field),
+) -> Field {
+    hash_stripe_above(hasher, size, stripe, hasher.leaves(leaves), visit)
+}
+
+/// [`hash_stripe`] from the hashes of the leaves.
+pub fn hash_stripe_above(
+    hasher: &TreeHasher,
+    size: u64,
+    stripe: u64,
+    leaf_hashes: Vec<Field>,
     mut visit: impl FnMut(NodeAt, Field),
 ) -> Field {
     let first = NodeAt { level: 0, position: stripe << STRIPE_LEVEL };
     let last_level = record::top_level(size).min(STRIPE_LEVEL);
-    climb(hasher, first, hasher.leaves(leaves), last_level, |at, hash| {
+    climb(hasher, first, leaf_hashes, last_level, |at, hash| {
         if (record::group_level(hasher.kind())..STRIPE_LEVEL).contains(&at.level) {
             visit(at, hash);
         }

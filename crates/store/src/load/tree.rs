@@ -1,7 +1,8 @@
 //! Loads one tree: its stripes, its top and its key index.
 
+use super::stripe::{StripeImage, TopImage};
 use super::{LeafSource, subtree};
-use crate::base::column::write_stretch;
+use crate::base::ages::Salt;
 use crate::base::layout::{self, Column, Layout, STRIPE_TILES};
 use crate::base::part;
 use crate::base::{PartId, Record, index, short};
@@ -12,7 +13,7 @@ use forkwood_trees::{
     BlockNumber, Code, Field, Leaf, LeafIndex, Result, TreeHasher, TreeSpec, TreeState,
 };
 use rayon::prelude::*;
-use std::{collections::BTreeMap, ops::Range, path::Path};
+use std::{collections::BTreeMap, path::Path};
 
 /// Sorted keys handed to an index at a time.
 const SORTED_KEYS: u64 = 1 << 19;
@@ -21,6 +22,7 @@ const BATCHES_AT_ONCE: usize = 64;
 
 pub(super) struct TreeLoader<'a> {
     layout: Layout,
+    salt: Salt,
     hasher: TreeHasher,
     source: &'a dyn LeafSource,
     size: u64,
@@ -36,6 +38,7 @@ impl<'a> TreeLoader<'a> {
         dir: &Path,
         spec: &TreeSpec,
         layout: Layout,
+        salt: Salt,
         held: &[PartId],
         source: &'a dyn LeafSource,
     ) -> Result<Self> {
@@ -51,6 +54,7 @@ impl<'a> TreeLoader<'a> {
         }
         Ok(Self {
             layout,
+            salt,
             hasher: TreeHasher::new(spec),
             source,
             size: source.size(tree),
@@ -87,13 +91,11 @@ impl<'a> TreeLoader<'a> {
             Ok(root)
         };
         let roots = layout::stripes(self.size).into_par_iter().map(load).collect::<Result<_>>()?;
-        let mut top = Vec::new();
+        let mut top = TopImage::new(&self.layout, self.salt);
         let state = subtree::hash_top(&self.hasher, self.size, roots, |at, hash| {
-            let bytes = self.layout.locate(Record::Node(at)).bytes;
-            reach(&mut top, bytes).copy_from_slice(&record::encode_node(at, hash));
+            top.put(Record::Node(at), &record::encode_node(at, hash));
         });
-        self.top.write_at(&top, 0)?;
-        self.top.sync()?;
+        top.write(&self.top)?;
 
         self.add_sorted_keys()?;
         let scope = Scope { tree, parts: self.files.keys().map(|part| part.0).collect() };
@@ -108,39 +110,28 @@ impl<'a> TreeLoader<'a> {
         let Some(files) = self.files.get(&self.layout.part_of(stripe)) else {
             return Ok(subtree::hash_stripe(&self.hasher, self.size, stripe, leaves, |_, _| ()));
         };
-        let starts = Column::ALL.map(|column| self.layout.stripe_offset(stripe, column));
-        let (kind, mut columns) = (self.layout.kind, Column::ALL.map(|_| Vec::new()));
-        let mut put_at = |column: Column, bytes: Range<usize>, fill: &dyn Fn(&mut [u8])| {
-            let start = starts[column as usize];
-            fill(reach(&mut columns[column as usize], bytes.start - start..bytes.end - start));
-        };
-        let mut is_short = [false; STRIPE_TILES as usize];
-        for (at, leaves) in leaves.chunks_exact(short::TILE_LEAVES as usize).enumerate() {
-            is_short[at] = leaves[short::kept_leaves(kind) as usize..].iter().all(Leaf::is_empty);
-            if is_short[at] {
-                let tile = stripe * STRIPE_TILES + at as u64;
-                let bytes = self.layout.tile_range(tile, Column::Marks);
-                put_at(Column::Marks, bytes, &|bytes| bytes.copy_from_slice(&short::mark(tile)));
+        let (kind, mut image) =
+            (self.layout.kind, StripeImage::new(&self.layout, self.salt, stripe));
+        let tiles = (stripe * STRIPE_TILES..).zip(leaves.chunks_exact(short::TILE_LEAVES as usize));
+        for (tile, leaves) in tiles {
+            if leaves[short::kept_leaves(kind) as usize..].iter().all(Leaf::is_empty) {
+                image.shorten(tile);
             }
         }
-        let mut put = |record: Record, fill: &dyn Fn(&mut [u8])| {
-            let (spot, tile) = (self.layout.locate(record), short::tile_of(kind, record));
-            if spot.column != Column::Leaves || !is_short[(tile % STRIPE_TILES) as usize] {
-                put_at(spot.column, spot.bytes, fill);
-            } else if let Some(bytes) = short::locate(&self.layout, record) {
-                put_at(Column::Short, bytes, fill);
-            }
-        };
+        let (hashes, width) = (self.hasher.leaves(leaves), record::group_leaves(kind));
         let groups = layout::groups_of(kind, &layout::stripe_leaves(stripe, self.size));
-        for (group, leaves) in groups.zip(leaves.chunks(record::group_leaves(kind))) {
-            put(Record::Group(group), &|bytes| record::encode_group(kind, group, leaves, bytes));
+        for (group, (leaves, hashes)) in groups.zip(leaves.chunks(width).zip(hashes.chunks(width)))
+        {
+            image.put(Record::Group(group), |to| {
+                record::encode_group(kind, group, leaves, hashes, to)
+            });
         }
-        let root = subtree::hash_stripe(&self.hasher, self.size, stripe, leaves, |at, hash| {
-            put(Record::Node(at), &|bytes| bytes.copy_from_slice(&record::encode_node(at, hash)));
-        });
-        for ((file, bytes), start) in files.iter().zip(columns).zip(starts) {
-            write_stretch(file, &bytes, start as u64)?;
-        }
+        let root =
+            subtree::hash_stripe_above(&self.hasher, self.size, stripe, hashes, |at, hash| {
+                image
+                    .put(Record::Node(at), |to| to.copy_from_slice(&record::encode_node(at, hash)));
+            });
+        image.write(files)?;
         Ok(root)
     }
 
@@ -159,10 +150,4 @@ impl<'a> TreeLoader<'a> {
             self.keys.add_sorted(&self.source.sorted(self.layout.tree, places))
         })
     }
-}
-
-/// That range of `buffer`, which grows to hold it.
-fn reach(buffer: &mut Vec<u8>, range: Range<usize>) -> &mut [u8] {
-    buffer.resize(buffer.len().max(range.end), 0);
-    &mut buffer[range]
 }

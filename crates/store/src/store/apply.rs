@@ -253,7 +253,7 @@ async fn link(
             let children = |place| shelf.children(tree, place);
             let kind = parent.hasher(tree).kind();
             let parent = ParentTree { root: parent.root(tree), size: parent.size(tree), children };
-            links::link(number, kind, size, positions, parent).map(Bytes::from)
+            links::link(number, tree, kind, size, positions, parent).map(Bytes::from)
         })
     };
     try_join_all(parent.forest.trees().zip(positions).map(link_tree)).await

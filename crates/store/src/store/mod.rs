@@ -10,6 +10,7 @@ mod ledger;
 mod open;
 mod peering;
 mod pruning;
+pub(crate) mod upgrade;
 mod upkeep;
 
 pub use chain_file::ChainCheck;

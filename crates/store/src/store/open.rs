@@ -111,9 +111,11 @@ impl Store {
         Ok(disk.sync_dir(dir)?)
     }
 
-    /// Opens a store for this process alone, at the last command that was synced.
+    /// Opens a store for this process alone, at the last command that was synced. One of an older
+    /// format is upgraded first: see [`Store::upgrade`].
     pub fn open(dir: &Path, options: Options) -> Result<Self> {
         let lock = lock_store(dir)?;
+        crate::store::upgrade::upgrade_logging(&options.disk, dir)?;
         let (Stopped { base, chain, files: layer_files, shelf, .. }, ledger) =
             Stopped::with_ledger(&options.disk, dir, CHAIN)?;
         let (base, chain, layers) = (base.placed(&options)?, chain.into_inner(), shelf.layers);

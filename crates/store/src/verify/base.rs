@@ -61,13 +61,15 @@ impl Stopped {
         };
         part.warm_stripe(layout, stripe)?;
         let indices = layout::stripe_leaves(stripe, size);
-        let mut leaves = Vec::new();
+        let mut found = (Vec::new(), Vec::new());
         for group in layout::groups_of(layout.kind, &indices) {
-            leaves.extend(stored.group(group)?.into_iter().flatten());
+            found.extend(stored.group_with_hashes(group)?.into_iter().flatten());
         }
+        let (mut leaves, stored_hashes) = found;
         leaves.truncate((indices.end - indices.start) as usize);
+        let hashes = stored.hash_leaves(&leaves, &stored_hashes)?;
         let mut matched = Ok(());
-        let root = subtree::hash_stripe(&stored.hasher, size, stripe, &leaves, |at, hash| {
+        let root = subtree::hash_stripe_above(&stored.hasher, size, stripe, hashes, |at, hash| {
             matched = matched.clone().and_then(|()| stored.expect(at, hash));
         });
         matched?;

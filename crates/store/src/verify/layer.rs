@@ -16,11 +16,13 @@ impl Stopped {
 
         let (mut balance, mut new_keys) = (Some(0_u128), Vec::new());
         for positions in layer.positions(tree)?.chunks(NODES_A_BATCH >> lowest) {
-            let mut leaves = Vec::new();
+            let (mut leaves, mut stored_hashes) = (Vec::new(), Vec::new());
             for &position in positions {
                 let first = position << lowest;
-                let new =
-                    stored.group(position)?.ok_or_else(|| stored.fault("a link skips a group"))?;
+                let found = stored.group_with_hashes(position)?;
+                let found = found.ok_or_else(|| stored.fault("a link skips a group"))?;
+                let (new, hashes): (Vec<_>, Vec<_>) = found.into_iter().unzip();
+                stored_hashes.extend(hashes);
                 let added = stored.list_balance(first, &new)?;
                 let removed = parent.group(position)?.map(|old| parent.list_balance(first, &old));
                 let change = removed.transpose()?.map(|removed| added.wrapping_sub(removed));
@@ -30,7 +32,7 @@ impl Stopped {
                 new_keys.extend(listed.map(|(index, leaf)| (leaf.key, LeafIndex(index))));
                 leaves.extend(new);
             }
-            let mut row = hasher.leaves(&leaves);
+            let mut row = stored.hash_leaves(&leaves, &stored_hashes)?;
             (0..lowest).for_each(|level| row = hasher.nodes_above(level, row.as_chunks().0));
             for (&position, hash) in positions.iter().zip(row) {
                 stored.expect(NodeAt { level: lowest, position }, hash)?;

@@ -37,6 +37,9 @@ impl Store {
     /// error, as `Corrupt`. `progress` is told the work done so far and the work in all.
     pub fn verify(dir: &Path, progress: &(dyn Fn(u64, u64) + Sync)) -> Result<Verified> {
         let _lock = lock_store(dir)?;
+        if let Some(verified) = crate::store::upgrade::verify_format_1(dir, progress)? {
+            return Ok(verified);
+        }
         Stopped::open(&Disk::default(), dir, CHAIN)?.verify(&|done, total| {
             progress(done, total);
             Ok(())
@@ -51,6 +54,14 @@ impl Stopped {
     ) -> Result<Verified> {
         self.index_damage.clone().map_or(Ok(()), Err)?;
         self.base.index_fault.clone().map_or(Ok(()), Err)?;
+        self.verify_trees(progress)
+    }
+
+    /// [`Stopped::verify`], but an index may be missing.
+    pub(crate) fn verify_trees(
+        &self,
+        progress: &(dyn Fn(u64, u64) -> Result<()> + Sync),
+    ) -> Result<Verified> {
         self.chain.read().archive().scrub(&mut |_| Ok(()))?;
         let oldest = self.chain.read().header(self.base.started()).read()?;
         let layer_work = |layer: &crate::layer::Layer| layer.disk_bytes() / 64;

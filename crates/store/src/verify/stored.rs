@@ -55,12 +55,20 @@ impl Stored<'_> {
     }
 
     pub fn group(&self, position: u64) -> Result<Option<Vec<Leaf>>> {
+        let found = self.group_with_hashes(position)?;
+        Ok(found.map(|leaves| leaves.into_iter().map(|(leaf, _)| leaf).collect()))
+    }
+
+    /// Each leaf with its stored hash.
+    pub fn group_with_hashes(&self, position: u64) -> Result<Option<Vec<(Leaf, Field)>>> {
         let at = NodeAt { level: record::group_level(self.layout.kind), position };
         if at.first_leaf() >= self.state.size {
-            return Ok(Some(vec![Leaf::EMPTY; 1 << at.level]));
+            return Ok(Some(vec![(Leaf::EMPTY, Field::ZERO); 1 << at.level]));
         }
-        let all = |group: Group| (0..1 << at.level).map(|offset| group.leaf(offset)).collect();
-        let leaves: Option<Vec<Leaf>> = match self.holder(at)? {
+        let all = |group: Group| {
+            (0..1 << at.level).map(|offset| (group.leaf(offset), group.leaf_hash(offset))).collect()
+        };
+        let leaves: Option<Vec<_>> = match self.holder(at)? {
             Holder::Empty => Some(all(Group::empty(self.layout.kind))),
             Holder::Layer(layer, ordinal) => {
                 Some(all(layer.group(self.layout.tree, ordinal, position)?))
@@ -70,10 +78,17 @@ impl Stored<'_> {
             })?,
         };
         let filled = (self.state.size - at.first_leaf()) as usize;
-        if leaves.iter().flatten().skip(filled).any(|leaf| !leaf.is_empty()) {
+        if leaves.iter().flatten().skip(filled).any(|(leaf, _)| !leaf.is_empty()) {
             return Err(self.fault("a leaf lies past the size"));
         }
         Ok(leaves)
+    }
+
+    /// Hashes leaves, and checks that their `stored` hashes are the same.
+    pub fn hash_leaves(&self, leaves: &[Leaf], stored: &[Field]) -> Result<Vec<Field>> {
+        let hashes = self.hasher.leaves(leaves);
+        let is_right = hashes.iter().zip(stored).all(|(hash, stored)| hash == stored);
+        if is_right { Ok(hashes) } else { Err(self.fault("a leaf's stored hash is not its hash")) }
     }
 
     /// Checks that the stored node is `hash`.

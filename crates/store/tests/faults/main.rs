@@ -16,5 +16,6 @@ mod power_cuts;
 mod proofs;
 mod repair;
 mod spread;
+mod stale;
 mod state_copy;
 mod verify;

@@ -8,6 +8,7 @@ use crate::history::quick_options;
 use crate::net::{Net, eventually};
 use bytes::Bytes;
 use forkwood_store::{Command, Fork, LayerSource, NoPeers, Store};
+use forkwood_store::{layer::Layer, record::Masked};
 use forkwood_trees::{AttemptId, BlockNumber, Code, Field, Genesis, Item, Read, TreeId, Write};
 use futures::future::BoxFuture;
 use std::ops::Range;
@@ -52,6 +53,24 @@ async fn commit(store: &Store, write: Write) -> (Command, Bytes) {
     (command, store.layer_bytes(header.number).unwrap())
 }
 
+/// The layer `own`, with the groups and nodes of `twin` under checksums that hold there.
+fn disguised(twin: &Bytes, own: &Bytes) -> Bytes {
+    fn records(layer: &Layer) -> impl Iterator<Item = Masked<'_>> {
+        let groups = layer.groups(TreeId::PUBLIC_DATA).map(|found| found.unwrap().1);
+        groups.chain(layer.nodes(TreeId::PUBLIC_DATA).map(|found| found.unwrap().1))
+    }
+    assert_eq!(twin.len(), own.len());
+    let mut bytes = own.to_vec();
+    let layers = [twin, own].map(|body| Layer::parse(body.clone()).unwrap());
+    for (new, old) in records(&layers[0]).zip(records(&layers[1])) {
+        let place =
+            &mut bytes[old.bytes.as_ptr().addr() - own.as_ptr().addr()..][..old.bytes.len()];
+        place.copy_from_slice(&new.to_portable());
+        old.mask.apply(place);
+    }
+    bytes.into()
+}
+
 struct Twins {
     sound: Store,
     command: Command,
@@ -64,8 +83,8 @@ impl Twins {
         let ((sound, _dir), (other, _other_dir)) = (new_store(), new_store());
         let slots = || (0..SLOTS).map(|slot| 2 * slot);
         let (command, layer) = commit(&sound, set(slots(), 7)).await;
-        let layers = [layer, commit(&other, set(slots(), 100)).await.1];
-        assert_eq!(layers[0].len(), layers[1].len());
+        let twin = disguised(&commit(&other, set(slots(), 100)).await.1, &layer);
+        let layers = [layer, twin];
         Self { sound, command, layers, _dir }
     }
 

@@ -49,7 +49,9 @@ async fn a_wrong_hash_with_a_good_checksum_is_found_at_every_level() {
         let name = format!("base/{}/1.{:?}", spot.part, spot.column).to_lowercase();
         let path = dir.path().join(name);
         let (sound, file) = (fs::read(&path).unwrap(), Disk::default().open(&path).unwrap());
-        file.write_at(&encode_node(at, Field::from(7)), spot.bytes.start as u64).unwrap();
+        let mut wrong = encode_node(at, Field::from(7));
+        Record::Node(at).mask_of(&sound[spot.bytes.clone()]).apply(&mut wrong);
+        file.write_at(&wrong, spot.bytes.start as u64).unwrap();
         assert!(verify(dir.path()).unwrap_err().message.contains("children's hash"), "{at:?}");
         file.write_at(&sound, 0).unwrap();
     }

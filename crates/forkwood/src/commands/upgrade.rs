@@ -1,0 +1,65 @@
+//! `forkwood upgrade`: brings a stopped server's config and data up from an earlier release.
+
+use crate::{output, progress};
+use anyhow::{Context, Result};
+use forkwood_server::{ServerConfig, upgrade_config};
+use forkwood_store::{Options, Store};
+use forkwood_trees::Code;
+use std::path::{Path, PathBuf};
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct Args {
+    /// The config of a stopped server
+    #[arg(long, value_name = "SERVER.TOML")]
+    config: Option<PathBuf>,
+    /// An embedded store or a backup
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        let Some(path) = &self.config else {
+            return report(&self.data.context("one of the options is required")?);
+        };
+        for setting in upgrade_config(path)? {
+            output::line(format_args!("Removed `{setting}` from {}.", path.display()))?;
+        }
+        let config = ServerConfig::load(path)?;
+        let dir = config.data_dir.display();
+        if !Store::exists(&config.data_dir) {
+            return output::line(format_args!("{dir} holds no store, so it needs no upgrade."));
+        }
+        let is_incomplete = |error: &anyhow::Error| {
+            error
+                .downcast_ref()
+                .is_some_and(|error: &forkwood_trees::Error| error.code == Code::Corrupt)
+        };
+        report(&config.data_dir).map_err(|error| {
+            match is_incomplete(&error) && config.members.len() > 1 {
+                true => {
+                    error.context("start this server as it is: it will copy the state from a peer")
+                }
+                false => error,
+            }
+        })
+    }
+}
+
+fn report(dir: &Path) -> Result<()> {
+    let outcome = match upgrade(dir)? {
+        true => "is upgraded, and was checked against its roots",
+        false => "needs no upgrade",
+    };
+    output::line(format_args!("{} {outcome}.", dir.display()))
+}
+
+/// [`Store::upgrade`], with a progress bar if there is something to do.
+pub fn upgrade(dir: &Path) -> forkwood_trees::Result<bool> {
+    let bar = std::sync::LazyLock::new(|| progress::bar("Upgrading", 0));
+    Store::upgrade(dir, &Options::default().disk, &|done, total| {
+        bar.set_length(total);
+        bar.set_position(done);
+    })
+}

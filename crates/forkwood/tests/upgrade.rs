@@ -1,0 +1,77 @@
+//! The upgrade from format 1 survives power cuts, and refuses what does not match its roots.
+
+use forkwood_disk::{Disk, Moment, Simulator};
+use forkwood_store::Store;
+use forkwood_trees::Code;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use tempfile::{TempDir, tempdir};
+
+/// A data directory that release 0.1.0 wrote.
+fn unpack(name: &str) -> (TempDir, PathBuf) {
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.1.0/data.tar.xz");
+    let dir = tempdir().unwrap();
+    let mut tar = Command::new("tar");
+    assert!(tar.arg("-xJf").arg(archive).arg(name).current_dir(&dir).status().unwrap().success());
+    let data = dir.path().join(name);
+    (dir, data)
+}
+
+fn upgrade(data: &Path, disk: &Disk) -> forkwood_trees::Result<bool> {
+    Store::upgrade(data, disk, &|done, total| assert!(done <= total))
+}
+
+#[test]
+fn power_may_fail_at_any_call_of_an_upgrade_and_of_its_repetition() {
+    for name in ["embedded", "spread/node-1/data"] {
+        let (_dir, data) = unpack(name);
+        let expected = Store::verify(&data, &|_, _| ()).unwrap();
+        let original = Simulator::new(&data).unwrap();
+        assert_eq!(upgrade(&data, &original.disk()), Ok(true));
+        let calls = original.calls();
+
+        let (_dir, data) = unpack(name);
+        let original = Simulator::new(&data).unwrap();
+        // The last calls replace the old files, so they are tried more densely.
+        for cut in (0..calls).step_by(calls as usize / 5).chain((calls - 50..calls).step_by(3)) {
+            let mut dir = tempdir().unwrap();
+            original.crash_image(dir.path(), 0).unwrap();
+            for calls in [cut, cut % 11] {
+                let (simulator, image) = (Simulator::new(dir.path()).unwrap(), tempdir().unwrap());
+                simulator.cut_power_after(calls);
+                let _cut_short = upgrade(dir.path(), &simulator.disk());
+                simulator.crash_image(image.path(), cut + calls).unwrap();
+                dir = image;
+            }
+            let disk = Simulator::new(dir.path()).unwrap().disk();
+            upgrade(dir.path(), &disk).unwrap_or_else(|error| panic!("{name}, cut {cut}: {error}"));
+            assert_eq!(upgrade(dir.path(), &disk), Ok(false));
+            assert_eq!(Store::verify(dir.path(), &|_, _| ()).as_ref(), Ok(&expected), "cut {cut}");
+        }
+    }
+}
+
+#[test]
+fn a_misplaced_page_that_format_1_served_stops_the_upgrade_and_changes_nothing() {
+    let (_dir, data) = unpack("embedded");
+    let (disk, part) = (Disk::default(), data.join("base/part-1"));
+    let nodes = disk.read(&part.join("1.nodes")).unwrap();
+    disk.open(&part.join("0.nodes")).unwrap().write_at(&nodes[..72], 0).unwrap();
+    let before = Moment::capture(&data).unwrap();
+
+    let error = upgrade(&data, &disk).unwrap_err();
+    assert_eq!(error.code, Code::Corrupt, "{error}");
+    assert!(Moment::capture(&data).unwrap() == before);
+}
+
+#[test]
+fn a_full_disk_leaves_the_old_format_until_there_is_room() {
+    let (_dir, data) = unpack("embedded");
+    let (simulator, before) = (Simulator::new(&data).unwrap(), Moment::capture(&data).unwrap());
+    let fill = |_, _| simulator.set_full(true);
+    assert_eq!(Store::upgrade(&data, &simulator.disk(), &fill).unwrap_err().code, Code::Storage);
+    assert!(Moment::capture(&data).unwrap() == before);
+
+    simulator.set_full(false);
+    assert_eq!(upgrade(&data, &simulator.disk()), Ok(true));
+}

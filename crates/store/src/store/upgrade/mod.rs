@@ -1,0 +1,196 @@
+//! Bringing a data directory from format 1, which release 0.1.0 wrote, to the present one.
+//!
+//! Every part and layer is converted into a draft beside it, and the drafts are checked against the
+//! chain's roots. Only then does a marker say that they replace the old files. A crash before the
+//! marker leaves a directory of format 1, and after it the replacing is repeated. The key indexes
+//! are not converted, but built again from the leaves.
+
+mod layer;
+mod part;
+mod record;
+
+use crate::base::PartId;
+use crate::layer::files::LayerFiles;
+use crate::store::{BASE, CHAIN, Ledger, Stopped, Store, lock_store};
+use crate::verify::Verified;
+use forkwood_disk::Disk;
+use forkwood_trees::{Code, Genesis, Result};
+use rayon::prelude::*;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+const LAYERS: &str = "layers";
+const DRAFT_EXTENSION: &str = "format-2";
+/// While this file exists, the drafts are the store.
+const MARKER: &str = "upgrade-checked";
+/// A directory of links to the drafts, in which they have a store's names.
+const VIEW: &str = "upgrade-view";
+
+/// Told the work done so far and the work in all.
+type Progress<'a> = &'a (dyn Fn(u64, u64) + Sync);
+
+impl Store {
+    /// Brings the stopped store in `dir` to the present format, and returns whether it had an older
+    /// one. [`Store::open`] does this too, but can only log its progress.
+    ///
+    /// It needs room for a second copy of the base and the layers. After a crash, call it again. If
+    /// the old files do not match their roots, the error is `Corrupt` and they stay as they are.
+    pub fn upgrade(dir: &Path, disk: &Disk, progress: Progress) -> Result<bool> {
+        let _lock = lock_store(dir)?;
+        upgrade(disk, dir, progress)
+    }
+}
+
+/// [`Store::upgrade`] for a caller that holds the directory's lock.
+pub(crate) fn upgrade(disk: &Disk, dir: &Path, progress: Progress) -> Result<bool> {
+    if !dir.join(MARKER).exists() {
+        if !has_format_1(disk, dir) {
+            return Ok(false);
+        }
+        let view = dir.join(VIEW);
+        let draft_of = |name: &Path| dir.join(name).with_extension(DRAFT_EXTENSION);
+        remove_drafts(disk, dir)?;
+        let checked = convert_and_check(disk, dir, &view, &draft_of, progress);
+        disk.remove_all(&view)?;
+        if let Err(error) = checked {
+            remove_drafts(disk, dir)?;
+            let message = format!("{} is left in format 1: {}", dir.display(), error.message);
+            return Err(error.code.because(message));
+        }
+        [BASE, LAYERS].iter().try_for_each(|name| disk.sync_dir(&dir.join(name)))?;
+        disk.write_atomic(&dir.join(MARKER), &[])?;
+    }
+    // The process that wrote the marker may have died before its name was synced.
+    disk.sync_dir(dir)?;
+    replace_by_drafts(disk, dir)?;
+    let Stopped { base, shelf, .. } = Stopped::open(disk, dir, CHAIN)?;
+    base.index_all_parts(&shelf.layers)?;
+    disk.remove(&dir.join(MARKER))?;
+    disk.sync_dir(dir)?;
+    Ok(true)
+}
+
+/// [`upgrade`], with its progress in the log.
+pub(crate) fn upgrade_logging(disk: &Disk, dir: &Path) -> Result<bool> {
+    let next_percent = AtomicU64::new(0);
+    upgrade(disk, dir, &|done, total| {
+        let percent = done * 20 / total.max(1) * 5;
+        if next_percent.fetch_max(percent + 1, Relaxed) <= percent {
+            tracing::info!(percent, "upgrading the data from format 1");
+        }
+    })
+}
+
+/// Verifies a store that is yet to be upgraded without changing it, by way of a temporary copy.
+/// `None` if it has the present format.
+pub(crate) fn verify_format_1(dir: &Path, progress: Progress) -> Result<Option<Verified>> {
+    let disk = Disk::default();
+    if dir.join(MARKER).exists() {
+        let message = "its upgrade was interrupted: finish it with `forkwood upgrade`";
+        return Err(Code::InvalidArgument.because(message));
+    }
+    if !has_format_1(&disk, dir) {
+        return Ok(None);
+    }
+    let scratch = tempfile::tempdir()?;
+    let draft_of = |name: &Path| scratch.path().join(name.file_name().unwrap_or_default());
+    convert_and_check(&disk, dir, &scratch.path().join(VIEW), &draft_of, progress).map(Some)
+}
+
+/// A damaged manifest is left for opening to report.
+fn has_format_1(disk: &Disk, dir: &Path) -> bool {
+    part::has_format_1(disk, &dir.join(BASE).join(PartId::TOP.to_string()), PartId::TOP)
+}
+
+/// Converts each part and layer to `draft_of` its path within `dir`, and verifies them in `view`.
+fn convert_and_check(
+    disk: &Disk,
+    dir: &Path,
+    view: &Path,
+    draft_of: &(dyn Fn(&Path) -> PathBuf + Sync),
+    progress: Progress,
+) -> Result<Verified> {
+    disk.remove_all(view)?;
+    [BASE, LAYERS].iter().try_for_each(|name| disk.create_dir(&view.join(name)))?;
+    // Opening a chain may cut its tail and write its index, so the check gets a copy.
+    std::fs::copy(dir.join(CHAIN), view.join(CHAIN))?;
+    let genesis = genesis_of(disk, view)?;
+    let show = |name: &Path| symlink(std::path::absolute(draft_of(name))?, view.join(name));
+
+    let part_name = |id: PartId| Path::new(BASE).join(id.to_string());
+    let open = |id| part::OldPart::open(disk, &dir.join(part_name(id)), id, &genesis);
+    let mut parts = vec![open(PartId::TOP)?];
+    for id in (1..=parts[0].parts()).map(PartId).filter(|&id| dir.join(part_name(id)).exists()) {
+        parts.push(open(id)?);
+    }
+    let layers = disk.list(&dir.join(LAYERS))?;
+    let layers = layers.iter().filter(|name| name.parse::<u64>().is_ok());
+    let layers: Vec<PathBuf> = layers.map(|name| Path::new(LAYERS).join(name)).collect();
+
+    // Converting is the first third of the bar, and checking the rest.
+    let layer_work = |name: &Path| dir.join(name).metadata().map_or(0, |file| file.len() / 64);
+    let work = parts.iter().map(part::OldPart::leaves).sum::<u64>()
+        + layers.iter().map(|name| layer_work(name)).sum::<u64>();
+    let done = AtomicU64::new(0);
+    let advance = |more| progress(done.fetch_add(more, Relaxed) + more, 3 * work);
+    for part in &parts {
+        let name = part_name(part.id());
+        part.convert(disk, &draft_of(&name), &advance)?;
+        show(&name)?;
+    }
+    layers.par_iter().try_for_each(|name| -> Result<()> {
+        match layer::convert(disk, &dir.join(name), &draft_of(name), &genesis) {
+            // A crash leaves layers that the chain does not name. Any other is missed below.
+            Err(error) if error.code == Code::Corrupt => {
+                tracing::warn!(%error, layer = %name.display(), "a layer could not be converted");
+            }
+            converted => converted.and_then(|()| Ok(show(name)?))?,
+        }
+        advance(layer_work(name));
+        Ok(())
+    })?;
+    Stopped::open(disk, view, CHAIN)?.verify_trees(&|checked, total| {
+        let share = u128::from(2 * work) * u128::from(checked) / u128::from(total.max(1));
+        progress(work + share as u64, 3 * work);
+        Ok(())
+    })
+}
+
+fn genesis_of(disk: &Disk, dir: &Path) -> Result<Genesis> {
+    let (_, chain) = Ledger::open(disk, &dir.join(CHAIN), LayerFiles::new(disk, dir))?;
+    chain.genesis().cloned()
+}
+
+fn drafts(disk: &Disk, dir: &Path) -> Result<Vec<PathBuf>> {
+    let mut drafts = Vec::new();
+    for folder in [BASE, LAYERS].map(|name| dir.join(name)) {
+        drafts.extend(disk.list(&folder)?.into_iter().map(|name| folder.join(name)));
+    }
+    drafts.retain(|path| path.extension().is_some_and(|extension| extension == DRAFT_EXTENSION));
+    Ok(drafts)
+}
+
+fn remove_drafts(disk: &Disk, dir: &Path) -> Result<()> {
+    Ok(drafts(disk, dir)?.iter().try_for_each(|draft| disk.remove_all(draft))?)
+}
+
+fn replace_by_drafts(disk: &Disk, dir: &Path) -> Result<()> {
+    for draft in drafts(disk, dir)? {
+        let old = draft.with_extension("");
+        disk.remove_all(&old)?;
+        disk.rename(&draft, &old)?;
+    }
+    for folder in [BASE, LAYERS].map(|name| dir.join(name)) {
+        for name in disk.list(&folder)? {
+            let is_obsolete = name.starts_with("keys-")
+                || name == "leaving"
+                || [".incoming", ".hollow"].iter().any(|end| name.ends_with(end));
+            if is_obsolete {
+                disk.remove_all(&folder.join(name))?;
+            }
+        }
+        disk.sync_dir(&folder)?;
+    }
+    Ok(())
+}

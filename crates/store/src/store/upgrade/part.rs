@@ -1,0 +1,241 @@
+//! Converts one part of the base, record by record.
+//!
+//! A record that fails its checksum is left out, so it fails afterwards too. A fold that was cut
+//! short leaves such records, and repeating it replaces them.
+
+use super::record as old;
+use crate::base::ages::{LogEnd, Salt};
+use crate::base::layout::{
+    self, Column, Layout, PAIR_BYTES, STRIPE_LEVEL, STRIPE_TILES, TILE_LEVEL,
+};
+use crate::base::manifest::{self, Manifest};
+use crate::base::part::{self, column_path};
+use crate::base::{Folding, PartId, Record, short};
+use crate::load::stripe::{StripeImage, TopImage};
+use crate::record::{self, NODE_BYTES, group_level};
+use forkwood_disk::{Disk, File};
+use forkwood_trees::{Genesis, Result, TreeHasher, TreeKind};
+use rayon::prelude::*;
+use serde::Deserialize;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+#[derive(Deserialize)]
+struct OldManifest {
+    part: PartId,
+    parts: u16,
+    folding: Folding,
+    sizes: Vec<u64>,
+}
+
+pub struct OldPart<'a> {
+    dir: PathBuf,
+    manifest: OldManifest,
+    genesis: &'a Genesis,
+}
+
+pub fn has_format_1(disk: &Disk, dir: &Path, id: PartId) -> bool {
+    let sector = disk.read(&dir.join(manifest::FILE_NAME)).unwrap_or_default();
+    manifest::open(&sector, id).is_ok_and(|(version, _)| version == 1)
+}
+
+impl<'a> OldPart<'a> {
+    pub fn open(disk: &Disk, dir: &Path, id: PartId, genesis: &'a Genesis) -> Result<Self> {
+        let file = part::open_file(disk, &dir.join(manifest::FILE_NAME))?.map()?;
+        let (version, body) = manifest::open(&file, id)?;
+        let fits = |found: &OldManifest| {
+            version == 1 && found.part == id && found.sizes.len() == genesis.trees.len()
+        };
+        let manifest = postcard::from_bytes(body).ok().filter(fits);
+        Ok(Self {
+            dir: dir.into(),
+            manifest: manifest.ok_or_else(|| manifest::damaged(id))?,
+            genesis,
+        })
+    }
+
+    pub fn id(&self) -> PartId {
+        self.manifest.part
+    }
+
+    pub fn parts(&self) -> u16 {
+        self.manifest.parts
+    }
+
+    /// What [`OldPart::convert`] reports in all.
+    pub fn leaves(&self) -> u64 {
+        let of_tree = |(layout, size): (Layout, u64)| {
+            let leaves = self.stripes(layout, size).map(|at| layout::stripe_leaves(at, size));
+            leaves.map(|leaves| leaves.end - leaves.start).sum::<u64>()
+        };
+        self.trees().map(of_tree).sum()
+    }
+
+    /// Makes the directory `to`, durably but for its own name. `advance` is told each stripe's leaves.
+    pub fn convert(&self, disk: &Disk, to: &Path, advance: &(dyn Fn(u64) + Sync)) -> Result<()> {
+        let (id, salt) = (self.id(), Salt::random());
+        disk.create_dir(to)?;
+        for (layout, size) in self.trees() {
+            let (mut old_files, mut files) = (Vec::new(), Vec::new());
+            for &column in part::columns(id) {
+                old_files
+                    .push(part::open_file(disk, &column_path(&self.dir, layout.tree, column))?);
+                files.push(disk.create(&column_path(to, layout.tree, column))?);
+            }
+            if id == PartId::TOP {
+                convert_top(&layout, size, salt, &old_files[0])?.write(&files[0])?;
+                continue;
+            }
+            let hasher = TreeHasher::new(self.genesis.tree(layout.tree)?);
+            let stripes: Vec<u64> = self.stripes(layout, size).collect();
+            stripes.into_par_iter().try_for_each(|stripe| {
+                let old_stripe = OldStripe::read(&layout, stripe, &old_files)?;
+                old_stripe.convert(&hasher, size, salt).write(&files)?;
+                let leaves = layout::stripe_leaves(stripe, size);
+                advance(leaves.end - leaves.start);
+                Ok::<_, forkwood_trees::Error>(())
+            })?;
+            files.iter().try_for_each(File::sync)?;
+        }
+        let OldManifest { part, parts, folding, ref sizes } = self.manifest;
+        let manifest =
+            Manifest { part, parts, folding, sizes: sizes.clone(), salt, ages: LogEnd::default() };
+        Ok(disk.write_atomic(&to.join(manifest::FILE_NAME), &manifest.encode())?)
+    }
+
+    fn trees(&self) -> impl Iterator<Item = (Layout, u64)> {
+        self.genesis.iter().map(|(tree, spec)| {
+            (Layout { tree, kind: spec.kind, parts: self.parts() }, self.manifest.sizes[tree.at()])
+        })
+    }
+
+    fn stripes(&self, layout: Layout, size: u64) -> impl Iterator<Item = u64> {
+        layout::stripes(size).filter(move |&stripe| layout.part_of(stripe) == self.id())
+    }
+}
+
+/// The top's records lie where they did.
+fn convert_top<'l>(layout: &'l Layout, size: u64, salt: Salt, file: &File) -> Result<TopImage<'l>> {
+    let (bytes, mut image) =
+        (read_or_zeros(file, 0..file.len()? as usize)?, TopImage::new(layout, salt));
+    for record in layout::top_records(size) {
+        let found = bytes.get(layout.locate(record).bytes).unwrap_or_default();
+        if old::is_sound(layout.kind, record, found) {
+            image.put(record, found);
+        }
+    }
+    Ok(image)
+}
+
+/// One stripe's share of each file. Format 1 had all nodes below a tile's root among the leaves.
+struct OldStripe<'a> {
+    layout: &'a Layout,
+    stripe: u64,
+    /// By column.
+    bytes: Vec<Vec<u8>>,
+}
+
+impl<'a> OldStripe<'a> {
+    fn read(layout: &'a Layout, stripe: u64, files: &[File]) -> Result<Self> {
+        let read = |(file, column)| {
+            let len = STRIPE_TILES as usize * tile_bytes(layout.kind, column);
+            let start = (stripe / u64::from(layout.parts)) as usize * len;
+            read_or_zeros(file, start..start + len)
+        };
+        let bytes = files.iter().zip(Column::ALL).map(read).collect::<Result<_>>()?;
+        Ok(Self { layout, stripe, bytes })
+    }
+
+    fn convert(&self, hasher: &TreeHasher, size: u64, salt: Salt) -> StripeImage<'a> {
+        let (kind, mut image) =
+            (self.layout.kind, StripeImage::new(self.layout, salt, self.stripe));
+        let tiles = self.stripe * STRIPE_TILES..(self.stripe + 1) * STRIPE_TILES;
+        tiles.filter(|&tile| self.is_short(tile)).for_each(|tile| image.shorten(tile));
+        let zeros: Vec<_> = (0..TILE_LEVEL).map(|level| hasher.zero(level)).collect();
+        let mut groups = Vec::new();
+        for record in layout::stripe_records(kind, self.stripe, size) {
+            match (record, self.find(record)) {
+                (_, None) => {
+                    image.put(record, |to| short::encode_padding(kind, record, &zeros, to))
+                }
+                (_, Some(found)) if !old::is_sound(kind, record, found) => {}
+                (Record::Group(position), Some(found)) => groups.push((position, found)),
+                (Record::Node(_), Some(found)) => image.put(record, |to| to.copy_from_slice(found)),
+            }
+        }
+        let records = old::convert_groups(hasher, &groups);
+        for ((position, _), bytes) in groups.iter().zip(records.chunks(record::group_bytes(kind))) {
+            image.put(Record::Group(*position), |to| to.copy_from_slice(bytes));
+        }
+        image
+    }
+
+    fn is_short(&self, tile: u64) -> bool {
+        let mark = xxhash_rust::xxh3::xxh3_64(&tile.to_le_bytes()) as u32 | 0x0101_0101;
+        self.tile(tile, Column::Marks) == mark.to_le_bytes()
+    }
+
+    fn tile(&self, tile: u64, column: Column) -> &[u8] {
+        let len = tile_bytes(self.layout.kind, column);
+        &self.bytes[column as usize][(tile % STRIPE_TILES) as usize * len..][..len]
+    }
+
+    /// `None` for the padding of a short tile.
+    fn find(&self, record: Record) -> Option<&[u8]> {
+        let (kind, at) = (self.layout.kind, record.subtree(self.layout.kind));
+        let (tile, lowest) = (short::tile_of(kind, record), group_level(kind));
+        let pair = |lowest: u8| (((at.position | 1) << (at.level - lowest)) - 1) as usize;
+        let side = (at.position & 1) as usize * NODE_BYTES;
+        let (group_bytes, is_group) = (old::group_bytes(kind), matches!(record, Record::Group(_)));
+        let (bytes, offset) = if at.level >= TILE_LEVEL {
+            assert!(at.level < STRIPE_LEVEL, "{record:?} is not in a stripe");
+            let slot = pair(TILE_LEVEL) % STRIPE_TILES as usize;
+            (&self.bytes[Column::Nodes as usize][..], slot * PAIR_BYTES as usize + side)
+        } else if self.is_short(tile) {
+            let first = at.first_leaf() % short::TILE_LEAVES;
+            if first >= short::kept_leaves(kind) {
+                return None;
+            }
+            let in_row = (first >> at.level) as usize;
+            let offset = match is_group {
+                true => in_row * group_bytes,
+                false => short_bytes_below(kind, at.level) + in_row * NODE_BYTES,
+            };
+            (self.tile(tile, Column::Short), offset)
+        } else {
+            let (cell_bytes, cells) =
+                (group_bytes + PAIR_BYTES as usize, 1 << (TILE_LEVEL - lowest));
+            let offset = match is_group {
+                true => at.position as usize % cells * cell_bytes,
+                false => pair(lowest) % cells * cell_bytes + group_bytes + side,
+            };
+            (self.tile(tile, Column::Leaves), offset)
+        };
+        Some(&bytes[offset..][..old::bytes(kind, record)])
+    }
+}
+
+/// A tile's share of a column.
+fn tile_bytes(kind: TreeKind, column: Column) -> usize {
+    let (groups, pair_bytes) = (1 << (TILE_LEVEL - group_level(kind)), PAIR_BYTES as usize);
+    match column {
+        Column::Leaves => groups * (old::group_bytes(kind) + pair_bytes) - pair_bytes,
+        Column::Nodes => pair_bytes,
+        Column::Short => short_bytes_below(kind, TILE_LEVEL),
+        Column::Marks => short::MARK_BYTES,
+    }
+}
+
+/// What a short tile keeps below this level: its groups, and then its nodes from the bottom.
+fn short_bytes_below(kind: TreeKind, level: u8) -> usize {
+    let row = |level: u8| short::kept_leaves(kind).div_ceil(1_u64 << level) as usize;
+    let nodes: usize = (group_level(kind)..level).map(row).sum();
+    row(group_level(kind)) * old::group_bytes(kind) + nodes * NODE_BYTES
+}
+
+fn read_or_zeros(file: &File, range: Range<usize>) -> Result<Vec<u8>> {
+    let mut bytes = vec![0; range.len()];
+    let held = (file.len()? as usize).saturating_sub(range.start).min(range.len());
+    file.read_at(&mut bytes[..held], range.start as u64)?;
+    Ok(bytes)
+}

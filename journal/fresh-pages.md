@@ -1,0 +1,67 @@
+# Tying every page to its file and its age
+
+## Problem
+
+In format 1 a record's checksum covered its content and its position. Flipped bits, zeroed pages and truncation gave no wrong answer
+in 541 trials on real servers. But an older version of a record has a valid checksum, and so has the same position of another tree.
+Stale, misplaced and missing content gave 17 wrong reads and 17 wrong commits in 406 trials, and so did a `tar` of a running server.
+
+Commits can afford a proof against the root. A read cannot: a path is 25 hashes, or 17 µs, where the read takes 2. So something
+outside each page must say how new it is, and that must be tied to the manifest. The budget was 5% of the CPU.
+
+## Reading pages ourselves, or mapping them
+
+With a cache of our own, a page could be checked once, when it is loaded. With a mapping it cannot: the kernel may drop the page and
+read it again at any time, and only then does a lost write show. So that choice came first. A C program read 408 bytes from random
+pages of a 1.5 GB file, 32 at a time, on a virtual disk with a load average of 17 on 32 cores. One run, in µs a read:
+
+| | In memory, CPU | Cold, wall | Cold, CPU |
+|---|---|---|---|
+| Mapping; cold with `MADV_WILLNEED` and then `MADV_POPULATE_READ` | **0.12** | 16 | 12 |
+| The same, touching the pages in place of `MADV_POPULATE_READ` | | 27 | 15 |
+| `pread`; cold after `POSIX_FADV_WILLNEED` | 1.9 | 14 | 10 |
+| `io_uring`, through the page cache | 1.8 | 25 | 13 |
+| `io_uring`, direct | | 22 | 9 |
+
+A builder reads 284,000 records, so a system call for each would add 0.5 s to its 0.74. A cache of our own would avoid that, and at best
+save a quarter of the CPU of a cold read. It would need a memory budget, eviction, and a second path for where `io_uring` is
+forbidden, and it would start empty after each restart. The mapping stayed, so **the check is made at every read**.
+
+## Options
+
+Only the last was built.
+
+| Design | Why not |
+|---|---|
+| Each page's checksum in its parent, as in ZFS | Every read would hash 4 KiB, or be checked once and for good |
+| A version for each record, in memory | About 900 million records at 2 billion leaves |
+| A stamp in each page, compared with a table | Records cross pages, and one stale sector of a page would pass |
+| Copy on write, with a new place for each page | A map of places as large as the table below, and garbage to collect |
+| **The page's age, mixed into the checksum of each record that ends in it** | Kept |
+
+The stored checksum is the portable one, exclusive-or the file's salt, exclusive-or the age. That has three uses beyond the check. A record
+goes between a layer, the base and a reply without being hashed again. The age that a record was written with can be read off it, so
+during a fold a reader accepts either the old or the new one, and takes no lock. And a fold can give a page's other records the new
+age only if they have the right old one, so a stale page is never made good.
+
+The table takes 4 bytes of memory for each page that may have been written, 0.1% of the base. Overwriting it in place would have added a page
+write for each page written, so each fold appends to a log, at about 4 bytes a page, and the manifest has the log's digest.
+
+## Traps
+
+- **One write a page in a step.** Folding 16 layers one after the other, each with its own age, looked simplest. But while the step runs
+  all 16 ages must be accepted, so the third layer would give a new age to a page whose second write was lost. The step's layers are
+  merged first.
+- **Changing the age without checking** (exclusive or with the difference) needs no hashing, but cannot be repeated after a crash.
+- **Ages are block numbers, not a count of folds.** A restored directory folds in other steps, and its count would repeat with other content.
+- **A layer cannot use its block's number,** since it is built before it has one. Its mask follows from each tree's root, sizes and changed groups.
+- **A repair keeps a page's age,** so it may only write what the page should have held anyway.
+
+Known gap: if a short tile loses its mark and is repaired as an ordinary tile, and later both its mark and its old slot come back, the slot can pass. That takes three faults in one tile.
+
+## Unreadable pages
+
+A mapped page that the disk cannot read raised SIGBUS, at every start if it was in a layer. Reading first with `MADV_POPULATE_READ` gives an
+error, but only for pages that are known to be cold. A signal handler now maps zeros over the page, which turns it into damage that the
+checksums find and repair mends. A fold must not write such zeros back, since the failure may be brief and the store may have no peer, so
+once a mapping has any it reads with `pread`, and stops at an error.
