@@ -127,7 +127,9 @@ impl ServerConfig {
     /// Paths in the file are relative to it.
     pub fn load(path: impl AsRef<Path>) -> Result<Self> {
         let path = path.as_ref();
-        let mut config = read_settings(path, Self::validate)?;
+        let explain =
+            |error| crate::config_upgrade::advice(path).unwrap_or_else(|| Into::into(error));
+        let mut config = read_settings(path, Self::validate).map_err(explain)?;
         let dir = path.parent().unwrap_or(Path::new(""));
         config.data_dir = dir.join(config.data_dir);
         config.pid_file = config.pid_file.map(|file| dir.join(file));

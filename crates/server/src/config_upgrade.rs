@@ -1,7 +1,7 @@
 //! Takes the settings of earlier releases out of a `server.toml`, and leaves the rest as written.
 
 use forkwood_disk::Disk;
-use forkwood_trees::{Code, Result};
+use forkwood_trees::{Code, Error, Result};
 use std::{fs, path::Path};
 use toml_edit::DocumentMut;
 
@@ -18,6 +18,15 @@ pub fn upgrade_config(path: &Path) -> Result<Vec<String>> {
         fs::set_permissions(&path, before.permissions())?;
     }
     Ok(removed)
+}
+
+/// What to tell the user of a config that cannot be loaded, if it is that of an earlier release.
+pub(crate) fn advice(path: &Path) -> Option<Error> {
+    let (_, removed) = without_removed_settings(path).ok()?;
+    let (setting, path) = (removed.first()?, path.display());
+    Some(Code::InvalidArgument.because(format!(
+        "{path}: `{setting}` is no longer a setting; run `forkwood upgrade --config {path}`"
+    )))
 }
 
 fn without_removed_settings(path: &Path) -> Result<(DocumentMut, Vec<String>)> {

@@ -16,8 +16,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 /// Generous figures for one server's disk, which decide how large a temporary cluster may be.
-const BASE_BYTES_A_LEAF: u64 = 100;
-const LAYER_BYTES_A_LEAF: u64 = 1000;
+const BASE_BYTES_A_LEAF: u64 = 125;
+const LAYER_BYTES_A_LEAF: u64 = 1100;
 /// Where a cluster's directory has its authority.
 pub const AUTHORITY_DIR: &str = "authority";
 /// The clients' certificates must outlast the run. Their keys are deleted when it ends.
