@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{Ordering, fence};
+use std::time::{Duration, Instant};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Query {
@@ -48,6 +49,8 @@ pub struct Reply {
     /// In the order of their queries.
     pub hits: Vec<Hit>,
     pub records: BytesMut,
+    /// How long the holder worked on it.
+    pub took: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -121,6 +124,7 @@ impl Base {
                 return Err(Code::InvalidArgument.because("a query for a record that no tree has"));
             }
         }
+        let began = Instant::now();
         let parts = self.parts.load_full();
         let here = || parts.iter().flatten().filter(|part| part.id != PartId::TOP);
         let folded = here().map(|part| part.folding().folded).min().unwrap_or_default();
@@ -151,6 +155,7 @@ impl Base {
         let started = here().map(|part| part.folding().started);
         let started = started.chain(indexed.map(|index| index.keys.block())).max();
         reply.folding = Folding { folded, started: started.unwrap_or(BlockNumber(0)) };
+        reply.took = began.elapsed();
         Ok(reply)
     }
 

@@ -43,8 +43,8 @@ impl Remote {
             self.rounds.fetch_add(1, Relaxed);
             let timed = pace::enter(Phase::Holders);
             self.run(base, &round, effort, deadline).await?;
-            let (answers, to_leave) = round.finish();
-            timed.end_round(to_leave, Duration::ZERO);
+            let (answers, [to_leave, at_holder]) = round.finish();
+            timed.end_round(to_leave, at_holder);
             if effort == Effort::Prefetch || answers.settled.iter().all(|&settled| settled) {
                 return Ok(answers);
             }

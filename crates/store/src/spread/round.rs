@@ -47,8 +47,9 @@ struct State {
     awaited: usize,
     /// The last one, except that `BlockPruned` stays.
     failure: Option<Error>,
-    /// How long the message with the last reply that was needed waited to leave.
-    wait: Duration,
+    /// How long the message with the last reply that was needed waited to leave, and how long
+    /// its holder worked on it.
+    times: [Duration; 2],
 }
 
 /// What the asker has to act on.
@@ -74,7 +75,7 @@ impl Round {
             failed: PartSet::default(),
             awaited: 0,
             failure: None,
-            wait: Duration::ZERO,
+            times: [Duration::ZERO; 2],
         };
         Self {
             encoded: encode(&queries),
@@ -133,7 +134,7 @@ impl Round {
         }
         let mut state = self.state.lock();
         state.awaited -= 1;
-        state.wait = wait;
+        state.times = [wait, reply.map_or(Duration::ZERO, |reply| reply.took)];
         let taken =
             reply.map_err(Error::clone).and_then(|reply| self.take(&mut state, reply, first_query));
         if let Err(error) = taken
@@ -232,8 +233,8 @@ impl Round {
         code.because(format!("no copy of the base's {part} can be used: {why}"))
     }
 
-    /// Ends the round, and returns what is settled and how long it waited to leave.
-    pub fn finish(&self) -> (Answers, Duration) {
+    /// Ends the round, and returns what is settled and the times of its last message.
+    pub fn finish(&self) -> (Answers, [Duration; 2]) {
         self.close();
         let mut state = self.state.lock();
         let is_searched = state.unsearched.is_empty();
@@ -242,6 +243,6 @@ impl Round {
         };
         let settled = self.queries.iter().zip(&state.settled).map(is_settled).collect();
         let found = std::mem::take(&mut state.found);
-        (Answers { settled, found, folded: state.folded }, state.wait)
+        (Answers { settled, found, folded: state.folded }, state.times)
     }
 }

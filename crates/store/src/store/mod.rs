@@ -105,6 +105,13 @@ pub struct Stats {
     pub proofs_failed: u64,
     /// Records, layers and indexes that were found damaged and replaced.
     pub repairs: u64,
+    /// Steps that have moved keys to a lower level of the base's index.
+    pub key_merges: u64,
+    /// How often a request has waited for the holders of a spread base.
+    pub holder_rounds: u64,
+    /// Keys that this holder has searched its index for, and the leaves that it then had to read.
+    pub keys_searched: u64,
+    pub leaves_suggested: u64,
     /// Finished passes of the scrub.
     pub scrubs: u64,
     /// The parts of the base that this store serves. A whole base is one part.
@@ -211,6 +218,10 @@ impl Store {
             folded_bytes: forest.base.written_bytes(),
             folded: shelf.folded,
             missing_parts: forest.base.missing().map(|part| part.0).collect(),
+            key_merges: forest.base.key_merges.load(Relaxed),
+            holder_rounds: forest.base.remote.as_ref().map_or(0, |it| it.rounds.load(Relaxed)),
+            keys_searched: forest.base.keys_searched.load(Relaxed),
+            leaves_suggested: forest.base.leaves_suggested.load(Relaxed),
             scrubs: inner.scrubs.load(Relaxed),
             repairs: inner.repairs.load(Relaxed),
             parts: forest.base.held().iter().skip(1).map(|part| part.id.0).collect(),
