@@ -2,6 +2,8 @@
 
 import { once } from 'node:events';
 import { type AddressInfo, connect, createServer, type Server, type Socket } from 'node:net';
+import { Duplex } from 'node:stream';
+import { setTimeout as sleep } from 'node:timers/promises';
 import type { Client, ClientConfig } from '../../src/index.js';
 import type { LocalCluster } from './cluster.js';
 
@@ -19,6 +21,9 @@ export class Network implements AsyncDisposable {
   unreachable: string | undefined;
   /** While set, new connections go to this address. */
   divertedTo: string | undefined;
+  /** Caps what the client sends on new connections. */
+  uplinkBytesPerMs: number | undefined;
+  connections = 0;
   readonly #listeners: Server[] = [];
   readonly #pairs = new Set<Pair>();
 
@@ -41,10 +46,13 @@ export class Network implements AsyncDisposable {
         server: connect({ host: hostname, port: +port, noDelay: true }),
       };
       this.#pairs.add(pair);
+      this.connections += 1;
       for (const socket of [pair.client, pair.server]) {
         socket.on('error', () => {}).on('close', () => this.#cut(pair));
       }
-      client.pipe(pair.server).pipe(client);
+      (this.uplinkBytesPerMs ? client.pipe(slowed(this.uplinkBytesPerMs)) : client)
+        .pipe(pair.server)
+        .pipe(client);
     });
     this.#listeners.push(listener);
     await once(listener.listen(0, '127.0.0.1'), 'listening');
@@ -81,4 +89,16 @@ export class Network implements AsyncDisposable {
     this.cut();
     for (const listener of this.#listeners) listener.close();
   }
+}
+
+function slowed(bytesPerMs: number): Duplex {
+  return Duplex.from(async function* (chunks: AsyncIterable<Buffer>) {
+    for await (const chunk of chunks) {
+      for (let at = 0; at < chunk.length; at += 4096) {
+        const piece = chunk.subarray(at, at + 4096);
+        await sleep(piece.length / bytesPerMs);
+        yield piece;
+      }
+    }
+  });
 }

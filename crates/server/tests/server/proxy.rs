@@ -1,6 +1,6 @@
 //! A loopback proxy that can cut connections, or hold back what they carry.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{
@@ -17,6 +17,7 @@ struct State {
     cut_below: u64,
     requests_held_below: u64,
     replies_held_below: u64,
+    uplink_bytes_per_s: Option<u32>,
 }
 
 pub struct Proxy {
@@ -67,6 +68,11 @@ impl Proxy {
         self.state.send_modify(|state| state.replies_held_below = u64::MAX);
     }
 
+    /// Caps what clients send.
+    pub fn slow_uplink(&self, bytes_per_s: u32) {
+        self.state.send_modify(|state| state.uplink_bytes_per_s = Some(bytes_per_s));
+    }
+
     /// Breaks the open connections, and lets new ones work again.
     pub fn thaw(&self) {
         self.hold_replies();
@@ -88,14 +94,22 @@ async fn relay(client: TcpStream, server: String, state: Arc<watch::Sender<State
     let mut changes = state.subscribe();
     tokio::select! {
         _ = changes.wait_for(|state| number < state.cut_below) => {}
-        _ = copy(from_client, to_server, || number < state.borrow().requests_held_below) => {}
-        _ = copy(from_server, to_client, || number < state.borrow().replies_held_below) => {}
+        _ = copy(from_client, to_server, || number < state.borrow().requests_held_below, || state.borrow().uplink_bytes_per_s) => {}
+        _ = copy(from_server, to_client, || number < state.borrow().replies_held_below, || None) => {}
     }
 }
 
-async fn copy(mut from: OwnedReadHalf, mut to: OwnedWriteHalf, is_held: impl Fn() -> bool) {
+async fn copy(
+    mut from: OwnedReadHalf,
+    mut to: OwnedWriteHalf,
+    is_held: impl Fn() -> bool,
+    bytes_per_s: impl Fn() -> Option<u32>,
+) {
     let mut buffer = vec![0; 16 << 10];
     while let Ok(count @ 1..) = from.read(&mut buffer).await {
+        if let Some(rate) = bytes_per_s() {
+            tokio::time::sleep(Duration::from_secs(count as u64) / rate).await;
+        }
         if !is_held() && to.write_all(&buffer[..count]).await.is_err() {
             return;
         }

@@ -1,0 +1,64 @@
+// A client works on odd networks, and outlives changes to its cluster.
+
+import assert from 'node:assert/strict';
+import http2 from 'node:http2';
+import { syncBuiltinESMExports } from 'node:module';
+import { after, test } from 'node:test';
+import { field, loadConfig } from '../src/index.js';
+import { forkwood, LocalCluster } from './support/cluster.js';
+import { Network } from './support/proxy.js';
+import { Random } from './support/random.js';
+
+const cluster = await LocalCluster.start('--voters', '1');
+const [address = ''] = (await loadConfig(cluster.configPath)).servers;
+after(() => cluster[Symbol.asyncDispose]());
+
+test('a slow upload is not taken for a dead connection', async () => {
+  await using network = await Network.before(cluster);
+  network.uplinkBytesPerMs = 110;
+  network.cut();
+  await using fork = await network.client.fork();
+  const before = network.connections;
+  await fork.write({ notes: new Random('slow').fields(8000) });
+  assert.equal(network.connections, before);
+});
+
+test('a connection that has no stream ids left is replaced', async (context) => {
+  const connect = context.mock.method(http2, 'connect');
+  syncBuiltinESMExports();
+  await using client = await cluster.connect();
+  await using fork = await client.fork();
+  const session = connect.mock.calls.at(-1)?.result as unknown as {
+    setNextStreamID(id: number): void;
+  };
+  const before = connect.mock.callCount();
+  session.setNextStreamID(2 ** 31 - 1);
+  for (let calls = 0; calls < 3; calls++) assert.deepEqual(await client.tip(), fork.base);
+  await fork.write({ notes: [field(1)] });
+  assert.equal(connect.mock.callCount(), before + 1);
+});
+
+test('a server whose certificate is refused is passed over', async () => {
+  await using stranger = await LocalCluster.start('--voters', '1');
+  const [prefer = ''] = (await loadConfig(stranger.configPath)).servers;
+  await using client = await cluster.connect({ servers: [prefer, address], prefer });
+  assert.equal((await client.tip()).number, 0);
+});
+
+test('a client whose servers are all gone returns to its configured address', async () => {
+  // Never dialled itself: it stands for a name that leads to one server and later to another.
+  const door = `${new URL(`tcp://${address}`).hostname}:1`;
+  const via = { [door]: address };
+  await using client = await cluster.connect({ servers: [door], via, retryMs: 30_000 });
+  await forkwood('cluster', 'add', '--dir', cluster.dir, '--voter');
+  await using watcher = await cluster.connect();
+  via[door] = watcher.servers[1]?.address ?? '';
+  await forkwood('admin', 'hand-over', '2', '--cluster', cluster.configPath);
+  await forkwood('admin', 'remove', '1', '--cluster', cluster.configPath);
+  await cluster.signal(1, 'SIGKILL');
+  assert.equal((await client.tip()).number, 0);
+  assert.deepEqual(
+    client.servers.map(({ id }) => id),
+    [2],
+  );
+});
