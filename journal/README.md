@@ -24,7 +24,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [replica-self-checks](replica-self-checks.md) | How a replica finds that it has diverged, is damaged, is full or cannot be called |
 | | [state-copy](state-copy.md) | How to copy a state from a peer that keeps folding |
 | | [spread-base](spread-base.md) | How several servers share one copy of the base |
-| | [all-keys](all-keys.md) | How a request waits for the holders once and not twice |
+| | [all-keys](all-keys.md), [one-round](one-round.md) | How a request waits for the holders once and not twice |
 | | [lazy-layers](lazy-layers.md) | How a new follower serves before it has the layers |
 | Clients | [transport](transport.md), [typescript-transport](typescript-transport.md) | How forks travel over gRPC, and survive a broken connection |
 | | [client-failover](client-failover.md) | How a client rides out a silent server |

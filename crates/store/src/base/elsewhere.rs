@@ -1,11 +1,12 @@
 //! Reading the parts of a spread base that other servers hold.
 
 use super::fetched::{Answers, Retained};
+use super::layout::STRIPE_LEVEL;
 use super::query::Query;
 use super::{Base, Record};
 use crate::keys::Candidates;
 use crate::record::group_level;
-use forkwood_trees::{Code, LeafIndex, Result, TreeId};
+use forkwood_trees::{Code, Result, TreeId};
 use futures::{StreamExt, stream};
 
 /// Under a millisecond of work at each holder.
@@ -77,11 +78,22 @@ impl Base {
         Ok(all.into_iter().map(|found| found.expect("every search was settled")).collect())
     }
 
-    /// The leaf's group, if it is in the base and on another server.
-    pub(crate) fn remote_group(&self, tree: TreeId, index: LeafIndex) -> Option<u64> {
+    /// The query for what another server has of a leaf, or of its path.
+    pub(crate) fn position_query(
+        &self,
+        tree: TreeId,
+        index: u64,
+        with_path: bool,
+    ) -> Option<Query> {
         let layout = self.layouts.get(tree.at())?;
-        let group = (index.0 < self.top.size(tree)).then(|| index.0 >> group_level(layout.kind))?;
-        self.with_part(layout.locate(Record::Group(group)).part, |_| ()).is_none().then_some(group)
+        let size = self.top.size(tree);
+        // A newer leaf in the base's last stripe has only those siblings in the base that the
+        // first position past the base has too.
+        let is_beside = with_path && index >> STRIPE_LEVEL == size >> STRIPE_LEVEL;
+        let index = (index < size || is_beside).then(|| index.min(size))?;
+        let group = Record::Group(index >> group_level(layout.kind));
+        let is_here = self.with_part(layout.locate(group).part, |_| ()).is_some();
+        (!is_here).then(|| Query { with_path, ..Query::record(tree, group) })
     }
 
     /// Keeps the fetched paths of these leaves at hand.

@@ -216,6 +216,7 @@ impl Base {
                     }
                 }
                 Ok(_) => {}
+                Err(_) if !first.is_stored(layout.kind, part.size(layout.tree)) => {}
                 Err(error) => drop(self.damaged_record(layout.tree, first, error)),
             }
         }

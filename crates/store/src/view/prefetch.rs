@@ -4,7 +4,6 @@
 //! is fetched before the request runs.
 
 use super::View;
-use crate::base::Record;
 use crate::base::fetched::Retained;
 use crate::base::query::Query;
 use crate::keys::Search;
@@ -20,7 +19,7 @@ impl View {
     /// does nothing.
     pub async fn prefetch<'a>(
         &self,
-        writes: impl Iterator<Item = &'a Write>,
+        writes: impl Iterator<Item = &'a Write> + Clone,
         reads: impl Iterator<Item = &'a Read>,
     ) -> Retained {
         let base = &self.block.forest.base;
@@ -28,10 +27,15 @@ impl View {
             return Retained::default();
         }
         // A write changes its low leaves, so hashing will need the nodes beside their paths.
-        let written = writes.flat_map(|write| self.keys_to_look_up(write));
+        let written = writes.clone().flat_map(|write| self.keys_to_look_up(write));
         let to_change =
             |(tree, key)| Query { with_path: true, ..Query::key(tree, Search::Low, key) };
         let mut queries: Vec<Query> = written.map(to_change).take(MAX_QUERIES).collect();
+        // Hashing new leaves needs the nodes beside the tree's end. Only the base's last stripe has any.
+        let ends = writes.flat_map(|write| &write.trees).filter_map(|&(tree, _)| {
+            base.position_query(tree, self.block.header.trees.get(tree.at())?.size, true)
+        });
+        queries.extend(ends.take(self.cursors.len()));
         reads.for_each(|read| self.foresee(read, &mut queries));
         Box::pin(base.prefetch(&queries)).await
     }
@@ -40,12 +44,9 @@ impl View {
     fn foresee(&self, read: &Read, queries: &mut Vec<Query>) {
         let room = MAX_QUERIES.saturating_sub(queries.len());
         match *read {
-            Read::Leaf { tree, index } | Read::Path { tree, index } => {
+            Read::Leaf { tree, index } | Read::Path { tree, index } if room > 0 => {
                 let with_path = matches!(read, Read::Path { .. });
-                let group = self.block.forest.base.remote_group(tree, index).filter(|_| room > 0);
-                queries.extend(
-                    group.map(|at| Query { with_path, ..Query::record(tree, Record::Group(at)) }),
-                );
+                queries.extend(self.block.forest.base.position_query(tree, index.0, with_path));
             }
             Read::LowLeaf { tree, key } if room > 0 => {
                 queries.extend(self.search(tree, Search::Low, key))

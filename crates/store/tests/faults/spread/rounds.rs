@@ -1,0 +1,85 @@
+//! A request waits for the holders once, and makes them read about one leaf for each key.
+
+use super::{Cluster, PATIENT};
+use crate::history::{History, KeyShape, ascending};
+use forkwood_store::{Stats, Store};
+use forkwood_trees::{Answer, Field, LeafIndex, Op, Read, TreeId, Write};
+
+const REQUESTS: u64 = 40;
+
+fn with_prefix(prefix: u64, shared: usize, n: u64) -> Field {
+    let mut bytes = Field::from_noise(prefix).to_bytes();
+    bytes[shared..].copy_from_slice(&Field::from_noise(n).as_bytes()[shared..]);
+    Field::from_bytes(bytes).unwrap()
+}
+
+async fn key_at(store: &Store, tree: TreeId, index: u64) -> Field {
+    let read = [Read::Leaf { tree, index: LeafIndex(index) }];
+    match store.snapshot(store.tip().number).unwrap().read(&read).await.remove(0) {
+        Ok(Answer::Leaf(Some(leaf))) => leaf.key,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// A write of new keys, and reads of every kind: old and recent, present and absent.
+async fn request(reference: &Store, shape: KeyShape, number: u64) -> Vec<Op> {
+    let new = |n: u64| shape(1_000_000 + 100 * number + n);
+    let write = Write::default().with(TreeId::NULLIFIERS, (0..20).map(new));
+    let mut ops = vec![Op::from(write.with(TreeId::NOTES, (20..30).map(new)))];
+    for tree in [TreeId::NOTES, TreeId::NULLIFIERS, TreeId::PUBLIC_DATA] {
+        let size = reference.tip().trees[tree.at()].size;
+        let index = (2 * number + 1) * size / (2 * REQUESTS);
+        let values = vec![
+            key_at(reference, tree, index).await,
+            key_at(reference, tree, size - 1).await,
+            new(50),
+        ];
+        ops.push(Read::Find { tree, values, from: LeafIndex(0) }.into());
+        ops.push(Read::Leaf { tree, index: LeafIndex(size - 1 - index) }.into());
+        ops.push(Read::Path { tree, index: LeafIndex(index) }.into());
+    }
+    // The last leaf links to nothing, and this key is past it.
+    let past_all = Field::scattered(Field::FIRST_WORD_LIMIT - 1, number);
+    for key in [new(60), new(0), past_all] {
+        ops.push(Read::LowLeaf { tree: TreeId::NULLIFIERS, key }.into());
+    }
+    ops.push(Read::Roots.into());
+    ops
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_key_shape_takes_one_round_a_request_and_few_leaves_a_key() {
+    let shapes: [(&str, KeyShape); 5] = [
+        ("random", Field::from_noise),
+        ("ascending", ascending),
+        ("descending", |n| Field::from(u64::MAX - n)),
+        ("clustered", |n| with_prefix(n % 4, 24, n)),
+        ("twins", |n| with_prefix(n / 2, 30, n)),
+    ];
+    for (name, shape) in shapes {
+        let history = History::new(60, 30_000, 24, 1500, shape).await;
+        let mut cluster = Cluster::new(history, PATIENT).await;
+        cluster.run_to(24).await;
+        cluster.folded().await;
+        let reference = &cluster.history.reference;
+        let sum = |of: fn(Stats) -> u64| cluster.up.values().map(|it| of(it.stats())).sum::<u64>();
+        // One server holds half of the parts, and the other none.
+        for id in [1, 7] {
+            let store = &cluster.up[&id];
+            let (mut fork, mut expected) =
+                (store.fork(None).unwrap(), reference.fork(None).unwrap());
+            let (searched, read) = (sum(|it| it.keys_searched), sum(|it| it.leaves_suggested));
+            for number in 0..REQUESTS {
+                let (ops, rounds) =
+                    (request(reference, shape, number).await, store.stats().holder_rounds);
+                assert_eq!(fork.run(&ops).await, expected.run(&ops).await, "{name}");
+                assert_eq!(store.stats().holder_rounds - rounds, 1, "{name}, request {number}");
+            }
+            let searched = sum(|it| it.keys_searched) - searched;
+            let read = sum(|it| it.leaves_suggested) - read;
+            // Both holders of a copy search for each key, and without a reach both would read.
+            assert!(searched > 0 && read * 10 < searched * 7, "{name}: {read} for {searched}");
+        }
+        cluster.stop_and_verify().await;
+    }
+}
