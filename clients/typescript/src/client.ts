@@ -4,6 +4,7 @@ import { randomBytes } from 'node:crypto';
 import type { Channel } from './channel.js';
 import { type ClientConfig, loadConfig, withDefaults } from './config.js';
 import { ForkwoodError, hasCode } from './errors.js';
+import { type ChainEvent, type Changes, changes, type EventsOptions, events } from './events.js';
 import { Fork } from './fork.js';
 import * as proto from './generated/forkwood.js';
 import { Genesis } from './genesis.js';
@@ -123,6 +124,16 @@ export class Client implements AsyncDisposable {
   /** The tip now, then each different one; a slow caller may miss some. */
   async *watchTip(signal?: AbortSignal): AsyncGenerator<Header, void> {
     for await (const tip of watchTip(this.#cluster, signal)) yield this.genesis.header(tip);
+  }
+
+  /** Every commit, rewind and finalization in order, or `block_pruned` if they are not kept. */
+  events(from: EventsOptions = {}): AsyncGenerator<ChainEvent, void> {
+    return events(this.#cluster, this.genesis, from);
+  }
+
+  /** The leaves that a block added or altered, or `block_pruned` once its parent is pruned. */
+  async changes(block: number): Promise<Changes> {
+    return changes(this.#cluster, this.genesis, whole('block', block));
   }
 
   /**

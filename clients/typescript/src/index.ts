@@ -1,6 +1,7 @@
 export { Client, type ForkOptions } from './client.js';
 export { type ClientConfig, loadConfig } from './config.js';
 export { type ErrorCode, ForkwoodError, hasCode } from './errors.js';
+export type { ChainEvent, Changes, EventsOptions } from './events.js';
 export type { Fetches, KeyList } from './executor/base.js';
 export { ExecutorView, type ViewOptions } from './executor/executor-view.js';
 export type { ExecutorState } from './executor/state.js';

@@ -22,6 +22,7 @@ mod client;
 mod config;
 mod connection;
 mod distance;
+mod events;
 mod executor;
 mod fork;
 mod pipeline;
@@ -46,6 +47,7 @@ pub mod proto {
 pub use chain::TipSubscription;
 pub use client::Client;
 pub use config::{ClientConfig, in_file, read_settings};
+pub use events::Events;
 pub use executor::{ExecutorView, Fetches, KeyList, ViewOptions};
 pub use fork::Fork;
 pub use proto::{ForkInfo, Server, ServerStatus, admin_request::Command as AdminCommand};

@@ -85,3 +85,17 @@ fn every_shell_gets_completions() {
         assert!(Shell::new().ok(&format!("completions {name}")).contains("hand-over"));
     }
 }
+
+#[test]
+fn events_and_changes_show_what_each_block_wrote() {
+    let shell = three_blocks();
+    let event = shell.json(&format!("events {CLUSTER} --after-block 1 --changes --count 1"));
+    assert_eq!((&event["event"], &event["block"]), (&"committed".into(), &2.into()));
+    let slot = shell.json(&format!("leaf {CLUSTER} public_data --key 0x77 --block 2"));
+    assert_eq!(event["trees"]["public_data"][0]["leaf"], slot["leaf"]);
+    assert_eq!(event["trees"]["notes"][0]["index"], 20);
+    assert_eq!(shell.json(&format!("changes {CLUSTER} 2"))["trees"], event["trees"]);
+    let next = shell.json(&format!("events {CLUSTER} --cursor {} --count 1", event["cursor"]));
+    assert_eq!(next["block"], 3);
+    shell.fails(&format!("changes {CLUSTER} 4"), &["block_not_found"]);
+}

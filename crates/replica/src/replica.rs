@@ -103,6 +103,11 @@ impl Replica {
         store.check_has_had(block).map(|()| store)
     }
 
+    /// Waits until this server has a store of which `holds` is true. Asks no peer.
+    pub async fn until(&self, holds: impl Fn(&Store) -> bool) {
+        self.node.machine.until(|_| self.store().is_ok_and(|store| holds(&store))).await;
+    }
+
     async fn pass_barrier(&self) -> Result<Store> {
         let count = self.node.barrier.count().await;
         self.node.machine.reach(count).await;

@@ -48,7 +48,7 @@ fn role_for(path: &str) -> Access {
     match path.strip_prefix(SERVICE_PATH) {
         Some("Outcome") => Access::Committer,
         Some("Describe" | "Fork" | "Read" | "Tip" | "GetHeader" | "CanonicalAt") => Access::Reader,
-        Some("WatchTip" | "Status") => Access::Reader,
+        Some("WatchTip" | "Events" | "Changes" | "Status") => Access::Reader,
         Some(_) => Access::Admin,
         None if path.starts_with("/grpc.health.") || path.starts_with("/grpc.reflection.") => {
             Access::Reader
@@ -60,7 +60,10 @@ fn role_for(path: &str) -> Access {
 /// Whether a call may run beside the forks. Whatever is not listed may not.
 fn has_a_fixed_cost(path: &str) -> bool {
     let method = path.strip_prefix("/forkwood.v1.Forkwood/");
-    matches!(method, Some("Tip" | "WatchTip" | "GetHeader" | "CanonicalAt" | "Outcome"))
+    matches!(
+        method,
+        Some("Tip" | "WatchTip" | "GetHeader" | "CanonicalAt" | "Outcome" | "Events" | "Changes")
+    )
 }
 
 impl Router {
@@ -127,6 +130,7 @@ impl Router {
             _ => &self.node.control,
         };
         request.extensions_mut().insert(caller.identity.clone());
+        request.extensions_mut().insert(caller.clone());
         let (routes, peer) = (self.routes.clone(), caller.connection.clone());
         let header = request.headers().get(ENTRY_BYTES_HEADER).filter(|_| role == Access::Peer);
         let entry_bytes = header.and_then(|bytes| bytes.to_str().ok()?.parse::<u64>().ok());
@@ -177,7 +181,7 @@ async fn through_tonic(
     request.extensions_mut().insert(max_lag);
     // No call uses the others, and decoded they can take as much memory as all the rest of it.
     *request.headers_mut() = <_>::default();
-    let (head, mut body) = tokio::select! {
+    let (mut head, mut body) = tokio::select! {
         Ok(response) = routes.call(request) => response.into_parts(),
         _ = poll_fn(|cx| respond.poll_reset(cx)) => return Ok(()),
     };
@@ -185,6 +189,7 @@ async fn through_tonic(
     if let Some(refusal) = status.as_ref().and_then(wire::from_status) {
         refusals.count(refusal.code);
     }
+    let _memory_of_the_response = std::mem::take(&mut head.extensions);
     let is_all = http_body::Body::is_end_stream(&body);
     let mut outbox =
         Outbox::open(&mut respond, http::Response::from_parts(head, ()), is_all, entry)?;

@@ -12,6 +12,7 @@ mod config_upgrade;
 mod cork;
 pub mod credentials;
 mod crowding;
+mod events;
 mod forks;
 mod intake;
 mod intent;

@@ -2,7 +2,7 @@
 
 use crate::{
     credentials::{Access, Identity},
-    crowding,
+    crowding, events,
     lag::MaxLag,
     node::Node,
 };
@@ -137,6 +137,16 @@ impl Forkwood for Service {
 
     async fn watch_tip(&self, request: Request<Empty>) -> Reply<BoxStream<proto::Header>> {
         reply(crate::tips::watch(self.0.clone(), max_lag(&request))).await
+    }
+
+    async fn events(&self, request: Request<proto::EventsRequest>) -> Reply<proto::EventsPage> {
+        reply(events::events(&self.0, max_lag(&request), request.into_inner().into())).await
+    }
+
+    async fn changes(&self, request: Request<proto::ChangesRequest>) -> Reply<proto::ChangesPage> {
+        let caller = request.extensions().get().expect("the router names the caller");
+        let page = events::changes(&self.0, caller, max_lag(&request), request.get_ref()).await;
+        page.map_err(to_status)
     }
 
     async fn rewind(&self, request: Request<proto::RewindRequest>) -> Reply<proto::Header> {

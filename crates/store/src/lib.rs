@@ -41,6 +41,6 @@ pub use fork::{Fork, ForkWatcher, Owner};
 pub use options::{Options, WINDOW_KEY_BYTES, memory_bytes};
 pub use pace::{HolderRounds, Pace, Scheduler, Share, TimeSplit, Timeline, use_cores};
 pub use spread::Spread;
-pub use store::{ChainCheck, Stats, Store};
+pub use store::{CHANGES_PAGE_LEAVES, ChainCheck, Stats, Store};
 pub use verify::Verified;
 pub use view::{Extent, MAX_INSERT_ITEMS, MAX_WRITE_ITEMS, Snapshot};

@@ -5,6 +5,7 @@
 
 mod block;
 mod error;
+mod events;
 mod expected_roots;
 mod field;
 mod genesis;
@@ -19,6 +20,9 @@ mod settings;
 
 pub use block::{Header, MAX_METADATA_BYTES, TreeState};
 pub use error::{Code, Error, Result};
+pub use events::{
+    ChainEvent, ChangesPage, EventCursor, EventKind, EventsFrom, EventsPage, TreeChanges,
+};
 pub use expected_roots::ExpectedRoots;
 pub use field::Field;
 pub use forkwood_hash::Kernel as HashKernel;

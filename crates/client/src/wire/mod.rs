@@ -5,6 +5,7 @@
 
 mod answers;
 mod convert;
+mod events;
 mod framing;
 mod get;
 mod messages;

@@ -8,6 +8,7 @@ mod chaos;
 mod cluster;
 mod completions;
 mod demo;
+mod events;
 mod export;
 mod forks;
 mod found;
@@ -48,6 +49,10 @@ pub enum Command {
     Tip(block::TipArgs),
     /// Show a block's header
     Block(block::Args),
+    /// Follow the chain's commits, rewinds and finalizations, as JSON lines
+    Events(events::Args),
+    /// List the leaves that a block added or altered, as JSON
+    Changes(events::ChangesArgs),
     /// Read a leaf, by index or by key
     Leaf(leaf::Args),
     /// Get or check a proof of membership or non-membership
@@ -98,6 +103,8 @@ impl Command {
             Self::Status(args) => args.run().await,
             Self::Tip(args) => args.run().await,
             Self::Block(args) => args.run().await,
+            Self::Events(args) => args.run().await,
+            Self::Changes(args) => args.run().await,
             Self::Leaf(args) => args.run().await,
             Self::Proof(command) => command.run().await,
             Self::Forks(args) => args.run().await,

@@ -2,7 +2,7 @@
 
 use forkwood_trees::{
     Answer, BlockNumber, Code, Entry, Error, Field, Genesis, Header, Height, Item, Leaf, LeafIndex,
-    LowLeaf, Op, Read, TreeId, TreeKind, TreeState, Witness,
+    LowLeaf, Op, Read, TreeChanges, TreeId, TreeKind, TreeState, Witness,
 };
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -23,6 +23,9 @@ pub enum Reply {
     },
     Roots {
         trees: Trees,
+    },
+    Changes {
+        trees: Changes,
     },
     Sizes {
         sizes: Vec<u64>,
@@ -131,6 +134,32 @@ impl Trees {
 impl Serialize for Trees {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_map(self.0.iter().map(|(name, state)| (name, state)))
+    }
+}
+
+/// Each tree's changed leaves under its name, in genesis order.
+pub struct Changes(Vec<(String, Vec<ChangeJson>)>);
+
+#[derive(Serialize)]
+struct ChangeJson {
+    index: LeafIndex,
+    leaf: LeafJson,
+}
+
+impl Changes {
+    pub fn new(trees: Vec<TreeChanges>, genesis: &Genesis) -> Self {
+        let named = genesis.trees.iter().zip(trees).filter(|(_, leaves)| !leaves.is_empty());
+        let shown = named.map(|(spec, leaves)| {
+            let show = |(index, leaf)| ChangeJson { index, leaf: LeafJson::new(leaf, spec.kind) };
+            (spec.name.clone(), leaves.into_iter().map(show).collect())
+        });
+        Self(shown.collect())
+    }
+}
+
+impl Serialize for Changes {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.0.iter().map(|(name, leaves)| (name, leaves)))
     }
 }
 

@@ -26,6 +26,7 @@ pub enum Control {
     Fork { name: String, block: Option<BlockNumber> },
     Commit { fork: String, roots: ExpectedRoots },
     Tip,
+    Changes { block: BlockNumber },
     Rewind { from: BlockNumber, to: BlockNumber },
     Finalize { block: BlockNumber },
 }
@@ -93,6 +94,7 @@ impl<'a> Object<'a> {
             }
             "commit" => Control::Commit { fork: self.get("fork")?, roots: self.roots(genesis)? },
             "tip" => Control::Tip,
+            "changes" => Control::Changes { block: self.block("block")? },
             "rewind" => Control::Rewind { from: self.block("from")?, to: self.block("to")? },
             "finalize" => Control::Finalize { block: self.block("block")? },
             _ => return Ok(None),

@@ -7,7 +7,7 @@
 use super::Pending;
 use super::forks::Forks;
 use super::input::Line;
-use super::reply::{Reply, tree_shown};
+use super::reply::{Changes, Reply, tree_shown};
 use super::request::{Control, Request};
 use crate::target::Target;
 use forkwood_trees::{Answer, BlockNumber, Error, Genesis, Op, Read, Result, TreeId};
@@ -122,6 +122,10 @@ impl Session {
                 let block = self.forks.get(&fork)?.commit(roots).await?;
                 self.forks.forget(&fork);
                 Ok(Reply::tip(&block))
+            }
+            Control::Changes { block } => {
+                let trees = Changes::new(self.target.changes(block).await?, &self.genesis);
+                Ok(Reply::Changes { trees })
             }
             Tip => Ok(Reply::tip(&self.target.tip().await?)),
             Rewind { from, to } => Ok(Reply::tip(&self.target.rewind(from, to).await?)),

@@ -3,9 +3,10 @@
 mod embedded;
 
 use forkwood_client::Client;
-use forkwood_store::{Options, Store};
+use forkwood_store::{Options, Share, Store};
 use forkwood_trees::{Answer, BlockNumber, Code, ExpectedRoots, Genesis, Header, Op, Read, Result};
-use futures::future::{BoxFuture, FutureExt};
+use forkwood_trees::{ChangesPage, TreeChanges, TreeId};
+use futures::future::{BoxFuture, FutureExt, try_join_all};
 use std::{path::Path, sync::Arc};
 
 #[derive(Clone)]
@@ -53,6 +54,18 @@ impl Target {
                 Err(error) => vec![Err(error); reads.len()],
             },
             Self::Cluster(client) => client.read(block, reads).await,
+        }
+    }
+
+    pub async fn changes(&self, block: BlockNumber) -> Result<Vec<TreeChanges>> {
+        match self {
+            Self::Embedded { store, .. } => {
+                let share = Share::default();
+                let page = |tree, from| store.changes(&share, block, tree, from);
+                let trees = (0..store.genesis().trees.len() as u8).map(TreeId);
+                try_join_all(trees.map(|tree| ChangesPage::all(move |from| page(tree, from)))).await
+            }
+            Self::Cluster(client) => client.changes(block).await,
         }
     }
 

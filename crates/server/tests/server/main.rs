@@ -5,6 +5,7 @@ mod chain;
 mod commit_outcome;
 mod digests;
 mod draining;
+mod events;
 mod executor_view;
 mod expected_roots;
 mod failover;

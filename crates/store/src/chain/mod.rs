@@ -6,6 +6,7 @@
 
 mod archive;
 mod event;
+mod history;
 mod indexer;
 mod numbering;
 mod rules;
@@ -19,6 +20,7 @@ pub(crate) use rules::check_history;
 use crate::command::Verdict;
 use crate::refusal::Refusal;
 use forkwood_trees::{AttemptId, BlockNumber, Code, Genesis, Header, Height, Result};
+use history::History;
 use numbering::Numbering;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -58,6 +60,7 @@ pub(crate) struct Chain {
     history_blocks: u64,
     /// A running hash of every header, in the order of their numbers.
     headers_digest: u128,
+    history: History,
     /// Those that the archive lacks, each after the count of events before it.
     #[serde(skip)]
     verdicts: BTreeMap<AttemptId, (u64, Accepted<Arc<Header>>)>,
@@ -204,6 +207,10 @@ impl Chain {
     pub fn digest(&self) -> u128 {
         let heights = (self.finalized, self.oldest, self.history_blocks);
         hash(&(self.headers_digest, self.tip().number, self.numbering.next(), heights))
+    }
+
+    pub fn history(&self) -> &History {
+        &self.history
     }
 
     pub fn archive(&self) -> &Arc<Archive> {

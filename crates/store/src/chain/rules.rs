@@ -3,7 +3,7 @@
 use super::{Accepted, Chain, Event, MAX_HISTORY_BLOCKS};
 use crate::command::{Command, Setting, Verdict};
 use crate::refusal::Refusal;
-use forkwood_trees::{BlockNumber, Header, Height, Result};
+use forkwood_trees::{BlockNumber, EventKind, Header, Height, Result};
 use std::sync::Arc;
 
 pub(crate) fn check_history(blocks: u64) -> Accepted<()> {
@@ -96,6 +96,12 @@ impl Chain {
 
     pub fn record(&mut self, event: Event) {
         let mut verdict = None;
+        let was_final = self.finalized;
+        let moved_tip = match event {
+            Event::Committed { .. } => Some(EventKind::Committed),
+            Event::Rewound { .. } => Some(EventKind::Rewound),
+            _ => None,
+        };
         if let Some(header) = event.new_block() {
             self.numbering.take();
             self.headers_digest = super::hash(&(self.headers_digest, &header));
@@ -124,7 +130,10 @@ impl Chain {
             | Event::Administered { setting: Setting::History(blocks), .. } => {
                 self.history_blocks = blocks
             }
-            Event::NumbersSkipped { count } => self.numbering.skip(count),
+            Event::NumbersSkipped { count } => {
+                self.numbering.skip(count);
+                self.history.skip(count);
+            }
             Event::Committed { .. }
             | Event::Administered { setting: Setting::Members, .. }
             | Event::Nothing => {}
@@ -135,6 +144,12 @@ impl Chain {
         }
         self.events += 1;
         self.move_window();
+        if let Some(kind) = moved_tip {
+            self.history.push(kind, self.tip().number, self.history_blocks);
+        }
+        if self.finalized > was_final {
+            self.history.push(EventKind::Finalized, self.finalized().number, self.history_blocks);
+        }
     }
 
     /// The window only ever moves forward, so a pruned block never comes back.

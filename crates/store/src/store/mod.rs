@@ -3,6 +3,7 @@
 mod apply;
 mod archiving;
 mod chain_file;
+mod changes;
 mod embedded;
 #[cfg(test)]
 mod golden;
@@ -14,6 +15,7 @@ pub(crate) mod upgrade;
 mod upkeep;
 
 pub use chain_file::ChainCheck;
+pub use changes::CHANGES_PAGE_LEAVES;
 pub(crate) use ledger::Ledger;
 pub(crate) use open::{BASE, CHAIN, CHAIN_DRAFT, CHAIN_INDEX, Stopped, lock, lock_store};
 

@@ -1,0 +1,93 @@
+// Follows the chain's events, and asks what a block changed.
+
+import { ForkwoodError } from './errors.js';
+import { FIELD_BYTES, orZero } from './field.js';
+import * as proto from './generated/forkwood.js';
+import type { Genesis } from './genesis.js';
+import { options, whole } from './input.js';
+import type { Cluster } from './transport/cluster.js';
+import { encode } from './transport/codec.js';
+import type { Header, Leaf } from './types.js';
+
+const KINDS = [undefined, 'committed', 'rewound', 'finalized'] as const;
+
+export interface ChainEvent {
+  /** The block is the new tip, the tip has moved back to it, or no rewind can go below it. */
+  kind: NonNullable<(typeof KINDS)[number]>;
+  block: Header;
+  /** Where to resume once this event has been handled. It is the same on every server. */
+  cursor: number;
+  /** With a commit, if they were asked for. */
+  changes?: Changes;
+}
+
+/** By tree, the leaves that a block added or altered: by ascending index, without padding. */
+export type Changes = Record<string, { index: number; leaf: Leaf }[]>;
+
+/** With neither `cursor` nor `afterBlock`, the events begin when the iteration does. */
+export interface EventsOptions {
+  cursor?: number;
+  /** Begins right after this block's commit. 0 gives the whole chain. */
+  afterBlock?: number;
+  changes?: boolean;
+  /** Ends the iteration, within two seconds. */
+  signal?: AbortSignal;
+}
+
+export async function* events(
+  cluster: Cluster,
+  genesis: Genesis,
+  given: EventsOptions,
+): AsyncGenerator<ChainEvent, void> {
+  const known = ['cursor', 'afterBlock', 'changes', 'signal'] as const;
+  const { cursor, afterBlock, changes: withChanges, signal } = options('`events`', given, ...known);
+  if (cursor !== undefined && afterBlock !== undefined) {
+    throw new ForkwoodError('invalid_argument', 'give `cursor` or `afterBlock`, not both');
+  }
+  let from: proto.EventsRequest['from'];
+  if (cursor !== undefined) from = { $case: 'cursor', value: whole('cursor', cursor) };
+  if (afterBlock !== undefined) from = { $case: 'afterBlock', value: whole('block', afterBlock) };
+  while (!signal?.aborted) {
+    const request = [encode(proto.EventsRequest, { from })];
+    const page = await cluster.onFirst((link, maxLagMs) =>
+      link.unary('Events', request, proto.EventsPage, maxLagMs),
+    );
+    for (const { kind: code, block, cursor } of page.events) {
+      if (signal?.aborted) return;
+      const kind = KINDS[code];
+      if (!kind || !block) throw new ForkwoodError('unavailable', 'an event is of an unknown kind');
+      const event: ChainEvent = { kind, block: genesis.header(block), cursor };
+      if (withChanges && kind === 'committed') {
+        event.changes = await changes(cluster, genesis, block.number);
+      }
+      yield event;
+    }
+    from = { $case: 'cursor', value: page.next };
+  }
+}
+
+export async function changes(cluster: Cluster, genesis: Genesis, block: number): Promise<Changes> {
+  const ofTree = async (_: unknown, tree: number): Promise<Changes[string]> => {
+    const leaves: Changes[string] = [];
+    for (let from: number | undefined = 0; from !== undefined; ) {
+      const request = [encode(proto.ChangesRequest, { block, tree, from })];
+      const page: proto.ChangesPage = await cluster.onFirst((link, maxLagMs) =>
+        link.unary('Changes', request, proto.ChangesPage, maxLagMs),
+      );
+      for (const [at, index] of page.indices.entries()) {
+        const part = (packed: Buffer) =>
+          orZero(packed.subarray(at * FIELD_BYTES, (at + 1) * FIELD_BYTES));
+        const leaf = {
+          key: part(page.keys),
+          value: part(page.values),
+          nextKey: part(page.nextKeys),
+          nextIndex: page.nextIndices[at] ?? 0,
+        };
+        leaves.push({ index, leaf });
+      }
+      from = page.next;
+    }
+    return leaves;
+  };
+  return genesis.byName(await Promise.all(genesis.trees.map(ofTree)));
+}
