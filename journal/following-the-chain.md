@@ -1,0 +1,20 @@
+# Events and changes
+
+## Problem
+
+Finding one block's 10,754 updated balances took 70,588 path reads, and the tip's subscription skips blocks by design.
+
+## Options
+
+These were reasoned, and only the kept ones were built.
+
+| Question | Option | Verdict |
+|---|---|---|
+| The cursor | The consumer's tip and finalized block | Stateless, but it skips a block that was committed and dropped meanwhile |
+| | An offset in the `chain` file | Reaches back for ever, but only to what is synced, and it ties users to a file's bytes |
+| | **A count of events, with the newest kept in the chain's state** | Kept. It follows from the log, so it is the same on every server. An event is a kind and a number |
+| The call | A server's stream | Needs its own resuming, budget and lag rules in the server and in both clients |
+| | **A page a call, waiting for news** | Kept. It gets the clients' usual failover, and a consumer that stops holds nothing |
+| The changes | Store a list in each layer | Changes the format, and every block would pay |
+| | Replay the logged steps | The log is on voters only, and lacks the low leaves |
+| | **Compare the layer's groups with the parent's** | Kept. The price is that the oldest readable block has none |
