@@ -1,8 +1,9 @@
 //! Reading a view's base block: from the cache, or else in batches from any server.
 //!
-//! These reads name the block and not the fork, so they never wait behind the fork's writes.
+//! These reads name the block and not the fork, so they never wait behind the fork's writes. Only
+//! once the block has left the window do they go to the fork, which still pins it.
 
-use super::{Key, cache::Cache};
+use super::{Key, cache::Cache, writer::Reader};
 use crate::Client;
 use forkwood_trees::{
     Answer, Code, Field, Header, KeysDigest, Read, Result, SharedKeys, TreeId, TreeKind, Values,
@@ -35,6 +36,7 @@ pub(super) struct Base {
     pub header: Header,
     pub cached_keys: usize,
     client: Client,
+    fork: Reader,
     state: Mutex<State>,
     room_in_flight: Semaphore,
 }
@@ -55,11 +57,11 @@ impl KeyList {
 }
 
 impl Base {
-    pub fn new(client: Client, header: Header, cached_keys: usize) -> Arc<Self> {
+    pub fn new(client: Client, fork: Reader, header: Header, cached_keys: usize) -> Arc<Self> {
         let cache = Cache::new(cached_keys);
         let state = Mutex::new(State { cache, gathering: None, fetches: Fetches::default() });
         let room_in_flight = Semaphore::new(BATCHES_IN_FLIGHT);
-        Arc::new(Self { header, cached_keys, client, state, room_in_flight })
+        Arc::new(Self { header, cached_keys, client, fork, state, room_in_flight })
     }
 
     pub fn check_kind(&self, tree: TreeId, kinds: &[TreeKind]) -> Result<()> {
@@ -117,7 +119,11 @@ impl Base {
         let lists = by_tree(keys);
         let read =
             |(tree, keys): &(TreeId, Vec<Field>)| Read::Values { tree: *tree, keys: keys.clone() };
-        let answers = self.ask(lists.iter().map(read).collect(), keys.len()).await;
+        let mut answers = self.ask(lists.iter().map(read).collect(), keys.len()).await;
+        if answers.iter().any(|it| it.as_ref().is_err_and(|e| e.code == Code::BlockPruned)) {
+            // The fork differs from its base only in keys that the view's overlay answers for good.
+            answers = self.fork.read(lists.iter().map(read).collect()).await;
+        }
         let mut by_tree = vec![Vec::new(); self.header.trees.len()];
         for ((tree, keys), answer) in lists.iter().zip(answers) {
             by_tree[tree.at()].extend_from_slice(&self.remember(*tree, keys, answer?)?);

@@ -80,8 +80,8 @@ impl ExecutorView {
 
     /// `fork` must have no writes yet.
     pub fn of(client: &Client, fork: ReplayableFork, options: ViewOptions) -> Self {
-        let base = Base::new(client.clone(), fork.base().clone(), options.cached_keys.max(1));
-        let writer = Writer::spawn(fork.rebuilding_when_lost());
+        let (header, writer) = (fork.base().clone(), Writer::spawn(fork.rebuilding_when_lost()));
+        let base = Base::new(client.clone(), writer.reader(), header, options.cached_keys.max(1));
         let mode = Mode::Real { writer, items_per_write: options.items_per_write.max(1) };
         Self(Arc::new(Inner { base, overlay: Mutex::default(), mode }))
     }

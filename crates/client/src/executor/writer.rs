@@ -1,7 +1,9 @@
 //! The task that sends a view's writes to its fork, behind the execution.
 
 use crate::ReplayableFork;
-use forkwood_trees::{Answer, Code, Error, ExpectedRoots, Header, Op, Result, TreeState, Write};
+use forkwood_trees::{
+    Answer, Code, Error, ExpectedRoots, Header, Op, Read, Result, TreeState, Write,
+};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use tokio::sync::{mpsc, oneshot};
@@ -22,8 +24,12 @@ struct Progress {
     rebuilds: AtomicU64,
 }
 
+/// Reads on the fork, for as long as its [`Writer`] lives.
+pub(super) struct Reader(mpsc::WeakUnboundedSender<Job>);
+
 enum Job {
     Ops(Vec<Op>, RootsReply),
+    Reads(Vec<Op>, oneshot::Sender<Vec<Result<Answer>>>),
     Commit(Vec<u8>, ExpectedRoots, Reply<Header>),
 }
 
@@ -37,6 +43,10 @@ impl Writer {
         let progress = Arc::<Progress>::default();
         tokio::spawn(Task { fork, progress: progress.clone() }.run(queue));
         Self { jobs, progress }
+    }
+
+    pub fn reader(&self) -> Reader {
+        Reader(self.jobs.downgrade())
     }
 
     pub fn check_sound(&self) -> Result<()> {
@@ -77,6 +87,16 @@ impl Writer {
     }
 }
 
+impl Reader {
+    pub async fn read(&self, reads: Vec<Read>) -> Vec<Result<Answer>> {
+        let ((reply, replied), count) = (oneshot::channel(), reads.len());
+        let job = Job::Reads(reads.into_iter().map(Op::Read).collect(), reply);
+        _ = self.0.upgrade().map(|jobs| jobs.send(job));
+        let closed = |_| vec![Err(Code::ForkNotFound.because("the view was dropped")); count];
+        replied.await.unwrap_or_else(closed)
+    }
+}
+
 struct Task {
     fork: ReplayableFork,
     progress: Arc<Progress>,
@@ -92,6 +112,7 @@ impl Task {
             for job in jobs.drain(..) {
                 match job {
                     Job::Ops(ops, reply) => together.push((ops, reply)),
+                    Job::Reads(reads, reply) => _ = reply.send(self.fork.submit(reads).await),
                     Job::Commit(metadata, roots, reply) => {
                         self.submit(std::mem::take(&mut together)).await;
                         _ = reply.send(match self.progress.failure.get() {

@@ -1,7 +1,9 @@
 //! An executor's view gives the answers and roots of a plain fork, in far fewer round trips.
 
 use crate::support::*;
-use forkwood_client::{Client, ExecutorView, Fork, KeyList, ReplayableFork, ViewOptions};
+use forkwood_client::{
+    AdminCommand, Client, ExecutorView, Fork, KeyList, ReplayableFork, ViewOptions,
+};
 use forkwood_server::credentials::Access;
 use forkwood_trees::*;
 use futures::future::try_join_all;
@@ -223,4 +225,23 @@ async fn only_misses_cost_round_trips_and_a_dry_run_or_a_list_leaves_none() {
         assert_eq!(execute(&view, &transactions).await, roots);
         assert_eq!(cost(&view), (round_trips, 0));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_reads_on_when_its_base_has_left_the_window() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.admin().await;
+    let slots = commit_pointers(&client).await;
+    let (view, _) = open(&client, ViewOptions { items_per_write: 1, ..<_>::default() }).await;
+    view.put(MAP, slots[0], Field::from(7)).unwrap();
+    client.administer(AdminCommand::SetHistoryBlocks(1)).await.unwrap();
+    until(async || {
+        let fork = client.fork(None).await.unwrap();
+        fork.write(one(MAP, Item { key: slots[1], value: Field::from(9) })).await.unwrap();
+        fork.commit(Vec::new()).await.unwrap();
+        client.read(view.base().number, vec![Read::Sizes]).await[0].is_err()
+    })
+    .await;
+    let values = try_join_all(slots[..2].iter().map(|slot| view.get(MAP, *slot))).await;
+    assert_eq!(values, Ok(vec![Some(Field::from(7)), Some(Field::from(1201))]));
 }
