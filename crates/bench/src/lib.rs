@@ -19,6 +19,7 @@ mod message;
 mod meter;
 mod recipe;
 mod report;
+mod split;
 mod tally;
 mod targets;
 mod transfers;
@@ -38,6 +39,7 @@ pub use deal::Identity;
 pub use meeting::Team;
 pub use meter::Kind;
 pub use report::{Operations, Report, SlotRow};
+pub use split::{Chains, Split};
 pub use tally::{Fetched, Percentiles};
 pub use workload::{Execution, KeyShape, Pace, Span, WARM_UP_SLOTS, WitnessMode, Workload};
 

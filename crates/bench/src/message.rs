@@ -2,7 +2,7 @@
 //!
 //! Only a history carries points in time, so the report does not need the hosts' clocks to agree.
 
-use crate::{chain::Advance, deal::Actor, recipe::Recipe, tally::Tally};
+use crate::{chain::Advance, deal::Actor, recipe::Recipe, split::Split, tally::Tally};
 use forkwood_client::KeyList;
 use forkwood_trees::{BlockNumber, Code, TreeState};
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,7 @@ pub struct Proposal {
     pub roots: Vec<TreeState>,
     /// Those that its builder read, if it executed transfers.
     pub keys: KeyList,
+    pub split: Box<Split>,
 }
 
 /// The coordinator's first word to a process, once it knows who has come.
@@ -64,7 +65,7 @@ pub enum News {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Progress {
     Proposed(Proposal),
-    Voted { validator: u32, roots: Vec<TreeState> },
+    Voted { validator: u32, roots: Vec<TreeState>, split: Box<Split> },
     Raced(Entry),
 }
 

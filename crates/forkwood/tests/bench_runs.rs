@@ -50,6 +50,17 @@ fn a_temporary_cluster_gives_the_whole_report() {
     assert_eq!((&report["blocks_committed"], &report["late_builders"]), (&4.into(), &0.into()));
     assert_eq!(report["operations"]["publish"]["answered"], 4);
     assert!(report["audited"]["spot_checked_leaves"].as_u64().unwrap() > 7 * 3 * 30, "{report}");
+    // Three writes of up to 27 transactions, the roots, and for the proposer its `publish`.
+    for (chain, requests) in [("proposer", 5.0), ("slowest_validators", 4.0)] {
+        let split = report["chains"][chain].as_object().unwrap();
+        let figure = |key: &str| split[key].as_f64().unwrap();
+        let parts: f64 = split.keys().filter(|key| key.ends_with("_ms")).map(|k| figure(k)).sum();
+        assert!(
+            (parts / figure("total_ms") - 2.0).abs() < 0.1,
+            "{chain} does not add up: {split:?}"
+        );
+        assert!(figure("requests") == requests && figure("lookups_ms") > 0.0, "{split:?}");
+    }
     let page = shell.read("r.html");
     assert!(page.matches("<svg").count() >= 3 && !page.contains("http"), "{page}");
 }

@@ -2,6 +2,7 @@
 
 use super::Coordinator;
 use crate::message::{Entry, Notice, Progress, Proposal, Round};
+use crate::split::{Chains, Split};
 use crate::{Workload, deal::Role, tally::millis, worker::RETRY_PAUSE};
 use forkwood_trees::{BlockNumber, Code, TreeState};
 use futures::future::{Fuse, FusedFuture, FutureExt};
@@ -25,6 +26,8 @@ pub struct SlotTimes {
     pub late_validators: u32,
     /// How often the tip moved under it, rewinds included.
     pub restarts: u32,
+    /// `None` if nothing was proposed.
+    pub chains: Option<Chains>,
 }
 
 impl fmt::Display for SlotTimes {
@@ -52,6 +55,7 @@ struct RoundState {
     /// The matching votes that let the proposer commit.
     quorum: usize,
     votes: Vec<Instant>,
+    splits: Vec<Split>,
     yet_to_vote: HashSet<u32>,
     matching: Vec<u32>,
     /// How many forks were told to commit, once they were.
@@ -110,36 +114,37 @@ impl Coordinator {
         let proposer = (Role::Builder, round.proposer(&self.workload));
         loop {
             tokio::select! {
-                Some((at, progress)) = news.recv() => match progress {
-                    Progress::Proposed(proposal) => self.proposed(round, &mut state, at, proposal),
-                    Progress::Voted { validator, roots } => {
-                        self.voted(round, &mut state, at, validator, &roots);
-                    }
-                    Progress::Raced(entry) => {
-                        if let (Ok(block), None) = (entry.outcome, state.committed) {
-                            state.committed = Some((at, entry.took, block));
-                            settling.set(self.settle(block).fuse());
-                        }
-                        state.entries.push(entry);
-                    }
-                },
-                forkable = &mut settling, if !settling.is_terminated() => state.forkable = Some(forkable),
-                // Once the commit is on its way, only its verdict tells whose block the tip is.
-                Ok(()) = tip.changed(), if state.racers.is_none() => {
-                    let base = state.proposal.as_ref().map(|(_, proposal)| proposal.recipe.base);
-                    if base != Some(*tip.borrow()) {
-                        return state;
-                    }
-                }
-                Ok(()) = attendance.changed() => {
-                    if state.committed.is_none() && attendance.borrow().lost.contains(&proposer) {
-                        // The next attempt draws another.
-                        sleep(RETRY_PAUSE).await;
-                        return state;
-                    }
-                }
-                () = sleep_until(give_up) => break,
-            }
+                           Some((at, progress)) = news.recv() => match progress {
+                               Progress::Proposed(proposal) => self.proposed(round, &mut state, at, proposal),
+                               Progress::Voted { validator, roots, split } => {
+            state.splits.push(*split);
+                                   self.voted(round, &mut state, at, validator, &roots);
+                               }
+                               Progress::Raced(entry) => {
+                                   if let (Ok(block), None) = (entry.outcome, state.committed) {
+                                       state.committed = Some((at, entry.took, block));
+                                       settling.set(self.settle(block).fuse());
+                                   }
+                                   state.entries.push(entry);
+                               }
+                           },
+                           forkable = &mut settling, if !settling.is_terminated() => state.forkable = Some(forkable),
+                           // Once the commit is on its way, only its verdict tells whose block the tip is.
+                           Ok(()) = tip.changed(), if state.racers.is_none() => {
+                               let base = state.proposal.as_ref().map(|(_, proposal)| proposal.recipe.base);
+                               if base != Some(*tip.borrow()) {
+                                   return state;
+                               }
+                           }
+                           Ok(()) = attendance.changed() => {
+                               if state.committed.is_none() && attendance.borrow().lost.contains(&proposer) {
+                                   // The next attempt draws another.
+                                   sleep(RETRY_PAUSE).await;
+                                   return state;
+                               }
+                           }
+                           () = sleep_until(give_up) => break,
+                       }
             self.agree_if_due(round, &mut state);
             let raced = state.racers == Some(state.entries.len());
             let is_lost =
@@ -247,6 +252,7 @@ impl RoundState {
                 .saturating_sub(self.votes.partition_point(|at| *at <= deadline))
                 as u32,
             restarts,
+            chains: self.proposal.as_ref().map(|(_, its)| Chains::new(*its.split, &self.splits)),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The report as one HTML page that needs no script and no other file.
 
-use super::{Report, SlotRow, plot::figure};
+use super::{Report, SlotRow, plot::figure, text::CHAIN_COLUMNS};
+use crate::split::{Chains, Split};
 use crate::tally::Percentiles;
 
 impl Report {
@@ -10,6 +11,11 @@ impl Report {
             format!("<tr><th>{name}<td>{mark}{p50:.2}<td>{mark}{p99:.2}<td>{mark}{max:.2}")
         };
         let timings: String = self.timings().into_iter().map(timing).collect();
+        let part = |(name, [proposer, slowest, mean]): (_, [f64; 3])| {
+            format!("<tr><th>{name}<td>{proposer:.1}<td>{slowest:.1}<td>{mean:.1}")
+        };
+        let chains: String = self.chains.rows().into_iter().map(part).collect();
+        let columns = CHAIN_COLUMNS.join("<th>");
         let fact = |(name, fact): (_, String)| format!("<tr><th>{name}<td>{}", escaped(&fact));
         let facts: String = self.facts().into_iter().map(fact).collect();
         format!(
@@ -18,6 +24,7 @@ impl Report {
              <title>Forkwood benchmark</title><style>{}</style><h1>Forkwood benchmark</h1>\
              <div class='tiles'>{}</div><div class='plots'>{}</div>\
              <h2>Times</h2><table class='numbers'><tr><th>ms<th>p50<th>p99<th>max{timings}</table>\
+             <h2>Where the time goes</h2><table class='numbers'><tr><th>{columns}{chains}</table>\
              <h2>Run</h2><table>{facts}</table><h2>Workload</h2><pre>{}</pre></html>\n",
             include_str!("page.css"),
             self.tiles(),
@@ -52,6 +59,19 @@ impl Report {
             let values = |(name, of): &Series| (*name, self.per_slot.iter().map(of).collect());
             figure(title, &series.iter().map(values).collect::<Vec<_>>())
         };
+        let chain = |title, of: fn(&Chains) -> Split| {
+            let part = |name, part: fn(Split) -> f64| {
+                let of_row = |row: &SlotRow| row.chains.as_ref().map(of).map_or(0.0, part);
+                (name, self.per_slot.iter().map(of_row).collect())
+            };
+            let parts = [
+                part("client and network", |its| its.open_ms + its.client_ms + its.network_ms),
+                part("server waiting", |its| its.core_wait_ms + its.memory_wait_ms),
+                part("working", |its| its.decoding_ms + its.lookups_ms + its.hashing_ms),
+                part("holders", |its| its.to_leave_ms + its.in_flight_ms + its.at_holder_ms),
+            ];
+            figure(title, &parts)
+        };
         [
             plot(
                 "Slot time, ms",
@@ -71,6 +91,8 @@ impl Report {
                     ("p50", |row| row.history_read_ms.p50),
                 ],
             ),
+            chain("The proposer's chain, ms", |chains| chains.proposer),
+            chain("The slowest validators' chains, ms", |chains| chains.slowest_validators),
             plot(
                 "CPU, s",
                 &[

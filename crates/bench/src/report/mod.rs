@@ -7,6 +7,7 @@ mod text;
 
 use crate::coordinator::{Results, SlotTimes};
 use crate::meter::{Ended, Kind};
+use crate::split::Chains;
 use crate::tally::{Fetched, Percentiles, Tally, millis};
 use crate::{Workload, audit::Audited, workload::WARM_UP_SLOTS};
 use cost::{Reading, growth};
@@ -38,6 +39,8 @@ pub struct Report {
     pub restarts: u64,
     pub rewinds: u64,
     pub operations: BTreeMap<Kind, Operations>,
+    /// The mean over the slots.
+    pub chains: Chains,
 
     pub wrong: u64,
     pub wrong_examples: Vec<String>,
@@ -110,6 +113,7 @@ pub struct SlotRow {
     pub build_ms: f64,
     pub validate_ms: f64,
     pub commit_ms: Option<f64>,
+    pub chains: Option<Chains>,
     pub finished: bool,
     pub missed: bool,
     pub late_validators: u32,
@@ -184,6 +188,7 @@ impl Report {
             rewind_ms: total.percentiles(Kind::Rewind),
             read_ms: total.percentiles(Kind::ValidatorRead),
             history_read_ms: total.percentiles(Kind::HistoryRead),
+            chains: Chains::mean(&times().filter_map(|times| times.chains).collect::<Vec<_>>()),
             late_builders: total.late_builders,
             operations: total.operations.iter().map(|(kind, of)| (*kind, of.into())).collect(),
             missed_slots: times().filter(|times| times.missed).count() as u64,
@@ -312,6 +317,7 @@ fn rows(readings: &[Reading], results: &Results) -> Vec<SlotRow> {
             build_ms: millis(times.build),
             validate_ms: millis(times.slot - times.build),
             commit_ms: times.block.and(times.commit).map(millis),
+            chains: times.chains,
             finished: times.finished,
             missed: times.missed,
             late_validators: times.late_validators,

@@ -4,6 +4,9 @@ use super::{Operations, Report};
 use crate::{meter::Kind, tally::Percentiles};
 use std::fmt;
 
+pub(super) const CHAIN_COLUMNS: [&str; 4] =
+    ["a slot's chains", "proposer", "slowest validators", "mean validator"];
+
 impl Report {
     /// The times that the run measured.
     pub(super) fn timings(&self) -> Vec<(&'static str, Percentiles)> {
@@ -119,6 +122,11 @@ impl Report {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         self.facts().iter().try_for_each(|(name, fact)| writeln!(f, "{name:<14} {fact}"))?;
+        let [title, proposer, slowest, mean] = CHAIN_COLUMNS;
+        writeln!(f, "\n{title:<20} {proposer:>10} {slowest:>20} {mean:>16}")?;
+        for (name, [proposer, slowest, mean]) in self.chains.rows() {
+            writeln!(f, "{name:<20} {proposer:>10.1} {slowest:>20.1} {mean:>16.1}")?;
+        }
         write!(f, "\n{:<14} {:>10} {:>10} {:>10}", "ms", "p50", "p99", "max")?;
         self.timings().iter().try_for_each(|(name, Percentiles { p50, p99, max, lower_bound })| {
             let mark = if *lower_bound { " or more" } else { "" };

@@ -4,7 +4,7 @@ use super::script::{Check, Manner, Script};
 use super::stage::{LiveFork, RETRY_PAUSE, Stage, may_pass};
 use super::transfers;
 use crate::fork::{AnyFork, ForkKind};
-use crate::{Execution, meter::Kind};
+use crate::{Execution, meter::Kind, split::Split};
 use crate::{audit::Sample, dice::Dice, recipe::Recipe, targets::Targets};
 use forkwood_client::{Client, KeyList};
 use forkwood_trees::{Answer, BlockNumber, Code, Op, Read, Result, TreeState};
@@ -15,6 +15,19 @@ pub struct Executed {
     pub live: LiveFork,
     pub recipe: Recipe,
     pub roots: Vec<TreeState>,
+    started: Instant,
+    opened: Instant,
+}
+
+impl Executed {
+    /// Where the time has gone, from the execution's start until now. Call it once.
+    pub fn split(&self, client: &Client) -> Box<Split> {
+        Box::new(Split::new(
+            self.started.elapsed(),
+            self.opened - self.started,
+            client.take_request_times(),
+        ))
+    }
 }
 
 /// Forks and executes, and starts again when the fork is lost. `None` if that cannot help.
@@ -35,9 +48,13 @@ pub async fn execute(
         }
         Execution::Batches => ForkKind::Plain,
     };
+    let started = Instant::now();
     loop {
         let attempt = async {
+            // Starts the sums afresh, and has the server report its part for this fork.
+            client.take_request_times();
             let live = stage.fork(client, base, kind).await?;
+            let opened = Instant::now();
             let (fork, chain) = (&*live.fork, stage.chain());
             let recipe = recipe_on(fork.base().number);
             let roots = if let AnyFork::View(view) = fork {
@@ -46,7 +63,7 @@ pub async fn execute(
                 let targets = stage.targets(&chain, fork.base(), &recipe);
                 send(stage, fork, Script::new(targets, manner, dice)).await?
             };
-            Ok(Executed { live, recipe, roots })
+            Ok(Executed { live, recipe, roots, started, opened })
         };
         match attempt.await {
             Ok(executed) => return Some(executed),

@@ -49,11 +49,12 @@ impl Turn {
             _ = stage.meter().measure(Kind::Publish, built.live.fork.publish()).await;
         }
         let (recipe, roots) = (built.recipe, built.roots.clone());
+        let split = built.split(&self.client);
         let keys = match &*built.live.fork {
             AnyFork::View(view) if workload.prefetch => view.keys_read(),
             _ => KeyList::default(),
         };
-        self.tell(Progress::Proposed(Proposal { recipe, roots: roots.clone(), keys })).await;
+        self.tell(Progress::Proposed(Proposal { recipe, roots: roots.clone(), keys, split })).await;
         self.agreed_racers().await;
         let due = Instant::now();
         let outcome = loop {
@@ -98,7 +99,8 @@ impl Turn {
         let validating =
             execute(stage, &self.client, base, |_| recipe, manner, Some(&keys), &mut dice);
         let Some(done) = measured(stage, Kind::Validation, validating).await else { return };
-        self.tell(Progress::Voted { validator: self.number, roots: done.roots.clone() }).await;
+        let (roots, split) = (done.roots.clone(), done.split(&self.client));
+        self.tell(Progress::Voted { validator: self.number, roots, split }).await;
         if workload.racers > 1 && self.agreed_racers().await.contains(&self.number) {
             let due = Instant::now();
             return self.raced(commit(stage, &done).await, due).await;
