@@ -159,3 +159,16 @@ test("`get` gives each key's low leaf, leaf and path", async () => {
     await Promise.all(expected),
   );
 });
+
+test('a view reads on once its base has left the window', async () => {
+  await using small = await LocalCluster.start('--voters', '1', '--history-blocks', '1');
+  await using own = await small.connect();
+  await using view = await ExecutorView.open(own);
+  for (let blocks = 0; blocks < 3; blocks++) await (await own.fork()).commit();
+  await assert.rejects(own.at(0).sizes(), { code: 'block_pruned' });
+  const keys = [field(5), field(500)];
+  assert.deepEqual(await Promise.all(keys.map((key) => view.get('nullifiers', key))), [
+    field(0),
+    undefined,
+  ]);
+});

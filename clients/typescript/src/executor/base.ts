@@ -2,7 +2,9 @@
 // name the block and not the fork, so they never wait behind the fork's writes.
 
 import { Batcher, Deferred } from '../batcher.js';
+import { hasCode } from '../errors.js';
 import type { Field } from '../field.js';
+import type { Fork } from '../fork.js';
 import type { Genesis } from '../genesis.js';
 import type { Snapshot } from '../snapshot.js';
 import { Cache, type Value } from './cache.js';
@@ -44,6 +46,7 @@ export class Base {
   constructor(
     private readonly genesis: Genesis,
     private readonly block: Snapshot,
+    private readonly fork: Fork,
     cachedKeys: number,
   ) {
     this.cache = new Cache(cachedKeys);
@@ -70,7 +73,12 @@ export class Base {
     onValue?: (key: Key, value: Value) => void,
   ): Promise<void> {
     const read = async (tree: number, part: Key[]) => {
-      const values = await this.block[how](this.#name(tree), part.map(fieldOf));
+      const [name, fields] = [this.#name(tree), part.map(fieldOf)];
+      const values = await this.block[how](name, fields).catch((error) => {
+        // Only the fork still holds such a base. It can never commit, so its keys are no secret.
+        if (hasCode(error, 'block_pruned')) return this.fork.sharedValues(name, fields);
+        throw error;
+      });
       this.fetches.keys += part.length;
       for (const [at, key] of part.entries()) {
         const value = values[at]?.toString('latin1') ?? null;

@@ -48,7 +48,7 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     private readonly itemsPerWrite: number,
   ) {
     super(client.genesis, new Overlay());
-    this.#base = new Base(client.genesis, client.at(fork.base.number), cachedKeys);
+    this.#base = new Base(client.genesis, client.at(fork.base.number), fork, cachedKeys);
   }
 
   /** Forks a block, or the tip. */

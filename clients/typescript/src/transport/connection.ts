@@ -149,7 +149,12 @@ export class Connection {
     const tick = () => {
       silentTicks = this.#socket.bytesRead === bytesRead ? silentTicks + 1 : 0;
       bytesRead = this.#socket.bytesRead;
-      if (silentTicks === 0 && !this.#waiting.has(this)) this.health.noteAnswer();
+      if (silentTicks === 0 && !this.#waiting.has(this) && this.isOpen) {
+        this.health.noteAnswer();
+        // A greeting in a rush is slow, and a busy connection would never time another ping.
+        if (this.#waiting.size > 0 && this.#roundTripMs >= this.settings.livenessMs / TICKS)
+          this.#ping(() => {});
+      }
       if (this.#waiting.size === 0) {
         clearInterval(this.#timer);
         this.#timer = undefined;

@@ -102,7 +102,10 @@ impl Watchdog<'_> {
                 self.watch.started_waiting.notified().await;
             }
             let before = self.watch.received();
-            if !self.stays_at(before, 1).await || !self.watch.is_owed_an_answer() {
+            let is_silent = self.stays_at(before, 1).await && self.watch.is_owed_an_answer();
+            // A greeting in a rush is slow, and a busy connection would never time another ping.
+            let seems_distant = self.round_trip >= self.dialer.tick();
+            if !is_silent && !seems_distant {
                 continue;
             }
             // Only one ping can be under way, and any bytes at all count as its answer.

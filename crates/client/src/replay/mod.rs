@@ -191,8 +191,8 @@ impl ReplayableFork {
         for _ in 0..MAX_REBUILDS {
             let fork = match self.record.replay(&self.client, self.base()).await {
                 Ok(fork) => fork,
-                Err(error) if error.code == Code::ForkNotFound => continue,
-                Err(_) => return None,
+                Err(error) if error.code == Code::Corrupt => return None,
+                Err(_) => continue,
             };
             let answers = fork.submit(ops.to_vec()).await;
             if !is_loss(&answers) {

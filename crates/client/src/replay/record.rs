@@ -39,7 +39,12 @@ impl Record {
 
     /// Makes a new fork of `base` with the changes, and checks it against the last roots.
     pub async fn replay(&self, client: &Client, base: &Header) -> Result<Fork> {
-        let fork = client.fork(Some(base.number)).await?;
+        let fork = client.fork(Some(base.number)).await.map_err(|error| match error.code {
+            Code::BlockPruned => {
+                Code::ForkNotFound.because(format!("it cannot be rebuilt: {error}"))
+            }
+            _ => error,
+        })?;
         if fork.base() != base {
             let why = format!("block {} is not the one that was forked", base.number);
             return Err(Code::Corrupt.because(why));

@@ -44,3 +44,15 @@ async fn an_abandoned_submit_cannot_be_committed() {
     fork.rebuild().await.unwrap();
     assert_eq!(fork.commit(vec![]).await.unwrap().trees[0].size, 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fork_whose_base_is_pruned_is_lost_for_good() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.admin().await;
+    let mut fork = ReplayableFork::open(&client, None).await.unwrap();
+    client.administer(forkwood_client::AdminCommand::SetHistoryBlocks(1)).await.unwrap();
+    for _ in 0..3 {
+        client.fork(None).await.unwrap().commit(vec![]).await.unwrap();
+    }
+    assert_eq!(fork.rebuild().await.unwrap_err().code, Code::ForkNotFound);
+}
