@@ -42,6 +42,8 @@ pub struct Member {
     pub role: Role,
 }
 
+pub type TuneSocket = fn(&tokio::net::TcpStream) -> std::io::Result<()>;
+
 #[derive(Clone)]
 pub struct ReplicaConfig {
     /// A name that no other cluster has. Peers and data directories with another are refused.
@@ -56,6 +58,8 @@ pub struct ReplicaConfig {
     pub dial: BTreeMap<ServerId, String>,
     /// `None` dials without TLS.
     pub tls: Option<std::sync::Arc<rustls::ClientConfig>>,
+    /// Sets the options of each connection that this server dials.
+    pub tune_socket: TuneSocket,
     pub store: forkwood_store::Options,
     /// A silent leader is replaced after 1.5 to 2 times this.
     pub leader_lease: Duration,
@@ -73,6 +77,7 @@ impl ReplicaConfig {
             members,
             dial: BTreeMap::new(),
             tls: None,
+            tune_socket: |tcp| tcp.set_nodelay(true),
             store: Default::default(),
             leader_lease: Duration::from_millis(500),
             log_keep_bytes: 512 << 20,

@@ -12,6 +12,7 @@ use forkwood_disk::PAGE_BYTES;
 use forkwood_store::LayerSource;
 use forkwood_trees::{BlockNumber, Code, Result};
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use itertools::Itertools;
 use std::time::Duration;
 
 /// How long the peer that should have the layer first may take over it, for a small block. It is
@@ -23,12 +24,15 @@ const SLACK: Duration = Duration::from_millis(400);
 /// The next peer is asked too when no reply has begun after this.
 const HEDGE_AFTER: Duration = Duration::from_millis(250);
 const MOST_PEERS: usize = 4;
+const IDLE_PEERS: usize = 2;
 
 /// The source of one entry's layer.
 pub struct Peers<'a> {
     node: &'a Node,
     /// Those that will have the layer without waiting for this server, best first.
     sources: Vec<ServerId>,
+    /// Asked before those, while this server is catching up and so in no hurry.
+    idle: Vec<ServerId>,
     wait: Duration,
 }
 
@@ -42,7 +46,10 @@ impl<'a> Peers<'a> {
         let sources =
             with_forks.unwrap_or_else(|| Vec::from_iter(origin.map(|id| relay.unwrap_or(id))));
         let per_mib = Duration::from_millis(100 * (consensus::weight_bytes(entry) >> 20));
-        Self { node, sources, wait: (WAIT + per_mib) * hops }
+        let is_behind = !node.progress.lock().current || !node.in_touch();
+        let mut idle = if is_behind && origin.is_some() { relay::idlest(node) } else { Vec::new() };
+        idle.truncate(IDLE_PEERS);
+        Self { node, sources, idle, wait: (WAIT + per_mib) * hops }
     }
 
     async fn ask(&self, peer: ServerId, block: BlockNumber) -> Result<Incoming> {
@@ -53,9 +60,10 @@ impl<'a> Peers<'a> {
 
     async fn download(&self, block: BlockNumber) -> Option<Bytes> {
         let others = relay::upstream(self.node).into_iter();
-        let others =
-            others.filter(|id| !self.sources.contains(id) && !self.node.links.is_suspect(*id));
-        let mut peers = self.sources.iter().copied().chain(others).take(MOST_PEERS).peekable();
+        let others = others.filter(|id| !self.node.links.is_suspect(*id));
+        let peers = self.idle.iter().chain(&self.sources).copied().chain(others).unique();
+        let peers = Vec::from_iter(peers.take(self.idle.len() + MOST_PEERS));
+        let mut peers = peers.into_iter().peekable();
         let mut asked = FuturesUnordered::new();
         loop {
             let peer = peers.next();

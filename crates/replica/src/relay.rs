@@ -5,13 +5,13 @@
 //! to a voter or to a follower with a lower id, so a detour cannot make a cycle.
 
 use crate::{
-    ServerId,
+    Advert, ServerId,
     node::Node,
     peer::{Health, Lane, Request},
 };
 use forkwood_trees::{Code, Result};
 use futures::future::join_all;
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const FAN_OUT: usize = 4;
 const RECHECK_EVERY: Duration = Duration::from_secs(1);
@@ -62,6 +62,24 @@ fn rank(
     roots.rotate_left(turn);
     order.extend(roots.into_iter().chain(others().filter(|id| Some(*id) == leader)));
     order
+}
+
+/// The ready servers, those with the fewest clients first. A server that is catching up turns to
+/// these, so that it takes no time from the slot.
+pub fn idlest(node: &Node) -> Vec<ServerId> {
+    let (position, board) = (node.machine.position(), node.adverts.board());
+    let is_usable = |id: &ServerId| *id != node.me.id && !node.links.is_suspect(*id);
+    let members = position.members().map(|member| member.id).chain(node.config.voter_ids());
+    let adverts = members.filter(is_usable).filter_map(|id| Some((id, board.get(&id)?.1)));
+    rank_idlest(node.me.id, adverts.collect())
+}
+
+/// Among equals, each server starts at another.
+fn rank_idlest(me: ServerId, mut adverts: BTreeMap<ServerId, Advert>) -> Vec<ServerId> {
+    adverts.retain(|_, advert| advert.is_ready);
+    let mut ids = Vec::from_iter(adverts.keys().copied());
+    ids.sort_by_key(|id| (adverts[id].regulars, adverts[id].cores > 0, id.wrapping_sub(me)));
+    ids
 }
 
 /// Whom to ask for the layer of a block from `origin`, if some servers take no clients. Only the
@@ -142,6 +160,16 @@ mod tests {
             let distance = |id: ServerId| id.wrapping_sub(origin);
             assert!(sources(me).iter().all(|id| *id > 40 && distance(*id) < distance(me)));
         }
+    }
+
+    #[test]
+    fn a_server_that_is_catching_up_turns_to_those_without_clients() {
+        let advert = |cores, regulars| Advert { cores, regulars, is_ready: true, ..<_>::default() };
+        let unready = Advert { is_ready: false, ..advert(0, 0) };
+        let adverts = [advert(8, 100), advert(8, 0), advert(0, 0), unready, advert(0, 0)];
+        let ranked = |me| rank_idlest(me, (1..).zip(adverts).collect());
+        assert_eq!(ranked(4), [5, 3, 2, 1]);
+        assert_eq!(ranked(6), [3, 5, 2, 1]);
     }
 
     #[test]

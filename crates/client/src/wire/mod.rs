@@ -17,7 +17,7 @@ pub use convert::{cluster_header, from_status, id_from_bytes, to_status, verdict
 pub use framing::{Broken, Inbox, Source};
 pub use messages::{Request, RequestBody, Response, ResponseBody, encode_ops, frame};
 pub use ops::{WireOp, WriteDigest, decode_op, decode_write, is_worth_a_digest, require_values};
-pub use socket::{Counted, Socket, Traffic};
+pub use socket::{Counted, Socket, Traffic, tune};
 
 use forkwood_trees::{Code, Op, Read, Result, SharedKeys};
 use std::ops::Add;

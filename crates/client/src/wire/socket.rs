@@ -33,10 +33,7 @@ pub struct Counted {
 
 impl Counted {
     pub fn new(tcp: TcpStream, traffic: Arc<Traffic>) -> io::Result<Self> {
-        // Both ends write whole messages and then wait, so there is nothing to gain by delay.
-        tcp.set_nodelay(true)?;
-        #[cfg(target_os = "linux")]
-        retransmit_promptly(&tcp);
+        tune(&tcp)?;
         Ok(Self { tcp, traffic })
     }
 
@@ -50,6 +47,14 @@ impl Counted {
         self.traffic.bytes_sent.fetch_add(count as u64, Relaxed);
         count
     }
+}
+
+/// Sets a connection up for requests and replies.
+pub fn tune(tcp: &TcpStream) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    retransmit_promptly(tcp);
+    // Both ends write whole messages and then wait, so there is nothing to gain by delay.
+    tcp.set_nodelay(true)
 }
 
 /// With one small message in flight, only TCP's timer notices a lost packet, and by default it

@@ -163,7 +163,8 @@ mod tests {
     #[tokio::test]
     async fn an_idle_asker_asks_for_a_sign_of_life_and_does_not_hang_up() {
         let peer = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let dialer = Dialer { address: peer.local_addr().unwrap().to_string(), tls: None };
+        let dialer =
+            Dialer { address: peer.local_addr().unwrap().to_string(), tls: None, tune: |_| Ok(()) };
         let _idle = Conversation::start(dialer, <_>::default(), &Handle::current());
         let (mut socket, _) = peer.accept().await.unwrap();
         assert_eq!(socket.read_u8().await.unwrap(), CONVERSATION_MARK);

@@ -1,5 +1,6 @@
 //! Opening connections to one peer, bare or for gRPC.
 
+use crate::config::TuneSocket;
 use hyper_util::rt::TokioIo;
 use std::{io, sync::Arc, time::Duration};
 use tokio::{
@@ -23,12 +24,13 @@ pub(super) struct Dialer {
     /// `host:port`.
     pub address: String,
     pub tls: Option<Arc<rustls::ClientConfig>>,
+    pub tune: TuneSocket,
 }
 
 impl Dialer {
     pub async fn connect(self) -> io::Result<Box<dyn Socket>> {
         let tcp = timeout(CONNECT_PATIENCE, TcpStream::connect(&self.address)).await??;
-        tcp.set_nodelay(true)?;
+        (self.tune)(&tcp)?;
         let Some(tls) = self.tls else { return Ok(Box::new(tcp)) };
         let host = self.address.rsplit_once(':').map_or("", |(host, _)| host);
         let name = host.trim_matches(['[', ']']).to_owned().try_into().map_err(io::Error::other)?;

@@ -204,7 +204,11 @@ impl Links {
     }
 
     fn dialer(&self, link: &Link) -> Dialer {
-        Dialer { address: link.address.clone(), tls: self.config.tls.clone() }
+        Dialer {
+            address: link.address.clone(),
+            tls: self.config.tls.clone(),
+            tune: self.config.tune_socket,
+        }
     }
 
     fn client(&self, to: ServerId, lane: Lane) -> Result<(PeerClient<Channel>, CancellationToken)> {
