@@ -6,9 +6,11 @@ use crate::{
     peer::{Health, Lane, Request, StorePeers},
     relay,
 };
+use forkwood_store::{CopyError, NeedsCopy, OpenError, Store, copy_state, mend_store};
 use forkwood_trees::{Code, Result};
 use futures::future::join_all;
 use std::{
+    cmp::Reverse,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -16,81 +18,127 @@ use tokio::time::sleep;
 
 const CHECK_EVERY: Duration = Duration::from_millis(200);
 /// The store gets this long to repair damage in place, which is far cheaper.
-const REPAIR_PATIENCE: Duration = Duration::from_secs(15);
-const PING_PATIENCE: Duration = Duration::from_millis(500);
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(15);
+const PING_TIMEOUT: Duration = Duration::from_millis(500);
 /// A voter keeps its log for this long after it is asked to.
 pub const HOLD: Duration = Duration::from_secs(10);
 /// How long after its copy a server may go on asking, if it cannot catch up.
 const LONGEST_CATCH_UP: Duration = Duration::from_secs(600);
 
 pub async fn run(node: Arc<Node>) {
-    let mut damaged_since = None;
+    let mut copier = Copier { node: node.clone(), failed_donors: Vec::new(), was_sound: false };
+    let mut needed_since = None;
     loop {
         sleep(CHECK_EVERY).await;
-        damaged_since = node.damage().and(damaged_since.or(Some(Instant::now())));
-        let needed = match node.machine.store() {
-            Err(_) => *node.machine.wanted.borrow() > 0,
-            Ok(_) if damaged_since.is_some_and(|since| since.elapsed() > REPAIR_PATIENCE) => true,
-            // With a spread base: no peer has the layer, and the parts have folded past it.
-            Ok(_) if node.machine.trouble().is_some_and(|e| e.code == Code::BlockPruned) => true,
-            Ok(_) => std::mem::take(&mut node.progress.lock().too_far_behind),
+        let store = node.machine.store().ok();
+        let need = store.as_ref().and_then(Store::needs_copy);
+        needed_since = need.as_ref().and(needed_since.or(Some(Instant::now())));
+        let is_needed = match (store, &need) {
+            (None, _) => *node.machine.wanted.borrow() > 0,
+            (_, Some(NeedsCopy::LeftBehind(_))) => true,
+            _ if needed_since.is_some_and(|since| since.elapsed() > REPAIR_TIMEOUT) => true,
+            _ => std::mem::take(&mut node.progress.lock().too_far_behind),
         };
-        if !needed {
+        if !is_needed {
             continue;
         }
+        // A copy that lacks the same block would not help.
+        let must_be_ahead = matches!(need, Some(NeedsCopy::NoLayer(_) | NeedsCopy::LeftBehind(_)));
         let result = tokio::select! {
-            result = copy(&node) => result,
+            result = copier.replace_store(must_be_ahead) => result,
             never = hold_logs(&node) => never,
         };
-        let Err(error) = result else {
-            let node = node.clone();
-            node.clone().spawn(async move { hold_logs_until_current(&node).await });
-            continue;
-        };
-        // Its settings do not fit the cluster, and no second try would.
-        if error.code == Code::InvalidArgument {
-            return node.halt(error);
-        }
-        let how = format!("it must copy the state, but cannot yet: {}", error.message);
-        let mut progress = node.progress.lock();
-        if node.machine.store().is_err() && progress.copying.replace(how.clone()) != Some(how) {
-            tracing::warn!(%error, "the state copy will be tried again");
+        match result {
+            Ok(()) => {
+                needed_since = None;
+                let node = node.clone();
+                node.clone().spawn(async move { hold_logs_until_current(&node).await });
+            }
+            Err(CopyError::Misfit(error)) => return node.halt(error),
+            Err(CopyError::Failed(error)) => {
+                let how = format!("it must copy the state, but cannot yet: {}", error.message);
+                let mut progress = node.progress.lock();
+                if node.machine.store().is_err()
+                    && progress.copying.replace(how.clone()) != Some(how)
+                {
+                    tracing::warn!(%error, "the state copy will be tried again");
+                }
+            }
         }
     }
 }
 
-async fn copy(node: &Arc<Node>) -> Result<()> {
-    let donor = choose_donor(node).await?;
-    node.progress.lock().copying = Some(format!("it is copying the state from server {donor}"));
-    let old = {
-        let _turn = node.machine.turn.lock().await;
-        node.machine.discard()
-    };
-    blocking(move || drop(old)).await?;
-
-    let (config, counter) = (&node.config, node.clone());
-    let fetched = move |bytes| counter.progress.lock().copied_bytes += bytes;
-    let peers = StorePeers::new(node);
-    forkwood_store::copy_state(&config.data_dir, &config.store, peers, donor, fetched).await?;
-    lifecycle::open_store(node).await?;
-    tracing::info!(donor, applied = node.machine.applied(), "copied the state");
-    let mut progress = node.progress.lock();
-    (progress.copying, progress.too_far_behind) = (None, false);
-    Ok(())
+struct Copier {
+    node: Arc<Node>,
+    /// Since the last copy that ended, oldest first.
+    failed_donors: Vec<ServerId>,
+    /// Whether the store on the disk was open until this closed it for a copy.
+    was_sound: bool,
 }
 
-/// The nearest peer that is current, or else the one that is furthest. Never a damaged one: two
-/// servers might each give up their state for the other's.
-async fn choose_donor(node: &Node) -> Result<ServerId> {
+impl Copier {
+    async fn replace_store(&mut self, must_be_ahead: bool) -> Result<(), CopyError> {
+        let (node, config) = (self.node.clone(), self.node.config.clone());
+        let is_shut = node.machine.store().is_err() && Store::exists(&config.data_dir);
+        if is_shut && !self.was_sound {
+            let mended = mend_store(&config.data_dir, &config.store, StorePeers::new(&node)).await;
+            if mended.is_ok() && self.open().await.is_ok() {
+                return Ok(());
+            }
+        }
+        let least_applied = node.machine.applied().max(1) + u64::from(must_be_ahead);
+        let donor = match choose_donor(&node, least_applied, &self.failed_donors).await {
+            Ok(donor) => donor,
+            Err(error) => {
+                // The old store may now be the best that the cluster has.
+                if is_shut && self.was_sound {
+                    self.open().await?;
+                }
+                return Err(error.into());
+            }
+        };
+        node.progress.lock().copying = Some(format!("it is copying the state from server {donor}"));
+        let old = {
+            let _turn = node.machine.turn.lock().await;
+            node.machine.discard()
+        };
+        self.was_sound |= old.is_some();
+        blocking(move || drop(old)).await?;
+
+        self.failed_donors.retain(|&failed| failed != donor);
+        self.failed_donors.push(donor);
+        let counter = node.clone();
+        let fetched = move |bytes| counter.progress.lock().copied_bytes += bytes;
+        copy_state(&config.data_dir, &config.store, StorePeers::new(&node), donor, fetched).await?;
+        self.open().await?;
+        self.failed_donors.clear();
+        tracing::info!(donor, applied = node.machine.applied(), "copied the state");
+        Ok(())
+    }
+
+    async fn open(&mut self) -> Result<()> {
+        self.was_sound = false;
+        lifecycle::open_store(&self.node).await.map_err(OpenError::into_error)?;
+        let mut progress = self.node.progress.lock();
+        (progress.copying, progress.too_far_behind) = (None, false);
+        Ok(())
+    }
+}
+
+/// The nearest peer that is current, or else the one that is furthest. One that has failed comes
+/// after those that have not, and a damaged one never: two servers might each close their store for
+/// the other's.
+async fn choose_donor(node: &Node, least_applied: u64, failed: &[ServerId]) -> Result<ServerId> {
     let ask = |id| async move {
-        let health = node.links.call(id, Lane::Control, &Request::Ping, PING_PATIENCE).await;
+        let health = node.links.call(id, Lane::Control, &Request::Ping, PING_TIMEOUT).await;
         health.map(|health: Health| (id, health))
     };
     let answers = join_all(relay::upstream(node).into_iter().map(ask)).await;
-    let own = node.machine.applied().max(1);
-    let sound = || answers.iter().flatten().filter(|(_, h)| !h.damaged && h.applied >= own);
-    let current = sound().find(|(_, health)| health.in_touch);
-    let donor = current.or_else(|| sound().max_by_key(|(_, health)| health.applied));
+    let sound = answers.iter().flatten().filter(|(_, h)| !h.damaged && h.applied >= least_applied);
+    let donor = sound.min_by_key(|(id, health)| {
+        let lag = (!health.in_touch).then_some(Reverse(health.applied));
+        (failed.iter().position(|failed| failed == id), lag)
+    });
     donor.map(|(id, _)| *id).ok_or_else(|| {
         let refusal = answers.iter().find_map(|answer| answer.as_ref().err());
         let refusal = refusal.map_or(String::new(), |error| format!("; {}", error.message));
@@ -105,7 +153,7 @@ async fn hold_logs<T>(node: &Node) -> T {
         let is_voter =
             |id: &ServerId| position.is_voter(*id) || node.config.voter_ids().any(|v| v == *id);
         // A voter that does not answer is not one to get entries from.
-        let hold = |id| node.links.call::<()>(id, Lane::Control, &Request::HoldLog, PING_PATIENCE);
+        let hold = |id| node.links.call::<()>(id, Lane::Control, &Request::HoldLog, PING_TIMEOUT);
         join_all(relay::upstream(node).into_iter().filter(is_voter).map(hold)).await;
         sleep(HOLD / 10).await;
     }

@@ -1,7 +1,7 @@
 //! Starts a replica's tasks, and stops them.
 
 use crate::{
-    Role, adverts, agreement, barrier,
+    ReplicaConfig, Role, adverts, agreement, barrier,
     consensus::Action,
     copy, era, feed,
     node::{Node, blocking},
@@ -11,7 +11,7 @@ use crate::{
     submit::submit,
     voter,
 };
-use forkwood_store::Store;
+use forkwood_store::{OpenError, Options, Store, finish_copy};
 use forkwood_trees::{Code, Result};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
@@ -24,12 +24,17 @@ const LAST_ENTRY_PATIENCE: Duration = Duration::from_secs(2);
 pub async fn start(node: Arc<Node>) -> Result<()> {
     era::check_not_overruled(&node)?;
     agreement::check_not_diverged(&node)?;
+    let config = node.config.clone();
+    blocking(move || finish_copy(&config.data_dir, &config.store.disk)).await??;
+    if Store::is_to_be_spread(&node.config.data_dir, &node.config.store) {
+        give_up_whole_base(&node).await?;
+    }
     if Store::exists(&node.config.data_dir) {
         match open_store(&node).await {
-            Err(error) if error.code == Code::Corrupt && node.config.members.len() > 1 => {
-                tracing::error!(%error, "the store is damaged; copying it from a peer");
+            Err(OpenError::Damaged(error)) if node.config.members.len() > 1 => {
+                tracing::error!(%error, "the store is damaged; mending or copying it from a peer");
             }
-            opened => opened?,
+            opened => opened.map_err(OpenError::into_error)?,
         }
     }
     match node.me.role {
@@ -57,10 +62,25 @@ pub async fn start(node: Arc<Node>) -> Result<()> {
     Ok(())
 }
 
-pub async fn open_store(node: &Arc<Node>) -> Result<()> {
+async fn give_up_whole_base(node: &Arc<Node>) -> Result<()> {
+    // Only the store knows the followers, which are the holders to ask.
     let config = node.config.clone();
-    let store = blocking(move || Store::open(&config.data_dir, config.store.clone())).await??;
-    let position = Position::of(&store, &node.config)?;
+    let position = blocking(move || {
+        let whole = Options { spread: None, ..config.store.clone() };
+        Position::of(&Store::open(&config.data_dir, whole)?, &config)
+    });
+    let mut position = position.await??;
+    position.last = None;
+    node.machine.position.send_replace(Arc::new(position));
+    let ReplicaConfig { data_dir, store, .. } = &*node.config;
+    Store::give_up_whole_base(data_dir, store, node.me.id, StorePeers::new(node)).await
+}
+
+pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
+    let config = node.config.clone();
+    let opened = blocking(move || Store::open_if_sound(&config.data_dir, config.store.clone()));
+    let store = opened.await.map_err(OpenError::Refused)??;
+    let position = Position::of(&store, &node.config).map_err(OpenError::Refused)?;
     store.connect(node.me.id, StorePeers::new(node));
     node.machine.install(store, position);
     Ok(())
@@ -97,8 +117,25 @@ async fn become_current(node: Arc<Node>) {
         while !listed {
             listed = enlist(&node).await;
         }
+        wait_for_holders(&node).await;
         node.progress.lock().current = true;
         stores.changed().await.expect("the sender is part of this node");
+    }
+}
+
+/// While a whole base is being spread, the first holders could not answer for the other parts.
+async fn wait_for_holders(node: &Node) {
+    let mut has_waited = false;
+    while let Ok(store) = node.machine.store() {
+        let awaited = store.awaited_parts();
+        drop(store);
+        if awaited.is_empty() {
+            node.progress.lock().copying.take_if(|_| has_waited);
+            return;
+        }
+        node.progress.lock().copying = Some(format!("parts {awaited:?} have no holder yet"));
+        has_waited = true;
+        sleep(DISK_CHECK_EVERY).await;
     }
 }
 

@@ -1,20 +1,29 @@
-//! The scrub: slowly checks every checksum of the layers and the base, and notes what fails.
+//! The scrub: slowly checks what nobody reads, and notes what fails.
+//!
+//! One pass checks every checksum of the layers, the base and the key indexes. A far slower one, the
+//! *audit*, hashes each piece of the base up to a header's root, and so also finds content that is
+//! wrong under a sound checksum.
 
+use crate::base::PartId;
+use crate::base::damage::Suspect;
 use crate::base::layout::{self, Layout};
-use crate::base::part::Part;
-use crate::base::{PartId, Record};
 use crate::forest::Forest;
 use crate::layer::Layer;
+use crate::piece::Piece;
+use crate::store::Inner;
+use crate::stored::StoredState;
 use forkwood_trees::{Code, Result, TreeId};
 
 /// An index keeps its merged-away files while it is being read, so it is read this much faster.
 const KEYS_HASTE: u64 = 4;
+/// What hashing a leaf is paced as. At the default rate the audit takes one stripe a second.
+const AUDIT_BYTES_PER_LEAF: u64 = 2048;
 
 /// Told the bytes just read. It may sleep, and its error ends the pass.
 type Pace<'a> = &'a mut dyn FnMut(u64) -> Result<()>;
 
 impl Forest {
-    /// One pass. It blocks.
+    /// One pass over the checksums. It blocks.
     pub fn scrub(&self, pace: Pace) -> Result<()> {
         self.base.mend_manifests();
         let blocks: Vec<_> = self.shelf.load().layers.keys().copied().collect();
@@ -25,12 +34,13 @@ impl Forest {
             drop(layer);
             pace(bytes)?;
         }
-        let held: Vec<_> = self.base.held().iter().map(|part| part.id).collect();
-        for id in held {
-            for layout in self.base.layouts.iter() {
-                let Ok(part) = self.base.part(id) else { break };
-                self.scrub_records(&part, layout, pace)?;
-            }
+        for layout in self.base.layouts.iter() {
+            let top = layout::top_records(self.base.size(layout.tree));
+            pace(self.base.check_records(layout, top).unwrap_or(0))?;
+        }
+        for (layout, piece) in self.pieces_from_anywhere(|part| part != PartId::TOP) {
+            // Damage is seldom alone, so the next stripe then follows at once.
+            pace(self.base.check_stripe(layout, piece.index).unwrap_or(0))?;
         }
         self.trees().try_for_each(|tree| self.scrub_keys(tree, pace))
     }
@@ -41,35 +51,53 @@ impl Forest {
         }
     }
 
-    fn scrub_records(&self, part: &Part, layout: &Layout, pace: Pace) -> Result<()> {
-        let (tree, size) = (layout.tree, part.manifest().sizes[layout.tree.at()]);
-        let check = |record: Record| {
-            let checked =
-                part.with_record(layout, record, |bytes| record.check(layout.kind, bytes));
-            drop(checked.map_err(|error| self.base.damaged_record(tree, record, error)));
-            record.bytes(layout.kind) as u64
-        };
-        if part.id == PartId::TOP {
-            return pace(layout::top_records(size).map(check).sum());
-        }
-        // From a random stripe, so that a server that restarts often still covers them all.
-        let stripes = layout::stripes(size).end;
-        let first = rand::random_range(0..=stripes);
-        for stripe in (first..stripes).chain(0..first).filter(|&at| layout.part_of(at) == part.id) {
-            if let Err(error) = part.warm_stripe(layout, stripe) {
-                tracing::error!(%error, %tree, stripe, "the disk cannot read a stripe of the base");
-                continue;
-            }
-            pace(layout::stripe_records(layout.kind, stripe, size).map(check).sum())?;
-        }
-        Ok(())
-    }
-
     fn scrub_keys(&self, tree: TreeId, pace: Pace) -> Result<()> {
         let Some(index) = self.base.index(tree) else { return Ok(()) };
         match index.keys.scrub(&mut |bytes| pace(bytes / KEYS_HASTE)) {
             Err(error) if error.code == Code::Corrupt => drop(self.base.damaged_keys(tree, error)),
             result => result?,
+        }
+        Ok(())
+    }
+
+    /// The pieces of those parts that are here. They start at a random one, so that a server that
+    /// restarts often still covers them all.
+    fn pieces_from_anywhere(&self, is_wanted: fn(PartId) -> bool) -> Vec<(&Layout, Piece)> {
+        let mut pieces = Vec::new();
+        for part in self.base.held().into_iter().filter(|part| is_wanted(part.id)) {
+            for layout in self.base.layouts.iter() {
+                let own = Piece::all_in(layout, part.id, part.size(layout.tree));
+                pieces.extend(own.into_iter().map(|piece| (layout, piece)));
+            }
+        }
+        let first = rand::random_range(0..=pieces.len());
+        pieces.rotate_left(first);
+        pieces
+    }
+}
+
+impl Inner {
+    /// One pass of the audit. It blocks.
+    pub(crate) fn audit(&self, pace: Pace) -> Result<()> {
+        let base = &self.forest.base;
+        for (layout, piece) in self.forest.pieces_from_anywhere(|_| true) {
+            if base.part(piece.part(layout.parts)).is_err() {
+                continue;
+            }
+            // At the oldest block the base gives every record. At the tip, layers give the newest.
+            let oldest = base.started();
+            let block =
+                if rand::random_ratio(1, 4) { self.chain.read().tip().number } else { oldest };
+            let shelf = self.forest.shelf.load_full();
+            let stored =
+                StoredState { base, chain: &self.chain, shelf: &shelf }.stored(layout, block);
+            // A fold meanwhile can fail a sound piece. The repair looks again while none runs.
+            if !stored.is_ok_and(|stored| stored.is_sound(piece)) {
+                base.suspect(Suspect { piece, block: Some(block) });
+            }
+            drop(shelf);
+            let row = piece.row(base.size(layout.tree));
+            pace((row.end - row.start) * AUDIT_BYTES_PER_LEAF)?;
         }
         Ok(())
     }

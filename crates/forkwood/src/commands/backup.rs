@@ -1,16 +1,23 @@
 //! `forkwood backup` and `forkwood restore`.
 
-use super::verify::verify;
-use crate::{arguments::ClusterArg, output, progress, unfinished::Unfinished};
+use super::upgrade::upgrade;
+use crate::{arguments::ClusterArg, output, progress};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use forkwood_client::Client;
-use forkwood_server::local::copy_tree;
+use forkwood_disk::{Disk, Scratch};
+use forkwood_server::{ServerConfig, local::copy_tree};
 use forkwood_store::peers::{Lane, PeerId, Peers};
-use forkwood_store::{Options, Store, copy_state, is_being_copied};
+use forkwood_store::{
+    ChainSummary, CopyError, Options, Store, copy_state, is_being_copied, restore_state,
+};
 use futures::future::{BoxFuture, FutureExt};
+use std::fs::DirEntry;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+
+/// Where [`Scratch`] puts the temporary copy of an earlier release's backup.
+const UPGRADED: &str = "unfinished-upgrade";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -29,9 +36,12 @@ pub struct RestoreArgs {
     /// What `forkwood backup` wrote
     #[arg(long, value_name = "DIR")]
     from: PathBuf,
-    /// A new directory: the `data_dir` of a server that is yet to be founded
-    #[arg(long, value_name = "DIR")]
-    data: PathBuf,
+    /// The `data_dir` of a server with a whole base that is yet to be founded
+    #[arg(long, value_name = "DIR", required_unless_present = "config")]
+    data: Option<PathBuf>,
+    /// The config of a server that is yet to be founded. A holder gets only its share
+    #[arg(long, value_name = "SERVER.TOML", conflicts_with = "data")]
+    config: Option<PathBuf>,
 }
 
 /// The servers as stores to copy from, reached with an admin's credentials.
@@ -57,9 +67,8 @@ impl Args {
     pub async fn run(self) -> Result<()> {
         // A copy replaces whatever store it finds, and a backup must never do that.
         let (to, name) = (&self.to, self.to.display());
-        let is_new = std::fs::read_dir(to).map_or(true, |mut entries| entries.next().is_none());
         let is_cut_short = is_being_copied(to) && !is_a_servers(to);
-        ensure!(is_new || is_cut_short, "{name} exists and is not empty");
+        ensure!(is_unused(to) || is_cut_short, "{name} exists and is not empty");
 
         let client = self.cluster.connect().await?;
         let donor = match self.server {
@@ -69,18 +78,24 @@ impl Args {
         // Once a server has told the tip, it has every block that was acknowledged before.
         let acknowledged = client.on(donor).tip().await?.number;
         let bar = progress::bytes("Copying", client.status_of(donor).await?.disk_bytes);
-        let fetched = move |bytes| bar.inc(bytes);
-        let copied =
-            copy_state(to, &Options::default(), Arc::new(Donors(client)), donor, fetched).await;
-        copied.with_context(|| match is_being_copied(to) {
-            true => format!("the backup in {name} is not complete; the same command resumes it"),
-            false => format!("cannot copy from server {donor}"),
-        })?;
-
-        let store = Store::open(to, Options::default())?;
-        let stale = "was begun earlier and lacks the newest blocks; make another";
-        ensure!(store.header(acknowledged).is_ok(), "the backup in {name} {stale}");
-        let tip = store.tip().number;
+        let donors = Arc::new(Donors(client));
+        let copy = async || {
+            let (bar, options) = (bar.clone(), Options::default());
+            let copied =
+                copy_state(to, &options, donors.clone(), donor, move |bytes| bar.inc(bytes));
+            copied.await.map_err(CopyError::into_error).with_context(|| match is_being_copied(to) {
+                true => {
+                    format!("the backup in {name} is not complete; the same command resumes it")
+                }
+                false => format!("cannot copy from server {donor}"),
+            })
+        };
+        let mut copied = copy().await?;
+        // One that was cut short long ago may have had to end with the blocks of that time.
+        if copied.next_number <= acknowledged {
+            copied = copy().await?;
+        }
+        let tip = copied.tip.number;
         output::line(format_args!(
             "{name} holds server {donor}'s state up to block {tip}, verified."
         ))
@@ -97,19 +112,59 @@ fn is_a_servers(dir: &Path) -> bool {
     dir.join("raft").exists()
 }
 
+/// A link to an empty directory counts, and so does the root of a new volume.
+fn is_unused(dir: &Path) -> bool {
+    let is_furniture = |entry: DirEntry| {
+        let (name, path) = (entry.file_name(), entry.path());
+        name == "lost+found"
+            || (["base", "layers"].iter().any(|it| name == *it)
+                && path.is_dir()
+                && is_unused(&path))
+    };
+    std::fs::read_dir(dir)
+        .map_or(true, |mut entries| entries.all(|entry| entry.is_ok_and(is_furniture)))
+}
+
 impl RestoreArgs {
-    pub fn run(self) -> Result<()> {
-        let (from, data) = (self.from.display(), self.data.display());
+    pub async fn run(self) -> Result<()> {
+        let (data, options) = match (&self.config, self.data) {
+            (Some(config), _) => {
+                let config = ServerConfig::load(config)?;
+                (config.data_dir.clone(), config.store_options())
+            }
+            (None, data) => (data.context("one of the options is required")?, Options::default()),
+        };
+        let (from, name) = (self.from.display(), data.display());
         ensure!(Store::exists(&self.from), "{from} holds no complete backup");
         ensure!(!is_a_servers(&self.from), "{from} is a server's own data, and not a backup");
-        let restored = Unfinished::new(&self.data)?;
-        let copying = progress::spinner("Copying");
-        copy_tree(&self.from, restored.path())?;
-        drop(copying);
-        // The copy is what will be used, so it is the copy that is checked.
-        let verified = verify(restored.path());
-        let tip = verified.with_context(|| format!("{from} does not verify"))?.tip;
-        restored.finish()?;
-        output::line(format_args!("Restored up to block {tip} in {data}, and verified."))
+        let is_cut_short =
+            !Store::exists(&data) && (is_being_copied(&data) || data.join(UPGRADED).exists());
+        ensure!(is_unused(&data) || is_cut_short, "{name} exists and is not empty");
+
+        let existed = data.exists();
+        let restored = restore(&self.from, &data, &options).await;
+        if restored.is_err() && !existed {
+            options.disk.remove_all(&data)?;
+        }
+        let tip = restored.with_context(|| format!("cannot restore {from} to {name}"))?.tip.number;
+        output::line(format_args!("Restored up to block {tip} in {name}, and verified."))
     }
+}
+
+/// Never changes the backup. One of an earlier release is upgraded in a temporary copy.
+async fn restore(from: &Path, data: &Path, options: &Options) -> Result<ChainSummary> {
+    let upgraded = Store::needs_upgrade(from).then(|| Scratch::new(data, "upgrade")).transpose()?;
+    if let Some(copy) = &upgraded {
+        let copying = progress::spinner("Copying");
+        copy_tree(from, &copy.path().join("backup"))?;
+        drop(copying);
+        upgrade(&copy.path().join("backup"))?;
+    }
+    let from = upgraded.as_ref().map_or(from.to_owned(), |copy| copy.path().join("backup"));
+    let backup = Store::open(&from, Options { disk: Disk::read_only(), ..Options::default() })?;
+    let stats = backup.stats();
+    let (held, parts) = options.spread.as_ref().map_or((1, 1), |it| (it.holds.len(), it.parts));
+    let bytes = stats.layer_bytes + stats.base_bytes * held as u64 / u64::from(parts);
+    let bar = progress::bytes("Restoring", bytes);
+    Ok(restore_state(data, options, backup, move |bytes| bar.inc(bytes)).await?)
 }

@@ -30,6 +30,15 @@ pub enum Command {
         #[command(flatten)]
         holding: HoldingArgs,
     },
+    /// Start more holders, and return when they have taken over. A whole base becomes spread
+    Grow {
+        /// The cluster's directory
+        #[arg(long)]
+        dir: PathBuf,
+        /// Over all copies. A growth that was interrupted goes on whatever is given here
+        #[arg(long, value_name = "N", default_value_t = 0, hide_default_value = true)]
+        holders: u64,
+    },
 }
 
 /// A cluster that exists keeps its settings, and refuses options that differ from them.
@@ -63,6 +72,7 @@ impl Command {
             Self::Up(up) => up.run().await,
             Self::Down { dir } => LocalCluster::open(&dir, &current_exe()?)?.down().await,
             Self::Add { dir, voter, holding } => add(&dir, voter, holding).await,
+            Self::Grow { dir, holders } => super::grow::grow_local(&dir, holders).await,
         }
     }
 }

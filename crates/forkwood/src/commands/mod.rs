@@ -12,6 +12,7 @@ mod events;
 mod export;
 mod forks;
 mod found;
+mod grow;
 mod init;
 mod issue;
 mod leaf;
@@ -68,6 +69,8 @@ pub enum Command {
     Init(init::Args),
     /// Create a founding server's state, once, before its first start
     Found(found::Args),
+    /// Add holders to a running cluster. A whole base becomes spread over them
+    Grow(grow::Args),
     /// Issue credentials to a client or to a new server
     #[command(subcommand)]
     Issue(issue::Command),
@@ -112,12 +115,13 @@ impl Command {
             Self::Finalize(args) => args.run().await,
             Self::Init(args) => args.run(),
             Self::Found(args) => args.run(),
+            Self::Grow(args) => args.run().await,
             Self::Issue(command) => command.run(),
             Self::Admin(command) => command.run().await,
             Self::Verify(args) => args.run(),
             Self::Upgrade(args) => args.run(),
             Self::Backup(args) => args.run().await,
-            Self::Restore(args) => args.run(),
+            Self::Restore(args) => args.run().await,
             Self::Export(args) => args.run().await,
             Self::Import(args) => args.run(),
             Self::Completions(args) => args.run(),

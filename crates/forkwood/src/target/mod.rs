@@ -3,6 +3,7 @@
 mod embedded;
 
 use forkwood_client::Client;
+use forkwood_disk::Disk;
 use forkwood_store::{Options, Share, Store};
 use forkwood_trees::{Answer, BlockNumber, Code, ExpectedRoots, Genesis, Header, Op, Read, Result};
 use forkwood_trees::{ChangesPage, TreeChanges, TreeId};
@@ -27,7 +28,10 @@ pub enum Fork {
 impl Target {
     pub fn embedded(dir: &Path) -> Result<Self> {
         crate::commands::upgrade::upgrade(dir)?;
-        let store = Store::open(dir, Options::default())?;
+        // A backup is often write-protected, and can still be read.
+        let is_writable = rustix::fs::access(dir, rustix::fs::Access::WRITE_OK).is_ok();
+        let disk = if is_writable { Disk::default() } else { Disk::read_only() };
+        let store = Store::open(dir, Options { disk, ..Options::default() })?;
         Ok(Self::Embedded { replicated: !store.stamp().is_empty(), store })
     }
 

@@ -63,7 +63,7 @@ async fn a_joiner_with_settings_that_cannot_work_stops_and_says_why() {
     let refusal = Replica::start(config).await.err().unwrap();
     assert!(refusal.message.contains("above the largest"), "{refusal}");
 
-    let spread = Spread { parts: 2, copies: 1, copy: 1, holds: Default::default() };
+    let spread = Spread { parts: 2, holds: Default::default(), ..Spread::dealt(1, 1, 1) };
     cluster.edit(2, |config| config.store.spread = Some(spread));
     cluster.start(2).await;
     let why = cluster.replica(2).stopped().await;

@@ -8,7 +8,8 @@ use forkwood_client::read_settings;
 use forkwood_store::{DEFAULT_HISTORY_BLOCKS, Options, Store};
 use forkwood_trees::Genesis;
 use rayon::prelude::*;
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 #[derive(Clone)]
@@ -127,6 +128,7 @@ pub fn copy_tree(from: &Path, to: &Path) -> Result<()> {
         entries.par_iter().try_for_each(|e| copy_tree(&e.path(), &to.join(e.file_name())))?;
     } else {
         fs::copy(from, to).with_context(failed)?;
+        fs::set_permissions(to, Permissions::from_mode(0o600)).with_context(failed)?;
     }
     File::open(to).and_then(|copy| copy.sync_all()).with_context(failed)
 }

@@ -18,6 +18,10 @@ impl Base {
     /// Opens the part in its directory. It must be folded at least as far as the base.
     pub(crate) fn take_in(&self, id: PartId) -> Result<()> {
         let part = Part::open(&self.disk, &self.part_dir(id), id, &self.genesis)?;
+        if part.manifest().parts != self.layouts[0].parts {
+            let message = format!("{id} belongs to a base with another number of parts");
+            return Err(forkwood_trees::Code::Corrupt.because(message));
+        }
         let mut joining = self.writer.lock();
         if part.folding().folded < self.folded() {
             let message = format!("the base's {id} is older than its top");
@@ -28,10 +32,12 @@ impl Base {
         Ok(())
     }
 
-    /// The parts that the settings give this server, that it has not handed over, and cannot read.
+    /// The parts that the settings give this server, that it has not handed over, and cannot yet
+    /// both read and search.
     pub(crate) fn missing(&self) -> impl Iterator<Item = PartId> {
         let wanted = self.remote.iter().flat_map(|remote| remote.spread.holds.iter().copied());
-        wanted.filter(|&id| self.part(id).is_err() && !self.handed_over_path(id).exists())
+        let indexed = self.indexed_parts();
+        wanted.filter(move |&id| !indexed.contains(id) && !self.handed_over_path(id).exists())
     }
 
     /// This file names the server that took the part over. It outlasts a restart, at which

@@ -156,10 +156,9 @@ impl Layout {
         Spot { part, column, bytes: start..start + record.bytes(self.kind) }
     }
 
-    /// Each tree starts at another part, so that small trees do not all land on the first.
     #[inline]
     pub fn part_of(&self, stripe: u64) -> PartId {
-        PartId(1 + ((stripe + u64::from(self.tree.0)) % u64::from(self.parts)) as u16)
+        part_of(self.tree, stripe, self.parts)
     }
 
     #[inline]
@@ -206,6 +205,12 @@ impl Layout {
             _ => self.half_groups() * self.cell_bytes() - PAIR_BYTES,
         }
     }
+}
+
+/// Each tree starts at another part, so that small trees do not all land on the first.
+#[inline]
+pub fn part_of(tree: TreeId, stripe: u64, parts: u16) -> PartId {
+    PartId(1 + (stripe.wrapping_add(tree.0.into()) % u64::from(parts)) as u16)
 }
 
 pub fn stripes(size: u64) -> Range<u64> {

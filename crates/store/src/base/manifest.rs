@@ -37,9 +37,10 @@ pub struct Manifest {
 }
 
 impl Manifest {
-    /// For a copy of the part, whose files have been through [`super::part::Part::export`].
-    pub fn for_a_copy(self) -> Self {
-        Self { salt: Salt::random(), ages: LogEnd::default(), ..self }
+    /// For a new part, all of whose pages have the age 0.
+    pub fn new(part: PartId, parts: u16, folded: BlockNumber, sizes: Vec<u64>) -> Self {
+        let folding = Folding { folded, started: folded };
+        Self { part, parts, folding, sizes, salt: Salt::random(), ages: LogEnd::default() }
     }
 
     pub fn encode(&self) -> [u8; SECTOR_BYTES] {

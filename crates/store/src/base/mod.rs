@@ -8,7 +8,6 @@ pub(crate) mod ages;
 pub(crate) mod column;
 pub(crate) mod damage;
 mod elsewhere;
-mod export;
 pub(crate) mod fetched;
 mod file_layout;
 mod fold;
@@ -60,6 +59,8 @@ pub struct Base {
     indexes: Indexes,
     /// Why an index could not be opened. It is built again, but a check must still report it.
     pub(crate) index_fault: Option<Error>,
+    /// Why a part of a spread base could not be opened. Its files stay until it is fetched again.
+    pub(crate) part_fault: Option<Error>,
     fetched: Arc<Fetched>,
     /// Held by whoever writes to a part or changes `parts`. Readers never take it.
     writer: Mutex<Joining>,
@@ -103,6 +104,7 @@ impl Base {
             parts: ArcSwap::from_pointee(slots),
             indexes: genesis.iter().map(|_| Default::default()).collect(),
             index_fault: None,
+            part_fault: None,
             fetched: Arc::default(),
             key_merges: AtomicU64::default(),
             keys_searched: AtomicU64::default(),
@@ -112,9 +114,16 @@ impl Base {
             damage: Mutex::default(),
             written_bytes: AtomicU64::default(),
         };
-        let mut here =
-            (1..=parts).map(PartId).filter(|&id| parts == 1 || base.part_dir(id).exists());
-        here.try_for_each(|id| base.take_in(id))?;
+        for id in
+            (1..=parts).map(PartId).filter(|id| parts == 1 || dir.join(id.to_string()).exists())
+        {
+            match base.take_in(id) {
+                Err(error) if parts > 1 && error.code == Code::Corrupt => {
+                    base.part_fault = Some(error)
+                }
+                taken => taken?,
+            }
+        }
         if parts == 1 && base.part(PartId(1)).is_err() {
             return Err(Code::Corrupt.because("the base's part is newer than its top"));
         }

@@ -45,6 +45,8 @@ impl Block {
                 None => lineage.push(block..=block),
             }
         }
+        let reached = chain.lineage(number).map(|h| h.number).find(|&block| block <= folded);
+        assert_eq!(reached, Some(folded), "block {number} does not descend from the base");
         let header = chain.lineage(number).next().expect("a readable block is held").clone();
         let trails = header.trees.iter().map(|_| Trail::new(&forest.fork_bytes)).collect();
         Self { forest, header, trails, roots, lineage, revoked: OnceLock::new() }

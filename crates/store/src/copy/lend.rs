@@ -1,20 +1,19 @@
 //! The donor's side of a copy. A loan keeps the mappings of files that pruning has deleted, so
 //! pruning never waits. It ends when it is idle or too large, and the borrower then starts again.
 
-use super::{CHUNK_BYTES, CopyRequest, Listing, LoanId, Rest, chunk};
-use crate::base::part;
+use super::{CopyRequest, LentFile, Listing, LoanId, Rest, Start, chunk};
 use crate::layer::Layer;
 use crate::peers::encode;
-use crate::store::{CHAIN_DRAFT, Inner};
+use crate::store::Inner;
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Code, Error, Result};
+use forkwood_trees::{BlockNumber, Code, Header, Result};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
 const MAX_LOANS: usize = 16;
 /// Long enough for the borrower to restart.
-const IDLE_LIMIT: Duration = Duration::from_secs(120);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 pub(crate) struct Loans(Mutex<Book>);
@@ -28,22 +27,11 @@ struct Book {
 
 struct Loan {
     used_at: Instant,
-    files: BTreeMap<String, Bytes>,
-    /// If it takes folded layers: it has every one after this block.
-    layers_after: Option<BlockNumber>,
-    layers: BTreeMap<BlockNumber, Bytes>,
-}
-
-pub(super) fn layer_name(block: BlockNumber) -> String {
-    format!("layers/{block}")
-}
-
-pub(super) fn layer_named(name: &str) -> Option<BlockNumber> {
-    name.strip_prefix("layers/")?.parse().ok().map(BlockNumber)
-}
-
-fn ended(name: &str) -> Error {
-    Code::Unavailable.because(format!("the loan of {name} has ended"))
+    /// `folded` has the body of every layer that was folded after this block.
+    folded_after: BlockNumber,
+    folded: BTreeMap<BlockNumber, Bytes>,
+    /// The chain, and the layers that were not folded at its moment.
+    rest: BTreeMap<LentFile, Bytes>,
 }
 
 impl Loans {
@@ -56,93 +44,99 @@ impl Loans {
         let mut book = self.0.lock();
         book.gone = layer.number();
         book.loans.retain(|_, loan| {
-            if loan.layers_after.is_some_and(|after| after < layer.number()) {
-                loan.layers.insert(layer.number(), layer.file_bytes());
+            if loan.folded_after < layer.number() {
+                loan.folded.insert(layer.number(), layer.body());
             }
-            loan.layers.values().map(|bytes| bytes.len() as u64).sum::<u64>() <= budget_bytes
+            loan.folded.values().map(|bytes| bytes.len() as u64).sum::<u64>() <= budget_bytes
         });
     }
 
     pub fn end_idle(&self) {
-        self.0.lock().loans.retain(|_, loan| loan.used_at.elapsed() < IDLE_LIMIT);
+        self.0.lock().loans.retain(|_, loan| loan.used_at.elapsed() < IDLE_TIMEOUT);
     }
 
-    fn with<T>(
-        &self,
-        id: LoanId,
-        work: impl FnOnce(&mut Loan, BlockNumber) -> Result<T>,
-    ) -> Result<T> {
-        let Book { loans, gone, .. } = &mut *self.0.lock();
+    fn with<T>(&self, id: LoanId, work: impl FnOnce(&mut Loan) -> T) -> Result<T> {
+        let Book { loans, gone } = &mut *self.0.lock();
         if loans.len() >= MAX_LOANS && !loans.contains_key(&id) {
             return Err(Code::Overloaded.because("too many servers are copying from this one"));
         }
-        let (files, layers, used_at) = (BTreeMap::new(), BTreeMap::new(), Instant::now());
-        let new = Loan { used_at, files, layers_after: None, layers };
-        let loan = loans.entry(id).or_insert(new);
-        loan.used_at = used_at;
-        work(loan, *gone)
+        let loan = loans.entry(id).or_insert_with(|| Loan {
+            used_at: Instant::now(),
+            folded_after: *gone,
+            folded: BTreeMap::new(),
+            rest: BTreeMap::new(),
+        });
+        loan.used_at = Instant::now();
+        Ok(work(loan))
+    }
+
+    fn end(&self, id: LoanId) {
+        self.0.lock().loans.remove(&id);
     }
 }
 
 impl Loan {
-    fn lend(&mut self, files: impl IntoIterator<Item = (String, Bytes)>) -> Listing {
-        self.files = files.into_iter().collect();
-        self.files.iter().map(|(name, bytes)| (name.clone(), bytes.len() as u64)).collect()
+    fn folded_after(&mut self, block: BlockNumber) -> Option<Listing> {
+        if block < self.folded_after {
+            return None;
+        }
+        self.folded_after = block;
+        self.folded.retain(|&folded, _| folded > block);
+        Some(self.folded.iter().map(|(&block, body)| (block, body.len() as u64)).collect())
+    }
+
+    fn file(&self, file: LentFile) -> Option<Bytes> {
+        let folded = match file {
+            LentFile::LayerBody(block) => self.folded.get(&block),
+            LentFile::Chain => None,
+        };
+        self.rest.get(&file).or(folded).cloned()
     }
 }
 
 impl Inner {
     /// Blocks.
     pub(crate) fn lend(&self, request: CopyRequest) -> Result<Bytes> {
-        let (base, loans) = (&self.forest.base, &self.loans);
-        let of_tree = |id, tree| base.layout(tree).and_then(|_| base.part(id));
-        let no_such = |what| Err(Code::InvalidArgument.because(format!("the top has no {what}")));
-        match request {
-            CopyRequest::Manifest(part) => Ok(encode(&base.part(part)?.manifest())),
-            CopyRequest::Column { part, column, .. } if !part::columns(part).contains(&column) => {
-                no_such("leaves")
+        let loans = &self.loans;
+        Ok(match request {
+            CopyRequest::Start(loan) => {
+                loans.end(loan);
+                let folded = loans.with(loan, |loan| loan.folded_after)?;
+                let lookup = self.chain.read().header(folded);
+                encode(&Start {
+                    genesis: self.forest.genesis.clone(),
+                    folded: Header::clone(&*lookup.read()?),
+                    parts: self.forest.base.layouts[0].parts,
+                })
             }
-            CopyRequest::Column { part, tree, column, offset, salt } => {
-                let part = of_tree(part, tree)?;
-                let (mut folding, chunk) =
-                    (part.folding(), offset..offset.saturating_add(CHUNK_BYTES as u64));
-                let bytes = part.export(base.layout(tree)?, column, chunk, salt)?;
-                folding.started = part.folding().started;
-                Ok(encode(&(folding, Bytes::from(bytes))))
+            CopyRequest::FoldedLayers { loan, after } => {
+                encode(&loans.with(loan, |loan| loan.folded_after(after))?)
             }
-            CopyRequest::FoldedLayers { loan, after } => loans.with(loan, |loan, gone| {
-                let (complete_after, after) =
-                    (loan.layers_after.unwrap_or(gone), after.unwrap_or(gone));
-                if after < complete_after {
-                    return Err(
-                        Code::BlockPruned.because(format!("the layer after {after} is gone"))
-                    );
-                }
-                loan.layers_after = Some(after);
-                loan.layers.retain(|&block, _| block > after);
-                let listed =
-                    loan.layers.iter().map(|(&block, b)| (layer_name(block), b.len() as u64));
-                Ok(encode(&listed.collect::<Listing>()))
-            }),
-            CopyRequest::Rest { loan } => {
+            CopyRequest::Rest(loan) => {
                 let (chain, oldest, shelf) = self.at_rest()?;
-                let files = [(CHAIN_DRAFT.into(), chain)];
+                let bodies: BTreeMap<_, _> =
+                    shelf.layers.iter().map(|(&block, layer)| (block, layer.body())).collect();
                 let layers =
-                    shelf.layers.values().map(|l| (layer_name(l.number()), l.file_bytes()));
-                let files = loans.with(loan, |loan, _| Ok(loan.lend(layers.chain(files))))?;
-                Ok(encode(&Rest { folded: shelf.folded, oldest, files }))
-            }
-            CopyRequest::File { loan, name, offset } => {
-                let file = loans.with(loan, |loan, _| {
-                    let layer = layer_named(&name).and_then(|block| loan.layers.get(&block));
-                    loan.files.get(&name).or(layer).cloned().ok_or_else(|| ended(&name))
+                    bodies.iter().map(|(&block, body)| (block, body.len() as u64)).collect();
+                let rest = Rest { oldest, chain_bytes: chain.len() as u64, layers };
+                let files =
+                    bodies.into_iter().map(|(block, body)| (LentFile::LayerBody(block), body));
+                loans.with(loan, |loan| {
+                    loan.rest = files.chain([(LentFile::Chain, chain)]).collect()
                 })?;
-                Ok(encode(&chunk([&file[..]], offset)))
+                encode(&rest)
+            }
+            CopyRequest::File { loan, file, offset } => {
+                let ended = || Code::Unavailable.because(format!("the loan of {file:?} has ended"));
+                encode(&chunk(
+                    &loans.with(loan, |loan| loan.file(file))?.ok_or_else(ended)?,
+                    offset,
+                ))
             }
             CopyRequest::Return(loan) => {
-                loans.0.lock().loans.remove(&loan);
-                Ok(encode(&()))
+                loans.end(loan);
+                encode(&())
             }
-        }
+        })
     }
 }

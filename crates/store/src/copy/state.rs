@@ -1,247 +1,450 @@
 //! Copying a whole store: its base, then the layers and the chain, and then checking it.
 
-use super::kept::set_parts_aside;
-use super::lend::{layer_name, layer_named};
-use super::{CopyRequest, Fetcher, Listing, LoanId, PartProgress, Rest, read_progress};
-use crate::base::{PartId, manifest};
+use super::staging::{Staging, read_progress, save_progress};
+use super::window::Borrower;
+use super::{
+    CHUNK_BYTES, CopyRequest, LentFile, LoanId, PartCopy, PartProgress, Rest, Start, Workers,
+};
+use crate::base::PartId;
+use crate::base::manifest::{self, Manifest};
+use crate::forest::Shelf;
 use crate::layer::files::LayerFiles;
-use crate::peers::{Link, PeerId, Peers};
-use crate::repair::Repair;
-use crate::store::{BASE, CHAIN, CHAIN_DRAFT, CHAIN_INDEX, Ledger, Stopped, lock};
-use crate::{Options, pace};
-use forkwood_trees::{BlockNumber, Code, Error, Result};
+use crate::peers::{Lane, Link, PeerId, Peers};
+use crate::piece::{Donors, Proved};
+use crate::repair::fetch_missing_layer;
+use crate::store::{Ledger, Paths, Stopped, lock, lock_store};
+use crate::stored::StoredState;
+use crate::{ChainSummary, Options, Store, pace};
+use bytes::Bytes;
+use forkwood_trees::{BlockNumber, Code, Error, Genesis, Result, TreeId, TreeState};
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
-const PROGRESS: &str = "copying";
+/// The chain file is written in stretches of this size.
+const CHAIN_STRETCH_BYTES: usize = 16 * CHUNK_BYTES;
+/// How often, and how long, the donor is given time to reach the blocks that pieces were of.
+const CATCH_UP_TRIES: u32 = 25;
+const CATCH_UP_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(Serialize, Deserialize)]
 struct Progress {
     loan: LoanId,
-    /// Every folded layer from the start of the copy up to this block is on disk.
-    layers_through: BlockNumber,
-    /// The top, then every part, unless this store is to be spread: then it fetches its own later.
+    genesis: Genesis,
+    /// The top, and then the other parts that the copy is to have.
     parts: Vec<PartProgress>,
-    /// How far the links in the layers on disk take the base to be folded.
-    linked_to: BlockNumber,
-    /// Whether all is on disk.
-    fetched: bool,
+    /// Every canonical layer up to this block is on disk.
+    layers_through: BlockNumber,
+    /// The roots that pieces were proved against, as their donors gave them.
+    roots: BTreeMap<(BlockNumber, TreeId), TreeState>,
+    /// Whether a chain and its layers are on disk, so that the copy can end without its donor.
+    has_window: bool,
+    /// Whether a check has failed before.
+    has_failed: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    /// A holder fetches its parts later, while it serves, and keeps those that it has.
+    Join,
+    /// The copy gets all that it is to hold, however the donor's base is cut.
+    Restore,
+}
+
+/// Why a copy did not end.
+#[derive(Debug)]
+pub enum CopyError {
+    /// The settings cut the base otherwise than the cluster does, so no try can succeed.
+    Misfit(Error),
+    Failed(Error),
+}
+
+impl<E: Into<Error>> From<E> for CopyError {
+    fn from(error: E) -> Self {
+        Self::Failed(error.into())
+    }
+}
+
+impl CopyError {
+    pub fn into_error(self) -> Error {
+        let (Self::Misfit(error) | Self::Failed(error)) = self;
+        error
+    }
 }
 
 /// Replaces any store in `dir` with a copy of the donor's, checked against its roots. Other files
-/// in `dir` stay, and so do a holder's parts if they are recent enough. The copy has a stamp that
-/// the donor had after the last call began to fetch.
+/// in `dir` stay, and so do a holder's parts. What the donor has damaged comes from the other peers.
 ///
-/// After an error, a crash or a dropped future, call it again, with any donor: it resumes if the
-/// layers since its start can still be had. Until it succeeds, `dir` holds no store. `fetched` is
-/// told the bytes of each chunk.
+/// The old store stays as it is until the copy is checked. Only if the disk cannot hold both does it
+/// go earlier, one stripe for each checked one. After an error, a crash or a dropped future, call
+/// it again, with any donor: it resumes if the layers since its start can still be had. `fetched` is
+/// told the bytes of each reply.
 pub async fn copy_state(
     dir: &Path,
     options: &Options,
     peers: Arc<dyn Peers>,
     donor: PeerId,
-    fetched: impl Fn(u64) + Send + 'static,
-) -> Result<()> {
+    fetched: impl Fn(u64) + Send + Sync + 'static,
+) -> Result<ChainSummary, CopyError> {
+    let (dir, options) = (dir.to_owned(), options.clone());
+    with_link(peers, move |link| copy(&dir, &options, link, donor, &fetched, Purpose::Join)).await
+}
+
+/// [`copy_state`] from an open store, such as a backup. With [`Options::spread`] it makes only that
+/// server's share. After an error it leaves nothing of the copy behind.
+pub async fn restore_state(
+    dir: &Path,
+    options: &Options,
+    from: Store,
+    fetched: impl Fn(u64) + Send + Sync + 'static,
+) -> Result<ChainSummary> {
+    struct OneStore(Store);
+    impl Peers for OneStore {
+        fn ids(&self) -> Vec<PeerId> {
+            vec![0]
+        }
+
+        fn ask(&self, _: PeerId, _: Lane, request: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+            let store = self.0.clone();
+            Box::pin(async move { store.answer_backup(request).await })
+        }
+    }
+    let (dir, options) = (dir.to_owned(), options.clone());
+    with_link(Arc::new(OneStore(from)), move |link| {
+        let copied = copy(&dir, &options, link, 0, &fetched, Purpose::Restore);
+        copied
+            .map_err(CopyError::into_error)
+            .inspect_err(|_| drop(Staging::new(&options.disk, &dir).discard()))
+    })
+    .await
+}
+
+/// Fetches the layers without which the store in `dir` does not open, and checks them against its
+/// roots. It fails if the store has other such damage, or no peer has them.
+pub async fn mend_store(dir: &Path, options: &Options, peers: Arc<dyn Peers>) -> Result<()> {
+    let (dir, disk) = (dir.to_owned(), options.disk.clone());
+    with_link(peers, move |link| {
+        let _lock = lock_store(&dir)?;
+        let (paths, fetched) = (Paths::of(&dir), RefCell::new(Vec::new()));
+        let files = LayerFiles::at(&disk, &paths.layers);
+        files.create_dir()?;
+        let opened = Stopped::open_mending(&disk, &paths, &|header, shelf, opened| match opened
+            .and_then(|layer| layer.check_body().map(|()| layer))
+        {
+            Ok(layer) if layer.check_all_links().is_ok() => Ok(layer),
+            Ok(layer) => files.write_durably(header.number, &layer.linked_into(shelf)?),
+            Err(_) => fetch_missing_layer(link, &files, header, shelf)
+                .inspect(|_| fetched.borrow_mut().push(header.number)),
+        });
+        let checked = opened.and_then(|store| {
+            store.check_repairing((link, &Donors::new(link, None, &|_| ())), |state| {
+                let verify = |&block| state.verify_layer(state.shelf.layer(block)?);
+                fetched.borrow().iter().try_for_each(verify)
+            })
+        });
+        // An unchecked layer must not let the store open.
+        checked.inspect_err(|_| fetched.take().into_iter().for_each(|at| drop(files.remove(at))))
+    })
+    .await
+}
+
+/// Runs blocking work, which stops soon after the future is dropped.
+pub(crate) async fn with_link<T: Send + 'static>(
+    peers: Arc<dyn Peers>,
+    work: impl FnOnce(&Link) -> T + Send + 'static,
+) -> T {
     struct CloseOnDrop(Link);
     impl Drop for CloseOnDrop {
         fn drop(&mut self) {
             self.0.close();
         }
     }
-    let (dir, options, link) = (dir.to_owned(), options.clone(), Link::new(peers));
+    let link = Link::new(peers);
     let _stops_the_thread = CloseOnDrop(link.clone());
-    pace::off_thread(move || {
-        options.disk.create_dir(&dir)?;
-        let _lock = lock(&dir)?;
-        let saved: Option<Progress> = read_progress(&options.disk, &dir.join(PROGRESS));
-        let saved = saved.filter(|_| !dir.join(CHAIN).exists());
-        let loan = saved.as_ref().map_or_else(rand::random, |saved| saved.loan);
-        let fetcher = Fetcher { link: &link, donor, disk: &options.disk, loan, fetched: &fetched };
-        let copied = Copy { dir: &dir, options: &options, fetcher }.run(saved);
-        if copied
-            .as_ref()
-            .is_err_and(|error| matches!(error.code, Code::BlockPruned | Code::Corrupt))
-        {
-            options.disk.remove_all(&dir.join(PROGRESS))?;
-        }
-        copied
-    })
-    .await
+    pace::off_thread(move || work(&link)).await
 }
 
-/// Whether `dir` holds a copy that was begun and not finished.
-pub fn is_being_copied(dir: &Path) -> bool {
-    dir.join(PROGRESS).exists() && !dir.join(CHAIN).exists()
+fn copy(
+    dir: &Path,
+    options: &Options,
+    link: &Link,
+    donor: PeerId,
+    fetched: &(dyn Fn(u64) + Sync),
+    purpose: Purpose,
+) -> Result<ChainSummary, CopyError> {
+    options.disk.create_dir(dir)?;
+    let _lock = lock(dir)?;
+    let staging = Staging::new(&options.disk, dir);
+    if staging.install_if_checked()? {
+        return Ok(Stopped::open(&options.disk, dir)?.chain.read().summary());
+    }
+    let saved: Option<Progress> = read_progress(&options.disk, &staging.progress_path());
+    let saved = saved.filter(|_| purpose == Purpose::Join);
+    let loan = saved.as_ref().map_or_else(rand::random, |saved| saved.loan);
+    let copy = StateCopy {
+        options,
+        staging,
+        borrower: Borrower { link, donor, loan, fetched },
+        donors: Donors::new(link, Some(donor), fetched),
+    };
+    copy.run(saved, purpose)
 }
 
-struct Copy<'a> {
-    dir: &'a Path,
+struct StateCopy<'a> {
     options: &'a Options,
-    fetcher: Fetcher<'a>,
+    staging: Staging<'a>,
+    borrower: Borrower<'a>,
+    donors: Donors<'a>,
 }
 
-impl Copy<'_> {
-    fn run(&self, saved: Option<Progress>) -> Result<()> {
-        let (disk, dir) = (self.fetcher.disk, self.dir);
-        let can_resume = |saved: &Progress| {
-            let (loan, after) = (saved.loan, Some(saved.layers_through));
-            let lent = || self.fetcher.ask::<Listing>(CopyRequest::FoldedLayers { loan, after });
-            saved.fetched || !lent().is_err_and(|error| error.code == Code::BlockPruned)
-        };
-        // The next try draws another id, and a donor has room for only a few loans.
-        let give_back =
-            |_: &_| drop(self.fetcher.ask::<()>(CopyRequest::Return(self.fetcher.loan)));
-        let start = || self.start().inspect_err(give_back);
-        let progress = RefCell::new(saved.filter(can_resume).map_or_else(start, Ok)?);
-        if !progress.borrow().fetched {
-            self.fetch(&progress)?;
-        }
-        self.fold_through(progress.borrow().linked_to)?;
-        self.check()?;
-        disk.rename(&dir.join(CHAIN_DRAFT), &dir.join(CHAIN))?;
-        disk.sync_dir(dir)?;
-        Ok(disk.remove(&dir.join(PROGRESS))?)
-    }
-
-    /// The old store goes only once the donor has answered.
-    fn start(&self) -> Result<Progress> {
-        let Fetcher { disk, loan, .. } = self.fetcher;
-        self.fetcher.ask::<Listing>(CopyRequest::FoldedLayers { loan, after: None })?;
-        let mut parts = vec![self.fetcher.start_part(PartId::TOP)?];
-        let top = parts[0].manifest.clone();
-        match &self.options.spread {
-            Some(spread) => spread.check_fits(top.parts)?,
-            None => {
-                for part in 1..=top.parts {
-                    parts.push(self.holder_of(PartId(part), top.folding.folded)?.1);
-                }
+impl StateCopy<'_> {
+    fn run(&self, saved: Option<Progress>, purpose: Purpose) -> Result<ChainSummary, CopyError> {
+        let is_lent = |saved: &Progress| self.borrower.folded_layers(saved.layers_through);
+        let is_lent = saved.as_ref().map(is_lent).transpose()?.flatten().is_some();
+        let parts = self.options.spread.as_ref().map_or(1, |spread| spread.parts);
+        let progress = match saved.filter(|saved| saved.parts[0].manifest.parts == parts) {
+            Some(saved) if is_lent => self.fetch(saved)?,
+            Some(saved) if saved.has_window => saved,
+            // The next try draws another id, and a donor has room for only a few loans.
+            _ => {
+                self.fetch(self.start(parts, purpose).inspect_err(|_| self.borrower.end_loan())?)?
             }
-        }
-        let remove = |name| {
-            disk.remove_all(&self.dir.join(name))?;
-            disk.sync_dir(self.dir)
         };
-        [PROGRESS, CHAIN, CHAIN_DRAFT, CHAIN_INDEX].into_iter().try_for_each(remove)?;
-        if self.options.spread.is_some() {
-            set_parts_aside(disk, self.dir, top.parts)?;
-        }
-        [BASE, "layers"].into_iter().try_for_each(remove)?;
-        LayerFiles::new(disk, self.dir).create_dir()?;
-        let layers_through = parts[0].manifest.folding.folded;
-        let progress =
-            Progress { loan, layers_through, parts, linked_to: layers_through, fetched: false };
-        self.save(&progress).map(|()| progress)
+        let (layers, summary) = self.check_and_fold(progress)?;
+        self.borrower.end_loan();
+        self.staging.install(&layers)?;
+        Ok(summary)
     }
 
-    fn fetch(&self, progress: &RefCell<Progress>) -> Result<()> {
-        let (Fetcher { disk, loan, .. }, dir) = (&self.fetcher, self.dir);
+    fn start(&self, parts: u16, purpose: Purpose) -> Result<Progress, CopyError> {
+        let loan = self.borrower.loan;
+        let Start { genesis, folded, parts: donors_parts } =
+            self.borrower.ask(CopyRequest::Start(loan))?;
+        let held = match (&self.options.spread, purpose) {
+            (None, _) => vec![PartId(1)],
+            (Some(spread), Purpose::Restore) => spread.holds.iter().copied().collect(),
+            (Some(spread), Purpose::Join) if spread.from_whole_base && donors_parts == 1 => {
+                Vec::new()
+            }
+            (Some(spread), Purpose::Join) => {
+                spread.check_fits(donors_parts).map_err(CopyError::Misfit)?;
+                Vec::new()
+            }
+        };
+        self.staging.start_afresh()?;
+        let ids = [PartId::TOP].into_iter().chain(held);
+        let progress = Progress {
+            loan,
+            genesis,
+            parts: ids.map(|id| PartProgress::new(id, parts, &folded)).collect(),
+            layers_through: folded.number,
+            roots: BTreeMap::new(),
+            has_window: false,
+            has_failed: false,
+        };
+        self.save(&progress)?;
+        Ok(progress)
+    }
+
+    fn fetch(&self, progress: Progress) -> Result<Progress> {
+        let files = LayerFiles::at(&self.options.disk, &self.staging.new.layers);
+        let folded = progress.parts[0].manifest.folding.folded;
+        let shelf = RefCell::new(Shelf { folded, layers: files.open_all()? });
+        let progress = RefCell::new(progress);
+        // This is what keeps the donor's loan small, and a later call able to resume.
         let keep_up = || {
-            let after = Some(progress.borrow().layers_through);
-            let listing: Listing =
-                self.fetcher.ask(CopyRequest::FoldedLayers { loan: *loan, after })?;
-            let newest = listing.iter().filter_map(|(name, _)| layer_named(name)).max();
-            if let Some(newest) = newest {
-                self.new_files(listing)?;
-                progress.borrow_mut().layers_through = newest;
+            let after = progress.borrow().layers_through;
+            let gone = || Code::Unavailable.because(format!("the layer after {after} is gone"));
+            for lent in self.borrower.folded_layers(after)?.ok_or_else(gone)? {
+                self.borrower.add_layer(&files, &mut shelf.borrow_mut(), lent)?;
+                progress.borrow_mut().layers_through = lent.0;
             }
-            Ok::<_, Error>(())
+            self.save(&progress.borrow())
         };
-        let parts = progress.borrow().parts.clone();
-        for (at, part) in parts.into_iter().enumerate() {
-            let id = part.manifest.part;
-            let (holder, _) = self.holder_of(id, part.manifest.folding.folded)?;
-            holder.part(&dir.join(BASE).join(id.to_string()), part, &|part| {
-                progress.borrow_mut().parts[at] = part.clone();
-                keep_up().and_then(|()| self.save(&progress.borrow()))
-            })?;
-            if holder.donor != self.fetcher.donor {
-                holder.end_loan();
+        let started = self.fetch_parts(&progress, &keep_up)?;
+        let rest = self.borrow_rest(started)?;
+        self.make_room(
+            rest.chain_bytes + 2 * rest.layers.iter().map(|(_, bytes)| bytes).sum::<u64>(),
+        )?;
+        keep_up()?;
+        for (count, &lent) in rest.layers.iter().enumerate() {
+            self.borrower.add_layer(&files, &mut shelf.borrow_mut(), lent)?;
+            if count % 16 == 15 {
+                keep_up()?;
             }
         }
+        progress.borrow_mut().has_window = false;
+        self.save(&progress.borrow())?;
+        self.fetch_chain(rest.chain_bytes)?;
+        progress.borrow_mut().has_window = true;
+        self.save(&progress.borrow())?;
+        Ok(progress.into_inner())
+    }
 
-        let Rest { folded, oldest, files: mut listing } =
-            self.fetcher.ask(CopyRequest::Rest { loan: *loan })?;
-        let mut top = progress.borrow().parts[0].manifest.clone();
+    /// Returns the newest block that any piece is of.
+    fn fetch_parts(
+        &self,
+        progress: &RefCell<Progress>,
+        save: &dyn Fn() -> Result<()>,
+    ) -> Result<BlockNumber> {
+        let (disk, genesis) = (&self.options.disk, progress.borrow().genesis.clone());
+        // There is no chain here yet, so the roots are compared with it at the end.
+        let roots = Mutex::new(progress.borrow().roots.clone());
+        let is_usable = |proved: &Proved| {
+            *roots.lock().entry((proved.block, proved.piece.tree)).or_insert(proved.state)
+                == proved.state
+        };
+        let copy = PartCopy {
+            disk,
+            genesis: &genesis,
+            donors: &self.donors,
+            workers: &Workers::at_full_speed()?,
+            is_usable: &is_usable,
+            give_up_old: &|| self.staging.give_up_old_store(),
+        };
+        let dirs = |part: &PartProgress| {
+            [&self.staging.new, &self.staging.old]
+                .map(|at| at.base.join(part.manifest.part.to_string()))
+        };
+        let mut parts = progress.borrow().parts.clone();
+        for (at, part) in parts.iter_mut().enumerate().filter(|(_, part)| !part.is_complete()) {
+            let [dir, old_dir] = dirs(part);
+            copy.run((&dir, &old_dir), part, &|part| {
+                progress.borrow_mut().parts[at] = part.clone();
+                progress.borrow_mut().roots = roots.lock().clone();
+                save()
+            })?;
+        }
         let started =
-            progress.borrow().parts.iter().map(|part| part.manifest.folding.started).max();
-        top.folding.started = started.unwrap_or_default();
-        let needed = progress.borrow().linked_to.max(progress.borrow().layers_through);
-        if folded < needed || oldest < top.folding.started {
-            return Err(Code::Unavailable.because("the donor is behind an earlier one"));
+            parts.iter().map(|part| part.manifest.folding.started).max().unwrap_or_default();
+        for part in &mut parts {
+            let [dir, _] = dirs(part);
+            part.manifest.folding.started = started;
+            // An earlier call may have folded the part since it wrote the manifest.
+            if !dir.join(manifest::FILE_NAME).exists() {
+                PartCopy::finish(disk, &dir, &part.manifest)?;
+            }
         }
-        progress.borrow_mut().linked_to = folded;
-        self.save(&progress.borrow())?;
-        listing.sort_by_key(|(name, _)| layer_named(name));
-        for (name, len) in listing {
-            // This also keeps a later call able to resume, should this one break.
-            keep_up()?;
-            self.new_files(vec![(name, len)])?;
+        Ok(started)
+    }
+
+    /// Other peers, which gave some pieces, may be a little ahead of the donor.
+    fn borrow_rest(&self, started: BlockNumber) -> Result<Rest> {
+        for _ in 0..CATCH_UP_TRIES {
+            let rest: Rest = self.borrower.ask(CopyRequest::Rest(self.borrower.loan))?;
+            if rest.oldest >= started {
+                return Ok(rest);
+            }
+            std::thread::sleep(CATCH_UP_PAUSE);
         }
-        LayerFiles::new(disk, dir).sync_dir()?;
-        let top_dir = dir.join(BASE).join(PartId::TOP.to_string());
-        Ledger::adopt(disk, &dir.join(CHAIN_DRAFT))?;
-        disk.write_atomic(&top_dir.join(manifest::FILE_NAME), &top.encode())?;
-        disk.sync_dir(dir)?;
-        progress.borrow_mut().fetched = true;
-        self.save(&progress.borrow())?;
-        self.fetcher.end_loan();
+        Err(Code::Unavailable.because("the donor is behind an earlier one"))
+    }
+
+    fn fetch_chain(&self, bytes: u64) -> Result<()> {
+        let (disk, path) = (&self.options.disk, &self.staging.new.chain);
+        self.staging.remove_chain(&self.staging.new)?;
+        let file = disk.create(path)?;
+        for start in (0..bytes).step_by(CHAIN_STRETCH_BYTES) {
+            let stretch = start..bytes.min(start + CHAIN_STRETCH_BYTES as u64);
+            file.write_at(&self.borrower.read(LentFile::Chain, stretch)?, start)?;
+        }
+        Ledger::adopt(disk, path)
+    }
+
+    /// Every part of the copy is checked by now, so an old one in its place may go.
+    fn make_room(&self, bytes: u64) -> Result<()> {
+        let (disk, Staging { old, new, .. }) = (&self.options.disk, &self.staging);
+        if disk.free_bytes(&new.base)?.min(disk.free_bytes(&new.layers)?) < bytes {
+            self.staging.give_up_old_store()?;
+            disk.list(&new.base)?
+                .iter()
+                .try_for_each(|name| disk.remove_all(&old.base.join(name)))?;
+        }
         Ok(())
     }
 
-    /// The donor, or of a spread base any server, that has the part folded at least this far.
-    fn holder_of(&self, part: PartId, folded: BlockNumber) -> Result<(Fetcher<'_>, PartProgress)> {
-        let mut failure = Code::Unavailable.because(format!("no server is far enough with {part}"));
-        for donor in [self.fetcher.donor].into_iter().chain(self.fetcher.link.peers.ids()) {
-            let holder = Fetcher { donor, ..self.fetcher };
-            match holder.start_part(part) {
-                Ok(start) if start.manifest.folding.folded >= folded => return Ok((holder, start)),
-                Ok(_) => {}
-                Err(error) => failure = error,
-            }
-        }
-        Err(failure)
-    }
-
-    /// Fetches the files, but for the layers that are here already.
-    fn new_files(&self, mut listing: Listing) -> Result<()> {
-        listing.retain(|(name, _)| layer_named(name).is_none() || !self.dir.join(name).exists());
-        self.fetcher.files(self.dir, listing, &|| Ok(()))?;
-        LayerFiles::new(self.fetcher.disk, self.dir).sync_dir()
-    }
-
-    fn fold_through(&self, folded: BlockNumber) -> Result<()> {
-        let Stopped { base, shelf, .. } = Stopped::open(self.fetcher.disk, self.dir, CHAIN_DRAFT)?;
-        let mut layers: Vec<_> =
-            shelf.layers.into_values().filter(|l| l.number() <= folded).collect();
-        layers.sort_by_key(|layer| layer.number());
-        while layers.last().is_some_and(|last| base.folded() < last.number()) {
-            self.fetcher.link.check_open()?;
-            base.fold(&layers)?;
-        }
-        let remove = |block| self.fetcher.disk.remove(&self.dir.join(layer_name(block)));
-        Ok(layers.iter().map(|layer| layer.number()).try_for_each(remove)?)
-    }
-
-    /// A flipped bit on the donor's disk costs one repair, not another copy.
-    fn check(&self) -> Result<()> {
-        let link = self.fetcher.link;
-        let mut stopped = Stopped::open(self.fetcher.disk, self.dir, CHAIN_DRAFT)?;
-        stopped.base.index_fault = None;
-        loop {
-            let indexed = stopped.base.index_all_parts(&stopped.shelf.layers);
-            let checked = indexed.and_then(|()| stopped.verify(&|_, _| link.check_open()));
-            let Err(error) = checked else { return Ok(()) };
-            link.check_open()?;
-            stopped.base.damage.lock().layers = true;
-            if Repair::of_stopped(&stopped, link).all_noted().repaired == 0 {
+    /// Returns the layers that the copy keeps, and its chain.
+    fn check_and_fold(&self, mut progress: Progress) -> Result<(Vec<BlockNumber>, ChainSummary)> {
+        let store = match self.check(&progress) {
+            Ok(store) => store,
+            Err(error) => {
+                self.borrower.link.check_open()?;
+                self.borrower.link.suspect_layers_of(self.borrower.donor);
+                // The next donor's chain may be sound. If that does not help, nothing here is kept.
+                if std::mem::replace(&mut progress.has_failed, true) {
+                    self.staging.start_afresh()?;
+                } else {
+                    progress.has_window = false;
+                    self.save(&progress)?;
+                }
                 return Err(error);
             }
+        };
+        let oldest = store.chain.read().oldest().number;
+        let mut layers: Vec<_> = store.shelf.layers.values().cloned().collect();
+        layers.sort_by_key(|layer| layer.number());
+        // No further than the donor: on a spread base, holders may still need the later layers.
+        let last_due = progress.layers_through.min(oldest);
+        let is_due = |block| block <= last_due && store.chain.read().is_canonical(block);
+        let due: Vec<_> = layers.iter().filter(|layer| is_due(layer.number())).cloned().collect();
+        while due.last().is_some_and(|last| store.base.folded() < last.number()) {
+            self.borrower.link.check_open()?;
+            store.base.fold(&due)?;
         }
+        // An index takes about an eighth of the records' bytes, and as much again to sort.
+        self.make_room(store.base.disk_bytes() / 4)?;
+        for tree in store.base.unindexed_trees() {
+            self.borrower.link.check_open()?;
+            store.base.rebuild_keys(store.base.layout(tree)?, &store.shelf.layers)?;
+        }
+        self.disown_foreign_parts(&store)?;
+        let kept = layers.iter().map(|layer| layer.number());
+        let summary = store.chain.read().summary();
+        Ok((kept.filter(|&block| block > store.base.folded()).collect(), summary))
+    }
+
+    /// A layer that fails costs one repair, not another copy.
+    fn check(&self, progress: &Progress) -> Result<Stopped> {
+        let (link, store) =
+            (self.borrower.link, Stopped::open_at(&self.options.disk, &self.staging.new)?);
+        store.verify_chain()?;
+        for (&(block, tree), &state) in &progress.roots {
+            let header = store.chain.read().if_canonical(block)?;
+            if !header.is_ok_and(|header| header.trees[tree.at()] == state) {
+                return Err(Code::Corrupt.because(format!("the donors differ on block {block}")));
+            }
+        }
+        let check = |state: StoredState| state.verify_window(&|| link.check_open());
+        store.check_repairing((link, &self.donors), check).map(|()| store)
+    }
+
+    /// A holder's parts stay where they are. One that was folded along another history, as after an
+    /// operator's override, loses its manifest, so that it is fetched again.
+    fn disown_foreign_parts(&self, store: &Stopped) -> Result<()> {
+        let (disk, chain) = (&self.options.disk, store.chain.read());
+        for id in (1..=store.base.layouts[0].parts).map(PartId).filter(|&id| !store.base.has(id)) {
+            let path = self.staging.old.base.join(id.to_string()).join(manifest::FILE_NAME);
+            let Ok(old) = Manifest::decode(&disk.read(&path).unwrap_or_default(), id) else {
+                continue;
+            };
+            // The donor may not have got as far as the part. It then has no header to compare with.
+            let is_of_this_chain = old.folding.folded >= chain.summary().next_number || {
+                let header = chain.if_canonical(old.folding.folded)?;
+                header.is_ok_and(|header| header.trees.iter().map(|tree| tree.size).eq(old.sizes))
+            };
+            if !is_of_this_chain {
+                disk.remove(&path)?;
+            }
+        }
+        Ok(())
     }
 
     fn save(&self, progress: &Progress) -> Result<()> {
-        self.fetcher.save(&self.dir.join(PROGRESS), progress)
+        save_progress(&self.options.disk, &self.staging.progress_path(), progress)
     }
 }

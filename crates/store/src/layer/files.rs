@@ -4,8 +4,11 @@ use super::{Layer, links};
 use bytes::Bytes;
 use forkwood_disk::{Disk, File, Map, PAGE_BYTES};
 use forkwood_trees::{BlockNumber, Code, Header, Result, TreeId};
+use rustc_hash::FxHashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+
+pub(crate) const LAYERS: &str = "layers";
 
 #[derive(Clone)]
 pub(crate) struct LayerFiles {
@@ -29,7 +32,11 @@ impl Layer {
 
 impl LayerFiles {
     pub fn new(disk: &Disk, data_dir: &Path) -> Self {
-        Self { disk: disk.clone(), dir: data_dir.join("layers") }
+        Self::at(disk, &data_dir.join(LAYERS))
+    }
+
+    pub fn at(disk: &Disk, dir: &Path) -> Self {
+        Self { disk: disk.clone(), dir: dir.into() }
     }
 
     pub fn create_dir(&self) -> Result<()> {
@@ -58,6 +65,21 @@ impl LayerFiles {
         };
         // Half a layer would keep a full disk full.
         write().inspect_err(|_| drop(self.remove(header.number)))
+    }
+
+    /// Makes a layer's file, in place of any other. A crash leaves one or the other.
+    pub fn write_durably(&self, block: BlockNumber, pieces: &[Bytes]) -> Result<Arc<Layer>> {
+        self.disk.write_atomic(&self.path(block), &pieces.concat())?;
+        map(&self.disk.open(&self.path(block))?).map(Arc::new)
+    }
+
+    /// Every layer that is here and can be opened, with no header to check it by.
+    pub fn open_all(&self) -> Result<FxHashMap<BlockNumber, Arc<Layer>>> {
+        let open = |name: String| {
+            let block = BlockNumber(name.parse().ok()?);
+            Some((block, Arc::new(map(&self.disk.open(&self.path(block)).ok()?).ok()?)))
+        };
+        Ok(self.disk.list(&self.dir)?.into_iter().filter_map(open).collect())
     }
 
     /// Writes a sound body over a damaged one, touching only the pages that differ.
@@ -98,7 +120,9 @@ impl LayerFiles {
     /// Removes what a crash left behind.
     pub fn retain(&self, keep: impl Fn(BlockNumber) -> bool) -> Result<()> {
         for name in self.disk.list(&self.dir)? {
-            if name.parse().is_ok_and(|block| !keep(BlockNumber(block))) {
+            let (number, is_draft) =
+                name.split_once('.').map_or((&*name, false), |it| (it.0, true));
+            if number.parse().is_ok_and(|block| is_draft || !keep(BlockNumber(block))) {
                 self.disk.remove(&self.dir.join(name))?;
             }
         }

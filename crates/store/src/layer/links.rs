@@ -7,6 +7,7 @@
 use super::{Layer, levels, word, write::push_checksum};
 use crate::forest::Shelf;
 use crate::record::{self, CHECKSUM_BYTES};
+use bytes::Bytes;
 use forkwood_disk::Prefetch;
 use forkwood_trees::{BlockNumber, Result, TreeId, TreeKind};
 
@@ -67,6 +68,12 @@ impl Layer {
         let children = |place| shelf.children(tree, place);
         let parent = ParentTree { root, size: counts.parent_size, children };
         link(self.number, tree, counts.kind, counts.state.size, self.positions(tree)?, parent)
+    }
+
+    /// The pieces of a file that has this body, and links into the earlier layers of `shelf`.
+    pub(crate) fn linked_into(&self, shelf: &Shelf) -> Result<Vec<Bytes>> {
+        let links = self.trees().map(|tree| self.derive_links(tree, shelf).map(Bytes::from));
+        [Ok(self.body())].into_iter().chain(links).collect()
     }
 
     /// Checks every link record of one tree.

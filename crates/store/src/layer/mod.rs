@@ -115,6 +115,10 @@ impl Layer {
         self.number
     }
 
+    pub fn parent(&self) -> BlockNumber {
+        self.parent
+    }
+
     pub fn size(&self, tree: TreeId) -> u64 {
         self.sections[tree.at()].counts.state.size
     }

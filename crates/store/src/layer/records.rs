@@ -44,18 +44,12 @@ impl Layer {
         groups.chain(nodes)
     }
 
-    /// One record, portable and unchecked, if the block changed it. Slow: readers follow links.
-    pub(crate) fn record_at(&self, tree: TreeId, record: Record) -> Result<Option<Vec<u8>>> {
-        Ok(match record {
-            Record::Group(group) => {
-                let ordinal = self.positions(tree)?.binary_search(&group).ok();
-                ordinal.map(|ordinal| self.group_record(tree, ordinal as u32).to_portable())
-            }
-            Record::Node(at) => {
-                let ordinal = self.places(tree)?.position(|place| place == at);
-                ordinal.map(|ordinal| self.node_record(tree, ordinal as u32).to_portable())
-            }
-        })
+    /// The group or node with this ordinal, portable and unchecked.
+    pub(crate) fn record_by_ordinal(&self, tree: TreeId, ordinal: u32, record: Record) -> Vec<u8> {
+        match record {
+            Record::Group(_) => self.group_record(tree, ordinal).to_portable(),
+            Record::Node(_) => self.node_record(tree, ordinal).to_portable(),
+        }
     }
 
     /// The changed nodes, in the order of their ordinals.
@@ -68,16 +62,17 @@ impl Layer {
         }))
     }
 
-    /// The body and the links.
-    pub(crate) fn file_bytes(&self) -> Bytes {
-        self.bytes.clone()
-    }
-
     /// Checks every record of one tree in the body.
     pub fn check_tree(&self, tree: TreeId) -> Result<()> {
         self.groups(tree).try_for_each(|group| group.map(drop))?;
         self.nodes(tree).try_for_each(|node| node.map(drop))?;
         (0..self.key_count(tree)).try_for_each(|ordinal| self.key(tree, ordinal).map(drop))
+    }
+
+    /// [`Layer::parse`], and then every checksum of the body.
+    pub(crate) fn parse_checked(bytes: Bytes) -> Result<Self> {
+        let layer = Self::parse(bytes)?;
+        layer.check_body().map(|()| layer)
     }
 
     pub(crate) fn check_body(&self) -> Result<()> {

@@ -50,7 +50,7 @@ pub fn hash_top(
 }
 
 /// Visits a row of nodes that starts at `first`, and each row above it up to the single node.
-fn climb(
+pub(crate) fn climb(
     hasher: &TreeHasher,
     mut first: NodeAt,
     mut row: Vec<Field>,

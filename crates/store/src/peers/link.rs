@@ -64,6 +64,11 @@ impl Link {
         self.wait(self.ask(peer, request))
     }
 
+    /// Tells a peer that a layer from it was damaged. If that is lost, its scrub finds out later.
+    pub fn suspect_layers_of(&self, peer: PeerId) {
+        let _ = self.ask_blocking::<()>(peer, &Request::Suspect(None));
+    }
+
     /// Blocks on `work` without needing the runtime to be free, as it is not while it drops a
     /// store.
     pub fn wait<T: Send + 'static>(

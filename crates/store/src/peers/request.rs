@@ -1,8 +1,9 @@
 //! What one store asks of another. Each request names the type of its reply.
 
 use super::Lane;
-use crate::base::Record;
+use crate::base::damage::Suspect;
 use crate::copy::CopyRequest;
+use crate::piece::Piece;
 use crate::publish::Announcement;
 use crate::spread::Report;
 use bytes::Bytes;
@@ -16,13 +17,15 @@ pub(crate) enum Request {
     Report(Report),
     /// Lists of queries, each encoded as a `Vec<Query>`: one `Reply` for them all.
     Read(Vec<Bytes>),
-    /// A record to repair one with: `(BlockNumber, Bytes)`. It is as at the canonical block
-    /// `as_of`, unless a later block up to the one in the reply changes it.
-    Record {
-        tree: TreeId,
-        record: Record,
-        as_of: BlockNumber,
+    /// What the receiver has of the base: `Holdings`.
+    Holdings,
+    /// A piece as at `block`, or if that is past, at the oldest block that the receiver can read.
+    Piece {
+        piece: Piece,
+        block: BlockNumber,
     },
+    /// The receiver sent this piece damaged, or with `None` a layer, and should check its own: `()`.
+    Suspect(Option<Suspect>),
     /// A chunk of a layer's body, empty at its end: `Bytes`.
     Layer {
         block: BlockNumber,
@@ -38,10 +41,14 @@ pub(crate) enum Request {
 impl Request {
     pub(super) fn lane(&self) -> Lane {
         match self {
-            Self::Report(_) | Self::Read(_) | Self::Record { .. } | Self::Announce(_) => {
-                Lane::Reads
+            Self::Report(_)
+            | Self::Read(_)
+            | Self::Holdings
+            | Self::Suspect(_)
+            | Self::Announce(_) => Lane::Reads,
+            Self::Piece { .. } | Self::Layer { .. } | Self::Copy(_) | Self::Payload(..) => {
+                Lane::Bulk
             }
-            Self::Layer { .. } | Self::Copy(_) | Self::Payload(..) => Lane::Bulk,
         }
     }
 

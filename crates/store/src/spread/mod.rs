@@ -8,6 +8,7 @@
 //! [`Folding`]: crate::base::Folding
 
 mod batcher;
+mod growing;
 mod read;
 mod rebuild;
 mod remote;
@@ -41,6 +42,10 @@ pub struct Spread {
     /// of one copy have a part, the one with the lower id gives it up.
     #[serde(default)]
     pub holds: BTreeSet<PartId>,
+    /// Whether the cluster began with a whole base. Then this server may join while that is still so,
+    /// and gives up a whole base of its own once the holders have every part.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub from_whole_base: bool,
 }
 
 impl Spread {
@@ -53,7 +58,7 @@ impl Spread {
             (1..=parts).filter(|part| u64::from((part - 1) % holders) == turn / copies_wide);
         let copy = (turn % copies_wide) as u16 + 1;
         let holds = holds.map(PartId).collect();
-        Self { parts, copies, copy, holds }
+        Self { parts, copies, copy, holds, from_whole_base: false }
     }
 
     /// The `holders` that [`Spread::dealt`] was given.
@@ -66,7 +71,7 @@ impl Spread {
         self.validate()?;
         Err(Code::InvalidArgument.because(match parts {
             _ if parts == self.parts => return Ok(()),
-            1 => "the base is whole, but the settings spread it".into(),
+            1 => "the base is whole, but the settings spread it; `forkwood grow` can do so".into(),
             _ => format!("the base has {parts} parts, but the settings say {}", self.parts),
         }))
     }

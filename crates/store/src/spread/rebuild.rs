@@ -1,31 +1,32 @@
 //! Brings the parts on this server in line with its settings, while it serves.
 
 use super::{Remote, Report};
-use crate::base::{Base, PartId};
-use crate::copy::{Fetcher, PartProgress, read_progress};
+use crate::base::PartId;
+use crate::copy::{PartCopy, PartProgress, Workers, read_progress, save_progress};
 use crate::peers::{PeerId, decode, encode};
-use forkwood_disk::Disk;
+use crate::piece::{Donors, Proved};
+use crate::store::Inner;
 use forkwood_trees::Result;
-use rand::seq::IndexedRandom;
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
 
-impl Remote {
+impl Inner {
     /// Gives up each part that another server of this copy has taken over, and fetches each
     /// that is missing. It blocks.
-    pub fn settle_parts(&self, base: &Base, disk: &Disk) -> Result<()> {
-        let Ok(link) = self.link() else { return Ok(()) };
-        let (own, peers) = (self.own_report(base), link.peers.ids());
+    pub(crate) fn move_parts(&self, remote: &Remote) -> Result<()> {
+        let (base, disk) = (&self.forest.base, &self.forest.options.disk);
+        let Ok(link) = remote.link() else { return Ok(()) };
+        let (own, peers) = (remote.own_report(base), link.peers.ids());
         let mut settled = Ok(());
-        for part in (1..=self.spread.parts).map(PartId) {
+        for part in (1..=remote.spread.parts).map(PartId) {
             let wanted = own.holds.contains(&part);
             let handed_over = base.handed_over_path(part);
-            let holders = self.reports_of(part);
+            let holders = remote.reports_of(part);
             let takes_over = |other: &Report| {
-                let is_current =
-                    other.folded[&part] >= base.folded() && other.indexed.contains(part);
                 let has_the_claim =
                     other.holds.contains(&part) && (!wanted || other.server > own.server);
                 other.copy == own.copy
-                    && is_current
+                    && other.serves(part, base.folded())
                     && has_the_claim
                     && peers.contains(&other.server)
             };
@@ -45,45 +46,62 @@ impl Remote {
                 if own.folded.contains_key(&part) {
                     base.give_up(part)?;
                     tracing::info!(%part, "another server of this copy has taken over a part");
+                } else if !base.has(part) {
+                    // What could not be opened, or was half fetched, is no longer needed either.
+                    disk.remove_all(&base.part_dir(part))?;
+                    disk.remove_all(&self.incoming_dir(part))?;
                 }
             } else if wanted && !base.has(part) && !handed_over.exists() {
-                settled = settled.and(self.fetch(base, disk, part));
+                settled = settled.and(self.fetch_part(remote, part));
             }
         }
         settled
     }
 
-    fn fetch(&self, base: &Base, disk: &Disk, part: PartId) -> Result<()> {
+    /// An old copy of the part that could not be used stays until the new one is checked.
+    fn fetch_part(&self, remote: &Remote, part: PartId) -> Result<()> {
+        let (base, disk) = (&self.forest.base, &self.forest.options.disk);
         let (kept_after, _keeping) = base.keep_layers();
-        let mut donors = self.reports_of(part);
-        donors.retain(|donor| donor.folded[&part] >= kept_after);
-        let Some(donor) = donors.choose(&mut rand::rng()).map(|donor| donor.server) else {
-            return Ok(());
-        };
-        let fetcher =
-            Fetcher { link: self.link()?, donor, disk, loan: rand::random(), fetched: &|_| () };
-        let home = base.part_dir(part);
-        let incoming = home.with_extension("incoming");
+        let (home, incoming) = (base.part_dir(part), self.incoming_dir(part));
         let progress_path = incoming.join("copying");
         let saved: Option<PartProgress> = read_progress(disk, &progress_path);
-        let progress = match saved.filter(|saved| saved.manifest.folding.folded >= kept_after) {
+        let mut progress = match saved.filter(|saved| saved.manifest.folding.folded >= kept_after) {
             Some(saved) => saved,
             None => {
                 disk.remove_all(&progress_path)?;
                 disk.create_dir(&incoming)?;
                 disk.sync_dir(&incoming)?;
-                fetcher.start_part(part)?
+                let lookup = self.chain.read().header(kept_after);
+                PartProgress::new(part, remote.spread.parts, &*lookup.read()?)
             }
         };
-        tracing::info!(%part, donor, "fetching a part");
-        let fetched =
-            fetcher.part(&incoming, progress, &|saved| fetcher.save(&progress_path, saved));
-        fetcher.end_loan();
-        fetched?;
-        disk.remove(&progress_path)?;
+        let is_usable = |proved: &Proved| {
+            let chain = self.chain.read();
+            let header = chain.lineage(proved.block).next();
+            chain.is_canonical(proved.block)
+                && header.is_some_and(|it| it.trees[proved.piece.tree.at()] == proved.state)
+        };
+        let count = |bytes| _ = self.fetched_part_bytes.fetch_add(bytes, Relaxed);
+        let copy = PartCopy {
+            disk,
+            genesis: &self.forest.genesis,
+            donors: &Donors::new(remote.link()?, None, &count),
+            workers: &Workers::in_background()?,
+            is_usable: &is_usable,
+            give_up_old: &|| Ok(()),
+        };
+        let save = |progress: &PartProgress| save_progress(disk, &progress_path, progress);
+        copy.run((&incoming, &home), &mut progress, &save)?;
+        PartCopy::finish(disk, &incoming, &progress.manifest)?;
         disk.remove_all(&home)?;
         disk.rename(&incoming, &home)?;
         disk.sync_dir(home.parent().expect("a part's directory is in the base's"))?;
+        disk.remove(&home.join("copying"))?;
+        tracing::info!(%part, "fetched a part, and checked it against the roots");
         base.take_in(part)
+    }
+
+    fn incoming_dir(&self, part: PartId) -> PathBuf {
+        self.forest.base.part_dir(part).with_extension("incoming")
     }
 }

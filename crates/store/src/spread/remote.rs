@@ -100,7 +100,8 @@ impl Remote {
 
     pub async fn trade_reports(&self, peer: PeerId, own: Report) -> Result<()> {
         let asked_at = Instant::now();
-        self.hear(self.link()?.ask(peer, &Request::Report(own)).await?)?;
+        let report = self.link()?.ask(peer, &Request::Report(own)).await?;
+        self.hear(Report { server: peer, ..report })?;
         self.known.read().batchers.get(&peer).inspect(|it| it.note_distance(asked_at.elapsed()));
         Ok(())
     }

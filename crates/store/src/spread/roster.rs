@@ -26,6 +26,17 @@ pub(crate) struct Report {
 }
 
 impl Report {
+    /// What a server says that has no part of a spread base, as one with a whole base has not.
+    pub fn of_no_holder(server: PeerId, permits: BlockNumber) -> Self {
+        let (holds, folded) = (BTreeSet::new(), BTreeMap::new());
+        Self { server, copy: 0, holds, permits, folded, indexed: PartSet::default() }
+    }
+
+    /// Whether it can answer every query about `part` for a reader whose base is `folded`.
+    pub fn serves(&self, part: PartId, folded: BlockNumber) -> bool {
+        self.folded.get(&part).is_some_and(|&own| own >= folded) && self.indexed.contains(part)
+    }
+
     fn is_of_a_holder(&self) -> bool {
         !self.holds.is_empty() || !self.folded.is_empty()
     }

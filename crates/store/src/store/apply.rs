@@ -78,9 +78,14 @@ impl Inner {
         if let (Event::Committed { header, .. }, Command::Commit(proposal)) = (&event, command) {
             self.wait_for_folding().await?;
             let parent = self.view(Some(header.parent))?;
-            let (pieces, positions) = self.body(&parent, header, proposal, peers).await?;
-            let links = link(&parent.block, header, positions.clone()).await?;
-            new_layer = Some((header.clone(), [pieces, links].concat(), positions));
+            let linked = async {
+                let (pieces, positions) = self.body(&parent, header, proposal, peers).await?;
+                let links = link(&parent.block, header, positions.clone()).await?;
+                Ok((header.clone(), [pieces, links].concat(), positions))
+            };
+            let linked = linked.await.map_err(|error| self.forest.base.noting(error));
+            *self.missing_layer.lock() = linked.as_ref().err().cloned();
+            new_layer = Some(linked?);
         }
 
         // From here on nothing can be cancelled, and `writer` is held to the end.

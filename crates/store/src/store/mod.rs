@@ -11,13 +11,16 @@ mod ledger;
 mod open;
 mod peering;
 mod pruning;
+mod tending;
 pub(crate) mod upgrade;
 mod upkeep;
 
 pub use chain_file::ChainCheck;
 pub use changes::CHANGES_PAGE_LEAVES;
 pub(crate) use ledger::Ledger;
-pub(crate) use open::{BASE, CHAIN, CHAIN_DRAFT, CHAIN_INDEX, Stopped, lock, lock_store};
+pub use open::OpenError;
+pub(crate) use open::{BASE, CHAIN, CHAIN_INDEX, Paths, Stopped, lock, lock_store};
+pub use tending::NeedsCopy;
 
 use crate::block::Block;
 use crate::chain::{Chain, ChainSummary, Lookup};
@@ -62,11 +65,15 @@ pub(crate) struct Inner {
     writer: Arc<tokio::sync::Mutex<Option<Error>>>,
     prepared: Mutex<Option<Arc<apply::Prepared>>>,
     forks: Mutex<Vec<ForkWatcher>>,
-    /// Held for a whole round of pruning, outside every other lock.
+    /// Held for a round of pruning or of repair, outside every other lock.
     pruning: Mutex<()>,
     pruning_error: Mutex<Option<Error>>,
     archiving_error: Mutex<Option<Error>>,
-    unrepaired: Mutex<Option<Error>>,
+    unrepaired: Mutex<Option<crate::repair::Unrepaired>>,
+    /// Why the last block that was to be applied got no layer.
+    missing_layer: Mutex<Option<Error>>,
+    pub fetched_part_bytes: AtomicU64,
+    audits: AtomicU64,
     repairs: AtomicU64,
     scrubs: AtomicU64,
     blocks_adopted: AtomicU64,
@@ -105,7 +112,7 @@ pub struct Stats {
     pub previews: u64,
     /// Times that this store's records did not hash to their block's root.
     pub proofs_failed: u64,
-    /// Records, layers and indexes that were found damaged and replaced.
+    /// Pieces of the base, layers and indexes that were found damaged and replaced.
     pub repairs: u64,
     /// Steps that have moved keys to a lower level of the base's index.
     pub key_merges: u64,
@@ -116,10 +123,16 @@ pub struct Stats {
     pub leaves_suggested: u64,
     /// Finished passes of the scrub.
     pub scrubs: u64,
+    /// Finished passes of the scrub that hashed the base against the roots.
+    pub audits: u64,
+    /// Received for parts of a spread base since the store was opened.
+    pub fetched_part_bytes: u64,
     /// The parts of the base that this store serves. A whole base is one part.
     pub parts: Vec<u16>,
     /// The parts of a spread base that it should hold, and has yet to fetch.
     pub missing_parts: Vec<u16>,
+    /// How many parts the base is cut into.
+    pub base_parts: u16,
 }
 
 impl Store {
@@ -219,12 +232,15 @@ impl Store {
             base_bytes: forest.base.disk_bytes(),
             folded_bytes: forest.base.written_bytes(),
             folded: shelf.folded,
+            base_parts: forest.base.layouts[0].parts,
             missing_parts: forest.base.missing().map(|part| part.0).collect(),
             key_merges: forest.base.key_merges.load(Relaxed),
             holder_rounds: forest.base.remote.as_ref().map_or(0, |it| it.rounds.load(Relaxed)),
             keys_searched: forest.base.keys_searched.load(Relaxed),
             leaves_suggested: forest.base.leaves_suggested.load(Relaxed),
             scrubs: inner.scrubs.load(Relaxed),
+            audits: inner.audits.load(Relaxed),
+            fetched_part_bytes: inner.fetched_part_bytes.load(Relaxed),
             repairs: inner.repairs.load(Relaxed),
             parts: forest.base.held().iter().skip(1).map(|part| part.id.0).collect(),
             blocks_adopted: inner.blocks_adopted.load(Relaxed),

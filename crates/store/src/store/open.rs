@@ -6,23 +6,25 @@ use super::{Blocks, Inner, Store};
 use crate::base::Base;
 use crate::block::Block;
 use crate::chain::{Chain, Event, check_history};
-use crate::copy::{Loans, take_parts_back};
+use crate::copy::Loans;
 use crate::forest::{Forest, Shelf};
-use crate::layer::files::LayerFiles;
+use crate::layer::files::{LAYERS, LayerFiles};
 use crate::layer::{Layer, links::Place};
 use crate::load::{Seeded, load_spread};
 use crate::options::Options;
+use crate::stored::StoredState;
 use forkwood_disk::Disk;
-use forkwood_trees::{BlockNumber, Code, Error, Genesis, Result, TreeState};
+use forkwood_trees::{BlockNumber, Code, Error, Genesis, Header, Result, TreeState};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
-use std::path::Path;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 pub(crate) const BASE: &str = "base";
 pub(crate) const CHAIN: &str = "chain";
 /// The chain file's name until the store is complete.
-pub(crate) const CHAIN_DRAFT: &str = "chain.new";
+const CHAIN_DRAFT: &str = "chain.new";
 /// Follows from the chain file, under either name.
 pub(crate) const CHAIN_INDEX: &str = "chain-index";
 
@@ -36,22 +38,69 @@ pub(crate) struct Stopped {
     pub index_damage: Option<Error>,
 }
 
+/// Where a store's three kinds of files are.
+pub(crate) struct Paths {
+    pub chain: PathBuf,
+    pub base: PathBuf,
+    pub layers: PathBuf,
+}
+
+impl Paths {
+    pub fn of(dir: &Path) -> Self {
+        Self { chain: dir.join(CHAIN), base: dir.join(BASE), layers: dir.join(LAYERS) }
+    }
+}
+
+/// Why a store did not open.
+#[derive(Debug)]
+pub enum OpenError {
+    /// Its own files are damaged, missing, or from different moments. Only a peer can help.
+    Damaged(Error),
+    /// Its files may well be sound: the fault is in the settings, the lock or the disk's state.
+    Refused(Error),
+}
+
+impl OpenError {
+    pub fn into_error(self) -> Error {
+        let (Self::Damaged(error) | Self::Refused(error)) = self;
+        error
+    }
+}
+
+/// Is shown each layer as it was opened, after those before it, and gives the one to use.
+type Mend<'a> = &'a dyn Fn(&Header, &Shelf, Result<Arc<Layer>>) -> Result<Arc<Layer>>;
+
 impl Stopped {
-    pub fn open(disk: &Disk, dir: &Path, chain_file: &str) -> Result<Self> {
-        Ok(Self::with_ledger(disk, dir, chain_file)?.0)
+    pub fn open(disk: &Disk, dir: &Path) -> Result<Self> {
+        Self::open_at(disk, &Paths::of(dir))
     }
 
-    fn with_ledger(disk: &Disk, dir: &Path, chain_file: &str) -> Result<(Self, Ledger)> {
-        let files = LayerFiles::new(disk, dir);
-        let (ledger, mut chain) = Ledger::open(disk, &dir.join(chain_file), files.clone())?;
-        let base = Base::open(disk, &dir.join(BASE), chain.genesis()?)?;
+    pub fn open_at(disk: &Disk, paths: &Paths) -> Result<Self> {
+        Self::open_mending(disk, paths, &|_, _, opened| opened)
+    }
+
+    pub fn open_mending(disk: &Disk, paths: &Paths, mend: Mend) -> Result<Self> {
+        Ok(Self::with_ledger(disk, paths, mend)?.0)
+    }
+
+    pub fn state(&self) -> StoredState<'_> {
+        StoredState { base: &self.base, chain: &self.chain, shelf: &self.shelf }
+    }
+
+    fn with_ledger(disk: &Disk, paths: &Paths, mend: Mend) -> Result<(Self, Ledger)> {
+        let files = LayerFiles::at(disk, &paths.layers);
+        let (ledger, mut chain) = Ledger::open(disk, &paths.chain, files.clone())?;
+        let base = Base::open(disk, &paths.base, chain.genesis()?)?;
         if base.started() > chain.oldest().number {
-            let message = format!("the base in {} is newer than its chain file", dir.display());
+            let message = format!("{} is newer than its chain file", paths.base.display());
             return Err(Code::Corrupt.because(message));
         }
-        let folded = base.folded();
-        chain.recall(folded)?;
-        let shelf = Shelf { folded, layers: open_layers(&files, &chain, folded)? };
+        let mut shelf = Shelf { folded: base.folded(), layers: FxHashMap::default() };
+        chain.recall(shelf.folded)?;
+        for (block, header) in blocks_with_layers(&chain, shelf.folded)? {
+            let layer = mend(header, &shelf, files.open(header))?;
+            shelf.layers.insert(block, layer);
+        }
         let index_damage = ledger.indexer.lock().found_damaged.take();
         Ok((Self { base, chain: RwLock::new(chain), files, shelf, index_damage }, ledger))
     }
@@ -114,12 +163,27 @@ impl Store {
     /// Opens a store for this process alone, at the last command that was synced. One of an older
     /// format is upgraded first: see [`Store::upgrade`].
     pub fn open(dir: &Path, options: Options) -> Result<Self> {
-        let lock = lock_store(dir)?;
+        Self::open_if_sound(dir, options).map_err(OpenError::into_error)
+    }
+
+    /// [`Store::open`] for a caller that can replace a damaged store.
+    pub fn open_if_sound(dir: &Path, options: Options) -> Result<Self, OpenError> {
+        let lock = lock_store(dir).map_err(OpenError::Refused)?;
+        // Only this directory's files are read, so `Corrupt` can mean nothing but damage to them.
+        Self::open_locked(dir, options, lock).map_err(|error| match error.code {
+            Code::Corrupt => OpenError::Damaged(error),
+            _ => OpenError::Refused(error),
+        })
+    }
+
+    fn open_locked(dir: &Path, options: Options, lock: DirectoryLock) -> Result<Self> {
         crate::store::upgrade::upgrade_logging(&options.disk, dir)?;
         let (Stopped { base, chain, files: layer_files, shelf, .. }, ledger) =
-            Stopped::with_ledger(&options.disk, dir, CHAIN)?;
+            Stopped::with_ledger(&options.disk, &Paths::of(dir), &|_, _, opened| opened)?;
         let (base, chain, layers) = (base.placed(&options)?, chain.into_inner(), shelf.layers);
-        take_parts_back(&options.disk, dir, &base, &chain)?;
+        if let Some(fault) = &base.part_fault {
+            tracing::warn!("{}; the part will be fetched again", fault.message);
+        }
         if let Some(fault) = &base.index_fault {
             tracing::warn!("{}; building it again", fault.message);
         }
@@ -127,7 +191,10 @@ impl Store {
             tracing::warn!(%error, "a key index could not be built, and will be tried again");
         }
         let genesis = chain.genesis()?.clone();
-        layer_files.retain(|block| layers.contains_key(&block))?;
+        if !options.disk.is_read_only() {
+            layer_files.create_dir()?;
+            layer_files.retain(|block| layers.contains_key(&block))?;
+        }
         let mut all_layers: Vec<_> = layers.values().cloned().collect();
         all_layers.sort_by_key(|layer| layer.number());
         let forest = Arc::new(Forest::new(genesis, options, base, &all_layers)?);
@@ -155,6 +222,9 @@ impl Store {
             pruning_error: Default::default(),
             archiving_error: Default::default(),
             unrepaired: Default::default(),
+            missing_layer: Default::default(),
+            fetched_part_bytes: Default::default(),
+            audits: Default::default(),
             scrubs: Default::default(),
             repairs: Default::default(),
             blocks_adopted: Default::default(),
@@ -165,20 +235,19 @@ impl Store {
     }
 }
 
-/// The layers of the readable blocks and of their unfolded ancestors.
-fn open_layers(
-    files: &LayerFiles,
+/// The readable blocks and their unfolded ancestors.
+fn blocks_with_layers(
     chain: &Chain,
     folded: BlockNumber,
-) -> Result<FxHashMap<BlockNumber, Arc<Layer>>> {
-    let mut layers = FxHashMap::default();
+) -> Result<BTreeMap<BlockNumber, &Header>> {
+    let mut layers = BTreeMap::new();
     for readable in chain.readable() {
         let mut next = readable.number;
         for header in chain.lineage(readable.number) {
             if next <= folded || layers.contains_key(&next) {
                 break;
             }
-            layers.insert(header.number, files.open(header)?);
+            layers.insert(header.number, &**header);
             next = header.parent;
         }
         // The caller deletes the layers that are not listed, so a short list must not pass.

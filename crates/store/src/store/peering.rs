@@ -1,4 +1,4 @@
-//! A store among others: answering their requests, and the background work that needs them.
+//! A store among others: answering their requests, and trading reports with them.
 
 use super::{Inner, Store};
 use crate::base::query::Query;
@@ -7,21 +7,19 @@ use crate::forest::Shelf;
 use crate::layer::Layer;
 use crate::pace;
 use crate::peers::{Link, PeerId, Peers, Request, decode, encode};
-use crate::repair::Repair;
-use crate::spread::report_period;
+use crate::piece::{Holdings, Piece};
+use crate::spread::{Report, report_period};
+use crate::stored::StoredState;
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Code, Error, Result};
+use forkwood_trees::{BlockNumber, Code, Result};
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio::task::JoinHandle;
 
-const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// How long a publication waits for this server to apply its base.
 const BASE_TIMEOUT: Duration = Duration::from_millis(500);
-const BLOCKS_BEFORE_DUE: u64 = 8;
-const SCRUB_PAUSE: Duration = Duration::from_secs(1);
+const PIECE_READS: usize = 8;
 /// A batcher never puts this many in one request.
 const MAX_REQUEST_QUERIES: usize = 4096;
 
@@ -42,11 +40,11 @@ impl Store {
         let inner = self.inner.clone();
         let base = &self.inner.forest.base;
         match decode(&request)? {
-            Request::Report(report) => {
-                let whole = || Code::InvalidArgument.because("this server's base is not spread");
-                let remote = base.remote.as_ref().ok_or_else(whole)?;
-                remote.hear(report).map(|()| encode(&remote.own_report(base)))
-            }
+            Request::Report(report) => match &base.remote {
+                Some(remote) => remote.hear(report).map(|()| encode(&remote.own_report(base))),
+                // The asker fills in the id. Its holders then fold no further than this base.
+                None => Ok(encode(&Report::of_no_holder(0, base.started()))),
+            },
             Request::Read(lists) => {
                 let mut queries = Vec::new();
                 for list in lists {
@@ -57,15 +55,26 @@ impl Store {
                 }
                 Ok(encode(&base.answer(&queries).await?))
             }
-            Request::Record { tree, record, as_of } => {
-                pace::off_thread(move || {
-                    inner.record_for_repair(tree, record, as_of).map(|r| encode(&r))
-                })
-                .await
+            Request::Holdings => {
+                let held = base.held().iter().map(|part| part.id).collect();
+                Ok(encode(&Holdings { parts: base.layouts[0].parts, held }))
+            }
+            Request::Piece { piece, block } => {
+                pace::off_thread(move || inner.lend_piece(piece, block)).await
+            }
+            Request::Suspect(None) => {
+                base.damage.lock().layers = true;
+                Ok(encode(&()))
+            }
+            Request::Suspect(Some(suspect)) => {
+                // One that lacks the piece would only pass the suspicion on, perhaps for ever.
+                base.part(suspect.piece.part(base.layout(suspect.piece.tree)?.parts))?;
+                base.suspect(suspect);
+                Ok(encode(&()))
             }
             Request::Layer { block, offset } => {
                 let body = inner.layer_for_peers(block)?.body();
-                Ok(pace::off_thread(move || encode(&chunk([&body[..]], offset))).await)
+                Ok(pace::off_thread(move || encode(&chunk(&body, offset))).await)
             }
             Request::Copy(request) => pace::off_thread(move || inner.lend(request)).await,
             Request::Announce(announcement) => {
@@ -84,18 +93,13 @@ impl Store {
     /// [`Store::answer`] for one who may copy this store, but is no server and has no say in it.
     pub async fn answer_backup(&self, request: Bytes) -> Result<Bytes> {
         match decode(&request)? {
-            Request::Copy(_) | Request::Record { .. } | Request::Layer { .. } => {
-                self.answer(request).await
-            }
+            Request::Copy(_)
+            | Request::Holdings
+            | Request::Piece { .. }
+            | Request::Suspect(_)
+            | Request::Layer { .. } => self.answer(request).await,
             _ => Err(Code::PermissionDenied.because("that request is no part of a backup")),
         }
-    }
-
-    /// Damage that has been found and could not be repaired so far. It is tried again each second.
-    pub fn damage(&self) -> Option<Error> {
-        let of_chain = self.inner.archiving_error.lock().clone();
-        let of_chain = of_chain.filter(|error| error.code == Code::Corrupt);
-        of_chain.or_else(|| self.inner.unrepaired.lock().clone())
     }
 }
 
@@ -137,75 +141,15 @@ impl Inner {
         }
     }
 
-    pub(super) fn repair(&self, open: &AtomicBool) {
-        let outcome = Repair::of_running(self).all_noted();
-        self.repairs.fetch_add(outcome.repaired, Relaxed);
-        let before = std::mem::replace(&mut *self.unrepaired.lock(), outcome.failure.clone());
-        if let Some(error) = outcome.failure {
-            if before.is_none() {
-                tracing::error!(%error, "damage could not be repaired, and will be tried again");
-            }
-            drop(rest(RETRY_PAUSE, open));
-        }
-    }
-
-    pub(super) fn settle_parts(&self, open: &AtomicBool) {
-        let (base, disk) = (&self.forest.base, &self.forest.options.disk);
-        let Some(remote) = &base.remote else { return };
-        let settled = remote.settle_parts(base, disk);
-        if let Err(error) = settled.and(base.index_all_parts(&self.forest.shelf.load_full().layers))
-        {
-            tracing::warn!(%error, "a part of the base could not be moved, and will be tried again");
-            drop(rest(RETRY_PAUSE, open));
-        }
-    }
-
-    /// Runs until the store closes.
-    pub(super) fn scrub(&self, open: &AtomicBool) {
-        let bytes_per_s = self.forest.options.scrub_bytes_per_s as f64;
-        let mut checked = BlockNumber(0);
-        let mut pace = |bytes| {
-            self.scrub_next_to_fold(&mut checked);
-            rest(Duration::from_secs_f64(bytes as f64 / bytes_per_s), open)
-        };
-        while rest(SCRUB_PAUSE, open).is_ok() {
-            let archive = self.chain.read().archive().clone();
-            let of_chain = archive.scrub(&mut pace);
-            drop(archive);
-            match self.forest.scrub(&mut pace).and(of_chain) {
-                Ok(()) => drop(self.scrubs.fetch_add(1, Relaxed)),
-                Err(error) if open.load(Relaxed) => tracing::warn!(%error, "a scrub failed"),
-                Err(_) => {}
+    /// Reads again if a fold began under the read. It blocks.
+    fn lend_piece(&self, piece: Piece, block: BlockNumber) -> Result<Bytes> {
+        for _ in 0..PIECE_READS {
+            let shelf = self.forest.shelf.load_full();
+            let state = StoredState { base: &self.forest.base, chain: &self.chain, shelf: &shelf };
+            if let Some(packed) = state.lend_piece(piece, block)? {
+                return Ok(encode(&packed));
             }
         }
+        Err(Code::Unavailable.because(format!("folds keep overtaking the read of {piece}")))
     }
-
-    /// A layer can be repaired only until the peers fold it, and one pass over a large base
-    /// outlasts many layers. So each is also checked a little before it is due.
-    fn scrub_next_to_fold(&self, checked: &mut BlockNumber) {
-        let near_due = {
-            let chain = self.chain.read();
-            let history = chain.summary().history_blocks;
-            let height = (chain.tip().height.0 + BLOCKS_BEFORE_DUE).saturating_sub(history);
-            let mut blocks = chain.lineage(chain.tip().number);
-            blocks.find(|block| block.height.0 <= height).unwrap_or(chain.oldest()).number
-        };
-        let after = std::mem::replace(checked, near_due);
-        let shelf = self.forest.shelf.load_full();
-        let newly_near =
-            shelf.layers.values().filter(|l| after < l.number() && l.number() <= near_due);
-        newly_near.for_each(|layer| self.forest.scrub_layer(layer));
-    }
-}
-
-/// Sleeps, and fails as soon as the store closes.
-fn rest(duration: Duration, open: &AtomicBool) -> Result<()> {
-    let end = Instant::now() + duration;
-    while open.load(Relaxed) {
-        match end.checked_duration_since(Instant::now()) {
-            Some(left) => std::thread::park_timeout(left),
-            None => return Ok(()),
-        }
-    }
-    Err(Code::Unavailable.because("the store was closed"))
 }

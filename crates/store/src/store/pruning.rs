@@ -23,7 +23,6 @@ struct Plan {
 impl Inner {
     /// Prunes until nothing is left to do, or `go_on` says no.
     pub(super) fn prune(&self, go_on: impl Fn() -> bool) -> Result<()> {
-        let _round = self.pruning.lock();
         let mut pruned = Ok(true);
         while pruned == Ok(true) && go_on() {
             pruned = self.prune_once();
@@ -34,6 +33,7 @@ impl Inner {
 
     /// Returns whether another round may do more.
     fn prune_once(&self) -> Result<bool> {
+        let _round = self.pruning.lock();
         let plan = self.plan();
         self.assert_unbroken(&plan.fold);
         // What the plan rests on must outlive a crash before anything is destroyed.

@@ -23,6 +23,9 @@ impl Upkeep {
         let mut upkeep = Self { inner, open, threads: Vec::new(), _directory_lock: directory_lock };
         // Leases have their own thread, so that a slow fold does not keep memory from being freed.
         upkeep.every_tick("leases", |inner, _| inner.sweep())?;
+        if upkeep.inner.forest.options.disk.is_read_only() {
+            return Ok(upkeep);
+        }
         upkeep.every_tick("pruning", |inner, open| {
             let was_failing = inner.pruning_error.lock().is_some();
             if let Err(error) = inner.prune(|| open.load(Relaxed))
@@ -36,6 +39,7 @@ impl Upkeep {
         let options = upkeep.inner.forest.options.clone();
         if options.scrub_bytes_per_s > 0 {
             upkeep.every_tick("scrub", Inner::scrub)?;
+            upkeep.every_tick("audit", Inner::keep_auditing)?;
         }
         if options.spread.is_some() {
             upkeep.every_tick("parts", Inner::settle_parts)?;

@@ -1,6 +1,6 @@
 //! Checks one tree of the base: each stripe from its leaves up, the top, and the key index.
 
-use super::{Advance, stored::Stored};
+use super::Advance;
 use crate::base::index::has_reach;
 use crate::base::layout::{self, STRIPE_LEVEL};
 use crate::base::parts::PartSet;
@@ -8,6 +8,7 @@ use crate::keys::{FoldedKeys, Leaves, Search};
 use crate::load::subtree;
 use crate::record::{self, NodeAt};
 use crate::store::Stopped;
+use crate::stored::Stored;
 use forkwood_trees::{Field, Leaf, LeafIndex, Result};
 use futures::executor::block_on;
 use rayon::prelude::*;

@@ -3,7 +3,7 @@
 //! If every link ascends, and the links name every leaf but the first exactly once, then the
 //! leaves are one chain from the first. Sums of hashes compare those two multisets.
 
-use super::stored::Stored;
+use crate::stored::Stored;
 use forkwood_trees::{Field, Leaf, Result};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 

@@ -7,10 +7,9 @@
 mod base;
 mod layer;
 mod list;
-mod stored;
 
 use crate::base::PartId;
-use crate::store::{CHAIN, Stopped, Store, lock_store};
+use crate::store::{Stopped, Store, lock_store};
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Result};
 use rayon::prelude::*;
@@ -40,7 +39,7 @@ impl Store {
         if let Some(verified) = crate::store::upgrade::verify_format_1(dir, progress)? {
             return Ok(verified);
         }
-        Stopped::open(&Disk::default(), dir, CHAIN)?.verify(&|done, total| {
+        Stopped::open(&Disk::read_only(), dir)?.verify(&|done, total| {
             progress(done, total);
             Ok(())
         })
@@ -52,9 +51,14 @@ impl Stopped {
         &self,
         progress: &(dyn Fn(u64, u64) -> Result<()> + Sync),
     ) -> Result<Verified> {
-        self.index_damage.clone().map_or(Ok(()), Err)?;
         self.base.index_fault.clone().map_or(Ok(()), Err)?;
+        self.base.part_fault.clone().map_or(Ok(()), Err)?;
         self.verify_trees(progress)
+    }
+
+    pub(crate) fn verify_chain(&self) -> Result<()> {
+        self.index_damage.clone().map_or(Ok(()), Err)?;
+        self.chain.read().archive().scrub(&mut |_| Ok(()))
     }
 
     /// [`Stopped::verify`], but an index may be missing.
@@ -62,7 +66,7 @@ impl Stopped {
         &self,
         progress: &(dyn Fn(u64, u64) -> Result<()> + Sync),
     ) -> Result<Verified> {
-        self.chain.read().archive().scrub(&mut |_| Ok(()))?;
+        self.verify_chain()?;
         let oldest = self.chain.read().header(self.base.started()).read()?;
         let layer_work = |layer: &crate::layer::Layer| layer.disk_bytes() / 64;
         let total = oldest.trees.iter().map(|tree| tree.size).sum::<u64>()
@@ -70,21 +74,13 @@ impl Stopped {
         let done = AtomicU64::new(0);
         let advance = |work| progress(done.fetch_add(work, Relaxed) + work, total);
 
-        let base_leaves = self
-            .base
-            .layouts
-            .par_iter()
-            .map(|layout| self.verify_base(&self.stored(layout, oldest.number)?, &advance));
+        let base_leaves =
+            self.base.layouts.par_iter().map(|layout| {
+                self.verify_base(&self.state().stored(layout, oldest.number)?, &advance)
+            });
         let base_leaves = base_leaves.sum::<Result<u64>>()?;
-        self.shelf.layers.par_iter().try_for_each(|(&block, layer)| {
-            layer.check_body().and_then(|()| layer.check_all_links())?;
-            if block > oldest.number {
-                self.base
-                    .layouts
-                    .par_iter()
-                    .try_for_each(|layout| self.verify_layer(layer, layout))?;
-            }
-            advance(layer_work(layer))
+        self.shelf.layers.par_iter().try_for_each(|(_, layer)| {
+            self.state().verify_layer(layer).and_then(|()| advance(layer_work(layer)))
         })?;
         Ok(Verified {
             tip: self.chain.read().tip().number,

@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use forkwood_disk::{Disk, Simulator};
-use forkwood_store::{Command, LayerSource, NoPeers, Options, Store};
+use forkwood_store::{Command, LayerSource, NoPeers, Options, Store, record};
 use forkwood_trees::seed::mix;
-use forkwood_trees::{Answer, Seed, TreeId, Write};
+use forkwood_trees::{Answer, Seed, TreeId, TreeKind, Write};
 use forkwood_trees::{AttemptId, BlockNumber, Field, Genesis, Item, LeafIndex, Op, Read, Result};
 use futures::future::BoxFuture;
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -213,4 +213,18 @@ pub fn flip(path: &Path, offset: u64) {
     let (file, mut byte) = (Disk::default().open(path).unwrap(), [0]);
     file.read_at(&mut byte, offset).unwrap();
     file.write_at(&[byte[0] ^ 0x10], offset).unwrap();
+}
+
+/// Changes a leaf in the first group of an append-only tree's file, and makes its checksum hold.
+pub fn falsify_first_note(leaves: &Path) {
+    let file = Disk::default().open(leaves).unwrap();
+    let mut stored = [0; record::group_bytes(TreeKind::AppendOnly)];
+    file.read_at(&mut stored, 0).unwrap();
+    let (mut old, mut new) = (stored, stored);
+    new[31] ^= 1;
+    record::seal(&mut old, 0);
+    record::seal(&mut new, 0);
+    // This keeps the mask that the file puts on the checksum.
+    let falsified: Vec<u8> = (0..stored.len()).map(|at| stored[at] ^ old[at] ^ new[at]).collect();
+    file.write_at(&falsified, 0).unwrap();
 }

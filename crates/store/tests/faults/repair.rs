@@ -1,9 +1,9 @@
-//! A flipped bit is never served, and is repaired while the store runs.
+//! Damage is never served, and is repaired while the store runs.
 
-use crate::history::{History, applied, files, flip, quick_options};
+use crate::history::{History, applied, falsify_first_note, files, flip, quick_options};
 use crate::net::{Net, eventually};
-use forkwood_store::{Options, Store};
-use forkwood_trees::{Code, Field};
+use forkwood_store::{OpenError, Options, Store, mend_store};
+use forkwood_trees::{Code, Field, LeafIndex, Read, TreeId};
 use tempfile::{TempDir, tempdir};
 
 /// The store under test is at command 10, and its peer at `peer_at`.
@@ -79,4 +79,110 @@ async fn a_store_without_peers_reports_what_it_cannot_repair() {
     flip(&dir.path().join("base/part-1/0.leaves"), 0);
     assert!(!history.refusals(&store, 1).await.is_empty());
     eventually("it is reported", async || store.damage().is_some()).await;
+}
+
+/// Each store is at the end of the history, and has all the others as peers.
+async fn trio(history: &History, scrub_bytes_per_s: u64) -> (Net, Vec<Store>, Vec<TempDir>) {
+    let (net, dirs) = (Net::default(), Vec::from_iter((0..3).map(|_| tempdir().unwrap())));
+    let mut stores = Vec::new();
+    for (id, dir) in (1..).zip(&dirs) {
+        let options = Options { scrub_bytes_per_s, ..quick_options(dir.path()) };
+        let store = history.create(dir.path(), &options).unwrap();
+        history.run_to(&store, history.commands.len()).await;
+        net.join(id, &store);
+        stores.push(store);
+    }
+    (net, stores, dirs)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_audit_finds_wrong_leaves_under_sound_checksums_and_mends_only_those() {
+    let history = History::new(10, 30_000, 6, 20, Field::from_noise).await;
+    let (net, stores, dirs) = trio(&history, 1 << 30).await;
+    let path = dirs[0].path().join("base/part-1/0.leaves");
+    let sound = std::fs::read(&path).unwrap();
+    falsify_first_note(&path);
+    eventually("it is repaired", async || stores[0].stats().repairs > 0).await;
+    assert!(std::fs::read(&path).unwrap() == sound);
+    history.check(&stores[0], 37).await;
+    assert_eq!(stores.iter().map(|store| store.stats().repairs).collect::<Vec<_>>(), [1, 0, 0]);
+    net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_peer_that_sends_wrong_leaves_is_passed_over_and_told() {
+    let history = History::new(11, 3000, 6, 20, Field::from_noise).await;
+    let (net, stores, dirs) = trio(&history, 0).await;
+    let leaves = |at: usize| dirs[at].path().join("base/part-1/0.leaves");
+    flip(&leaves(0), 5);
+    falsify_first_note(&leaves(1));
+    let first = [Read::Leaf { tree: TreeId::NOTES, index: LeafIndex(0) }];
+    let snapshot = stores[0].snapshot(stores[0].tip().number).unwrap();
+    assert_eq!(snapshot.read(&first).await[0].as_ref().unwrap_err().code, Code::Corrupt);
+
+    eventually("both are repaired", async || stores[..2].iter().all(|it| it.stats().repairs > 0))
+        .await;
+    for store in &stores {
+        history.check(store, 1).await;
+    }
+    net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stripe_that_is_damaged_on_every_server_is_pieced_together() {
+    let history = History::new(12, 3000, 6, 20, Field::from_noise).await;
+    let (net, stores, dirs) = trio(&history, 1 << 30).await;
+    net.muted.lock().replace(1);
+    for (dir, offset) in dirs.iter().zip([5, 5000, 10_000]) {
+        flip(&dir.path().join("base/part-1/0.leaves"), offset);
+    }
+    net.muted.lock().take();
+    eventually("all are repaired", async || stores.iter().all(|it| it.stats().repairs > 0)).await;
+    for store in &stores {
+        history.check(store, 1).await;
+    }
+    net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn missing_files_of_the_base_and_missing_layers_are_fetched_again() {
+    let history = History::new(13, 40_000, 8, 20, Field::from_noise).await;
+    let (net, mut stores, dirs) = trio(&history, 0).await;
+    let (dir, tip) = (dirs[0].path(), stores[0].tip().number);
+    net.leave(1).await;
+    stores.remove(0);
+    for lost in ["base/part-1/1.leaves".into(), "base/top/0.nodes".into(), format!("layers/{tip}")]
+    {
+        std::fs::remove_file(dir.join(lost)).unwrap();
+    }
+    let options = Options { scrub_bytes_per_s: 1 << 30, ..quick_options(dir) };
+    assert!(matches!(Store::open_if_sound(dir, options.clone()), Err(OpenError::Damaged(_))));
+
+    mend_store(dir, &options, net.peers_of(1)).await.unwrap();
+    let store = Store::open(dir, options).unwrap();
+    net.join(1, &store);
+    eventually("a scrub has found nothing", async || {
+        let before = store.stats();
+        eventually("a scrub has passed", async || store.stats().scrubs > before.scrubs + 1).await;
+        store.stats().repairs == before.repairs && store.damage().is_none()
+    })
+    .await;
+    history.check(&store, 7).await;
+    net.dissolve().await;
+    drop(store);
+    Store::verify(dir, &|_, _| ()).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn damage_that_waits_for_a_peer_never_asks_for_a_copy() {
+    let history = History::new(14, 3000, 6, 20, Field::from_noise).await;
+    let (net, stores, dirs) = trio(&history, 1 << 30).await;
+    net.muted.lock().replace(1);
+    flip(&dirs[0].path().join("base/part-1/0.leaves"), 5);
+    eventually("it is reported", async || stores[0].damage().is_some()).await;
+    assert!(stores[0].needs_copy().is_none());
+    net.muted.lock().take();
+    eventually("it is repaired", async || stores[0].damage().is_none()).await;
+    history.check(&stores[0], 1).await;
+    net.dissolve().await;
 }

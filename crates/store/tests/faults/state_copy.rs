@@ -1,10 +1,10 @@
 //! A store is copied from a peer that goes on committing and folding.
 
-use crate::history::{History, applied, flip, options, quick_options};
-use crate::net::{Hook, Net};
+use crate::history::{History, applied, falsify_first_note, flip, options, quick_options};
+use crate::net::{Hook, Net, eventually};
 use forkwood_disk::Simulator;
 use forkwood_store::peers::Lane;
-use forkwood_store::{Options, Store, copy_state};
+use forkwood_store::{CopyError, Options, Spread, Store, copy_state, finish_copy, restore_state};
 use forkwood_trees::{Code, Field, Result};
 use std::path::Path;
 use std::sync::Arc;
@@ -37,9 +37,11 @@ impl Donors {
     /// Both donors apply and fold one more command before each request of a copy.
     fn keep_busy(&self) {
         let (history, stores) = (self.history.clone(), self.stores.clone());
+        let turn = Arc::new(tokio::sync::Mutex::new(()));
         let hook: Hook = Arc::new(move |_, lane| {
-            let (history, stores) = (history.clone(), stores.clone());
+            let (history, stores, turn) = (history.clone(), stores.clone(), turn.clone());
             Box::pin(async move {
+                let _one_at_a_time = turn.lock().await;
                 for store in stores.iter().filter(|_| lane == Lane::Bulk) {
                     history.run_to(store, applied(store) + 1).await;
                     assert_eq!(
@@ -57,7 +59,10 @@ impl Donors {
     async fn copy(&self, dir: &Path, options: &Options, donor: u64) -> Result<()> {
         let fetched = self.fetched.clone();
         let count = move |bytes| _ = fetched.fetch_add(bytes, Relaxed);
-        copy_state(dir, options, self.net.peers_of(3), donor, count).await
+        copy_state(dir, options, self.net.peers_of(3), donor, count)
+            .await
+            .map(drop)
+            .map_err(CopyError::into_error)
     }
 
     /// Checks the copy, and that it can carry on with the history.
@@ -72,7 +77,7 @@ impl Donors {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_copy_outlasts_many_windows_and_replaces_an_old_store() {
-    let (donors, dir) = (Donors::new(10, 30_000, 100).await, tempdir().unwrap());
+    let (donors, dir) = (Donors::new(10, 150_000, 100).await, tempdir().unwrap());
     let options = quick_options(dir.path());
     drop(donors.history.create(dir.path(), &options).unwrap());
     std::fs::write(dir.path().join("other"), "stays").unwrap();
@@ -90,37 +95,52 @@ async fn a_copy_outlasts_many_windows_and_replaces_an_old_store() {
 async fn a_slow_copy_that_keeps_breaking_fetches_about_one_state() {
     let (donors, dir) = (Donors::new(11, 150_000, 5).await, tempdir().unwrap());
     let requests = AtomicU64::new(0);
-    *donors.net.hook.lock() = Some(Arc::new(move |_, _| {
-        let breaks = requests.fetch_add(1, Relaxed) % 25 == 24;
+    let attempts = Arc::new(AtomicU64::new(1));
+    let attempt = attempts.clone();
+    *donors.net.hook.lock() = Some(Arc::new(move |peer, _| {
+        // Only one donor can be reached at a time, so each break ends an attempt.
+        let is_reachable = peer == 1 + attempt.load(Relaxed) % 2;
+        let breaks = !is_reachable || requests.fetch_add(1, Relaxed) % 25 == 24;
         Box::pin(async move {
             tokio::time::sleep(Duration::from_millis(70)).await;
             if breaks { Err(Code::Unavailable.because("the link broke")) } else { Ok(()) }
         })
     }));
-    let mut attempts = 1;
-    while donors.copy(dir.path(), &options(Default::default()), 1 + attempts % 2).await.is_err() {
+    let options = options(Default::default());
+    while donors.copy(dir.path(), &options, 1 + attempts.load(Relaxed) % 2).await.is_err() {
         assert!(!Store::exists(dir.path()));
-        attempts += 1;
+        attempts.fetch_add(1, Relaxed);
     }
     let state_bytes = donors.stores[0].stats().base_bytes;
-    assert!(attempts > 2 && donors.fetched.load(Relaxed) < 2 * state_bytes);
+    assert!(attempts.load(Relaxed) > 2 && donors.fetched.load(Relaxed) < 2 * state_bytes);
     donors.check(dir.path()).await;
     donors.net.dissolve().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_power_cut_at_any_point_of_a_copy_is_followed_by_a_true_one() {
+async fn a_power_cut_at_any_point_of_a_copy_leaves_the_old_store_or_the_new() {
     let donors = Donors::new(12, 300, 300).await;
-    for calls in (0..).step_by(19) {
+    for calls in (0..).step_by(13) {
         let (dir, image) = (tempdir().unwrap(), tempdir().unwrap());
+        let old = donors.history.create(dir.path(), &quick_options(dir.path())).unwrap();
+        donors.history.run_to(&old, 4).await;
+        drop(old);
         let simulator = Simulator::new(dir.path()).unwrap();
         simulator.cut_power_after(calls);
         let finished = donors.copy(dir.path(), &options(simulator.disk()), 1).await.is_ok();
         simulator.crash_image(image.path(), calls).unwrap();
         donors.history.run_to(&donors.stores[0], applied(&donors.stores[0]) + 6).await;
-        if !Store::exists(image.path()) {
+
+        let options = quick_options(image.path());
+        finish_copy(image.path(), &options.disk).unwrap();
+        let store = Store::open(image.path(), options.clone()).unwrap();
+        donors.history.check(&store, 29).await;
+        if applied(&store) == 4 {
             assert!(!finished);
-            donors.copy(image.path(), &quick_options(image.path()), 1).await.unwrap();
+            drop(store);
+            donors.copy(image.path(), &options, 1).await.unwrap();
+        } else {
+            drop(store);
         }
         donors.check(image.path()).await;
         if finished {
@@ -131,16 +151,93 @@ async fn a_power_cut_at_any_point_of_a_copy_is_followed_by_a_true_one() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn damage_on_the_donor_does_not_reach_the_copy() {
+async fn a_damaged_donor_is_told_and_its_damage_does_not_reach_the_copy() {
     let (donors, dir) = (Donors::new(13, 3000, 5).await, tempdir().unwrap());
-    flip(&donors.dirs[0].path().join("base/part-1/0.leaves"), 2000);
+    let base = donors.dirs[0].path().join("base/part-1");
+    falsify_first_note(&base.join("0.leaves"));
+    flip(&base.join("1.leaves"), 5);
+    let layer = donors.dirs[0].path().join(format!("layers/{}", donors.stores[0].tip().number));
+    flip(&layer, 20);
     donors.copy(dir.path(), &quick_options(dir.path()), 1).await.unwrap();
     Store::verify(dir.path(), &|_, _| ()).unwrap();
+    eventually("the donor has mended all three", async || donors.stores[0].stats().repairs == 3)
+        .await;
+    donors.history.check(&donors.stores[0], 1).await;
+    donors.net.dissolve().await;
+}
 
-    // With no sound peer, the copy fails.
-    donors.net.leave(2).await;
-    flip(&donors.dirs[0].path().join("base/part-1/0.leaves"), 4000);
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_that_no_donor_can_complete_leaves_the_old_store_as_it_was() {
+    let (donors, dir) = (Donors::new(14, 3000, 5).await, tempdir().unwrap());
+    let old = donors.history.create(dir.path(), &quick_options(dir.path())).unwrap();
+    donors.history.run_to(&old, 2).await;
+    drop(old);
+    for donor in &donors.dirs {
+        falsify_first_note(&donor.path().join("base/part-1/0.leaves"));
+    }
     let refusal = donors.copy(dir.path(), &quick_options(dir.path()), 1).await.unwrap_err();
-    assert!(refusal.code == Code::Corrupt && !Store::exists(dir.path()));
+    assert_eq!(refusal.code, Code::Corrupt);
+    let old = Store::open(dir.path(), quick_options(dir.path())).unwrap();
+    assert_eq!(applied(&old), 2);
+    donors.history.check(&old, 1).await;
+    donors.net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn on_a_disk_too_small_for_two_states_the_old_one_goes_stripe_by_stripe() {
+    let (donors, dir) = (Donors::new(15, 150_000, 5).await, tempdir().unwrap());
+    drop(donors.history.create(dir.path(), &quick_options(dir.path())).unwrap());
+    let simulator = Simulator::new(dir.path()).unwrap();
+    let one_state = simulator.used_bytes();
+    simulator.set_capacity(one_state * 5 / 4);
+    let used = Arc::new(parking_lot::Mutex::new(Vec::new()));
+    let (watched, samples) = (simulator.clone(), used.clone());
+    *donors.net.hook.lock() = Some(Arc::new(move |_, _| {
+        samples.lock().push(watched.used_bytes());
+        Box::pin(async { Ok(()) })
+    }));
+    donors.copy(dir.path(), &options(simulator.disk()), 1).await.unwrap();
+    let (least, most) = {
+        let used = used.lock();
+        (*used.iter().min().unwrap(), *used.iter().max().unwrap())
+    };
+    assert!(most <= one_state * 5 / 4, "it took {most} bytes, and one state takes {one_state}");
+    // Only the key index goes before its replacement is there.
+    assert!(least >= one_state * 4 / 5, "only {least} of {one_state} bytes were left");
+    donors.check(dir.path()).await;
+    donors.net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_base_and_layers_on_other_volumes_stay_there() {
+    let (donors, dir, volume) =
+        (Donors::new(16, 3000, 5).await, tempdir().unwrap(), tempdir().unwrap());
+    let options = options(Default::default());
+    drop(donors.history.create(dir.path(), &options).unwrap());
+    for name in ["base", "layers"] {
+        std::fs::rename(dir.path().join(name), volume.path().join(name)).unwrap();
+        std::os::unix::fs::symlink(volume.path().join(name), dir.path().join(name)).unwrap();
+    }
+    donors.copy(dir.path(), &options, 1).await.unwrap();
+    assert!(dir.path().join("base").is_symlink() && dir.path().join("layers").is_symlink());
+    assert_eq!(Store::verify(dir.path(), &|_, _| ()).unwrap().tip, donors.stores[0].tip().number);
+    donors.net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_whole_state_is_restored_as_shares_that_each_take_only_their_part() {
+    let donors = Donors::new(17, 100_000, 5).await;
+    let (whole, mut leaves) = (donors.stores[0].stats(), 0);
+    for id in 1..=3 {
+        let dir = tempdir().unwrap();
+        let simulator = Simulator::new(dir.path()).unwrap();
+        let options =
+            Options { spread: Some(Spread::dealt(id, 1, 3)), ..options(simulator.disk()) };
+        restore_state(dir.path(), &options, donors.stores[0].clone(), |_| ()).await.unwrap();
+        assert!(simulator.used_bytes() < whole.base_bytes / 2);
+        leaves += Store::verify(dir.path(), &|_, _| ()).unwrap().base_leaves;
+    }
+    let folded = donors.stores[0].header(whole.folded).unwrap();
+    assert_eq!(leaves, folded.trees.iter().map(|tree| tree.size).sum::<u64>());
     donors.net.dissolve().await;
 }

@@ -31,6 +31,11 @@ const VIEW: &str = "upgrade-view";
 type Progress<'a> = &'a (dyn Fn(u64, u64) + Sync);
 
 impl Store {
+    /// Whether the store in `dir` has an older format, or its upgrade was interrupted.
+    pub fn needs_upgrade(dir: &Path) -> bool {
+        dir.join(MARKER).exists() || has_format_1(&Disk::read_only(), dir)
+    }
+
     /// Brings the stopped store in `dir` to the present format, and returns whether it had an older
     /// one. [`Store::open`] does this too, but can only log its progress.
     ///
@@ -64,7 +69,7 @@ pub(crate) fn upgrade(disk: &Disk, dir: &Path, progress: Progress) -> Result<boo
     // The process that wrote the marker may have died before its name was synced.
     disk.sync_dir(dir)?;
     replace_by_drafts(disk, dir)?;
-    let Stopped { base, shelf, .. } = Stopped::open(disk, dir, CHAIN)?;
+    let Stopped { base, shelf, .. } = Stopped::open(disk, dir)?;
     base.index_all_parts(&shelf.layers)?;
     disk.remove(&dir.join(MARKER))?;
     disk.sync_dir(dir)?;
@@ -150,7 +155,7 @@ fn convert_and_check(
         advance(layer_work(name));
         Ok(())
     })?;
-    Stopped::open(disk, view, CHAIN)?.verify_trees(&|checked, total| {
+    Stopped::open(disk, view)?.verify_trees(&|checked, total| {
         let share = u128::from(2 * work) * u128::from(checked) / u128::from(total.max(1));
         progress(work + share as u64, 3 * work);
         Ok(())

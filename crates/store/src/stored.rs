@@ -1,14 +1,31 @@
 //! One tree of one block, read record by record from the layers and the local parts.
 
-use crate::base::Record;
+use crate::base::damage::Suspect;
 use crate::base::layout::Layout;
+use crate::base::{Base, Record};
+use crate::chain::Chain;
+use crate::forest::Shelf;
 use crate::layer::{Layer, links::Place};
+use crate::piece::Piece;
 use crate::record::{self, Group, NodeAt};
-use crate::store::Stopped;
-use forkwood_trees::{BlockNumber, Code, Error, Field, Leaf, Result, TreeHasher, TreeState};
+use forkwood_trees::{
+    BlockNumber, Code, Error, Field, Header, Leaf, Result, TreeHasher, TreeState,
+};
+use parking_lot::RwLock;
+use std::sync::Arc;
 
-pub(super) struct Stored<'a> {
-    store: &'a Stopped,
+/// What a store has on its own disk, whether it runs or not.
+#[derive(Clone, Copy)]
+pub(crate) struct StoredState<'a> {
+    pub base: &'a Base,
+    pub chain: &'a RwLock<Chain>,
+    pub shelf: &'a Shelf,
+}
+
+/// Damage that it meets is noted. A fold that runs meanwhile can make it read anything.
+pub(crate) struct Stored<'a> {
+    pub base: &'a Base,
+    shelf: &'a Shelf,
     pub layout: &'a Layout,
     pub hasher: TreeHasher,
     pub block: BlockNumber,
@@ -16,28 +33,41 @@ pub(super) struct Stored<'a> {
     root: Place,
 }
 
-enum Holder<'a> {
+pub(crate) enum Holder<'a> {
     Layer(&'a Layer, u32),
     Base,
     Empty,
 }
 
-impl Stopped {
-    pub(super) fn stored<'a>(
-        &'a self,
-        layout: &'a Layout,
-        block: BlockNumber,
-    ) -> Result<Stored<'a>> {
-        let (chain, tree) = (self.chain.read(), layout.tree);
-        let layer = self.shelf.holder(Place { block, ordinal: 0 })?;
+impl<'a> StoredState<'a> {
+    /// `block` must be one that it [can read](StoredState::can_read).
+    pub fn stored(self, layout: &'a Layout, block: BlockNumber) -> Result<Stored<'a>> {
+        let (tree, layer) = (layout.tree, self.shelf.holder(Place { block, ordinal: 0 })?);
+        let spec = self.chain.read().genesis()?.tree(tree)?.clone();
+        let root = layer.map_or(Ok(Place::BASE), |layer| layer.root(tree));
         Ok(Stored {
-            store: self,
+            base: self.base,
+            shelf: self.shelf,
             layout,
-            hasher: TreeHasher::new(chain.genesis()?.tree(tree)?),
+            hasher: TreeHasher::new(&spec),
             block,
-            state: chain.header(block).read()?.trees[tree.at()],
-            root: layer.map_or(Ok(Place::BASE), |layer| layer.root(tree))?,
+            state: self.header(block)?.trees[tree.at()],
+            root: root.inspect_err(|_| self.base.damage.lock().layers = true)?,
         })
+    }
+
+    /// Whether `block` descends from the newest block whose fold began, and its layers are here.
+    pub fn can_read(self, block: BlockNumber) -> bool {
+        let (started, chain) = (self.base.started(), self.chain.read());
+        let mut lineage = chain.lineage(block).map(|header| header.number);
+        let is_here = |block| block == self.shelf.folded || self.shelf.layers.contains_key(&block);
+        lineage.find(|&block| block <= started || !is_here(block)) == Some(started)
+            && is_here(started)
+    }
+
+    pub fn header(self, block: BlockNumber) -> Result<Arc<Header>> {
+        let lookup = self.chain.read().header(block);
+        lookup.read()
     }
 }
 
@@ -48,7 +78,9 @@ impl Stored<'_> {
             return Ok(Some(self.hasher.zero(at.level)));
         }
         match self.holder(at)? {
-            Holder::Layer(layer, ordinal) => layer.node(self.layout.tree, ordinal, at).map(Some),
+            Holder::Layer(layer, ordinal) => {
+                self.of_layer(layer.node(self.layout.tree, ordinal, at)).map(Some)
+            }
             Holder::Empty => Ok(Some(self.hasher.zero(at.level))),
             Holder::Base => self.in_base(Record::Node(at), |bytes| record::decode_node(at, bytes)),
         }
@@ -71,7 +103,7 @@ impl Stored<'_> {
         let leaves: Option<Vec<_>> = match self.holder(at)? {
             Holder::Empty => Some(all(Group::empty(self.layout.kind))),
             Holder::Layer(layer, ordinal) => {
-                Some(all(layer.group(self.layout.tree, ordinal, position)?))
+                Some(all(self.of_layer(layer.group(self.layout.tree, ordinal, position))?))
             }
             Holder::Base => self.in_base(Record::Group(position), |bytes| {
                 Group::decode(self.layout.kind, position, bytes).map(all)
@@ -95,6 +127,8 @@ impl Stored<'_> {
     pub fn expect(&self, at: NodeAt, hash: Field) -> Result<()> {
         match self.node(at)? {
             Some(stored) if stored != hash => {
+                let piece = Piece::of(self.layout, Record::Node(at));
+                self.base.suspect(Suspect { piece, block: Some(self.block) });
                 Err(self.fault(format!("{at:?} is not its children's hash")))
             }
             _ => Ok(()),
@@ -115,21 +149,25 @@ impl Stored<'_> {
         Code::Corrupt.because(format!("tree {} at block {}: {what}", self.layout.tree, self.block))
     }
 
-    fn holder(&self, at: NodeAt) -> Result<Holder<'_>> {
+    pub fn holder(&self, at: NodeAt) -> Result<Holder<'_>> {
         let (mut place, mut level) = (self.root, record::top_level(self.state.size));
-        while let Some(layer) = self.store.shelf.holder(place).map_err(|e| self.fault(e.message))? {
+        while let Some(layer) = self.shelf.holder(place).map_err(|e| self.fault(e.message))? {
             if level == at.level {
                 return Ok(Holder::Layer(layer, place.ordinal));
             }
             level -= 1;
-            place = layer.children(self.layout.tree, place.ordinal)?
+            place = self.of_layer(layer.children(self.layout.tree, place.ordinal))?
                 [(at.first_leaf() >> level & 1) as usize];
         }
         Ok(if place == Place::EMPTY { Holder::Empty } else { Holder::Base })
     }
 
+    fn of_layer<T>(&self, read: Result<T>) -> Result<T> {
+        read.inspect_err(|_| self.base.damage.lock().layers = true)
+    }
+
     fn in_base<T>(&self, record: Record, decode: impl Fn(&[u8]) -> Result<T>) -> Result<Option<T>> {
-        let (base, layout) = (&self.store.base, self.layout);
+        let (base, layout) = (self.base, self.layout);
         let found = base
             .with_part(layout.locate(record).part, |part| part.with_record(layout, record, decode));
         found.transpose().map_err(|error| base.damaged_record(layout.tree, record, error))

@@ -1,0 +1,255 @@
+//! `forkwood grow` and `forkwood cluster grow`: more holders for a state, while it serves.
+
+mod plan;
+
+use super::init::{Address, listen_where_reachable};
+use crate::{arguments::connect, output, progress};
+use anyhow::{Context, Result, ensure};
+use forkwood_client::{Client, ServerStatus, read_settings};
+use forkwood_disk::Disk;
+use forkwood_server::layout::{CLIENT_FILE, Holding, Layout, SERVER_FILE};
+use forkwood_server::local::LocalCluster;
+use forkwood_server::{Role, ServerConfig, ServerId};
+use forkwood_store::Spread;
+use indicatif::{HumanBytes, ProgressBar};
+use plan::Places;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+/// In the cluster's directory until the growth has ended.
+const UNFINISHED_FILE: &str = "growing.toml";
+const POLL_PERIOD: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The directory that `init` wrote
+    #[arg(long)]
+    dir: PathBuf,
+    /// The new holders, as HOST or HOST:PORT. They join the copies in turn, so list them zone by
+    /// zone: a, b, c, a, b, c. A growth that was interrupted goes on whatever is given here
+    #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "HOST")]
+    holders: Vec<Address>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Unfinished {
+    new_holders: Vec<ServerId>,
+}
+
+/// Who starts and restarts the servers.
+enum Hosts {
+    /// The operator does, at these addresses.
+    Remote(Vec<Address>),
+    Local(LocalCluster),
+}
+
+impl Args {
+    pub async fn run(self) -> Result<()> {
+        grow(&self.dir, self.holders.len() as u64, Hosts::Remote(self.holders)).await
+    }
+}
+
+pub async fn grow_local(dir: &Path, holders: u64) -> Result<()> {
+    let mut cluster = LocalCluster::open(dir, &std::env::current_exe()?)?;
+    cluster.detach();
+    grow(dir, holders, Hosts::Local(cluster)).await
+}
+
+async fn grow(dir: &Path, count: u64, hosts: Hosts) -> Result<()> {
+    let (layout, client) = (Layout::new(dir)?, connect(&dir.join(CLIENT_FILE)).await?);
+    let growth = Growth { layout, client, hosts };
+    let unfinished = dir.join(UNFINISHED_FILE);
+    if unfinished.exists() {
+        output::line("Going on with the growth that was begun earlier.")?;
+    } else {
+        ensure!(count > 0, "no growth was begun, so give --holders");
+        let new_holders = growth.add_holders(count)?;
+        write(&unfinished, &toml::to_string(&Unfinished { new_holders })?)?;
+    }
+    let Unfinished { new_holders } = read_settings(&unfinished, |_| Ok(()))?;
+    let listed = growth.client.servers().into_iter().map(|server| server.id);
+    let ids: BTreeSet<ServerId> = listed.chain(new_holders.iter().copied()).collect();
+    growth.start(&new_holders)?;
+    growth.fill(&new_holders).await?;
+    growth.release(&ids, &new_holders).await?;
+    Disk::default().remove(&unfinished)?;
+    output::line(format_args!(
+        "Servers {new_holders:?} hold their parts, and the others have let go of them."
+    ))
+}
+
+struct Growth {
+    layout: Layout,
+    client: Client,
+    hosts: Hosts,
+}
+
+impl Growth {
+    /// Writes their directories, and returns their ids.
+    fn add_holders(&self, count: u64) -> Result<Vec<ServerId>> {
+        let servers = self.client.servers();
+        let mut places = self.places(servers.iter().map(|server| server.id))?;
+        let new_places = match places.is_empty() {
+            true => {
+                plan::first_holders(count, servers.iter().filter(|it| it.voter).count() as u64)?
+            }
+            false => plan::more_holders(count, &mut places)?,
+        };
+        if let Hosts::Remote(addresses) = &self.hosts {
+            let mut taken: BTreeSet<_> = servers.iter().map(|server| &server.address).collect();
+            for Address(address) in addresses {
+                ensure!(taken.insert(address), "{address} is given twice, or is a server already");
+            }
+        }
+        let mut ids = Vec::new();
+        for (at, place) in new_places.into_iter().enumerate() {
+            let (role, nothing) = (Role::Follower, Holding::default());
+            let member = match &self.hosts {
+                Hosts::Local(cluster) => cluster.add(role, &nothing)?,
+                Hosts::Remote(addresses) => {
+                    let address = addresses[at].0.clone();
+                    self.layout.add_server(address, role, &nothing, listen_where_reachable)?
+                }
+            };
+            self.set_place(member.id, place)?;
+            ids.push(member.id);
+        }
+        Ok(ids)
+    }
+
+    fn start(&self, ids: &[ServerId]) -> Result<()> {
+        if let Hosts::Local(cluster) = &self.hosts {
+            return ids.iter().try_for_each(|&id| cluster.start(id));
+        }
+        let row = |&id| {
+            let address = self.config(id)?.member()?.address.clone();
+            Ok(vec![address, self.layout.server_dir(id).display().to_string()])
+        };
+        let rows = ids.iter().map(row).collect::<Result<Vec<_>>>()?;
+        output::table(&["HOST", "COPY THIS DIRECTORY THERE"], rows)?;
+        output::line("\nOn each, in its directory: forkwood serve --config server.toml")
+    }
+
+    /// Waits until the new holders serve their parts.
+    async fn fill(&self, new_holders: &[ServerId]) -> Result<()> {
+        let places = self.places(new_holders.iter().copied())?;
+        let total = places.values().map(|place| place.holds.len() as u64).sum();
+        let bar = progress::bar("Fetching parts", total);
+        loop {
+            let mut statuses = self.statuses(new_holders).await?;
+            statuses.retain(|id, _| places.contains_key(id));
+            let served = |status: &ServerStatus| {
+                status.parts.iter().filter(|part| !status.missing_parts.contains(part)).count()
+                    as u64
+            };
+            let done = statuses.values().map(served).sum();
+            if done == total && statuses.values().all(|status| status.ready) {
+                return Ok(());
+            }
+            let bytes =
+                statuses.values().filter_map(|it| it.counters.get("fetched_part_bytes")).sum();
+            let (up, all) = (statuses.len(), places.len());
+            bar.set_message(format!(
+                "{up} of {all} holders have joined, {} fetched",
+                HumanBytes(bytes)
+            ));
+            bar.set_position(done);
+            tokio::time::sleep(POLL_PERIOD).await;
+        }
+    }
+
+    /// Has each older server give up what the new holders have taken over, one at a time.
+    async fn release(&self, ids: &BTreeSet<ServerId>, new_holders: &[ServerId]) -> Result<()> {
+        let mut places = self.places(ids.iter().copied())?;
+        plan::drop_overridden_claims(&mut places);
+        let template = places.get(&new_holders[0]).context("a new holder has no [spread]")?.clone();
+        let mut older: Vec<ServerId> =
+            ids.iter().copied().filter(|id| !new_holders.contains(id)).collect();
+        let statuses = self.statuses(&[]).await?;
+        older.sort_by_key(|id| statuses.get(id).is_some_and(|status| status.role == "leader"));
+
+        let bar = progress::bar("Freeing the older servers' disks", older.len() as u64);
+        for id in older {
+            let place = places.remove(&id).unwrap_or_else(|| {
+                let copy = Spread::dealt(id, template.copies, 1).copy;
+                Spread { copy, holds: BTreeSet::new(), from_whole_base: true, ..template.clone() }
+            });
+            self.set_place(id, place.clone())?;
+            let kept: Vec<u32> = place.holds.iter().map(|part| part.0.into()).collect();
+            self.wait_until_it_holds(id, &kept, &bar).await?;
+            bar.inc(1);
+        }
+        Ok(())
+    }
+
+    /// A holder lets go by itself, and a server with a whole base at its next start.
+    async fn wait_until_it_holds(
+        &self,
+        id: ServerId,
+        kept: &[u32],
+        bar: &ProgressBar,
+    ) -> Result<()> {
+        let mut was_restarted = false;
+        loop {
+            let status = self.client.status_of(id).await;
+            if status.as_ref().is_ok_and(|status| status.ready && status.parts == kept) {
+                return Ok(());
+            }
+            let is_whole = status.is_ok_and(|status| status.counters.get("base_parts") == Some(&1));
+            if is_whole && !std::mem::replace(&mut was_restarted, true) {
+                self.restart(id, bar).await?;
+            }
+            bar.set_message(format!("Waiting for server {id}"));
+            tokio::time::sleep(POLL_PERIOD).await;
+        }
+    }
+
+    async fn restart(&self, id: ServerId, bar: &ProgressBar) -> Result<()> {
+        if let Hosts::Local(cluster) = &self.hosts {
+            cluster.stop(id).await?;
+            cluster.start(id)?;
+            return cluster.serving(id).await;
+        }
+        let (config, address) = (self.config_path(id), self.config(id)?.member()?.address.clone());
+        let config = config.display();
+        bar.suspend(|| {
+            output::line(format_args!("Now copy {config} to {address}, and restart it."))
+        })
+    }
+
+    /// Of the servers that answer. Fails if a local one among `started` has stopped.
+    async fn statuses(&self, started: &[ServerId]) -> Result<BTreeMap<ServerId, ServerStatus>> {
+        if let Hosts::Local(cluster) = &self.hosts
+            && let Some(&id) = started.iter().find(|&&id| cluster.pid(id).is_none())
+        {
+            anyhow::bail!("server {id} has stopped; see {}", cluster.log_path(id).display());
+        }
+        let all = self.client.status().await.into_iter();
+        Ok(all.filter_map(|(server, status)| Some((server.id, status.ok()?))).collect())
+    }
+
+    /// Of those servers whose settings spread the base.
+    fn places(&self, ids: impl Iterator<Item = ServerId>) -> Result<Places> {
+        let place = |id| self.config(id).map(|config| Some((id, config.spread?))).transpose();
+        ids.filter_map(place).collect()
+    }
+
+    fn set_place(&self, id: ServerId, place: Spread) -> Result<()> {
+        let config = ServerConfig { spread: Some(place), ..self.config(id)? };
+        write(&self.config_path(id), &config.to_toml()?)
+    }
+
+    fn config(&self, id: ServerId) -> Result<ServerConfig> {
+        Ok(read_settings(&self.config_path(id), ServerConfig::validate)?)
+    }
+
+    fn config_path(&self, id: ServerId) -> PathBuf {
+        self.layout.server_dir(id).join(SERVER_FILE)
+    }
+}
+
+fn write(path: &Path, text: &str) -> Result<()> {
+    Ok(Disk::default().write_atomic(path, text.as_bytes())?)
+}

@@ -1,0 +1,111 @@
+//! A state outgrows its disks while it is being written, and answers as one that never moved.
+
+mod support;
+
+use serde_json::{Value, json};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use support::{CLUSTER, Shell, eventually, free_addresses};
+
+/// Runs `command` while blocks are committed from `first` on, and returns the last of them.
+fn under_load(shell: &Shell, first: u64, command: &str) -> u64 {
+    let done = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let load = scope.spawn(|| {
+            let mut block = first;
+            // A restart may lose the fork in hand, and the block is then made again.
+            while !done.load(Relaxed) || block == first {
+                let answers = shell.script(CLUSTER, &block_lines(block));
+                let is_whole = answers.iter().all(|answer| answer.get("error").is_none());
+                assert!(is_whole || answers[2].get("error").is_some(), "{answers:?}");
+                block += u64::from(is_whole);
+            }
+            block - 1
+        });
+        let output = shell.output(command, b"");
+        done.store(true, Relaxed);
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        load.join().unwrap()
+    })
+}
+
+fn block_lines(block: u64) -> [Value; 3] {
+    let keys: Vec<_> = (1..=20_u64).map(|n| format!("{:#x}{block:058x}", n % 2 + 2 * n)).collect();
+    let leaves = json!({"notes": keys, "nullifiers": keys, "public_data": [["0x77", keys[0]]]});
+    [
+        json!({"op": "fork", "name": "f"}),
+        json!({"op": "write", "fork": "f", "leaves": leaves}),
+        json!({"op": "commit", "fork": "f"}),
+    ]
+}
+
+fn answers(shell: &Shell, target: &str, block: u64) -> Vec<Value> {
+    let mut questions = vec![json!({"op": "roots", "block": block})];
+    for tree in ["notes", "nullifiers", "public_data"] {
+        for index in (0..20_000).step_by(1500) {
+            questions.push(json!({"op": "leaf", "block": block, "tree": tree, "index": index}));
+            questions.push(json!({"op": "path", "block": block, "tree": tree, "index": index}));
+            let key = format!("{index:#x}{}", "1".repeat(59));
+            questions
+                .push(json!({"op": "low_leaf", "block": block, "tree": "nullifiers", "key": key}));
+        }
+    }
+    shell.script(target, &questions)
+}
+
+/// The same answers as a cluster of one that is given the same blocks.
+fn assert_true_to_a_whole_base(shell: &Shell, target: &str, tip: u64) {
+    let reference = Shell::with_cluster("--voters 1 --leaves 60000");
+    reference.script(CLUSTER, &(1..=tip).flat_map(block_lines).collect::<Vec<_>>());
+    assert_eq!(answers(shell, target, tip), answers(&reference, CLUSTER, tip));
+}
+
+fn parts_held(shell: &Shell, target: &str) -> Vec<usize> {
+    let status = shell.json(&format!("status {target} --json"));
+    let servers = status["servers"].as_array().unwrap().iter();
+    servers.map(|server| server["parts"].as_array().unwrap().len()).collect()
+}
+
+#[test]
+fn a_whole_base_becomes_spread_and_then_takes_more_holders() {
+    let shell = Shell::with_cluster("--leaves 60000 --history-blocks 4");
+    shell.fails("cluster grow --dir c --holders 4", &["a multiple of 3"]);
+    let tip = under_load(&shell, 1, "cluster grow --dir c --holders 3");
+    assert_eq!(parts_held(&shell, CLUSTER), [0, 0, 0, 4, 4, 4]);
+    assert!(!shell.path("c/node-1/data/base/part-1").exists());
+
+    let tip = under_load(&shell, tip + 1, "cluster grow --dir c --holders 3");
+    assert_eq!(parts_held(&shell, CLUSTER), [0, 0, 0, 2, 2, 2, 2, 2, 2]);
+    shell.ok("cluster down --dir c");
+    for id in 1..=9 {
+        shell.ok(&format!("verify --data c/node-{id}/data"));
+    }
+    shell.ok("cluster up --dir c");
+    assert_true_to_a_whole_base(&shell, CLUSTER, tip);
+}
+
+#[test]
+fn a_write_protected_backup_is_restored_onto_holders_that_each_get_their_share() {
+    let shell = Shell::with_cluster("--voters 1 --leaves 60000 --history-blocks 4");
+    shell.script(CLUSTER, &(1..=9).flat_map(block_lines).collect::<Vec<_>>());
+    shell.ok(&format!("backup {CLUSTER} --to b"));
+    let chmod =
+        |mode| std::process::Command::new("chmod").args(["-R", mode]).arg(shell.path("b")).status();
+    assert!(chmod("a-w").unwrap().success());
+
+    let [voter, second, third] = free_addresses();
+    shell.ok(&format!("init --dir new --parts 3 --voters {voter} --followers {second},{third}"));
+    // The root of a volume is not quite empty.
+    std::fs::create_dir_all(shell.path("new/node-1/data/lost+found")).unwrap();
+    for id in 1..=3 {
+        shell.ok(&format!("restore --from b --config new/node-{id}/server.toml"));
+        assert!(shell.ok(&format!("verify --data new/node-{id}/data")).contains("4 of 12 parts"));
+    }
+    shell.fails("restore --from b --config new/node-1/server.toml", &["not empty"]);
+    assert!(chmod("u+w").unwrap().success());
+
+    let _servers = shell.found_and_serve("new");
+    let new = "--cluster new/client.toml";
+    eventually("the parts are served", || parts_held(&shell, new) == [4, 4, 4]);
+    shell.script(new, &block_lines(10));
+    assert_true_to_a_whole_base(&shell, new, 10);
+}

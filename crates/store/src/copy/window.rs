@@ -1,0 +1,80 @@
+//! The borrower's side of a loan: fetching the layers and the chain, and linking the layers here.
+
+use super::{CHUNK_BYTES, CopyRequest, LentFile, Listing, LoanId};
+use crate::forest::Shelf;
+use crate::layer::Layer;
+use crate::layer::files::LayerFiles;
+use crate::peers::{Link, PeerId, Request};
+use crate::repair::pull_layer;
+use bytes::Bytes;
+use forkwood_trees::{BlockNumber, Code, Result};
+use futures::stream::{self, StreamExt, TryStreamExt};
+use serde::de::DeserializeOwned;
+use std::ops::Range;
+
+const CHUNKS_IN_FLIGHT: usize = 8;
+
+/// Every call blocks.
+pub(super) struct Borrower<'a> {
+    pub link: &'a Link,
+    pub donor: PeerId,
+    pub loan: LoanId,
+    /// Told the bytes of each reply.
+    pub fetched: &'a (dyn Fn(u64) + Sync),
+}
+
+impl Borrower<'_> {
+    pub fn ask<R: DeserializeOwned + Send + 'static>(&self, request: CopyRequest) -> Result<R> {
+        self.link.ask_blocking(self.donor, &Request::Copy(request))
+    }
+
+    /// The layers that the donor has folded after `after`, or `None` if one of them is gone.
+    pub fn folded_layers(&self, after: BlockNumber) -> Result<Option<Listing>> {
+        self.ask(CopyRequest::FoldedLayers { loan: self.loan, after })
+    }
+
+    /// Those bytes of a lent file.
+    pub fn read(&self, file: LentFile, bytes: Range<u64>) -> Result<Vec<u8>> {
+        let (link, donor, loan) = (self.link.clone(), self.donor, self.loan);
+        let ask = move |offset| {
+            link.ask::<Bytes>(donor, &Request::Copy(CopyRequest::File { loan, file, offset }))
+        };
+        let chunks = stream::iter(bytes.clone().step_by(CHUNK_BYTES)).map(ask);
+        let chunks: Vec<Bytes> = self.link.wait(chunks.buffered(CHUNKS_IN_FLIGHT).try_collect())?;
+        let content = chunks.concat();
+        (self.fetched)(content.len() as u64);
+        if content.len() as u64 != bytes.end - bytes.start {
+            return Err(Code::Unavailable.because(format!("the lent {file:?} has another length")));
+        }
+        Ok(content)
+    }
+
+    /// Adds a lent layer to `files` and `shelf`, unless it is there already or its parent is not.
+    /// That is so only for a dropped block that nobody can read.
+    pub fn add_layer(
+        &self,
+        files: &LayerFiles,
+        shelf: &mut Shelf,
+        (block, bytes): (BlockNumber, u64),
+    ) -> Result<()> {
+        if block <= shelf.folded || shelf.layers.contains_key(&block) {
+            return Ok(());
+        }
+        let body = self.read(LentFile::LayerBody(block), 0..bytes)?;
+        let body = Layer::parse_checked(body.into()).or_else(|error| {
+            self.link.suspect_layers_of(self.donor);
+            let mut others = self.link.peers.ids().into_iter().filter(|&peer| peer != self.donor);
+            others.find_map(|peer| pull_layer(self.link, peer, block).ok()).ok_or(error)
+        })?;
+        if body.parent() == shelf.folded || shelf.layers.contains_key(&body.parent()) {
+            let layer = files.write_durably(block, &body.linked_into(shelf)?)?;
+            shelf.layers.insert(block, layer);
+        }
+        Ok(())
+    }
+
+    pub fn end_loan(&self) {
+        // Otherwise it ends when it has been idle.
+        let _ = self.ask::<()>(CopyRequest::Return(self.loan));
+    }
+}

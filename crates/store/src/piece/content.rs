@@ -1,0 +1,107 @@
+//! One server's copy of a piece, not yet checked, and its form between servers.
+
+use super::Piece;
+use bytes::Bytes;
+use forkwood_trees::{BlockNumber, Code, Field, Leaf, LeafIndex, Result, TreeKind, TreeState};
+use serde::{Deserialize, Serialize};
+
+const UNREADABLE: u8 = 0;
+const PADDING: u8 = 1;
+const FILLED: u8 = 2;
+
+/// What the server could not read is `None`. Two damaged copies can thus make one whole.
+#[derive(Clone)]
+pub(crate) struct Content {
+    pub piece: Piece,
+    pub block: BlockNumber,
+    /// The tree in that block's header.
+    pub state: TreeState,
+    pub row: Vec<Option<Leaf>>,
+    /// As [`Piece::siblings`] lists them.
+    pub path: Vec<Option<Field>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Packed {
+    block: BlockNumber,
+    state: TreeState,
+    /// For each place a tag, and after [`FILLED`] the fields that this kind of leaf has.
+    pub(super) row: Bytes,
+    path: Vec<Option<Field>>,
+}
+
+impl Content {
+    pub fn is_complete(&self) -> bool {
+        self.row.iter().all(Option::is_some) && self.path.iter().all(Option::is_some)
+    }
+
+    /// Takes what is missing from `other`. If that is of another block, only hashing can tell
+    /// whether the result is right.
+    pub fn filled_from(&self, other: &Self) -> Self {
+        fn fill<T: Copy>(own: &[Option<T>], other: &[Option<T>]) -> Vec<Option<T>> {
+            let other = other.iter().copied().chain(std::iter::repeat(None));
+            own.iter().zip(other).map(|(own, other)| own.or(other)).collect()
+        }
+        Self { row: fill(&self.row, &other.row), path: fill(&self.path, &other.path), ..*self }
+    }
+
+    pub fn pack(self, kind: TreeKind) -> Packed {
+        let kind = self.piece.row_kind(kind);
+        let mut row = Vec::with_capacity(self.row.len() * size_of::<Leaf>());
+        for leaf in &self.row {
+            match leaf {
+                None => row.push(UNREADABLE),
+                Some(leaf) if leaf.is_empty() => row.push(PADDING),
+                Some(leaf) => {
+                    row.push(FILLED);
+                    row.extend_from_slice(leaf.key.as_bytes());
+                    if kind.is_indexed() {
+                        row.extend_from_slice(leaf.next_key.as_bytes());
+                        row.extend_from_slice(&leaf.next_index.0.to_le_bytes());
+                    }
+                    if kind == TreeKind::IndexedMap {
+                        row.extend_from_slice(leaf.value.as_bytes());
+                    }
+                }
+            }
+        }
+        Packed { block: self.block, state: self.state, row: row.into(), path: self.path }
+    }
+
+    pub fn unpack(piece: Piece, kind: TreeKind, packed: Packed) -> Result<Self> {
+        let Packed { block, state, row: bytes, path } = packed;
+        let mut rest = &bytes[..];
+        let places = piece.row(state.size);
+        let row: Option<Vec<_>> =
+            places.map(|_| take_leaf(&mut rest, piece.row_kind(kind))).collect();
+        let fits = rest.is_empty() && path.len() == piece.siblings(state.size).count();
+        match row.filter(|row| fits && !row.is_empty()) {
+            Some(row) => Ok(Self { piece, block, state, row, path }),
+            None => Err(Code::InvalidArgument.because(format!("a malformed copy of {piece}"))),
+        }
+    }
+}
+
+/// `None` if the bytes are malformed.
+fn take_leaf(rest: &mut &[u8], kind: TreeKind) -> Option<Option<Leaf>> {
+    fn take<const N: usize>(rest: &mut &[u8]) -> Option<[u8; N]> {
+        rest.split_off(..N)?.try_into().ok()
+    }
+    let field = |rest: &mut &[u8]| Field::from_bytes(take(rest)?).ok();
+    match take(rest)? {
+        [UNREADABLE] => Some(None),
+        [PADDING] => Some(Some(Leaf::EMPTY)),
+        [FILLED] => {
+            let mut leaf = Leaf { key: field(rest)?, ..Leaf::EMPTY };
+            if kind.is_indexed() {
+                leaf.next_key = field(rest)?;
+                leaf.next_index = LeafIndex(u64::from_le_bytes(take(rest)?));
+            }
+            if kind == TreeKind::IndexedMap {
+                leaf.value = field(rest)?;
+            }
+            Some(Some(leaf))
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,217 @@
+//! Getting proved pieces from whichever peers have them.
+
+use super::content::Packed;
+use super::{Content, Piece, Proved};
+use crate::base::PartId;
+use crate::base::damage::Suspect;
+use crate::peers::{Link, PeerId, Request};
+use forkwood_trees::{BlockNumber, Code, Error, Result, TreeHasher};
+use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
+
+const PEERS_PER_SURVEY: usize = 48;
+/// How long a survey waits for more peers once one has answered. The others are asked again, with
+/// no such limit, when nobody else has a piece.
+const SURVEY_GRACE: Duration = Duration::from_millis(250);
+
+/// What a peer has of the base.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Holdings {
+    pub parts: u16,
+    /// The top included.
+    pub held: Vec<PartId>,
+}
+
+/// Why no proved piece came.
+pub(crate) enum Unfetched {
+    /// A sound peer has it, but only as of a block that the asker cannot use.
+    TooNew(Error),
+    Failed(Error),
+}
+
+impl From<Unfetched> for Error {
+    fn from(unfetched: Unfetched) -> Self {
+        let (Unfetched::TooNew(error) | Unfetched::Failed(error)) = unfetched;
+        error
+    }
+}
+
+/// Several threads may fetch at once, and every call blocks.
+pub(crate) struct Donors<'a> {
+    link: &'a Link,
+    /// Asked first while it does not fail. Without one, the load is shared.
+    preferred: Option<PeerId>,
+    /// Told the bytes of each reply.
+    fetched: &'a (dyn Fn(u64) + Sync),
+    /// Locked before `known`, and held during a survey.
+    unasked: Mutex<VecDeque<Unasked>>,
+    known: Mutex<Vec<Donor>>,
+}
+
+#[derive(Clone, Copy)]
+struct Unasked {
+    id: PeerId,
+    was_silent: bool,
+}
+
+struct Donor {
+    id: PeerId,
+    holdings: Holdings,
+    failures: u64,
+    in_flight: u64,
+}
+
+impl<'a> Donors<'a> {
+    pub fn new(
+        link: &'a Link,
+        preferred: Option<PeerId>,
+        fetched: &'a (dyn Fn(u64) + Sync),
+    ) -> Self {
+        let others = link.peers.ids().into_iter().filter(|&id| Some(id) != preferred);
+        let unasked =
+            preferred.into_iter().chain(others).map(|id| Unasked { id, was_silent: false });
+        let unasked = Mutex::new(unasked.collect());
+        Self { link, preferred, fetched, unasked, known: Mutex::default() }
+    }
+
+    /// The piece as at `block`, or at a later one that `is_usable` accepts. `own` is a damaged copy
+    /// at `block`, whose gaps a peer's may fill. A donor whose copy is wrong is told.
+    pub fn fetch(
+        &self,
+        (piece, block): (Piece, BlockNumber),
+        hasher: &TreeHasher,
+        own: Option<Content>,
+        is_usable: &dyn Fn(&Proved) -> bool,
+    ) -> Result<Proved, Unfetched> {
+        let mut patchwork = own.filter(|own| !own.is_complete());
+        let (mut asked, mut is_too_new) = (Vec::new(), false);
+        let mut failure = Code::Unavailable.because("no peer that answers has it");
+        while let Some(donor) = self.take_next(piece, &asked) {
+            asked.push(donor);
+            let reply = self.link.ask_blocking(donor, &Request::Piece { piece, block });
+            self.update(donor, |donor| donor.in_flight -= 1);
+            let theirs = reply.and_then(|packed: Packed| {
+                (self.fetched)(packed.row.len() as u64);
+                Content::unpack(piece, hasher.kind(), packed)
+            });
+            let error = match theirs {
+                Err(error) => error,
+                Ok(theirs) => {
+                    let patched = patchwork.as_ref().map(|gapped| gapped.filled_from(&theirs));
+                    let proved = patched.as_ref().and_then(|patched| patched.prove(hasher));
+                    if let Some(proved) = proved.filter(is_usable) {
+                        return Ok(proved);
+                    }
+                    match theirs.prove(hasher) {
+                        Some(proved) if is_usable(&proved) => return Ok(proved),
+                        Some(proved) => {
+                            is_too_new = true;
+                            let why = format!("it is at block {} by now", proved.block);
+                            Code::Unavailable.because(why)
+                        }
+                        None => {
+                            self.tell(donor, Suspect { piece, block: Some(theirs.block) });
+                            let gapped = Some(patched.unwrap_or(theirs));
+                            patchwork = gapped.filter(|it| !it.is_complete()).or(patchwork);
+                            Code::Corrupt.because("its copy is damaged")
+                        }
+                    }
+                }
+            };
+            self.update(donor, |donor| donor.failures += 1);
+            failure = error.code.because(format!("server {donor}: {}", error.message));
+        }
+        let error = failure.code.because(format!("{piece} cannot be had ({})", failure.message));
+        Err(if is_too_new { Unfetched::TooNew(error) } else { Unfetched::Failed(error) })
+    }
+
+    /// Has every peer that holds the piece check it.
+    pub fn tell_holders(&self, suspect: Suspect) {
+        self.answering();
+        let known = self.known.lock();
+        let holders: Vec<_> =
+            known.iter().filter(|it| it.has(suspect.piece)).map(|it| it.id).collect();
+        drop(known);
+        holders.into_iter().for_each(|holder| self.tell(holder, suspect));
+    }
+
+    /// The peers that answer, the nearest first.
+    pub fn answering(&self) -> Vec<PeerId> {
+        if self.known.lock().is_empty() {
+            self.survey();
+        }
+        self.known.lock().iter().map(|donor| donor.id).collect()
+    }
+
+    fn tell(&self, donor: PeerId, suspect: Suspect) {
+        tracing::warn!(donor, piece = %suspect.piece, "asking a peer to check its copy");
+        // If the message is lost, the peer's own scrub finds the damage later.
+        let _ = self.link.ask_blocking::<()>(donor, &Request::Suspect(Some(suspect)));
+    }
+
+    /// The best holder of the piece that is not among `asked`, with one more request counted.
+    fn take_next(&self, piece: Piece, asked: &[PeerId]) -> Option<PeerId> {
+        let take = || {
+            let mut known = self.known.lock();
+            let holders = known.iter_mut().filter(|it| it.has(piece) && !asked.contains(&it.id));
+            let best = holders
+                .min_by_key(|it| (it.failures, Some(it.id) != self.preferred, it.in_flight))?;
+            best.in_flight += 1;
+            Some(best.id)
+        };
+        loop {
+            if let Some(donor) = take() {
+                return Some(donor);
+            }
+            if !self.survey() {
+                // Another thread's survey may just have ended.
+                return take();
+            }
+        }
+    }
+
+    /// Asks some more peers what they hold. Returns false if all have been asked.
+    fn survey(&self) -> bool {
+        let mut unasked = self.unasked.lock();
+        let count = unasked.len().min(PEERS_PER_SURVEY);
+        let peers: Vec<Unasked> = unasked.drain(..count).collect();
+        let ask = |&Unasked { id, .. }: &Unasked| {
+            let reply = self.link.ask::<Holdings>(id, &Request::Holdings);
+            async move { Some((id, reply.await.ok()?)) }
+        };
+        let replies: FuturesUnordered<_> = peers.iter().map(ask).collect();
+        let is_last_chance = peers.iter().any(|peer| peer.was_silent);
+        let gather = async move {
+            let mut replies = replies.filter_map(std::future::ready);
+            let mut gathered: HashMap<_, _> = replies.next().await.into_iter().collect();
+            let grace =
+                tokio::time::sleep(if is_last_chance { Duration::MAX } else { SURVEY_GRACE });
+            gathered.extend(replies.take_until(grace).collect::<Vec<_>>().await);
+            Ok(gathered)
+        };
+        let mut replies = self.link.wait(gather).unwrap_or_default();
+        for Unasked { id, was_silent } in peers {
+            match replies.remove(&id) {
+                Some(holdings) => {
+                    self.known.lock().push(Donor { id, holdings, failures: 0, in_flight: 0 });
+                }
+                None if was_silent => {}
+                None => unasked.push_back(Unasked { id, was_silent: true }),
+            }
+        }
+        count > 0
+    }
+
+    fn update(&self, id: PeerId, change: impl FnMut(&mut Donor)) {
+        self.known.lock().iter_mut().filter(|donor| donor.id == id).for_each(change);
+    }
+}
+
+impl Donor {
+    fn has(&self, piece: Piece) -> bool {
+        self.holdings.parts > 0 && self.holdings.held.contains(&piece.part(self.holdings.parts))
+    }
+}

@@ -1,0 +1,167 @@
+//! The background work that finds damage and repairs it, and what is left when that fails.
+
+use super::{Inner, Store};
+use crate::piece::Donors;
+use crate::repair::{Repair, Unrepaired};
+use crate::stored::StoredState;
+use forkwood_trees::{BlockNumber, Code, Error, Result};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const BLOCKS_BEFORE_DUE: u64 = 8;
+/// The pause between two passes of the scrub, as the bytes that it could have read meanwhile.
+const PAUSE_BYTES: u64 = 8 << 20;
+
+/// Why only a copy of a peer's state can help a store. Nothing else may lead to replacing one.
+#[derive(Clone, Debug)]
+pub enum NeedsCopy {
+    /// Records of the `chain` file are damaged, and have not been replaced by a peer's so far.
+    Chain(Error),
+    /// The peers answer, but no longer have what a repair needs.
+    PeersMovedOn(Error),
+    /// The next block's layer can be neither pulled nor worked out.
+    NoLayer(Error),
+    /// The same, and the holders have folded past this store, so waiting cannot help.
+    LeftBehind(Error),
+}
+
+impl Store {
+    /// Damage that has been found and could not be repaired so far. It is tried again each second.
+    pub fn damage(&self) -> Option<Error> {
+        let unrepaired = || Some(self.inner.unrepaired.lock().as_ref()?.error().clone());
+        self.inner.damage_to_chain().or_else(unrepaired)
+    }
+
+    /// All but [`NeedsCopy::LeftBehind`] may yet pass by themselves.
+    pub fn needs_copy(&self) -> Option<NeedsCopy> {
+        let (inner, base) = (&self.inner, &self.inner.forest.base);
+        if let Some(error) = inner.missing_layer.lock().clone() {
+            let readable_from =
+                base.remote.as_ref().map(|it| it.readable_from(&it.own_report(base)));
+            let is_left_behind = readable_from.is_some_and(|block| block > base.started());
+            return Some(if is_left_behind {
+                NeedsCopy::LeftBehind(error)
+            } else {
+                NeedsCopy::NoLayer(error)
+            });
+        }
+        match inner.unrepaired.lock().clone() {
+            Some(Unrepaired::PeersMovedOn(error)) => Some(NeedsCopy::PeersMovedOn(error)),
+            Some(Unrepaired::Waiting(_)) | None => inner.damage_to_chain().map(NeedsCopy::Chain),
+        }
+    }
+}
+
+impl Inner {
+    /// Archiving reads only this store's own `chain` file, so its `Corrupt` means nothing else.
+    fn damage_to_chain(&self) -> Option<Error> {
+        self.archiving_error.lock().clone().filter(|error| error.code == Code::Corrupt)
+    }
+
+    pub(super) fn repair(&self, open: &AtomicBool) {
+        let base = &self.forest.base;
+        let donors = self.link.get().map(|link| (link, Donors::new(link, None, &|_| ())));
+        let peers = donors.as_ref().map(|(link, donors)| (*link, donors));
+        while open.load(Relaxed) && !base.damage.lock().is_empty() {
+            let no_fold = self.pruning.lock();
+            let shelf = self.forest.shelf.load_full();
+            let state = StoredState { base, chain: &self.chain, shelf: &shelf };
+            let outcome = Repair::new(state, &self.layer_files, peers).round();
+            drop(no_fold);
+            if outcome.repaired > 0 {
+                self.forest.group_hashes.clear();
+                self.repairs.fetch_add(outcome.repaired, Relaxed);
+            }
+            let before = std::mem::replace(&mut *self.unrepaired.lock(), outcome.failure.clone());
+            if let Some(failure) = outcome.failure {
+                if before.is_none() {
+                    tracing::error!(error = %failure.error(), "damage could not be repaired, and will be tried again");
+                }
+                return drop(rest(RETRY_PAUSE, open));
+            }
+            if outcome.repaired == 0 {
+                // False alarms wait for the next tick, so that a stream of them cannot take a core.
+                return;
+            }
+        }
+    }
+
+    pub(super) fn settle_parts(&self, open: &AtomicBool) {
+        let Some(remote) = &self.forest.base.remote else { return };
+        let settled = self.move_parts(remote);
+        let indexed = self.forest.base.index_all_parts(&self.forest.shelf.load_full().layers);
+        if let Err(error) = settled.and(indexed) {
+            tracing::warn!(%error, "a part of the base could not be moved, and will be tried again");
+            drop(rest(RETRY_PAUSE, open));
+        }
+    }
+
+    /// Runs until the store closes.
+    pub(super) fn scrub(&self, open: &AtomicBool) {
+        let mut checked = BlockNumber(0);
+        let mut pace = |bytes| {
+            self.scrub_next_to_fold(&mut checked);
+            self.pace_scrub(bytes, open)
+        };
+        while self.pause_scrub(open).is_ok() {
+            let archive = self.chain.read().archive().clone();
+            let of_chain = archive.scrub(&mut pace);
+            drop(archive);
+            match self.forest.scrub(&mut pace).and(of_chain) {
+                Ok(()) => drop(self.scrubs.fetch_add(1, Relaxed)),
+                Err(error) if open.load(Relaxed) => tracing::warn!(%error, "a scrub failed"),
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// Runs until the store closes.
+    pub(super) fn keep_auditing(&self, open: &AtomicBool) {
+        while self.pause_scrub(open).is_ok() {
+            if self.audit(&mut |bytes| self.pace_scrub(bytes, open)).is_ok() {
+                self.audits.fetch_add(1, Relaxed);
+            }
+        }
+    }
+
+    fn pace_scrub(&self, bytes: u64, open: &AtomicBool) -> Result<()> {
+        let bytes_per_s = self.forest.options.scrub_bytes_per_s as f64;
+        rest(Duration::from_secs_f64(bytes as f64 / bytes_per_s), open)
+    }
+
+    /// A second at the default rate or below, and less above it.
+    fn pause_scrub(&self, open: &AtomicBool) -> Result<()> {
+        let bytes_per_s = self.forest.options.scrub_bytes_per_s;
+        self.pace_scrub(PAUSE_BYTES.max(bytes_per_s / 10).min(bytes_per_s), open)
+    }
+
+    /// A layer can be repaired only until the peers fold it, and one pass over a large base
+    /// outlasts many layers. So each is also checked a little before it is due.
+    fn scrub_next_to_fold(&self, checked: &mut BlockNumber) {
+        let near_due = {
+            let chain = self.chain.read();
+            let history = chain.summary().history_blocks;
+            let height = (chain.tip().height.0 + BLOCKS_BEFORE_DUE).saturating_sub(history);
+            let mut blocks = chain.lineage(chain.tip().number);
+            blocks.find(|block| block.height.0 <= height).unwrap_or(chain.oldest()).number
+        };
+        let after = std::mem::replace(checked, near_due);
+        let shelf = self.forest.shelf.load_full();
+        let newly_near =
+            shelf.layers.values().filter(|l| after < l.number() && l.number() <= near_due);
+        newly_near.for_each(|layer| self.forest.scrub_layer(layer));
+    }
+}
+
+/// Sleeps, and fails as soon as the store closes.
+fn rest(duration: Duration, open: &AtomicBool) -> Result<()> {
+    let end = Instant::now() + duration;
+    while open.load(Relaxed) {
+        match end.checked_duration_since(Instant::now()) {
+            Some(left) => std::thread::park_timeout(left),
+            None => return Ok(()),
+        }
+    }
+    Err(Code::Unavailable.because("the store was closed"))
+}
