@@ -1,10 +1,11 @@
 //! An open file, read and written by offset.
 
-use crate::{Disk, Map, at, sim::Change, unreadable};
+use crate::{Disk, Map, at, gather::Pressure, sim::Change, unreadable};
 use std::{
     fs, io,
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 const SPARE_BYTES: usize = 16 << 20;
@@ -13,7 +14,8 @@ const SPARE_BYTES: usize = 16 << 20;
 pub struct File {
     disk: Disk,
     path: PathBuf,
-    file: fs::File,
+    pub(crate) file: Arc<fs::File>,
+    pub(crate) pressure: Arc<Pressure>,
     /// The simulator's name for the file, which outlives renames.
     inode: Option<usize>,
 }
@@ -21,7 +23,13 @@ pub struct File {
 impl File {
     pub(crate) fn new(disk: &Disk, path: &Path, file: fs::File) -> Self {
         let inode = disk.simulator.as_ref().and_then(|simulator| simulator.inode(path));
-        Self { disk: disk.clone(), path: path.into(), file, inode }
+        Self {
+            disk: disk.clone(),
+            path: path.into(),
+            file: file.into(),
+            pressure: Arc::default(),
+            inode,
+        }
     }
 
     /// The path that the file was opened by.
@@ -44,6 +52,18 @@ impl File {
     /// Fills all of `bytes`.
     pub fn read_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
         at(&self.path, self.file.read_exact_at(bytes, offset).map_err(crate::unreadable_is_damage))
+    }
+
+    /// Whether scattered reads should go through a [`crate::Gather`], and not the mapping.
+    #[inline]
+    pub fn is_cold(&self) -> bool {
+        self.pressure.is_high()
+    }
+
+    /// Advises the kernel to forget the file's synced pages that nobody maps.
+    pub fn drop_cached_pages(&self) {
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
     }
 
     pub fn len(&self) -> io::Result<u64> {
@@ -82,6 +102,9 @@ impl File {
         match earlier.and_then(|earlier| earlier.grown(len)) {
             Some(map) => Ok(map),
             None => {
+                // Advice only affects speed.
+                #[cfg(target_os = "linux")]
+                let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::Random);
                 Ok(at(&self.path, Map::new(&self.file, len, 2 * len + SPARE_BYTES))?.scattered())
             }
         }

@@ -8,6 +8,7 @@
 
 mod disk;
 mod file;
+mod gather;
 mod journal;
 mod map;
 mod prefetch;
@@ -17,6 +18,7 @@ mod unreadable;
 
 pub use disk::Disk;
 pub use file::File;
+pub use gather::Gather;
 pub use journal::Journal;
 pub use map::{Map, PAGE_BYTES, read_ahead};
 pub use prefetch::Prefetch;

@@ -1,7 +1,10 @@
 //! A read-only file mapping that knows which of its pages are in memory.
 #![allow(unsafe_code)]
 
-use crate::{prefetch::MAX_READ_PAGES, unreadable::Guard};
+use crate::{
+    prefetch::{MAX_READ_PAGES, now_s},
+    unreadable::Guard,
+};
 use memmap2::{Advice, Mmap, MmapOptions};
 use std::{
     fs, io,
@@ -18,9 +21,12 @@ pub const PAGE_BYTES: usize = 4096;
 const SPAN_PAGES: usize = 32;
 const SPAN_BYTES: usize = SPAN_PAGES * PAGE_BYTES;
 /// How long the kernel's word that a page is in memory is believed. It holds for less time
-/// while the mapping is meeting cold pages, since pages are then being evicted too.
+/// while the process is meeting cold pages, since pages are then being evicted too.
 const CALM_TRUST_S: u32 = 64;
 const PRESSED_TRUST_S: u32 = 2;
+const PRESSED_FOR_S: u32 = 10;
+
+static PRESSED_UNTIL_S: AtomicU32 = AtomicU32::new(0);
 
 /// Clones share the mapping. Touching a cold page blocks: see [`crate::Prefetch`]. A page that
 /// cannot be read shows as zeros, so all that is read must be behind a checksum.
@@ -38,7 +44,6 @@ struct Mapping {
     bytes: Mmap,
     /// For each span: the second at which it was checked, then one bit a resident page.
     spans: Box<[AtomicU64]>,
-    pressed_until_s: AtomicU32,
 }
 
 impl Map {
@@ -49,7 +54,7 @@ impl Map {
         let bytes = unsafe { MmapOptions::new().len(capacity).map(file) }?;
         let spans = (0..bytes.len().div_ceil(SPAN_BYTES)).map(|_| AtomicU64::new(0)).collect();
         let guard = Guard::new(file, &bytes)?;
-        let mapping = Arc::new(Mapping { guard, bytes, spans, pressed_until_s: AtomicU32::new(0) });
+        let mapping = Arc::new(Mapping { guard, bytes, spans });
         Ok(Self { mapping, len })
     }
 
@@ -80,7 +85,7 @@ impl Map {
     #[inline]
     pub(crate) fn is_warm(&self, page: usize, now_s: u32) -> bool {
         let word = self.mapping.spans[page / SPAN_PAGES].load(Relaxed);
-        let pressed = now_s < self.mapping.pressed_until_s.load(Relaxed);
+        let pressed = now_s < PRESSED_UNTIL_S.load(Relaxed);
         let trust_s = if pressed { PRESSED_TRUST_S } else { CALM_TRUST_S };
         let fresh = now_s.saturating_sub((word >> 32) as u32) < trust_s;
         (fresh && word >> (page % SPAN_PAGES) & 1 == 1) || self.ask_kernel(page, now_s)
@@ -102,7 +107,7 @@ impl Map {
         self.mapping.spans[span].store(u64::from(now_s) << 32 | bits, Relaxed);
         let warm = bits >> (page % SPAN_PAGES) & 1 == 1;
         if !warm {
-            self.mapping.pressed_until_s.store(now_s + CALM_TRUST_S, Relaxed);
+            note_cold_page();
         }
         warm
     }
@@ -126,6 +131,14 @@ impl Map {
 
     fn bytes_of(&self, pages: &Range<usize>) -> Range<usize> {
         pages.start * PAGE_BYTES..self.len().min(pages.end * PAGE_BYTES)
+    }
+}
+
+pub(crate) fn note_cold_page() {
+    let until_s = now_s() + PRESSED_FOR_S;
+    // Every read of a mapping loads it, so it is written only once a second.
+    if PRESSED_UNTIL_S.load(Relaxed) != until_s {
+        PRESSED_UNTIL_S.store(until_s, Relaxed);
     }
 }
 

@@ -9,9 +9,13 @@ const READS_IN_FLIGHT: usize = 128;
 pub(crate) const MAX_READ_PAGES: usize = 32;
 const CACHE_LINE_BYTES: usize = 64;
 /// Enough for the largest record, all of which its checksum reads.
-const HINTED_BYTES: usize = 9 * CACHE_LINE_BYTES;
+const HINTED_BYTES: usize = 10 * CACHE_LINE_BYTES;
 
 static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+pub(crate) fn now_s() -> u32 {
+    EPOCH.elapsed().as_secs() as u32
+}
 
 /// Name every range with [`Prefetch::want`], wait once, then read the mappings directly.
 /// When all is warm this costs no system call, allocation or change of thread.
@@ -23,25 +27,23 @@ pub struct Prefetch {
 impl Prefetch {
     #[inline]
     pub fn new() -> Self {
-        Self { now_s: EPOCH.elapsed().as_secs() as u32, cold: Vec::new() }
+        Self { now_s: now_s(), cold: Vec::new() }
     }
 
     /// Bytes past the end of the mapping are left out.
     #[inline]
     pub fn want(&mut self, map: &Map, bytes: Range<usize>) {
-        let end = bytes.end.min(map.len());
-        if bytes.start >= end {
-            return;
-        }
-        let first_line = bytes.start - bytes.start % CACHE_LINE_BYTES;
-        for offset in (first_line..end.min(first_line + HINTED_BYTES)).step_by(CACHE_LINE_BYTES) {
-            map.hint(offset);
-        }
-        for page in bytes.start / PAGE_BYTES..end.div_ceil(PAGE_BYTES) {
+        for page in hinted_pages(map, bytes) {
             if !map.is_warm(page, self.now_s) {
                 self.add_cold(map, page);
             }
         }
+    }
+
+    /// [`Prefetch::want`] if the bytes are in memory. Returns whether they are.
+    #[inline]
+    pub fn want_if_warm(&self, map: &Map, bytes: Range<usize>) -> bool {
+        hinted_pages(map, bytes).all(|page| map.is_warm(page, self.now_s))
     }
 
     /// Starts the way of something that is not mapped from memory to the processor's cache.
@@ -82,6 +84,20 @@ impl Prefetch {
         }
         Ok(())
     }
+}
+
+/// Starts the first of the bytes on their way to the processor's cache, and returns their pages.
+#[inline]
+fn hinted_pages(map: &Map, bytes: Range<usize>) -> Range<usize> {
+    let end = bytes.end.min(map.len());
+    if bytes.start >= end {
+        return 0..0;
+    }
+    let first_line = bytes.start - bytes.start % CACHE_LINE_BYTES;
+    for offset in (first_line..end.min(first_line + HINTED_BYTES)).step_by(CACHE_LINE_BYTES) {
+        map.hint(offset);
+    }
+    bytes.start / PAGE_BYTES..end.div_ceil(PAGE_BYTES)
 }
 
 impl Default for Prefetch {

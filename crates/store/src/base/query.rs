@@ -7,7 +7,7 @@
 
 use super::layout::{Layout, STRIPE_LEVEL};
 use super::parts::PartSet;
-use super::records::Maps;
+use super::records::RecordBatch;
 use super::{Base, Folding, PartId, Record, part::Part};
 use crate::keys::{Candidates, FoldedKeys, Search};
 use crate::record::{Group, NodeAt, group_level};
@@ -146,8 +146,8 @@ impl Base {
                 }
             }
         }
-        warm(&located).await?;
-        located.iter().for_each(|located| self.copy_hit(located, &mut reply));
+        let mut batch = warm(&located).await?;
+        located.iter().for_each(|located| self.copy_hit(located, &mut batch, &mut reply));
 
         // The samples of `started` must not be taken ahead of the reads above.
         fence(Ordering::Acquire);
@@ -188,13 +188,13 @@ impl Base {
     }
 
     /// Adds the records to the reply, unless the leaf shows that it is not the one searched for.
-    fn copy_hit(&self, located: &Located, reply: &mut Reply) {
+    fn copy_hit<'a>(&self, located: &Located<'a>, batch: &mut RecordBatch<'a>, reply: &mut Reply) {
         let Located { place, query, layout, part, leaf, first } = *located;
-        let (start, mut maps, mut is_proof) = (reply.records.len(), Maps::default(), false);
+        let (start, mut is_proof) = (reply.records.len(), false);
         for record in located.records() {
             let end = reply.records.len() + record.bytes(layout.kind);
             let copy = |found: &[u8]| reply.records.extend_from_slice(found);
-            part.with_record_at(&mut maps, layout, record, layout.locate(record), copy);
+            batch.with_record(part, layout, record, layout.locate(record), copy);
             reply.records.resize(end, 0);
             if record != first {
                 continue;
@@ -225,16 +225,16 @@ impl Base {
     }
 }
 
-async fn warm(located: &[Located<'_>]) -> Result<()> {
+async fn warm<'a>(located: &[Located<'a>]) -> Result<RecordBatch<'a>> {
     let mut prefetch = Prefetch::new();
     // The records of a path that lie in a tile all lie in its group's.
     located.iter().for_each(|it| it.part.want_mark(&mut prefetch, it.layout, it.first));
-    std::mem::take(&mut prefetch).wait().await?;
+    prefetch.wait().await?;
+    let mut batch = RecordBatch::default();
     for it in located {
-        let mut maps = Maps::default();
         for record in it.records() {
-            it.part.want(&mut prefetch, &mut maps, it.layout, record, it.layout.locate(record));
+            batch.want(it.part, it.layout, record, it.layout.locate(record));
         }
     }
-    Ok(prefetch.wait().await?)
+    batch.wait().await.map(|()| batch)
 }

@@ -3,7 +3,7 @@
 use super::fetched::Retained;
 use super::parts::PartSet;
 use super::query::Query;
-use super::records::Maps;
+use super::records::RecordBatch;
 use super::{Base, PartId, Record};
 use crate::keys::{Candidates, Search};
 use crate::record::{self, Group, NodeAt};
@@ -105,22 +105,23 @@ impl Base {
                 tokio::task::yield_now().await;
             }
             let places = first..count.min(first + SLICE_RECORDS);
-            let (mut prefetch, mut maps) = (Prefetch::new(), Maps::default());
+            let mut batch = RecordBatch::default();
             if has_short_tiles {
+                let mut prefetch = Prefetch::new();
                 for record in places.clone().map(&record) {
                     if let Some(part) = &parts[layout.locate(record).part.at()] {
                         part.want_mark(&mut prefetch, layout, record);
                     }
                 }
-                std::mem::take(&mut prefetch).wait().await?;
+                prefetch.wait().await?;
             }
             for record in places.clone().map(&record) {
                 let spot = layout.locate(record);
                 if let Some(part) = &parts[spot.part.at()] {
-                    part.want(&mut prefetch, &mut maps, layout, record, spot);
+                    batch.want(part, layout, record, spot);
                 }
             }
-            prefetch.wait().await?;
+            batch.wait().await?;
             for place in places {
                 let spot = layout.locate(record(place));
                 let Some(part) = &parts[spot.part.at()] else {
@@ -128,9 +129,7 @@ impl Base {
                     continue;
                 };
                 let read = |bytes: &[u8]| decode(place, bytes);
-                if let Err(error) =
-                    part.with_record_at(&mut maps, layout, record(place), spot, read)
-                {
+                if let Err(error) = batch.with_record(part, layout, record(place), spot, read) {
                     let error = self.damaged_record(tree, record(place), error);
                     if self.remote.is_none() || part.id == PartId::TOP {
                         return Err(error);

@@ -7,7 +7,7 @@ use super::part::{self, Part};
 use super::patch::{Patch, Purpose};
 use super::{PartId, short};
 use crate::record::{MAX_GROUP_BYTES, Mask, Masked};
-use forkwood_disk::{PAGE_BYTES, Prefetch};
+use forkwood_disk::{Gather, PAGE_BYTES, Prefetch};
 use forkwood_trees::Result;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -18,7 +18,7 @@ const READS_UNDER_A_FOLD: usize = 3;
 static ZEROS: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
 
 /// By column, the mapping that a batch used last.
-pub type Maps<'a> = [LastMap<'a>; Column::ALL.len()];
+type Maps<'a> = [LastMap<'a>; Column::ALL.len()];
 
 #[derive(Clone, Copy, PartialEq)]
 enum Tile {
@@ -63,28 +63,11 @@ impl Part {
         }
     }
 
-    /// Asks for what [`Part::want`] reads.
+    /// Asks for what [`RecordBatch::want`] reads.
     pub fn want_mark(&self, prefetch: &mut Prefetch, layout: &Layout, record: Record) {
         if self.has_short_tiles(layout) {
             let mark = layout.tile_range(short::tile_of(layout.kind, record), Column::Marks);
             prefetch.want(&self.file(layout.tree, Column::Marks).map(), mark);
-        }
-    }
-
-    /// Asks for the record that the layout puts at `spot`.
-    #[inline]
-    pub fn want<'a>(
-        &'a self,
-        prefetch: &mut Prefetch,
-        maps: &mut Maps<'a>,
-        layout: &Layout,
-        record: Record,
-        spot: Spot,
-    ) {
-        if let Found::At(column, bytes) = self.find(layout, record, spot) {
-            let file = self.file(layout.tree, column);
-            file.ages.hint(last_page(&bytes));
-            prefetch.want(maps[column as usize].of(file), bytes);
         }
     }
 
@@ -97,36 +80,7 @@ impl Part {
         record: Record,
         read: impl FnOnce(&[u8]) -> T,
     ) -> T {
-        self.with_record_at(&mut Maps::default(), layout, record, layout.locate(record), read)
-    }
-
-    /// [`Part::with_record`] for a batch, which has located it.
-    #[inline]
-    pub fn with_record_at<'a, T>(
-        &'a self,
-        maps: &mut Maps<'a>,
-        layout: &Layout,
-        record: Record,
-        spot: Spot,
-        read: impl FnOnce(&[u8]) -> T,
-    ) -> T {
-        match self.find(layout, record, spot) {
-            Found::At(column, bytes) => {
-                let file = self.file(layout.tree, column);
-                let Some(stored) = maps[column as usize].of(file).get(bytes.clone()) else {
-                    return read(&[]);
-                };
-                let portable = &mut [0; MAX_GROUP_BYTES][..stored.len()];
-                self.unmask(file, last_page(&bytes), record, stored, portable);
-                read(portable)
-            }
-            Found::Padding => {
-                let bytes = &mut [0; MAX_GROUP_BYTES][..record.bytes(layout.kind)];
-                short::encode_padding(layout.kind, record, self.zeros(layout.tree), bytes);
-                read(bytes)
-            }
-            Found::Nowhere => read(&[]),
-        }
+        RecordBatch::default().with_record(self, layout, record, layout.locate(record), read)
     }
 
     /// Copies a record out of its page, and takes off the mask that the page's age calls for.
@@ -196,6 +150,85 @@ impl Part {
             pages += changes.write(column, |page| ages.get(page), &Purpose::Repair)?.len();
         }
         Ok((pages * PAGE_BYTES) as u64)
+    }
+}
+
+/// Reads of records that wait for the disk together: want each, wait, and read them in that order.
+#[derive(Default)]
+pub struct RecordBatch<'a> {
+    maps: Maps<'a>,
+    /// Made by the first want, since it reads the clock.
+    mapped: Option<Prefetch>,
+    /// Leaves that are not in memory. They are seldom read twice, so they are not worth mapping.
+    copied: Gather,
+}
+
+impl<'a> RecordBatch<'a> {
+    /// Asks for the record that the layout puts at `spot`.
+    #[inline]
+    pub fn want(&mut self, part: &'a Part, layout: &Layout, record: Record, spot: Spot) {
+        let Found::At(column, bytes) = part.find(layout, record, spot) else { return };
+        let (file, mapped) = (part.file(layout.tree, column), self.mapped.get_or_insert_default());
+        let map = self.maps[column as usize].of(file);
+        file.ages.hint(last_page(&bytes));
+        if column == Column::Nodes {
+            mapped.want(map, bytes);
+        } else if file.file.is_cold() || !mapped.want_if_warm(map, bytes.clone()) {
+            self.copied.want(&file.file, bytes);
+        }
+    }
+
+    #[inline]
+    pub async fn wait(&mut self) -> Result<()> {
+        let mapped = self.mapped.take().filter(|mapped| !mapped.is_warm());
+        if self.copied.is_empty() && mapped.is_none() {
+            return Ok(());
+        }
+        Box::pin(async {
+            self.copied.start();
+            mapped.unwrap_or_default().wait().await?;
+            Ok(self.copied.wait().await?)
+        })
+        .await
+    }
+
+    /// See [`Part::with_record`].
+    #[inline]
+    pub fn with_record<T>(
+        &mut self,
+        part: &'a Part,
+        layout: &Layout,
+        record: Record,
+        spot: Spot,
+        read: impl FnOnce(&[u8]) -> T,
+    ) -> T {
+        let portable = &mut [0; MAX_GROUP_BYTES][..record.bytes(layout.kind)];
+        match part.find(layout, record, spot) {
+            Found::At(column, bytes) => {
+                let (file, page) = (part.file(layout.tree, column), last_page(&bytes));
+                if column != Column::Nodes
+                    && !self.copied.is_empty()
+                    && let Some(copy) = self.copied.get(&file.file, bytes.clone())
+                {
+                    // If a fold has finished since the copy was made, the mapping has the record.
+                    let (unsettled, mask) = (part.unsettled(), record.mask_of(copy));
+                    if unsettled.admits(file.ages.get(page), file.salt.age(mask)) {
+                        portable.copy_from_slice(copy);
+                        mask.apply(portable);
+                        return read(portable);
+                    }
+                }
+                let Some(stored) = self.maps[column as usize].of(file).get(bytes) else {
+                    return read(&[]);
+                };
+                part.unmask(file, page, record, stored, portable);
+            }
+            Found::Padding => {
+                short::encode_padding(layout.kind, record, part.zeros(layout.tree), portable);
+            }
+            Found::Nowhere => return read(&[]),
+        }
+        read(portable)
     }
 }
 

@@ -1,8 +1,8 @@
 //! Content that is stale, misplaced or missing has valid checksums, and is still never served.
 
-use crate::history::{History, options, quick_options};
+use crate::history::{History, files, options, quick_options};
 use crate::net::{Net, eventually};
-use forkwood_disk::{Harm, Moment, Simulator, WriteFault};
+use forkwood_disk::{Disk, Harm, Moment, Simulator, WriteFault};
 use forkwood_store::{Options, Store};
 use forkwood_trees::{Code, Field};
 use std::fs;
@@ -173,4 +173,28 @@ async fn reads_of_a_page_stay_right_while_folds_change_its_age() {
         }
     }
     folding.await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pages_that_come_from_the_disk_are_checked_like_those_in_memory() {
+    for history in histories().await {
+        let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let store = history.create(dir.path(), &quick_options(dir.path())).unwrap();
+        history.run_to(&store, 6).await;
+        let earlier = Moment::capture(dir.path()).unwrap();
+        history.run_to(&store, COMMANDS).await;
+        drop(store);
+        let open_cold = || {
+            let store = Store::open(dir.path(), quick_options(dir.path())).unwrap();
+            for path in files(&dir.path().join("base/part-1")) {
+                let file = Disk::default().open(&path).unwrap();
+                file.sync().unwrap();
+                file.drop_cached_pages();
+            }
+            store
+        };
+        history.check(&open_cold(), 3).await;
+        earlier.inflict(Harm::OlderFile, 0, |path| path.ends_with("2.leaves")).unwrap().unwrap();
+        assert!(is_refused(&history, &open_cold()).await);
+    }
 }
