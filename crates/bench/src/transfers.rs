@@ -4,6 +4,7 @@ use crate::dice::Dice;
 use crate::recipe::{Origin, Recipe};
 use forkwood_trees::seed::mix;
 use forkwood_trees::{Field, LeafIndex, Result, TreeId};
+use std::sync::Arc;
 
 const DOUBLE_SPEND_SHARE: f64 = 0.02;
 const NEW_RECIPIENT_SHARE: f64 = 0.2;
@@ -32,15 +33,15 @@ pub struct Transfer {
 }
 
 /// One block's transactions, and the rules by which they run.
-pub struct Block<'a> {
+pub struct Block {
     pub transfers: Vec<Transfer>,
-    origin: &'a Origin,
+    origin: Arc<Origin>,
     recipe: Recipe,
     revert_share: f64,
 }
 
-impl<'a> Block<'a> {
-    pub fn new(origin: &'a Origin, recipe: Recipe, revert_share: f64) -> Self {
+impl Block {
+    pub fn new(origin: Arc<Origin>, recipe: Recipe, revert_share: f64) -> Self {
         let recipe = Recipe { per_tx: [2.0, 2.0, 1.0], ..recipe };
         let mut block = Self { transfers: Vec::new(), origin, recipe, revert_share };
         block.transfers = (0..recipe.txs).map(|tx| block.transfer(tx)).collect();
@@ -52,7 +53,7 @@ impl<'a> Block<'a> {
         for transfer in &self.transfers {
             self.execute_one(state, transfer).await?;
         }
-        let closing = Recipe { txs: 0, ..self.recipe }.write(self.origin, 0..1);
+        let closing = Recipe { txs: 0, ..self.recipe }.write(&self.origin, 0..1);
         for (tree, items) in closing.trees {
             items.into_iter().try_for_each(|item| state.append(tree, item.key))?;
         }

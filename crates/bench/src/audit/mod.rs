@@ -20,6 +20,7 @@ use forkwood_trees::{
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use tree::{Evidence, PartialTree};
 
 /// Blocks are executed again until they hold this many leaves, which takes some seconds.
@@ -60,7 +61,7 @@ pub struct Audited {
 /// Checks as many samples as the budget allows, and counts the wrong ones in `tally`.
 pub async fn audit(
     client: &Client,
-    (workload, origin): (&Workload, &Origin),
+    (workload, origin): (&Workload, &Arc<Origin>),
     samples: Vec<Sample>,
     committed: &BTreeSet<u64>,
     oldest_readable: BlockNumber,
@@ -129,13 +130,13 @@ pub async fn audit(
 /// The samples of one recipe in order, each with what was written since the one before.
 async fn steps_of(
     client: &Client,
-    (workload, origin): (&Workload, &Origin),
+    (workload, origin): (&Workload, &Arc<Origin>),
     base: &Header,
     mut samples: Vec<Sample>,
 ) -> Result<Vec<(Write, Sample)>> {
     let Sample { recipe, execution, .. } = samples[0];
     if execution == Execution::Transfers {
-        let block = Block::new(origin, recipe, workload.revert_share());
+        let block = Block::new(origin.clone(), recipe, workload.revert_share());
         let (values, mut write) = plain::execute(client, base, &block, &samples[0]).await?;
         let before = values.into_iter().map(|sample| (Write::default(), sample));
         let after = samples.into_iter().map(|sample| (std::mem::take(&mut write), sample));

@@ -22,7 +22,7 @@ struct PlainMaps<'a> {
 pub async fn execute(
     client: &Client,
     base: &Header,
-    block: &Block<'_>,
+    block: &Block,
     like: &Sample,
 ) -> Result<(Vec<Sample>, Write)> {
     let (mut values, mut samples) = (BTreeMap::new(), Vec::new());

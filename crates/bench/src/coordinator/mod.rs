@@ -155,7 +155,7 @@ impl Coordinator {
         let oldest = readings.last().map_or(0, |last| last.max(|status| status.oldest_readable));
         let (committed, tally) = (&results.committed, &mut results.unmeasured);
         let (client, given, oldest) =
-            (&self.client, (&self.workload, &*self.origin), BlockNumber(oldest));
+            (&self.client, (&self.workload, &self.origin), BlockNumber(oldest));
         let mut audited = audit(client, given, samples, committed, oldest, dice, tally).await;
         audited.spot_checked_leaves = results.spot_checked;
         let run = Run {

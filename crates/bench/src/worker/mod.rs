@@ -11,7 +11,7 @@ pub use stage::RETRY_PAUSE;
 
 use crate::deal::{Identity, Role};
 use crate::message::{Assignment, News, Notice, Round};
-use crate::{Options, Workload, history::History, recipe::Origin, tally::process_cpu};
+use crate::{Execution, Options, Workload, history::History, recipe::Origin, tally::process_cpu};
 use anyhow::{Context, Result};
 use forkwood_client::{Client, ClientConfig};
 use forkwood_trees::Code;
@@ -88,6 +88,7 @@ impl Worker {
             history,
             tamper: options.tamper.clone(),
             chain: Default::default(),
+            proposed_transfers: Default::default(),
             updates: Default::default(),
             news,
             ending: CancellationToken::new(),
@@ -111,6 +112,10 @@ impl Worker {
                 Notice::Slot(slot) => self.start_slot(slot).await,
                 Notice::Build(round) => self.open(round),
                 Notice::Proposed(round, recipe, keys) => {
+                    if self.stage.workload.execution == Execution::Transfers {
+                        let transfers = self.stage.transfers(recipe);
+                        *self.stage.proposed_transfers.lock() = Some((recipe, transfers));
+                    }
                     self.take_turns(round, Role::Validator, |turn| {
                         turn.validate(recipe, keys.clone())
                     });

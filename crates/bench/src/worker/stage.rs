@@ -5,6 +5,7 @@ use crate::history::{History, RecordedFork};
 use crate::message::News;
 use crate::meter::{Kind, Meter};
 use crate::tally::{Tally, process_cpu};
+use crate::transfers::Block;
 use crate::{Tamper, Workload, dice::Dice};
 use crate::{
     chain::{Advance, Chain},
@@ -36,6 +37,8 @@ pub struct Stage {
     pub history: Arc<History>,
     pub tamper: Option<Tamper>,
     pub chain: Mutex<Arc<Chain>>,
+    /// The transfers of the newest proposal, which a real one would carry.
+    pub proposed_transfers: Mutex<Option<(Recipe, Arc<Block>)>>,
     pub updates: RwLock<Updates>,
     pub news: mpsc::Sender<News>,
     /// Cancelled when the run ends.
@@ -76,6 +79,12 @@ impl Stage {
         self.updates.write().advance(&self.origin, &chain, advance);
         drop(chain);
         Arc::make_mut(&mut self.chain.lock()).advance(advance, self.workload.chain_links());
+    }
+
+    pub fn transfers(&self, recipe: Recipe) -> Arc<Block> {
+        let proposed = self.proposed_transfers.lock().clone().filter(|(its, _)| *its == recipe);
+        let derive = || Block::new(self.origin.clone(), recipe, self.workload.revert_share());
+        proposed.map_or_else(|| Arc::new(derive()), |(_, block)| block)
     }
 
     pub fn targets<'a>(

@@ -2,7 +2,7 @@
 
 use super::{script::Manner, stage::Stage};
 use crate::meter::{Kind, Outcome};
-use crate::transfers::{Block, State};
+use crate::transfers::State;
 use crate::{Execution, audit::Sample, recipe::Recipe};
 use forkwood_client::{ExecutorView, KeyList};
 use forkwood_trees::{Answer, Field, Read, Result, TreeId, TreeState};
@@ -18,7 +18,7 @@ pub async fn execute(
     manner: Manner,
     keys: Option<&KeyList>,
 ) -> Result<Vec<TreeState>> {
-    let block = Block::new(&stage.origin, recipe, stage.workload.revert_share());
+    let block = stage.transfers(recipe);
     let mut state = Metered::new(stage, view.clone(), manner.timed);
     let executed = async {
         match keys {

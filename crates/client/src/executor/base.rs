@@ -3,7 +3,7 @@
 //! These reads name the block and not the fork, so they never wait behind the fork's writes. Only
 //! once the block has left the window do they go to the fork, which still pins it.
 
-use super::{Key, cache::Cache, writer::Reader};
+use super::{cache::Cache, key::Key, writer::Reader};
 use crate::Client;
 use forkwood_trees::{
     Answer, Code, Field, Header, KeysDigest, Read, Result, SharedKeys, TreeId, TreeKind, Values,
@@ -129,7 +129,7 @@ impl Base {
             by_tree[tree.at()].extend_from_slice(&self.remember(*tree, keys, answer?)?);
         }
         let mut by_tree: Vec<_> = by_tree.into_iter().map(Vec::into_iter).collect();
-        Ok(keys.iter().flat_map(|(tree, _)| by_tree[tree.at()].next()).collect())
+        Ok(keys.iter().flat_map(|Key(tree, _)| by_tree[tree.at()].next()).collect())
     }
 
     pub async fn load(&self, list: &KeyList) {
@@ -184,7 +184,7 @@ impl Base {
     fn remember(&self, tree: TreeId, keys: &[Field], answer: Answer) -> Result<Values> {
         match answer {
             Answer::Values(values) if values.len() == keys.len() => {
-                let keys = keys.iter().map(|key| (tree, *key));
+                let keys = keys.iter().map(|key| Key(tree, *key));
                 self.state.lock().cache.extend(keys.zip(values.iter().copied()));
                 Ok(values)
             }
@@ -196,7 +196,7 @@ impl Base {
 /// Each tree's keys in their order, in lists that one read can hold.
 fn by_tree(keys: &[Key]) -> Vec<(TreeId, Vec<Field>)> {
     let mut lists: Vec<(TreeId, Vec<Field>)> = Vec::new();
-    for &(tree, key) in keys {
+    for &Key(tree, key) in keys {
         match lists.iter_mut().find(|(id, keys)| *id == tree && keys.len() < KEYS_PER_READ) {
             Some((_, keys)) => keys.push(key),
             None => lists.push((tree, vec![key])),

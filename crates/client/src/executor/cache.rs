@@ -1,15 +1,14 @@
 //! A bounded cache of the base's values, which also notes the keys that were really read.
 
-use super::Key;
-use foldhash::HashMap;
+use super::key::{Key, KeyMap};
 use forkwood_trees::Field;
 
 /// Two generations: when the young one is full, the old one is dropped. A hit in the old one makes
 /// its key young again, so keys in use stay.
 pub(super) struct Cache {
     generation_keys: usize,
-    young: HashMap<Key, Cached>,
-    old: HashMap<Key, Cached>,
+    young: KeyMap<Cached>,
+    old: KeyMap<Cached>,
     /// In the order of their first reads. A key that was dropped and read again is here twice.
     pub read: Vec<Key>,
 }
@@ -36,7 +35,7 @@ impl Cache {
         let cached = match self.young.get_mut(&key) {
             Some(young) => std::mem::replace(young, Cached { was_read: true, ..*young }),
             None => {
-                let old = self.old.remove(&key)?;
+                let old = self.old.swap_remove(&key)?;
                 self.add(key, Cached { was_read: true, ..old });
                 old
             }
@@ -62,7 +61,7 @@ impl Cache {
 
 #[test]
 fn it_keeps_the_keys_in_use_and_no_more_than_twice_its_size() {
-    let key = |n: u64| (forkwood_trees::TreeId(1), Field::from(n));
+    let key = |n: u64| Key(forkwood_trees::TreeId(1), Field::from(n));
     let mut cache = Cache::new(10);
     for n in 0..1000 {
         cache.extend([(key(n), Some(Field::from(n)))].into_iter());

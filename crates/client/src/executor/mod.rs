@@ -5,6 +5,7 @@
 
 mod base;
 mod cache;
+mod key;
 mod overlay;
 mod writer;
 
@@ -12,11 +13,11 @@ pub use base::{Fetches, KeyList};
 
 use crate::{Client, ReplayableFork};
 use base::Base;
-use foldhash::HashSet;
 use forkwood_trees::{
     BlockNumber, Code, ExpectedRoots, Field, Header, Item, Op, Read, Result, TreeId, TreeKind,
     TreeState,
 };
+use key::{Key, KeyMap};
 use overlay::Overlay;
 use parking_lot::{Mutex, MutexGuard};
 use std::sync::Arc;
@@ -24,8 +25,6 @@ use writer::Writer;
 
 /// A dry run that still finds new keys after this many passes leaves the rest to the real run.
 const MAX_DRY_PASSES: usize = 8;
-
-type Key = (TreeId, Field);
 
 #[derive(Clone, Copy, Debug)]
 pub struct ViewOptions {
@@ -63,13 +62,7 @@ enum Mode {
         items_per_write: usize,
     },
     /// A pass of a dry run, with the keys that it lacked.
-    Dry(Mutex<Missed>),
-}
-
-#[derive(Default)]
-struct Missed {
-    in_order: Vec<Key>,
-    seen: HashSet<Key>,
+    Dry(Mutex<KeyMap<()>>),
 }
 
 impl ExecutorView {
@@ -93,20 +86,18 @@ impl ExecutorView {
     /// A slot's value, or `None` if the tree lacks the key. A key of a set has the value zero.
     /// Misses that wait at the same time share a request.
     pub async fn get(&self, tree: TreeId, key: Field) -> Result<Option<Field>> {
-        // A run of hits never waits, and would keep the writes from being sent.
-        tokio::task::coop::consume_budget().await;
+        if let Mode::Real { writer, .. } = &self.0.mode {
+            writer.yield_if_starved().await;
+        }
         self.check_sound()?;
         self.0.base.check_kind(tree, &[TreeKind::IndexedSet, TreeKind::IndexedMap])?;
-        let key = (tree, key);
+        let key = Key(tree, key);
         if let Some(written) = self.0.overlay.lock().get(key) {
             return Ok(Some(written));
         }
         let Mode::Dry(missed) = &self.0.mode else { return self.0.base.read(key).await };
         Ok(self.0.base.peek(key).unwrap_or_else(|| {
-            let mut missed = missed.lock();
-            if missed.seen.insert(key) {
-                missed.in_order.push(key);
-            }
+            missed.lock().insert(key, ());
             None
         }))
     }
@@ -212,9 +203,8 @@ impl ExecutorView {
                 scratch.0.overlay.lock().forget_history();
             }
             let Mode::Dry(missed) = &scratch.0.mode else { unreachable!("it was made so") };
-            let mut missed = std::mem::take(&mut missed.lock().in_order);
             // More would push out what the first transactions need.
-            missed.truncate(room);
+            let missed: Vec<Key> = missed.lock().keys().take(room).copied().collect();
             if missed.is_empty() {
                 break;
             }

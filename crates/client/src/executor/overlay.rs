@@ -1,13 +1,12 @@
 //! What a view has written: by key for its reads, and in order for the server.
 
-use super::Key;
-use foldhash::HashMap;
+use super::key::{Key, KeyMap};
 use forkwood_trees::{Code, Field, Item, Result, TreeId, Write};
 
 #[derive(Default)]
 pub(super) struct Overlay {
     /// Every key that was written and not reverted. All other keys are as in the base.
-    values: HashMap<Key, Field>,
+    values: KeyMap<Field>,
     unsent: Vec<(TreeId, Item)>,
     /// The earlier value of each key that was written under an open checkpoint.
     undo: Vec<(Key, Option<Field>)>,
@@ -31,9 +30,9 @@ impl Overlay {
         self.unsent.push((tree, item));
         // An empty item is padding, and leaves the slot of key zero as it is.
         if is_indexed && !item.is_empty() {
-            let earlier = self.values.insert((tree, item.key), item.value);
+            let earlier = self.values.insert(Key(tree, item.key), item.value);
             if !self.checkpoints.is_empty() {
-                self.undo.push(((tree, item.key), earlier));
+                self.undo.push((Key(tree, item.key), earlier));
             }
         }
     }
@@ -49,7 +48,7 @@ impl Overlay {
         for (key, earlier) in self.undo.drain(undo..).rev() {
             match earlier {
                 Some(value) => self.values.insert(key, value),
-                None => self.values.remove(&key),
+                None => self.values.swap_remove(&key),
             };
         }
         Ok(self.depth())

@@ -4,17 +4,26 @@ use crate::ReplayableFork;
 use forkwood_trees::{
     Answer, Code, Error, ExpectedRoots, Header, Op, Read, Result, TreeState, Write,
 };
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use parking_lot::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
 /// With the default size of a write, a request of about 2.5 MB.
 const MAX_JOBS_PER_REQUEST: usize = 32;
+/// An execution whose reads all hit never waits, and may keep this task from its thread for so long.
+/// Yielding more often would cost a process that runs many views their place in the CPU's caches.
+const STARVATION_TIMEOUT: Duration = Duration::from_millis(20);
 
 /// Dropping it closes the fork.
 pub(super) struct Writer {
     jobs: mpsc::UnboundedSender<Job>,
     progress: Arc<Progress>,
+    runtime: Handle,
+    last_yield: Mutex<Instant>,
+    is_starved: AtomicBool,
 }
 
 #[derive(Default)]
@@ -42,7 +51,13 @@ impl Writer {
         let (jobs, queue) = mpsc::unbounded_channel();
         let progress = Arc::<Progress>::default();
         tokio::spawn(Task { fork, progress: progress.clone() }.run(queue));
-        Self { jobs, progress }
+        Self {
+            jobs,
+            progress,
+            runtime: Handle::current(),
+            last_yield: Mutex::new(Instant::now()),
+            is_starved: false.into(),
+        }
     }
 
     pub fn reader(&self) -> Reader {
@@ -59,6 +74,17 @@ impl Writer {
 
     pub fn write(&self, write: Write) {
         self.send(Job::Ops(vec![write.into()], None));
+        // Tokio keeps the task that was woken last for this thread, where no idle one can take it.
+        self.runtime.spawn(async {});
+        self.is_starved.store(self.last_yield.lock().elapsed() > STARVATION_TIMEOUT, Relaxed);
+    }
+
+    pub async fn yield_if_starved(&self) {
+        if self.is_starved.load(Relaxed) {
+            self.is_starved.store(false, Relaxed);
+            tokio::task::yield_now().await;
+            *self.last_yield.lock() = Instant::now();
+        }
     }
 
     /// `ops` must hold one read of the roots.
