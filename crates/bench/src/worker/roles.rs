@@ -44,16 +44,16 @@ impl Turn {
             return stage.retire(built.live, built.roots, &mut dice);
         }
 
+        let keys = match &*built.live.fork {
+            AnyFork::View(view) if workload.prefetch => view.publish_keys(),
+            _ => KeyList::default(),
+        };
         if workload.publish {
             // Without it the validators still get their answers, and a lost fork is rebuilt below.
             _ = stage.meter().measure(Kind::Publish, built.live.fork.publish()).await;
         }
         let (recipe, roots) = (built.recipe, built.roots.clone());
         let split = built.split(&self.client);
-        let keys = match &*built.live.fork {
-            AnyFork::View(view) if workload.prefetch => view.keys_read(),
-            _ => KeyList::default(),
-        };
         self.tell(Progress::Proposed(Proposal { recipe, roots: roots.clone(), keys, split })).await;
         self.agreed_racers().await;
         let due = Instant::now();

@@ -1,16 +1,18 @@
 //! Reading a view's base block: from the cache, or else in batches from any server.
 //!
-//! These reads name the block and not the fork, so they never wait behind the fork's writes. Only
-//! once the block has left the window do they go to the fork, which still pins it.
+//! Misses name the block and not the fork, so they never wait behind the fork's writes. They go to
+//! the fork only once the block has left the window, since the fork still pins it. A key list always
+//! does, since the servers that take validators' forks are the ones that have its answer.
 
 use super::{cache::Cache, key::Key, writer::Reader};
 use crate::Client;
+use crate::servers::{self, Link, Purpose};
 use forkwood_trees::{
     Answer, Code, Field, Header, KeysDigest, Read, Result, SharedKeys, TreeId, TreeKind, Values,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use tokio::sync::{Semaphore, SetOnce};
 
 /// Well within what a request may hold.
@@ -19,6 +21,8 @@ const KEYS_PER_READ: usize = 1 << 16;
 const BATCHES_IN_FLIGHT: usize = 4;
 /// A genesis has at most this many trees, and a list of the default size this many reads for each.
 const MAX_LISTS: usize = 64;
+/// A list is about a megabyte, so the validators on any further servers send it themselves.
+const MAX_SERVERS_TOLD: usize = 8;
 
 /// Keys by tree, with nothing about their values. A proposal can carry it for the validators.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,9 +123,12 @@ impl Base {
         let lists = by_tree(keys);
         let read =
             |(tree, keys): &(TreeId, Vec<Field>)| Read::Values { tree: *tree, keys: keys.clone() };
-        let mut answers = self.ask(lists.iter().map(read).collect(), keys.len()).await;
+        self.count_round_trip(keys.len());
+        let reads = lists.iter().map(read).collect();
+        let mut answers = self.client.read(self.header.number, reads).await;
         if answers.iter().any(|it| it.as_ref().is_err_and(|e| e.code == Code::BlockPruned)) {
             // The fork differs from its base only in keys that the view's overlay answers for good.
+            self.count_round_trip(0);
             answers = self.fork.read(lists.iter().map(read).collect()).await;
         }
         let mut by_tree = vec![Vec::new(); self.header.trees.len()];
@@ -130,6 +137,23 @@ impl Base {
         }
         let mut by_tree: Vec<_> = by_tree.into_iter().map(Vec::into_iter).collect();
         Ok(keys.iter().flat_map(|Key(tree, _)| by_tree[tree.at()].next()).collect())
+    }
+
+    /// Nobody waits for this, since a server that misses it is sent the list by a validator.
+    pub fn announce(&self, list: &KeyList) {
+        let read = |(tree, keys): &(TreeId, Arc<[Field]>)| Read::SharedValues {
+            tree: *tree,
+            keys: SharedKeys::Listed(keys.clone()),
+        };
+        let (reads, block) = (Vec::from_iter(list.0.iter().map(read)), self.header.number);
+        let mut links = self.client.links();
+        servers::rank(&mut links, Purpose::Fork);
+        let class = |link: &Arc<Link>| (link.tier(), link.is_for_validators.load(Relaxed));
+        let best = links.first().map(class);
+        for link in links.iter().filter(|link| Some(class(link)) == best).take(MAX_SERVERS_TOLD) {
+            let (client, reads) = (self.client.on(link.server.id), reads.clone());
+            tokio::spawn(async move { client.read(block, reads).await });
+        }
     }
 
     pub async fn load(&self, list: &KeyList) {
@@ -162,7 +186,8 @@ impl Base {
         let read =
             |(tree, keys): &(TreeId, _)| Read::SharedValues { tree: *tree, keys: form(keys) };
         let reads = lists.iter().map(read).collect();
-        let mut answers = self.ask(reads, 0).await.into_iter();
+        self.count_round_trip(0);
+        let mut answers = self.fork.read(reads).await.into_iter();
         lists.retain(|(tree, keys)| {
             let answer = answers.next().expect("each read has a result");
             let is_loaded = answer.and_then(|answer| self.remember(*tree, keys, answer)).is_ok();
@@ -172,13 +197,10 @@ impl Base {
         lists
     }
 
-    async fn ask(&self, reads: Vec<Read>, keys: usize) -> Vec<Result<Answer>> {
-        {
-            let fetches = &mut self.state.lock().fetches;
-            fetches.round_trips += 1;
-            fetches.keys += keys as u64;
-        }
-        self.client.read(self.header.number, reads).await
+    fn count_round_trip(&self, keys: usize) {
+        let fetches = &mut self.state.lock().fetches;
+        fetches.round_trips += 1;
+        fetches.keys += keys as u64;
     }
 
     fn remember(&self, tree: TreeId, keys: &[Field], answer: Answer) -> Result<Values> {

@@ -219,8 +219,17 @@ impl ExecutorView {
         self.0.base.keys_read()
     }
 
+    /// [`keys_read`](Self::keys_read) for a proposer, whose keys are no secret any more. It also
+    /// sends them, in the background, to the servers that take validators. Those look them up while
+    /// the proposal travels, and no validator has to send them.
+    pub fn publish_keys(&self) -> KeyList {
+        let keys = self.keys_read();
+        self.0.base.announce(&keys);
+        keys
+    }
+
     /// Fetches the keys of a **public** list, such as a proposal's. A server looks each such list up
-    /// once, and only the first client sends it; that one takes a second round trip.
+    /// once, and a client takes a second round trip to send it only if the server lacks it.
     ///
     /// A list that is wrong, partial or too long, or that cannot be fetched, costs only time.
     pub async fn load(&self, keys: &KeyList) {

@@ -133,11 +133,13 @@ impl Task {
         // The first write goes alone. If the server knows it, the others follow as digests.
         let (mut jobs, mut limit) = (Vec::new(), 1);
         while queue.recv_many(&mut jobs, limit).await > 0 && !queue.is_closed() {
-            limit = MAX_JOBS_PER_REQUEST;
             let mut together = Vec::new();
             for job in jobs.drain(..) {
                 match job {
-                    Job::Ops(ops, reply) => together.push((ops, reply)),
+                    Job::Ops(ops, reply) => {
+                        together.push((ops, reply));
+                        limit = MAX_JOBS_PER_REQUEST;
+                    }
                     Job::Reads(reads, reply) => _ = reply.send(self.fork.submit(reads).await),
                     Job::Commit(metadata, roots, reply) => {
                         self.submit(std::mem::take(&mut together)).await;

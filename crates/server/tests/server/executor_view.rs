@@ -245,3 +245,23 @@ async fn a_view_reads_on_when_its_base_has_left_the_window() {
     let values = try_join_all(slots[..2].iter().map(|slot| view.get(MAP, *slot))).await;
     assert_eq!(values, Ok(vec![Some(Field::from(7)), Some(Field::from(1201))]));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_proposer_s_keys_reach_every_server_without_a_validator_sending_them() {
+    let cluster = Cluster::of(3).await;
+    let builder = cluster.client("builder", Access::Committer).await;
+    let slots = commit_pointers(&builder).await;
+    let view = ExecutorView::open(&builder, None).await.unwrap();
+    view.dry_run(&slots, follow).await.unwrap();
+    execute(&view, &slots).await;
+    let keys = SharedKeys::Named(KeysDigest::of(&view.publish_keys().0[0].1));
+    let validator = cluster.client("validator", Access::Reader).await;
+    for server in 1..=3 {
+        until(async || {
+            let read = Read::SharedValues { tree: MAP, keys: keys.clone() };
+            let answers = validator.on(server).read(view.base().number, vec![read]).await;
+            matches!(&answers[0], Ok(Answer::Values(values)) if values[0] == Some(1200.into()))
+        })
+        .await;
+    }
+}
