@@ -2,6 +2,7 @@
 
 use crate::block::{Block, Groups};
 use crate::layer::digest::LayerDigest;
+use crate::layer::files::StagedFile;
 use crate::layer::write::TreeBody;
 use crate::pace::{self, Pace};
 use crate::record;
@@ -10,6 +11,7 @@ use crate::view::View;
 use bytes::Bytes;
 use forkwood_trees::{Error, Field, Leaf, LeafIndex, Result, TreeHasher, TreeKind, TreeState};
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -20,12 +22,22 @@ const HASHES_PER_STEP: usize = 64;
 pub(crate) struct Draft {
     pub bodies: Vec<TreeBody>,
     pub digest: LayerDigest,
+    pub staged: Mutex<Option<StagedFile>>,
 }
 
 impl Draft {
     pub async fn new(bodies: Vec<TreeBody>) -> Self {
         let groups = bodies.iter().map(|body| body.positions.len()).sum();
-        pace::sized(groups, || Self { digest: LayerDigest::of_bodies(&bodies), bodies }).await
+        let finish = || {
+            let digest = LayerDigest::of_bodies(&bodies);
+            Self { bodies, digest, staged: Mutex::default() }
+        };
+        pace::sized(groups, finish).await
+    }
+
+    /// For each tree, those of the groups that it changes.
+    pub fn positions(&self) -> Vec<Vec<u64>> {
+        self.bodies.iter().map(|body| body.positions.clone()).collect()
     }
 }
 

@@ -6,7 +6,7 @@ use crate::base::Base;
 use crate::block::{GroupHashes, Shortcuts};
 use crate::drafts::Drafts;
 use crate::keys::WindowKeys;
-use crate::layer::{Layer, links::Place};
+use crate::layer::{Layer, files::LayerFiles, links::Place};
 use crate::options::Options;
 use crate::publish::Publications;
 use arc_swap::ArcSwap;
@@ -22,6 +22,7 @@ pub(crate) struct Forest {
     pub genesis: Genesis,
     pub options: Options,
     pub base: Base,
+    pub layer_files: LayerFiles,
     pub shelf: ArcSwap<Shelf>,
     pub group_hashes: GroupHashes,
     pub publications: Publications,
@@ -69,6 +70,7 @@ impl Forest {
         genesis: Genesis,
         options: Options,
         base: Base,
+        layer_files: LayerFiles,
         layers: &[Arc<Layer>],
     ) -> Result<Self> {
         let shelved = layers.iter().map(|layer| (layer.number(), layer.clone())).collect();
@@ -94,6 +96,7 @@ impl Forest {
             genesis,
             options,
             base,
+            layer_files,
         };
         forest.index_keys(layers)?;
         Ok(forest)

@@ -30,6 +30,7 @@ mod refusal;
 mod repair;
 mod scrub;
 mod spread;
+mod stage;
 mod store;
 mod stored;
 mod trail;

@@ -63,6 +63,18 @@ impl TreeHasher {
         }
     }
 
+    /// [`TreeHasher::nodes`] for pairs of different trees, in as few batches as can be.
+    pub fn nodes_of_trees(pairs: &[(&Self, [Field; 2])]) -> Vec<Field> {
+        let is_plain = |(hasher, _): &(&Self, _)| hasher.node_separator.is_none();
+        let hash_run = |run: &[(&Self, [Field; 2])]| match is_plain(&run[0]) {
+            true => sponge(run, |(_, pair)| *pair),
+            false => sponge(run, |&(hasher, [left, right])| {
+                [hasher.node_separator.expect("the run has separators"), left, right]
+            }),
+        };
+        pairs.chunk_by(|a, b| is_plain(a) == is_plain(b)).flat_map(hash_run).collect()
+    }
+
     /// [`TreeHasher::nodes`] for children at `level`, without hashing empty subtrees again.
     pub fn nodes_above(&self, level: u8, pairs: &[[Field; 2]]) -> Vec<Field> {
         let empty = [self.zero(level); 2];

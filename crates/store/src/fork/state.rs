@@ -143,6 +143,10 @@ impl State {
                 let none = || Code::NoCheckpoint.because("the fork has no open checkpoint");
                 let mut saved = self.checkpoints.pop().ok_or_else(none)?;
                 if *op == Op::Revert {
+                    for (saved, tried) in saved.cursors.iter_mut().zip(&self.view.cursors) {
+                        Box::pin(saved.hash_back_from(tried, &self.view.block)).await;
+                        tried.leave_for_others(saved, &self.view.block);
+                    }
                     self.go_back(std::mem::take(&mut saved.cursors));
                 }
                 Ok(self.depth())

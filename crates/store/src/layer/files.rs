@@ -16,6 +16,23 @@ pub(crate) struct LayerFiles {
     dir: PathBuf,
 }
 
+/// A layer under a name that no start takes for a block's. Dropping it removes the file.
+pub(crate) struct StagedFile {
+    pub number: BlockNumber,
+    disk: Disk,
+    path: PathBuf,
+    /// Taken when it is installed.
+    opened: Option<(Layer, File)>,
+}
+
+impl Drop for StagedFile {
+    fn drop(&mut self) {
+        if self.opened.take().is_some() {
+            let _the_next_start_removes_it = self.disk.remove_all(&self.path);
+        }
+    }
+}
+
 struct Mapped(Map);
 
 impl AsRef<[u8]> for Mapped {
@@ -55,16 +72,36 @@ impl LayerFiles {
 
     /// The layer is durable once the file, and then the directory, are synced.
     pub fn write(&self, header: &Header, pieces: &[Bytes]) -> Result<(Arc<Layer>, File)> {
+        let (layer, file) = self.write_at(&self.path(header.number), pieces)?;
+        layer.check_belongs_to(header).map(|()| (Arc::new(layer), file))
+    }
+
+    /// Writes a layer that may become that of block `number`.
+    pub fn stage(&self, number: BlockNumber, pieces: &[Bytes]) -> Result<StagedFile> {
+        let path = self.dir.join(format!("{number}.staged-{:x}", rand::random::<u64>()));
+        let opened = Some(self.write_at(&path, pieces)?);
+        Ok(StagedFile { number, disk: self.disk.clone(), path, opened })
+    }
+
+    /// [`LayerFiles::write`] for a layer that is written already.
+    pub fn install(&self, header: &Header, mut staged: StagedFile) -> Result<(Arc<Layer>, File)> {
+        let (layer, _) = staged.opened.as_ref().expect("a file is installed once");
+        layer.check_belongs_to(header)?;
+        self.disk.rename(&staged.path, &self.path(header.number))?;
+        let (layer, file) = staged.opened.take().expect("it was there just now");
+        Ok((Arc::new(layer), file))
+    }
+
+    fn write_at(&self, path: &Path, pieces: &[Bytes]) -> Result<(Layer, File)> {
         let write = || {
-            let file = self.disk.create(&self.path(header.number))?;
+            let file = self.disk.create(path)?;
             pieces.iter().try_fold(0, |offset, piece| {
                 file.write_at(piece, offset).map(|()| offset + piece.len() as u64)
             })?;
-            let layer = map(&file)?;
-            layer.check_belongs_to(header).map(|()| (Arc::new(layer), file))
+            Ok((map(&file)?, file))
         };
         // Half a layer would keep a full disk full.
-        write().inspect_err(|_| drop(self.remove(header.number)))
+        write().inspect_err(|_| drop(self.disk.remove_all(path)))
     }
 
     /// Makes a layer's file, in place of any other. A crash leaves one or the other.

@@ -18,6 +18,17 @@ use std::sync::Arc;
 /// quarter, since it takes memory until it is run.
 const MAX_SENT_CHANGES: u64 = 1 << 18;
 
+pub(super) fn boost<T: Clone + Send + Sync + 'static>(
+    share: Share,
+    job: impl Future<Output = T> + Send + 'static,
+) -> Background<T> {
+    let inner = Background::start(Some(share.clone()), job);
+    if std::env::var_os("PUB_AWAITED").is_none() {
+        return inner;
+    }
+    Background::start(Some(share), async move { inner.wait().await })
+}
+
 impl View {
     /// Publishes a view that is hashed and has these `trees`. On return every fork of this server
     /// can follow it. Gives the making of its layer, and the ends of the published segments, or
@@ -67,7 +78,12 @@ impl View {
         publication.ends.lock().clone_from(&ends);
         let mut copy = self.clone();
         copy.cursors.clone_from(&ends);
-        let job = Background::start(Some(share), copy.prove_published(trees.clone(), payloads));
+        let states = trees.clone();
+        let job = boost(share, async move {
+            let draft = copy.prove_published(&states, payloads).await?;
+            copy.stage(&draft, &states).await;
+            Ok(Arc::new(draft))
+        });
         let drafting = forest.drafts.add(Drafting { base, trees, job });
         publication.drafting.get_or_init(|| Arc::downgrade(&drafting));
         Some((drafting, ends))
@@ -75,12 +91,12 @@ impl View {
 
     /// [`View::prove`] with the very multiproofs that other servers get, if they get any.
     async fn prove_published(
-        self,
-        trees: Vec<TreeState>,
+        &self,
+        trees: &[TreeState],
         payloads: Vec<Background<Result<Bytes>>>,
-    ) -> Result<Arc<Draft>> {
+    ) -> Result<Draft> {
         if payloads.is_empty() {
-            return self.prove(&trees).await.map(Arc::new);
+            return self.clone().prove(trees).await;
         }
         let block = &self.block;
         let body = async |cursor: Cursor| {
@@ -94,6 +110,6 @@ impl View {
             Ok::<_, Error>(crate::adopt::tree_body(block, cursor, trees[tree.at()], old).await)
         };
         let bodies = try_join_all(self.cursors.iter().cloned().map(body)).await?;
-        Ok(Arc::new(Draft::new(bodies).await))
+        Ok(Draft::new(bodies).await)
     }
 }

@@ -10,6 +10,7 @@ use crate::layer::write::TreeBody;
 use crate::pace::Background;
 use crate::peers::{Link, PeerId, Request};
 use crate::trail::Cursor;
+use crate::view::View;
 use bytes::Bytes;
 use forkwood_trees::{Code, Error, Result, TreeId, TreeState};
 use futures::future::try_join_all;
@@ -24,14 +25,14 @@ const FAN_OUT: usize = 4;
 const RELAY_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Forest {
-    /// Proves and runs a publication whose base is `block`.
-    pub fn run_publication(&self, block: Arc<Block>, announcement: Announcement) -> Result<()> {
+    /// Proves and runs a publication whose base `view` is at.
+    pub fn run_publication(&self, view: View, announcement: Announcement) -> Result<()> {
         let publication = self.fetch_publication(announcement)?;
         publication.drafting.get_or_init(|| {
             let Announcement { base, trees, .. } = publication.announcement.clone();
             let (payloads, ends) = (publication.payloads.clone(), publication.ends.clone());
-            let run = run(block, trees.clone(), payloads, ends);
-            let job = Background::start(Some(publication.share.clone()), run);
+            let run = run(view, trees.clone(), payloads, ends);
+            let job = super::origin::boost(publication.share.clone(), run);
             Arc::downgrade(&self.drafts.add(Drafting { base, trees, job }))
         });
         Ok(())
@@ -92,11 +93,12 @@ async fn fetch(
 }
 
 async fn run(
-    block: Arc<Block>,
+    view: View,
     trees: Vec<TreeState>,
     payloads: Vec<Background<Result<Bytes>>>,
     ends: Arc<Mutex<Vec<Cursor>>>,
 ) -> Result<Arc<Draft>> {
+    let block = view.block.clone();
     let body = async |tree: TreeId| {
         let state = trees[tree.at()];
         if state == block.header.trees[tree.at()] {
@@ -109,6 +111,7 @@ async fn run(
         tracing::warn!(%error, base = %block.header.number, "a published block was not run");
     })?;
     let draft = Arc::new(Draft::new(bodies).await);
+    view.stage(&draft, &trees).await;
     block.forest.publications.runs.fetch_add(1, Relaxed);
     Ok(draft)
 }

@@ -6,14 +6,16 @@ use crate::block::Block;
 use crate::chain::Event;
 use crate::command::{Command, LayerSource, Proposal, Verdict};
 use crate::layer::Layer;
-use crate::layer::links::{self, ParentTree};
+use crate::layer::files::StagedFile;
+use crate::layer::links;
 use crate::layer::{digest::LayerDigest, write};
 use crate::pace::{self, Background};
+use crate::stage::link;
 use crate::view::{Steps, View, decode_steps};
 use bytes::Bytes;
 use forkwood_disk::File;
 use forkwood_trees::{BlockNumber, Code, Header, Result, TreeState};
-use futures::future::{FutureExt, try_join_all};
+use futures::FutureExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -28,8 +30,18 @@ pub(super) struct Prepared {
     job: Background<Result<Arc<Draft>>>,
 }
 
-/// A layer's body in pieces, and for each tree the positions of its groups.
-type Body = (Vec<Bytes>, Vec<Vec<u64>>);
+/// A new block's layer, on its way to its file.
+struct Incoming {
+    content: Content,
+    /// For each tree, those of the groups that it changes.
+    positions: Vec<Vec<u64>>,
+}
+
+enum Content {
+    /// The body, to which the links are then added.
+    Pieces(Vec<Bytes>),
+    Staged(Box<StagedFile>),
+}
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Durability {
@@ -79,9 +91,14 @@ impl Inner {
             self.wait_for_folding().await?;
             let parent = self.view(Some(header.parent))?;
             let linked = async {
-                let (pieces, positions) = self.body(&parent, header, proposal, peers).await?;
-                let links = link(&parent.block, header, positions.clone()).await?;
-                Ok((header.clone(), [pieces, links].concat(), positions))
+                let mut incoming = self.incoming(&parent, header, proposal, peers).await?;
+                if let Content::Pieces(pieces) = &mut incoming.content {
+                    let positions = incoming.positions.clone();
+                    pieces.extend(
+                        link(&parent.block, header.number, &header.trees, positions).await?,
+                    );
+                }
+                Ok((header.clone(), incoming))
             };
             let linked = linked.await.map_err(|error| self.forest.base.noting(error));
             *self.missing_layer.lock() = linked.as_ref().err().cloned();
@@ -91,8 +108,7 @@ impl Inner {
         // From here on nothing can be cancelled, and `writer` is held to the end.
         let inner = self.clone();
         let finish = pace::off_thread(move || {
-            let written = new_layer
-                .map(|(header, pieces, positions)| inner.write_layer(&header, &pieces, positions));
+            let written = new_layer.map(|(header, incoming)| inner.write_layer(&header, incoming));
             let (layer, file) = written.transpose()?.unzip();
             inner.ledger.add(event.clone(), stamp, file);
             if durability == Durability::BeforeVisible
@@ -110,15 +126,19 @@ impl Inner {
 
     /// Adopted from a local fork, or else pulled from a peer, or else hashed again. Whichever it
     /// is, the layer has the digest that its origin proved, or is proved here.
-    async fn body(
+    async fn incoming(
         &self,
         parent: &View,
         header: &Header,
         proposal: &Proposal,
         peers: &dyn LayerSource,
-    ) -> Result<Body> {
-        let assemble = |Draft { bodies, .. }: &Draft| {
-            (write::body(header, bodies), bodies.iter().map(|b| b.positions.clone()).collect())
+    ) -> Result<Incoming> {
+        let assemble = |draft: &Draft| {
+            let content = match draft.staged.lock().take_if(|file| file.number == header.number) {
+                Some(file) => Content::Staged(Box::new(file)),
+                None => Content::Pieces(write::body(header, &draft.bodies)),
+            };
+            Incoming { content, positions: draft.positions() }
         };
         if let Some(draft) = self.local_draft(proposal).await {
             self.blocks_adopted.fetch_add(1, Relaxed);
@@ -187,13 +207,12 @@ impl Inner {
         prepared.clone()
     }
 
-    fn write_layer(
-        &self,
-        header: &Header,
-        pieces: &[Bytes],
-        positions: Vec<Vec<u64>>,
-    ) -> Result<(NewLayer, File)> {
-        let (layer, file) = self.layer_files.write(header, pieces)?;
+    fn write_layer(&self, header: &Header, incoming: Incoming) -> Result<(NewLayer, File)> {
+        let Incoming { content, positions } = incoming;
+        let (layer, file) = match content {
+            Content::Pieces(pieces) => self.layer_files.write(header, &pieces)?,
+            Content::Staged(file) => self.layer_files.install(header, *file)?,
+        };
         let roots = layer.trees().map(|tree| layer.root(tree)).collect::<Result<_>>()?;
         self.forest.index_keys(std::slice::from_ref(&layer))?;
         // This cannot be undone, so it comes after all that can fail and leave the number unused.
@@ -233,7 +252,7 @@ fn check_pulled(
     parent: &Header,
     header: &Header,
     proved: LayerDigest,
-) -> Result<Body> {
+) -> Result<Incoming> {
     let layer = Layer::parse(bytes)?;
     layer.check_belongs_to(header)?;
     let follows = layer.trees().all(|tree| layer.added(tree).start == parent.trees[tree.at()].size);
@@ -242,24 +261,5 @@ fn check_pulled(
         return Err(Code::Corrupt.because(message));
     }
     let positions = layer.trees().map(|tree| layer.positions(tree)).collect::<Result<_>>()?;
-    Ok((vec![layer.body()], positions))
-}
-
-/// The links of a new layer, one piece for each tree.
-async fn link(
-    parent: &Arc<Block>,
-    header: &Header,
-    positions: Vec<Vec<u64>>,
-) -> Result<Vec<Bytes>> {
-    let link_tree = |(tree, positions): (forkwood_trees::TreeId, Vec<u64>)| {
-        let (parent, number, size) = (parent.clone(), header.number, header.trees[tree.at()].size);
-        pace::sized(16 * positions.len(), move || {
-            let shelf = parent.forest.shelf.load_full();
-            let children = |place| shelf.children(tree, place);
-            let kind = parent.hasher(tree).kind();
-            let parent = ParentTree { root: parent.root(tree), size: parent.size(tree), children };
-            links::link(number, tree, kind, size, positions, parent).map(Bytes::from)
-        })
-    };
-    try_join_all(parent.forest.trees().zip(positions).map(link_tree)).await
+    Ok(Incoming { content: Content::Pieces(vec![layer.body()]), positions })
 }

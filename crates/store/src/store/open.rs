@@ -197,7 +197,8 @@ impl Store {
         }
         let mut all_layers: Vec<_> = layers.values().cloned().collect();
         all_layers.sort_by_key(|layer| layer.number());
-        let forest = Arc::new(Forest::new(genesis, options, base, &all_layers)?);
+        let forest =
+            Arc::new(Forest::new(genesis, options, base, layer_files.clone(), &all_layers)?);
 
         let mut blocks = Blocks::default();
         for number in chain.readable().map(|header| header.number) {

@@ -82,7 +82,7 @@ impl Store {
                 let (mut tips, base) = (inner.tip.subscribe(), announcement.base);
                 let has_base = async { tips.wait_for(|tip| tip.number >= base).await.is_ok() };
                 if tokio::time::timeout(BASE_TIMEOUT, has_base).await.is_ok() {
-                    inner.forest.run_publication(inner.view(Some(base))?.block, announcement)?;
+                    inner.forest.run_publication(inner.view(Some(base))?, announcement)?;
                 }
                 Ok(encode(&()))
             }

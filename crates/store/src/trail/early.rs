@@ -1,5 +1,6 @@
 //! Hashing on an idle core before a fork asks, while its client is a round trip away.
 
+use super::lanes::Lanes;
 use super::points::{Hashed, NEAR};
 use super::{Cursor, Effect};
 use crate::block::Block;
@@ -42,7 +43,7 @@ impl Cursor {
         {
             let (cursor, block) = (self.clone(), block.clone());
             pace::spawn(async move {
-                if let Ok(Some(ahead)) = cursor.hash_ahead(&block).await {
+                if let Ok(Some(ahead)) = cursor.hash_ahead(&block, &Lanes::alone(&block)).await {
                     let _freed_unlocked =
                         std::mem::replace(&mut cursor.segment.hashes.lock().early, ahead.hashed);
                 }
@@ -53,7 +54,8 @@ impl Cursor {
     /// Where another write like the last would end, for the first fork to come this far.
     fn next_stop(&self) -> Option<Self> {
         let (segment, mut steps) = (&self.segment, self.strides.steady()?);
-        if !segment.is_followed()
+        if *super::NO_PREDICTOR
+            || !segment.is_followed()
             || segment.foreseen_from.load(Relaxed) >= self.count
             || segment.foreseen_from.fetch_max(self.count, Relaxed) >= self.count
             || pace::idle_cores() == 0

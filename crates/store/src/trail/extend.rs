@@ -159,7 +159,7 @@ impl Cursor {
         if first < self.count {
             let is_change = merged.first().is_some_and(|change| change.number == first);
             let step = merged.iter().find_map(Change::step).filter(|_| is_change);
-            // The merged segments may now be freed, so later forks are sent to their copy.
+            // The merged segments may now be freed, and then later forks are sent to their copy.
             let to_copy = Turnoff { count: first, step: step.unwrap_or(Item::EMPTY), ..turnoff };
             parent.offer(to_copy, &branch.segment, true);
         }

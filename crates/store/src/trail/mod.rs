@@ -13,6 +13,7 @@ mod check;
 mod early;
 mod extend;
 mod keys;
+mod lanes;
 mod log;
 mod node;
 mod overlay;
@@ -47,6 +48,12 @@ const PROVED_GROUP_BYTES: u64 = 1400;
 const PROVED_LEVEL_BYTES: u64 = 160;
 /// A new leaf's record, key and share of the nodes.
 const LAYER_LEAF_BYTES: u64 = 200;
+static NO_LANES: std::sync::LazyLock<bool> =
+    std::sync::LazyLock::new(|| std::env::var_os("NO_LANES").is_some());
+static NO_PREDICTOR: std::sync::LazyLock<bool> =
+    std::sync::LazyLock::new(|| std::env::var_os("NO_PREDICTOR").is_some());
+/// The reverted tries that a trail keeps for other forks, of at most [`points::NEAR`] changes each.
+const MAX_TRIES: usize = 4096;
 const MAX_ROOTED: usize = 1024;
 const MAX_LINGERING: usize = 8;
 /// Long enough for a slot's commit to arrive after the validators here have closed their forks.
@@ -74,6 +81,8 @@ struct Trie {
     rooted: VecDeque<Rooted>,
     /// Keeps the last few of those that several forks shared.
     lingering: VecDeque<(Instant, Cursor)>,
+    /// Keeps the ends of writes that a fork reverted while it was following others. Oldest first.
+    tries: VecDeque<(Instant, Cursor)>,
     published: Vec<Published>,
 }
 
@@ -114,6 +123,7 @@ impl Trie {
             start: Arc::new(start),
             rooted: VecDeque::new(),
             lingering: VecDeque::new(),
+            tries: VecDeque::new(),
             published: Vec::new(),
         }
     }
@@ -193,7 +203,11 @@ impl Trail {
     }
 
     pub fn sweep(&self) {
-        self.trie.lock().lingering.retain(|(since, _)| since.elapsed() < LINGER);
+        let mut trie = self.trie.lock();
+        trie.lingering.retain(|(since, _)| since.elapsed() < LINGER);
+        let old = trie.tries.partition_point(|(since, _)| since.elapsed() >= LINGER);
+        let _freed_unlocked: Vec<_> = trie.tries.drain(..old).collect();
+        drop(trie);
     }
 }
 
@@ -202,6 +216,24 @@ impl Cursor {
         let trail = &block.trails[tree.at()];
         let trie = trail.trie.lock();
         trail.cursor_on(trie.start.clone(), tree, block.size(tree))
+    }
+
+    /// Keeps what this cursor wrote after `saved`, where its fork is about to go back to, if other
+    /// forks are on that way. They are likely to try and revert the same.
+    pub fn leave_for_others(&self, saved: &Self, block: &Block) {
+        let is_own_try = !self.shares_segment_with(saved) && !self.segment.is_followed();
+        if is_own_try
+            && saved.segment.is_followed()
+            && self.count - saved.count <= points::NEAR
+            && block.forest.has_memory_to_spare()
+        {
+            let trail = &block.trails[self.tree.at()];
+            let mut trie = trail.trie.lock();
+            if trie.tries.len() < MAX_TRIES && !trail.has_discarded(self) {
+                self.segment.charge(self.bytes_made_since(saved));
+                trie.tries.push_back((Instant::now(), self.clone()));
+            }
+        }
     }
 
     /// Without the padding.

@@ -1,10 +1,11 @@
 //! Overlays: the hashes at one point of a trail, as a copy-on-write tree over the block.
 
+use super::lanes::Lanes;
 use super::node::Node;
 use super::points::Hashed;
 use super::segment::MANY_CHANGES;
 use crate::pace;
-use forkwood_trees::{Field, TreeHasher};
+use forkwood_trees::{Field, TreeHasher, TreeId};
 use std::sync::{OnceLock, Weak};
 
 /// A block's overlay takes about 10 ms to free, so it is cut this far below its top.
@@ -25,9 +26,19 @@ impl Overlay {
         Self { top: Some(top), level, count, root: OnceLock::new(), heir: OnceLock::new() }
     }
 
-    pub fn root(&self, hasher: &TreeHasher) -> Field {
-        let lift = || hasher.lift(self.top().hash_at(self.level), self.level, hasher.height());
-        *self.root.get_or_init(lift)
+    pub(super) async fn root(&self, hasher: &TreeHasher, tree: TreeId, lanes: &Lanes<'_>) -> Field {
+        if let Some(&root) = self.root.get() {
+            return root;
+        }
+        let mut node = self.top().hash_at(self.level);
+        for level in self.level..hasher.height() {
+            node = lanes.nodes(tree, level, &[[node, hasher.zero(level)]]).await[0];
+        }
+        *self.root.get_or_init(|| node)
+    }
+
+    pub(super) fn has_root(&self) -> bool {
+        self.root.get().is_some()
     }
 
     pub(super) fn top(&self) -> &Node {

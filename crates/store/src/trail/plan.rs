@@ -1,6 +1,7 @@
 //! The plan for hashing some subtrees: all that they need is gathered first, so that it can be read
 //! in batches and hashed a whole level at a time.
 
+use super::lanes::Lanes;
 use super::log::Change;
 use super::node::{HASH_BYTES, Head, NODE_BYTES, Node, fingerprint, meeting_level};
 use crate::block::{Block, PartialTree};
@@ -179,7 +180,12 @@ impl Plan {
     }
 
     /// The nodes of the `wanted` subtrees, and the bytes of all that were made.
-    pub async fn run(mut self, source: &Siblings, wanted: &[Planned]) -> Result<(Vec<Node>, u64)> {
+    pub async fn run(
+        mut self,
+        source: &Siblings,
+        lanes: &Lanes<'_>,
+        wanted: &[Planned],
+    ) -> Result<(Vec<Node>, u64)> {
         let (hasher, mut pace) = (source.block.hasher(source.tree), Pace::new());
         let (siblings, places) = &self.siblings;
         for (siblings, places) in
@@ -201,7 +207,7 @@ impl Plan {
                 pairs.clear();
                 pairs.extend(step.iter().map(|&[left, right, _]| [hash(left), hash(right)]));
                 let parents = step.iter().map(|[.., parent]| *parent);
-                put(&mut self.hashes, parents, hasher.nodes_above(level, &pairs));
+                put(&mut self.hashes, parents, lanes.nodes(source.tree, level, &pairs).await);
             }
         }
         let mut bytes = 0;

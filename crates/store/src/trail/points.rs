@@ -2,6 +2,7 @@
 //! all the forks there.
 
 use super::Cursor;
+use super::lanes::Lanes;
 use super::log::CHANGE_BYTES;
 use super::overlay::Overlay;
 use super::plan::Siblings;
@@ -21,6 +22,8 @@ use tokio::sync::OnceCell;
 
 /// Changes that take a few milliseconds to hash.
 pub(super) const NEAR: u32 = 768;
+/// Fewer changes are hashed again about as quickly as a point is made for them.
+const WORTH_KEEPING: u32 = 96;
 /// After this a fork hashes its own way, since the one ahead may be stuck on a disk or a holder.
 const AHEAD_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -81,12 +84,20 @@ impl Cursor {
 
     /// About what `earlier` keeps alive of old hashes, which this cursor has since replaced.
     pub fn bytes_replaced_since(&self, earlier: &Self, base_size: u64) -> u64 {
-        let (Some(new), Some(old)) = (&self.hashed, &earlier.hashed) else { return 0 };
-        let made_bytes = new.made_bytes.load(Relaxed).saturating_sub(old.made_bytes.load(Relaxed));
+        if earlier.hashed.is_none() {
+            return 0;
+        }
+        let made_bytes = self.bytes_made_since(earlier);
         let hash_bytes =
             |at: &Self| at.bytes(base_size) - u64::from(at.change_count()) * CHANGE_BYTES;
         let grown_bytes = hash_bytes(self).saturating_sub(hash_bytes(earlier));
         made_bytes.saturating_sub(grown_bytes).min(hash_bytes(earlier))
+    }
+
+    /// Of the nodes that were made for this cursor's hashes since those of `earlier`.
+    pub(super) fn bytes_made_since(&self, earlier: &Self) -> u64 {
+        let made = |at: &Self| at.hashed.as_ref().map_or(0, |it| it.made_bytes.load(Relaxed));
+        made(self).saturating_sub(made(earlier))
     }
 
     pub fn is_hashed(&self) -> bool {
@@ -94,6 +105,40 @@ impl Cursor {
     }
 
     pub async fn hash(&mut self, block: &Arc<Block>) -> Result<()> {
+        self.hash_in(block, &Lanes::alone(block)).await
+    }
+
+    /// The states of cursors of different trees, which are hashed side by side.
+    pub async fn states(cursors: &mut [Self], block: &Arc<Block>) -> Result<Vec<TreeState>> {
+        let lacks_root = |at: &&Self| at.count > 0 && !at.overlay().is_some_and(Overlay::has_root);
+        let lanes = Lanes::shared(
+            block,
+            if *crate::trail::NO_LANES { 0 } else { cursors.iter().filter(lacks_root).count() },
+        );
+        lanes.join(cursors.iter_mut().map(|cursor| cursor.state_in(block, &lanes))).await
+    }
+
+    /// Hashes this point cheaply from the one that `later`, which went on from here, has hashed.
+    /// Otherwise every try that starts here and is reverted would hash all that came before again.
+    pub async fn hash_back_from(&mut self, later: &Self, block: &Arc<Block>) {
+        let Some(donor) = &later.hashed else { return };
+        if donor.count <= self.count {
+            self.hashed = Some(donor.clone());
+            return;
+        }
+        self.hashed = self.hashed_before();
+        if self.count - self.hashed.as_ref().map_or(0, |point| point.count) >= WORTH_KEEPING {
+            let point = self.segment.hashes.lock().point(self.count);
+            let lanes = Lanes::alone(block);
+            let make = || self.make_overlay(block, &lanes, &point, Some(donor.clone())).boxed();
+            // The fork meets any error again when it asks for a hash.
+            if point.overlay.get_or_try_init(make).await.is_ok() {
+                self.hashed = Some(point);
+            }
+        }
+    }
+
+    async fn hash_in(&mut self, block: &Arc<Block>, lanes: &Lanes<'_>) -> Result<()> {
         if self.is_hashed() {
             return Ok(());
         }
@@ -102,8 +147,8 @@ impl Cursor {
         // Held from here, so that it keeps the failure of whoever is waited for.
         let point = self.segment.hashes.lock().point(self.count);
         // What lies ahead may need records that this fork does not.
-        let _donor = Box::pin(self.hash_ahead(block)).await;
-        self.hash_at(block, point, asked).await
+        let _donor = Box::pin(self.hash_ahead(block, lanes)).await;
+        self.hash_at(block, lanes, point, asked).await
     }
 
     /// Keeps the hashes here for as long as the segment, for the forks that will follow it.
@@ -123,7 +168,11 @@ impl Cursor {
 
     /// Forks that each hashed their own way past the last hashed point would hash the same leaves,
     /// in narrow batches. So one at a time does it, as far as the segment goes if that is near.
-    pub(super) async fn hash_ahead(&self, block: &Arc<Block>) -> Result<Option<Self>> {
+    pub(super) async fn hash_ahead(
+        &self,
+        block: &Arc<Block>,
+        lanes: &Lanes<'_>,
+    ) -> Result<Option<Self>> {
         let asked = Instant::now();
         while self.is_at_front() {
             let mut ahead = self.clone();
@@ -131,7 +180,7 @@ impl Cursor {
             match self.segment.advancing.take(ahead.count) {
                 Ok(_turn) => {
                     let point = ahead.segment.hashes.lock().point(ahead.count);
-                    return ahead.hash_at(block, point, asked).await.map(|()| Some(ahead));
+                    return ahead.hash_at(block, lanes, point, asked).await.map(|()| Some(ahead));
                 }
                 // Waiting for much more than its own work would let a bulk write stall this fork.
                 Err(other) if other.aim > self.count + NEAR => break,
@@ -148,6 +197,7 @@ impl Cursor {
     async fn hash_at(
         &mut self,
         block: &Arc<Block>,
+        lanes: &Lanes<'_>,
         point: Arc<Hashed>,
         asked: Instant,
     ) -> Result<()> {
@@ -155,7 +205,7 @@ impl Cursor {
             if let Some((_, error)) = point.failure.lock().clone().filter(|(at, _)| *at >= asked) {
                 return Err(error);
             }
-            let made = self.make_overlay(block, &point).boxed().await;
+            let made = self.make_overlay(block, lanes, &point, None).boxed().await;
             made.inspect_err(|error| *point.failure.lock() = Some((Instant::now(), error.clone())))
         };
         point.overlay.get_or_try_init(make).await?;
@@ -164,11 +214,16 @@ impl Cursor {
     }
 
     pub async fn state(&mut self, block: &Arc<Block>) -> Result<TreeState> {
-        self.hash(block).await?;
+        self.state_in(block, &Lanes::alone(block)).await
+    }
+
+    async fn state_in(&mut self, block: &Arc<Block>, lanes: &Lanes<'_>) -> Result<TreeState> {
+        self.hash_in(block, lanes).await?;
         let (Some(overlay), Some(point)) = (self.overlay(), &self.hashed) else {
             return Ok(block.header.trees[self.tree.at()]);
         };
-        let state = TreeState { root: overlay.root(block.hasher(self.tree)), size: self.size };
+        let root = overlay.root(block.hasher(self.tree), self.tree, lanes).await;
+        let state = TreeState { root, size: self.size };
         block.trails[self.tree.at()].note_root(self, point, state);
         Ok(state)
     }
@@ -176,9 +231,16 @@ impl Cursor {
     /// Hashes what changed since the nearest hashed point before this one. Subtrees that are the
     /// same at the nearest one after it are taken from there, so forks that stop at different
     /// points of one trail still hash each version of a node about once.
-    async fn make_overlay(&self, block: &Arc<Block>, point: &Arc<Hashed>) -> Result<Overlay> {
+    async fn make_overlay(
+        &self,
+        block: &Arc<Block>,
+        lanes: &Lanes<'_>,
+        point: &Arc<Hashed>,
+        after: Option<Arc<Hashed>>,
+    ) -> Result<Overlay> {
         let before = self.hashed_before();
-        let after = first_ready(self.segment.hashes.lock().points.range(self.count + 1..));
+        let after = after
+            .or_else(|| first_ready(self.segment.hashes.lock().points.range(self.count + 1..)));
         let from = before.as_ref().map_or(0, |point| point.count);
         let made_before_bytes = before.as_ref().map_or(0, |point| point.made_bytes.load(Relaxed));
         let changes = self.net_changes(from).await;
@@ -190,7 +252,7 @@ impl Cursor {
             Subtree { level, before: top(before), after: top(after), changes: 0..changes.len() };
         let proved = self.segment.proved.get().cloned();
         let siblings = Siblings { block: block.clone(), tree: self.tree, proved };
-        let (top, made_bytes) = rehash(siblings, self.count, whole, changes).await?;
+        let (top, made_bytes) = rehash(siblings, lanes, self.count, whole, changes).await?;
         point.made_bytes.store(made_before_bytes + made_bytes, Relaxed);
         if self.segment.is_followed() && block.forest.has_memory_to_spare() {
             self.segment.hashes.lock().kept.push(point.clone());

@@ -1,5 +1,6 @@
 //! Hashing changed leaves up to the top of a tree: in place, or cut into jobs for several cores.
 
+use super::lanes::Lanes;
 use super::log::Change;
 use super::node::Node;
 use super::plan::{Plan, Siblings, Subtree};
@@ -19,6 +20,7 @@ const SUBTREES_A_JOB: usize = 4;
 /// The node of `whole` after `count` changes and positions of padding, and the bytes of new nodes.
 pub(super) async fn rehash(
     siblings: Siblings,
+    lanes: &Lanes<'_>,
     count: u32,
     whole: Subtree,
     changes: Vec<Change>,
@@ -32,7 +34,7 @@ pub(super) async fn rehash(
     let job_weight = weight.div_ceil(pieces.max(1)).min(JOB_WEIGHT);
     let changes = Arc::new(changes);
     if weight <= job_weight {
-        let (mut nodes, bytes) = job(siblings, count, vec![whole], changes).await?;
+        let (mut nodes, bytes) = job(&siblings, lanes, count, &[whole], &changes).await?;
         return Ok((nodes.remove(0), bytes));
     }
 
@@ -49,26 +51,30 @@ pub(super) async fn rehash(
         }
         weighed += own;
     }
-    let start = |subtrees| job(siblings.clone(), count, subtrees, changes.clone());
+    let start = |subtrees: Vec<Subtree>| {
+        let (siblings, changes) = (siblings.clone(), changes.clone());
+        async move { job(&siblings, &Lanes::alone(&siblings.block), count, &subtrees, &changes).await }
+    };
     let done = pace::in_parallel(jobs.into_iter().map(start).collect()).await?;
 
     let bytes_below: u64 = done.iter().map(|(_, bytes)| bytes).sum();
     let nodes = done.into_iter().flat_map(|(nodes, _)| nodes);
     left_out.into_iter().zip(nodes).for_each(|((at, part), node)| plan.fill(at, part.level, node));
-    let (mut nodes, bytes) = plan.run(&siblings, &[top]).await?;
+    let (mut nodes, bytes) = plan.run(&siblings, lanes, &[top]).await?;
     Ok((nodes.remove(0), bytes + bytes_below))
 }
 
 async fn job(
-    siblings: Siblings,
+    siblings: &Siblings,
+    lanes: &Lanes<'_>,
     count: u32,
-    subtrees: Vec<Subtree>,
-    changes: Arc<Vec<Change>>,
+    subtrees: &[Subtree],
+    changes: &[Change],
 ) -> Result<(Vec<Node>, u64)> {
-    warm(&subtrees, &changes);
+    warm(subtrees, changes);
     let mut plan = Plan::new(count, 0);
-    let planned: Vec<_> = subtrees.iter().map(|subtree| plan.add(subtree, &changes)).collect();
-    plan.run(&siblings, &planned).await
+    let planned: Vec<_> = subtrees.iter().map(|subtree| plan.add(subtree, changes)).collect();
+    plan.run(siblings, lanes, &planned).await
 }
 
 /// Loads the nodes on and beside the changed paths, a step of each path at a time so that their

@@ -8,6 +8,7 @@ use crate::block::PartialTree;
 use crate::pace::{self, Pace, Turn};
 use forkwood_trees::Item;
 use parking_lot::{Mutex, RwLock};
+use smallvec::SmallVec;
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
@@ -17,6 +18,12 @@ pub(super) const MANY_CHANGES: u32 = 512;
 
 /// Changes appended under one hold of the lock.
 const CHANGES_PER_SLICE: usize = 128;
+
+/// A growing log now and then copies itself while it is locked, which stalls its readers in
+/// proportion. So it ends at this many changes, or at a multiple of those before it, and a fork
+/// that shares only the start of a huge write never reads the log that has most of it.
+const FIRST_CAPACITY: usize = 1 << 15;
+const CAPACITY_GROWTH: usize = 16;
 
 /// Names a branch among those of one segment.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -41,8 +48,9 @@ pub(super) struct Segment {
     pub proved: OnceLock<Arc<PartialTree>>,
     /// On a spread base, the paths of the leaves that it changes, for hashing and proving them.
     paths: Mutex<Vec<Retained>>,
-    /// A branch lives while a fork uses it.
-    branches: Mutex<HashMap<Turnoff, Weak<Segment>>>,
+    /// A branch lives while a fork uses it. Each may be followed by merged copies, which take its
+    /// place once it is freed.
+    branches: Mutex<HashMap<Turnoff, SmallVec<[Weak<Segment>; 1]>>>,
     /// For resolving one run of steps at the end. Its aim is where they start, and the first.
     pub extending: Turn<(u32, Item)>,
     /// For starting a branch, so that forks that all start the same one resolve it once.
@@ -105,25 +113,30 @@ impl Segment {
 
     /// Whether another step could be appended by a cursor at `count`.
     pub fn ends_at(&self, count: u32) -> bool {
-        self.parent.is_some() && !self.is_published && self.log.read().end() == count
+        let log = self.log.read();
+        let has_room =
+            log.changes.len() < FIRST_CAPACITY.max(CAPACITY_GROWTH * self.first as usize);
+        self.parent.is_some() && !self.is_published && has_room && log.end() == count
     }
 
     pub fn branch(&self, turnoff: Turnoff) -> Option<Arc<Self>> {
-        self.branches.lock().get(&turnoff)?.upgrade()
+        self.branches.lock().get(&turnoff)?.iter().find_map(Weak::upgrade)
     }
 
-    /// Offers `branch` to other forks. Returns false if a live one is there and must stay.
-    pub fn offer(&self, turnoff: Turnoff, branch: &Arc<Self>, replace: bool) -> bool {
+    /// Offers `branch` to other forks. Returns false if a live one is there, unless `is_copy`.
+    pub fn offer(&self, turnoff: Turnoff, branch: &Arc<Self>, is_copy: bool) -> bool {
+        let is_live = |branch: &Weak<Self>| branch.strong_count() > 0;
         let mut branches = self.branches.lock();
         if branches.len() == branches.capacity() {
-            branches.retain(|_, branch| branch.strong_count() > 0);
+            branches.retain(|_, same| same.iter().any(is_live));
         }
-        let slot = branches.entry(turnoff).or_default();
-        let free = replace || slot.strong_count() == 0;
-        if free {
-            *slot = Arc::downgrade(branch);
+        let same = branches.entry(turnoff).or_default();
+        same.retain(|branch| is_live(branch));
+        let is_taken = is_copy || same.is_empty();
+        if is_taken {
+            same.push(Arc::downgrade(branch));
         }
-        free
+        is_taken
     }
 
     /// Whether a fork has found its steps already here.

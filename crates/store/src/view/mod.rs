@@ -16,8 +16,7 @@ use crate::block::Block;
 use crate::chain::Chain;
 use crate::pace::Share;
 use crate::trail::Cursor;
-use forkwood_trees::{Answer, Code, Read, Result, TreeId, TreeSpec, TreeState};
-use futures::future::try_join_all;
+use forkwood_trees::{Answer, BlockNumber, Code, Read, Result, TreeId, TreeSpec, TreeState};
 use parking_lot::RwLock;
 use std::sync::Arc;
 use tree::Tree;
@@ -48,9 +47,14 @@ impl View {
     }
 
     pub async fn roots(&mut self) -> Result<Vec<TreeState>> {
-        let states = self.cursors.iter_mut().map(|cursor| cursor.state(&self.block));
-        let states = try_join_all(states).await;
+        let states = Cursor::states(&mut self.cursors, &self.block).await;
         self.block.if_still_valid(states)
+    }
+
+    /// The number that a commit on this view's block would get just now.
+    pub fn next_number_if_tip(&self) -> Option<BlockNumber> {
+        let chain = self.chain.read().summary();
+        (chain.tip.number == self.block.header.number).then_some(chain.next_number)
     }
 
     /// Why this view may no longer be read, if that is so.

@@ -157,3 +157,28 @@ async fn readers_share_with_each_other_and_a_committer_leaves_no_trace_in_their_
     assert!(shares(&world, Owner::Reader, &write).await);
     assert!(!shares(&world, committer("builder"), &write).await);
 }
+
+fn staged_files(world: &World) -> usize {
+    let names = std::fs::read_dir(world.dir.path().join("layers")).unwrap();
+    names.filter(|name| name.as_ref().unwrap().path().extension().is_some()).count()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_staged_layer_becomes_its_block_s_or_is_removed() {
+    let mut world = World::new(&Genesis::default(), 4);
+    for (round, is_number_taken) in [(1, false), (2, true)] {
+        let [mut winner, mut loser] = ["a", "b"].map(|name| fork_of(&world, committer(name)));
+        winner.run(&[nullifiers(100 * round..100 * round + 50), Op::Publish]).await;
+        loser.run(&[nullifiers(1000..1050), Op::Publish]).await;
+        eventually("both are staged", async || staged_files(&world) == 2).await;
+        if is_number_taken {
+            let base = world.tip();
+            assert!(world.commit(&mut world.fork_tip()).await);
+            world.rewind(world.tip(), base).await;
+        }
+        assert!(world.commit(&mut winner).await);
+        eventually("none is left", async || staged_files(&world) == 0).await;
+        world.restart();
+        world.read_all_blocks().await;
+    }
+}

@@ -4,7 +4,8 @@ use crate::draw::Draw;
 use crate::naive::{Expected, State};
 use crate::seeds;
 use crate::world::{Pair, World, agree};
-use forkwood_trees::{Genesis, Item, Op, Read, TreeId, WitnessKind, Write};
+use forkwood_store::Fork;
+use forkwood_trees::{Field, Genesis, Item, Op, Read, TreeId, WitnessKind, Write};
 
 const FORKS: usize = 24;
 
@@ -147,4 +148,48 @@ async fn so_do_forks_that_cut_and_leave_each_other_in_the_middle_of_padding() {
     for seed in seeds(9..12) {
         slots(seed, true).await;
     }
+}
+
+fn nullifiers(keys: std::ops::Range<u64>) -> Op {
+    Write::default().with(TreeId::NULLIFIERS, keys.map(Field::from_noise)).into()
+}
+
+#[tokio::test]
+async fn forks_that_revert_the_same_writes_still_end_on_one_trail() {
+    let world = World::new(&Genesis::default(), 1);
+    let mut forks = Vec::new();
+    for _ in 0..4 {
+        let mut pair = world.fork_tip();
+        for tx in 1..300 {
+            let end = if tx % 7 == 0 { Op::Revert } else { Op::Keep };
+            pair.run(&[Op::Checkpoint, nullifiers(2 * tx..2 * tx + 2), end]).await;
+        }
+        pair.run(&[Read::Roots.into()]).await;
+        forks.push(pair.fork);
+    }
+    assert!(forks.iter().all(|fork| fork.holdings() == forks[0].holdings()));
+}
+
+#[tokio::test]
+async fn tries_that_are_hashed_and_reverted_leave_the_right_hashes_behind() {
+    let (world, mut draw) = (World::new(&Genesis::default(), 1), Draw::new(1));
+    let mut pair = world.fork_tip();
+    for round in 1..4 {
+        pair.run(&[nullifiers(1000 * round..1000 * round + 200)]).await;
+        for _ in 0..3 {
+            let tried = draw.write(&pair.state, 8).into();
+            pair.run(&[Op::Checkpoint, tried, Read::Roots.into(), Op::Revert]).await;
+        }
+        pair.read_all().await;
+    }
+}
+
+#[tokio::test]
+async fn a_fork_that_shares_the_start_of_a_huge_write_keeps_little_of_it_alive() {
+    let world = World::new(&Genesis::default(), 1);
+    let [mut huge, mut small] = [0, 1].map(|_| world.fork_tip().fork);
+    huge.run_one(nullifiers(1..100_000)).await.unwrap();
+    small.run_one(nullifiers(1..3)).await.unwrap();
+    let held = |fork: &Fork| fork.holdings().iter().map(|holding| holding.bytes).sum::<u64>();
+    assert!(4 * held(&small) < held(&huge), "{} of {}", held(&small), held(&huge));
 }

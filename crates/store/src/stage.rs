@@ -1,0 +1,61 @@
+//! Staging: linking and writing a published block's layer before its commit, which then only
+//! renames the file. The block's number is a guess, and a wrong one only wastes the file.
+
+use crate::adopt::Draft;
+use crate::block::Block;
+use crate::layer::files::StagedFile;
+use crate::layer::links::{self, ParentTree};
+use crate::layer::write;
+use crate::pace;
+use crate::view::View;
+use bytes::Bytes;
+use forkwood_trees::{BlockNumber, Result, TreeId, TreeState};
+use futures::future::try_join_all;
+use std::sync::Arc;
+
+impl View {
+    /// Stages `draft`, which leads from this view's block to `trees`, if that block is the tip.
+    pub async fn stage(&self, draft: &Draft, trees: &[TreeState]) {
+        if std::env::var_os("NO_STAGE").is_some() {
+            return;
+        }
+        let Some(number) = self.next_number_if_tip() else { return };
+        match stage(&self.block, number, draft, trees).await {
+            Ok(file) => *draft.staged.lock() = Some(file),
+            // The commit will meet the same error, or do without the file.
+            Err(error) => tracing::debug!(%error, "a published block's layer was not staged"),
+        }
+    }
+}
+
+async fn stage(
+    parent: &Arc<Block>,
+    number: BlockNumber,
+    draft: &Draft,
+    trees: &[TreeState],
+) -> Result<StagedFile> {
+    let mut pieces = write::body_of(number, parent.header.number, &draft.bodies);
+    pieces.extend(parent.if_still_valid(link(parent, number, trees, draft.positions()).await)?);
+    let files = parent.forest.layer_files.clone();
+    pace::off_thread(move || files.stage(number, &pieces)).await
+}
+
+/// The links of a new layer that changes the groups at `positions`, one piece for each tree.
+pub(crate) async fn link(
+    parent: &Arc<Block>,
+    number: BlockNumber,
+    trees: &[TreeState],
+    positions: Vec<Vec<u64>>,
+) -> Result<Vec<Bytes>> {
+    let link_tree = |(tree, positions): (TreeId, Vec<u64>)| {
+        let (parent, size) = (parent.clone(), trees[tree.at()].size);
+        pace::sized(16 * positions.len(), move || {
+            let shelf = parent.forest.shelf.load_full();
+            let children = |place| shelf.children(tree, place);
+            let kind = parent.hasher(tree).kind();
+            let parent = ParentTree { root: parent.root(tree), size: parent.size(tree), children };
+            links::link(number, tree, kind, size, positions, parent).map(Bytes::from)
+        })
+    };
+    try_join_all(parent.forest.trees().zip(positions).map(link_tree)).await
+}
