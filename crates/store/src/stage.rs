@@ -16,9 +16,6 @@ use std::sync::Arc;
 impl View {
     /// Stages `draft`, which leads from this view's block to `trees`, if that block is the tip.
     pub async fn stage(&self, draft: &Draft, trees: &[TreeState]) {
-        if std::env::var_os("NO_STAGE").is_some() {
-            return;
-        }
         let Some(number) = self.next_number_if_tip() else { return };
         match stage(&self.block, number, draft, trees).await {
             Ok(file) => *draft.staged.lock() = Some(file),

@@ -18,17 +18,6 @@ use std::sync::Arc;
 /// quarter, since it takes memory until it is run.
 const MAX_SENT_CHANGES: u64 = 1 << 18;
 
-pub(super) fn boost<T: Clone + Send + Sync + 'static>(
-    share: Share,
-    job: impl Future<Output = T> + Send + 'static,
-) -> Background<T> {
-    let inner = Background::start(Some(share.clone()), job);
-    if std::env::var_os("PUB_AWAITED").is_none() {
-        return inner;
-    }
-    Background::start(Some(share), async move { inner.wait().await })
-}
-
 impl View {
     /// Publishes a view that is hashed and has these `trees`. On return every fork of this server
     /// can follow it. Gives the making of its layer, and the ends of the published segments, or
@@ -79,7 +68,7 @@ impl View {
         let mut copy = self.clone();
         copy.cursors.clone_from(&ends);
         let states = trees.clone();
-        let job = boost(share, async move {
+        let job = Background::start(Some(share), async move {
             let draft = copy.prove_published(&states, payloads).await?;
             copy.stage(&draft, &states).await;
             Ok(Arc::new(draft))

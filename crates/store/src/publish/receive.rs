@@ -32,7 +32,7 @@ impl Forest {
             let Announcement { base, trees, .. } = publication.announcement.clone();
             let (payloads, ends) = (publication.payloads.clone(), publication.ends.clone());
             let run = run(view, trees.clone(), payloads, ends);
-            let job = super::origin::boost(publication.share.clone(), run);
+            let job = Background::start(Some(publication.share.clone()), run);
             Arc::downgrade(&self.drafts.add(Drafting { base, trees, job }))
         });
         Ok(())

@@ -54,8 +54,7 @@ impl Cursor {
     /// Where another write like the last would end, for the first fork to come this far.
     fn next_stop(&self) -> Option<Self> {
         let (segment, mut steps) = (&self.segment, self.strides.steady()?);
-        if *super::NO_PREDICTOR
-            || !segment.is_followed()
+        if !segment.is_followed()
             || segment.foreseen_from.load(Relaxed) >= self.count
             || segment.foreseen_from.fetch_max(self.count, Relaxed) >= self.count
             || pace::idle_cores() == 0

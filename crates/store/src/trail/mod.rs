@@ -48,10 +48,6 @@ const PROVED_GROUP_BYTES: u64 = 1400;
 const PROVED_LEVEL_BYTES: u64 = 160;
 /// A new leaf's record, key and share of the nodes.
 const LAYER_LEAF_BYTES: u64 = 200;
-static NO_LANES: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("NO_LANES").is_some());
-static NO_PREDICTOR: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("NO_PREDICTOR").is_some());
 /// The reverted tries that a trail keeps for other forks, of at most [`points::NEAR`] changes each.
 const MAX_TRIES: usize = 4096;
 const MAX_ROOTED: usize = 1024;

@@ -111,10 +111,7 @@ impl Cursor {
     /// The states of cursors of different trees, which are hashed side by side.
     pub async fn states(cursors: &mut [Self], block: &Arc<Block>) -> Result<Vec<TreeState>> {
         let lacks_root = |at: &&Self| at.count > 0 && !at.overlay().is_some_and(Overlay::has_root);
-        let lanes = Lanes::shared(
-            block,
-            if *crate::trail::NO_LANES { 0 } else { cursors.iter().filter(lacks_root).count() },
-        );
+        let lanes = Lanes::shared(block, cursors.iter().filter(lacks_root).count());
         lanes.join(cursors.iter_mut().map(|cursor| cursor.state_in(block, &lanes))).await
     }
 
