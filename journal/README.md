@@ -24,6 +24,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [replica-self-checks](replica-self-checks.md) | How a replica finds that it has diverged, is damaged, is full or cannot be called |
 | | [following-the-chain](following-the-chain.md) | How an indexer learns what happened, and what each block changed |
 | | [state-copy](state-copy.md) | How to copy a state from a peer that keeps folding |
+| | [proved-pieces](proved-pieces.md) | How repairs and copies trust no donor and destroy nothing, and how a state grows |
 | | [spread-base](spread-base.md) | How several servers share one copy of the base |
 | | [all-keys](all-keys.md), [one-round](one-round.md) | How a request waits for the holders once and not twice |
 | | [lazy-layers](lazy-layers.md) | How a new follower serves before it has the layers |

@@ -1,5 +1,7 @@
 # Copying a state from a peer that keeps folding
 
+The layers are still copied as below. The base now comes in [proved pieces](proved-pieces.md), which also replaced the repair of single records.
+
 ## Problem
 
 The base has one version and is overwritten in place. A copy of 165 GB takes far longer than a block, and must not hold up the

@@ -1,0 +1,1 @@
+# Repairing and copying in proved pieces
