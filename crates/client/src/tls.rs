@@ -1,6 +1,6 @@
 //! The files of one mutual-TLS identity, as rustls settings for either end.
 
-use crate::in_file;
+use crate::{Reloading, in_file};
 use forkwood_trees::Result;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -8,10 +8,15 @@ use std::{
     sync::Arc,
 };
 use tokio_rustls::rustls::{
-    self, RootCertStore,
+    self, DigitallySignedStruct, RootCertStore, SignatureScheme,
+    client::{
+        ResolvesClientCert, WebPkiServerVerifier,
+        danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
+    },
     crypto::{CryptoProvider, ring},
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
     server::WebPkiClientVerifier,
+    sign::CertifiedKey,
 };
 
 /// PEM files.
@@ -32,12 +37,21 @@ impl TlsFiles {
         Self { ca: dir.join(self.ca), cert: dir.join(self.cert), key: dir.join(self.key) }
     }
 
+    pub fn paths(&self) -> Vec<PathBuf> {
+        vec![self.ca.clone(), self.cert.clone(), self.key.clone()]
+    }
+
+    /// Each handshake uses the files as they then are, so they can be renewed while it is in use.
     pub fn for_client(&self) -> Result<rustls::ClientConfig> {
-        let (roots, chain, key) = (self.roots()?, certificates(&self.cert)?, self.private_key()?);
+        let files = self.clone();
+        let caller = Arc::new(Caller(Reloading::new(self.paths(), move || files.load_caller())?));
         let mut config = rustls::ClientConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&rustls::version::TLS13])
-            .and_then(|b| b.with_root_certificates(roots).with_client_auth_cert(chain, key))
-            .map_err(in_file(&self.cert))?;
+            .map_err(in_file(&self.cert))?
+            // It only passes each check on to the standard verifier.
+            .dangerous()
+            .with_custom_certificate_verifier(caller.clone())
+            .with_client_cert_resolver(caller);
         config.resumption = rustls::client::Resumption::disabled();
         config.alpn_protocols = vec![b"h2".into()];
         Ok(config)
@@ -57,6 +71,17 @@ impl TlsFiles {
         Ok(config)
     }
 
+    fn load_caller(&self) -> Result<Loaded> {
+        let servers =
+            WebPkiServerVerifier::builder_with_provider(self.roots()?, provider()).build();
+        let own =
+            CertifiedKey::from_der(certificates(&self.cert)?, self.private_key()?, &provider());
+        Ok(Loaded {
+            servers: servers.map_err(in_file(&self.ca))?,
+            own: Arc::new(own.map_err(in_file(&self.cert))?),
+        })
+    }
+
     fn roots(&self) -> Result<Arc<RootCertStore>> {
         let mut roots = RootCertStore::empty();
         for certificate in certificates(&self.ca)? {
@@ -67,6 +92,65 @@ impl TlsFiles {
 
     fn private_key(&self) -> Result<PrivateKeyDer<'static>> {
         PrivateKeyDer::from_pem_file(&self.key).map_err(in_file(&self.key))
+    }
+}
+
+/// The calling end's part in a handshake.
+struct Caller(Reloading<Loaded>);
+
+struct Loaded {
+    servers: Arc<WebPkiServerVerifier>,
+    own: Arc<CertifiedKey>,
+}
+
+impl std::fmt::Debug for Caller {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("Caller")
+    }
+}
+
+impl ResolvesClientCert for Caller {
+    fn resolve(&self, _: &[&[u8]], _: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
+        Some(self.0.current().own.clone())
+    }
+
+    fn has_certs(&self) -> bool {
+        true
+    }
+}
+
+impl ServerCertVerifier for Caller {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer,
+        intermediates: &[CertificateDer],
+        name: &ServerName,
+        ocsp: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        self.0.current().servers.verify_server_cert(certificate, intermediates, name, ocsp, now)
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.0.current().servers.verify_tls12_signature(message, certificate, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.0.current().servers.verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.current().servers.supported_verify_schemes()
     }
 }
 

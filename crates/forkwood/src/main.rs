@@ -18,7 +18,7 @@ use std::process::ExitCode;
 
 /// A replicated database of Merkle state trees that many clients fork, change and commit at once
 #[derive(Parser)]
-#[command(name = "forkwood", version)]
+#[command(name = "forkwood", version = env!("FORKWOOD_VERSION"))]
 struct CommandLine {
     #[command(subcommand)]
     command: commands::Command,

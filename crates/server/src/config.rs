@@ -47,6 +47,9 @@ pub struct ServerConfig {
     /// Identities whose certificates this server refuses, such as those of removed servers.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub revoked: BTreeSet<Revoked>,
+    /// The file whose `revoked` list the server follows while it runs, in place of the one above.
+    #[serde(skip)]
+    pub followed_file: Option<PathBuf>,
     /// Without it the server holds the whole base.
     pub spread: Option<Spread>,
     #[serde(default)]
@@ -116,6 +119,7 @@ impl ServerConfig {
             dial: BTreeMap::new(),
             tls: None,
             revoked: BTreeSet::new(),
+            followed_file: None,
             spread: None,
             limits: Limits::default(),
             disk: Disk::default(),

@@ -181,7 +181,7 @@ impl Layout {
         self.write_client(&self.dir, "admin", Access::Admin, DEFAULT_DAYS)
     }
 
-    fn authority(&self) -> Result<Authority> {
+    pub fn authority(&self) -> Result<Authority> {
         Ok(Authority::open(&self.dir.join("authority"))?)
     }
 

@@ -5,7 +5,7 @@ use crate::{
     admission::{Holder, Use},
     calls::Router,
     cork::Corked,
-    credentials::{Access, Gate, Identity},
+    credentials::{Access, Gate, Identity, Pass},
     intake::{Intake, RESET_STREAM_LIFE, RESET_STREAMS},
     node::{Caller, Node},
     writes::Audience,
@@ -22,7 +22,7 @@ use std::{
     net::SocketAddr,
     sync::Arc,
     task::{Poll, ready},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 use tokio::{
     io::{AsyncBufReadExt, BufReader, Interest},
@@ -44,8 +44,6 @@ const SMALL_FRAMES_BYTES: usize = 16 << 20;
 /// What TLS may hold for a client that does not read.
 const TLS_BUFFER_BYTES: usize = 32 << 10;
 
-/// For this long after a certificate's end, calls can finish and new ones are told why they fail.
-const EXPIRY_GRACE: Duration = Duration::from_secs(5);
 /// A connection is pinged this often, and closed if the answer takes as long.
 const PING_PERIOD: Duration = Duration::from_secs(60);
 
@@ -142,11 +140,11 @@ async fn admit(router: Arc<Router>, tls: Option<Arc<Gate>>, tcp: TcpStream) -> R
     let Some(tls) = tls else {
         return admit_client(router, Identity::local(), None, Box::new(tcp));
     };
-    let (identity, mut socket) = tls.admit(tcp).await?;
-    let expiry = tls.expiry(&identity);
+    let (identity, pass, mut socket) = tls.admit(tcp).await?;
+    let pass = Some(pass);
     if !identity.roles.contains(&Access::Peer) {
         socket.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES));
-        return admit_client(router, identity, expiry, Box::new(socket));
+        return admit_client(router, identity, pass, Box::new(socket));
     }
     // On the replica's runtime, so that heartbeats never wait behind forks.
     let runtime = node.replica.runtime();
@@ -155,7 +153,7 @@ async fn admit(router: Arc<Router>, tls: Option<Arc<Gate>>, tcp: TcpStream) -> R
     drop(moved);
     let connection = node.admission.account(&identity).trusted_holder();
     let caller = caller(&node, identity, connection);
-    let conversation = converse(router, caller, expiry, Box::new(socket), PEER_STREAM_WINDOW_BYTES);
+    let conversation = converse(router, caller, pass, Box::new(socket), PEER_STREAM_WINDOW_BYTES);
     node.spawn_on(runtime, conversation);
     Ok(())
 }
@@ -163,14 +161,14 @@ async fn admit(router: Arc<Router>, tls: Option<Arc<Gate>>, tcp: TcpStream) -> R
 fn admit_client(
     router: Arc<Router>,
     who: Identity,
-    expiry: Option<SystemTime>,
+    pass: Option<Pass>,
     socket: Box<dyn Socket>,
 ) -> Result<(), Failure> {
     let node = router.node.clone();
     let seat = node.admission.account(&who).admit(Use::Connection)?;
     let caller = caller(&node, who, seat.holder().clone());
     node.spawn(async move {
-        converse(router, caller, expiry, socket, wire::STREAM_WINDOW_BYTES).await;
+        converse(router, caller, pass, socket, wire::STREAM_WINDOW_BYTES).await;
         drop(seat);
     });
     Ok(())
@@ -191,7 +189,7 @@ fn caller(node: &Node, identity: Identity, connection: Arc<Holder>) -> Caller {
 async fn converse(
     router: Arc<Router>,
     caller: Caller,
-    expiry: Option<SystemTime>,
+    pass: Option<Pass>,
     socket: Box<dyn Socket>,
     window_bytes: u32,
 ) {
@@ -239,7 +237,7 @@ async fn converse(
     let ended = tokio::select! {
         biased;
         ended = conversation => ended,
-        () = until_expired(expiry) => Err("a certificate has expired".into()),
+        void = until_void(pass) => Err(void),
         evicted = caller.connection.until_evicted() => Err(evicted.into()),
     };
     if let Err(error) = ended {
@@ -247,13 +245,11 @@ async fn converse(
     }
 }
 
-/// A call that never ends would otherwise outlast its certificate.
-async fn until_expired(expiry: Option<SystemTime>) {
-    // Timers follow neither a clock that is set nor a machine that is suspended.
-    while expiry.is_none_or(|expiry| SystemTime::now() <= expiry) {
-        sleep(EXPIRY_GRACE).await;
+async fn until_void(pass: Option<Pass>) -> Failure {
+    match pass {
+        Some(pass) => pass.until_void().await.into(),
+        None => std::future::pending().await,
     }
-    sleep(EXPIRY_GRACE).await;
 }
 
 /// Returns once the other end has gone deaf. Its forks stay, for as long as their leases.

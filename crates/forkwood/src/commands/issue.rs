@@ -1,4 +1,4 @@
-//! `forkwood issue`: the config and certificate of a client, or of a server that is to join.
+//! `forkwood issue`: the config and certificate of a client, or of a server that is to join, and renewals.
 
 use super::init::{Address, listen_where_reachable};
 use crate::{arguments::HoldingArgs, output};
@@ -39,6 +39,17 @@ pub enum Command {
         #[arg(long)]
         dir: PathBuf,
     },
+    /// Renew a server's or a client's certificate in place, with the same key
+    Renewal {
+        #[arg(value_name = "CERTIFICATE.PEM")]
+        certificate: PathBuf,
+        /// The directory that `init` or `cluster up` wrote
+        #[arg(long)]
+        dir: PathBuf,
+        /// How long the certificate lasts
+        #[arg(long, default_value_t = DEFAULT_DAYS)]
+        days: u32,
+    },
 }
 
 impl Command {
@@ -63,6 +74,13 @@ impl Command {
                     output::line(format_args!("Then: forkwood admin add-voter {id} {address}"))?;
                 }
                 Ok(())
+            }
+            Self::Renewal { certificate, dir, days } => {
+                let name = Layout::new(&dir)?.authority()?.renew(&certificate, days)?.name;
+                output::line(format_args!(
+                    "Renewed {}. Put it in place of {name}'s own copy: a server needs no restart.",
+                    certificate.display()
+                ))
             }
         }
     }

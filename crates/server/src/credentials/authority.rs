@@ -1,19 +1,23 @@
 //! A small certificate authority, for clusters that do not bring their own.
 
-use super::Access;
+use super::{Access, Identity};
 use forkwood_client::{TlsFiles, in_file};
+use forkwood_disk::Disk;
 use forkwood_trees::{Code, Result};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose,
+    Issuer, KeyPair, KeyUsagePurpose, SubjectPublicKeyInfo,
 };
 use std::{
     fs::{self, OpenOptions},
     io::Write,
+    net::IpAddr,
     os::unix::fs::OpenOptionsExt,
     path::Path,
     time::{Duration, SystemTime},
 };
+use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
+use x509_parser::extensions::GeneralName;
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -66,14 +70,7 @@ impl Authority {
                 format!("name {name:?} must be 1 to 64 of A-Z a-z 0-9 - _ . @, and not \"ca\"");
             return Err(Code::InvalidArgument.because(why));
         }
-        let mut params = params(name, hosts, days)?;
-        params.distinguished_name.push(DnType::OrganizationalUnitName, role.name());
-        params.use_authority_key_identifier_extension = true;
-        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-        if role == Access::Peer {
-            params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
-        }
+        let params = holder_params(name, role, hosts, days)?;
         let key = new_key().map_err(in_file(dir))?;
         let certificate = params.signed_by(&key, &self.issuer).map_err(in_file(dir))?;
 
@@ -91,11 +88,63 @@ impl Authority {
         }
         Ok(files)
     }
+
+    /// Replaces a certificate that this authority issued by one with the same key, name, role and
+    /// hosts. Only that one file changes, so a process that is using it never sees half a pair.
+    pub fn renew(&self, cert: &Path, days: u32) -> Result<Identity> {
+        let old = CertificateDer::from_pem_file(cert).map_err(in_file(cert))?;
+        let own = CertificateDer::from_pem_slice(self.certificate_pem.as_bytes());
+        let own = own.map_err(in_file(cert))?;
+        let parse = |der| x509_parser::parse_x509_certificate(der).map_err(in_file(cert));
+        let ((_, parsed), (_, authority)) = (parse(&old)?, parse(&own)?);
+        let is_own = parsed.verify_signature(Some(authority.public_key())).is_ok();
+        let identity = Identity::from_certificate(&old);
+        let (true, [role]) = (is_own, &identity.roles[..]) else {
+            return Err(in_file(cert)("this authority did not issue it to a server or client"));
+        };
+        let names = parsed.subject_alternative_name().map_err(in_file(cert))?;
+        let hosts: Vec<_> =
+            names.iter().flat_map(|it| &it.value.general_names).filter_map(host).collect();
+        let key = SubjectPublicKeyInfo::from_der(parsed.public_key().raw).map_err(in_file(cert))?;
+        let new = holder_params(&identity.name, *role, &hosts, days)?.signed_by(&key, &self.issuer);
+        Disk::default()
+            .write_atomic(cert, new.map_err(in_file(cert))?.pem().as_bytes())
+            .map_err(in_file(cert))?;
+        Ok(identity)
+    }
+}
+
+fn host(name: &GeneralName) -> Option<String> {
+    match *name {
+        GeneralName::DNSName(name) => Some(name.into()),
+        GeneralName::IPAddress(bytes) => {
+            let v4 = <[u8; 4]>::try_from(bytes).map(IpAddr::from);
+            Some(v4.or(<[u8; 16]>::try_from(bytes).map(IpAddr::from)).ok()?.to_string())
+        }
+        _ => None,
+    }
 }
 
 /// P-256, because handshakes with the default, P-384, showed in the time of a slot.
 fn new_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
+
+fn holder_params(
+    name: &str,
+    role: Access,
+    hosts: &[String],
+    days: u32,
+) -> Result<CertificateParams> {
+    let mut params = params(name, hosts, days)?;
+    params.distinguished_name.push(DnType::OrganizationalUnitName, role.name());
+    params.use_authority_key_identifier_extension = true;
+    params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+    if role == Access::Peer {
+        params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+    }
+    Ok(params)
 }
 
 fn params(name: &str, hosts: &[String], days: u32) -> Result<CertificateParams> {

@@ -2,44 +2,97 @@
 
 use super::{Identity, Revoked};
 use crate::ServerConfig;
-use forkwood_client::{in_file, wire::Socket};
+use forkwood_client::{Reloading, in_file, wire::Socket};
 use forkwood_trees::Result;
-use std::{collections::BTreeSet, io, sync::Arc, time::SystemTime};
+use std::{
+    collections::BTreeSet,
+    io,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+use tokio::time::sleep;
 use tokio_rustls::{
     TlsAcceptor,
     rustls::pki_types::{CertificateDer, pem::PemObject},
     server::TlsStream,
 };
 
+const CHECK_PERIOD: Duration = Duration::from_secs(1);
+/// For this long after a certificate's end, calls can finish and new ones are told why they fail.
+const EXPIRY_GRACE: Duration = Duration::from_secs(5);
+
+/// It follows the server's TLS files, and the `revoked` list in its config file.
 pub(crate) struct Gate {
-    tls: TlsAcceptor,
-    revoked: BTreeSet<Revoked>,
+    tls: Reloading<Tls>,
+    revoked: Reloading<BTreeSet<Revoked>>,
+}
+
+struct Tls {
+    acceptor: TlsAcceptor,
     own: Identity,
 }
 
 impl Gate {
     /// `None` for a server without TLS. `protocol` is the name that the handshake agrees on.
-    pub fn new(config: &ServerConfig, protocol: &str) -> Result<Option<Arc<Self>>> {
-        let Some(files) = &config.tls else { return Ok(None) };
-        let mut tls = files.for_server()?;
-        tls.alpn_protocols = vec![protocol.into()];
-        let own = CertificateDer::from_pem_file(&files.cert).map_err(in_file(&files.cert))?;
-        let (own, revoked) = (Identity::from_certificate(&own), config.revoked.clone());
-        Ok(Some(Arc::new(Self { tls: Arc::new(tls).into(), revoked, own })))
+    pub fn new(config: &ServerConfig, protocol: &'static str) -> Result<Option<Arc<Self>>> {
+        let Some(files) = config.tls.clone() else { return Ok(None) };
+        let tls = Reloading::new(files.paths(), move || {
+            let mut tls = files.for_server()?;
+            tls.alpn_protocols = vec![protocol.into()];
+            let own = CertificateDer::from_pem_file(&files.cert).map_err(in_file(&files.cert))?;
+            Ok(Tls { acceptor: Arc::new(tls).into(), own: Identity::from_certificate(&own) })
+        })?;
+        let (file, given) = (config.followed_file.clone(), config.revoked.clone());
+        let revoked = Reloading::new(Vec::from_iter(file.clone()), move || match &file {
+            Some(file) => Ok(ServerConfig::load(file)?.revoked),
+            None => Ok(given.clone()),
+        })?;
+        let warn = |error| tracing::warn!("the earlier credentials stay in use: {error}");
+        Ok(Some(Arc::new(Self { tls: tls.reporting(warn), revoked: revoked.reporting(warn) })))
     }
 
-    pub async fn admit<S: Socket>(&self, socket: S) -> io::Result<(Identity, TlsStream<S>)> {
-        let socket = self.tls.accept(socket).await?;
+    /// A revoked identity is let in with no role, so that its calls can be told why they fail.
+    pub async fn admit<S: Socket>(
+        self: &Arc<Self>,
+        socket: S,
+    ) -> io::Result<(Identity, Pass, TlsStream<S>)> {
+        let tls = self.tls.current();
+        let socket = tls.acceptor.accept(socket).await?;
         let certificate = socket.get_ref().1.peer_certificates().and_then(<[_]>::first);
-        let identity = Identity::from_certificate(certificate.ok_or(io::ErrorKind::InvalidData)?);
-        if self.revoked.iter().any(|entry| entry.names(&identity.name)) {
-            return Err(io::Error::other(format!("{:?} is revoked", identity.name)));
+        let mut identity =
+            Identity::from_certificate(certificate.ok_or(io::ErrorKind::InvalidData)?);
+        if self.is_revoked(&identity.name) {
+            (identity.roles, identity.is_revoked) = (Vec::new(), true);
         }
-        Ok((identity, socket))
+        let expires = tls.own.expires.into_iter().chain(identity.expires).min();
+        let pass = Pass { gate: self.clone(), name: identity.name.clone(), expires };
+        Ok((identity, pass, socket))
     }
 
-    /// When the first of a connection's two certificates runs out.
-    pub fn expiry(&self, other: &Identity) -> Option<SystemTime> {
-        self.own.expires.into_iter().chain(other.expires).min()
+    fn is_revoked(&self, name: &str) -> bool {
+        self.revoked.current().iter().any(|entry| entry.names(name))
+    }
+}
+
+/// What keeps a connection open.
+pub(crate) struct Pass {
+    gate: Arc<Gate>,
+    name: String,
+    /// When the first of the connection's two certificates runs out.
+    expires: Option<SystemTime>,
+}
+
+impl Pass {
+    /// Says why the connection must end. A call that never ends would otherwise outlast that.
+    pub async fn until_void(self) -> &'static str {
+        // Timers follow neither a clock that is set nor a machine that is suspended.
+        while self.expires.is_none_or(|expiry| SystemTime::now() <= expiry) {
+            sleep(CHECK_PERIOD).await;
+            if self.gate.is_revoked(&self.name) {
+                return "its identity is revoked";
+            }
+        }
+        sleep(EXPIRY_GRACE).await;
+        "a certificate has expired"
     }
 }

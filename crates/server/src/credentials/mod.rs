@@ -8,7 +8,7 @@ mod gate;
 mod revoked;
 
 pub use authority::{Authority, DEFAULT_DAYS};
-pub(crate) use gate::Gate;
+pub(crate) use gate::{Gate, Pass};
 pub use revoked::Revoked;
 
 use forkwood_trees::{Code, Error, Result};
@@ -70,12 +70,13 @@ pub struct Identity {
     pub roles: Vec<Access>,
     /// When its certificate runs out.
     pub expires: Option<SystemTime>,
+    pub is_revoked: bool,
 }
 
 impl Identity {
     /// Whoever reaches a server that has no TLS, and so listens on loopback only.
     pub fn local() -> Self {
-        Self { name: "local".into(), roles: Access::ALL.into(), expires: None }
+        Self { name: "local".into(), roles: Access::ALL.into(), expires: None, is_revoked: false }
     }
 
     /// Reads a certificate that TLS has verified. One with no name has no role.
@@ -87,13 +88,16 @@ impl Identity {
             let units = subject.iter_organizational_unit();
             let roles = units.filter_map(|unit| unit.as_str().ok()?.parse().ok()).collect();
             let expires = Some(certificate.validity().not_after.to_datetime().into());
-            Some(Self { name, roles, expires })
+            Some(Self { name, roles, expires, is_revoked: false })
         };
-        named().unwrap_or(Self { name: String::new(), roles: Vec::new(), expires: None })
+        named().unwrap_or(Self { name: String::new(), roles: Vec::new(), ..Self::local() })
     }
 
     /// TLS checks the certificate's dates only in the handshake, so each call checks them again.
     pub fn require(&self, needed: Access) -> Result<()> {
+        if self.is_revoked {
+            return Err(Code::PermissionDenied.because(format!("{:?} is revoked", self.name)));
+        }
         if self.expires.is_some_and(|end| end < SystemTime::now()) {
             let why = format!("the certificate of {:?} has expired", self.name);
             return Err(Code::PermissionDenied.because(why));

@@ -71,7 +71,7 @@ async fn converse(
     tcp.peek(&mut first).await?;
     let (socket, is_certified): (Box<dyn Socket>, _) = match tls {
         Some(tls) if first == [TLS_FIRST_BYTE] => {
-            let (identity, socket) = tls.admit(tcp).await?;
+            let (identity, _, socket) = tls.admit(tcp).await?;
             identity.require(Access::Reader)?;
             (Box::new(socket), true)
         }

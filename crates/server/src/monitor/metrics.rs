@@ -125,7 +125,7 @@ impl Monitor {
             let free_bytes = disk.f_bavail * disk.f_frsize;
             scrape.gauge("disk_free_bytes", "Free space beside its data", free_bytes);
         }
-        if let Some(unix_s) = self.certificate_expiry_unix_s {
+        if let Some(unix_s) = self.node.config.tls.as_ref().and_then(expiry_unix_s) {
             let help = "When the first of its certificates expires";
             scrape.gauge("certificate_expiry_timestamp_seconds", help, unix_s as u64);
         }
@@ -203,8 +203,8 @@ impl Collector for Scrape {
     }
 }
 
-/// Of the server's own chain. Read at the start, like the certificates that are in use.
-pub(super) fn expiry_unix_s(files: &TlsFiles) -> Option<i64> {
+/// Of the server's own chain.
+fn expiry_unix_s(files: &TlsFiles) -> Option<i64> {
     let pem = std::fs::read(&files.cert).ok()?;
     let blocks = x509_parser::pem::Pem::iter_from_buffer(&pem).map_while(Result::ok);
     blocks.filter_map(|block| Some(block.parse_x509().ok()?.validity().not_after.timestamp())).min()

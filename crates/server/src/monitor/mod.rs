@@ -35,7 +35,6 @@ struct Monitor {
     node: Arc<Node>,
     history: History,
     peers: Peers,
-    certificate_expiry_unix_s: Option<i64>,
 }
 
 impl Monitor {
@@ -43,7 +42,6 @@ impl Monitor {
         let monitor = Arc::new(Self {
             history: History::default(),
             peers: Peers::default(),
-            certificate_expiry_unix_s: node.config.tls.as_ref().and_then(metrics::expiry_unix_s),
             node: node.clone(),
         });
         let (sampler, watcher) = (monitor.clone(), monitor.clone());

@@ -1,0 +1,61 @@
+//! Certificates are renewed and revoked while the servers run.
+
+mod support;
+
+use forkwood_client::{Client, ClientConfig};
+use forkwood_trees::Code;
+use support::{CLUSTER, Shell, eventually};
+
+fn succeeds(shell: &Shell, line: &str) -> bool {
+    shell.output(line, b"").status.success()
+}
+
+#[test]
+fn a_running_server_takes_a_renewed_certificate_and_outlasts_a_broken_one() {
+    let shell = Shell::with_cluster("--voters 1");
+    let (file, tip) = ("c/node-1/node-1.pem", format!("tip {CLUSTER}"));
+    let (before, own) = (shell.read(file), shell.read("c/node-1/node-1.key"));
+    shell.ok(&format!("issue renewal {file} --dir c --days 5"));
+    let renewed = shell.read(file);
+    assert_ne!(renewed, before);
+
+    // Another authority's shows that the server reads its files again, since clients refuse it.
+    shell.ok("init --dir other --voters 127.0.0.1:1");
+    shell.fails("issue renewal other/node-1/node-1.pem --dir c", &["did not issue"]);
+    shell.write(file, shell.read("other/node-1/node-1.pem"));
+    shell.write("c/node-1/node-1.key", shell.read("other/node-1/node-1.key"));
+    eventually("the foreign certificate is in use", || !succeeds(&shell, &tip));
+    shell.write(file, renewed);
+    shell.write("c/node-1/node-1.key", own);
+    eventually("the renewed certificate is in use", || succeeds(&shell, &tip));
+
+    shell.write(file, "half a file");
+    eventually("the broken certificate is noticed", || {
+        shell.ok(&tip);
+        shell.read("c/node-1/log").contains("earlier credentials stay in use")
+    });
+}
+
+#[test]
+fn a_revoked_client_loses_its_connection_and_is_told_why_until_it_has_a_new_identity() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.ok("issue client leaked --role reader --dir c");
+    shell.ok("issue client fresh --role reader --dir c");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let config = ClientConfig::load(shell.path("c/clients/leaked/client.toml")).unwrap();
+    let client = runtime.block_on(Client::connect(&config)).unwrap();
+    let tip = || runtime.block_on(client.tip());
+    tip().unwrap();
+
+    let file = "c/node-1/server.toml";
+    shell.write(file, format!("revoked = [\"leaked\"]\n{}", shell.read(file)));
+    eventually("the client is refused", || tip().is_err());
+    assert_eq!(tip(), Err(Code::PermissionDenied.because("\"leaked\" is revoked")));
+    shell.ok(&format!("tip {CLUSTER}"));
+
+    for ending in ["pem", "key"] {
+        let fresh = shell.read(&format!("c/clients/fresh/fresh.{ending}"));
+        shell.write(&format!("c/clients/leaked/leaked.{ending}"), fresh);
+    }
+    eventually("the client has its new certificate", || tip().is_ok());
+}
