@@ -19,7 +19,7 @@ const TRANSFERS_TAG: &[u8] = b"forkwood bench transfers";
 /// The trees that transactions write to. Their ids are 0, 1 and 2.
 pub const STATE_TREES: [TreeId; 3] = [TreeId::NOTES, TreeId::NULLIFIERS, TreeId::PUBLIC_DATA];
 
-/// A cluster's genesis, and the leaves that it put in the [`STATE_TREES`].
+/// A cluster's genesis, and the leaves that it put in the `STATE_TREES`.
 pub struct Origin {
     pub genesis: Genesis,
     seeded: Vec<SeededTree>,
@@ -56,7 +56,7 @@ pub struct Recipe {
     pub txs: u64,
     /// From this transaction on, the leaves are those of another id.
     pub detour: Option<(u64, u64)>,
-    /// Items a transaction, for each of the [`STATE_TREES`].
+    /// Items a transaction, for each of the `STATE_TREES`.
     pub per_tx: [f64; 3],
     pub update_share: f64,
     pub key_skew: f64,

@@ -6,7 +6,7 @@
 //! the records of one path are close together.
 //!
 //! A *tile* is 64 leaves and the nodes below their root. One that is padding after its first few
-//! leaves is *short*: see [`super::short`]. The nodes inside each *half* of a tile lie among its
+//! leaves is *short*: see `short.rs`. The nodes inside each *half* of a tile lie among its
 //! leaves, and the half of an indexed set is exactly one page.
 
 use super::short;

@@ -3,7 +3,7 @@
 //! The *body* depends only on the parent's state and the block's, so it is the same bytes on
 //! every server. It is a head and then, for each tree: the changed groups' positions, those
 //! groups, their ancestors level by level from the bottom, and the new keys in order. The *links*
-//! follow it, and are this server's own: see [`links`].
+//! follow it, and are this server's own: see `links.rs`.
 //!
 //! New groups that are all padding are left out, and so are the nodes above only such groups. The
 //! group of the first new position is always there.

@@ -1,0 +1,128 @@
+//! In every crate of the workspace, the top-level modules import one way.
+//!
+//! `import-exceptions.txt` lists the imports that still point upward. Without them no crate may
+//! have a cycle, and a line that is no longer needed must go.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::{Path, PathBuf},
+};
+
+/// From each module to those that it imports.
+type Imports = BTreeMap<String, BTreeSet<String>>;
+
+fn entries(dir: &Path) -> Vec<PathBuf> {
+    fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+fn stem(path: &Path) -> String {
+    path.file_stem().unwrap().to_str().unwrap().to_owned()
+}
+
+/// The code of a file or directory, without comments and tests.
+fn code(path: &Path) -> String {
+    if ["tests", "golden"].contains(&stem(path).as_str()) {
+        return String::new();
+    }
+    if path.is_dir() {
+        return entries(path).iter().map(|path| code(path)).collect();
+    }
+    let is_rust = path.extension().is_some_and(|extension| extension == "rs");
+    let text = if is_rust { fs::read_to_string(path).unwrap() } else { String::new() };
+    let text = text.split("#[cfg(test)]\nmod tests {").next().unwrap();
+    text.lines()
+        .filter(|line| !line.trim_start().starts_with("//"))
+        .flat_map(|l| [l, "\n"])
+        .collect()
+}
+
+fn first_word(text: &str) -> &str {
+    text.trim_start().split(|c: char| !c.is_alphanumeric() && c != '_').next().unwrap()
+}
+
+/// The first name of a path, or of each path in a group such as `{a::{b, c}, d}`.
+fn first_names(paths: &str) -> Vec<&str> {
+    let Some(group) = paths.strip_prefix('{') else { return vec![first_word(paths)] };
+    let (mut names, mut depth) = (vec![first_word(group)], 0);
+    for (at, character) in group.char_indices() {
+        match character {
+            '{' => depth += 1,
+            '}' if depth == 0 => break,
+            '}' => depth -= 1,
+            ',' if depth == 0 => names.push(first_word(&group[at + 1..])),
+            _ => {}
+        }
+    }
+    names
+}
+
+fn imports(src: &Path) -> Imports {
+    let (roots, modules): (Vec<_>, Vec<_>) =
+        entries(src).into_iter().partition(|path| ["lib", "main"].contains(&stem(path).as_str()));
+    let mut owners: BTreeMap<_, _> = modules.iter().map(|path| (stem(path), stem(path))).collect();
+    let root: String = roots.iter().map(|path| code(path)).collect();
+    for export in root.split(" use ").skip(1).filter_map(|rest| rest.split_once("::")) {
+        if let (module, names) = export
+            && owners.contains_key(module)
+        {
+            for name in first_names(names) {
+                owners.entry(name.to_owned()).or_insert_with(|| module.to_owned());
+            }
+        }
+    }
+    let mut imports = Imports::new();
+    for path in &modules {
+        let code = code(path);
+        let names = code.split("crate::").skip(1).flat_map(first_names);
+        let modules = names.filter_map(|name| owners.get(name)).filter(|it| **it != stem(path));
+        imports.entry(stem(path)).or_default().extend(modules.cloned());
+    }
+    imports
+}
+
+/// The shortest chain of imports from `from` to `to`.
+fn chain<'a>(imports: &'a Imports, from: &'a str, to: &str) -> Option<Vec<&'a str>> {
+    let mut seen = BTreeSet::new();
+    let mut chains = std::collections::VecDeque::from([vec![from]]);
+    while let Some(chain) = chains.pop_front() {
+        for next in &imports[*chain.last().unwrap()] {
+            let longer = [&chain[..], &[next]].concat();
+            if next == to {
+                return Some(longer);
+            }
+            if seen.insert(next) {
+                chains.push_back(longer);
+            }
+        }
+    }
+    None
+}
+
+#[test]
+fn modules_import_one_way() {
+    let lines = include_str!("import-exceptions.txt").lines().filter(|line| !line.starts_with('#'));
+    let exceptions: Vec<Vec<_>> = lines.map(|line| line.split(' ').collect()).collect();
+    let mut faults = Vec::new();
+    for dir in entries(Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap()) {
+        let (name, mut imports) = (stem(&dir), imports(&dir.join("src")));
+        for exception in exceptions.iter().filter(|words| words[0] == name) {
+            let (from, to) = (exception[1], exception[2]);
+            if !imports.get_mut(from).is_some_and(|imported| imported.remove(to)) {
+                faults.push(format!("delete the exception `{name} {from} {to}`"));
+            }
+        }
+        let cycles = imports.keys().filter_map(|module| chain(&imports, module, module));
+        if let Some(cycle) = cycles.min_by_key(Vec::len) {
+            faults.push(format!("{name} has a cycle: {}", cycle.join(" imports ")));
+        }
+    }
+    assert!(faults.is_empty(), "{faults:#?}");
+}
+
+#[test]
+fn grouped_and_exported_names_count_as_imports() {
+    assert_eq!(first_names("{a::{b, c}, d,\n    E};\nuse x::{y}"), ["a", "d", "E"]);
+    let own = imports(&Path::new(env!("CARGO_MANIFEST_DIR")).join("src"));
+    assert!(own["events"].contains("leaf"));
+}

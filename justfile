@@ -1,0 +1,30 @@
+# `just` lists these. CONTRIBUTING.md says when to run which.
+[private]
+default:
+    @{{ just_executable() }} --list
+
+# Formatting, lints and the direction of imports. Under a minute, after the first time.
+check:
+    cargo fmt --all --check
+    cargo clippy --workspace --all-targets --locked -- -D warnings
+    cargo test --quiet -p forkwood-trees --test imports
+
+# Formats the Rust code.
+fmt:
+    cargo fmt --all
+
+# One crate's tests, or some of them: `just test replica catch_up`.
+test crate *filter:
+    cargo test -p {{ if crate == "forkwood" { crate } else { "forkwood-" + crate } }} {{ filter }}
+
+# The API documentation, in target/doc.
+doc:
+    RUSTDOCFLAGS="-D warnings" cargo doc --workspace --lib --no-deps
+
+# Load and faults on a local cluster: `just chaos --seed 7 --seconds 60`.
+chaos *options:
+    cargo run --release -p forkwood -- chaos {{ options }}
+
+# Everything that a change must pass.
+ci:
+    .ci/run
