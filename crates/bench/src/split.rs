@@ -44,6 +44,7 @@ split! {
     in_flight_ms,
     at_holder_ms,
     lookups_ms,
+    disk_ms,
     hashing_ms,
 }
 
@@ -66,12 +67,13 @@ impl Split {
             in_flight_ms,
             at_holder_ms,
             lookups_ms: of_ns(server.lookups_ns),
+            disk_ms: of_ns(server.disk_ns),
             hashing_ms: of_ns(server.hashing_ns),
         }
     }
 
     /// Each figure with its name for people.
-    pub(crate) fn rows(&self) -> [(&'static str, f64); 14] {
+    pub(crate) fn rows(&self) -> [(&'static str, f64); 15] {
         [
             ("in all, ms", self.total_ms),
             ("opening the fork", self.open_ms),
@@ -84,6 +86,7 @@ impl Split {
             ("holders: in flight", self.in_flight_ms),
             ("holders: there", self.at_holder_ms),
             ("look-ups", self.lookups_ms),
+            ("waiting for the disk", self.disk_ms),
             ("hashing", self.hashing_ms),
             ("requests, count", self.requests),
             ("holder rounds, count", self.holder_rounds),

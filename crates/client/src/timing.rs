@@ -23,6 +23,7 @@ impl RequestTimes {
         sum.core_wait_ns += more.core_wait_ns;
         sum.memory_wait_ns += more.memory_wait_ns;
         sum.lookups_ns += more.lookups_ns;
+        sum.disk_ns += more.disk_ns;
         sum.hashing_ns += more.hashing_ns;
         sum.holders_ns += more.holders_ns;
         sum.holder_rounds += more.holder_rounds;
@@ -42,7 +43,7 @@ impl Timing {
 
     /// What the other parts leave of the total.
     pub fn decoding_ns(&self) -> u64 {
-        let waits_ns = self.core_wait_ns + self.memory_wait_ns + self.holders_ns;
+        let waits_ns = self.core_wait_ns + self.memory_wait_ns + self.holders_ns + self.disk_ns;
         self.total_ns.saturating_sub(waits_ns + self.lookups_ns + self.hashing_ns)
     }
 }

@@ -66,7 +66,7 @@ impl Report {
             };
             let parts = [
                 part("client and network", |its| its.open_ms + its.client_ms + its.network_ms),
-                part("server waiting", |its| its.core_wait_ms + its.memory_wait_ms),
+                part("server waiting", |its| its.core_wait_ms + its.memory_wait_ms + its.disk_ms),
                 part("working", |its| its.decoding_ms + its.lookups_ms + its.hashing_ms),
                 part("holders", |its| its.to_leave_ms + its.in_flight_ms + its.at_holder_ms),
             ];

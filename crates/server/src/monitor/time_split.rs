@@ -26,6 +26,7 @@ impl Stages {
             core_wait_ns: ns(self.taken - self.arrived + split.core_wait),
             memory_wait_ns: ns(self.memory_wait),
             lookups_ns: ns(split.lookups),
+            disk_ns: ns(split.disk),
             hashing_ns: ns(split.hashing),
             holders_ns: ns(split.holders),
             holder_rounds: split.rounds.count,
@@ -36,10 +37,11 @@ impl Stages {
 }
 
 /// The parts that do not overlap, by their label in the metrics.
-pub(super) const PARTS: [&str; 8] = [
+pub(super) const PARTS: [&str; 9] = [
     "core_wait",
     "memory_wait",
     "lookups",
+    "disk",
     "hashing",
     "holder_queue",
     "holder_flight",
@@ -62,6 +64,7 @@ impl TimeSplit {
             timing.core_wait_ns,
             timing.memory_wait_ns,
             timing.lookups_ns,
+            timing.disk_ns,
             timing.hashing_ns,
             to_leave_ns,
             in_flight_ns,

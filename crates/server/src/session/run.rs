@@ -79,6 +79,7 @@ impl Session {
             core_wait_ms = ms(timing.core_wait_ns),
             memory_wait_ms = ms(timing.memory_wait_ns),
             lookups_ms = ms(timing.lookups_ns),
+            disk_ms = ms(timing.disk_ns),
             hashing_ms = ms(timing.hashing_ns),
             holders_ms = ms(timing.holders_ns),
             holder_rounds = timing.holder_rounds,

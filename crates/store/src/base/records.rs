@@ -6,6 +6,7 @@ use super::layout::{Column, Layout, Record, STRIPE_TILES, Spot};
 use super::part::{self, Part};
 use super::patch::{Patch, Purpose};
 use super::{PartId, short};
+use crate::pace::{self, Phase};
 use crate::record::{MAX_GROUP_BYTES, Mask, Masked};
 use forkwood_disk::{Gather, PAGE_BYTES, Prefetch};
 use forkwood_trees::Result;
@@ -185,6 +186,7 @@ impl<'a> RecordBatch<'a> {
             return Ok(());
         }
         Box::pin(async {
+            let _waiting = pace::enter(Phase::Disk);
             self.copied.start();
             mapped.unwrap_or_default().wait().await?;
             Ok(self.copied.wait().await?)

@@ -63,7 +63,7 @@ impl Block {
             }
             fetched = search.located.in_layers.len();
             search.steps.iter().for_each(|s| s.layer.want_children(&mut prefetch, tree, s.ordinal));
-            prefetch.wait().await?;
+            crate::pace::wait_for_pages(prefetch).await?;
             if search.steps.is_empty() {
                 return Ok(search.located);
             }

@@ -56,7 +56,7 @@ pub async fn search<'a>(
         });
         step(searches, |_, segment, progress| progress.want(segment, &mut prefetch));
     }
-    prefetch.wait().await.map_err(|error| (0, error.into()))?;
+    crate::pace::wait_for_pages(prefetch).await.map_err(|error| (0, error.into()))?;
 
     // The pages are in memory by now, so this one only warms the processor's cache.
     let mut hints = Prefetch::new();

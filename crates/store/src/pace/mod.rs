@@ -18,7 +18,7 @@ pub(crate) use discard::{discard, discard_in_pieces};
 pub use scheduler::Scheduler;
 pub(crate) use task::Background;
 pub use timeline::{HolderRounds, TimeSplit, Timeline};
-pub(crate) use timeline::{Phase, enter};
+pub(crate) use timeline::{Phase, enter, wait_for_pages};
 pub use work::Share;
 pub(crate) use {parallel::in_parallel, parallel::on_idle_cores, turn::Turn};
 

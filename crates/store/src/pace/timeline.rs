@@ -4,6 +4,7 @@
 //! time is not added, so the parts sum to the wall time. It reads the clock only when that changes.
 
 use super::work::Work;
+use forkwood_disk::Prefetch;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use std::pin::Pin;
@@ -20,7 +21,9 @@ pub struct TimeSplit {
     pub holders: Duration,
     /// Hashing, or waiting for another core or fork that is.
     pub hashing: Duration,
-    /// All the rest: finding and reading records, the disk, and following or extending a trail.
+    /// Waiting for pages that were not in memory.
+    pub disk: Duration,
+    /// All the rest: finding and reading records, and following or extending a trail.
     pub lookups: Duration,
     pub rounds: HolderRounds,
 }
@@ -39,6 +42,7 @@ pub struct HolderRounds {
 pub(crate) enum Phase {
     Hashing,
     Holders,
+    Disk,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -60,7 +64,7 @@ struct State {
     task: Task,
     was_woken: bool,
     /// How many guards are open for each [`Phase`].
-    depths: [u32; 2],
+    depths: [u32; 3],
 }
 
 impl State {
@@ -69,6 +73,7 @@ impl State {
         let part = match self.task {
             Task::Runnable => &mut self.split.core_wait,
             Task::Waiting if is_in(Phase::Holders) => &mut self.split.holders,
+            Task::Waiting if is_in(Phase::Disk) => &mut self.split.disk,
             _ if is_in(Phase::Hashing) => &mut self.split.hashing,
             _ => &mut self.split.lookups,
         };
@@ -84,7 +89,7 @@ impl Timeline {
             since: started,
             task: Task::Runnable,
             was_woken: false,
-            depths: [0; 2],
+            depths: [0; 3],
         };
         Arc::new(Self { state: Mutex::new(state), waker: AtomicWaker::new() })
     }
@@ -163,6 +168,13 @@ pub(crate) fn enter(phase: Phase) -> PhaseGuard {
         });
     }
     PhaseGuard(timeline, phase)
+}
+
+/// Waits for the cold pages of `prefetch`, if it has any, and counts that as the disk's time.
+#[inline]
+pub(crate) async fn wait_for_pages(prefetch: Prefetch) -> std::io::Result<()> {
+    let _waiting = (!prefetch.is_warm()).then(|| enter(Phase::Disk));
+    prefetch.wait().await
 }
 
 impl PhaseGuard {
