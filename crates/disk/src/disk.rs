@@ -115,6 +115,13 @@ impl Disk {
         }
     }
 
+    /// Removes what a directory holds, if it exists. It may be a link or the root of a volume.
+    pub fn empty_dir(&self, dir: &Path) -> io::Result<()> {
+        let names = if dir.exists() { self.list(dir)? } else { Vec::new() };
+        let mut own = names.iter().filter(|name| *name != "lost+found");
+        own.try_for_each(|name| self.remove_all(&dir.join(name)))
+    }
+
     pub fn sync_dir(&self, path: &Path) -> io::Result<()> {
         let dir = at(path, fs::File::open(path))?;
         self.sync(path, Change::SyncDir, || dir.sync_all())

@@ -6,7 +6,9 @@ use crate::{
     peer::{Health, Lane, Request, StorePeers},
     relay,
 };
-use forkwood_store::{CopyError, NeedsCopy, OpenError, Store, copy_state, mend_store};
+use forkwood_store::{
+    CopyError, NeedsCopy, OpenError, Store, abandon_copy, copy_state, is_being_copied, mend_store,
+};
 use forkwood_trees::{Code, Result};
 use futures::future::join_all;
 use std::{
@@ -40,6 +42,9 @@ pub async fn run(node: Arc<Node>) {
             _ => std::mem::take(&mut node.progress.lock().too_far_behind),
         };
         if !is_needed {
+            if need.is_none() && node.progress.lock().current && node.in_touch() {
+                abandon_unfinished_copy(&node).await;
+            }
             continue;
         }
         // A copy that lacks the same block would not help.
@@ -64,6 +69,17 @@ pub async fn run(node: Arc<Node>) {
                     tracing::warn!(%error, "the state copy will be tried again");
                 }
             }
+        }
+    }
+}
+
+/// One that a restart interrupted, after which the old store caught up or was repaired.
+async fn abandon_unfinished_copy(node: &Node) {
+    let config = node.config.clone();
+    if is_being_copied(&config.data_dir) {
+        let abandoned = blocking(move || abandon_copy(&config.data_dir, &config.store.disk)).await;
+        if let Err(error) = abandoned.flatten() {
+            tracing::debug!(%error, "an unfinished copy could not be deleted");
         }
     }
 }

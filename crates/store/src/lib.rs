@@ -39,7 +39,9 @@ mod view;
 
 pub use chain::{ChainSummary, DEFAULT_HISTORY_BLOCKS, MAX_HISTORY_BLOCKS};
 pub use command::{Command, LayerSource, NoPeers, Proposal, Setting, Verdict};
-pub use copy::{CopyError, copy_state, finish_copy, is_being_copied, mend_store, restore_state};
+pub use copy::{
+    CopyError, abandon_copy, copy_state, finish_copy, is_being_copied, mend_store, restore_state,
+};
 pub use fork::{Fork, ForkWatcher, Owner};
 pub use options::{Options, WINDOW_KEY_BYTES, memory_bytes};
 pub use pace::{HolderRounds, Pace, Scheduler, Share, TimeSplit, Timeline, use_cores};

@@ -4,10 +4,11 @@ use super::block::show_trees;
 use crate::arguments::{
     GenesisArgs, connect, default_history_blocks, history_blocks, read_genesis,
 };
-use crate::leaves::{self, GENESIS_FILE, ROOTS_FILE, Roots};
+use crate::leaves::{self, GENESIS_FILE, ROOTS_FILE, Roots, import::create_store};
 use crate::{output, signals, target::Target, unfinished::Unfinished};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use forkwood_client::read_settings;
+use forkwood_disk::Scratch;
 use forkwood_store::{Options, Store};
 use forkwood_trees::BlockNumber;
 use std::path::PathBuf;
@@ -61,7 +62,7 @@ impl Args {
 }
 
 impl ImportArgs {
-    pub fn run(self) -> Result<()> {
+    pub async fn run(self) -> Result<()> {
         ensure!(!Store::exists(&self.data), "{} already holds a store", self.data.display());
         let existing = |name| Some(self.from.join(name)).filter(|file| file.exists());
         let mut genesis = match existing(GENESIS_FILE) {
@@ -72,12 +73,30 @@ impl ImportArgs {
         self.genesis.check(&genesis)?;
         let expected: Option<Roots> =
             existing(ROOTS_FILE).map(|f| read_settings(&f, |_| Ok(()))).transpose()?;
-        let (from, data) = (&self.from, &self.data);
+        let data = &self.data;
         let history_blocks = self.history_blocks.unwrap_or(default_history_blocks(&genesis));
-        leaves::import::create_store(from, &genesis, expected.as_ref(), data, history_blocks)?;
-        output::line(match expected {
-            Some(_) => format!("Imported as block 0, with the roots of {ROOTS_FILE}:"),
-            None => format!("Imported as block 0. There is no {ROOTS_FILE}, so compare these:"),
+        let has_roots = expected.is_some();
+        let scratch = Scratch::new(data, "import");
+        let scratch = scratch.with_context(|| format!("cannot create {}", data.display()))?;
+        let import = {
+            let (data, genesis, scratch) =
+                (data.clone(), genesis.clone(), scratch.path().to_owned());
+            move || {
+                create_store(
+                    &self.from,
+                    &genesis,
+                    expected.as_ref(),
+                    &data,
+                    &scratch,
+                    history_blocks,
+                )
+            }
+        };
+        signals::until_stopped(async { tokio::task::spawn_blocking(import).await? }).await?;
+        drop(scratch);
+        output::line(match has_roots {
+            true => format!("Imported as block 0, with the roots of {ROOTS_FILE}:"),
+            false => format!("Imported as block 0. There is no {ROOTS_FILE}, so compare these:"),
         })?;
         show_trees(&Store::open(data, Options::default())?.tip().trees, &genesis)
     }

@@ -123,7 +123,7 @@ impl Command {
             Self::Backup(args) => args.run().await,
             Self::Restore(args) => args.run().await,
             Self::Export(args) => args.run().await,
-            Self::Import(args) => args.run(),
+            Self::Import(args) => args.run().await,
             Self::Completions(args) => args.run(),
         }
     }

@@ -4,7 +4,6 @@ use super::staged::StagedTree;
 use super::{Roots, tree_file};
 use crate::progress;
 use anyhow::{Context, Result};
-use forkwood_disk::Scratch;
 use forkwood_store::load::{LeafSource, load};
 use forkwood_store::{Options, Store};
 use forkwood_trees::{Code, Genesis, Leaf, TreeId, TreeState};
@@ -30,6 +29,7 @@ pub fn create_store(
     genesis: &Genesis,
     expected: Option<&Roots>,
     data: &Path,
+    scratch: &Path,
     history_blocks: u64,
 ) -> Result<()> {
     for name in expected.iter().flat_map(|expected| expected.trees.keys()) {
@@ -37,9 +37,7 @@ pub fn create_store(
             .tree_named(name)
             .with_context(|| from.join(super::ROOTS_FILE).display().to_string())?;
     }
-    let scratch = Scratch::new(data, "import");
-    let scratch = scratch.with_context(|| format!("cannot create {}", data.display()))?;
-    let staged = stage(from, genesis, scratch.path())?;
+    let staged = stage(from, genesis, scratch)?;
     let bar = progress::bar("Loading leaves", staged.0.iter().map(StagedTree::size).sum());
     let options = Options::default();
     Ok(Store::create_with(data, genesis, history_blocks, &options, |base| {
@@ -47,7 +45,7 @@ pub fn create_store(
         match expected.and_then(|expected| difference(genesis, &trees, expected)) {
             None => Ok(trees),
             Some(difference) => {
-                options.disk.remove_all(base)?;
+                options.disk.empty_dir(base)?;
                 Err(Code::InvalidArgument.because(difference))
             }
         }

@@ -15,7 +15,7 @@ mod window;
 
 pub(crate) use lend::Loans;
 pub(crate) use part::{PartCopy, PartProgress, Workers};
-pub use staging::{finish_copy, is_being_copied};
+pub use staging::{abandon_copy, finish_copy, is_being_copied};
 pub(crate) use staging::{read_progress, save_progress};
 pub(crate) use state::with_link;
 pub use state::{CopyError, copy_state, mend_store, restore_state};

@@ -41,6 +41,11 @@ pub fn finish_copy(dir: &Path, disk: &Disk) -> Result<()> {
     Staging::new(disk, dir).install_if_checked().map(drop)
 }
 
+/// Deletes an unfinished copy that the open store in `dir` turned out not to need. It blocks.
+pub fn abandon_copy(dir: &Path, disk: &Disk) -> Result<()> {
+    Staging::new(disk, dir).discard()
+}
+
 impl<'a> Staging<'a> {
     pub fn new(disk: &'a Disk, dir: &'a Path) -> Self {
         let old = Paths::of(dir);
@@ -60,6 +65,7 @@ impl<'a> Staging<'a> {
     pub fn start_afresh(&self) -> Result<()> {
         self.disk.create_dir(&self.dir.join(INCOMING))?;
         self.disk.remove_all(&self.progress_path())?;
+        // This syncs the directory, so no crash leaves the old progress without its files.
         self.remove_chain(&self.new)?;
         for dir in [&self.new.base, &self.new.layers] {
             self.disk.remove_all(dir)?;
@@ -70,6 +76,10 @@ impl<'a> Staging<'a> {
 
     /// Removes a copy, finished or not. The directory that marks it goes last.
     pub fn discard(&self) -> Result<()> {
+        if self.progress_path().exists() {
+            self.disk.remove(&self.progress_path())?;
+            self.disk.sync_dir(&self.dir.join(INCOMING))?;
+        }
         for dir in [&self.new.base, &self.new.layers, &self.dir.join(INCOMING)] {
             self.disk.remove_all(dir)?;
         }

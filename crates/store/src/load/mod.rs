@@ -48,7 +48,7 @@ pub fn load_spread(
     let parts = spread.map_or(1, |spread| spread.parts);
     let held = spread.map_or(vec![PartId(1)], |spread| spread.holds.iter().copied().collect());
     let dirs = held.iter().chain([&PartId::TOP]).map(|&id| (id, dir.join(id.to_string())));
-    disk.remove_all(dir)?;
+    disk.empty_dir(dir)?;
     dirs.clone().try_for_each(|(_, dir)| disk.create_dir(&dir))?;
 
     let loaded = AtomicU64::new(0);

@@ -104,6 +104,21 @@ impl History {
         history
     }
 
+    /// Adds the commit of a block without changes.
+    pub async fn push_empty_block(&mut self) {
+        let attempt = AttemptId(self.commands.len() as u128);
+        let proposal = self.reference.fork(None).unwrap().propose(attempt, Vec::new()).await;
+        self.commands.push(Command::Commit(proposal.unwrap()));
+        self.step(&self.reference).await.unwrap();
+    }
+
+    /// Adds a rewind that drops the tip.
+    pub async fn push_rewind(&mut self) {
+        let (attempt, tip) = (AttemptId(self.commands.len() as u128), self.reference.tip());
+        self.commands.push(Command::Rewind { attempt, from: tip.number, to: tip.parent });
+        self.step(&self.reference).await.unwrap();
+    }
+
     pub fn create(&self, dir: &Path, options: &Options) -> Result<Store> {
         Store::create(dir, &self.genesis, WINDOW, options, &|_| ())?;
         Store::open(dir, options.clone())

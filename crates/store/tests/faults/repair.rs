@@ -186,3 +186,32 @@ async fn damage_that_waits_for_a_peer_never_asks_for_a_copy() {
     history.check(&stores[0], 1).await;
     net.dissolve().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_base_that_the_chain_does_not_descend_from_costs_no_layer() {
+    // The first folds block 3, and the second drops it.
+    let (dirs, mut stores) = ([tempdir().unwrap(), tempdir().unwrap()], Vec::new());
+    for (dir, drops_a_block) in dirs.iter().zip([false, true]) {
+        let mut history = History::new(15, 100, 0, 1, Field::from_noise).await;
+        for block in 1..=if drops_a_block { 6 } else { 5 } {
+            history.push_empty_block().await;
+            if drops_a_block && block == 3 {
+                history.push_rewind().await;
+            }
+        }
+        let store = history.create(dir.path(), &quick_options(dir.path())).unwrap();
+        history.run_to(&store, history.commands.len()).await;
+        stores.push(store);
+    }
+    assert_eq!(stores.drain(..).map(|store| store.stats().folded.0).collect::<Vec<_>>(), [3, 4]);
+    let dir = dirs[1].path();
+    std::fs::remove_dir_all(dir.join("base")).unwrap();
+    std::fs::rename(dirs[0].path().join("base"), dir.join("base")).unwrap();
+
+    let layers = files(&dir.join("layers"));
+    let Err(OpenError::Damaged(error)) = Store::open_if_sound(dir, quick_options(dir)) else {
+        panic!("it is not found damaged");
+    };
+    assert!(error.message.contains("ancestors"), "{error}");
+    assert!(!layers.is_empty() && files(&dir.join("layers")) == layers);
+}

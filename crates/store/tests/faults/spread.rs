@@ -231,6 +231,63 @@ async fn a_pin_that_was_passed_over_ends_and_does_not_keep_its_server_from_readi
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_pin_that_is_in_order_does_not_shield_a_later_one_that_was_passed_over() {
+    // Blocks 1 to 3, then 4 to 8 that are each dropped, then 9 and 10.
+    let mut history = History::new(29, 20_000, 0, 1, Field::from_noise).await;
+    for block in 1..=10 {
+        history.push_empty_block().await;
+        if (4..=8).contains(&block) {
+            history.push_rewind().await;
+        }
+    }
+    let mut cluster = Cluster::new(history, HASTY).await;
+    cluster.run_to(4).await;
+    let seventh = cluster.up[&7].clone();
+    let [dropped, old] = [4, 2].map(|block| seventh.snapshot(BlockNumber(block)).unwrap());
+    cluster.run_to(13).await;
+    assert!(seventh.snapshot(BlockNumber(4)).is_err() && seventh.snapshot(BlockNumber(2)).is_ok());
+
+    *cluster.net.muted.lock() = Some(7);
+    cluster.stop(7).await;
+    cluster.run_to(15).await;
+    cluster.folded().await;
+    *cluster.net.muted.lock() = None;
+    while cluster.history.step_with(&seventh, &cluster.history).await.unwrap() {}
+    cluster.up.insert(7, seventh);
+    cluster.folded().await;
+    assert_eq!(old.read(&[Read::Sizes]).await[0].as_ref().unwrap_err().code, Code::BlockPruned);
+    assert!(dropped.read(&[Read::Sizes]).await[0].is_ok());
+    cluster.stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_part_that_does_not_open_stays_until_a_checked_one_has_replaced_it() {
+    let mut cluster =
+        Cluster::new(History::new(30, 40_000, 8, 50, Field::from_noise).await, PATIENT).await;
+    cluster.run_to(8).await;
+    cluster.folded().await;
+    cluster.stop(4).await;
+    let part = |id: u64| cluster.disks[&id].0.path().join("base/part-2");
+    let (own, others) = (part(4), [part(5), part(6)]);
+    flip(&own.join("manifest"), 20);
+    let leaves = std::fs::read(own.join("1.leaves")).unwrap();
+    // The other copies have the same bit flipped, so neither can give that stripe.
+    others.iter().for_each(|other| flip(&other.join("1.leaves"), 5));
+    cluster.start(4);
+    eventually("a donor knows of its damage", async || cluster.up[&5].damage().is_some()).await;
+    assert_eq!(cluster.up[&4].stats().missing_parts, [2]);
+    assert!(std::fs::read(own.join("1.leaves")).unwrap() == leaves);
+
+    flip(&others[1].join("1.leaves"), 5);
+    eventually("all is whole", async || {
+        cluster.up[&4].stats().missing_parts.is_empty() && cluster.up[&5].stats().repairs > 0
+    })
+    .await;
+    cluster.check().await;
+    cluster.stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_holder_that_hangs_is_outrun_by_another_copy() {
     let mut cluster =
         Cluster::new(History::new(23, 20_000, 4, 50, Field::from_noise).await, PATIENT).await;
