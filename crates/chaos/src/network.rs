@@ -131,6 +131,11 @@ impl Network {
         self.disturb(between, |link| link.requests_stalled = true);
     }
 
+    /// Ends [`stall_calls`](Self::stall_calls).
+    pub fn release_calls(&self, between: impl Fn(Party, Party) -> bool) {
+        self.change(between, |link| link.requests_stalled = false);
+    }
+
     /// Stalls both ways between `servers` and the other servers. Clients still reach all.
     pub fn partition(&self, servers: &[ServerId]) {
         self.stall(|a, b| crosses(servers, a, b) || crosses(servers, b, a));

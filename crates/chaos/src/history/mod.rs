@@ -192,7 +192,9 @@ impl Got {
 impl From<Answer> for Got {
     fn from(answer: Answer) -> Self {
         match answer {
-            Answer::Path(_) | Answer::Sequential(_) | Answer::Batch(_) => Self::digest(&[answer]),
+            Answer::Path(_) | Answer::Get(_) | Answer::Sequential(_) | Answer::Batch(_) => {
+                Self::digest(&[answer])
+            }
             _ => Self::Answer(answer),
         }
     }

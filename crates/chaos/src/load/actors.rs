@@ -85,7 +85,7 @@ pub async fn ask_for_tips(shared: Arc<Shared>) {
 pub async fn build_through_losses(shared: Arc<Shared>) {
     let mut traffic = shared.traffic();
     let builder = shared.probe.as_committer(&mut traffic.rng);
-    let Ok(mut fork) = builder.replayable_fork().await else { return };
+    let Ok(mut fork) = builder.replayable_fork(traffic.rng.random()).await else { return };
     let pause = shared.workload.slot_period * traffic.rng.random_range(0..3);
     for _ in 0..3 {
         let changes = traffic.block(shared.workload.txs_per_block.div_ceil(4));

@@ -1,6 +1,7 @@
 //! The slot workload, with reorgs, racing commits, held forks and history readers.
 
 mod actors;
+mod execution;
 mod slot;
 mod traffic;
 
@@ -109,6 +110,7 @@ impl Load {
         load.every(period / 2, actors::read_history);
         load.every(period / (1 + held_forks / 200), actors::use_held_fork);
         load.every(period * 4, actors::build_through_losses);
+        load.every(period * 3, execution::run);
         load.every(period, actors::ask_for_tips);
         if let Some(slots) = reorgs {
             // Off the slots' beat, so that rewinds land at every moment of a slot.

@@ -11,6 +11,16 @@ const HOT_SLOTS: u64 = 64;
 const KEYS_A_PLAN: u64 = 1 << 24;
 const INDEXED: [TreeId; 2] = [TreeId::NULLIFIERS, TreeId::PUBLIC_DATA];
 
+/// A transaction whose writes depend on what it reads.
+#[derive(Clone, Copy)]
+pub struct Transfer {
+    pub from: Field,
+    pub to: Field,
+    /// Sometimes one that is spent.
+    pub nullifier: Field,
+    pub value: Field,
+}
+
 pub struct Traffic {
     pub rng: StdRng,
     seed: u64,
@@ -53,6 +63,15 @@ impl Traffic {
             }
         }
         write.into()
+    }
+
+    pub fn transfer(&mut self) -> Transfer {
+        Transfer {
+            from: self.key_to_read(),
+            to: self.hot_slot(),
+            nullifier: if self.rng.random() { self.old_key() } else { self.new_key() },
+            value: Field::from(self.rng.random::<u64>()),
+        }
     }
 
     fn insert(&mut self, count: u64) -> Op {
@@ -123,18 +142,27 @@ impl Traffic {
         let size = base[tree.at()].size;
         let lowest = if self.rng.random() { 0 } else { size.saturating_sub(16) };
         let index = LeafIndex(self.rng.random_range(lowest..size + 16));
-        match self.rng.random_range(0..20) {
+        let indexed = INDEXED[tree.at() % 2];
+        match self.rng.random_range(0..24) {
             0 => Read::Roots,
             1..=2 => Read::Sizes,
             3 => Read::LeafBlock { tree, indices: vec![index] },
             4..=6 => Read::Path { tree, index },
             7..=11 => Read::Leaf { tree, index },
-            12..=15 => Read::LowLeaf { tree: INDEXED[tree.at() % 2], key: self.key_to_read() },
+            12..=15 => Read::LowLeaf { tree: indexed, key: self.key_to_read() },
+            16..=17 => {
+                Read::Get { tree: indexed, keys: self.some_keys(), paths: self.rng.random() }
+            }
+            18..=19 => Read::Values { tree: indexed, keys: self.some_keys() },
             _ => {
                 let from = if self.rng.random_ratio(1, 4) { index } else { LeafIndex(0) };
                 Read::Find { tree, values: vec![self.key_to_read(), self.key_to_read()], from }
             }
         }
+    }
+
+    fn some_keys(&mut self) -> Vec<Field> {
+        (0..self.rng.random_range(0..6)).map(|_| self.key_to_read()).collect()
     }
 
     fn key_to_read(&mut self) -> Field {

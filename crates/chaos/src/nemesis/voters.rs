@@ -19,10 +19,12 @@ use tokio::time::{sleep, timeout};
 
 /// Enough for an election, or for a restarted voter to join the side that it hears.
 const ELECTION_TIME: Duration = Duration::from_secs(4);
+/// Enough for a server to start, or for the leader to commit one entry.
+const STEP_TIME: Duration = Duration::from_millis(500);
 /// A commit of this many notes is a message that a black hole swallows.
 const LARGE_BLOCK_NOTES: u64 = 400;
 
-#[derive(Clone, Copy, Debug, strum::Display, strum::VariantArray)]
+#[derive(Clone, Copy, Debug, PartialEq, strum::Display)]
 #[strum(serialize_all = "kebab-case")]
 enum Change {
     Remove,
@@ -53,12 +55,18 @@ impl Testbed {
         let mut others = self.members().voters;
         others.retain(|&id| id != leader);
         others.shuffle(rng);
-        let changes = <Change as strum::VariantArray>::VARIANTS;
+        // Raft makes the first two in one step, which is the harder case.
+        let changes = [Change::Remove, Change::Add, Change::Remove, Change::Add, Change::Replace];
         let change = changes[rng.random_range(0..changes.len())];
         let by_partition = rng.random_ratio(3, 4);
         let old = if !by_partition && rng.random() { leader } else { others[0] };
         log(&format!("{change} with leader {leader} and old voter {old}"));
 
+        if by_partition && change != Change::Remove {
+            // It cannot copy the state yet, so the change waits after it has made it a learner.
+            let spare = Party::Server(self.members().spare);
+            self.network.stall_calls(|from, _| from == spare);
+        }
         let new = self.start_spare(old).await?;
         let command = match change {
             Change::Remove => AdminCommand::RemoveServer(old),
@@ -72,7 +80,7 @@ impl Testbed {
         let (go, gone) = tokio::sync::oneshot::channel();
         let interruption = async {
             if by_partition {
-                self.split_during_change(leader, &others, go, rng, log).await
+                self.split_during_change(change, leader, &others, go, rng, log).await
             } else {
                 self.kill_during_change(leader, go, rng).await
             }?;
@@ -119,6 +127,7 @@ impl Testbed {
     /// loses its disk and comes back on the minority's side. `others[0]` is the voter to be removed.
     async fn split_during_change(
         &self,
+        change: Change,
         leader: ServerId,
         others: &[ServerId],
         go: tokio::sync::oneshot::Sender<()>,
@@ -126,7 +135,13 @@ impl Testbed {
         log: &(dyn Fn(&str) + Sync),
     ) -> Result<()> {
         let (majority, beside_leader) = others.split_at(others.len().div_ceil(2) + 1);
-        let mut minority = [beside_leader, &[leader, self.members().spare]].concat();
+        let (spare, mut go) = (self.members().spare, Some(go));
+        let mut minority = [beside_leader, &[leader, spare]].concat();
+        if let Some(go) = go.take_if(|_| change != Change::Remove) {
+            sleep(STEP_TIME).await;
+            let _ = go.send(());
+            sleep(STEP_TIME).await;
+        }
         let is_cut = |from, to| {
             from == Party::Server(leader) && majority.iter().any(|&id| to == Party::Server(id))
         };
@@ -144,7 +159,13 @@ impl Testbed {
         };
         let split = async {
             sleep(Duration::from_millis(100)).await;
-            let _ = go.send(());
+            match go {
+                Some(go) => drop(go.send(())),
+                None => {
+                    self.network.release_calls(|from, _| from == Party::Server(spare));
+                    sleep(ELECTION_TIME / 2).await;
+                }
+            }
             sleep(millis(rng, 50..400)).await;
             self.network.partition(&minority);
             let (forgetful, witness) = (majority[1], self.probe.on(majority[0]));

@@ -1,8 +1,10 @@
 //! The public client, with every call written to the history.
 
+mod executor;
 mod fork;
 mod replayable;
 
+pub use executor::RecordedView;
 pub use fork::RecordedFork;
 pub use replayable::RecordedReplayable;
 

@@ -3,7 +3,7 @@
 use super::{Probe, RETRY_PAUSE, digests, each, is_unknown, lives};
 use crate::history::{Call, Label, metadata_of};
 use forkwood_client::ReplayableFork;
-use forkwood_trees::{Header, Op, Result};
+use forkwood_trees::{BlockNumber, Header, Op, Result};
 
 /// A rebuild may move it to any server, so its calls name none.
 pub struct RecordedReplayable {
@@ -14,17 +14,27 @@ pub struct RecordedReplayable {
 }
 
 impl Probe {
-    /// Forks the tip, on a server of the client's choice.
-    pub async fn replayable_fork(&self) -> Result<RecordedReplayable> {
+    /// Forks the tip. `by_itself` has it rebuild itself when its server is lost or silent.
+    pub async fn replayable_fork(&self, by_itself: bool) -> Result<RecordedReplayable> {
+        let (fork, probe, label) = self.open_replayable(None).await?;
+        let fork = if by_itself { fork.rebuilding_when_lost() } else { fork };
+        Ok(RecordedReplayable { fork, probe, label, turns: 0 })
+    }
+
+    /// On a server of the client's choice. The probe that it gives is tied to none.
+    pub(super) async fn open_replayable(
+        &self,
+        block: Option<BlockNumber>,
+    ) -> Result<(ReplayableFork, Self, Label)> {
         let (probe, label) = (self.on_any_as(&self.identity), self.recorder().label());
         let describe = |got: Result<&ReplayableFork>| {
             // It has no lasting id.
             let got = got.map(|fork| (format!("replayable {label}"), fork.base().clone()));
-            Call::Fork { fork: label, block: None, got }
+            Call::Fork { fork: label, block, got }
         };
-        let opened = ReplayableFork::open(&probe.client, None);
+        let opened = ReplayableFork::open(&probe.client, block);
         let fork = self.recorder().track(None, opened, describe).await?;
-        Ok(RecordedReplayable { fork, probe, label, turns: 0 })
+        Ok((fork, probe, label))
     }
 }
 

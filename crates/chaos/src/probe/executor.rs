@@ -1,0 +1,113 @@
+//! An executor's view whose calls are written to the history, as the fork operations that they
+//! stand for. The checker then holds the view to the same model as any fork.
+
+use super::{Probe, RETRY_PAUSE, digests, each, is_unknown, lives};
+use crate::history::{Call, Label, metadata_of};
+use forkwood_client::{ExecutorView, ViewOptions};
+use forkwood_trees::{Answer, BlockNumber, Field, Header, Item, Op, Read, Result, TreeId, Write};
+
+/// Its calls name no server, since it moves when its own fails.
+pub struct RecordedView {
+    view: ExecutorView,
+    probe: Probe,
+    label: Label,
+    turns: u32,
+}
+
+impl Probe {
+    pub async fn executor_view(
+        &self,
+        block: Option<BlockNumber>,
+        options: ViewOptions,
+    ) -> Result<RecordedView> {
+        let (fork, probe, label) = self.open_replayable(block).await?;
+        let view = ExecutorView::of(&probe.client, fork, options);
+        Ok(RecordedView { view, probe, label, turns: 0 })
+    }
+}
+
+impl RecordedView {
+    /// For the calls that only warm its cache, and so must change no answer.
+    pub fn unrecorded(&self) -> &ExecutorView {
+        &self.view
+    }
+
+    /// `None` if the call failed.
+    pub async fn get(&mut self, tree: TreeId, key: Field) -> Option<Option<Field>> {
+        let view = self.view.clone();
+        let mut value = None;
+        let asked = async {
+            let got = *value.insert(view.get(tree, key).await?);
+            Ok(Answer::Values([got].into_iter().collect()))
+        };
+        self.record(Read::Values { tree, keys: vec![key] }.into(), asked).await;
+        value
+    }
+
+    /// This and the rest say whether the view still lives.
+    pub async fn write(&mut self, tree: TreeId, item: Item) -> bool {
+        let view = self.view.clone();
+        let written = async {
+            match tree {
+                TreeId::PUBLIC_DATA => view.put(tree, item.key, item.value)?,
+                TreeId::NULLIFIERS => view.insert(tree, item.key)?,
+                _ => view.append(tree, item.key)?,
+            }
+            Ok(Answer::Written)
+        };
+        self.record(Write::default().with(tree, [item]).into(), written).await
+    }
+
+    pub async fn checkpoint(&mut self) -> bool {
+        let view = self.view.clone();
+        self.record(Op::Checkpoint, async { view.checkpoint().map(Answer::Depth) }).await
+    }
+
+    pub async fn keep(&mut self) -> bool {
+        let view = self.view.clone();
+        self.record(Op::Keep, async { view.keep().map(Answer::Depth) }).await
+    }
+
+    pub async fn revert(&mut self) -> bool {
+        let view = self.view.clone();
+        self.record(Op::Revert, async { view.revert().map(Answer::Depth) }).await
+    }
+
+    pub async fn roots(&mut self) -> bool {
+        let view = self.view.clone();
+        self.record(Read::Roots.into(), async { view.roots().await.map(Answer::Roots) }).await
+    }
+
+    /// No checkpoint may be open.
+    pub async fn publish(&mut self) -> bool {
+        let view = self.view.clone();
+        self.record(Read::Roots.into(), async { view.publish().await.map(Answer::Roots) }).await
+    }
+
+    /// Asks until the verdict is known.
+    pub async fn commit(&mut self) -> Result<Header> {
+        let attempt = self.probe.recorder().label();
+        loop {
+            let (fork, turn) = (self.label, self.turn());
+            let asked = self.view.commit(metadata_of(attempt));
+            let describe = |got| Call::Commit { fork, turn, attempt, got };
+            let verdict = self.probe.track_header(asked, describe).await;
+            if !is_unknown(&verdict) {
+                return verdict;
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn record(&mut self, op: Op, answer: impl Future<Output = Result<Answer>>) -> bool {
+        let (fork, turn) = (self.label, self.turn());
+        let asked = async { Ok(digests(vec![answer.await])) };
+        let describe = |got| Call::Ops { fork, turn, ops: vec![op.clone()], got: each(got, 1) };
+        self.probe.track(asked, describe).await.is_ok_and(|got| lives(&got))
+    }
+
+    fn turn(&mut self) -> u32 {
+        self.turns += 1;
+        self.turns
+    }
+}
