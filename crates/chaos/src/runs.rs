@@ -23,7 +23,7 @@ const LOG_KEEP_BYTES: u64 = 256 << 10;
 const SPREAD_LEASE_MS: u64 = 4000;
 /// A run of this length must have reached the code that [`Options::required_counters`] names.
 const LONG_RUN: Duration = Duration::from_secs(60);
-/// Blocks of this many transactions are previewed, and fill a level of the key index in a long run.
+/// Blocks of this many transactions fill a level of the key index in a long run.
 const LARGE_BLOCK_TXS: u64 = 1000;
 
 pub struct Options {
@@ -66,7 +66,8 @@ impl Options {
             ("blocks_adopted", true),
             ("blocks_pulled", true),
             ("folded_bytes", true),
-            ("previews", is_large),
+            ("previews", true),
+            ("key_merges", is_large),
         ];
         let required = counters.into_iter().filter(|&(_, due)| due && self.duration >= LONG_RUN);
         required.map(|(name, _)| name.into()).collect()

@@ -6,7 +6,8 @@ use forkwood_chaos::{
     model::View,
 };
 use forkwood_trees::{
-    Answer, BlockNumber, Code, Field, Genesis, Header, Height, Op, Read, Result, TreeId, Write,
+    Answer, BlockNumber, Code, EventCursor, EventKind, Field, Genesis, Header, Height, LeafIndex,
+    Op, Read, Result, TreeId, Write,
 };
 use std::time::Duration;
 
@@ -333,4 +334,45 @@ async fn every_call_ends_as_answered_refused_or_abandoned() -> anyhow::Result<()
     let endings: Vec<_> = events.iter().filter_map(Event::ending).collect();
     assert_eq!(endings, [Ending::Answered, Ending::Refused(Code::Storage), Ending::Abandoned]);
     Ok(())
+}
+
+#[test]
+fn a_commit_that_wins_ahead_of_a_refusal_is_caught() {
+    for (ran_ahead, broken) in [(false, vec![]), (true, vec![Promise::ForkOrder])] {
+        let mut story = Story::new();
+        let fork = story.fork(0);
+        story.op(fork, 1, Op::Revert, refused(Code::NoCheckpoint));
+        if ran_ahead {
+            story.then(Call::CommitRanAhead { fork, turn: 1 });
+        }
+        let got = Ok(story.next_block(0, fork));
+        assert_eq!(story.then(Call::Commit { fork, turn: 2, attempt: fork, got }).broken(), broken);
+    }
+}
+
+#[test]
+fn a_stream_of_events_that_skips_a_rewind_is_caught() {
+    use EventKind::{Committed, Rewound};
+    let broken = |told: &[(EventKind, usize)]| {
+        let mut story = Story::new();
+        story.commit(0).commit(1).rewind(2, 1).commit(1);
+        for (cursor, &(kind, block)) in (0..).map(EventCursor).zip(told) {
+            let got = Ok((cursor, kind, story.headers[block].clone()));
+            story.then(Call::ChainEvent { after: None, got });
+        }
+        story.broken()
+    };
+    assert_eq!(broken(&[(Committed, 2), (Rewound, 1), (Committed, 3)]), []);
+    assert_eq!(broken(&[(Committed, 2), (Committed, 3)]), [Promise::Events]);
+    assert_eq!(broken(&[(Committed, 2), (Rewound, 0)]), [Promise::Events]);
+}
+
+#[test]
+fn changes_that_a_block_did_not_make_are_caught() {
+    let note = (LeafIndex(0), forkwood_trees::Item::from(Field::from(7)).into());
+    for (notes, broken) in [(vec![], vec![]), (vec![note], vec![Promise::Events])] {
+        let got = Ok(vec![notes, vec![], vec![], vec![], vec![]]);
+        let changes = Call::Changes { block: BlockNumber(1), got };
+        assert_eq!(Story::new().commit(0).then(changes).broken(), broken);
+    }
 }

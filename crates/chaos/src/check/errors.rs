@@ -59,7 +59,12 @@ impl<'a> Errors<'a> {
             // The leader's full disk refuses a commit through any server.
             Code::Storage => self.disturbances.any_disk(from_us, event),
             Code::ForkNotFound => {
-                fork.is_some_and(|fork| under_fault() || self.may_have_ended(fork, event))
+                let is_a_rebuild = matches!(event.call, Call::Rebuild { .. });
+                fork.is_some_and(|fork| {
+                    under_fault()
+                        || self.may_have_ended(fork, event)
+                        || is_a_rebuild && self.window.may_be_pruned_by(fork.base, event)
+                })
             }
             Code::NotCommitted => match event.call {
                 Call::Commit { attempt, .. } | Call::Rewind { attempt, .. } => {
@@ -80,14 +85,18 @@ impl<'a> Errors<'a> {
             Call::Header { .. } | Call::Scan { .. } | Call::Fork { block: Some(_), .. } => {
                 names_a_block
             }
+            Call::Changes { block, .. } => {
+                let parent = blocks.header(block).map_or(block, |header| header.parent);
+                let is_pruned = |block| self.window.may_be_pruned_by(block, event);
+                code == Code::BlockPruned && (is_pruned(block) || is_pruned(parent))
+            }
+            // Only a fault leaves the load's consumer so far behind.
+            Call::ChainEvent { .. } => {
+                code == Code::BlockPruned && self.disturbances.any(event.sent_us, event)
+            }
             Call::Read { .. } => names_a_block || code.is_about_content(),
             // The replay of the fork reports one that denies its base.
             Call::Ops { .. } => names_a_block || code.is_about_content(),
-            Call::Rebuild { .. } => {
-                let base = self.fork_of(event).map(|fork| fork.base);
-                code == Code::BlockPruned
-                    && base.is_some_and(|base| self.window.may_be_pruned_by(base, event))
-            }
             Call::Commit { .. } => {
                 code == Code::StaleBase
                     || code == Code::InvalidArgument

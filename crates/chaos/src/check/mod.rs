@@ -4,6 +4,7 @@ mod attempts;
 mod blocks;
 mod disturbances;
 mod errors;
+mod events;
 mod order;
 mod report;
 mod timeline;
@@ -46,6 +47,7 @@ pub fn check(events: &[Event], clock_error: Duration) -> anyhow::Result<Report> 
     let clock_error_us = clock_error.as_micros() as u64;
     let order = &order::Order { states, blocks, attempts, bases, clock_error_us };
     order.check(events, violations);
+    self::events::check(order, events, violations);
     let window = &window::Window { order, history_blocks };
     window.check(events, violations);
     let disturbances = &disturbances::Disturbances::gather(events);

@@ -21,6 +21,7 @@ pub enum Promise {
     OneVerdict,
     Finality,
     Window,
+    Events,
     Recovery,
     NoCrash,
     NoNeedlessErrors,

@@ -116,6 +116,14 @@ impl<'a> Views<'a> {
     }
 
     fn check_block_read(&self, event: &Event) -> Option<Violation> {
+        if let Call::Changes { block, got: Ok(changes) } = &event.call {
+            let parent = self.states.get(&self.blocks.header(*block)?.parent)?;
+            self.compared
+                .fetch_add(changes.iter().map(|c| c.len() as u64).sum(), Ordering::Relaxed);
+            let is_right = self.states.get(block)?.differs_by(parent, changes);
+            let what = || format!("these are not the changes of block {block}: {changes:?}");
+            return (!is_right).then(|| Promise::Events.broken(event, what()));
+        }
         let block = event.call.named_block()?;
         let view = self.states.get(&block)?;
         let what = match &event.call {

@@ -7,8 +7,8 @@ pub use file::{Recorder, read_histories};
 pub use pending::Pending;
 
 use forkwood_trees::{
-    Answer, BlockNumber, Code, Error, Genesis, Header, Height, Leaf, LeafIndex, Op, Read, Result,
-    TreeId,
+    Answer, BlockNumber, Code, Error, EventCursor, EventKind, Genesis, Header, Height, Leaf,
+    LeafIndex, Op, Read, Result, TreeChanges, TreeId,
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::Range};
@@ -86,6 +86,16 @@ pub enum Call {
         tree: TreeId,
         indices: Range<u64>,
         got: Result<Got>,
+    },
+    /// For each tree, the leaves that the block added or altered.
+    Changes {
+        block: BlockNumber,
+        got: Result<Vec<TreeChanges>>,
+    },
+    /// The next event of a stream, whose last was `after`.
+    ChainEvent {
+        after: Option<EventCursor>,
+        got: Result<(EventCursor, EventKind, Header)>,
     },
     /// Gives the fork's id and base. No `block` means the tip.
     Fork {
@@ -239,6 +249,7 @@ impl Call {
     pub fn header(&self) -> Option<&Header> {
         match self {
             Self::Start { header, .. } | Self::Fork { got: Ok((_, header)), .. } => Some(header),
+            Self::ChainEvent { got: Ok((_, _, header)), .. } => Some(header),
             Self::CanonicalAt { got: Ok(header), .. } => header.as_ref(),
             Self::Tip { got }
             | Self::Header { got, .. }
@@ -273,6 +284,8 @@ impl Call {
             | Self::Rewind { got, .. }
             | Self::Outcome { got, .. } => (got.as_ref().err(), &[]),
             Self::CanonicalAt { got, .. } => (got.as_ref().err(), &[]),
+            Self::Changes { got, .. } => (got.as_ref().err(), &[]),
+            Self::ChainEvent { got, .. } => (got.as_ref().err(), &[]),
             Self::Scan { got, .. } => (got.as_ref().err(), &[]),
             Self::Fork { got, .. } => (got.as_ref().err(), &[]),
             Self::Finalize { got, .. } | Self::Rebuild { got, .. } => (got.as_ref().err(), &[]),

@@ -117,14 +117,10 @@ impl Load {
             load.every(period * slots + period / 7, actors::reorg);
         }
         for server in probe.each_server() {
-            let mut stopping = load.stopping.subscribe();
-            load.actors.spawn(async move {
-                tokio::select! {
-                    () = server.follow_tips() => {}
-                    _ = stopping.changed() => {}
-                }
-            });
+            load.until_stopped(async move { server.follow_tips().await });
         }
+        let indexer = probe.as_reader(&mut rand::rng());
+        load.until_stopped(async move { indexer.follow_events().await });
         load
     }
 
@@ -135,6 +131,16 @@ impl Load {
         if tokio::time::timeout(2 * PATIENCE, ended).await.is_err() {
             self.shared.probe.stuck("calls were still unanswered long after the load had stopped");
         }
+    }
+
+    fn until_stopped(&mut self, actor: impl Future<Output = ()> + Send + 'static) {
+        let mut stopping = self.stopping.subscribe();
+        self.actors.spawn(async move {
+            tokio::select! {
+                () = actor => {}
+                _ = stopping.changed() => {}
+            }
+        });
     }
 
     fn every<F>(&mut self, period: Duration, round: impl Fn(Arc<Shared>) -> F + Send + 'static)

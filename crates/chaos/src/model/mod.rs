@@ -4,8 +4,8 @@ mod merkle;
 mod tree;
 
 use forkwood_trees::{
-    Answer, BlockNumber, Code, Entry, Field, Genesis, Leaf, LeafIndex, LowLeaf, Op, Read, TreeId,
-    TreeState, WitnessKind,
+    Answer, BlockNumber, Code, Entry, Field, Genesis, Leaf, LeafIndex, LowLeaf, Op, Read,
+    TreeChanges, TreeId, TreeState, WitnessKind,
 };
 use tree::Tree;
 
@@ -57,6 +57,13 @@ impl View {
                 Answer::LeafBlock(indices.iter().map(|&index| added_by(*id, index)).collect())
             }
         })
+    }
+
+    /// Whether `changes` are exactly the leaves in which this view differs from `parent`.
+    pub fn differs_by(&self, parent: &Self, changes: &[TreeChanges]) -> bool {
+        let mut trees = self.trees.iter().zip(&parent.trees).zip(changes);
+        changes.len() == self.trees.len()
+            && trees.all(|((own, parent), changes)| own.differs_by(parent, changes))
     }
 
     /// Runs a write or a checkpoint operation. A refusal changes nothing.

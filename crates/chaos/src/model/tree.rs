@@ -52,6 +52,17 @@ impl Tree {
         found.next().map(|&(_, index)| LeafIndex(index))
     }
 
+    pub fn differs_by(&self, parent: &Self, changes: &[(LeafIndex, Leaf)]) -> bool {
+        let mut changed = parent.merkle.clone();
+        for &(index, leaf) in changes {
+            if index.0 >= self.size || leaf == parent.merkle.leaf(index.0) {
+                return false;
+            }
+            changed.set(index.0, leaf);
+        }
+        changes.is_sorted_by(|a, b| a.0 < b.0) && changed.root() == self.merkle.root()
+    }
+
     pub fn write(&mut self, items: &[Item]) -> Result<(), Code> {
         for &item in items {
             let leaf = match self.kind() {

@@ -68,12 +68,6 @@ pub enum Fault {
 impl Fault {
     pub const ALL: &[Self] = <Self as strum::VariantArray>::VARIANTS;
 
-    /// What a run draws from unless it is told otherwise.
-    pub fn usual() -> Vec<Self> {
-        let is_usual = |fault: &&Self| fault.damage().is_none_or(|d| d == Damage::FlipBit);
-        Self::ALL.iter().filter(is_usual).copied().collect()
-    }
-
     /// The guarantees cover the loss of a minority of disks, so none is lost while another
     /// server is still catching up.
     fn needs_a_whole_cluster(self) -> bool {

@@ -14,7 +14,8 @@ use crate::{
 };
 use forkwood_client::Client;
 use forkwood_trees::{
-    Answer, AttemptId, BlockNumber, Code, Header, Height, LeafIndex, Op, Read, Result, TreeId,
+    Answer, AttemptId, BlockNumber, Code, EventKind, EventsFrom, Header, Height, LeafIndex, Op,
+    Read, Result, TreeChanges, TreeId,
 };
 use rand::{Rng, seq::IndexedRandom};
 use std::{
@@ -151,6 +152,43 @@ impl Probe {
                 }
             }
         }
+    }
+
+    /// Records the chain's events for ever, and the changes of some blocks, as an indexer would.
+    pub async fn follow_events(&self) {
+        let (mut stream, mut after) = (None, None);
+        loop {
+            // As with tips, the wait for an event cannot be abandoned.
+            let sent_us = self.recorder().now_us();
+            let next = async {
+                let events = match &mut stream {
+                    Some(events) => events,
+                    None => stream.insert(self.client.events(EventsFrom::Now).await?),
+                };
+                events.next().await.map(|event| (event.cursor, event.kind, event.block))
+            };
+            let got: Result<_> = next.await;
+            self.recorder().record(
+                sent_us,
+                self.server,
+                Call::ChainEvent { after, got: got.clone() },
+            );
+            match got {
+                Ok((cursor, kind, block)) => {
+                    after = Some(cursor);
+                    if kind == EventKind::Committed && block.number.0.is_multiple_of(2) {
+                        let server = self.anywhere(&mut rand::rng());
+                        drop(server.changes(block.number).await);
+                    }
+                }
+                Err(error) if error.code == Code::BlockPruned => (stream, after) = (None, None),
+                Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    async fn changes(&self, block: BlockNumber) -> Result<Vec<TreeChanges>> {
+        self.track(self.client.changes(block), |got| Call::Changes { block, got }).await
     }
 
     pub async fn canonical_at(&self, height: Height) -> Result<Option<Header>> {

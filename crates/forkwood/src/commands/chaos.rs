@@ -68,7 +68,7 @@ struct Local {
     #[arg(long, default_value_t = 20_000)]
     leaves: u64,
     /// The kinds of fault to draw from
-    #[arg(long, value_delimiter = ',', num_args = 0.., default_values_t = Fault::usual())]
+    #[arg(long, value_delimiter = ',', num_args = 0.., default_values_t = Fault::ALL.to_vec())]
     faults: Vec<Fault>,
 }
 
