@@ -229,7 +229,7 @@ fn a_block_that_lacks_a_write_is_caught() {
     story.op(fork, 1, one_note(), Ok(Answer::Written));
     let got = Ok(story.next_block(0, fork));
     story.then(Call::Commit { fork, turn: 2, attempt: fork, got });
-    assert_eq!(story.broken(), [Promise::ForkOrder]);
+    assert_eq!(story.broken(), [Promise::TrueBlocks]);
 }
 
 #[test]

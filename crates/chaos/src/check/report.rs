@@ -8,11 +8,12 @@ use std::{collections::BTreeMap, fmt};
 /// Violations of each promise that a printed report spells out.
 const SHOWN: usize = 3;
 
-/// The promises of docs/guarantees.md that a history can break.
+/// The promises of docs/guarantees.md that a history can break, the gravest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Promise {
     Saved,
+    TrueBlocks,
     BlocksNeverChange,
     BaseIsTip,
     ForkOrder,

@@ -81,7 +81,7 @@ impl<'a> Views<'a> {
                 violations.push(Promise::BaseIsTip.broken(seen, what));
             } else if view.roots() != header.trees {
                 let what = format!("block {block} does not hold exactly its fork's writes");
-                violations.push(Promise::ForkOrder.broken(seen, what));
+                violations.push(Promise::TrueBlocks.broken(seen, what));
             }
             self.states.insert(block, view.into_block());
         }

@@ -22,8 +22,8 @@ const HISTORY_BLOCKS: u64 = 2;
 const WHOLE_LEAVES: u64 = 3000;
 /// Enough for the large trees to have a stripe on each holder.
 const SPREAD_LEAVES: u64 = 14_000;
-/// So that damage which no read meets is found within the trial.
-const SCRUB_BYTES_PER_S: u64 = 256 << 20;
+/// A pass then begins every few seconds, and finds the damage that no read has met.
+const SCRUB_BYTES_PER_S: u64 = 64 << 20;
 /// A server starts threads by its memory, and a series runs beside many others.
 const MEMORY_BYTES: u64 = 1 << 30;
 

@@ -1,9 +1,11 @@
 //! Real clusters under faults. Besides its own assertions, each test ends by auditing every server
 //! and checking all that its clients saw against the guarantees.
 
+mod bad_disks;
 mod disk_faults;
 mod flipped_bits;
 mod forgetful_voter;
+mod growth;
 mod joining;
 mod lagging_follower;
 mod large_blocks;

@@ -2,8 +2,8 @@
 
 use crate::rig::{PROGRAM, Rig, seeded, three_voters};
 use anyhow::{Result, ensure};
-use forkwood_chaos::nemesis::Fault;
-use forkwood_server::local::LocalOptions;
+use forkwood_chaos::{check::Promise, nemesis::Fault};
+use forkwood_server::local::{LocalCluster, LocalOptions};
 use serde_json::Value;
 use tokio::process::Command;
 
@@ -79,6 +79,25 @@ async fn voters_are_replaced_and_the_leadership_handed_over_under_load() -> Resu
     }
     assert_eq!(rig.probe.client().refresh_servers().await?.len(), 3);
     rig.finish(load).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn changes_of_voters_that_are_cut_short_lose_no_block() -> Result<()> {
+    let rig = Rig::new(three_voters()).await?;
+    let load = rig.usual_load();
+    rig.inflict(&[Fault::CutChangeShort], 20).await?;
+    rig.finish(load).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_ends_by_itself_fails_the_run() -> Result<()> {
+    let rig = Rig::new(three_voters()).await?;
+    // The testbed does not learn of a kill that goes past it.
+    LocalCluster::kill(&rig.cluster, 2).await?;
+    let report = rig.report(None).await?;
+    let broken: Vec<_> = report.violations.iter().map(|it| (it.promise, it.server)).collect();
+    assert_eq!(broken, [(Promise::NoCrash, Some(2))]);
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

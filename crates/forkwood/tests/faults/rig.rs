@@ -96,6 +96,12 @@ impl Rig {
         self.dir.disable_cleanup(false);
     }
 
+    /// For a test that expects a violation.
+    pub async fn report(mut self, load: impl Into<Option<Load>>) -> Result<Report> {
+        self.dir.disable_cleanup(false);
+        self.testbed.finish(load).await
+    }
+
     pub async fn finish(mut self, load: impl Into<Option<Load>>) -> Result<Report> {
         let report = self.testbed.finish(load).await?;
         ensure!(report.passed(), "{report}");
