@@ -212,3 +212,57 @@ dead, it asks the voters only briefly and may hash the block again, though the b
 The voters had each waited 8.5 s for a layer, and `status` hid the leader from any server that had been applying one entry for 1.5 s. The test saw it only when its sample fell just as
 the block arrived. A leader that was slow in that way would also have shown `is_leader` as 0. `status` now names the leader for as long as the server hears it. The test now checks every
 sample, and fails at once without the fix.
+
+## Closing the checker's blind spots
+
+**Problem.** A review made `chaos` pass with three servers aborted, with every read answered `corrupt`, and with a history in which nothing happened. Its blocks of 12
+transactions never merged two levels of a key index. And it knew only flipped bits, which checksums catch, while stale content with sound checksums was committed to the chain.
+
+| Question | Chosen | Why, and what else was considered |
+|---|---|---|
+| Where a call ends | In the `Drop` of one guard, which `bench` uses too | A call site cannot forget a failure or a cancellation, since it does not record either |
+| When an error is excused | Between a fault's start and 2 s after all servers have caught up; `corrupt` only on the damaged server | A rule for each kind of fault would be stricter, but a partition of one server can cost any other an election. Reasoned, not tried |
+| Who notes a fault | The proxies and the process wrapper themselves | The hand-written tests make their own faults, and got the new rules unchanged. Four needed a note for their simulated disks |
+| A busy test machine | A stall of 300 ms in a timer or an fsync is noted as a fault | Clients give a server up after 900 ms, so a stall really is one |
+| Views and replayable forks | Recorded as the plain operations that they stand for | The model needed no new rule but "a rebuild reopens the fork" |
+| Damage | The harness's own, beside the simulated disk's | It draws the kind of file first, and puts back whole directories. Like the reference trees, it is written twice on purpose |
+
+Calm calls are few under dense faults: 2 to 4% of those in two runs of 60 s, and 21% on separate machines. So a run with `--faults` and no kinds is worth having too.
+
+### Making 1,000 trials cheap
+
+| Form | CPU a trial | Note |
+|---|---|---|
+| A new cluster for each | 7 to 17 s | Release build, on a machine at a load of 40 to 100. Page zeroing and creating files led the profile |
+| 25 trials on one cluster, with the scrub's old pause of 30 s | 2.6 s | Debug build, whole base. Damage that no read met took 30 s to heal |
+| The same, with a scrub every second that also hashes | 6.3 s | Debug build, both layouts. The scrub was 44% of it |
+
+A trial in one process on the simulated disk would be far cheaper, and `store::faults::stale` does that. It cannot show that a server starts, asks its peers and heals, which is where half of 0.1.0's failures were.
+
+### What the trials find in 0.1.0
+
+The harness was built against 48c088a, with only the five kinds of damage that keep checksums sound. The run was stopped after 15 minutes, when 84 of its 100 trials had been judged:
+**43 failed.** 21 served a wrong answer, and 22 never healed, most of them exiting at every start. In 10 of the failed clusters a block did not hold its fork's state.
+
+With only the page check planted wrong, the trials got wrong reads, and in the three failed clusters that were looked at no wrong block: two of them counted a failed proof.
+
+### Cutting a change of voters short
+
+The old rule loses a block only if the new voters are in a minority's log and in no other. A partition at a random moment would have to fall between two messages. So the fault first makes the
+leader's links swallow large messages, as a path that drops large packets does. The log stalls behind one large commit, while heartbeats and the leader's questions pass, and the change is appended behind it.
+
+**The first form passed on 48c088a.** It stalled the log before the command, so the entry that makes the newcomer a learner never committed, and the change itself was never appended. Now the newcomer is kept from copying
+the state until that entry is in. The planted old rule was then caught in the first round, on an addition.
+
+### What it found in the new code
+
+| Symptom | Where |
+|---|---|
+| An executor's view said `block_pruned` once its base had left the window, with no fault and its fork alive | The first run of 10 s with views |
+| A replayable fork that could not be rebuilt said `block_pruned`, for a commit too | Separate machines |
+| A commit on a removed voter that still ran stayed `outcome_unknown` | The rehearsal for those. It did not recur once clients asked other servers for a verdict |
+| A zeroed manifest under a running server was never noticed | The ninth trial |
+
+Two wrong guesses were the checker's own. A rewind to the tip itself is an event. And a voter that waits for another says that the other "can be started on an empty directory", which a first rule took for a server naming its own cure.
+
+One older reproduction of a stale key index went on passing after the index had moved, because its pattern matched no file. A trial fails if it finds nothing to damage.
