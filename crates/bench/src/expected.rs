@@ -1,25 +1,9 @@
 //! What the generator knows of an answer without any tree. Every read is held to it.
 
-use crate::{targets::Targets, updates::Updates};
+use crate::targets::{Expected, Targets};
+use crate::updates::Updates;
 use anyhow::{Result, bail, ensure};
 use forkwood_trees::{Answer, Field, Leaf, LeafIndex, LowLeaf, Read, TreeId};
-
-/// What is known of an answer when its read is chosen.
-#[derive(Clone, Copy, Debug)]
-pub enum Expected {
-    Leaf {
-        /// What the fork itself last wrote to this public slot.
-        own_value: Option<Field>,
-    },
-    /// A leaf under a write that is to be reverted, which may have changed its value and link.
-    LeafOfAnyValue,
-    NoLeaf,
-    Path,
-    KeyAt(LeafIndex),
-    KeyAbsent,
-    /// Like `LeafOfAnyValue`: the write may have added the key's low leaf.
-    KeyAbsentAboveAnyLeaf,
-}
 
 impl Expected {
     /// What still holds while the fork has an extra write that the recipe lacks.

@@ -3,12 +3,14 @@
 //! Operations on forks are left out: the checker's model could not hold the state that they read.
 
 use crate::fork::{AnyFork, ForkKind};
-use crate::meter::{Kind, Meter};
-use crate::worker::RETRY_PAUSE;
+use crate::{meter::Meter, outcome::Kind};
 use forkwood_chaos::history::{Call, Label, Recorder, metadata_of};
 use forkwood_client::Client;
 use forkwood_trees::{BlockNumber, Code, Header, Result};
 use std::{ops::Deref, sync::Arc, time::Duration};
+
+/// The pause before a client tries again what was refused.
+pub const RETRY_PAUSE: Duration = Duration::from_millis(25);
 
 /// One process's record, which goes to the coordinator with each tally.
 pub struct History {

@@ -13,12 +13,16 @@ mod dice;
 mod expected;
 mod fork;
 mod history;
+mod latencies;
 mod line;
 mod meeting;
 mod message;
 mod meter;
+mod outcome;
 mod recipe;
 mod report;
+mod results;
+mod sample;
 mod split;
 mod tally;
 mod targets;
@@ -36,11 +40,12 @@ pub mod data {
 
 pub use audit::Audited;
 pub use deal::Identity;
+pub use latencies::Percentiles;
 pub use meeting::Team;
-pub use meter::Kind;
+pub use outcome::Kind;
 pub use report::{Operations, Report, SlotRow};
 pub use split::{Chains, Split};
-pub use tally::{Fetched, Percentiles};
+pub use tally::Fetched;
 pub use workload::{Execution, KeyShape, Pace, Span, WARM_UP_SLOTS, WitnessMode, Workload};
 
 use anyhow::{Context, Result, ensure};

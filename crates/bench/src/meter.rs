@@ -3,79 +3,12 @@
 //! A call site cannot leave an operation out by returning early or by being cancelled, since an
 //! [`Operation`] that is dropped counts as abandoned.
 
-use crate::tally::{Latencies, Tally};
+use crate::outcome::{Kind, Outcome};
+use crate::tally::Tally;
 use forkwood_trees::{Error, Result};
 use parking_lot::{Mutex, MutexGuard};
-use serde::{Deserialize, Serialize};
-use std::{fmt, time::Duration};
+use std::time::Duration;
 use tokio::time::Instant;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Kind {
-    /// A builder's whole block, with any restarts, whether it proposes or not.
-    Build,
-    /// A validator's whole block, likewise.
-    Validation,
-    Fork,
-    /// The operations that a fork sends together.
-    Request,
-    /// Each read in a validator's request.
-    ValidatorRead,
-    HistoryRead,
-    /// The last read of a fork that was held.
-    HeldRead,
-    Publish,
-    /// This and the next run until their verdict.
-    Commit,
-    Rewind,
-    Finalize,
-    /// A question for the tip or another header.
-    Header,
-    /// One server's proofs of some leaves of a new block.
-    SpotCheck,
-}
-
-impl fmt::Display for Kind {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        self.serialize(f)
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Outcome {
-    Answered,
-    Refused,
-    Abandoned,
-}
-
-/// How the operations of one kind ended.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Ended {
-    pub answered: u64,
-    pub refused: u64,
-    pub abandoned: u64,
-    /// Of all three.
-    pub latencies: Latencies,
-}
-
-impl Ended {
-    fn count(&mut self, outcome: Outcome, took: Duration, count: u64) {
-        *match outcome {
-            Outcome::Answered => &mut self.answered,
-            Outcome::Refused => &mut self.refused,
-            Outcome::Abandoned => &mut self.abandoned,
-        } += count;
-        self.latencies.record(took, count);
-    }
-
-    pub fn add(&mut self, other: &Self) {
-        self.answered += other.answered;
-        self.refused += other.refused;
-        self.abandoned += other.abandoned;
-        self.latencies.add(&other.latencies);
-    }
-}
 
 /// Everything that one process counts.
 pub struct Meter {
@@ -151,6 +84,7 @@ impl Drop for Operation<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::outcome::Ended;
     use forkwood_trees::Code;
     use futures::FutureExt;
     use std::future::{pending, ready};

@@ -2,8 +2,25 @@
 
 use crate::chain::{Link, added_by};
 use crate::recipe::{Origin, Recipe, STATE_TREES};
-use crate::{Workload, dice::Dice, expected::Expected};
+use crate::{Workload, dice::Dice};
 use forkwood_trees::{Field, Header, LeafIndex, Read, TreeId};
+
+/// What is known of an answer when its read is chosen.
+#[derive(Clone, Copy, Debug)]
+pub enum Expected {
+    Leaf {
+        /// What the fork itself last wrote to this public slot.
+        own_value: Option<Field>,
+    },
+    /// A leaf under a write that is to be reverted, which may have changed its value and link.
+    LeafOfAnyValue,
+    NoLeaf,
+    Path,
+    KeyAt(LeafIndex),
+    KeyAbsent,
+    /// Like `LeafOfAnyValue`: the write may have added the key's low leaf.
+    KeyAbsentAboveAnyLeaf,
+}
 
 /// A view to read: a base, and the first transactions of a recipe on top of it.
 #[derive(Clone, Copy)]

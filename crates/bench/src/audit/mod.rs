@@ -11,6 +11,7 @@ mod tree;
 pub use spot::spot_check;
 
 use crate::recipe::{Origin, Recipe, STATE_TREES};
+use crate::sample::Sample;
 use crate::{Execution, Workload, dice::Dice, tally::Tally, transfers::Block};
 use anyhow::bail;
 use forkwood_client::Client;
@@ -18,7 +19,7 @@ use forkwood_trees::{
     Answer, BlockNumber, Code, Field, Header, LeafIndex, Read, Result, TreeId, TreeSpec, Write,
 };
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tree::{Evidence, PartialTree};
@@ -31,16 +32,6 @@ const LEAVES_A_BLOCK_AT_LEAST: u64 = 1000;
 const LEAST_ANSWERS: u64 = 100;
 const READS_A_REQUEST: usize = 1000;
 const REQUESTS_AT_ONCE: usize = 8;
-
-/// An answer of the view that has the first `txs` transactions of the recipe on its base.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Sample {
-    pub execution: Execution,
-    pub recipe: Recipe,
-    pub txs: u64,
-    pub read: Read,
-    pub answer: Answer,
-}
 
 /// How much the reference checked.
 #[derive(Clone, Debug, Default, Serialize)]

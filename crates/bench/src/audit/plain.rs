@@ -1,6 +1,7 @@
 //! Executing a block of transfers on plain maps, with none of the client's view.
 
-use super::{Sample, read_all};
+use super::read_all;
+use crate::sample::Sample;
 use crate::transfers::{Block, State};
 use forkwood_client::Client;
 use forkwood_trees::{Answer, Code, Field, Header, Item, Read, Result, TreeId, Write};

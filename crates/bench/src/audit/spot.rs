@@ -5,8 +5,8 @@
 
 use super::{evidence, tree::PartialTree};
 use crate::dice::Dice;
-use crate::meter::{Kind, Meter};
 use crate::recipe::{Origin, STATE_TREES};
+use crate::{meter::Meter, outcome::Kind};
 use forkwood_client::Client;
 use forkwood_trees::{Header, Result};
 use futures::future::join_all;

@@ -3,19 +3,16 @@
 mod crew;
 mod fill;
 mod reorg;
-mod results;
 mod settle;
 mod slot;
 mod tip;
-
-pub use results::Results;
-pub use slot::SlotTimes;
 
 use crate::deal::{Actor, Role};
 use crate::history::History;
 use crate::message::{News, Notice, Progress, Round};
 use crate::recipe::Origin;
 use crate::report::{Report, Run, cost::Reading};
+use crate::results::Results;
 use crate::workload::WARM_UP_SLOTS;
 use crate::{Options, Pace, Workload, audit::audit, chain::Chain, dice::Dice};
 use anyhow::{Context, Result, ensure};

@@ -1,7 +1,7 @@
 //! What follows a slot's commit: waiting until every live server has the block, and checking it.
 
 use super::Coordinator;
-use crate::{audit::spot_check, dice::Dice, fork::ForkKind::Plain, worker::RETRY_PAUSE};
+use crate::{audit::spot_check, dice::Dice, fork::ForkKind::Plain, history::RETRY_PAUSE};
 use forkwood_trees::{BlockNumber, Code, Result};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};

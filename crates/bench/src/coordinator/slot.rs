@@ -2,51 +2,15 @@
 
 use super::Coordinator;
 use crate::message::{Entry, Notice, Progress, Proposal, Round};
+use crate::results::SlotTimes;
 use crate::split::{Chains, Split};
-use crate::{Workload, deal::Role, tally::millis, worker::RETRY_PAUSE};
+use crate::{Workload, deal::Role, history::RETRY_PAUSE};
 use forkwood_trees::{BlockNumber, Code, TreeState};
 use futures::future::{Fuse, FusedFuture, FutureExt};
 use std::sync::atomic::Ordering::SeqCst;
-use std::{collections::HashSet, fmt, pin::pin, time::Duration};
+use std::{collections::HashSet, pin::pin, time::Duration};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
-
-#[derive(Clone, Debug)]
-pub struct SlotTimes {
-    /// For a slot that never finished, the time until it was given up.
-    pub slot: Duration,
-    pub build: Duration,
-    /// Whether it ran to its end. If not, its times are lower bounds.
-    pub finished: bool,
-    /// `None` if nothing was committed.
-    pub block: Option<BlockNumber>,
-    /// Until the acknowledgement, or else until the slot was given up. `None` if none was sent.
-    pub commit: Option<Duration>,
-    pub missed: bool,
-    pub late_validators: u32,
-    /// How often the tip moved under it, rewinds included.
-    pub restarts: u32,
-    /// `None` if nothing was proposed.
-    pub chains: Option<Chains>,
-}
-
-impl fmt::Display for SlotTimes {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let (build, validate) = (millis(self.build), millis(self.slot - self.build));
-        write!(f, "{:.0} ms (build {build:.0}, validate {validate:.0}", millis(self.slot))?;
-        match self.commit.filter(|_| self.block.is_some()) {
-            Some(commit) => write!(f, ", commit {:.0})", millis(commit))?,
-            None => write!(f, ", no commit)")?,
-        }
-        if self.late_validators > 0 {
-            write!(f, ", {} late validators", self.late_validators)?;
-        }
-        if !self.finished {
-            f.write_str(", given up")?;
-        }
-        f.write_str(if self.missed { ", MISSED" } else { "" })
-    }
-}
 
 /// What has happened in a round so far.
 #[derive(Default)]

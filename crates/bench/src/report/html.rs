@@ -1,8 +1,8 @@
 //! The report as one HTML page that needs no script and no other file.
 
 use super::{Report, SlotRow, plot::figure, text::CHAIN_COLUMNS};
+use crate::latencies::Percentiles;
 use crate::split::{Chains, Split};
-use crate::tally::Percentiles;
 
 impl Report {
     pub fn to_html(&self) -> String {

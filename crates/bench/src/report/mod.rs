@@ -5,10 +5,11 @@ mod html;
 mod plot;
 mod text;
 
-use crate::coordinator::{Results, SlotTimes};
-use crate::meter::{Ended, Kind};
+use crate::latencies::{Percentiles, millis};
+use crate::outcome::{Ended, Kind};
+use crate::results::{Results, SlotTimes};
 use crate::split::Chains;
-use crate::tally::{Fetched, Percentiles, Tally, millis};
+use crate::tally::{Fetched, Tally};
 use crate::{Workload, audit::Audited, workload::WARM_UP_SLOTS};
 use cost::{Reading, growth};
 use forkwood_client::Client;

@@ -1,7 +1,7 @@
 //! The report as lines for people, which the terminal and the HTML page both show.
 
 use super::{Operations, Report};
-use crate::{meter::Kind, tally::Percentiles};
+use crate::{latencies::Percentiles, outcome::Kind};
 use std::fmt;
 
 pub(super) const CHAIN_COLUMNS: [&str; 4] =

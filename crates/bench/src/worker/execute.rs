@@ -1,11 +1,12 @@
 //! Executing a block on a fork: sending its script through the pipeline, and checking the answers.
 
 use super::script::{Check, Manner, Script};
-use super::stage::{LiveFork, RETRY_PAUSE, Stage, may_pass};
+use super::stage::{LiveFork, Stage, may_pass};
 use super::transfers;
 use crate::fork::{AnyFork, ForkKind};
-use crate::{Execution, meter::Kind, split::Split};
-use crate::{audit::Sample, dice::Dice, recipe::Recipe, targets::Targets};
+use crate::history::RETRY_PAUSE;
+use crate::{Execution, outcome::Kind, split::Split};
+use crate::{dice::Dice, recipe::Recipe, sample::Sample, targets::Targets};
 use forkwood_client::{Client, KeyList};
 use forkwood_trees::{Answer, BlockNumber, Code, Op, Read, Result, TreeState};
 use futures::{FutureExt, StreamExt, stream::FuturesOrdered};

@@ -7,8 +7,6 @@ mod script;
 mod stage;
 mod transfers;
 
-pub use stage::RETRY_PAUSE;
-
 use crate::deal::{Identity, Role};
 use crate::message::{Assignment, News, Notice, Round};
 use crate::{Execution, Options, Workload, history::History, recipe::Origin, tally::process_cpu};

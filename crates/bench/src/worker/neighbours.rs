@@ -1,9 +1,10 @@
 //! The clients that ignore slots: bulk writers and history readers.
 
-use super::stage::{RETRY_PAUSE, Stage};
+use super::stage::Stage;
 use super::{execute::execute, script::Manner};
-use crate::{Execution, WitnessMode, audit::Sample, dice::Dice, fork::ForkKind, recipe::Recipe};
-use crate::{expected::Expected, meter::Kind, targets::Targets};
+use crate::history::RETRY_PAUSE;
+use crate::{Execution, WitnessMode, dice::Dice, fork::ForkKind, recipe::Recipe, sample::Sample};
+use crate::{outcome::Kind, targets::Expected, targets::Targets};
 use forkwood_client::Client;
 use forkwood_trees::{Answer, BlockNumber, Read, Result};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};

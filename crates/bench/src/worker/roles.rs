@@ -4,7 +4,7 @@ use super::execute::{Executed, execute};
 use super::script::Manner;
 use super::stage::Stage;
 use crate::message::{Entry, News, Progress, Proposal, Round};
-use crate::meter::{Kind, Outcome};
+use crate::outcome::{Kind, Outcome};
 use crate::{WitnessMode, Workload, dice::Dice, fork::AnyFork, recipe::Recipe};
 use forkwood_client::{Client, KeyList};
 use forkwood_trees::{Code, Header, Result};

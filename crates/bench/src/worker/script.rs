@@ -1,7 +1,7 @@
 //! The operations that execute a block: its writes, and the reads between them.
 
 use crate::{
-    Execution, WitnessMode, dice::Dice, expected::Expected, recipe::Recipe, targets::Targets,
+    Execution, WitnessMode, dice::Dice, recipe::Recipe, targets::Expected, targets::Targets,
 };
 use forkwood_trees::{Field, Op, Read, TreeId, WitnessKind, Write};
 use rustc_hash::FxHashMap;

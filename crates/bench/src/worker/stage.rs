@@ -3,7 +3,6 @@
 use crate::fork::ForkKind;
 use crate::history::{History, RecordedFork};
 use crate::message::News;
-use crate::meter::{Kind, Meter};
 use crate::tally::{Tally, process_cpu};
 use crate::transfers::Block;
 use crate::{Tamper, Workload, dice::Dice};
@@ -11,7 +10,8 @@ use crate::{
     chain::{Advance, Chain},
     recipe::{Origin, Recipe},
 };
-use crate::{expected::Expected, targets::Targets, updates::Updates};
+use crate::{meter::Meter, outcome::Kind};
+use crate::{targets::Expected, targets::Targets, updates::Updates};
 use forkwood_client::Client;
 use forkwood_trees::{Answer, BlockNumber, Code, Error, Header, Read, Result, TreeState};
 use parking_lot::{Mutex, RwLock};
@@ -27,8 +27,6 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 /// The servers' default lease, after which an abandoned fork no longer counts as live.
 const LEASE: Duration = Duration::from_secs(60);
 const LAST_READ_TIMEOUT: Duration = Duration::from_secs(10);
-/// The pause before a client tries again what was refused.
-pub const RETRY_PAUSE: Duration = Duration::from_millis(25);
 
 /// No lock here is held while another is taken.
 pub struct Stage {

@@ -1,9 +1,9 @@
 //! Executing a block of transfers through the client's view of a fork.
 
 use super::{script::Manner, stage::Stage};
-use crate::meter::{Kind, Outcome};
+use crate::outcome::{Kind, Outcome};
 use crate::transfers::State;
-use crate::{Execution, audit::Sample, recipe::Recipe};
+use crate::{Execution, recipe::Recipe, sample::Sample};
 use forkwood_client::{ExecutorView, KeyList};
 use forkwood_trees::{Answer, Field, Read, Result, TreeId, TreeState};
 use futures::FutureExt;

@@ -1,0 +1,88 @@
+//! What the coordinator has gathered so far, for the report.
+
+use crate::{latencies::millis, split::Chains};
+use crate::{sample::Sample, tally::Tally, workload::WARM_UP_SLOTS};
+use forkwood_trees::BlockNumber;
+use std::collections::{BTreeMap, BTreeSet};
+use std::{fmt, time::Duration};
+
+/// The audit needs readable bases, so only the newest slots' samples are kept.
+const SAMPLED_SLOTS: usize = 256;
+
+#[derive(Default)]
+pub struct Results {
+    pub times: BTreeMap<u32, SlotTimes>,
+    /// By measured slot, over all processes.
+    pub tallies: BTreeMap<u32, Tally>,
+    /// The warm-up and the audit, of which only wrong answers are reported.
+    pub unmeasured: Tally,
+    samples: BTreeMap<u32, Vec<Sample>>,
+    /// The recipes that became blocks, by id.
+    pub committed: BTreeSet<u64>,
+    /// By server, the new blocks that it could not fork when first asked, though it answered.
+    pub lagging: BTreeMap<u64, BTreeSet<BlockNumber>>,
+    /// By server, the new blocks for which nobody waited, since it was silent or draining.
+    pub excused: BTreeMap<u64, BTreeSet<BlockNumber>>,
+    pub spot_checked: u64,
+    pub filled_blocks: u64,
+    pub notes: Vec<String>,
+}
+
+impl Results {
+    pub fn add(&mut self, slot: u32, mut tally: Tally) {
+        self.samples.entry(slot).or_default().append(&mut tally.samples);
+        if self.samples.len() > SAMPLED_SLOTS {
+            self.samples.pop_first();
+        }
+        self.of_slot(slot).add(&tally);
+    }
+
+    pub fn take_samples(&mut self) -> Vec<Sample> {
+        std::mem::take(&mut self.samples).into_values().flatten().collect()
+    }
+
+    fn of_slot(&mut self, slot: u32) -> &mut Tally {
+        if slot < WARM_UP_SLOTS {
+            &mut self.unmeasured
+        } else {
+            self.tallies.entry(slot).or_default()
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct SlotTimes {
+    /// For a slot that never finished, the time until it was given up.
+    pub slot: Duration,
+    pub build: Duration,
+    /// Whether it ran to its end. If not, its times are lower bounds.
+    pub finished: bool,
+    /// `None` if nothing was committed.
+    pub block: Option<BlockNumber>,
+    /// Until the acknowledgement, or else until the slot was given up. `None` if none was sent.
+    pub commit: Option<Duration>,
+    pub missed: bool,
+    pub late_validators: u32,
+    /// How often the tip moved under it, rewinds included.
+    pub restarts: u32,
+    /// `None` if nothing was proposed.
+    pub chains: Option<Chains>,
+}
+
+impl fmt::Display for SlotTimes {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let (build, validate) = (millis(self.build), millis(self.slot - self.build));
+        write!(f, "{:.0} ms (build {build:.0}, validate {validate:.0}", millis(self.slot))?;
+        match self.commit.filter(|_| self.block.is_some()) {
+            Some(commit) => write!(f, ", commit {:.0})", millis(commit))?,
+            None => write!(f, ", no commit)")?,
+        }
+        if self.late_validators > 0 {
+            write!(f, ", {} late validators", self.late_validators)?;
+        }
+        if !self.finished {
+            f.write_str(", given up")?;
+        }
+        f.write_str(if self.missed { ", MISSED" } else { "" })
+    }
+}
