@@ -4,24 +4,24 @@
 //! others, play the builders, validators and readers. Every answer is held to what the generator
 //! knows of it, and after the run a sample is checked against an independent reference.
 
+mod assignment;
 mod audit;
-mod cast;
 mod chain;
+mod connection;
 mod coordinator;
-mod deal;
-mod dice;
 mod expected;
 mod fork;
 mod history;
 mod latencies;
-mod line;
-mod meeting;
 mod message;
 mod meter;
 mod outcome;
 mod recipe;
+mod rendezvous;
 mod report;
 mod results;
+mod rng;
+mod round;
 mod sample;
 mod split;
 mod tally;
@@ -33,16 +33,16 @@ mod workload;
 
 /// The generator's blocks and choices, for other benchmarks.
 pub mod data {
-    pub use crate::dice::Dice;
     pub use crate::recipe::{Origin, Recipe};
+    pub use crate::rng::SeededRng;
     pub use crate::tally::process_cpu;
 }
 
+pub use assignment::Identity;
 pub use audit::Audited;
-pub use deal::Identity;
 pub use latencies::Percentiles;
-pub use meeting::Team;
 pub use outcome::Kind;
+pub use rendezvous::Team;
 pub use report::{Operations, Report, SlotRow};
 pub use split::{Chains, Split};
 pub use tally::Fetched;
@@ -57,7 +57,7 @@ use message::Assignment;
 use recipe::Origin;
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 use tokio::{sync::mpsc, task::JoinSet};
-use worker::{Worker, connect_patiently};
+use worker::{Worker, connect_with_retries};
 
 /// News that waits for the coordinator, or for the connection to it, before its sender does.
 const NEWS_BACKLOG: usize = 4096;
@@ -117,12 +117,12 @@ pub async fn run(workload: &Workload, config: &ClientConfig, options: &Options) 
     let history = History::new(0, workload.period())?;
     let coordinator = Coordinator::new(workload, options, client, origin.clone(), history.clone());
     let coordinator = Arc::new(coordinator.await?);
-    let mut lines = BTreeMap::new();
+    let mut connections = BTreeMap::new();
     if let Some(team) = &options.team {
         ensure!(team.process == 0, "only process 0 coordinates; the others call `assist`");
         (options.progress)(&format!("waiting for {} processes at {}", team.processes, team.meet));
-        lines = team.gather(workload, options).await?;
-        if let Some(absent) = team.absent(&lines) {
+        connections = team.gather(workload, options).await?;
+        if let Some(absent) = team.absent(&connections) {
             coordinator.note(format!("{absent}, so the others played their clients"));
         }
     }
@@ -130,20 +130,20 @@ pub async fn run(workload: &Workload, config: &ClientConfig, options: &Options) 
     let (news, heard) = mpsc::channel(NEWS_BACKLOG);
     let mut tasks = JoinSet::new();
     tasks.spawn(coordinator.clone().listen(heard));
-    let processes = 1 + lines.len();
-    let mut hands = deal::deal(workload, processes);
+    let processes = 1 + connections.len();
+    let mut assignments = assignment::assign(workload, processes);
     let mut clients_before = 0;
     let mut assign = |actors: &Vec<_>| {
         let pause = CONNECT_GAP * clients_before.min(MOST_GAPS);
         clients_before += actors.len() as u32;
         Assignment { actors: actors.clone(), pause, records: options.record.is_some() }
     };
-    let own = hands.remove(0);
+    let own = assignments.remove(0);
     let own_assignment = assign(&own);
-    let mut own_notices = coordinator.crew.enlist(0, own.clone());
-    for ((process, line), actors) in lines.into_iter().zip(hands) {
-        let notices = coordinator.crew.enlist(process, actors.clone());
-        let relayed = line.relay(assign(&actors), notices, news.clone());
+    let mut own_notices = coordinator.workers.register(0, own.clone());
+    for ((process, connection), actors) in connections.into_iter().zip(assignments) {
+        let notices = coordinator.workers.register(process, actors.clone());
+        let relayed = connection.relay(assign(&actors), notices, news.clone());
         let coordinator = coordinator.clone();
         tasks.spawn(async move {
             relayed.await.unwrap_or_else(|why| coordinator.lost(process, &actors, &why))
@@ -164,11 +164,11 @@ pub async fn assist(workload: &Workload, config: &ClientConfig, options: &Option
     options.validate(workload)?;
     let team = options.team.as_ref().filter(|team| team.process > 0);
     let team = team.context("only a team's processes after the first assist")?;
-    let client = connect_patiently(config).await.context("connecting to the cluster")?;
+    let client = connect_with_retries(config).await.context("connecting to the cluster")?;
     let origin = Arc::new(Origin::new(client.genesis())?);
     let history = History::new(team.process, workload.period())?;
     drop(client);
-    let (line, assignment) = team.join(workload, options).await?;
+    let (connection, assignment) = team.join(workload, options).await?;
     let clients = assignment.actors.len();
     (options.progress)(&format!(
         "process {} has joined the run with {clients} clients",
@@ -177,6 +177,6 @@ pub async fn assist(workload: &Workload, config: &ClientConfig, options: &Option
     let (news, to_send) = mpsc::channel(NEWS_BACKLOG);
     let worker =
         Worker::connect(workload, config, origin, history, options, assignment, news).await?;
-    let (notices, sending) = line.split(to_send);
+    let (notices, sending) = connection.split(to_send);
     tokio::try_join!(worker.follow(notices), sending).map(drop)
 }

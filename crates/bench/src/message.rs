@@ -2,7 +2,7 @@
 //!
 //! Only a history carries points in time, so the report does not need the hosts' clocks to agree.
 
-use crate::{chain::Advance, deal::Actor, recipe::Recipe, split::Split, tally::Tally};
+use crate::{assignment::Actor, chain::Advance, recipe::Recipe, split::Split, tally::Tally};
 use forkwood_client::KeyList;
 use forkwood_trees::{BlockNumber, Code, TreeState};
 use serde::{Deserialize, Serialize};

@@ -3,7 +3,7 @@
 //! A proposal carries only the recipe, and a committed block keeps it as its metadata, so any
 //! process, and any later run, can name each leaf of the block without having seen it.
 
-use crate::{Execution, KeyShape, Workload, dice::Dice};
+use crate::{Execution, KeyShape, Workload, rng::SeededRng};
 use anyhow::{Result, ensure};
 use forkwood_trees::seed::{SeededTree, mix};
 use forkwood_trees::{BlockNumber, Field, Genesis, Item, LeafIndex, TreeId, Write};
@@ -66,11 +66,11 @@ pub struct Recipe {
 }
 
 impl Recipe {
-    pub fn new(workload: &Workload, base: BlockNumber, dice: &mut Dice) -> Self {
+    pub fn new(workload: &Workload, base: BlockNumber, rng: &mut SeededRng) -> Self {
         Self {
             base,
-            id: mix(dice.word(), base.0),
-            txs: dice.whole(workload.txs_per_block),
+            id: mix(rng.word(), base.0),
+            txs: rng.whole(workload.txs_per_block),
             detour: None,
             per_tx: [
                 workload.notes_per_tx,
@@ -85,9 +85,9 @@ impl Recipe {
     }
 
     /// About this many new leaves, in the workload's mix.
-    pub fn bulk(workload: &Workload, base: BlockNumber, leaves: u64, dice: &mut Dice) -> Self {
+    pub fn bulk(workload: &Workload, base: BlockNumber, leaves: u64, rng: &mut SeededRng) -> Self {
         let txs = (leaves as f64 / workload.leaves_per_tx().max(1e-3)).ceil() as u64;
-        Self { txs, update_share: 0.0, ..Self::new(workload, base, dice) }
+        Self { txs, update_share: 0.0, ..Self::new(workload, base, rng) }
     }
 
     pub fn to_metadata(self, execution: Execution) -> Vec<u8> {
@@ -200,12 +200,12 @@ impl Recipe {
     fn public_write(&self, origin: &Origin, nth: u64) -> (Option<LeafIndex>, u64) {
         let tree = TreeId::PUBLIC_DATA;
         let id = self.id_of(|from| nth >= self.items_before(tree, from));
-        let mut dice = Dice::new(id).numbered(nth);
+        let mut rng = SeededRng::new(id).numbered(nth);
         let is_update = self.updates_before(tree, nth + 1) > self.updates_before(tree, nth);
         // Only the genesis's slots, so that a recipe means the same whatever its ancestors are.
         let slots = origin.seeded(tree).size();
-        let updated = is_update.then(|| LeafIndex(dice.skewed(slots, self.key_skew)));
-        (updated, dice.word())
+        let updated = is_update.then(|| LeafIndex(rng.skewed(slots, self.key_skew)));
+        (updated, rng.word())
     }
 
     fn items_before(&self, tree: TreeId, tx: u64) -> u64 {

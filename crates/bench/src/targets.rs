@@ -2,7 +2,7 @@
 
 use crate::chain::{Link, added_by};
 use crate::recipe::{Origin, Recipe, STATE_TREES};
-use crate::{Workload, dice::Dice};
+use crate::{Workload, rng::SeededRng};
 use forkwood_trees::{Field, Header, LeafIndex, Read, TreeId};
 
 /// What is known of an answer when its read is chosen.
@@ -35,21 +35,21 @@ pub struct Targets<'a> {
 
 impl Targets<'_> {
     /// One read of the workload's mix, for the view after `txs` transactions.
-    pub fn pick(&self, txs: u64, dice: &mut Dice) -> (Read, Expected) {
+    pub fn pick(&self, txs: u64, rng: &mut SeededRng) -> (Read, Expected) {
         const LOW_LEAF: usize = 0;
         const LEAF: usize = 1;
         const FIND: usize = 2;
-        let kind = dice.weighted(&self.workload.read_mix);
+        let kind = rng.weighted(&self.workload.read_mix);
         let notes = if kind == LOW_LEAF { 0.0 } else { 2.0 };
-        let tree = STATE_TREES[dice.weighted(&[notes, 2.0, 1.0])];
+        let tree = STATE_TREES[rng.weighted(&[notes, 2.0, 1.0])];
         if kind == LOW_LEAF || kind == FIND {
-            let (key, expected) = self.key(tree, txs, dice);
+            let (key, expected) = self.key(tree, txs, rng);
             return match kind {
                 LOW_LEAF => (Read::LowLeaf { tree, key }, expected),
                 _ => (Read::Find { tree, values: vec![key], from: LeafIndex(0) }, expected),
             };
         }
-        let index = self.index(tree, txs, dice);
+        let index = self.index(tree, txs, rng);
         if kind == LEAF {
             let expected = index.map_or(Expected::NoLeaf, |_| Expected::Leaf { own_value: None });
             (Read::Leaf { tree, index: index.unwrap_or_default() }, expected)
@@ -59,27 +59,27 @@ impl Targets<'_> {
     }
 
     /// A filled index, if the tree has any.
-    fn index(&self, tree: TreeId, txs: u64, dice: &mut Dice) -> Option<LeafIndex> {
+    fn index(&self, tree: TreeId, txs: u64, rng: &mut SeededRng) -> Option<LeafIndex> {
         let (inherited, own) = (self.inherited(tree), self.recipe.leaves_before(tree, txs));
         let seeded = self.origin.seeded(tree).size();
         Some(LeafIndex(
-            if own > 0 && (inherited == 0 || dice.chance(self.workload.read_own_share)) {
-                inherited + dice.below(own)
+            if own > 0 && (inherited == 0 || rng.chance(self.workload.read_own_share)) {
+                inherited + rng.below(own)
             } else if inherited == 0 {
                 return None;
             } else if self.workload.key_skew > 0.0 && seeded > 0 {
                 // The popular keys stay the same as the tree grows.
-                dice.skewed(seeded, self.workload.key_skew)
+                rng.skewed(seeded, self.workload.key_skew)
             } else {
-                dice.below(inherited)
+                rng.below(inherited)
             },
         ))
     }
 
     /// Half of the time a key that the view holds, otherwise an absent one of the same shape.
-    fn key(&self, tree: TreeId, txs: u64, dice: &mut Dice) -> (Field, Expected) {
-        if dice.chance(0.5)
-            && let Some(index) = self.index(tree, txs, dice)
+    fn key(&self, tree: TreeId, txs: u64, rng: &mut SeededRng) -> (Field, Expected) {
+        if rng.chance(0.5)
+            && let Some(index) = self.index(tree, txs, rng)
         {
             let seeded = self.origin.seeded(tree).size().max(1);
             let nameable = [index, LeafIndex(index.0 % seeded)].into_iter().find_map(|index| {
@@ -91,8 +91,8 @@ impl Targets<'_> {
                 return present;
             }
         }
-        let stranger = Recipe { id: dice.word(), detour: None, ..*self.recipe };
-        let nth = dice.below(self.recipe.leaves_before(tree, self.recipe.txs));
+        let stranger = Recipe { id: rng.word(), detour: None, ..*self.recipe };
+        let nth = rng.below(self.recipe.leaves_before(tree, self.recipe.txs));
         (stranger.new_key(tree, nth), Expected::KeyAbsent)
     }
 

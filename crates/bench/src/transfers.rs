@@ -1,7 +1,7 @@
 //! Transactions whose writes depend on what they read, and the plain code that executes them.
 
-use crate::dice::Dice;
 use crate::recipe::{Origin, Recipe};
+use crate::rng::SeededRng;
 use forkwood_trees::seed::mix;
 use forkwood_trees::{Field, LeafIndex, Result, TreeId};
 use std::sync::Arc;
@@ -70,13 +70,13 @@ impl Block {
         let Some(sent) = state.get(TreeId::PUBLIC_DATA, transfer.sender).await? else {
             return Ok(());
         };
-        let mut from_sender = Dice::new(mix(digest(sent), transfer.input));
+        let mut from_sender = SeededRng::new(mix(digest(sent), transfer.input));
         let recipient = match from_sender.chance(NEW_RECIPIENT_SHARE) {
             true => Field::from_noise(from_sender.word()),
             false => self.existing_slot(&mut from_sender),
         };
         let received = state.get(TreeId::PUBLIC_DATA, recipient).await?.unwrap_or_default();
-        let mut from_both = Dice::new(mix(digest(received), from_sender.word()));
+        let mut from_both = SeededRng::new(mix(digest(received), from_sender.word()));
 
         state.insert(TreeId::NULLIFIERS, first)?;
         state.insert(TreeId::NULLIFIERS, second)?;
@@ -90,23 +90,23 @@ impl Block {
     }
 
     fn transfer(&self, tx: u64) -> Transfer {
-        let mut dice = Dice::new(self.recipe.id_of(|from| tx >= from)).numbered(tx);
+        let mut rng = SeededRng::new(self.recipe.id_of(|from| tx >= from)).numbered(tx);
         let nullifier = |nth| self.recipe.new_key(TreeId::NULLIFIERS, nth);
-        let second = if !dice.chance(DOUBLE_SPEND_SHARE) {
+        let second = if !rng.chance(DOUBLE_SPEND_SHARE) {
             nullifier(2 * tx + 1)
-        } else if tx > 0 && dice.chance(0.5) {
-            nullifier(2 * dice.below(tx))
+        } else if tx > 0 && rng.chance(0.5) {
+            nullifier(2 * rng.below(tx))
         } else {
             let spent = self.origin.seeded(TreeId::NULLIFIERS);
-            spent.key(LeafIndex(dice.below(spent.size())))
+            spent.key(LeafIndex(rng.below(spent.size())))
         };
-        let (nullifiers, sender) = ([nullifier(2 * tx), second], self.existing_slot(&mut dice));
-        Transfer { nullifiers, sender, input: dice.word() }
+        let (nullifiers, sender) = ([nullifier(2 * tx), second], self.existing_slot(&mut rng));
+        Transfer { nullifiers, sender, input: rng.word() }
     }
 
-    fn existing_slot(&self, dice: &mut Dice) -> Field {
+    fn existing_slot(&self, rng: &mut SeededRng) -> Field {
         let slots = self.origin.seeded(TreeId::PUBLIC_DATA);
-        slots.key(LeafIndex(dice.skewed(slots.size(), self.recipe.key_skew)))
+        slots.key(LeafIndex(rng.skewed(slots.size(), self.recipe.key_skew)))
     }
 }
 

@@ -261,7 +261,7 @@ impl Workload {
     }
 
     /// How long after its start a slot's work is given up, so that overload cannot pile up.
-    pub(crate) fn patience(&self) -> Duration {
+    pub(crate) fn slot_timeout(&self) -> Duration {
         let grace = Duration::from_secs(if self.pace == Pace::Clock { 30 } else { 600 });
         self.period() + Duration::from_millis(self.start_spread_ms) + grace
     }

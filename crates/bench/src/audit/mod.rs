@@ -12,7 +12,7 @@ pub use spot::spot_check;
 
 use crate::recipe::{Origin, Recipe, STATE_TREES};
 use crate::sample::Sample;
-use crate::{Execution, Workload, dice::Dice, tally::Tally, transfers::Block};
+use crate::{Execution, Workload, rng::SeededRng, tally::Tally, transfers::Block};
 use anyhow::bail;
 use forkwood_client::Client;
 use forkwood_trees::{
@@ -27,10 +27,10 @@ use tree::{Evidence, PartialTree};
 /// Blocks are executed again until they hold this many leaves, which takes some seconds.
 const LEAF_BUDGET: u64 = 200_000;
 /// Counted against the budget for each block, however small.
-const LEAVES_A_BLOCK_AT_LEAST: u64 = 1000;
+const MIN_LEAVES_PER_BLOCK: u64 = 1000;
 /// An audit of fewer answers proves nothing, unless the run had hardly more.
 const LEAST_ANSWERS: u64 = 100;
-const READS_A_REQUEST: usize = 1000;
+const READS_PER_REQUEST: usize = 1000;
 const REQUESTS_AT_ONCE: usize = 8;
 
 /// How much the reference checked.
@@ -56,7 +56,7 @@ pub async fn audit(
     samples: Vec<Sample>,
     committed: &BTreeSet<u64>,
     oldest_readable: BlockNumber,
-    mut dice: Dice,
+    mut rng: SeededRng,
     tally: &mut Tally,
 ) -> Audited {
     let least_answers = (samples.len() as u64 / 2).clamp(1, LEAST_ANSWERS);
@@ -87,7 +87,7 @@ pub async fn audit(
             continue;
         }
         // The newest block first, since its base is the likeliest to be readable.
-        let place = if leaves == 0 { count - 1 } else { dice.below(count as u64) as usize };
+        let place = if leaves == 0 { count - 1 } else { rng.below(count as u64) as usize };
         let view = kinds[kind].swap_remove(place);
         let recipe = view[0].recipe;
         let checked = async {
@@ -102,7 +102,7 @@ pub async fn audit(
             }
             Err(error) if error.code == Code::BlockPruned => {
                 audited.views_unreadable += 1;
-                leaves += LEAVES_A_BLOCK_AT_LEAST / 10;
+                leaves += MIN_LEAVES_PER_BLOCK / 10;
                 continue;
             }
             Err(error) => {
@@ -113,7 +113,7 @@ pub async fn audit(
         }
         audited.views += 1;
         let added = STATE_TREES.map(|tree| recipe.leaves_before(tree, recipe.txs));
-        leaves += added.iter().sum::<u64>().max(LEAVES_A_BLOCK_AT_LEAST);
+        leaves += added.iter().sum::<u64>().max(MIN_LEAVES_PER_BLOCK);
     }
     audited
 }
@@ -240,7 +240,7 @@ async fn evidence(
 }
 
 async fn read_all(client: &Client, base: &Header, reads: Vec<Read>) -> Result<Vec<Answer>> {
-    let requests: Vec<_> = reads.chunks(READS_A_REQUEST).map(<[Read]>::to_vec).collect();
+    let requests: Vec<_> = reads.chunks(READS_PER_REQUEST).map(<[Read]>::to_vec).collect();
     let requests = stream::iter(requests).map(|reads| client.read(base.number, reads));
     requests.buffered(REQUESTS_AT_ONCE).flat_map(stream::iter).try_collect().await
 }

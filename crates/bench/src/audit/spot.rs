@@ -4,8 +4,8 @@
 //! every block and every server, at the cost of a hundred reads on each.
 
 use super::{evidence, tree::PartialTree};
-use crate::dice::Dice;
 use crate::recipe::{Origin, STATE_TREES};
+use crate::rng::SeededRng;
 use crate::{meter::Meter, outcome::Kind};
 use forkwood_client::Client;
 use forkwood_trees::{Header, Result};
@@ -21,11 +21,11 @@ pub async fn spot_check(
     origin: &Origin,
     meter: &Meter,
     (parent, block): (&Header, &Header),
-    mut dice: Dice,
+    mut rng: SeededRng,
 ) -> u64 {
     let asked = STATE_TREES.map(|tree| {
         let (old, new) = (parent.trees[tree.at()].size, block.trees[tree.at()].size);
-        let pair = |_| [dice.below(new), old + dice.below(new.saturating_sub(old))];
+        let pair = |_| [rng.below(new), old + rng.below(new.saturating_sub(old))];
         (tree, (0..LEAVES_PER_TREE).flat_map(pair).collect::<BTreeSet<_>>())
     });
     let ask = async |server: u64| {

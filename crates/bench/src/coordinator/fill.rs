@@ -1,7 +1,7 @@
 //! Filling the history window before the clock starts, so that folding runs during the slots.
 
 use super::Coordinator;
-use crate::{Execution, dice::Dice, fork::ForkKind, recipe::Recipe};
+use crate::{Execution, fork::ForkKind, recipe::Recipe, rng::SeededRng};
 use anyhow::Result;
 use tokio::time::Instant;
 
@@ -17,13 +17,13 @@ impl Coordinator {
     /// Commits full blocks of the workload, one write each and back to back.
     pub(super) async fn fill_window(&self, window: u64) -> Result<()> {
         let missing = (window + FOLDED_BLOCKS).saturating_sub(self.full_blocks().await);
-        let (mut dice, started) = (Dice::new(self.workload.seed).named("fill"), Instant::now());
+        let (mut rng, started) = (SeededRng::new(self.workload.seed).named("fill"), Instant::now());
         for filled in 1..=missing {
             let fork = self.history.fork(&self.client, None, ForkKind::Plain).await?;
-            let recipe = Recipe::new(&self.workload, fork.base().number, &mut dice);
+            let recipe = Recipe::new(&self.workload, fork.base().number, &mut rng);
             fork.run(recipe.write(&self.origin, 0..recipe.end()).into()).await?;
             let committed = fork.commit_to_verdict(recipe.to_metadata(Execution::Batches));
-            tokio::time::timeout(self.workload.patience(), committed).await??;
+            tokio::time::timeout(self.workload.slot_timeout(), committed).await??;
             if filled % 16 == 0 || filled == missing {
                 let seconds = started.elapsed().as_secs();
                 self.say(&format!(

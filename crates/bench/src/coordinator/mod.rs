@@ -1,22 +1,21 @@
 //! The one process that keeps the clock: it starts slots, counts votes and gathers the results.
 
-mod crew;
 mod fill;
 mod reorg;
 mod settle;
 mod slot;
 mod tip;
+mod workers;
 
-use crate::deal::{Actor, Role};
+use crate::assignment::{Actor, Role};
 use crate::history::History;
 use crate::message::{News, Notice, Progress, Round};
 use crate::recipe::Origin;
 use crate::report::{Report, Run, cost::Reading};
 use crate::results::Results;
 use crate::workload::WARM_UP_SLOTS;
-use crate::{Options, Pace, Workload, audit::audit, chain::Chain, dice::Dice};
+use crate::{Options, Pace, Workload, audit::audit, chain::Chain, rng::SeededRng};
 use anyhow::{Context, Result, ensure};
-use crew::Crew;
 use forkwood_chaos::history::Call;
 use forkwood_client::Client;
 use forkwood_trees::BlockNumber;
@@ -27,9 +26,10 @@ use std::{collections::HashMap, fs::File, io::Write, time::Duration};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
+use workers::Workers;
 
-const CONNECT_WAIT: Duration = Duration::from_secs(300);
-const LAST_TALLY_WAIT: Duration = Duration::from_secs(30);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(300);
+const LAST_TALLY_TIMEOUT: Duration = Duration::from_secs(30);
 const SPOT_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The `chain` lock is taken first; the others are never held together or across an await.
@@ -42,7 +42,7 @@ pub struct Coordinator {
     history: Arc<History>,
     /// Where the histories of all processes go.
     record: Option<File>,
-    pub crew: Crew,
+    pub workers: Workers,
     chain: tokio::sync::Mutex<Chain>,
     tip: watch::Sender<BlockNumber>,
     /// Odd while a rewind is under way.
@@ -72,7 +72,7 @@ impl Coordinator {
             origin,
             history,
             record: options.record.as_ref().map(create).transpose()?,
-            crew: Crew::default(),
+            workers: Workers::default(),
             chain: Default::default(),
             tip: Default::default(),
             rewind_epoch: Default::default(),
@@ -84,14 +84,14 @@ impl Coordinator {
 
     /// Takes in the news of all processes.
     pub async fn listen(self: Arc<Self>, mut news: mpsc::Receiver<News>) {
-        let attendance = &self.crew.attendance;
+        let membership = &self.workers.membership;
         while let Some(news) = news.recv().await {
             match news {
                 News::Ready(process) => {
-                    attendance.send_modify(|all| _ = all.connecting.remove(&process))
+                    membership.send_modify(|all| _ = all.connecting.remove(&process))
                 }
                 News::Done(process) => {
-                    attendance.send_modify(|all| _ = all.working.remove(&process))
+                    membership.send_modify(|all| _ = all.working.remove(&process))
                 }
                 News::Tally(slot, tally) => self.results.lock().add(slot, *tally),
                 News::Recorded(lines) => {
@@ -113,7 +113,7 @@ impl Coordinator {
     /// The run goes on without that process's clients, and the report says so.
     pub fn lost(&self, process: u32, actors: &[Actor], why: &anyhow::Error) {
         self.note(format!("generator process {process} was lost, with its clients: {why:#}"));
-        self.crew.attendance.send_modify(|all| {
+        self.workers.membership.send_modify(|all| {
             all.connecting.remove(&process);
             all.working.remove(&process);
             all.lost.extend(actors);
@@ -121,10 +121,12 @@ impl Coordinator {
     }
 
     pub async fn run(self: &Arc<Self>, processes: u32, digests: bool) -> Result<Report> {
-        let mut attendance = self.crew.attendance.subscribe();
-        let ready = attendance.wait_for(|all| all.connecting.is_empty());
-        timeout(CONNECT_WAIT, ready).await.context("the generator's clients did not connect")??;
-        let lost = attendance.borrow().lost.iter().filter(|of| of.0 == Role::Validator).count();
+        let mut membership = self.workers.membership.subscribe();
+        let ready = membership.wait_for(|all| all.connecting.is_empty());
+        timeout(CONNECT_TIMEOUT, ready)
+            .await
+            .context("the generator's clients did not connect")??;
+        let lost = membership.borrow().lost.iter().filter(|of| of.0 == Role::Validator).count();
         ensure!(3 * lost <= self.workload.validators as usize, "{lost} validators did not connect");
         let (genesis, header) = (self.origin.genesis.clone(), self.client.tip().await?);
         let history_blocks = self.history_blocks;
@@ -140,20 +142,20 @@ impl Coordinator {
         self.spot_checks.close();
         self.spot_checks.wait().await;
         self.announce(Notice::End);
-        let done = attendance.wait_for(|all| all.working.is_empty());
-        if timeout(LAST_TALLY_WAIT, done).await.is_err() {
+        let done = membership.wait_for(|all| all.working.is_empty());
+        if timeout(LAST_TALLY_TIMEOUT, done).await.is_err() {
             self.note("some generator processes sent no last tally".into());
         }
 
         self.say("checking sampled answers against the reference");
         let mut results = std::mem::take(&mut *self.results.lock());
-        let (samples, dice) =
-            (results.take_samples(), Dice::new(self.workload.seed).named("audit"));
+        let (samples, rng) =
+            (results.take_samples(), SeededRng::new(self.workload.seed).named("audit"));
         let oldest = readings.last().map_or(0, |last| last.max(|status| status.oldest_readable));
         let (committed, tally) = (&results.committed, &mut results.unmeasured);
         let (client, given, oldest) =
             (&self.client, (&self.workload, &self.origin), BlockNumber(oldest));
-        let mut audited = audit(client, given, samples, committed, oldest, dice, tally).await;
+        let mut audited = audit(client, given, samples, committed, oldest, rng, tally).await;
         audited.spot_checked_leaves = results.spot_checked;
         let run = Run {
             processes,
@@ -185,12 +187,12 @@ impl Coordinator {
                 measured_from = due;
             }
             let mut attempt = 0;
-            let mut dice = Dice::new(workload.seed).named("reorg").numbered(slot);
-            if workload.reorg_every > 0.0 && dice.chance(1.0 / workload.reorg_every) {
+            let mut rng = SeededRng::new(workload.seed).named("reorg").numbered(slot);
+            if workload.reorg_every > 0.0 && rng.chance(1.0 / workload.reorg_every) {
                 let length =
                     if workload.pace == Pace::Clock { workload.period() } else { expected_length };
-                let moment = due + length.mul_f64(dice.unit());
-                attempt = self.run_until_rewind(slot, due, moment, dice).await;
+                let moment = due + length.mul_f64(rng.unit());
+                attempt = self.run_until_rewind(slot, due, moment, rng).await;
                 due = Instant::now();
             }
             let this = self.clone();
@@ -227,7 +229,7 @@ impl Coordinator {
     }
 
     fn announce(&self, notice: Notice) {
-        self.crew.announce(&self.workload, &notice);
+        self.workers.announce(&self.workload, &notice);
     }
 
     fn say(&self, line: &str) {

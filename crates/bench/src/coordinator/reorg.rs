@@ -1,7 +1,7 @@
 //! A rewind in mid-slot, with forks of the old tip racing it.
 
 use super::{Coordinator, slot::FIRST_ATTEMPT_AFTER_REWIND};
-use crate::{Execution, dice::Dice, fork::ForkKind, message::Round, recipe::Recipe};
+use crate::{Execution, fork::ForkKind, message::Round, recipe::Recipe, rng::SeededRng};
 use forkwood_trees::{BlockNumber, Code, Result};
 use futures::future::{join_all, try_join_all};
 use std::sync::atomic::Ordering::SeqCst;
@@ -17,7 +17,7 @@ impl Coordinator {
         slot: u32,
         due: Instant,
         moment: Instant,
-        dice: Dice,
+        rng: SeededRng,
     ) -> u32 {
         let doomed = async {
             self.run_slot(Round { slot, attempt: 0 }, due).await;
@@ -27,7 +27,7 @@ impl Coordinator {
             sleep_until(moment).await;
             self.rewind_epoch.fetch_add(1, SeqCst);
             // The meter counts what is refused or runs out of time, here and below.
-            _ = timeout(self.workload.patience(), self.rewind(dice)).await;
+            _ = timeout(self.workload.slot_timeout(), self.rewind(rng)).await;
             self.rewind_epoch.fetch_add(1, SeqCst);
         };
         tokio::select! {
@@ -38,14 +38,14 @@ impl Coordinator {
         FIRST_ATTEMPT_AFTER_REWIND
     }
 
-    async fn rewind(&self, mut dice: Dice) -> Result<()> {
-        let depth = dice.whole(self.workload.reorg_depth) as usize;
+    async fn rewind(&self, mut rng: SeededRng) -> Result<()> {
+        let depth = rng.whole(self.workload.reorg_depth) as usize;
         let mut racers = self.workload.racers;
         loop {
             let from = self.follow_tip().await?.number;
             let Some(to) = self.ancestor_to_rewind_to(from, depth).await else { return Ok(()) };
             let prepare = |racer: u32| {
-                let recipe = Recipe::new(&self.workload, from, &mut dice.numbered(racer));
+                let recipe = Recipe::new(&self.workload, from, &mut rng.numbered(racer));
                 let recipe = Recipe { txs: RACER_TXS, ..recipe };
                 async move {
                     let fork = self.history.fork(&self.client, Some(from), ForkKind::Plain).await?;

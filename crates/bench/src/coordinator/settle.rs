@@ -1,7 +1,7 @@
 //! What follows a slot's commit: waiting until every live server has the block, and checking it.
 
 use super::Coordinator;
-use crate::{audit::spot_check, dice::Dice, fork::ForkKind::Plain, history::RETRY_PAUSE};
+use crate::{audit::spot_check, fork::ForkKind::Plain, history::RETRY_PAUSE, rng::SeededRng};
 use forkwood_trees::{BlockNumber, Code, Result};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
@@ -42,9 +42,9 @@ impl Coordinator {
     pub(super) async fn spot_check(&self, block: BlockNumber) -> Result<()> {
         let header = self.history.header(&self.client, block).await?;
         let parent = self.history.header(&self.client, header.parent).await?;
-        let dice = Dice::new(self.workload.seed).named("spot check").numbered(block.0);
+        let rng = SeededRng::new(self.workload.seed).named("spot check").numbered(block.0);
         let (client, meter) = (&self.client, &self.history.meter);
-        let proved = spot_check(client, &self.origin, meter, (&parent, &header), dice).await;
+        let proved = spot_check(client, &self.origin, meter, (&parent, &header), rng).await;
         self.results.lock().spot_checked += proved;
         Ok(())
     }

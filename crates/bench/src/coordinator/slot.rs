@@ -4,7 +4,7 @@ use super::Coordinator;
 use crate::message::{Entry, Notice, Progress, Proposal, Round};
 use crate::results::SlotTimes;
 use crate::split::{Chains, Split};
-use crate::{Workload, deal::Role, history::RETRY_PAUSE};
+use crate::{Workload, assignment::Role, history::RETRY_PAUSE};
 use forkwood_trees::{BlockNumber, Code, TreeState};
 use futures::future::{Fuse, FusedFuture, FutureExt};
 use std::sync::atomic::Ordering::SeqCst;
@@ -53,7 +53,7 @@ impl Coordinator {
     /// Runs rounds until one commits or the deadline has passed.
     pub(super) async fn run_slot(&self, mut round: Round, due: Instant) -> SlotTimes {
         loop {
-            let state = self.run_round(round, due + self.workload.patience()).await;
+            let state = self.run_round(round, due + self.workload.slot_timeout()).await;
             if state.committed.is_some() || due.elapsed() >= self.workload.period() {
                 let rewinds = round.attempt / FIRST_ATTEMPT_AFTER_REWIND;
                 let restarts = rewinds + round.attempt % FIRST_ATTEMPT_AFTER_REWIND;
@@ -73,8 +73,8 @@ impl Coordinator {
 
         let mut state = RoundState { yet_to_vote: (0..validators).collect(), ..<_>::default() };
         let mut settling = pin!(Fuse::terminated());
-        let mut attendance = self.crew.attendance.subscribe();
-        attendance.mark_changed();
+        let mut membership = self.workers.membership.subscribe();
+        membership.mark_changed();
         let proposer = (Role::Builder, round.proposer(&self.workload));
         loop {
             tokio::select! {
@@ -100,8 +100,8 @@ impl Coordinator {
                                    return state;
                                }
                            }
-                           Ok(()) = attendance.changed() => {
-                               if state.committed.is_none() && attendance.borrow().lost.contains(&proposer) {
+                           Ok(()) = membership.changed() => {
+                               if state.committed.is_none() && membership.borrow().lost.contains(&proposer) {
                                    // The next attempt draws another.
                                    sleep(RETRY_PAUSE).await;
                                    return state;
@@ -112,7 +112,7 @@ impl Coordinator {
             self.agree_if_due(round, &mut state);
             let raced = state.racers == Some(state.entries.len());
             let is_lost =
-                |&number: &u32| attendance.borrow().lost.contains(&(Role::Validator, number));
+                |&number: &u32| membership.borrow().lost.contains(&(Role::Validator, number));
             open.complete =
                 raced && state.forkable.is_some() && state.yet_to_vote.iter().all(is_lost);
             if open.complete || (raced && state.committed.is_none()) {

@@ -1,12 +1,12 @@
 //! Executing a block on a fork: sending its script through the pipeline, and checking the answers.
 
-use super::script::{Check, Manner, Script};
-use super::stage::{LiveFork, Stage, may_pass};
+use super::script::{Check, ExecutionOptions, Script};
+use super::shared::{LiveFork, Shared, may_pass};
 use super::transfers;
 use crate::fork::{AnyFork, ForkKind};
 use crate::history::RETRY_PAUSE;
 use crate::{Execution, outcome::Kind, split::Split};
-use crate::{dice::Dice, recipe::Recipe, sample::Sample, targets::Targets};
+use crate::{recipe::Recipe, rng::SeededRng, sample::Sample, targets::Targets};
 use forkwood_client::{Client, KeyList};
 use forkwood_trees::{Answer, BlockNumber, Code, Op, Read, Result, TreeState};
 use futures::{FutureExt, StreamExt, stream::FuturesOrdered};
@@ -33,18 +33,18 @@ impl Executed {
 
 /// Forks and executes, and starts again when the fork is lost. `None` if that cannot help.
 pub async fn execute(
-    stage: &Stage,
+    shared: &Shared,
     client: &Client,
     base: Option<BlockNumber>,
     recipe_on: impl Fn(BlockNumber) -> Recipe,
-    manner: Manner,
+    options: ExecutionOptions,
     proposed_keys: Option<&KeyList>,
-    dice: &mut Dice,
+    rng: &mut SeededRng,
 ) -> Option<Executed> {
-    let kind = match manner.execution {
+    let kind = match options.execution {
         Execution::Transfers => ForkKind::View,
         // A replayable fork's requests cannot overlap.
-        Execution::Batches if stage.workload.failover && stage.workload.pipeline > 0 => {
+        Execution::Batches if shared.workload.failover && shared.workload.pipeline > 0 => {
             ForkKind::Replayable
         }
         Execution::Batches => ForkKind::Plain,
@@ -54,15 +54,15 @@ pub async fn execute(
         let attempt = async {
             // Starts the sums afresh, and has the server report its part for this fork.
             client.take_request_times();
-            let live = stage.fork(client, base, kind).await?;
+            let live = shared.fork(client, base, kind).await?;
             let opened = Instant::now();
-            let (fork, chain) = (&*live.fork, stage.chain());
+            let (fork, chain) = (&*live.fork, shared.chain());
             let recipe = recipe_on(fork.base().number);
             let roots = if let AnyFork::View(view) = fork {
-                transfers::execute(stage, view, recipe, manner, proposed_keys).await?
+                transfers::execute(shared, view, recipe, options, proposed_keys).await?
             } else {
-                let targets = stage.targets(&chain, fork.base(), &recipe);
-                send(stage, fork, Script::new(targets, manner, dice)).await?
+                let targets = shared.targets(&chain, fork.base(), &recipe);
+                send(shared, fork, Script::new(targets, options, rng)).await?
             };
             Ok(Executed { live, recipe, roots, started, opened })
         };
@@ -75,8 +75,8 @@ pub async fn execute(
 }
 
 /// Sends the whole script, and gives the roots that it ends with.
-async fn send(stage: &Stage, fork: &AnyFork, mut script: Script<'_>) -> Result<Vec<TreeState>> {
-    let mut receiver = Receiver { stage, targets: script.targets, roots: None };
+async fn send(shared: &Shared, fork: &AnyFork, mut script: Script<'_>) -> Result<Vec<TreeState>> {
+    let mut receiver = Receiver { shared, targets: script.targets, roots: None };
     let mut in_flight = FuturesOrdered::new();
     loop {
         let due = Instant::now();
@@ -87,15 +87,16 @@ async fn send(stage: &Stage, fork: &AnyFork, mut script: Script<'_>) -> Result<V
         let reads =
             ops.iter().map(|op| if let Op::Read(read) = op { Some(read.clone()) } else { None });
         let asked: Vec<_> = reads.zip(checks).collect();
-        let is_timed = |(_, check): &&_| script.manner.timed && matches!(check, Check::Read { .. });
+        let is_timed =
+            |(_, check): &&_| script.options.timed && matches!(check, Check::Read { .. });
         let timed_reads = asked.iter().filter(is_timed).count() as u64;
-        let request = stage.meter().begin(Kind::Request, due).with_validator_reads(timed_reads);
+        let request = shared.meter().begin(Kind::Request, due).with_validator_reads(timed_reads);
         in_flight.push_back(fork.submit(ops).map(move |answers| {
             let answers = answers.into_iter().collect::<Result<Vec<_>>>();
             request.end(answers.as_ref().err());
             (asked, answers)
         }));
-        if stage.workload.pipeline == 0 {
+        if shared.workload.pipeline == 0 {
             tokio::task::yield_now().await;
             while let Some(Some(batch)) = in_flight.next().now_or_never() {
                 receiver.receive(batch)?;
@@ -122,7 +123,7 @@ struct Found {
 }
 
 struct Receiver<'a> {
-    stage: &'a Stage,
+    shared: &'a Shared,
     targets: Targets<'a>,
     roots: Option<Vec<TreeState>>,
 }
@@ -136,12 +137,12 @@ impl Receiver<'_> {
             found.wrong.push(format!("{} operations got {} answers", asked.len(), answers.len()));
         }
         for ((read, check), mut answer) in asked.into_iter().zip(answers) {
-            if let Some(tamper) = &self.stage.tamper {
+            if let Some(tamper) = &self.shared.tamper {
                 tamper(&mut answer);
             }
             self.check(&mut found, read, check, answer);
         }
-        let mut tally = self.stage.meter().tally();
+        let mut tally = self.shared.meter().tally();
         tally.reads += found.reads;
         tally.writes += found.writes;
         tally.samples.append(&mut found.samples);
@@ -157,7 +158,7 @@ impl Receiver<'_> {
             (Check::Written, _, Answer::Written) => found.writes += 1,
             (Check::Read { expected, sample_at }, Some(read), answer) => {
                 found.reads += 1;
-                found.wrong.extend(self.stage.fault_in(self.targets, &read, expected, &answer));
+                found.wrong.extend(self.shared.fault_in(self.targets, &read, expected, &answer));
                 found.samples.extend(sample_at.map(|txs| sample(txs, read, answer)));
             }
             (Check::Roots { sample_at }, _, Answer::Roots(roots)) => {

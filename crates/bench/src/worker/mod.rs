@@ -4,10 +4,10 @@ mod execute;
 mod neighbours;
 mod roles;
 mod script;
-mod stage;
+mod shared;
 mod transfers;
 
-use crate::deal::{Identity, Role};
+use crate::assignment::{Identity, Role};
 use crate::message::{Assignment, News, Notice, Round};
 use crate::{Execution, Options, Workload, history::History, recipe::Origin, tally::process_cpu};
 use anyhow::{Context, Result};
@@ -15,7 +15,7 @@ use forkwood_client::{Client, ClientConfig};
 use forkwood_trees::Code;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use roles::Turn;
-use stage::Stage;
+use shared::Shared;
 use std::{collections::HashMap, pin::pin, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -27,10 +27,10 @@ const CONNECTING_AT_ONCE: usize = 32;
 /// this many are spread well by chance, and their handshakes would time each other out.
 const CROWD: u32 = 1000;
 /// How long the clients get to finish their turns when the run ends.
-const LAST_TURNS: Duration = Duration::from_secs(10);
+const LAST_TURNS_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Worker {
-    stage: Arc<Stage>,
+    shared: Arc<Shared>,
     /// Each has its own connections.
     clients: Vec<(Role, u32, Client)>,
     rounds: HashMap<Round, OpenRound>,
@@ -53,7 +53,7 @@ impl Drop for OpenRound {
 }
 
 impl Worker {
-    /// Connects the clients that are dealt to this process.
+    /// Connects the clients that are assigned to this process.
     pub async fn connect(
         workload: &Workload,
         config: &ClientConfig,
@@ -69,7 +69,7 @@ impl Worker {
             if let Some(issue) = &options.identities {
                 config.tls = Some(issue(&Identity::of((role, number), workload))?);
             }
-            let client = connect_patiently(&config).await?;
+            let client = connect_with_retries(&config).await?;
             let is_in_a_crowd = role == Role::Validator && workload.validators > CROWD;
             if is_in_a_crowd || role == Role::HistoryReader {
                 client.expect_no_building();
@@ -80,7 +80,7 @@ impl Worker {
         };
         let clients = stream::iter(actors).map(connect).buffered(CONNECTING_AT_ONCE);
         let clients = clients.try_collect().await.context("connecting the workload's clients")?;
-        let stage = Arc::new(Stage {
+        let shared = Arc::new(Shared {
             workload: workload.clone(),
             origin,
             history,
@@ -95,24 +95,24 @@ impl Worker {
             live_forks: Default::default(),
             cpu_tallied: process_cpu().into(),
         });
-        let _ends_on_drop = stage.ending.clone().drop_guard();
-        Ok(Self { stage, clients, rounds: HashMap::new(), slot: None, records, _ends_on_drop })
+        let _ends_on_drop = shared.ending.clone().drop_guard();
+        Ok(Self { shared, clients, rounds: HashMap::new(), slot: None, records, _ends_on_drop })
     }
 
     pub async fn follow(mut self, batches: impl Stream<Item = Result<Vec<Notice>>>) -> Result<()> {
-        let process = self.stage.history.recorder.host();
-        self.stage.tell(News::Ready(process)).await;
+        let process = self.shared.history.recorder.host();
+        self.shared.tell(News::Ready(process)).await;
         let notices = batches.map_ok(|batch| stream::iter(batch).map(anyhow::Ok)).try_flatten();
         let mut notices = pin!(notices);
         loop {
             match notices.next().await.context("the coordinator left before the run ended")?? {
-                Notice::Chain(advance) => self.stage.advance(&advance),
+                Notice::Chain(advance) => self.shared.advance(&advance),
                 Notice::Slot(slot) => self.start_slot(slot).await,
                 Notice::Build(round) => self.open(round),
                 Notice::Proposed(round, recipe, keys) => {
-                    if self.stage.workload.execution == Execution::Transfers {
-                        let transfers = self.stage.transfers(recipe);
-                        *self.stage.proposed_transfers.lock() = Some((recipe, transfers));
+                    if self.shared.workload.execution == Execution::Transfers {
+                        let transfers = self.shared.transfers(recipe);
+                        *self.shared.proposed_transfers.lock() = Some((recipe, transfers));
                     }
                     self.take_turns(round, Role::Validator, |turn| {
                         turn.validate(recipe, keys.clone())
@@ -126,29 +126,31 @@ impl Worker {
             }
         }
         // Losing builders may still be at work. What is cancelled is counted as it is dropped.
-        let Stage { turns, background, ending, .. } = &*self.stage;
+        let Shared { turns, background, ending, .. } = &*self.shared;
         turns.close();
-        _ = timeout(LAST_TURNS, turns.wait()).await;
+        _ = timeout(LAST_TURNS_TIMEOUT, turns.wait()).await;
         ending.cancel();
         background.close();
         turns.wait().await;
         background.wait().await;
         self.send_tally().await;
-        self.stage.tell(News::Done(process)).await;
+        self.shared.tell(News::Done(process)).await;
         Ok(())
     }
 
     async fn start_slot(&mut self, slot: u32) {
         if self.slot.is_none() {
             for (role, number, client) in &self.clients {
-                let (stage, client) = (self.stage.clone(), client.clone());
-                let Stage { background, ending, .. } = &*self.stage;
+                let (shared, client) = (self.shared.clone(), client.clone());
+                let Shared { background, ending, .. } = &*self.shared;
                 match role {
-                    Role::BulkWriter => {
-                        spawn(background, ending, neighbours::write_in_bulk(stage, client, *number))
-                    }
+                    Role::BulkWriter => spawn(
+                        background,
+                        ending,
+                        neighbours::write_in_bulk(shared, client, *number),
+                    ),
                     Role::HistoryReader => {
-                        spawn(background, ending, neighbours::read_history(stage, client, *number))
+                        spawn(background, ending, neighbours::read_history(shared, client, *number))
                     }
                     _ => {}
                 }
@@ -156,23 +158,23 @@ impl Worker {
         }
         self.send_tally().await;
         self.slot = Some(slot);
-        let patience = self.stage.workload.patience();
-        self.rounds.retain(|_, open| open.since.elapsed() < patience);
+        let slot_timeout = self.shared.workload.slot_timeout();
+        self.rounds.retain(|_, open| open.since.elapsed() < slot_timeout);
     }
 
     async fn send_tally(&self) {
-        let lines = self.stage.history.recorder.take();
+        let lines = self.shared.history.recorder.take();
         if self.records && !lines.is_empty() {
-            self.stage.tell(News::Recorded(lines)).await;
+            self.shared.tell(News::Recorded(lines)).await;
         }
         // What was counted before the first slot stays for that slot's tally, in the warm-up.
         if let Some(slot) = self.slot {
-            self.stage.tell(News::Tally(slot, Box::new(self.stage.take_tally()))).await;
+            self.shared.tell(News::Tally(slot, Box::new(self.shared.take_tally()))).await;
         }
     }
 
     fn open(&mut self, round: Round) {
-        let (racers, stop) = (watch::Sender::new(None), self.stage.ending.child_token());
+        let (racers, stop) = (watch::Sender::new(None), self.shared.ending.child_token());
         self.rounds.insert(round, OpenRound { since: Instant::now(), racers, stop });
         self.take_turns(round, Role::Builder, Turn::build);
         if round.attempt == 0 {
@@ -186,16 +188,16 @@ impl Worker {
     {
         let Some(open) = self.rounds.get(&round) else { return };
         for (_, number, client) in self.clients.iter().filter(|(plays, ..)| *plays == role) {
-            let (stage, client, racers) =
-                (self.stage.clone(), client.clone(), open.racers.subscribe());
-            let turn = Turn { stage, client, number: *number, round, racers };
-            spawn(&self.stage.turns, &open.stop, act(turn));
+            let (shared, client, racers) =
+                (self.shared.clone(), client.clone(), open.racers.subscribe());
+            let turn = Turn { shared, client, number: *number, round, racers };
+            spawn(&self.shared.turns, &open.stop, act(turn));
         }
     }
 }
 
 /// A thousand processes start at once, which can take longer than a client keeps trying.
-pub async fn connect_patiently(config: &ClientConfig) -> forkwood_trees::Result<Client> {
+pub async fn connect_with_retries(config: &ClientConfig) -> forkwood_trees::Result<Client> {
     for pause_s in [2, 4, 8, 16, 32] {
         match Client::connect(config).await {
             Err(error) if matches!(error.code, Code::Unavailable | Code::Overloaded) => {

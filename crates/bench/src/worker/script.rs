@@ -1,7 +1,7 @@
 //! The operations that execute a block: its writes, and the reads between them.
 
 use crate::{
-    Execution, WitnessMode, dice::Dice, recipe::Recipe, targets::Expected, targets::Targets,
+    Execution, WitnessMode, recipe::Recipe, rng::SeededRng, targets::Expected, targets::Targets,
 };
 use forkwood_trees::{Field, Op, Read, TreeId, WitnessKind, Write};
 use rustc_hash::FxHashMap;
@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 /// How one client executes blocks.
 #[derive(Clone, Copy)]
-pub struct Manner {
+pub struct ExecutionOptions {
     pub execution: Execution,
     pub txs_per_write: u64,
     pub reads_per_write: u32,
@@ -36,10 +36,10 @@ pub enum Check {
 /// The operations of one execution, made one write at a time.
 pub struct Script<'a> {
     pub targets: Targets<'a>,
-    pub manner: Manner,
-    dice: &'a mut Dice,
-    /// Draws the extra writes in place of `dice`, if all who execute the block are to revert alike.
-    common_reverts: Option<Dice>,
+    pub options: ExecutionOptions,
+    rng: &'a mut SeededRng,
+    /// Draws the extra writes in place of `rng`, if all who execute the block are to revert alike.
+    common_reverts: Option<SeededRng>,
     txs_written: u64,
     writes: u64,
     sampled_txs: [Option<u64>; 2],
@@ -49,19 +49,19 @@ pub struct Script<'a> {
 }
 
 impl<'a> Script<'a> {
-    pub fn new(targets: Targets<'a>, manner: Manner, dice: &'a mut Dice) -> Self {
+    pub fn new(targets: Targets<'a>, options: ExecutionOptions, rng: &'a mut SeededRng) -> Self {
         let Recipe { id, .. } = targets.recipe;
         let sampled_txs = [
-            manner.sampled.then(|| dice.below(targets.recipe.end())),
-            manner.sampled_in_common.then(|| Dice::new(*id).below(targets.recipe.end())),
+            options.sampled.then(|| rng.below(targets.recipe.end())),
+            options.sampled_in_common.then(|| SeededRng::new(*id).below(targets.recipe.end())),
         ];
         let common_reverts =
-            targets.workload.replay_reverts.then(|| Dice::new(*id).named("revert"));
+            targets.workload.replay_reverts.then(|| SeededRng::new(*id).named("revert"));
         let (own_values, ready) = Default::default();
         Self {
             targets,
-            manner,
-            dice,
+            options,
+            rng,
             common_reverts,
             txs_written: 0,
             writes: 0,
@@ -95,15 +95,15 @@ impl<'a> Script<'a> {
         if self.txs_written == recipe.end() {
             return;
         }
-        let jitter = 1.0 + workload.batch_jitter * (2.0 * self.dice.unit() - 1.0);
-        let count = (self.manner.txs_per_write as f64 * jitter).round().max(1.0) as u64;
+        let jitter = 1.0 + workload.batch_jitter * (2.0 * self.rng.unit() - 1.0);
+        let count = (self.options.txs_per_write as f64 * jitter).round().max(1.0) as u64;
         let txs = self.txs_written..self.txs_written.saturating_add(count).min(recipe.end());
-        let checkpointed = self.manner.revert_share > 0.0;
+        let checkpointed = self.options.revert_share > 0.0;
         if checkpointed {
             self.ready.push_back((Op::Checkpoint, Check::Nothing));
         }
-        let reverts = self.common_reverts.as_mut().unwrap_or(self.dice);
-        if reverts.chance(self.manner.revert_share) {
+        let reverts = self.common_reverts.as_mut().unwrap_or(self.rng);
+        if reverts.chance(self.options.revert_share) {
             let extra = Recipe { id: reverts.word(), ..*recipe };
             self.push_write(extra.write(self.targets.origin, txs.clone()), None);
             // These aim only at leaves that the revert leaves alone.
@@ -122,13 +122,13 @@ impl<'a> Script<'a> {
         (self.txs_written, self.writes) = (txs.end, self.writes + 1);
         let last = txs.end == recipe.end();
         if last || self.writes.is_multiple_of(workload.roots_every) {
-            let sample_at = (sampled || last && self.manner.sampled).then_some(txs.end);
+            let sample_at = (sampled || last && self.options.sampled).then_some(txs.end);
             self.ready.push_back((Read::Roots.into(), Check::Roots { sample_at }));
         }
     }
 
     fn push_write(&mut self, Write { mut trees }: Write, sample_at: Option<u64>) {
-        let mode = self.manner.witness;
+        let mode = self.options.witness;
         let inserted = |(tree, _): &mut (TreeId, _)| {
             mode != WitnessMode::None && [TreeId::NULLIFIERS, TreeId::PUBLIC_DATA].contains(tree)
         };
@@ -146,8 +146,8 @@ impl<'a> Script<'a> {
     }
 
     fn push_reads(&mut self, txs: u64, reads: Reads) {
-        for _ in 0..self.manner.reads_per_write {
-            let (read, mut expected) = self.targets.pick(txs, self.dice);
+        for _ in 0..self.options.reads_per_write {
+            let (read, mut expected) = self.targets.pick(txs, self.rng);
             if let (
                 &Read::Leaf { tree: TreeId::PUBLIC_DATA, index },
                 Expected::Leaf { own_value },

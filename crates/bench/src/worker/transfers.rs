@@ -1,6 +1,6 @@
 //! Executing a block of transfers through the client's view of a fork.
 
-use super::{script::Manner, stage::Stage};
+use super::{script::ExecutionOptions, shared::Shared};
 use crate::outcome::{Kind, Outcome};
 use crate::transfers::State;
 use crate::{Execution, recipe::Recipe, sample::Sample};
@@ -12,22 +12,22 @@ use tokio::time::Instant;
 
 /// `keys` are those of the proposal, for a validator. Gives the roots.
 pub async fn execute(
-    stage: &Stage,
+    shared: &Shared,
     view: &ExecutorView,
     recipe: Recipe,
-    manner: Manner,
+    options: ExecutionOptions,
     keys: Option<&KeyList>,
 ) -> Result<Vec<TreeState>> {
-    let block = stage.transfers(recipe);
-    let mut state = Metered::new(stage, view.clone(), manner.timed);
+    let block = shared.transfers(recipe);
+    let mut state = Metered::new(shared, view.clone(), options.timed);
     let executed = async {
         match keys {
-            _ if !stage.workload.prefetch => {}
+            _ if !shared.workload.prefetch => {}
             Some(keys) => state.request(view.load(keys).map(Ok)).await?,
             None => {
                 let block = &block;
                 let dry = |view, transfer| async move {
-                    block.execute_one(&mut Metered::new(stage, view, false), transfer).await
+                    block.execute_one(&mut Metered::new(shared, view, false), transfer).await
                 };
                 state.request(view.dry_run(&block.transfers, dry)).await?;
             }
@@ -38,14 +38,14 @@ pub async fn execute(
     };
     let executed = executed.await;
 
-    let mut tally = stage.meter().tally();
+    let mut tally = shared.meter().tally();
     // A write's failure shows at whichever call comes next, so it is counted here.
     let roots = executed.inspect_err(|error| tally.refused(error))?;
     tally.reads += state.reads;
     tally.writes += recipe.txs;
-    let kind = if manner.timed { Kind::Validation } else { Kind::Build };
+    let kind = if options.timed { Kind::Validation } else { Kind::Build };
     tally.fetches.entry(kind).or_default().add_run(view.fetches());
-    if manner.sampled || manner.sampled_in_common {
+    if options.sampled || options.sampled_in_common {
         let (read, answer) = (Read::Roots, Answer::Roots(roots.clone()));
         let execution = Execution::Transfers;
         tally.samples.push(Sample { execution, recipe, txs: recipe.end(), read, answer });
@@ -55,7 +55,7 @@ pub async fn execute(
 
 /// A view whose waits for a server are metered.
 struct Metered<'a> {
-    stage: &'a Stage,
+    shared: &'a Shared,
     view: ExecutorView,
     /// Whether each wait counts as a validator's read.
     is_timed: bool,
@@ -64,12 +64,12 @@ struct Metered<'a> {
 }
 
 impl<'a> Metered<'a> {
-    fn new(stage: &'a Stage, view: ExecutorView, is_timed: bool) -> Self {
-        Self { stage, view, is_timed, reads: 0, misses: 0 }
+    fn new(shared: &'a Shared, view: ExecutorView, is_timed: bool) -> Self {
+        Self { shared, view, is_timed, reads: 0, misses: 0 }
     }
 
     async fn request<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
-        let request = self.stage.meter().begin(Kind::Request, Instant::now());
+        let request = self.shared.meter().begin(Kind::Request, Instant::now());
         let request = request.with_validator_reads(self.is_timed.into());
         let result = call.await;
         request.end_as(if result.is_ok() { Outcome::Answered } else { Outcome::Refused });
@@ -92,7 +92,7 @@ impl State for Metered<'_> {
             }
             tokio::task::yield_now().await;
         };
-        if let Some(tamper) = &self.stage.tamper {
+        if let Some(tamper) = &self.shared.tamper {
             let mut answer = Answer::Values([value].into());
             tamper(&mut answer);
             value = if let Answer::Values(values) = answer { values[0] } else { None };

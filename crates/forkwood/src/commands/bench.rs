@@ -16,8 +16,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 /// Generous figures for one server's disk, which decide how large a temporary cluster may be.
-const BASE_BYTES_A_LEAF: u64 = 125;
-const LAYER_BYTES_A_LEAF: u64 = 1100;
+const BASE_BYTES_PER_LEAF: u64 = 125;
+const LAYER_BYTES_PER_LEAF: u64 = 1100;
 /// Where a cluster's directory has its authority.
 pub const AUTHORITY_DIR: &str = "authority";
 /// The clients' certificates must outlast the run. Their keys are deleted when it ends.
@@ -180,14 +180,14 @@ impl Args {
         local: &LocalOptions,
     ) -> Result<u64> {
         let disk = rustix::fs::statvfs(dir)?;
-        let bytes_a_server = disk.f_bavail * disk.f_frsize / 2 / local.voters;
+        let bytes_per_server = disk.f_bavail * disk.f_frsize / 2 / local.voters;
         let slots = u64::from(WARM_UP_SLOTS + workload.slots);
         let layers =
             if self.fill_window { self.history_blocks } else { slots.min(self.history_blocks) };
         let block_leaves =
             (workload.txs_per_block.ends()[1] as f64 * workload.leaves_per_tx()) as u64;
-        let layer_bytes = layers * block_leaves * LAYER_BYTES_A_LEAF;
-        Ok(bytes_a_server.saturating_sub(layer_bytes) / BASE_BYTES_A_LEAF)
+        let layer_bytes = layers * block_leaves * LAYER_BYTES_PER_LEAF;
+        Ok(bytes_per_server.saturating_sub(layer_bytes) / BASE_BYTES_PER_LEAF)
     }
 
     fn write_html(&self, page: &str) -> Result<()> {

@@ -96,9 +96,10 @@ impl Args {
         if self.json {
             return output::json(&rows);
         }
-        let named =
-            |door| ["random", "asc", "desc", "clustered"].map(|shape| format!("{door}\n{shape}"));
-        let names = operations::DOORS.map(named);
+        let named = |access| {
+            ["random", "asc", "desc", "clustered"].map(|shape| format!("{access}\n{shape}"))
+        };
+        let names = operations::ACCESS_PATHS.map(named);
         let columns: Vec<_> = ["\nmedian ms"]
             .into_iter()
             .chain(names.as_flattened().iter().map(String::as_str))

@@ -10,7 +10,7 @@ use std::fs::File;
 use std::io::Write;
 use std::path::Path;
 
-const LEAVES_A_REQUEST: u64 = 4096;
+const LEAVES_PER_REQUEST: u64 = 4096;
 const REQUESTS_IN_FLIGHT: usize = 8;
 
 /// `snapshot` pins `block`, so the chain may move on meanwhile.
@@ -21,7 +21,7 @@ pub async fn write(snapshot: &Fork, block: &Header, genesis: &Genesis, dir: &Pat
         let failed = || format!("cannot write {}", path.display());
         let mut file = File::create(&path).with_context(failed)?;
         writeln!(file, "{}", columns(spec.kind).join(",")).with_context(failed)?;
-        let requests = (0..size).step_by(LEAVES_A_REQUEST as usize);
+        let requests = (0..size).step_by(LEAVES_PER_REQUEST as usize);
         let requests = requests.map(|start| rows(snapshot, tree, spec.kind, start, size));
         let mut requests = stream::iter(requests).buffered(REQUESTS_IN_FLIGHT);
         while let Some(rows) = requests.next().await {
@@ -50,7 +50,7 @@ async fn rows(
     start: u64,
     size: u64,
 ) -> Result<(Vec<u8>, u64)> {
-    let indices = start..size.min(start + LEAVES_A_REQUEST);
+    let indices = start..size.min(start + LEAVES_PER_REQUEST);
     let reads = indices.clone().map(|index| Read::Leaf { tree, index: LeafIndex(index) }.into());
     let answers = snapshot.submit(reads.collect()).await.await;
     let print = move || {

@@ -1,14 +1,14 @@
 //! Timings of single operations, on states that they create and remove themselves.
 
+mod access_path;
 pub mod aztec;
-mod door;
 pub mod lifecycle;
 pub mod neighbours;
 pub mod operations;
 mod script_pipe;
 
 use anyhow::Result;
-use forkwood_bench::data::{Dice, Origin, Recipe};
+use forkwood_bench::data::{Origin, Recipe, SeededRng};
 use forkwood_bench::{Percentiles, Workload};
 use forkwood_server::local::{LocalCluster, LocalOptions};
 use forkwood_trees::{Answer, BlockNumber, Genesis, Seed};
@@ -68,7 +68,7 @@ impl Setup {
 struct Blocks {
     workload: Workload,
     origin: Origin,
-    dice: Dice,
+    rng: SeededRng,
 }
 
 impl Blocks {
@@ -76,12 +76,12 @@ impl Blocks {
         Ok(Self {
             workload,
             origin: Origin::new(&setup.genesis())?,
-            dice: Dice::new(1).named(name),
+            rng: SeededRng::new(1).named(name),
         })
     }
 
     fn next(&mut self, base: BlockNumber, txs: u64) -> Recipe {
-        Recipe { txs, ..Recipe::new(&self.workload, base, &mut self.dice) }
+        Recipe { txs, ..Recipe::new(&self.workload, base, &mut self.rng) }
     }
 
     fn next_write(&mut self, base: BlockNumber, txs: u64) -> forkwood_trees::Op {

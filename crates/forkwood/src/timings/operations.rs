@@ -3,7 +3,7 @@
 //! For each shape the chain first grows by more blocks than its window holds, so that the base,
 //! the layers and the fork all hold keys of that shape.
 
-use super::{Blocks, Setup, door::Door, script_pipe::ScriptPipe};
+use super::{Blocks, Setup, access_path::AccessPath, script_pipe::ScriptPipe};
 use crate::target::Target;
 use anyhow::Result;
 use forkwood_bench::data::Recipe;
@@ -14,24 +14,24 @@ use forkwood_trees::{BlockNumber, Field, LeafIndex, Op, Read, TreeId, WitnessKin
 use serde::Serialize;
 use std::{path::Path, time::Duration};
 
-pub const DOORS: [&str; 3] = ["library", "client", "run"];
+pub const ACCESS_PATHS: [&str; 3] = ["library", "client", "run"];
 pub const SHAPES: [KeyShape; 4] =
     [KeyShape::Random, KeyShape::Ascending, KeyShape::Descending, KeyShape::Clustered];
 const HISTORY_BLOCKS: u64 = 8;
-const BLOCKS_A_SHAPE: usize = 12;
+const BLOCKS_PER_SHAPE: usize = 12;
 const HISTORY_DEPTH: usize = 6;
 const SMALL_TXS: u64 = 27;
 
-/// The median milliseconds of one operation, by door and then by shape.
+/// The median milliseconds of one operation, by access path and then by shape.
 #[derive(Serialize)]
 pub struct Row {
     pub what: String,
-    pub ms: [[f64; SHAPES.len()]; DOORS.len()],
+    pub ms: [[f64; SHAPES.len()]; ACCESS_PATHS.len()],
 }
 
 pub async fn run(setup: &Setup, dir: &Path) -> Result<Vec<Row>> {
     let mut rows: Vec<Row> = Vec::new();
-    for (place, name) in DOORS.into_iter().enumerate() {
+    for (place, name) in ACCESS_PATHS.into_iter().enumerate() {
         let dir = tempfile::TempDir::new_in(dir)?;
         let (mut cluster, data) = (None, dir.path().join("data"));
         if name != "client" {
@@ -40,26 +40,32 @@ pub async fn run(setup: &Setup, dir: &Path) -> Result<Vec<Row>> {
             };
             tokio::task::block_in_place(create)?;
         }
-        let mut door = match name {
+        let mut access = match name {
             "library" => {
                 let store = Store::open(&data, Options::default())?;
-                Door::Direct(Target::Embedded { store, replicated: false }, None)
+                AccessPath::Direct(Target::Embedded { store, replicated: false }, None)
             }
             "client" => {
                 let cluster = cluster.insert(setup.cluster(dir.path(), HISTORY_BLOCKS).await?);
-                Door::Direct(
+                AccessPath::Direct(
                     Target::Cluster(Client::connect(&cluster.client_config()?).await?),
                     None,
                 )
             }
-            _ => Door::Script(Box::new(ScriptPipe::start(&data, setup.genesis())?)),
+            _ => AccessPath::Script(Box::new(ScriptPipe::start(&data, setup.genesis())?)),
         };
         let mut tip = BlockNumber(0);
         for (column, key_shape) in SHAPES.into_iter().enumerate() {
             eprintln!("timing the {name} with {key_shape:?} keys");
             let blocks = Blocks::new(setup, Workload { key_shape, ..Workload::default() }, "ops")?;
-            let mut pass =
-                Pass { setup, door: &mut door, blocks, chain: Vec::new(), tip, times: Vec::new() };
+            let mut pass = Pass {
+                setup,
+                access: &mut access,
+                blocks,
+                chain: Vec::new(),
+                tip,
+                times: Vec::new(),
+            };
             pass.run().await?;
             tip = pass.tip;
             for (at, (what, times)) in pass.times.into_iter().enumerate() {
@@ -73,10 +79,10 @@ pub async fn run(setup: &Setup, dir: &Path) -> Result<Vec<Row>> {
     Ok(rows)
 }
 
-/// All timings for one door and one shape.
+/// All timings for one access path and one shape.
 struct Pass<'a> {
     setup: &'a Setup,
-    door: &'a mut Door,
+    access: &'a mut AccessPath,
     blocks: Blocks,
     /// The blocks that this pass committed, oldest first.
     chain: Vec<(BlockNumber, Recipe)>,
@@ -86,7 +92,7 @@ struct Pass<'a> {
 
 impl Pass<'_> {
     async fn run(&mut self) -> Result<()> {
-        for _ in 0..BLOCKS_A_SHAPE {
+        for _ in 0..BLOCKS_PER_SHAPE {
             self.grow().await?;
         }
         for _ in 0..self.setup.repeats {
@@ -104,14 +110,14 @@ impl Pass<'_> {
 
     async fn grow(&mut self) -> Result<()> {
         let recipe = self.blocks.next(self.tip, self.setup.txs);
-        self.door.fork().await?;
-        self.door
+        self.access.fork().await?;
+        self.access
             .submit(vec![
                 recipe.write(&self.blocks.origin, 0..recipe.txs).into(),
                 Read::Roots.into(),
             ])
             .await?;
-        let (time, block) = self.door.commit().await?;
+        let (time, block) = self.access.commit().await?;
         self.record(format!("commit {} txs", recipe.txs), time);
         self.chain.push((block, recipe));
         self.tip = block;
@@ -119,7 +125,7 @@ impl Pass<'_> {
     }
 
     async fn writes(&mut self, txs: u64) -> Result<()> {
-        let time = self.door.fork().await?;
+        let time = self.access.fork().await?;
         self.record("fork", time);
         let [first, second, third] = [(); 3].map(|()| self.blocks.next_write(self.tip, txs));
         for (what, op) in [
@@ -132,12 +138,12 @@ impl Pass<'_> {
             ("", third),
             ("keep", Op::Keep),
         ] {
-            let time = self.door.submit(vec![op]).await?;
+            let time = self.access.submit(vec![op]).await?;
             if !what.is_empty() {
                 self.record(format!("{what} {txs} txs"), time);
             }
         }
-        let time = self.door.close().await?;
+        let time = self.access.close().await?;
         self.record(format!("close after {txs} txs"), time);
         Ok(())
     }
@@ -153,10 +159,10 @@ impl Pass<'_> {
                 let write = self.blocks.next(self.tip, count).write(&self.blocks.origin, 0..count);
                 let items = write.trees.into_iter().filter(|(to, _)| *to == tree);
                 let items = items.flat_map(|(_, items)| items).take(count as usize).collect();
-                self.door.fork().await?;
-                let time = self.door.submit(vec![Op::Insert { tree, items, witness }]).await?;
+                self.access.fork().await?;
+                let time = self.access.submit(vec![Op::Insert { tree, items, witness }]).await?;
                 self.record(format!("{name} x{count}"), time);
-                self.door.close().await?;
+                self.access.close().await?;
             }
         }
         Ok(())
@@ -164,35 +170,35 @@ impl Pass<'_> {
 
     /// On a fork that holds a block, and at a past block.
     async fn reads(&mut self) -> Result<()> {
-        self.door.fork().await?;
+        self.access.fork().await?;
         let block = self.blocks.next_write(self.tip, self.setup.txs);
-        self.door.submit(vec![block, Read::Roots.into()]).await?;
-        let past = self.chain[BLOCKS_A_SHAPE - 1 - HISTORY_DEPTH].0;
+        self.access.submit(vec![block, Read::Roots.into()]).await?;
+        let past = self.chain[BLOCKS_PER_SHAPE - 1 - HISTORY_DEPTH].0;
         for kind in ["low_leaf", "leaf", "path", "find note", "find nullifier", "leaf_block"] {
             for (count, repeats) in [(1, 20 * self.setup.repeats), (1000, self.setup.repeats)] {
                 for _ in 0..repeats {
                     if kind != "leaf_block" {
                         let reads = (0..count).map(|_| self.read(kind).into()).collect();
-                        let time = self.door.submit(reads).await?;
+                        let time = self.access.submit(reads).await?;
                         self.record(format!("{kind} x{count}, fork"), time);
                     }
                     let reads = (0..count).map(|_| self.read(kind)).collect();
-                    let time = self.door.read(past, reads).await?;
+                    let time = self.access.read(past, reads).await?;
                     self.record(format!("{kind} x{count}, past block"), time);
                 }
             }
         }
-        self.door.close().await.map(drop)
+        self.access.close().await.map(drop)
     }
 
     /// Keys are those of this pass's blocks, or half of the time absent ones of the same shape.
     fn read(&mut self, kind: &str) -> Read {
-        let Blocks { origin, dice, .. } = &mut self.blocks;
+        let Blocks { origin, rng, .. } = &mut self.blocks;
         let tree = if kind == "find note" { TreeId::NOTES } else { TreeId::NULLIFIERS };
-        let (_, mut recipe) = self.chain[dice.below(self.chain.len() as u64) as usize];
-        recipe.id ^= dice.below(2);
-        let key: Field = recipe.new_key(tree, dice.below(recipe.leaves_before(tree, recipe.txs)));
-        let index = LeafIndex(dice.below(origin.seeded(tree).size()));
+        let (_, mut recipe) = self.chain[rng.below(self.chain.len() as u64) as usize];
+        recipe.id ^= rng.below(2);
+        let key: Field = recipe.new_key(tree, rng.below(recipe.leaves_before(tree, recipe.txs)));
+        let index = LeafIndex(rng.below(origin.seeded(tree).size()));
         match kind {
             "low_leaf" => Read::LowLeaf { tree, key },
             "leaf" => Read::Leaf { tree, index },
@@ -204,14 +210,14 @@ impl Pass<'_> {
 
     async fn chain_changes(&mut self) -> Result<()> {
         let mut commit_empty = async || {
-            self.door.fork().await?;
-            self.door.commit().await
+            self.access.fork().await?;
+            self.access.commit().await
         };
         let ((_, kept), (commit, dropped)) = (commit_empty().await?, commit_empty().await?);
         self.record("commit 0 txs", commit);
-        let time = self.door.rewind(dropped, kept).await?;
+        let time = self.access.rewind(dropped, kept).await?;
         self.record("rewind", time);
-        let time = self.door.finalize(kept).await?;
+        let time = self.access.finalize(kept).await?;
         self.record("finalize", time);
         self.tip = kept;
         Ok(())

@@ -3,7 +3,7 @@
 use super::{SERVER, Suite, workload};
 use crate::timings::{Blocks, Figure, accepted};
 use anyhow::Result;
-use forkwood_bench::{Percentiles, data::Dice};
+use forkwood_bench::{Percentiles, data::SeededRng};
 use forkwood_client::{Client, Fork};
 use forkwood_trees::{LeafIndex, Op, Read, TreeId};
 use futures::future::try_join_all;
@@ -26,11 +26,11 @@ impl Suite<'_> {
                 let client = Client::connect(&self.cluster.client_config()?).await?;
                 let fork = Arc::new(client.on(SERVER).fork(None).await?);
                 for _ in 0..2 {
-                    let (fork, mut dice) = (fork.clone(), Dice::new(self.blocks.dice.word()));
+                    let (fork, mut rng) = (fork.clone(), SeededRng::new(self.blocks.rng.word()));
                     readers.spawn(async move {
                         let mut read = 0;
                         while Instant::now() < end {
-                            let reads = (0..paths).map(|_| random_path(&fork, &mut dice)).collect();
+                            let reads = (0..paths).map(|_| random_path(&fork, &mut rng)).collect();
                             read += accepted(fork.submit(reads).await)?.len();
                         }
                         anyhow::Ok(read)
@@ -49,7 +49,7 @@ impl Suite<'_> {
         let mut writers = JoinSet::new();
         for _ in 0..4 {
             let client = Client::connect(&self.cluster.client_config()?).await?.on(SERVER);
-            let name = self.blocks.dice.word().to_string();
+            let name = self.blocks.rng.word().to_string();
             let (mut blocks, txs) = (Blocks::new(self.setup, workload(), &name)?, self.setup.txs);
             let end = Instant::now() + self.duration;
             writers.spawn(async move {
@@ -67,7 +67,7 @@ impl Suite<'_> {
             sleep_until(due).await;
             // From when it is sent, as for Aztec: the timer's own lateness is a millisecond.
             let sent = Instant::now();
-            let answers = quiet.submit(vec![random_path(&quiet, &mut self.blocks.dice)]);
+            let answers = quiet.submit(vec![random_path(&quiet, &mut self.blocks.rng)]);
             reads
                 .push(tokio::spawn(async move { accepted(answers.await).map(|_| sent.elapsed()) }));
             due += PACED_GAP;
@@ -83,7 +83,7 @@ impl Suite<'_> {
     }
 }
 
-fn random_path(fork: &Fork, dice: &mut Dice) -> Op {
-    let tree = if dice.chance(0.5) { TreeId::NOTES } else { TreeId::NULLIFIERS };
-    Read::Path { tree, index: LeafIndex(dice.below(fork.base().trees[tree.at()].size)) }.into()
+fn random_path(fork: &Fork, rng: &mut SeededRng) -> Op {
+    let tree = if rng.chance(0.5) { TreeId::NOTES } else { TreeId::NULLIFIERS };
+    Read::Path { tree, index: LeafIndex(rng.below(fork.base().trees[tree.at()].size)) }.into()
 }

@@ -2,10 +2,10 @@
 
 use super::Suite;
 use crate::timings::Blocks;
-use forkwood_bench::data::{Dice, Origin};
+use forkwood_bench::data::{Origin, SeededRng};
 use forkwood_trees::{BlockNumber, Field, LeafIndex, Op, Read, TreeId};
 
-const TXS_A_WRITE: u64 = 20;
+const TXS_PER_WRITE: u64 = 20;
 
 impl Suite<'_> {
     pub(super) fn block_at_once(&mut self, base: BlockNumber) -> Vec<Op> {
@@ -14,23 +14,23 @@ impl Suite<'_> {
 
     pub(super) fn block_in_steps(&mut self, base: BlockNumber) -> Vec<Vec<Op>> {
         let recipe = self.blocks.next(base, self.setup.txs);
-        let Blocks { origin, dice, .. } = &mut self.blocks;
+        let Blocks { origin, rng, .. } = &mut self.blocks;
         let step = |first: u64| {
-            let write = recipe.write(origin, first..recipe.txs.min(first + TXS_A_WRITE));
-            [write.into()].into_iter().chain(ten_reads(origin, dice).map(Op::Read)).collect()
+            let write = recipe.write(origin, first..recipe.txs.min(first + TXS_PER_WRITE));
+            [write.into()].into_iter().chain(ten_reads(origin, rng).map(Op::Read)).collect()
         };
-        let steps = (0..recipe.txs).step_by(TXS_A_WRITE as usize).map(step);
+        let steps = (0..recipe.txs).step_by(TXS_PER_WRITE as usize).map(step);
         steps.chain([vec![Read::Roots.into()]]).collect()
     }
 }
 
-fn ten_reads(origin: &Origin, dice: &mut Dice) -> impl Iterator<Item = Read> + use<> {
+fn ten_reads(origin: &Origin, rng: &mut SeededRng) -> impl Iterator<Item = Read> + use<> {
     const NOTES: TreeId = TreeId::NOTES;
     const NULLIFIERS: TreeId = TreeId::NULLIFIERS;
     const PUBLIC_DATA: TreeId = TreeId::PUBLIC_DATA;
     let lows = [NULLIFIERS, NULLIFIERS, PUBLIC_DATA, PUBLIC_DATA]
-        .map(|tree| Read::LowLeaf { tree, key: Field::from_noise(dice.word()) });
-    let mut index = |tree| LeafIndex(dice.below(origin.seeded(tree).size()));
+        .map(|tree| Read::LowLeaf { tree, key: Field::from_noise(rng.word()) });
+    let mut index = |tree| LeafIndex(rng.below(origin.seeded(tree).size()));
     let leaves =
         [NOTES, NULLIFIERS, PUBLIC_DATA].map(|tree| Read::Leaf { tree, index: index(tree) });
     let paths = [NOTES, NULLIFIERS].map(|tree| Read::Path { tree, index: index(tree) });

@@ -5,7 +5,7 @@ use crate::history::{History, RecordedFork};
 use crate::message::News;
 use crate::tally::{Tally, process_cpu};
 use crate::transfers::Block;
-use crate::{Tamper, Workload, dice::Dice};
+use crate::{Tamper, Workload, rng::SeededRng};
 use crate::{
     chain::{Advance, Chain},
     recipe::{Origin, Recipe},
@@ -29,7 +29,7 @@ const LEASE: Duration = Duration::from_secs(60);
 const LAST_READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// No lock here is held while another is taken.
-pub struct Stage {
+pub struct Shared {
     pub workload: Workload,
     pub origin: Arc<Origin>,
     pub history: Arc<History>,
@@ -63,7 +63,7 @@ impl Drop for Counted {
     }
 }
 
-impl Stage {
+impl Shared {
     pub fn chain(&self) -> Arc<Chain> {
         self.chain.lock().clone()
     }
@@ -141,20 +141,20 @@ impl Stage {
     }
 
     /// Closes, holds or abandons a fork whose work is done and whose roots are these.
-    pub fn retire(self: &Arc<Self>, live: LiveFork, roots: Vec<TreeState>, dice: &mut Dice) {
-        let stage = self.clone();
-        if dice.chance(self.workload.abandon_share) {
+    pub fn retire(self: &Arc<Self>, live: LiveFork, roots: Vec<TreeState>, rng: &mut SeededRng) {
+        let shared = self.clone();
+        if rng.chance(self.workload.abandon_share) {
             self.background.spawn(async move {
                 let LiveFork { fork: _never_closed, _counted: counted } = live;
-                stage.ending.run_until_cancelled(sleep(LEASE)).await;
+                shared.ending.run_until_cancelled(sleep(LEASE)).await;
                 drop(counted);
-                stage.ending.cancelled().await;
+                shared.ending.cancelled().await;
             });
-        } else if dice.chance(self.workload.hold_share) {
-            let hold = Duration::from_millis(dice.whole(self.workload.hold_ms));
+        } else if rng.chance(self.workload.hold_share) {
+            let hold = Duration::from_millis(rng.whole(self.workload.hold_ms));
             self.background.spawn(async move {
-                stage.ending.run_until_cancelled(sleep(hold)).await;
-                _ = timeout(LAST_READ_TIMEOUT, stage.read_once_more(live, roots)).await;
+                shared.ending.run_until_cancelled(sleep(hold)).await;
+                _ = timeout(LAST_READ_TIMEOUT, shared.read_once_more(live, roots)).await;
             });
         }
     }

@@ -5,28 +5,28 @@ use forkwood_trees::seed::{below, mix};
 
 /// A stream of random numbers, named by a path from the workload's seed.
 #[derive(Clone, Debug)]
-pub struct Dice {
+pub struct SeededRng {
     stream: u64,
-    thrown: u64,
+    drawn: u64,
 }
 
-impl Dice {
+impl SeededRng {
     pub fn new(seed: u64) -> Self {
-        Self { stream: mix(seed, 0), thrown: 0 }
+        Self { stream: mix(seed, 0), drawn: 0 }
     }
 
-    /// An independent stream, the same however often this one has been thrown.
+    /// An independent stream, the same however often this one has been drawn from.
     pub fn numbered(&self, number: impl Into<u64>) -> Self {
         Self::new(mix(!self.stream, number.into()))
     }
 
     pub fn named(&self, name: &str) -> Self {
-        name.bytes().fold(self.clone(), |dice, byte| dice.numbered(byte))
+        name.bytes().fold(self.clone(), |rng, byte| rng.numbered(byte))
     }
 
     pub fn word(&mut self) -> u64 {
-        self.thrown += 1;
-        mix(self.stream, self.thrown)
+        self.drawn += 1;
+        mix(self.stream, self.drawn)
     }
 
     /// In `0..bound`, or 0 if that is empty.

@@ -1,6 +1,6 @@
 //! How the processes of a distributed run find each other.
 
-use crate::line::{Line, MAX_MESSAGE_BYTES, Welcome};
+use crate::connection::{Connection, MAX_MESSAGE_BYTES, Welcome};
 use crate::{Options, Workload, message::Assignment};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -10,10 +10,10 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// The processes of a run must start within this time.
-const GATHERING: Duration = Duration::from_secs(300);
+const RENDEZVOUS_TIMEOUT: Duration = Duration::from_secs(300);
 /// Of a thousand hosts, some never start. Once nine tenths have come, each next one gets this long.
-const STRAGGLING: Duration = Duration::from_secs(30);
-const HELLO_WAIT: Duration = Duration::from_secs(60);
+const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(30);
+const HELLO_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_REDIAL_PAUSE: Duration = Duration::from_secs(2);
 const MAX_HELLO_BYTES: usize = 1 << 16;
 const BACKLOG: u32 = 4096;
@@ -44,23 +44,23 @@ impl Team {
         Ok(())
     }
 
-    /// Waits for the other processes, and gives their lines by number.
+    /// Waits for the other processes, and gives their connections by number.
     pub(crate) async fn gather(
         &self,
         workload: &Workload,
         options: &Options,
-    ) -> Result<BTreeMap<u32, Line>> {
+    ) -> Result<BTreeMap<u32, Connection>> {
         let listener =
             self.listen().await.with_context(|| format!("listening on {}", self.meet))?;
-        let (mut deadline, expected) = (Instant::now() + GATHERING, workload.to_toml());
-        let (mut lines, mut greeting) = (BTreeMap::new(), FuturesUnordered::new());
+        let (mut deadline, expected) = (Instant::now() + RENDEZVOUS_TIMEOUT, workload.to_toml());
+        let (mut connections, mut greeting) = (BTreeMap::new(), FuturesUnordered::new());
         let enough = |others: usize| (others + 1) * 10 >= self.processes as usize * 9;
-        while lines.len() + 1 < self.processes as usize {
-            let (mut line, hello) = tokio::select! {
+        while connections.len() + 1 < self.processes as usize {
+            let (mut connection, hello) = tokio::select! {
                 accepted = timeout_at(deadline, listener.accept()) => {
                     let Ok(accepted) = accepted else { break };
                     if greeting.len() < BACKLOG as usize {
-                        greeting.push(timeout(HELLO_WAIT, hello_on(accepted?.0)));
+                        greeting.push(timeout(HELLO_TIMEOUT, hello_on(accepted?.0)));
                     }
                     continue;
                 }
@@ -77,40 +77,41 @@ impl Team {
                 Some("differs from process 0 in whether it has the cluster's authority")
             } else if processes != self.processes {
                 Some("counts another number of processes")
-            } else if !(1..processes).contains(&process) || lines.contains_key(&process) {
+            } else if !(1..processes).contains(&process) || connections.contains_key(&process) {
                 Some("has a number that is not free")
             } else {
                 None
             };
             if let Some(fault) = fault {
-                line.send(&Welcome::Err(fault.into())).await?;
+                connection.send(&Welcome::Err(fault.into())).await?;
                 bail!("process {process} {fault}");
             }
-            lines.insert(process, line);
-            if enough(lines.len()) {
-                deadline = Instant::now() + STRAGGLING;
+            connections.insert(process, connection);
+            if enough(connections.len()) {
+                deadline = Instant::now() + STRAGGLER_TIMEOUT;
             }
         }
-        match self.absent(&lines) {
-            Some(absent) if !enough(lines.len()) => bail!(absent),
-            _ => Ok(lines),
+        match self.absent(&connections) {
+            Some(absent) if !enough(connections.len()) => bail!(absent),
+            _ => Ok(connections),
         }
     }
 
-    /// Says which processes have no line, if any.
-    pub(crate) fn absent(&self, lines: &BTreeMap<u32, Line>) -> Option<String> {
-        let absent: Vec<_> = (1..self.processes).filter(|n| !lines.contains_key(n)).collect();
+    /// Says which processes have no connection, if any.
+    pub(crate) fn absent(&self, connections: &BTreeMap<u32, Connection>) -> Option<String> {
+        let absent: Vec<_> = (1..self.processes).filter(|n| !connections.contains_key(n)).collect();
         let (count, first) = (absent.len(), &absent[..absent.len().min(20)]);
         (count > 0).then(|| format!("{count} processes did not come, among them {first:?}"))
     }
 
-    /// Calls the coordinator until it answers, and waits until it has dealt the clients.
+    /// Calls the coordinator until it answers, and waits until it has assigned the clients.
     pub(crate) async fn join(
         &self,
         workload: &Workload,
         options: &Options,
-    ) -> Result<(Line, Assignment)> {
-        let (deadline, mut pause) = (Instant::now() + GATHERING, Duration::from_millis(50));
+    ) -> Result<(Connection, Assignment)> {
+        let (deadline, mut pause) =
+            (Instant::now() + RENDEZVOUS_TIMEOUT, Duration::from_millis(50));
         let socket = loop {
             match TcpStream::connect(&self.meet).await {
                 Ok(socket) => break socket,
@@ -121,13 +122,13 @@ impl Team {
             }
             pause = MAX_REDIAL_PAUSE.min(2 * pause);
         };
-        let mut line = Line::new(socket, MAX_MESSAGE_BYTES)?;
+        let mut connection = Connection::new(socket, MAX_MESSAGE_BYTES)?;
         let (process, processes) = (self.process, self.processes);
         let (workload, has_identities) = (workload.to_toml(), options.identities.is_some());
-        line.send(&Hello { process, processes, workload, has_identities }).await?;
-        let welcome: Welcome = line.receive().await.context("the coordinator gave up")?;
+        connection.send(&Hello { process, processes, workload, has_identities }).await?;
+        let welcome: Welcome = connection.receive().await.context("the coordinator gave up")?;
         let refused = |fault| anyhow!("the coordinator says that this process {fault}");
-        Ok((line, welcome.map_err(refused)?))
+        Ok((connection, welcome.map_err(refused)?))
     }
 
     /// With a long backlog, since a thousand processes may call at once.
@@ -140,8 +141,8 @@ impl Team {
     }
 }
 
-async fn hello_on(socket: TcpStream) -> Result<(Line, Hello)> {
-    let mut line = Line::new(socket, MAX_HELLO_BYTES)?;
-    let hello = line.receive().await?;
-    Ok((line, hello))
+async fn hello_on(socket: TcpStream) -> Result<(Connection, Hello)> {
+    let mut connection = Connection::new(socket, MAX_HELLO_BYTES)?;
+    let hello = connection.receive().await?;
+    Ok((connection, hello))
 }

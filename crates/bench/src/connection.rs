@@ -11,18 +11,18 @@ use tokio_util::codec::{Framed, LengthDelimitedCodec};
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 /// A host that takes no data for this long is lost. By default TCP waits a quarter of an hour.
 #[cfg(target_os = "linux")]
-const SILENCE_MS: u32 = 30_000;
+const SILENCE_TIMEOUT_MS: u32 = 30_000;
 
-pub struct Line(Framed<TcpStream, LengthDelimitedCodec>);
+pub struct Connection(Framed<TcpStream, LengthDelimitedCodec>);
 
 /// The coordinator's first word: what to play, or what is wrong with the process.
 pub type Welcome = Result<Assignment, String>;
 
-impl Line {
+impl Connection {
     pub fn new(socket: TcpStream, max_bytes: usize) -> Result<Self> {
         socket.set_nodelay(true)?;
         #[cfg(target_os = "linux")]
-        rustix::net::sockopt::set_tcp_user_timeout(&socket, SILENCE_MS)?;
+        rustix::net::sockopt::set_tcp_user_timeout(&socket, SILENCE_TIMEOUT_MS)?;
         Ok(Self(LengthDelimitedCodec::builder().max_frame_length(max_bytes).new_framed(socket)))
     }
 

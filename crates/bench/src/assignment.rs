@@ -4,7 +4,7 @@ use crate::Workload;
 use serde::{Deserialize, Serialize};
 
 /// Each history read is a packet of its own. This many keep a small core about a fifth busy.
-const HISTORY_READS_PER_S_A_PROCESS: f64 = 500.0;
+const HISTORY_READS_PER_PROCESS_S: f64 = 500.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Role {
@@ -41,39 +41,39 @@ impl Identity {
 
 /// The clients of each process. The first is the coordinator's, and those of builders come next.
 ///
-/// With few processes, the clients are dealt in turn. With enough, roles are kept apart, so that no
-/// client on a slot's clock waits for a core behind one that is not.
-pub fn deal(workload: &Workload, processes: usize) -> Vec<Vec<Actor>> {
-    let cast = |role, count| (0..count).map(move |number| (role, number));
-    let soloists: Vec<_> = cast(Role::Builder, workload.builders)
-        .chain(cast(Role::Replayer, workload.replayers))
-        .chain(cast(Role::BulkWriter, workload.bulk_forks))
+/// With few processes, the clients are assigned in turn. With enough, roles are kept apart, so that
+/// no client on a slot's clock waits for a core behind one that is not.
+pub fn assign(workload: &Workload, processes: usize) -> Vec<Vec<Actor>> {
+    let actors_of = |role, count| (0..count).map(move |number| (role, number));
+    let singles: Vec<_> = actors_of(Role::Builder, workload.builders)
+        .chain(actors_of(Role::Replayer, workload.replayers))
+        .chain(actors_of(Role::BulkWriter, workload.bulk_forks))
         .collect();
-    let validators = cast(Role::Validator, workload.validators);
-    let readers = cast(Role::HistoryReader, workload.history_readers);
+    let validators = actors_of(Role::Validator, workload.validators);
+    let readers = actors_of(Role::HistoryReader, workload.history_readers);
 
-    let mut hands = vec![Vec::new(); processes];
-    if processes <= 4 * (soloists.len() + 1) {
-        in_turn(soloists.into_iter().chain(validators).chain(readers), &mut hands);
-        // The last hand has the fewest.
-        hands.rotate_right(1);
-        return hands;
+    let mut assignments = vec![Vec::new(); processes];
+    if processes <= 4 * (singles.len() + 1) {
+        in_turn(singles.into_iter().chain(validators).chain(readers), &mut assignments);
+        // The last assignment has the fewest.
+        assignments.rotate_right(1);
+        return assignments;
     }
-    let (own, rest) = hands[1..].split_at_mut(soloists.len());
+    let (own, rest) = assignments[1..].split_at_mut(singles.len());
     let reads_per_s = f64::from(workload.history_readers) * workload.history_reads_per_s;
-    let readers_need = (reads_per_s / HISTORY_READS_PER_S_A_PROCESS).ceil() as usize;
+    let readers_need = (reads_per_s / HISTORY_READS_PER_PROCESS_S).ceil() as usize;
     let readers_need = readers_need.max(1).min(readers.len()).min(rest.len() / 2);
     let (of_validators, of_readers) =
         rest.split_at_mut(validators.len().min(rest.len() - readers_need));
-    in_turn(soloists.into_iter(), own);
+    in_turn(singles.into_iter(), own);
     in_turn(validators, of_validators);
     in_turn(readers, of_readers);
-    hands
+    assignments
 }
 
-fn in_turn(actors: impl Iterator<Item = Actor>, hands: &mut [Vec<Actor>]) {
+fn in_turn(actors: impl Iterator<Item = Actor>, assignments: &mut [Vec<Actor>]) {
     for (place, actor) in actors.enumerate() {
-        hands[place % hands.len()].push(actor);
+        assignments[place % assignments.len()].push(actor);
     }
 }
 
@@ -87,12 +87,12 @@ mod tests {
     }
 
     #[test]
-    fn every_client_is_dealt_once() {
+    fn every_client_is_assigned_once() {
         for (validators, readers) in [(0, 0), (0, 7), (400, 0), (400, 500), (4000, 1)] {
             for processes in 1..200 {
-                let dealt = deal(&workload(validators, readers), processes).concat();
-                assert_eq!(dealt.len() as u32, 38 + validators + readers);
-                assert_eq!(dealt.iter().collect::<HashSet<_>>().len(), dealt.len());
+                let assigned = assign(&workload(validators, readers), processes).concat();
+                assert_eq!(assigned.len() as u32, 38 + validators + readers);
+                assert_eq!(assigned.iter().collect::<HashSet<_>>().len(), assigned.len());
             }
         }
     }
@@ -102,16 +102,19 @@ mod tests {
         for (validators, processes, most_validators, most_readers) in
             [(400, 950, 1, 1), (400, 600, 1, 4), (4000, 950, 5, 5)]
         {
-            let hands = deal(&workload(validators, 500), processes);
-            assert_eq!(hands[0], [], "the coordinator only keeps the clock");
-            for hand in hands.iter().filter(|hand| !hand.is_empty()) {
-                let role = hand[0].0;
+            let assignments = assign(&workload(validators, 500), processes);
+            assert_eq!(assignments[0], [], "the coordinator only keeps the clock");
+            for assignment in assignments.iter().filter(|assignment| !assignment.is_empty()) {
+                let role = assignment[0].0;
                 let most = match role {
                     Role::Validator => most_validators,
                     Role::HistoryReader => most_readers,
                     _ => 1,
                 };
-                assert!(hand.len() <= most && hand.iter().all(|actor| actor.0 == role), "{hand:?}");
+                assert!(
+                    assignment.len() <= most && assignment.iter().all(|actor| actor.0 == role),
+                    "{assignment:?}"
+                );
             }
         }
     }

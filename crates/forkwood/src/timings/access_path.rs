@@ -9,13 +9,13 @@ use serde_json::{Value, json};
 use std::time::Duration;
 
 /// It has at most one fork open.
-pub enum Door {
+pub enum AccessPath {
     /// The library or the client.
     Direct(Target, Option<Fork>),
     Script(Box<ScriptPipe>),
 }
 
-impl Door {
+impl AccessPath {
     /// Forks the tip.
     pub async fn fork(&mut self) -> Result<Duration> {
         match self {
