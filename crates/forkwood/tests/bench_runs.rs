@@ -33,7 +33,9 @@ fn assert_clean(report: &Value) {
 fn a_temporary_cluster_gives_the_whole_report() {
     let shell = Shell::new();
     shell.write("w.toml", SMALL);
-    let report = shell.json("bench w.toml --json --html r.html --fill-window --history-blocks 8");
+    // A held fork's last read could fall in its client's next chain, and be counted there.
+    let settings = "--fill-window --history-blocks 8 --set hold_share=0";
+    let report = shell.json(&format!("bench w.toml --json --html r.html {settings}"));
     assert_clean(&report);
     for key in ["slot_ms", "build_ms", "validate_ms", "commit_ms", "read_ms"] {
         let [p50, p99, max] = ["p50", "p99", "max"].map(|rank| report[key][rank].as_f64().unwrap());
