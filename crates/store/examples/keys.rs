@@ -60,7 +60,11 @@ fn folded(shape: Shape, built: u64, blocks: u64) -> Result<()> {
     (0..built.div_ceil(BLOCK_KEYS)).into_par_iter().try_for_each(|n| {
         builder.add_unsorted(&entries(shape, n * BLOCK_KEYS..built.min((n + 1) * BLOCK_KEYS)))
     })?;
-    builder.finish(Scope { tree: TreeId(0), parts: [1].into() }, BlockNumber(0), &key_at)?;
+    builder.finish(
+        Scope { base: 0, tree: TreeId(0), parts: [1].into() },
+        BlockNumber(0),
+        &key_at,
+    )?;
     let (build_ms, start) = (ms(start), Instant::now());
     let index = FoldedKeys::open(&disk, dir.path())?;
     println!("  folded: {built} built unsorted in {build_ms:.0} ms, opened in {:.1}", ms(start));

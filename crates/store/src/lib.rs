@@ -37,6 +37,7 @@ mod trail;
 mod verify;
 mod view;
 
+pub use base::Spread;
 pub use chain::{ChainSummary, DEFAULT_HISTORY_BLOCKS, MAX_HISTORY_BLOCKS};
 pub use command::{Command, LayerSource, NoPeers, Proposal, Setting, Verdict};
 pub use copy::{
@@ -45,7 +46,6 @@ pub use copy::{
 pub use fork::{Fork, ForkWatcher, Owner};
 pub use options::{Options, WINDOW_KEY_BYTES, memory_bytes};
 pub use pace::{HolderRounds, Pace, Scheduler, Share, TimeSplit, Timeline, use_cores};
-pub use spread::Spread;
 pub use store::{CHANGES_PAGE_LEAVES, ChainCheck, NeedsCopy, OpenError, Stats, Store};
 pub use verify::Verified;
 pub use view::{Extent, MAX_INSERT_ITEMS, MAX_WRITE_ITEMS, Snapshot};

@@ -1,6 +1,6 @@
 //! One store's own settings. The history window is not among them: it belongs to the chain.
 
-use crate::Spread;
+use crate::base::Spread;
 use forkwood_disk::Disk;
 use std::time::Duration;
 use sysinfo::{Process, ProcessRefreshKind, ProcessesToUpdate};

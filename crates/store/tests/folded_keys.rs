@@ -14,7 +14,7 @@ use std::{collections::BTreeSet, fs, path::Path};
 const TINY: Shape = Shape { block_entries: 40, segment_entries: [100, 500, 900], run_entries: 700 };
 
 fn scope() -> Scope {
-    Scope { tree: TreeId(0), parts: [1].into() }
+    Scope { base: 0, tree: TreeId(0), parts: [1].into() }
 }
 
 struct Leaves {

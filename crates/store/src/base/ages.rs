@@ -46,6 +46,11 @@ impl Salt {
         Self(rand::random())
     }
 
+    /// Names the base whose top has this salt.
+    pub fn of_base(self) -> u64 {
+        self.0
+    }
+
     pub fn of_file(self, part: PartId, tree: TreeId, column: Column) -> FileSalt {
         let [low, high] = part.0.to_le_bytes();
         FileSalt(xxh3_64_with_seed(&[low, high, tree.0, column as u8], self.0) as u32)

@@ -3,7 +3,7 @@
 use super::fetched::{Answers, Retained};
 use super::layout::STRIPE_LEVEL;
 use super::query::Query;
-use super::{Base, Record};
+use super::{Base, Effort, Record};
 use crate::keys::Candidates;
 use crate::record::group_level;
 use forkwood_trees::{Code, Result, TreeId};
@@ -13,14 +13,6 @@ use futures::{StreamExt, stream};
 const QUERIES_PER_ROUND: usize = 512;
 /// A long list keeps this many rounds under way.
 const ROUNDS_AT_ONCE: usize = 4;
-
-/// How hard to try for an answer.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Effort {
-    /// It may not be needed, so holders that are down are not waited for.
-    Prefetch,
-    Insist,
-}
 
 impl Base {
     /// Fetches what a request is about to read, all in one round. It changes no answer, since
@@ -98,7 +90,7 @@ impl Base {
 
     /// Keeps the fetched paths of these leaves at hand.
     pub(crate) fn retain_paths(&self, tree: TreeId, leaves: impl Iterator<Item = u64>) -> Retained {
-        if self.remote.is_none() {
+        if self.holders.is_none() {
             return Retained::default();
         }
         let layout = &self.layouts[tree.at()];
@@ -116,10 +108,10 @@ impl Base {
             return Ok(());
         }
         let lacking = || Code::Unavailable.because("a part of the base is not here");
-        let remote = self.remote.as_deref().ok_or_else(lacking)?;
+        let holders = self.holders.as_deref().ok_or_else(lacking)?;
         let round = |first: usize| async move {
             let queries = &queries[first..queries.len().min(first + QUERIES_PER_ROUND)];
-            (first, queries, remote.read(self, queries, effort).await)
+            (first, queries, holders.read(self, queries, effort).await)
         };
         let firsts = stream::iter((0..queries.len()).step_by(QUERIES_PER_ROUND));
         let mut rounds = firsts.map(round).buffer_unordered(ROUNDS_AT_ONCE);

@@ -34,7 +34,7 @@ impl Base {
             self.held().into_iter().skip(1).chain(joining.parts.iter().cloned()).collect();
         self.fold_parts(&parts, step(layers, least_folded(&parts), self.horizon()))?;
 
-        let elsewhere = self.remote.as_ref().map(|r| r.folded_by_majority(&r.own_report(self)));
+        let elsewhere = self.holders.as_ref().map(|holders| holders.folded_by_majority(self));
         let needed = [least_folded(&parts), joining.fetching_from, elsewhere].into_iter().flatten();
         let top_step = step(layers, Some(self.folded()), needed.fold(last.number(), Ord::min));
         self.fold_parts([&self.top], top_step)
@@ -42,13 +42,13 @@ impl Base {
 
     /// How far this server may fold without failing another's reads.
     fn horizon(&self) -> BlockNumber {
-        self.remote.as_ref().map_or(self.started(), |remote| remote.horizon(self.started()))
+        self.holders.as_ref().map_or(self.started(), |holders| holders.horizon(self))
     }
 
     /// How many of the layers that were last given to [`Base::fold`], or will be next, wait for
     /// this server's own disk and not for other servers.
     pub fn backlog(&self, layers: Layers) -> usize {
-        if self.remote.is_none() {
+        if self.holders.is_none() {
             return layers.len();
         }
         between(layers, least_folded(&self.held()[1..]), self.horizon()).len()

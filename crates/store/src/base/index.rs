@@ -126,6 +126,9 @@ impl Base {
             let path = keys_path(&self.dir, layout.tree);
             let keys = FoldedKeys::open(&self.disk, &path)?;
             let (scope, block) = (keys.scope(), keys.block());
+            if scope.base != self.top.manifest().salt.of_base() {
+                return Err(Code::Corrupt.because("it is that of another base"));
+            }
             let parts: PartSet = scope.parts.into_iter().map(PartId).collect();
             let is_newer =
                 |part: &Arc<Part>| parts.contains(part.id) && part.folding().folded > block;
@@ -263,7 +266,11 @@ impl Base {
             leaves.with_group(at, |group| leaves.list(at, group, |_, _| true, &mut entries))?;
         }
         builder.add_unsorted(&entries)?;
-        let scope = Scope { tree, parts: held.iter().map(|part| part.id.0).collect() };
+        let scope = Scope {
+            base: self.top.manifest().salt.of_base(),
+            tree,
+            parts: held.iter().map(|part| part.id.0).collect(),
+        };
         builder.finish(scope, block, &leaves)?;
 
         // Readers keep the old index's mappings. A crash in between leaves none, to be built again.

@@ -12,6 +12,7 @@ pub(crate) mod fetched;
 mod file_layout;
 mod fold;
 mod freshness;
+mod holders;
 mod holding;
 pub(crate) mod index;
 pub mod layout;
@@ -20,18 +21,18 @@ pub(crate) mod part;
 mod part_fold;
 pub(crate) mod parts;
 mod patch;
+mod placement;
 pub(crate) mod query;
 mod read;
 mod records;
 pub(crate) mod short;
 
-pub(crate) use elsewhere::Effort;
+pub(crate) use holders::{Effort, Holders};
 pub use layout::{PartId, Record};
 pub use manifest::Folding;
+pub use placement::Spread;
 
-use crate::Options;
 use crate::load::{self, Seeded};
-use crate::spread::Remote;
 use arc_swap::ArcSwap;
 use damage::Damage;
 use fetched::Fetched;
@@ -64,7 +65,7 @@ pub struct Base {
     fetched: Arc<Fetched>,
     /// Held by whoever writes to a part or changes `parts`. Readers never take it.
     writer: Mutex<Joining>,
-    pub(crate) remote: Option<Arc<Remote>>,
+    pub(crate) holders: Option<Arc<dyn Holders>>,
     pub(crate) damage: Mutex<Damage>,
     written_bytes: AtomicU64,
     /// Steps that have moved keys to a lower level of an index.
@@ -110,7 +111,7 @@ impl Base {
             keys_searched: AtomicU64::default(),
             leaves_suggested: AtomicU64::default(),
             writer: Mutex::default(),
-            remote: None,
+            holders: None,
             damage: Mutex::default(),
             written_bytes: AtomicU64::default(),
         };
@@ -131,19 +132,17 @@ impl Base {
         Ok(base)
     }
 
-    /// Makes the base read the parts that it lacks from other servers, if `options` spread it.
-    pub fn placed(mut self, options: &Options) -> Result<Self> {
-        match &options.spread {
-            Some(spread) => {
-                spread.check_fits(self.top.manifest().parts)?;
-                self.remote = Some(Arc::new(Remote::new(spread.clone(), options)));
-            }
+    /// Makes the base read the parts that it lacks from `holders`. Without any it must lack none.
+    pub(crate) fn placed(mut self, holders: Option<Arc<dyn Holders>>) -> Result<Self> {
+        match &holders {
+            Some(holders) => holders.spread().check_fits(self.top.manifest().parts)?,
             None if self.is_complete() => {}
             None => {
                 let message = format!("{} is only one share of a spread base", self.dir.display());
                 return Err(Code::InvalidArgument.because(message));
             }
         }
+        self.holders = holders;
         Ok(self)
     }
 

@@ -131,7 +131,7 @@ impl Base {
                 let read = |bytes: &[u8]| decode(place, bytes);
                 if let Err(error) = batch.with_record(part, layout, record(place), spot, read) {
                     let error = self.damaged_record(tree, record(place), error);
-                    if self.remote.is_none() || part.id == PartId::TOP {
+                    if self.holders.is_none() || part.id == PartId::TOP {
                         return Err(error);
                     }
                     elsewhere.push(place);
@@ -162,7 +162,7 @@ impl Base {
 
     /// Whether look-ups by key involve no other server. A base with no peers has every part.
     pub(crate) fn searches_alone(&self) -> bool {
-        self.remote.is_none()
+        self.holders.is_none()
     }
 
     async fn search_own_index(

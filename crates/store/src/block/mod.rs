@@ -16,7 +16,6 @@ pub(crate) use {group_hashes::GroupHashes, shortcuts::Shortcuts};
 use crate::chain::Chain;
 use crate::forest::Forest;
 use crate::layer::links::Place;
-use crate::spread::Remote;
 use crate::trail::Trail;
 use forkwood_trees::{BlockNumber, Code, Error, Header, Result, TreeHasher, TreeId};
 use std::ops::RangeInclusive;
@@ -102,8 +101,10 @@ impl Block {
     #[cold]
     fn explained(&self, error: Error) -> Error {
         let base = &self.forest.base;
-        let is_in_window = |remote: &Remote| self.header.number >= remote.pruned_below();
-        if error.code == Code::BlockPruned && base.remote.as_deref().is_some_and(is_in_window) {
+        let pruned_below = || base.holders.as_ref().map(|holders| holders.pruned_below());
+        if error.code == Code::BlockPruned
+            && pruned_below().is_some_and(|at| self.header.number >= at)
+        {
             return Code::Unavailable.because(error.message);
         }
         base.noting(error)

@@ -27,6 +27,8 @@ const FORMAT_VERSION: u32 = 2;
 /// The leaves that an index has entries for: those of one tree in some parts of the base.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scope {
+    /// Names the base on this disk, so that an index of any other is not taken for its own.
+    pub base: u64,
     pub tree: TreeId,
     pub parts: BTreeSet<u16>,
 }

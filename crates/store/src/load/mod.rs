@@ -12,10 +12,10 @@ mod tree;
 pub use roots::StripeRoots;
 pub use source::{LeafSource, Seeded};
 
+use crate::base::Spread;
 use crate::base::ages::{LogEnd, Salt};
 use crate::base::manifest::{self, Manifest};
 use crate::base::{Folding, PartId, layout::Layout};
-use crate::spread::Spread;
 use forkwood_disk::Disk;
 use forkwood_trees::{Genesis, Result, TreeSpec, TreeState};
 use rayon::prelude::*;

@@ -98,7 +98,11 @@ impl<'a> TreeLoader<'a> {
         top.write(&self.top)?;
 
         self.add_sorted_keys()?;
-        let scope = Scope { tree, parts: self.files.keys().map(|part| part.0).collect() };
+        let scope = Scope {
+            base: self.salt.of_base(),
+            tree,
+            parts: self.files.keys().map(|part| part.0).collect(),
+        };
         let key_at = |index: LeafIndex| self.source.key(tree, index);
         self.keys.finish(scope, BlockNumber(0), &key_at)?;
         self.files.values().flatten().try_for_each(File::sync)?;

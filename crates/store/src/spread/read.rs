@@ -31,8 +31,12 @@ impl Drop for CloseOnDrop<'_> {
 }
 
 impl Remote {
-    /// With [`Effort::Insist`] every query is settled, or else there is an error.
-    pub async fn read(&self, base: &Base, queries: &[Query], effort: Effort) -> Result<Answers> {
+    pub(super) async fn settle(
+        &self,
+        base: &Base,
+        queries: &[Query],
+        effort: Effort,
+    ) -> Result<Answers> {
         let timeout = if effort == Effort::Insist { READ_TIMEOUT } else { PREFETCH_TIMEOUT };
         let deadline = Instant::now() + timeout;
         let mut failure = None;

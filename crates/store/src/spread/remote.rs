@@ -4,10 +4,11 @@ use super::roster::{Roster, late_after};
 use super::routes::{Holder, Routes};
 use super::{Report, Spread, batcher::Batcher};
 use crate::Options;
-use crate::base::{Base, PartId};
+use crate::base::{Base, Effort, Holders, PartId, fetched::Answers, query::Query};
 use crate::peers::{Link, PeerId, Request};
 use arc_swap::ArcSwap;
 use forkwood_trees::{BlockNumber, Code, Result};
+use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -123,35 +124,47 @@ impl Remote {
         let reports = known.roster.recent(Instant::now());
         reports.filter(|report| report.folded.contains_key(&part)).cloned().collect()
     }
+}
 
-    /// How far this server, which permits `own`, may fold its parts.
-    pub fn horizon(&self, own: BlockNumber) -> BlockNumber {
+impl Holders for Remote {
+    fn spread(&self) -> &Spread {
+        &self.spread
+    }
+
+    fn read<'a>(
+        &'a self,
+        base: &'a Base,
+        queries: &'a [Query],
+        effort: Effort,
+    ) -> BoxFuture<'a, Result<Answers>> {
+        Box::pin(self.settle(base, queries, effort))
+    }
+
+    fn horizon(&self, base: &Base) -> BlockNumber {
         let Ok(link) = self.link() else { return BlockNumber(0) };
-        let peers = link.peers.ids();
+        let (own, peers) = (base.started(), link.peers.ids());
         self.known.write().roster.horizon(own, &peers, Instant::now())
     }
 
-    /// Every block with a lower number has left the window, on some server and so for good.
-    pub fn pruned_below(&self) -> BlockNumber {
+    fn folded_by_majority(&self, base: &Base) -> BlockNumber {
+        let own = self.own_report(base);
         let known = self.known.read();
-        known.roster.reports.values().map(|(_, report)| report.permits).max().unwrap_or_default()
+        let parts = (1..=self.spread.parts).map(PartId);
+        parts.map(|part| known.roster.folded_by_majority(part, &own)).min().unwrap_or_default()
     }
 
-    /// A view must descend from this block to be read here. Its holders fold past a pin only if
-    /// they have passed this server over.
-    pub fn readable_from(&self, own: &Report) -> BlockNumber {
+    fn readable_from(&self, base: &Base) -> BlockNumber {
+        let own = self.own_report(base);
         let (known, now) = (self.known.read(), Instant::now());
         let least_folded = |part| {
-            let reports = known.roster.recent(now).chain([own]);
+            let reports = known.roster.recent(now).chain([&own]);
             reports.filter_map(|report| report.folded.get(&part).copied()).min()
         };
         (1..=self.spread.parts).map(PartId).filter_map(least_folded).max().unwrap_or_default()
     }
 
-    /// The newest block that a majority of the copies of every part has folded.
-    pub fn folded_by_majority(&self, own: &Report) -> BlockNumber {
+    fn pruned_below(&self) -> BlockNumber {
         let known = self.known.read();
-        let parts = (1..=self.spread.parts).map(PartId);
-        parts.map(|part| known.roster.folded_by_majority(part, own)).min().unwrap_or_default()
+        known.roster.reports.values().map(|(_, report)| report.permits).max().unwrap_or_default()
     }
 }

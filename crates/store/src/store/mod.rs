@@ -31,6 +31,7 @@ use crate::fork::{Fork, ForkWatcher};
 use crate::layer::files::LayerFiles;
 use crate::pace;
 use crate::peers::Link;
+use crate::spread::Remote;
 use crate::view::{Snapshot, View};
 use bytes::Bytes;
 use forkwood_trees::{AttemptId, BlockNumber, Code, Error, Genesis, Header, Height, Result};
@@ -58,6 +59,8 @@ pub(crate) struct Inner {
     pub ledger: Ledger,
     pub layer_files: LayerFiles,
     pub link: OnceLock<Link>,
+    /// `None` with a whole base.
+    pub remote: Option<Arc<Remote>>,
     pub loans: Loans,
     blocks: RwLock<Blocks>,
     tip: watch::Sender<Arc<Header>>,
@@ -235,7 +238,7 @@ impl Store {
             base_parts: forest.base.layouts[0].parts,
             missing_parts: forest.base.missing().map(|part| part.0).collect(),
             key_merges: forest.base.key_merges.load(Relaxed),
-            holder_rounds: forest.base.remote.as_ref().map_or(0, |it| it.rounds.load(Relaxed)),
+            holder_rounds: inner.remote.as_ref().map_or(0, |it| it.rounds.load(Relaxed)),
             keys_searched: forest.base.keys_searched.load(Relaxed),
             leaves_suggested: forest.base.leaves_suggested.load(Relaxed),
             scrubs: inner.scrubs.load(Relaxed),

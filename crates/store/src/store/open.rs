@@ -12,6 +12,7 @@ use crate::layer::files::{LAYERS, LayerFiles};
 use crate::layer::{Layer, links::Place};
 use crate::load::{Seeded, load_spread};
 use crate::options::Options;
+use crate::spread::Remote;
 use crate::stored::StoredState;
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Code, Error, Genesis, Header, Result, TreeState};
@@ -180,7 +181,9 @@ impl Store {
         crate::store::upgrade::upgrade_logging(&options.disk, dir)?;
         let (Stopped { base, chain, files: layer_files, shelf, .. }, ledger) =
             Stopped::with_ledger(&options.disk, &Paths::of(dir), &|_, _, opened| opened)?;
-        let (base, chain, layers) = (base.placed(&options)?, chain.into_inner(), shelf.layers);
+        let remote = options.spread.clone().map(|spread| Arc::new(Remote::new(spread, &options)));
+        let base = base.placed(remote.clone().map(|remote| remote as _))?;
+        let (chain, layers) = (chain.into_inner(), shelf.layers);
         if let Some(fault) = &base.part_fault {
             tracing::warn!("{}; the part will be fetched again", fault.message);
         }
@@ -210,6 +213,7 @@ impl Store {
         let inner = Arc::new(Inner {
             loans: Loans::new(shelf.folded),
             link: Default::default(),
+            remote,
             forest,
             ledger,
             layer_files,

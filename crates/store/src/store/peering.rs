@@ -29,7 +29,7 @@ impl Store {
     pub fn connect(&self, me: PeerId, peers: Arc<dyn Peers>) {
         let link = self.inner.link.get_or_init(|| Link::new(peers));
         self.inner.forest.publications.connect(me, link);
-        if let Some(remote) = &self.inner.forest.base.remote {
+        if let Some(remote) = &self.inner.remote {
             remote.connect(me, link);
             tokio::spawn(trade_reports(Arc::downgrade(&self.inner), link.clone()));
         }
@@ -40,7 +40,7 @@ impl Store {
         let inner = self.inner.clone();
         let base = &self.inner.forest.base;
         match decode(&request)? {
-            Request::Report(report) => match &base.remote {
+            Request::Report(report) => match &inner.remote {
                 Some(remote) => remote.hear(report).map(|()| encode(&remote.own_report(base))),
                 // The asker fills in the id. Its holders then fold no further than this base.
                 None => Ok(encode(&Report::of_no_holder(0, base.started()))),
@@ -108,7 +108,7 @@ async fn trade_reports(inner: Weak<Inner>, link: Link) {
     while link.check_open().is_ok() {
         let peers = link.peers.ids();
         if let Some(inner) = inner.upgrade()
-            && let Some(remote) = &inner.forest.base.remote
+            && let Some(remote) = &inner.remote
         {
             trades.retain(|_, trade| !trade.is_finished());
             let own = remote.own_report(&inner.forest.base);

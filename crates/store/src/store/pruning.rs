@@ -110,8 +110,8 @@ impl Inner {
         let pins = blocks.pruned.clone();
         drop(blocks);
         let base = &self.forest.base;
-        let remote = base.remote.as_ref().filter(|_| !pins.is_empty());
-        let readable_from = remote.map(|remote| remote.readable_from(&remote.own_report(base)));
+        let holders = base.holders.as_ref().filter(|_| !pins.is_empty());
+        let readable_from = holders.map(|holders| holders.readable_from(base));
         let mut may_pass_budget = true;
         for (block, pruned_at) in pins {
             let Some(block) = block.upgrade() else { continue };

@@ -37,8 +37,7 @@ impl Store {
     pub fn needs_copy(&self) -> Option<NeedsCopy> {
         let (inner, base) = (&self.inner, &self.inner.forest.base);
         if let Some(error) = inner.missing_layer.lock().clone() {
-            let readable_from =
-                base.remote.as_ref().map(|it| it.readable_from(&it.own_report(base)));
+            let readable_from = base.holders.as_ref().map(|holders| holders.readable_from(base));
             let is_left_behind = readable_from.is_some_and(|block| block > base.started());
             return Some(if is_left_behind {
                 NeedsCopy::LeftBehind(error)
@@ -88,7 +87,7 @@ impl Inner {
     }
 
     pub(super) fn settle_parts(&self, open: &AtomicBool) {
-        let Some(remote) = &self.forest.base.remote else { return };
+        let Some(remote) = &self.remote else { return };
         let settled = self.move_parts(remote);
         let indexed = self.forest.base.index_all_parts(&self.forest.shelf.load_full().layers);
         if let Err(error) = settled.and(indexed) {

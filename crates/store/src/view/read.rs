@@ -49,7 +49,7 @@ impl View {
         let is_path = |read: &&Read| matches!(read, Read::Path { .. });
         // On a spread base the time goes into round trips, which are shared only within one task.
         if reads.len() >= 2 * PATHS_A_PIECE
-            && self.block.forest.base.remote.is_none()
+            && self.block.forest.base.searches_alone()
             && reads.iter().all(is_path)
             && let idle @ 1.. = pace::idle_cores()
         {

@@ -40,7 +40,13 @@ async fn an_index_that_is_older_newer_missing_or_another_trees_is_built_again() 
     let ahead = history.create(newer.path(), &quick_options(newer.path())).unwrap();
     history.run_to(&ahead, 24).await;
     drop(ahead);
-    let harms: [&dyn Fn(); 5] = [
+    // Nothing but its salt tells this one from the index of any other chain at the same block.
+    let twin = tempdir().unwrap();
+    let store = history.create(twin.path(), &quick_options(twin.path())).unwrap();
+    history.run_to(&store, 16).await;
+    drop(store);
+    let harms: [&dyn Fn(); 6] = [
+        &|| replace(&twin.path().join("base/keys"), &keys),
         &|| replace(older.path(), &keys),
         &|| replace(&newer.path().join("base/keys"), &keys),
         &|| replace(&keys.join("2"), &keys.join("0")),

@@ -1,0 +1,42 @@
+//! All that the base needs to know of other servers. A whole base has none.
+
+use super::fetched::Answers;
+use super::query::Query;
+use super::{Base, Spread};
+use forkwood_trees::{BlockNumber, Result};
+use futures::future::BoxFuture;
+
+/// How hard to try for an answer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Effort {
+    /// It may not be needed, so holders that are down are not waited for.
+    Prefetch,
+    Insist,
+}
+
+/// The other servers of a spread base, as `base` sees them.
+pub(crate) trait Holders: Send + Sync {
+    /// This server's place among them.
+    fn spread(&self) -> &Spread;
+
+    /// With [`Effort::Insist`] every query is settled, or else there is an error.
+    fn read<'a>(
+        &'a self,
+        base: &'a Base,
+        queries: &'a [Query],
+        effort: Effort,
+    ) -> BoxFuture<'a, Result<Answers>>;
+
+    /// How far `base` may fold its parts without failing another server's reads.
+    fn horizon(&self, base: &Base) -> BlockNumber;
+
+    /// The newest block that a majority of the copies of every part has folded.
+    fn folded_by_majority(&self, base: &Base) -> BlockNumber;
+
+    /// A view must descend from this block to be read. Holders fold past a pin only if they have
+    /// passed its server over.
+    fn readable_from(&self, base: &Base) -> BlockNumber;
+
+    /// Every block with a lower number has left the window, on some server and so for good.
+    fn pruned_below(&self) -> BlockNumber;
+}
