@@ -2,9 +2,10 @@
 
 use crate::{
     AdminCommand,
-    node::Node,
     peer::{Lane, Request},
-    voter::{self, Order},
+    raft::Host,
+    status::Order,
+    voter,
 };
 use forkwood_trees::{AttemptId, Code, Result};
 use std::{
@@ -19,7 +20,7 @@ const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
 const APPLY_TIMEOUT: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
-pub async fn run(node: &Node, attempt: AttemptId, command: AdminCommand) -> Result<()> {
+pub async fn run(node: &Host, attempt: AttemptId, command: AdminCommand) -> Result<()> {
     if command == AdminCommand::SkipCatchUp {
         return skip_catch_up(node);
     }
@@ -41,7 +42,7 @@ pub async fn run(node: &Node, attempt: AttemptId, command: AdminCommand) -> Resu
     Ok(())
 }
 
-async fn send(node: &Node, order: Order) -> Result<u64> {
+async fn send(node: &Host, order: Order) -> Result<u64> {
     let leader = node.within(LEADER_TIMEOUT, async { Ok(node.leader_other_than(None).await) });
     match leader.await?.node_id {
         id if id == node.me.id => {
@@ -51,12 +52,12 @@ async fn send(node: &Node, order: Order) -> Result<u64> {
     }
 }
 
-async fn current_leader(node: &Node) -> Result<crate::ServerId> {
+async fn current_leader(node: &Host) -> Result<crate::ServerId> {
     node.machine.reach(node.barrier.count().await).await;
     Ok(node.leader_other_than(None).await.node_id)
 }
 
-fn skip_catch_up(node: &Node) -> Result<()> {
+fn skip_catch_up(node: &Host) -> Result<()> {
     let run = node.run()?;
     if run.is_caught_up() {
         return Err(Code::InvalidArgument.because("this voter has caught up already"));

@@ -1,10 +1,12 @@
-//! Compares this server's chain with the voters', and stops a server whose chain differs.
+//! Compares this server's chain with the voters', and stops a server whose chain differs or was
+//! dropped by an operator's override.
 //!
 //! Replicas cannot diverge unless an assumption has failed or the code is wrong. If they do, a
 //! server that goes on would give other answers for the same block, and no client could tell.
 
 use crate::{
     ServerId,
+    era::overruled,
     machine::Digest,
     node::{Node, blocking},
     peer::{Lane, Request},
@@ -20,6 +22,8 @@ const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 const MOST_TIED_ROUNDS: u32 = 5;
 /// An empty file in the data directory of a server that a majority of the voters contradicts.
 const DIVERGED: &str = "diverged";
+/// An empty file in the data directory of a server that has learned that it was overruled.
+const OVERRULED: &str = "overruled";
 
 #[derive(Debug, PartialEq)]
 enum Finding {
@@ -107,6 +111,28 @@ fn judge(voters: &[(ServerId, Option<bool>)]) -> Finding {
     } else {
         Finding::Tied(others)
     }
+}
+
+/// Its forks and verdicts rest on what the cluster dropped, so it stops for good. Its files stay,
+/// as they may be the last copy of acknowledged blocks.
+pub async fn stop_when_overruled(node: Arc<Node>) {
+    if node.stop.run_until_cancelled(node.links.overruled.cancelled()).await.is_none() {
+        return;
+    }
+    node.halt(overruled(node.me.id));
+    let (store, config) = (node.machine.discard(), node.config.clone());
+    let noted = blocking(move || {
+        drop(store);
+        config.store.disk.write_atomic(&config.data_dir.join(OVERRULED), &[])
+    });
+    if let Ok(Err(error)) = noted.await {
+        tracing::error!(%error, "after a restart, this server must hear again that it is overruled");
+    }
+}
+
+pub fn check_not_overruled(node: &Node) -> Result<()> {
+    let is_overruled = node.config.data_dir.join(OVERRULED).exists();
+    if is_overruled { Err(overruled(node.me.id)) } else { Ok(()) }
 }
 
 #[cfg(test)]

@@ -1,6 +1,6 @@
 //! The types that Raft is built over, and what a log entry holds.
 
-use crate::{ServerId, goal::MemberChange};
+use crate::ServerId;
 use forkwood_store::{Command, Proposal};
 use forkwood_trees::AttemptId;
 use openraft::{BasicNode, EntryPayload, alias};
@@ -41,6 +41,20 @@ pub enum Action {
         attempt: AttemptId,
         change: MemberChange,
     },
+}
+
+/// Adds a voter, removes a server of any kind, or both at once.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct MemberChange {
+    /// With its address.
+    pub add: Option<(ServerId, String)>,
+    pub remove: Option<ServerId>,
+}
+
+impl MemberChange {
+    pub fn servers(&self) -> impl Iterator<Item = ServerId> {
+        self.add.iter().map(|(id, _)| *id).chain(self.remove)
+    }
 }
 
 impl Action {

@@ -1,10 +1,11 @@
 //! Replaces the store with a copy of a peer's, when it is missing, too far behind or beyond repair.
 
 use crate::{
-    ServerId, lifecycle,
+    ServerId,
     node::{Node, blocking},
-    peer::{Health, Lane, Request, StorePeers},
+    peer::{Health, LOG_HOLD, Lane, Request},
     relay,
+    store_peers::{StorePeers, open_store},
 };
 use forkwood_store::{
     CopyError, NeedsCopy, OpenError, Store, abandon_copy, copy_state, is_being_copied, mend_store,
@@ -22,8 +23,6 @@ const CHECK_EVERY: Duration = Duration::from_millis(200);
 /// The store gets this long to repair damage in place, which is far cheaper.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(15);
 const PING_TIMEOUT: Duration = Duration::from_millis(500);
-/// A voter keeps its log for this long after it is asked to.
-pub const HOLD: Duration = Duration::from_secs(10);
 /// How long after its copy a server may go on asking, if it cannot catch up.
 const LONGEST_CATCH_UP: Duration = Duration::from_secs(600);
 
@@ -134,7 +133,7 @@ impl Copier {
 
     async fn open(&mut self) -> Result<()> {
         self.was_sound = false;
-        lifecycle::open_store(&self.node).await.map_err(OpenError::into_error)?;
+        open_store(&self.node).await.map_err(OpenError::into_error)?;
         let mut progress = self.node.progress.lock();
         (progress.copying, progress.too_far_behind) = (None, false);
         Ok(())
@@ -171,7 +170,7 @@ async fn hold_logs<T>(node: &Node) -> T {
         // A voter that does not answer is not one to get entries from.
         let hold = |id| node.links.call::<()>(id, Lane::Control, &Request::HoldLog, PING_TIMEOUT);
         join_all(relay::upstream(node).into_iter().filter(is_voter).map(hold)).await;
-        sleep(HOLD / 10).await;
+        sleep(LOG_HOLD / 10).await;
     }
 }
 

@@ -9,17 +9,13 @@
 use crate::{
     ServerId,
     consensus::{LogId, Vote},
-    node::{Node, blocking},
 };
-use forkwood_trees::{Code, Error, Result};
+use forkwood_trees::{Code, Error};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
 
 const TERMS: u64 = 1_000_000_000;
 /// More blocks than an override can drop: two years' at one every 6 s.
 const BLOCK_NUMBERS: u64 = 10_000_000;
-/// An empty file in the data directory of a server that has learned that it was overruled.
-const OVERRULED: &str = "overruled";
 
 /// The first entry of each era but the founding one.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -60,26 +56,4 @@ pub fn overruled(id: ServerId) -> Error {
         "server {id} has entries that were dropped when an operator skipped a catch-up; \
          empty its data directory"
     ))
-}
-
-/// Its forks and verdicts rest on what the cluster dropped, so it stops for good. Its files stay,
-/// as they may be the last copy of acknowledged blocks.
-pub async fn stop_when_overruled(node: Arc<Node>) {
-    if node.stop.run_until_cancelled(node.links.overruled.cancelled()).await.is_none() {
-        return;
-    }
-    node.halt(overruled(node.me.id));
-    let (store, config) = (node.machine.discard(), node.config.clone());
-    let noted = blocking(move || {
-        drop(store);
-        config.store.disk.write_atomic(&config.data_dir.join(OVERRULED), &[])
-    });
-    if let Ok(Err(error)) = noted.await {
-        tracing::error!(%error, "after a restart, this server must hear again that it is overruled");
-    }
-}
-
-pub fn check_not_overruled(node: &Node) -> Result<()> {
-    let is_overruled = node.config.data_dir.join(OVERRULED).exists();
-    if is_overruled { Err(overruled(node.me.id)) } else { Ok(()) }
 }

@@ -3,8 +3,8 @@
 use crate::{
     Role, ServerId, codec,
     layers::Peers,
-    node::Node,
     peer::{Feed, Lane, Request},
+    raft::Host,
     relay,
 };
 use forkwood_trees::{Code, Result};
@@ -15,7 +15,7 @@ const POLL: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_millis(650);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
-pub async fn run(node: Arc<Node>) {
+pub async fn run(node: Arc<Host>) {
     let mut wanted = node.machine.wanted.subscribe();
     loop {
         let behind = wanted.wait_for(|wanted| *wanted > node.machine.applied()).await.map(drop);
@@ -34,7 +34,7 @@ pub async fn run(node: Arc<Node>) {
 }
 
 /// Gets the next entries from the best peer that has them. False if there is none.
-async fn step(node: &Arc<Node>) -> bool {
+async fn step(node: &Arc<Host>) -> bool {
     let position = node.machine.position();
     let mut too_far_behind = false;
     for relay in relay::upstream(node) {
@@ -62,13 +62,13 @@ async fn step(node: &Arc<Node>) -> bool {
     false
 }
 
-async fn ask(node: &Node, relay: ServerId, from: u64) -> Result<Feed> {
+async fn ask(node: &Host, relay: ServerId, from: u64) -> Result<Feed> {
     let reply = node.links.fetch(relay, Lane::Log, &Request::Entries { from }, PATIENCE).await?;
     codec::decode("a relay's entries", &reply.bytes().await?)
 }
 
 /// True unless the relay had nothing to offer and cannot expect to.
-async fn take(node: &Arc<Node>, relay: ServerId, feed: Feed) -> bool {
+async fn take(node: &Arc<Host>, relay: ServerId, feed: Feed) -> bool {
     let entries = feed.entries.unwrap_or_default();
     let reaches = entries.last().map_or(node.machine.applied(), |entry| entry.log_id.index + 1);
     if node.me.role == Role::Follower {
@@ -92,7 +92,7 @@ async fn take(node: &Arc<Node>, relay: ServerId, feed: Feed) -> bool {
     feed.in_touch || !entries.is_empty()
 }
 
-pub async fn answer(node: &Node, from: u64) -> Result<Feed> {
+pub async fn answer(node: &Host, from: u64) -> Result<Feed> {
     node.machine.store()?;
     let mut recent = node.machine.recent.subscribe();
     if node.in_touch() {

@@ -1,6 +1,6 @@
 //! Makes a data directory one of a new cluster's first. Nothing else ever founds a cluster.
 
-use crate::{ReplicaConfig, Role, position::Position, voter::Files};
+use crate::{ReplicaConfig, Role, position::Position, raft::Files};
 use forkwood_store::{Command, NoPeers, Store};
 use forkwood_trees::{Code, Genesis, Result};
 

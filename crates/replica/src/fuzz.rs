@@ -7,7 +7,7 @@ use crate::{
     log::{Log, tests as log},
     peer::{Feed, Request},
     position::Position,
-    voter::Order,
+    status::Order,
 };
 use forkwood_trees::AttemptId;
 use openraft::{BasicNode, EntryPayload, Membership, raft::AppendEntriesRequest};

@@ -3,30 +3,19 @@
 //! A command only edits the goal, in one log entry that is its verdict. Whoever leads then moves
 //! Raft towards the goal, so a change outlives the leader that began it and never runs twice.
 
-use crate::{ServerId, consensus::Voters};
+use crate::{
+    ServerId,
+    consensus::{MemberChange, Voters},
+};
 use openraft::{BasicNode, Membership};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-
-/// Adds a voter, removes a server of any kind, or both at once.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct MemberChange {
-    /// With its address.
-    pub add: Option<(ServerId, String)>,
-    pub remove: Option<ServerId>,
-}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Goal {
     voters: BTreeMap<ServerId, String>,
     /// Servers that are to get no more entries, whether or not they ever voted.
     dismissed: BTreeSet<ServerId>,
-}
-
-impl MemberChange {
-    pub fn servers(&self) -> impl Iterator<Item = ServerId> {
-        self.add.iter().map(|(id, _)| *id).chain(self.remove)
-    }
 }
 
 impl Goal {

@@ -4,8 +4,7 @@
 //! too. A new variant goes last and gets a line here. No line may change.
 
 use crate::codec;
-use crate::consensus::{Action, Entry, Leadership, LogId, Submission, Vote};
-use crate::goal::MemberChange;
+use crate::consensus::{Action, Entry, Leadership, LogId, MemberChange, Submission, Vote};
 use crate::log::Log;
 use crate::position::Position;
 use forkwood_disk::{Disk, Journal};

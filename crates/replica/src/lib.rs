@@ -1,5 +1,16 @@
 //! Keeps a store in step with its cluster: Raft among the voters, a relayed feed for followers,
 //! and recovery for both. [`Replica`] is the way in; `docs/replication.md` gives the design.
+//!
+//! Each module imports only those on the lines below it, or to its right:
+//!
+//! ```text
+//! replica, lifecycle, service, founding     the way in, and the answers to peers
+//! admin, voter, submit, confirm, feed       what needs Raft
+//! raft                                      one run of Raft, and the survey before it
+//! copy, scrub, agreement, reserve, gossip, store_peers, layers, relay
+//! node                                      the state that all tasks share
+//! peer, machine, log, barrier, position, consensus, and the plain types
+//! ```
 
 mod admin;
 mod adverts;
@@ -7,6 +18,7 @@ mod agreement;
 mod barrier;
 mod codec;
 mod config;
+mod confirm;
 mod consensus;
 mod copy;
 mod era;
@@ -17,6 +29,7 @@ mod fuzz;
 mod goal;
 #[cfg(test)]
 mod golden;
+mod gossip;
 mod layers;
 mod lifecycle;
 mod log;
@@ -24,20 +37,24 @@ mod machine;
 mod node;
 mod peer;
 mod position;
+mod raft;
 mod recent;
 mod relay;
 mod replica;
 mod reserve;
 mod scrub;
+mod service;
 mod status;
+mod store_peers;
 mod submit;
+mod unsettled;
 mod voter;
 
 pub use adverts::Advert;
 pub use config::{Member, ReplicaConfig, Role, ServerId};
 pub use founding::found;
-pub use peer::ENTRY_BYTES_HEADER;
-pub use peer::{CONVERSATION_MARK, Conversations};
+pub use peer::{CONVERSATION_MARK, ENTRY_BYTES_HEADER};
+pub use raft::verify_log;
 pub use replica::Replica;
+pub use service::Conversations;
 pub use status::{AdminCommand, Phase, ReplicaStatus};
-pub use voter::verify_log;

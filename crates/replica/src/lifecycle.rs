@@ -1,13 +1,14 @@
 //! Starts a replica's tasks, and stops them.
 
 use crate::{
-    ReplicaConfig, Role, adverts, agreement, barrier,
+    ReplicaConfig, Role, agreement, confirm,
     consensus::Action,
-    copy, era, feed,
+    copy, feed, gossip,
     node::{Node, blocking},
-    peer::StorePeers,
     position::Position,
+    raft::Host,
     relay, reserve, scrub,
+    store_peers::{StorePeers, open_store},
     submit::submit,
     voter,
 };
@@ -21,16 +22,16 @@ const DISK_CHECK_EVERY: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const LAST_ENTRY_PATIENCE: Duration = Duration::from_secs(2);
 
-pub async fn start(node: Arc<Node>) -> Result<()> {
-    era::check_not_overruled(&node)?;
+pub async fn start(node: Arc<Host>) -> Result<()> {
+    agreement::check_not_overruled(&node)?;
     agreement::check_not_diverged(&node)?;
     let config = node.config.clone();
     blocking(move || finish_copy(&config.data_dir, &config.store.disk)).await??;
     if Store::is_to_be_spread(&node.config.data_dir, &node.config.store) {
-        give_up_whole_base(&node).await?;
+        give_up_whole_base(&node.shared).await?;
     }
     if Store::exists(&node.config.data_dir) {
-        match open_store(&node).await {
+        match open_store(&node.shared).await {
             Err(OpenError::Damaged(error)) if node.config.members.len() > 1 => {
                 tracing::error!(%error, "the store is damaged; mending or copying it from a peer");
             }
@@ -41,24 +42,24 @@ pub async fn start(node: Arc<Node>) -> Result<()> {
         Role::Voter => {
             node.progress.lock().waiting = Some("it is reading its log".into());
             node.tasks.spawn(voter::supervise(node.clone()));
-            node.spawn(scrub::scrub_log(node.clone()));
+            node.spawn(scrub::scrub_log(node.shared.clone()));
         }
         Role::Follower => {
             node.machine.want(u64::MAX);
-            node.spawn(relay::recheck_suspects(node.clone()));
-            node.spawn(sync_store(node.clone()));
+            node.spawn(relay::recheck_suspects(node.shared.clone()));
+            node.spawn(sync_store(node.shared.clone()));
         }
     }
-    node.tasks.spawn(era::stop_when_overruled(node.clone()));
-    node.tasks.spawn(agreement::stop_when_diverged(node.clone()));
-    node.spawn(scrub::scrub_chain(node.clone()));
-    node.spawn(copy::run(node.clone()));
+    node.tasks.spawn(agreement::stop_when_overruled(node.shared.clone()));
+    node.tasks.spawn(agreement::stop_when_diverged(node.shared.clone()));
+    node.spawn(scrub::scrub_chain(node.shared.clone()));
+    node.spawn(copy::run(node.shared.clone()));
     node.spawn(feed::run(node.clone()));
-    node.spawn(barrier::run(node.clone()));
-    node.spawn(adverts::run(node.clone()));
+    node.spawn(confirm::run(node.clone()));
+    node.spawn(gossip::run(node.shared.clone()));
     node.spawn(become_current(node.clone()));
-    node.spawn(reserve::run(node.clone()));
-    node.spawn(watch_disk(node.clone()));
+    node.spawn(reserve::run(node.shared.clone()));
+    node.spawn(watch_disk(node.shared.clone()));
     Ok(())
 }
 
@@ -76,18 +77,8 @@ async fn give_up_whole_base(node: &Arc<Node>) -> Result<()> {
     Store::give_up_whole_base(data_dir, store, node.me.id, StorePeers::new(node)).await
 }
 
-pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
-    let config = node.config.clone();
-    let opened = blocking(move || Store::open_if_sound(&config.data_dir, config.store.clone()));
-    let store = opened.await.map_err(OpenError::Refused)??;
-    let position = Position::of(&store, &node.config).map_err(OpenError::Refused)?;
-    store.connect(node.me.id, StorePeers::new(node));
-    node.machine.install(store, position);
-    Ok(())
-}
-
 /// Hands over the leadership, stops every task, and closes the store.
-pub async fn shut_down(node: &Node) {
+pub async fn shut_down(node: &Host) {
     node.progress.lock().leaving = true;
     if node.leader_id() == Some(node.me.id)
         && let Err(error) = node.unless_stopped(voter::hand_over(node)).await
@@ -107,7 +98,7 @@ pub async fn shut_down(node: &Node) {
 }
 
 /// Marks the server as serving once it has all that was acknowledged, and is listed to clients.
-async fn become_current(node: Arc<Node>) {
+async fn become_current(node: Arc<Host>) {
     let (mut stores, mut listed) = (node.machine.store.subscribe(), node.me.role == Role::Voter);
     loop {
         node.progress.lock().current = false;
@@ -140,7 +131,7 @@ async fn wait_for_holders(node: &Node) {
 }
 
 /// A follower joins by being started. Once removed, it stays out until it is started again.
-async fn enlist(node: &Node) -> bool {
+async fn enlist(node: &Host) -> bool {
     let (id, address, position) = (node.me.id, node.me.address.clone(), node.machine.position());
     if position.voters.get_node(&id).is_some() {
         let why = format!("it is set up as a follower, but the cluster has a voter with id {id}");

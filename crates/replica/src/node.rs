@@ -5,10 +5,10 @@ use crate::{
     adverts::Adverts,
     barrier::Barrier,
     consensus::Leadership,
+    log::Log,
     machine::Machine,
     peer::{Health, Links},
-    submit::Unsettled,
-    voter::Run,
+    unsettled::Unsettled,
 };
 use forkwood_trees::{Code, Error, Result};
 use parking_lot::Mutex;
@@ -31,8 +31,8 @@ pub struct Node {
     pub adverts: Adverts,
     /// A hint: the newest leader heard of.
     pub leader: watch::Sender<Option<Leadership>>,
-    /// A voter's Raft.
-    pub run: Mutex<Option<Arc<Run>>>,
+    /// A voter's, while it is open.
+    pub log: Mutex<Option<Log>>,
     pub progress: Mutex<Progress>,
     pub unsettled: Unsettled,
     /// An operator's override, until a survey has used it.
@@ -54,6 +54,8 @@ pub struct Progress {
     pub copied_bytes: u64,
     /// No voter has the next entry any more.
     pub too_far_behind: bool,
+    /// A voter's log has reached its floor.
+    pub may_vote: bool,
     /// The store has been current once.
     pub current: bool,
     /// The server is about to shut down, and must not be handed the leadership.
@@ -75,7 +77,7 @@ impl Node {
             barrier: Barrier::default(),
             adverts: Adverts::default(),
             leader: watch::Sender::default(),
-            run: Mutex::default(),
+            log: Mutex::default(),
             progress: Mutex::default(),
             unsettled: Unsettled::default(),
             skip_catch_up: AtomicBool::new(false),
@@ -85,11 +87,6 @@ impl Node {
             stop: CancellationToken::new(),
             stopped_by: OnceLock::new(),
         })
-    }
-
-    pub fn run(&self) -> Result<Arc<Run>> {
-        let absent = || format!("server {} is not running as a voter", self.me.id);
-        self.run.lock().clone().ok_or_else(|| Code::Unavailable.because(absent()))
     }
 
     pub fn leader_id(&self) -> Option<ServerId> {
@@ -128,7 +125,7 @@ impl Node {
 
     /// Why the disk takes no writes, while that lasts.
     pub fn trouble(&self) -> Option<String> {
-        let of_log = self.run().ok().and_then(|run| run.log.trouble());
+        let of_log = self.log.lock().as_ref().and_then(Log::trouble);
         of_log.or_else(|| self.machine.trouble().map(|error| error.message))
     }
 
@@ -177,8 +174,9 @@ impl Node {
     }
 
     pub fn status(&self) -> ReplicaStatus {
-        let (run, leader) = (self.run().ok(), *self.leader.borrow());
-        let (phase, reason) = self.phase(run.as_deref());
+        let leader = *self.leader.borrow();
+        let log = self.log.lock().clone();
+        let (phase, reason) = self.phase();
         let (relay, copied_bytes) = {
             let progress = self.progress.lock();
             (progress.relay, progress.copied_bytes)
@@ -191,14 +189,14 @@ impl Node {
             leader: leader.map(|leader| leader.node_id).filter(|_| self.follows_leader()),
             term: leader.map_or(0, |leader| leader.term),
             applied_entries: self.machine.applied(),
-            log_bytes: run.map_or(0, |run| run.log.index().bytes()),
+            log_bytes: log.map_or(0, |log| log.index().bytes()),
             relay: relay.filter(|_| self.me.role == Role::Follower),
             peer_bytes_sent: self.links.sent_bytes.load(Ordering::Relaxed),
             copied_bytes,
         }
     }
 
-    fn phase(&self, run: Option<&Run>) -> (Phase, String) {
+    fn phase(&self) -> (Phase, String) {
         let position = self.machine.position();
         let is_voter = self.me.role == Role::Voter;
         let stranger = is_voter && !position.is_voter(self.me.id);
@@ -216,7 +214,6 @@ impl Node {
             || uncallable.is_some()
             || self.barrier.lasting_failure(self.touch_limit()).is_some();
         let can_apply = position.last.is_some() && self.machine.trouble().is_none();
-        let may_vote = run.is_some_and(Run::is_caught_up);
         let once_caught_up = if is_cut_off { Phase::CutOff } else { Phase::Serving };
         let progress = self.progress.lock();
         if let Some(error) = self.stopped_by() {
@@ -225,7 +222,7 @@ impl Node {
             (Phase::Copying, how.clone())
         } else if let Some(why) = &progress.waiting {
             (Phase::Waiting, why.clone())
-        } else if progress.current && can_apply && (may_vote || !is_voter) {
+        } else if progress.current && can_apply && (progress.may_vote || !is_voter) {
             (once_caught_up, problem.unwrap_or_default())
         } else {
             (Phase::CatchingUp, problem.unwrap_or_else(|| "it is applying the log".into()))

@@ -3,7 +3,8 @@
 use crate::{
     AdminCommand, Advert, Member, ReplicaConfig, ReplicaStatus, ServerId, admin, lifecycle,
     node::{Node, joined},
-    peer, submit,
+    raft::Host,
+    service, submit,
 };
 use forkwood_store::{Command, Store, Verdict};
 use forkwood_trees::{AttemptId, BlockNumber, Code, Error, Result};
@@ -20,20 +21,20 @@ const READ_PATIENCE: Duration = Duration::from_secs(5);
 /// One server's copy of the cluster's state. Dropping the last clone stops it as a crash would.
 #[derive(Clone)]
 pub struct Replica {
-    node: Arc<Node>,
+    node: Arc<Host>,
     _owner: Arc<Owner>,
 }
 
 /// Replication has threads of its own, so that busy forks cannot delay a heartbeat or a commit.
 struct Owner {
-    node: Arc<Node>,
+    node: Arc<Host>,
     runtime: Option<Runtime>,
 }
 
 impl Drop for Owner {
     fn drop(&mut self) {
         self.node.halt(Code::Unavailable.because("it was dropped"));
-        self.node.run.lock().take().inspect(|run| run.log.abandon());
+        self.node.replace_run(None).inspect(|run| run.log.abandon());
         self.node.machine.discard();
         self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
     }
@@ -50,7 +51,7 @@ impl Replica {
             .thread_name("replica")
             .enable_all()
             .build()?;
-        let node = Arc::new(Node::new(config, runtime.handle().clone())?);
+        let node = Arc::new(Host::new(Node::new(config, runtime.handle().clone())?));
         let owner = Arc::new(Owner { node: node.clone(), runtime: Some(runtime) });
         joined(node.runtime.spawn(lifecycle::start(node.clone())).await)??;
         Ok(Self { node, _owner: owner })
@@ -58,12 +59,12 @@ impl Replica {
 
     /// For peers only: whoever reaches these can rewrite the log.
     pub fn peer_routes(&self) -> tonic::service::Routes {
-        peer::routes(self.node.clone())
+        service::routes(self.node.clone())
     }
 
     /// For the connections of peers that are not HTTP/2.
-    pub fn conversations(&self) -> peer::Conversations {
-        peer::Conversations(self.node.clone())
+    pub fn conversations(&self) -> service::Conversations {
+        service::Conversations(self.node.clone())
     }
 
     /// Where peers' connections should be served, out of the way of forks.

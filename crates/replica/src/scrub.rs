@@ -25,7 +25,7 @@ pub async fn scrub_log(node: Arc<Node>) {
     }
     loop {
         sleep(PAUSE).await;
-        let Ok(log) = node.run().map(|run| run.log.clone()) else { continue };
+        let Some(log) = node.log.lock().clone() else { continue };
         for number in log.segment_numbers().await.unwrap_or_default() {
             // An error means that the log has been closed.
             let Ok(bytes) = log.scrub(number).await else { break };

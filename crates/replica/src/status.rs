@@ -1,6 +1,7 @@
 //! What a replica tells operators, and what they can tell it.
 
 use crate::{Member, Role, ServerId};
+use forkwood_trees::AttemptId;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -63,4 +64,13 @@ pub enum AdminCommand {
     /// Lets the server that takes this command vote with only the peers that it hears now.
     /// **Can lose acknowledged blocks**, if that server's disk is old or empty.
     SkipCatchUp,
+}
+
+/// A command on its way to the leader.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Order {
+    pub attempt: AttemptId,
+    pub command: AdminCommand,
+    /// Who led when the command was given.
+    pub leader_before: ServerId,
 }

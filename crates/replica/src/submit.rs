@@ -2,34 +2,19 @@
 
 use crate::{
     consensus::{Action, Leadership, Submission},
-    node::Node,
     peer::{Lane, Request},
+    raft::Host,
 };
 use forkwood_store::{Command, Verdict};
 use forkwood_trees::{AttemptId, Code, Result};
 use futures::{StreamExt, stream::FuturesUnordered};
-use parking_lot::Mutex;
-use std::{collections::VecDeque, future::pending, time::Duration};
+use std::{future::pending, time::Duration};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 const ASK_PEERS_EVERY: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
-/// The newest attempts that this server has sent on without learning their verdict.
-#[derive(Default)]
-pub struct Unsettled(Mutex<VecDeque<AttemptId>>);
-
-impl Unsettled {
-    const MOST: usize = 4096;
-
-    fn add(&self, attempt: AttemptId) {
-        let mut attempts = self.0.lock();
-        attempts.truncate(Self::MOST - 1);
-        attempts.push_front(attempt);
-    }
-}
-
-pub async fn submit(node: &Node, action: Action) -> Verdict {
+pub async fn submit(node: &Host, action: Action) -> Verdict {
     let attempt = action.attempt();
     // A verdict never changes, so a server that has it needs no majority.
     if let (Some(attempt), Ok(store)) = (attempt, node.machine.store())
@@ -58,7 +43,7 @@ pub async fn submit(node: &Node, action: Action) -> Verdict {
 }
 
 /// As [`submit`], but a server whose own disk hangs gets the verdict from a peer.
-pub async fn submit_for_client(node: &Node, command: Command) -> Verdict {
+pub async fn submit_for_client(node: &Host, command: Command) -> Verdict {
     let attempt = command.attempt();
     let from_a_peer = async {
         let Some(attempt) = attempt else { return pending().await };
@@ -76,7 +61,7 @@ pub async fn submit_for_client(node: &Node, command: Command) -> Verdict {
 }
 
 /// Any server that has a verdict has the final one.
-async fn ask_peers(node: &Node, attempt: AttemptId) -> Option<Verdict> {
+async fn ask_peers(node: &Host, attempt: AttemptId) -> Option<Verdict> {
     let (request, position) = (Request::Verdict(attempt), node.machine.position());
     let ask = |id| node.links.call::<Option<Verdict>>(id, Lane::Control, &request, ASK_PEERS_EVERY);
     let voters = position.voters.voter_ids().filter(|id| *id != node.me.id);
@@ -90,17 +75,16 @@ async fn ask_peers(node: &Node, attempt: AttemptId) -> Option<Verdict> {
 }
 
 /// What to call a refusal. Only a commit is sure not to have been sent by another server.
-fn refusal(node: &Node, action: &Action) -> Code {
-    let sent_before = |attempt| node.unsettled.0.lock().contains(attempt);
+fn refusal(node: &Host, action: &Action) -> Code {
     match action.proposal() {
-        Some(proposal) if !sent_before(&proposal.attempt) => Code::Storage,
+        Some(proposal) if !node.unsettled.contains(proposal.attempt) => Code::Storage,
         _ if action.attempt().is_some() => Code::OutcomeUnknown,
         _ => Code::Storage,
     }
 }
 
 /// Returns only if the voters have no room for it, and no earlier offer can have been logged.
-async fn keep_offering(node: &Node, submission: &Submission) -> String {
+async fn keep_offering(node: &Host, submission: &Submission) -> String {
     let mut ended = None;
     let mut is_first_offer = true;
     loop {
@@ -123,7 +107,7 @@ async fn keep_offering(node: &Node, submission: &Submission) -> String {
 }
 
 /// Returns only if the submission may be offered again, with the reason if there is no room for it.
-async fn offer(node: &Node, leader: Leadership, submission: &Submission) -> Option<String> {
+async fn offer(node: &Host, leader: Leadership, submission: &Submission) -> Option<String> {
     let sent: Result<bool> = if leader.node_id == node.me.id {
         async { node.run()?.propose(node, leader, submission.clone()).await }.await
     } else {

@@ -2,8 +2,7 @@
 
 use super::dial::{Dialer, Socket};
 use super::proto::{Answer, Envelope, Question};
-use super::service::serve;
-use crate::{codec, node::Node};
+use crate::codec;
 use bytes::Bytes;
 use futures::{Sink, Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -120,25 +119,22 @@ async fn talk(
     }
 }
 
-/// The answering end.
-#[derive(Clone)]
-pub struct Conversations(pub(crate) Arc<Node>);
-
-impl Conversations {
-    /// Answers on this task. The socket's first byte, still unread, is [`CONVERSATION_MARK`].
-    pub async fn serve(&self, mut socket: impl Socket) -> io::Result<()> {
-        let node = &self.0;
-        socket.read_u8().await?;
-        let (sink, questions) = frames::<Question>(socket, 3 * SILENCE);
-        let answer = |Question { number, envelope }| async move {
-            let reply = serve(node, envelope.unwrap_or_default()).await;
-            let failed = reply.is_err();
-            let data = reply.unwrap_or_else(|error| codec::encode(&error).into());
-            Ok(Answer { number, failed, data }.encode_to_vec().into())
-        };
-        let answers = pin!(questions.map_ok(answer).try_buffer_unordered(QUESTIONS_AT_ONCE));
-        node.stop.run_until_cancelled(answers.forward(sink)).await.unwrap_or(Ok(()))
-    }
+/// The answering end. The socket's first byte, still unread, is [`CONVERSATION_MARK`].
+pub async fn answer_questions<F: Future<Output = forkwood_trees::Result<Bytes>>>(
+    mut socket: impl Socket,
+    serve: impl Fn(Envelope) -> F,
+) -> io::Result<()> {
+    let serve = &serve;
+    socket.read_u8().await?;
+    let (sink, questions) = frames::<Question>(socket, 3 * SILENCE);
+    let answer = |Question { number, envelope }| async move {
+        let reply = serve(envelope.unwrap_or_default()).await;
+        let failed = reply.is_err();
+        let data = reply.unwrap_or_else(|error| codec::encode(&error).into());
+        Ok(Answer { number, failed, data }.encode_to_vec().into())
+    };
+    let answers = pin!(questions.map_ok(answer).try_buffer_unordered(QUESTIONS_AT_ONCE));
+    answers.forward(sink).await
 }
 
 /// Where to send messages, and those that come. A wait of `patience` for one is an error.

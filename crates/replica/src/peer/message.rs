@@ -3,7 +3,7 @@
 use crate::{
     adverts::Board,
     consensus::{Entry, Leadership, Submission, Types, Vote},
-    voter::Order,
+    status::Order,
 };
 use forkwood_trees::{AttemptId, BlockNumber};
 use openraft::{
@@ -11,6 +11,9 @@ use openraft::{
     raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse},
 };
 use serde::{Deserialize, Serialize};
+
+/// A voter keeps its log for this long after a [`Request::HoldLog`].
+pub const LOG_HOLD: std::time::Duration = std::time::Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {

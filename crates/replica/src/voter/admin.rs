@@ -1,18 +1,22 @@
 //! The leader's side of an operator's command: it checks the command, and logs its one verdict.
 
 use super::{
-    Run,
     handover::{hand_over_to, is_fit},
-    probe::{self, probe},
     reconfigure::check_majority_answers,
 };
 use crate::{
-    AdminCommand, Role, ServerId, consensus::Action, goal::MemberChange, node::Node, submit::submit,
+    AdminCommand, Role, ServerId,
+    consensus::{Action, MemberChange},
+    raft::{
+        Host, Run,
+        probe::{self, probe},
+    },
+    status::Order,
+    submit::submit,
 };
 use forkwood_store::{Command, Setting, Verdict};
 use forkwood_trees::{AttemptId, Code, Error, Result};
 use openraft::BasicNode;
-use serde::{Deserialize, Serialize};
 use std::time::{Duration, Instant};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
@@ -21,18 +25,9 @@ const START_TIMEOUT: Duration = Duration::from_secs(5);
 /// A leader whose store is stuck cannot look a verdict up, and must still be able to hand over.
 const VERDICT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// A command on its way to the leader.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Order {
-    pub attempt: AttemptId,
-    pub command: AdminCommand,
-    /// Who led when the command was given.
-    pub leader_before: ServerId,
-}
-
 /// Returns the count of entries after which the command has taken effect. After `Unavailable` or
 /// `OutcomeUnknown`, send it again to whoever leads by then.
-pub async fn administer(node: &Node, order: Order) -> Result<u64> {
+pub async fn administer(node: &Host, order: Order) -> Result<u64> {
     let (run, attempt) = (node.run()?, order.attempt);
     let (add, remove) = match order.command {
         AdminCommand::AddVoter { id, address } => (Some((id, address)), None),
@@ -75,13 +70,13 @@ pub async fn administer(node: &Node, order: Order) -> Result<u64> {
 }
 
 /// The verdict that another copy of the command has had.
-async fn verdict(node: &Node, run: &Run, attempt: AttemptId) -> Result<Option<Verdict>> {
+async fn verdict(node: &Host, run: &Run, attempt: AttemptId) -> Result<Option<Verdict>> {
     node.machine.reach(run.confirmed_count().await?).await;
     node.machine.store()?.verdict(attempt).await
 }
 
 /// Logs a final refusal, so that no late copy of the command succeeds. One may have already.
-async fn refuse(node: &Node, attempt: AttemptId, why: Error) -> Verdict {
+async fn refuse(node: &Host, attempt: AttemptId, why: Error) -> Verdict {
     if why.code != Code::InvalidArgument {
         return Err(why);
     }
@@ -91,7 +86,7 @@ async fn refuse(node: &Node, attempt: AttemptId, why: Error) -> Verdict {
 
 /// The leader that the command asks for logs its verdict.
 async fn move_leadership(
-    node: &Node,
+    node: &Host,
     run: &Run,
     attempt: AttemptId,
     to: Option<ServerId>,
@@ -113,7 +108,7 @@ async fn move_leadership(
 }
 
 /// Checks a change, and brings its new voter up to date.
-async fn prepare(node: &Node, run: &Run, change: &MemberChange) -> Result<()> {
+async fn prepare(node: &Host, run: &Run, change: &MemberChange) -> Result<()> {
     if let Some(id) = change.remove {
         let position = node.machine.position();
         let is_follower = position.followers.contains_key(&id);
@@ -134,7 +129,7 @@ async fn prepare(node: &Node, run: &Run, change: &MemberChange) -> Result<()> {
 }
 
 /// Sends the log to a server without counting it, until it is close behind.
-async fn bring_up(node: &Node, run: &Run, id: ServerId, address: &str) -> Result<()> {
+async fn bring_up(node: &Host, run: &Run, id: ServerId, address: &str) -> Result<()> {
     let voters = run.voters(node);
     match voters.get_node(&id) {
         Some(known) if known.addr != address => {
@@ -155,7 +150,7 @@ async fn bring_up(node: &Node, run: &Run, id: ServerId, address: &str) -> Result
     Ok(())
 }
 
-async fn check_address(node: &Node, run: &Run, id: ServerId, address: &str) -> Result<()> {
+async fn check_address(node: &Host, run: &Run, id: ServerId, address: &str) -> Result<()> {
     if let Some(known) = node.machine.position().address_of(id, &node.config)
         && known != address
     {

@@ -1,7 +1,9 @@
 //! The leader passes the leadership to a voter that is fit for it.
 
-use super::{Run, probe::probe, run::CLOSE_BEHIND_ENTRIES};
-use crate::{ServerId, node::Node};
+use crate::{
+    ServerId,
+    raft::{CLOSE_BEHIND_ENTRIES, Host, Run, probe::probe, stopped},
+};
 use forkwood_trees::{Code, Result};
 use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::LogIdOptionExt;
@@ -11,12 +13,12 @@ const SUCCESSOR_TIMEOUT: Duration = Duration::from_millis(300);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns once another voter leads.
-pub async fn hand_over(node: &Node) -> Result<ServerId> {
+pub async fn hand_over(node: &Host) -> Result<ServerId> {
     hand_over_to(node, |_| true).await
 }
 
 /// Asks the first fit voter that is `eligible` to take over, and returns whichever then leads.
-pub async fn hand_over_to(node: &Node, eligible: impl Fn(ServerId) -> bool) -> Result<ServerId> {
+pub async fn hand_over_to(node: &Host, eligible: impl Fn(ServerId) -> bool) -> Result<ServerId> {
     let (run, leader) = (&*node.run()?, *node.leader.borrow());
     let fit = |id| async move { (id, is_fit(node, run, id, SUCCESSOR_TIMEOUT).await) };
     let voters = run.voters(node);
@@ -32,7 +34,7 @@ pub async fn hand_over_to(node: &Node, eligible: impl Fn(ServerId) -> bool) -> R
             }
         }
     };
-    run.raft()?.trigger().transfer_leader(successor).await.map_err(super::stopped)?;
+    run.raft()?.trigger().transfer_leader(successor).await.map_err(stopped)?;
     let next = node.within(HAND_OVER_TIMEOUT, async { Ok(node.leader_other_than(leader).await) });
     match next.await?.node_id {
         id if id == node.me.id => Err(Code::Unavailable.because("this server was elected again")),
@@ -40,7 +42,7 @@ pub async fn hand_over_to(node: &Node, eligible: impl Fn(ServerId) -> bool) -> R
     }
 }
 
-pub async fn is_fit(node: &Node, run: &Run, id: ServerId, timeout: Duration) -> Result<bool> {
+pub async fn is_fit(node: &Host, run: &Run, id: ServerId, timeout: Duration) -> Result<bool> {
     let own = run.log.index().last().next_index();
     let standing = probe(node, run, id, timeout).await?;
     Ok(standing.fit && standing.last.next_index() + CLOSE_BEHIND_ENTRIES >= own)

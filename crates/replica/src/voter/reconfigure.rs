@@ -1,11 +1,15 @@
 //! The leader moves Raft's voters towards the goal, one committed step at a time.
 
-use super::{
-    Raft, Run,
-    handover::hand_over_to,
-    probe::{self, probe},
+use super::handover::hand_over_to;
+use crate::{
+    ServerId,
+    consensus::{Action, MemberChange},
+    raft::{
+        Host, Raft, Run,
+        probe::{self, probe},
+    },
+    submit::submit,
 };
-use crate::{ServerId, consensus::Action, goal::MemberChange, node::Node, submit::submit};
 use forkwood_trees::{AttemptId, Code, Result};
 use futures::future::join_all;
 use openraft::{EntryPayload, Precondition};
@@ -18,7 +22,7 @@ const NEWCOMER_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Never returns.
-pub async fn run(node: &Node, run: &Run, raft: &Raft) -> Result<()> {
+pub async fn run(node: &Host, run: &Run, raft: &Raft) -> Result<()> {
     loop {
         node.machine.until(|position| position.goal().next_step(&position.voters).is_some()).await;
         if !raft.is_leader() {
@@ -30,7 +34,7 @@ pub async fn run(node: &Node, run: &Run, raft: &Raft) -> Result<()> {
     }
 }
 
-async fn step(node: &Node, run: &Run, raft: &Raft) -> Result<()> {
+async fn step(node: &Host, run: &Run, raft: &Raft) -> Result<()> {
     // An earlier leader's last commands may not be applied yet.
     node.machine.reach(run.confirmed_count().await?).await;
     let position = node.machine.position();
@@ -50,7 +54,7 @@ async fn step(node: &Node, run: &Run, raft: &Raft) -> Result<()> {
 
 /// A change to voters that cannot form a majority would stop the cluster, and could not be undone.
 pub async fn check_majority_answers(
-    node: &Node,
+    node: &Host,
     run: &Run,
     voters: &BTreeSet<ServerId>,
 ) -> Result<()> {
@@ -67,7 +71,7 @@ pub async fn check_majority_answers(
 
 /// A survey of all voters waits for a server that is being added too, so one whose addition was
 /// given up must not stay a member for ever. Never returns.
-pub async fn dismiss_silent_newcomers(node: &Node, raft: &Raft) -> Result<()> {
+pub async fn dismiss_silent_newcomers(node: &Host, raft: &Raft) -> Result<()> {
     let mut silent_since = BTreeMap::new();
     loop {
         tokio::time::sleep(NEWCOMER_TIMEOUT / 60).await;

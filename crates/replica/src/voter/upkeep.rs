@@ -1,10 +1,11 @@
 //! What a running voter does besides answering: it follows Raft's state, finishes catching up,
 //! trims the log, and gives up the leadership when it cannot do a leader's work.
 
-use super::{Raft, Run, hand_over, probe, reconfigure, stopped, survey::Floor};
+use super::{hand_over, reconfigure};
 use crate::{
     ServerId,
-    node::{Node, blocking},
+    node::blocking,
+    raft::{Floor, Host, Raft, Run, probe, stopped},
 };
 use forkwood_trees::{Code, Result};
 use openraft::{Instant, LogIdOptionExt, async_runtime::WatchReceiver};
@@ -19,7 +20,7 @@ const ROUNDS_BEFORE_HANDING_OVER: u64 = 2;
 const HELD_BYTES: u64 = 2 << 30;
 
 /// Returns only why Raft must start again.
-pub async fn run(node: &Node, run: &Run, raft: &Raft) -> Result<Infallible> {
+pub async fn run(node: &Host, run: &Run, raft: &Raft) -> Result<Infallible> {
     let (never, ..) = tokio::try_join!(
         follow(node, raft),
         catch_up(node, run, raft),
@@ -30,7 +31,7 @@ pub async fn run(node: &Node, run: &Run, raft: &Raft) -> Result<Infallible> {
     Ok(never)
 }
 
-async fn follow(node: &Node, raft: &Raft) -> Result<Infallible> {
+async fn follow(node: &Host, raft: &Raft) -> Result<Infallible> {
     let (mut metrics, lease) = (raft.metrics(), node.config.leader_lease);
     loop {
         let (vote, confirmed) = {
@@ -54,7 +55,7 @@ async fn follow(node: &Node, raft: &Raft) -> Result<Infallible> {
 }
 
 /// Lets the voter campaign, and vouch for others, once its log is durable up to the floor.
-async fn catch_up(node: &Node, run: &Run, raft: &Raft) -> Result<()> {
+async fn catch_up(node: &Host, run: &Run, raft: &Raft) -> Result<()> {
     let is_below = |floor: Floor| run.log.index().last() < floor.last;
     while run.floor().is_some_and(is_below) {
         probe::survey_again(node, run);
@@ -71,13 +72,14 @@ async fn catch_up(node: &Node, run: &Run, raft: &Raft) -> Result<()> {
         blocking(move || files.mark_intact()).await??;
     }
     run.set_caught_up();
+    node.progress.lock().may_vote = true;
     node.skip_catch_up.store(false, Ordering::SeqCst);
     raft.runtime_config().elect(true);
     tracing::info!("caught up; voting");
     Ok(())
 }
 
-async fn chores(node: &Node, run: &Run, raft: &Raft) -> Result<()> {
+async fn chores(node: &Host, run: &Run, raft: &Raft) -> Result<()> {
     let mut stuck_rounds = 0;
     loop {
         sleep(CHORES_EVERY).await;
@@ -95,7 +97,7 @@ async fn chores(node: &Node, run: &Run, raft: &Raft) -> Result<()> {
 }
 
 /// Such a leader's heartbeats keep it in office, though no commit or read elsewhere reaches it.
-fn is_uncallable(node: &Node, run: &Run) -> bool {
+fn is_uncallable(node: &Host, run: &Run) -> bool {
     let voters = run.voters(node);
     let answers = run.answers.lock();
     let complains = |id: &&ServerId| {
@@ -108,7 +110,7 @@ fn is_uncallable(node: &Node, run: &Run) -> bool {
     })
 }
 
-async fn trim(node: &Node, run: &Run, raft: &Raft) -> Result<()> {
+async fn trim(node: &Host, run: &Run, raft: &Raft) -> Result<()> {
     let (applied, snapshot) = {
         let metrics = raft.data_metrics();
         let metrics = metrics.borrow_watched();

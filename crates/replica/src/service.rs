@@ -1,17 +1,18 @@
 //! Answers peers: refuses strangers, and hands each request to the part that owns it.
 
-use super::{
-    MAX_MESSAGE_BYTES, PIECE_BYTES, Request, VERSION, pieces,
+use crate::peer::{
+    MAX_MESSAGE_BYTES, PIECE_BYTES, Request, Socket, VERSION, answer_questions, pieces,
     proto::{
         Envelope, Piece,
         peer_server::{Peer, PeerServer},
     },
 };
 use crate::{
-    adverts, barrier, codec,
+    codec, confirm,
     era::{self, Eras},
-    feed, layers,
-    node::{Node, blocking},
+    feed, gossip, layers,
+    node::blocking,
+    raft::Host,
     voter,
 };
 use bytes::Bytes;
@@ -23,11 +24,23 @@ use std::{
 };
 use tonic::{Response, Status, Streaming, service::Routes};
 
-pub fn routes(node: Arc<Node>) -> Routes {
+pub fn routes(node: Arc<Host>) -> Routes {
     Routes::new(PeerServer::new(Service(node)).max_decoding_message_size(MAX_MESSAGE_BYTES))
 }
 
-struct Service(Arc<Node>);
+/// Serves the connections of peers that are not HTTP/2.
+#[derive(Clone)]
+pub struct Conversations(pub(crate) Arc<Host>);
+
+impl Conversations {
+    /// Answers on this task. The socket's first byte, still unread, is [`crate::CONVERSATION_MARK`].
+    pub async fn serve(&self, socket: impl Socket) -> std::io::Result<()> {
+        let answers = answer_questions(socket, |envelope| serve(&self.0, envelope));
+        self.0.stop.run_until_cancelled(answers).await.unwrap_or(Ok(()))
+    }
+}
+
+struct Service(Arc<Host>);
 
 #[tonic::async_trait]
 impl Peer for Service {
@@ -68,7 +81,7 @@ impl Service {
     }
 }
 
-pub(super) async fn serve(node: &Arc<Node>, envelope: Envelope) -> Result<Bytes> {
+async fn serve(node: &Arc<Host>, envelope: Envelope) -> Result<Bytes> {
     admit(node, &envelope)?;
     let request = codec::decode("a peer's request", &envelope.body)?;
     let reply = answer(node, envelope.from, request).await?;
@@ -76,7 +89,7 @@ pub(super) async fn serve(node: &Arc<Node>, envelope: Envelope) -> Result<Bytes>
     Ok(reply)
 }
 
-fn admit(node: &Node, envelope: &Envelope) -> Result<()> {
+fn admit(node: &Host, envelope: &Envelope) -> Result<()> {
     let Envelope { version, cluster, founding, to, .. } = envelope;
     let (config, position) = (&node.config, node.machine.position());
     let both_have_state = !founding.is_empty() && !position.founding.is_empty();
@@ -94,7 +107,7 @@ fn admit(node: &Node, envelope: &Envelope) -> Result<()> {
     Err(Code::PermissionDenied.because(format!("server {} {mismatch}", config.id)))
 }
 
-fn check_eras(node: &Node, envelope: &Envelope) -> Result<()> {
+fn check_eras(node: &Host, envelope: &Envelope) -> Result<()> {
     let (own, theirs): (_, Eras) =
         (node.machine.position(), codec::decode("eras", &envelope.eras)?);
     let sender_is = theirs.is_overruled_by(envelope.applied, &own.eras);
@@ -111,7 +124,7 @@ fn check_eras(node: &Node, envelope: &Envelope) -> Result<()> {
     }
 }
 
-async fn answer(node: &Arc<Node>, from: crate::ServerId, request: Request) -> Result<Bytes> {
+async fn answer(node: &Arc<Host>, from: crate::ServerId, request: Request) -> Result<Bytes> {
     use codec::encode;
     let reply = match request {
         Request::Append(append) => encode(&node.run()?.append(node, append).await?),
@@ -120,7 +133,7 @@ async fn answer(node: &Arc<Node>, from: crate::ServerId, request: Request) -> Re
         Request::HandOver(request) => encode(&node.run()?.take_over(request).await?),
         Request::SkipTo { vote, meta } => encode(&node.run()?.skip_to(node, vote, meta).await?),
         Request::Probe { surveyor } => encode(&node.run()?.probed(node, from, surveyor).await),
-        Request::Adverts(heard) => encode(&adverts::answer(node, heard)),
+        Request::Adverts(heard) => encode(&gossip::answer(node, heard)),
         Request::Digest { applied } => encode(&node.machine.digest_up_to(applied)),
         Request::ChainRecords { from } => {
             let store = node.machine.store()?;
@@ -133,7 +146,7 @@ async fn answer(node: &Arc<Node>, from: crate::ServerId, request: Request) -> Re
         Request::Submit { leader, submission } => {
             encode(&node.run()?.propose(node, leader, submission).await?)
         }
-        Request::Barrier { leader_only } => encode(&barrier::answer(node, leader_only).await?),
+        Request::Barrier { leader_only } => encode(&confirm::answer(node, leader_only).await?),
         Request::Admin(order) => encode(&voter::administer(node, order).await?),
         Request::Entries { from } => encode(&feed::answer(node, from).await?),
         Request::Layer { block, wait_ms } => {
@@ -146,14 +159,14 @@ async fn answer(node: &Arc<Node>, from: crate::ServerId, request: Request) -> Re
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Member, ReplicaConfig, Role};
+    use crate::{Member, ReplicaConfig, Role, node::Node};
 
     #[tokio::test]
     async fn another_version_or_addressee_is_refused_before_the_body_is_read() {
         let members = vec![Member { id: 1, address: "a:1".into(), role: Role::Voter }];
         let config = ReplicaConfig::new("test".into(), 1, "unused".into(), members);
         let node = Node::new(config, tokio::runtime::Handle::current()).unwrap();
-        let service = Service(Arc::new(node));
+        let service = Service(Arc::new(Host::new(node)));
         let body = codec::encode(&Request::Ping).into();
         let good = Envelope {
             version: VERSION,

@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{
     consensus::{self, Leadership, LogId, Voters},
-    voter::survey::{self, Heard, Standing},
+    raft::survey::{self, Heard, Standing},
 };
 use openraft::Membership;
 use std::collections::BTreeSet;

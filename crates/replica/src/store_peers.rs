@@ -1,9 +1,17 @@
-//! Lends the links to the store, for its copies, its repairs and a spread base.
+//! Opens the store and lends it the links, for its copies, its repairs and a spread base.
 
-use super::{Lane, Request};
-use crate::{ServerId, node::Node, relay};
+use crate::{
+    ServerId,
+    node::{Node, blocking},
+    peer::{Lane, Request},
+    position::Position,
+    relay,
+};
 use bytes::Bytes;
-use forkwood_store::peers::{self, Peers};
+use forkwood_store::{
+    OpenError, Store,
+    peers::{self, Peers},
+};
 use forkwood_trees::{Code, Result};
 use futures::future::{BoxFuture, Either};
 use std::{
@@ -14,6 +22,16 @@ use std::{
 
 /// The store sets its own, shorter deadlines.
 const PATIENCE: Duration = Duration::from_secs(600);
+
+pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
+    let config = node.config.clone();
+    let opened = blocking(move || Store::open_if_sound(&config.data_dir, config.store.clone()));
+    let store = opened.await.map_err(OpenError::Refused)??;
+    let position = Position::of(&store, &node.config).map_err(OpenError::Refused)?;
+    store.connect(node.me.id, StorePeers::new(node));
+    node.machine.install(store, position);
+    Ok(())
+}
 
 /// Weak, because the node owns the store that owns this.
 pub struct StorePeers(Weak<Node>);

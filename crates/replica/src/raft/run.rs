@@ -9,7 +9,7 @@ use crate::{
     consensus::{self, Entry, Leadership, Submission, Types, Vote, Voters},
     log::Log,
     node::Node,
-    peer::Ballot,
+    peer::{Ballot, LOG_HOLD},
     position::Position,
 };
 use forkwood_trees::{Code, Result};
@@ -115,7 +115,7 @@ impl Run {
         self.raft.get_or_init(|| raft)
     }
 
-    pub(super) fn raft(&self) -> Result<&Raft> {
+    pub fn raft(&self) -> Result<&Raft> {
         self.raft.get().ok_or_else(|| stopped("this voter is still catching up"))
     }
 
@@ -314,7 +314,7 @@ impl Run {
     }
 
     pub fn hold_log(&self) {
-        *self.held_until.lock() = Instant::now() + crate::copy::HOLD;
+        *self.held_until.lock() = Instant::now() + LOG_HOLD;
     }
 
     /// `None` if the log no longer reaches back to `from`.

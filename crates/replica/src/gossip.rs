@@ -1,0 +1,40 @@
+//! Tells every server what each of the others offers to clients.
+//!
+//! Adverts only steer clients, so they stay out of the log. A follower swaps all that it knows with
+//! its relay, and a voter with the other voters, which needs no connection that blocks do not.
+
+use crate::{
+    Role,
+    adverts::Board,
+    node::Node,
+    peer::{Lane, Request},
+    relay,
+};
+use futures::future::join_all;
+use std::{sync::Arc, time::Duration};
+
+/// The pause between swaps starts short, so that a new cluster knows itself when clients come.
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const PAUSE: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_millis(500);
+
+pub async fn run(node: Arc<Node>) {
+    let swap = async |peer| {
+        let request = Request::Adverts(node.adverts.board());
+        if let Ok(heard) = node.links.call(peer, Lane::Control, &request, PATIENCE).await {
+            node.adverts.merge(node.me.id, heard);
+        }
+    };
+    let mut pause = FIRST_PAUSE;
+    loop {
+        tokio::time::sleep(pause).await;
+        let peers = if node.me.role == Role::Voter { usize::MAX } else { 1 };
+        join_all(relay::upstream(&node).into_iter().take(peers).map(swap)).await;
+        pause = PAUSE.min(pause * 5 / 4);
+    }
+}
+
+pub fn answer(node: &Node, heard: Board) -> Board {
+    node.adverts.merge(node.me.id, heard);
+    node.adverts.board()
+}

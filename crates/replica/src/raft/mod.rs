@@ -1,0 +1,109 @@
+//! One run of Raft on a voter: the survey before it, the gate in front of it, and its adapters.
+
+mod files;
+#[cfg(test)]
+mod model;
+mod network;
+pub mod probe;
+mod run;
+mod state_machine;
+mod survey;
+
+pub use files::{Files, verify_log};
+pub use run::{CLOSE_BEHIND_ENTRIES, Run};
+pub use survey::Floor;
+
+use crate::{ReplicaConfig, consensus::Types, node::Node};
+use forkwood_trees::{Code, Error, Result};
+use network::Network;
+use openraft::{LogIdOptionExt, RaftLogReader, SnapshotPolicy, storage::RaftLogStorage};
+use parking_lot::Mutex;
+use state_machine::StateMachine;
+use std::{fmt::Display, ops::Deref, sync::Arc};
+
+pub type Raft = openraft::Raft<Types, StateMachine>;
+
+/// A node, with the run of Raft that it has while it is a voter. Raft itself sees only the node.
+pub struct Host {
+    pub shared: Arc<Node>,
+    run: Mutex<Option<Arc<Run>>>,
+}
+
+impl Host {
+    pub fn new(node: Node) -> Self {
+        Self { shared: Arc::new(node), run: Mutex::default() }
+    }
+
+    pub fn run(&self) -> Result<Arc<Run>> {
+        let absent = || format!("server {} is not running as a voter", self.me.id);
+        self.run.lock().clone().ok_or_else(|| Code::Unavailable.because(absent()))
+    }
+
+    /// Returns the run before.
+    pub fn replace_run(&self, run: Option<Arc<Run>>) -> Option<Arc<Run>> {
+        self.progress.lock().may_vote = false;
+        *self.log.lock() = run.as_ref().map(|run| run.log.clone());
+        std::mem::replace(&mut self.run.lock(), run)
+    }
+}
+
+impl Deref for Host {
+    type Target = Node;
+
+    fn deref(&self) -> &Node {
+        &self.shared
+    }
+}
+
+/// Until this returns, the voter neither votes nor acknowledges.
+pub async fn start<'a>(node: &Arc<Node>, run: &'a Arc<Run>) -> Result<&'a Raft> {
+    let floor = probe::survey(node, run).await;
+    let mut log = run.log.clone();
+    if let Some(vote) = floor.vote
+        && log.read_vote().await?.is_none_or(|own| own < vote)
+    {
+        log.save_vote(&vote).await?;
+    }
+
+    // Raft needs a state that reaches its log.
+    let needed = log.index().purged.next_index().max(1);
+    node.machine.want(needed);
+    node.machine.reach(needed).await;
+    let position = node.machine.position();
+    node.machine.make_durable(position.applied()).await;
+    log.skip_to(position.last.ok_or_else(|| stopped("the state was just discarded"))?).await?;
+
+    let network = Network { node: node.clone(), run: run.clone(), target: 0 };
+    let machine = StateMachine::new(node.clone(), run.clone(), &position);
+    let raft = Raft::new(node.me.id, raft_config(&node.config)?, network, log, machine).await;
+    Ok(run.started(raft.map_err(stopped)?))
+}
+
+fn raft_config(config: &ReplicaConfig) -> Result<Arc<openraft::Config>> {
+    let lease_ms = config.leader_lease.as_millis() as u64;
+    let config = openraft::Config {
+        cluster_name: config.cluster.clone(),
+        heartbeat_interval: lease_ms / 6,
+        election_timeout_min: lease_ms / 2,
+        election_timeout_max: lease_ms,
+        enable_pre_vote: Some(true),
+        backoff: Some("50ms 100ms ...200ms".into()),
+        // A voter campaigns only once it has caught up.
+        enable_elect: false,
+        enable_leader_restore: Some(false),
+        // Safe only because such a voter learns what it forgot before it answers.
+        allow_log_reversion: Some(true),
+        // Upkeep purges the log by size.
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: u64::MAX,
+        // Heartbeats go on while the store is stuck. The commands hold no entries, only ranges.
+        enable_unbounded_state_machine_buffer: Some(true),
+        broadcast_submitted_on_append: Some(true),
+        ..Default::default()
+    };
+    Ok(Arc::new(config.validate().map_err(|e| Code::InvalidArgument.because(e.to_string()))?))
+}
+
+pub fn stopped(error: impl Display) -> Error {
+    Code::Unavailable.because(format!("Raft is not running: {error}"))
+}
