@@ -38,7 +38,7 @@ pub async fn run(node: &Host, attempt: AttemptId, command: AdminCommand) -> Resu
         }
         tokio::time::sleep(RETRY_PAUSE).await;
     };
-    let _late = tokio::time::timeout(APPLY_TIMEOUT, node.machine.reach(count)).await;
+    let _late = tokio::time::timeout(APPLY_TIMEOUT, node.applier.reach(count)).await;
     Ok(())
 }
 
@@ -53,7 +53,7 @@ async fn send(node: &Host, order: Order) -> Result<u64> {
 }
 
 async fn current_leader(node: &Host) -> Result<crate::ServerId> {
-    node.machine.reach(node.barrier.count().await).await;
+    node.applier.reach(node.read_index.count().await).await;
     Ok(node.leader_other_than(None).await.node_id)
 }
 

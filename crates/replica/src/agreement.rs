@@ -6,8 +6,8 @@
 
 use crate::{
     ServerId,
+    applier::Digest,
     era::overruled,
-    machine::Digest,
     node::{Node, blocking},
     peer::{Lane, Request},
     relay,
@@ -43,7 +43,7 @@ pub async fn stop_when_diverged(node: Arc<Node>) {
     ));
     tracing::error!(%error, "stopping");
     let is_outvoted = matches!(finding, Finding::Outvoted(_));
-    let (store, config) = (node.machine.discard(), node.config.clone());
+    let (store, config) = (node.applier.discard(), node.config.clone());
     node.halt(error);
     let noted = blocking(move || {
         drop(store);
@@ -70,7 +70,7 @@ async fn watch(node: &Node) -> Finding {
     let mut tied_rounds = 0;
     loop {
         tokio::time::sleep(COMPARE_EVERY).await;
-        let position = node.machine.position();
+        let position = node.applier.position();
         // Many followers would be too many for the voters, so each asks its relay first.
         if !position.is_voter(node.me.id)
             && let Ok(relay) = relay::choose(node)
@@ -93,11 +93,11 @@ async fn agrees_with(node: &Node, peer: ServerId) -> Option<bool> {
     if peer == node.me.id {
         return Some(true);
     }
-    let request = Request::Digest { applied: node.machine.applied() };
+    let request = Request::Digest { applied: node.applier.applied() };
     let reply = node.links.call::<Option<Digest>>(peer, Lane::Control, &request, PEER_TIMEOUT);
     let theirs = reply.await.ok()??;
     let own =
-        node.machine.digest_up_to(theirs.applied).filter(|it| it.applied == theirs.applied)?;
+        node.applier.digest_up_to(theirs.applied).filter(|it| it.applied == theirs.applied)?;
     Some(own == theirs)
 }
 
@@ -120,7 +120,7 @@ pub async fn stop_when_overruled(node: Arc<Node>) {
         return;
     }
     node.halt(overruled(node.me.id));
-    let (store, config) = (node.machine.discard(), node.config.clone());
+    let (store, config) = (node.applier.discard(), node.config.clone());
     let noted = blocking(move || {
         drop(store);
         config.store.disk.write_atomic(&config.data_dir.join(OVERRULED), &[])

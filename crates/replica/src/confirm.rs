@@ -12,15 +12,15 @@ use crate::{
 use forkwood_trees::{Code, Result};
 use std::{sync::Arc, time::Duration};
 
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 pub async fn run(node: Arc<Host>) {
-    node.barrier.serve(|| ask(&node)).await;
+    node.read_index.serve(|| ask(&node)).await;
 }
 
 async fn ask(node: &Host) -> Result<u64> {
     let call = async |to, leader_only| {
-        node.links.call(to, Lane::Control, &Request::Barrier { leader_only }, PATIENCE * 2).await
+        node.links.call(to, Lane::Control, &Request::ReadIndex { leader_only }, TIMEOUT * 2).await
     };
     if node.me.role == Role::Follower {
         return call(relay::choose(node)?, false).await;
@@ -40,5 +40,5 @@ pub async fn answer(node: &Host, leader_only: bool) -> Result<u64> {
     if leader_only && node.leader_id() != Some(node.me.id) {
         return Err(Code::Unavailable.because(format!("server {} does not lead", node.me.id)));
     }
-    node.within(PATIENCE, async { Ok(node.barrier.count().await) }).await
+    node.within(TIMEOUT, async { Ok(node.read_index.count().await) }).await
 }

@@ -31,11 +31,11 @@ pub async fn run(node: Arc<Node>) {
     let mut needed_since = None;
     loop {
         sleep(CHECK_EVERY).await;
-        let store = node.machine.store().ok();
+        let store = node.applier.store().ok();
         let need = store.as_ref().and_then(Store::needs_copy);
         needed_since = need.as_ref().and(needed_since.or(Some(Instant::now())));
         let is_needed = match (store, &need) {
-            (None, _) => *node.machine.wanted.borrow() > 0,
+            (None, _) => *node.applier.wanted.borrow() > 0,
             (_, Some(NeedsCopy::LeftBehind(_))) => true,
             _ if needed_since.is_some_and(|since| since.elapsed() > REPAIR_TIMEOUT) => true,
             _ => std::mem::take(&mut node.progress.lock().too_far_behind),
@@ -62,7 +62,7 @@ pub async fn run(node: Arc<Node>) {
             Err(CopyError::Failed(error)) => {
                 let how = format!("it must copy the state, but cannot yet: {}", error.message);
                 let mut progress = node.progress.lock();
-                if node.machine.store().is_err()
+                if node.applier.store().is_err()
                     && progress.copying.replace(how.clone()) != Some(how)
                 {
                     tracing::warn!(%error, "the state copy will be tried again");
@@ -94,14 +94,14 @@ struct Copier {
 impl Copier {
     async fn replace_store(&mut self, must_be_ahead: bool) -> Result<(), CopyError> {
         let (node, config) = (self.node.clone(), self.node.config.clone());
-        let is_shut = node.machine.store().is_err() && Store::exists(&config.data_dir);
+        let is_shut = node.applier.store().is_err() && Store::exists(&config.data_dir);
         if is_shut && !self.was_sound {
             let mended = mend_store(&config.data_dir, &config.store, StorePeers::new(&node)).await;
             if mended.is_ok() && self.open().await.is_ok() {
                 return Ok(());
             }
         }
-        let least_applied = node.machine.applied().max(1) + u64::from(must_be_ahead);
+        let least_applied = node.applier.applied().max(1) + u64::from(must_be_ahead);
         let donor = match choose_donor(&node, least_applied, &self.failed_donors).await {
             Ok(donor) => donor,
             Err(error) => {
@@ -114,8 +114,8 @@ impl Copier {
         };
         node.progress.lock().copying = Some(format!("it is copying the state from server {donor}"));
         let old = {
-            let _turn = node.machine.turn.lock().await;
-            node.machine.discard()
+            let _turn = node.applier.turn.lock().await;
+            node.applier.discard()
         };
         self.was_sound |= old.is_some();
         blocking(move || drop(old)).await?;
@@ -127,7 +127,7 @@ impl Copier {
         copy_state(&config.data_dir, &config.store, StorePeers::new(&node), donor, fetched).await?;
         self.open().await?;
         self.failed_donors.clear();
-        tracing::info!(donor, applied = node.machine.applied(), "copied the state");
+        tracing::info!(donor, applied = node.applier.applied(), "copied the state");
         Ok(())
     }
 
@@ -164,7 +164,7 @@ async fn choose_donor(node: &Node, least_applied: u64, failed: &[ServerId]) -> R
 /// Without this, a copy that took longer than the log lasts would be followed by another.
 async fn hold_logs<T>(node: &Node) -> T {
     loop {
-        let position = node.machine.position();
+        let position = node.applier.position();
         let is_voter =
             |id: &ServerId| position.is_voter(*id) || node.config.voter_ids().any(|v| v == *id);
         // A voter that does not answer is not one to get entries from.
@@ -175,7 +175,7 @@ async fn hold_logs<T>(node: &Node) -> T {
 }
 
 async fn hold_logs_until_current(node: &Node) {
-    let current = async { node.machine.reach(node.barrier.count().await).await };
+    let current = async { node.applier.reach(node.read_index.count().await).await };
     tokio::select! {
         _ = tokio::time::timeout(LONGEST_CATCH_UP, current) => {}
         never = hold_logs(node) => never,

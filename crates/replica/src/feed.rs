@@ -12,19 +12,19 @@ use std::{sync::Arc, time::Duration};
 
 /// A relay answers at least this often, with or without entries.
 const POLL: Duration = Duration::from_millis(250);
-const PATIENCE: Duration = Duration::from_millis(650);
+const TIMEOUT: Duration = Duration::from_millis(650);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 pub async fn run(node: Arc<Host>) {
-    let mut wanted = node.machine.wanted.subscribe();
+    let mut wanted = node.applier.wanted.subscribe();
     loop {
-        let behind = wanted.wait_for(|wanted| *wanted > node.machine.applied()).await.map(drop);
+        let behind = wanted.wait_for(|wanted| *wanted > node.applier.applied()).await.map(drop);
         behind.expect("the sender is part of this node");
-        node.machine.reach(1).await;
+        node.applier.reach(1).await;
         // A store that replaces this one may be at another position.
-        let mut stores = node.machine.store.subscribe();
+        let mut stores = node.applier.store.subscribe();
         let stalled = tokio::select! {
-            moving = step(&node), if node.machine.applied() > 0 => !moving,
+            moving = step(&node), if node.applier.applied() > 0 => !moving,
             _ = stores.changed() => false,
         };
         if stalled {
@@ -35,7 +35,7 @@ pub async fn run(node: Arc<Host>) {
 
 /// Gets the next entries from the best peer that has them. False if there is none.
 async fn step(node: &Arc<Host>) -> bool {
-    let position = node.machine.position();
+    let position = node.applier.position();
     let mut too_far_behind = false;
     for relay in relay::upstream(node) {
         match ask(node, relay, position.applied()).await {
@@ -51,7 +51,7 @@ async fn step(node: &Arc<Host>) -> bool {
             }
             Err(error) => {
                 node.links.suspect(relay, &error);
-                // Barriers and layers that wait on the same relay turn elsewhere at once too.
+                // Reads and layers that wait on the same relay turn elsewhere at once too.
                 if node.me.role == Role::Follower {
                     node.links.cut(relay);
                 }
@@ -63,14 +63,14 @@ async fn step(node: &Arc<Host>) -> bool {
 }
 
 async fn ask(node: &Host, relay: ServerId, from: u64) -> Result<Feed> {
-    let reply = node.links.fetch(relay, Lane::Log, &Request::Entries { from }, PATIENCE).await?;
+    let reply = node.links.fetch(relay, Lane::Log, &Request::Entries { from }, TIMEOUT).await?;
     codec::decode("a relay's entries", &reply.bytes().await?)
 }
 
 /// True unless the relay had nothing to offer and cannot expect to.
 async fn take(node: &Arc<Host>, relay: ServerId, feed: Feed) -> bool {
     let entries = feed.entries.unwrap_or_default();
-    let reaches = entries.last().map_or(node.machine.applied(), |entry| entry.log_id.index + 1);
+    let reaches = entries.last().map_or(node.applier.applied(), |entry| entry.log_id.index + 1);
     if node.me.role == Role::Follower {
         node.leader.send_if_modified(|leader| {
             std::mem::replace(leader, feed.leader.max(*leader)) < feed.leader
@@ -87,14 +87,14 @@ async fn take(node: &Arc<Host>, relay: ServerId, feed: Feed) -> bool {
         node.links.suspect(relay, &Code::Unavailable.because(why));
     }
     for entry in &entries {
-        node.machine.apply(entry, &Peers::new(node, entry, Some(relay))).await;
+        node.applier.apply(entry, &Peers::new(node, entry, Some(relay))).await;
     }
     feed.in_touch || !entries.is_empty()
 }
 
 pub async fn answer(node: &Host, from: u64) -> Result<Feed> {
-    node.machine.store()?;
-    let mut recent = node.machine.recent.subscribe();
+    node.applier.store()?;
+    let mut recent = node.applier.recent.subscribe();
     if node.in_touch() {
         // Running out of time is the usual end: the reply then says only that all is well.
         let news = recent.wait_for(|recent| recent.committed() > from);

@@ -16,12 +16,12 @@ use std::{sync::Arc, time::Duration};
 /// The pause between swaps starts short, so that a new cluster knows itself when clients come.
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const PAUSE: Duration = Duration::from_secs(1);
-const PATIENCE: Duration = Duration::from_millis(500);
+const TIMEOUT: Duration = Duration::from_millis(500);
 
 pub async fn run(node: Arc<Node>) {
     let swap = async |peer| {
         let request = Request::Adverts(node.adverts.board());
-        if let Ok(heard) = node.links.call(peer, Lane::Control, &request, PATIENCE).await {
+        if let Ok(heard) = node.links.call(peer, Lane::Control, &request, TIMEOUT).await {
             node.adverts.merge(node.me.id, heard);
         }
     };

@@ -72,8 +72,8 @@ impl<'a> Peers<'a> {
             if peer.is_some_and(|peer| self.node.links.is_suspect(peer)) {
                 continue;
             }
-            let patience = if peers.peek().is_some() { HEDGE_AFTER } else { Duration::MAX };
-            let Ok(begun) = tokio::time::timeout(patience, asked.next()).await else { continue };
+            let timeout = if peers.peek().is_some() { HEDGE_AFTER } else { Duration::MAX };
+            let Ok(begun) = tokio::time::timeout(timeout, asked.next()).await else { continue };
             match begun.and_then(Result::ok) {
                 Some(incoming) => match incoming.bytes().await {
                     Ok(layer) => return Some(layer),
@@ -93,8 +93,8 @@ impl LayerSource for Peers<'_> {
 }
 
 pub async fn answer(node: &Node, block: BlockNumber, wait: Duration) -> Result<Bytes> {
-    let store = node.machine.store()?;
-    let _ = tokio::time::timeout(wait, node.machine.until(|_| store.check_has_had(block).is_ok()))
+    let store = node.applier.store()?;
+    let _ = tokio::time::timeout(wait, node.applier.until(|_| store.check_has_had(block).is_ok()))
         .await;
     let lacks = || format!("server {} has no layer of block {block}", node.me.id);
     let layer = store.layer_bytes(block).ok_or_else(|| Code::Unavailable.because(lacks()))?;

@@ -9,13 +9,13 @@
 //! raft                                      one run of Raft, and the survey before it
 //! copy, scrub, agreement, reserve, gossip, store_peers, layers, relay
 //! node                                      the state that all tasks share
-//! peer, machine, log, barrier, position, consensus, and the plain types
+//! peer, applier, log, read_index, position, consensus, and the plain types
 //! ```
 
 mod admin;
 mod adverts;
 mod agreement;
-mod barrier;
+mod applier;
 mod codec;
 mod config;
 mod confirm;
@@ -33,11 +33,11 @@ mod gossip;
 mod layers;
 mod lifecycle;
 mod log;
-mod machine;
 mod node;
 mod peer;
 mod position;
 mod raft;
+mod read_index;
 mod recent;
 mod relay;
 mod replica;

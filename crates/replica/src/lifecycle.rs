@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 const SYNC_EVERY: Duration = Duration::from_millis(500);
 const DISK_CHECK_EVERY: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
-const LAST_ENTRY_PATIENCE: Duration = Duration::from_secs(2);
+const LAST_ENTRY_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn start(node: Arc<Host>) -> Result<()> {
     agreement::check_not_overruled(&node)?;
@@ -45,7 +45,7 @@ pub async fn start(node: Arc<Host>) -> Result<()> {
             node.spawn(scrub::scrub_log(node.shared.clone()));
         }
         Role::Follower => {
-            node.machine.want(u64::MAX);
+            node.applier.want(u64::MAX);
             node.spawn(relay::recheck_suspects(node.shared.clone()));
             node.spawn(sync_store(node.shared.clone()));
         }
@@ -72,7 +72,7 @@ async fn give_up_whole_base(node: &Arc<Node>) -> Result<()> {
     });
     let mut position = position.await??;
     position.last = None;
-    node.machine.position.send_replace(Arc::new(position));
+    node.applier.position.send_replace(Arc::new(position));
     let ReplicaConfig { data_dir, store, .. } = &*node.config;
     Store::give_up_whole_base(data_dir, store, node.me.id, StorePeers::new(node)).await
 }
@@ -85,11 +85,11 @@ pub async fn shut_down(node: &Host) {
     {
         tracing::info!(%error, "stopping without handing over the leadership");
     }
-    let _turn = timeout(LAST_ENTRY_PATIENCE, node.machine.turn.lock()).await;
+    let _turn = timeout(LAST_ENTRY_TIMEOUT, node.applier.turn.lock()).await;
     node.halt(Code::Unavailable.because("it was shut down"));
     node.tasks.close();
     node.tasks.wait().await;
-    if let Some(store) = node.machine.discard() {
+    if let Some(store) = node.applier.discard() {
         if let Err(error) = store.sync().await {
             tracing::warn!(%error, "the store was not synced; the next start replays the log");
         }
@@ -99,12 +99,12 @@ pub async fn shut_down(node: &Host) {
 
 /// Marks the server as serving once it has all that was acknowledged, and is listed to clients.
 async fn become_current(node: Arc<Host>) {
-    let (mut stores, mut listed) = (node.machine.store.subscribe(), node.me.role == Role::Voter);
+    let (mut stores, mut listed) = (node.applier.store.subscribe(), node.me.role == Role::Voter);
     loop {
         node.progress.lock().current = false;
-        node.machine.reach(1).await;
+        node.applier.reach(1).await;
         stores.mark_unchanged();
-        node.machine.reach(node.barrier.count().await).await;
+        node.applier.reach(node.read_index.count().await).await;
         while !listed {
             listed = enlist(&node).await;
         }
@@ -117,7 +117,7 @@ async fn become_current(node: Arc<Host>) {
 /// While a whole base is being spread, the first holders could not answer for the other parts.
 async fn wait_for_holders(node: &Node) {
     let mut has_waited = false;
-    while let Ok(store) = node.machine.store() {
+    while let Ok(store) = node.applier.store() {
         let awaited = store.awaited_parts();
         drop(store);
         if awaited.is_empty() {
@@ -132,7 +132,7 @@ async fn wait_for_holders(node: &Node) {
 
 /// A follower joins by being started. Once removed, it stays out until it is started again.
 async fn enlist(node: &Host) -> bool {
-    let (id, address, position) = (node.me.id, node.me.address.clone(), node.machine.position());
+    let (id, address, position) = (node.me.id, node.me.address.clone(), node.applier.position());
     if position.voters.get_node(&id).is_some() {
         let why = format!("it is set up as a follower, but the cluster has a voter with id {id}");
         node.halt(Code::InvalidArgument.because(why));
@@ -149,7 +149,7 @@ async fn enlist(node: &Host) -> bool {
 async fn sync_store(node: Arc<Node>) {
     loop {
         sleep(SYNC_EVERY).await;
-        node.machine.make_durable(node.machine.applied()).await;
+        node.applier.make_durable(node.applier.applied()).await;
     }
 }
 

@@ -3,11 +3,11 @@
 use crate::{
     Member, Phase, ReplicaConfig, ReplicaStatus, Role, ServerId,
     adverts::Adverts,
-    barrier::Barrier,
+    applier::Applier,
     consensus::Leadership,
     log::Log,
-    machine::Machine,
     peer::{Health, Links},
+    read_index::ReadIndex,
     unsettled::Unsettled,
 };
 use forkwood_trees::{Code, Error, Result};
@@ -25,9 +25,9 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 pub struct Node {
     pub config: Arc<ReplicaConfig>,
     pub me: Member,
-    pub machine: Machine,
+    pub applier: Applier,
     pub links: Links,
-    pub barrier: Barrier,
+    pub read_index: ReadIndex,
     pub adverts: Adverts,
     /// A hint: the newest leader heard of.
     pub leader: watch::Sender<Option<Leadership>>,
@@ -67,14 +67,14 @@ pub struct Progress {
 
 impl Node {
     pub fn new(config: ReplicaConfig, runtime: Handle) -> Result<Self> {
-        let machine = Machine::new(config.log_keep_bytes);
+        let applier = Applier::new(config.log_keep_bytes);
         let (me, config) = (config.me()?.clone(), Arc::new(config));
         Ok(Self {
-            links: Links::new(config.clone(), machine.position.subscribe(), runtime.clone()),
+            links: Links::new(config.clone(), applier.position.subscribe(), runtime.clone()),
             config,
             me,
-            machine,
-            barrier: Barrier::default(),
+            applier,
+            read_index: ReadIndex::default(),
             adverts: Adverts::default(),
             leader: watch::Sender::default(),
             log: Mutex::default(),
@@ -102,12 +102,12 @@ impl Node {
 
     /// Whether a block that is committed now would soon be applied here.
     pub fn in_touch(&self) -> bool {
-        self.follows_leader() && self.machine.busy_for() < self.touch_limit()
+        self.follows_leader() && self.applier.busy_for() < self.touch_limit()
     }
 
     /// However long the entry in hand is taking.
     fn follows_leader(&self) -> bool {
-        self.hears_leader() && self.machine.applied() > 0
+        self.hears_leader() && self.applier.applied() > 0
     }
 
     fn hears_leader(&self) -> bool {
@@ -126,17 +126,17 @@ impl Node {
     /// Why the disk takes no writes, while that lasts.
     pub fn trouble(&self) -> Option<String> {
         let of_log = self.log.lock().as_ref().and_then(Log::trouble);
-        of_log.or_else(|| self.machine.trouble().map(|error| error.message))
+        of_log.or_else(|| self.applier.trouble().map(|error| error.message))
     }
 
     /// Damage to the store that is not repaired yet.
     pub fn damage(&self) -> Option<Error> {
-        let met_in_applying = self.machine.trouble().filter(|error| error.code == Code::Corrupt);
-        met_in_applying.or_else(|| self.machine.store().ok()?.damage())
+        let met_in_applying = self.applier.trouble().filter(|error| error.code == Code::Corrupt);
+        met_in_applying.or_else(|| self.applier.store().ok()?.damage())
     }
 
     pub fn health(&self) -> Health {
-        let (in_touch, applied) = (self.in_touch(), self.machine.applied());
+        let (in_touch, applied) = (self.in_touch(), self.applier.applied());
         Health { in_touch, applied, damaged: self.damage().is_some() }
     }
 
@@ -159,10 +159,10 @@ impl Node {
         self.stop.run_until_cancelled(work).await.ok_or_else(stopped)?
     }
 
-    /// Gives up on `work` after `patience`, saying what this server is waiting for.
+    /// Gives up on `work` after `timeout`, saying what this server is waiting for.
     pub async fn within<T>(
         &self,
-        patience: Duration,
+        timeout: Duration,
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let late = |_| {
@@ -170,7 +170,7 @@ impl Node {
             let reason = if reason.is_empty() { "no majority answered in time" } else { &reason };
             Code::Unavailable.because(format!("server {id}: {reason}"))
         };
-        tokio::time::timeout(patience, self.unless_stopped(work)).await.map_err(late)?
+        tokio::time::timeout(timeout, self.unless_stopped(work)).await.map_err(late)?
     }
 
     pub fn status(&self) -> ReplicaStatus {
@@ -188,7 +188,7 @@ impl Node {
             reason,
             leader: leader.map(|leader| leader.node_id).filter(|_| self.follows_leader()),
             term: leader.map_or(0, |leader| leader.term),
-            applied_entries: self.machine.applied(),
+            applied_entries: self.applier.applied(),
             log_bytes: log.map_or(0, |log| log.index().bytes()),
             relay: relay.filter(|_| self.me.role == Role::Follower),
             peer_bytes_sent: self.links.sent_bytes.load(Ordering::Relaxed),
@@ -197,7 +197,7 @@ impl Node {
     }
 
     fn phase(&self) -> (Phase, String) {
-        let position = self.machine.position();
+        let position = self.applier.position();
         let is_voter = self.me.role == Role::Voter;
         let stranger = is_voter && !position.is_voter(self.me.id);
         let leader = self.leader_id().filter(|_| is_voter);
@@ -207,13 +207,13 @@ impl Node {
             .or_else(|| stranger.then(|| "it is not one of the cluster's voters".into()))
             .or_else(|| (!self.in_touch()).then(|| self.out_of_touch()))
             .or_else(|| uncallable.as_ref().map(|why| format!("it cannot call the leader: {why}")));
-        let problem = problem.or_else(|| self.barrier.lasting_failure(self.touch_limit()));
+        let problem = problem.or_else(|| self.read_index.lasting_failure(self.touch_limit()));
         let is_short = self.is_short_of_disk.load(Ordering::SeqCst);
         let problem = problem.or_else(|| is_short.then(|| "its disk is nearly full".into()));
         let is_cut_off = !self.hears_leader()
             || uncallable.is_some()
-            || self.barrier.lasting_failure(self.touch_limit()).is_some();
-        let can_apply = position.last.is_some() && self.machine.trouble().is_none();
+            || self.read_index.lasting_failure(self.touch_limit()).is_some();
+        let can_apply = position.last.is_some() && self.applier.trouble().is_none();
         let once_caught_up = if is_cut_off { Phase::CutOff } else { Phase::Serving };
         let progress = self.progress.lock();
         if let Some(error) = self.stopped_by() {

@@ -15,11 +15,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const FAN_OUT: usize = 4;
 const RECHECK_EVERY: Duration = Duration::from_secs(1);
-const PING_PATIENCE: Duration = Duration::from_millis(300);
+const PING_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// Whom this server asks for anything, best first. Suspects come last.
 pub fn upstream(node: &Node) -> Vec<ServerId> {
-    let position = node.machine.position();
+    let position = node.applier.position();
     let mut voters: Vec<_> = position.voters.voter_ids().collect();
     // The config is all that an empty server knows, and may know more than a stale one.
     let configured = node.config.voter_ids().filter(|id| !position.is_voter(*id));
@@ -67,7 +67,7 @@ fn rank(
 /// The ready servers, those with the fewest clients first. A server that is catching up turns to
 /// these, so that it takes no time from the slot.
 pub fn idlest(node: &Node) -> Vec<ServerId> {
-    let (position, board) = (node.machine.position(), node.adverts.board());
+    let (position, board) = (node.applier.position(), node.adverts.board());
     let is_usable = |id: &ServerId| *id != node.me.id && !node.links.is_suspect(*id);
     let members = position.members().map(|member| member.id).chain(node.config.voter_ids());
     let adverts = members.filter(is_usable).filter_map(|id| Some((id, board.get(&id)?.1)));
@@ -85,7 +85,7 @@ fn rank_idlest(me: ServerId, mut adverts: BTreeMap<ServerId, Advert>) -> Vec<Ser
 /// Whom to ask for the layer of a block from `origin`, if some servers take no clients. Only the
 /// others can have it from a fork of their own, so it comes from them and not down the tree.
 pub fn layer_sources(node: &Node, origin: ServerId) -> Option<Vec<ServerId>> {
-    let (position, board) = (node.machine.position(), node.adverts.board());
+    let (position, board) = (node.applier.position(), node.adverts.board());
     let members = position.voters.voter_ids().chain(position.followers.keys().copied());
     let takes_clients = |id: &ServerId| board.get(id).is_some_and(|(_, offer)| offer.cores > 0);
     let (takers, rest): (Vec<_>, Vec<_>) =
@@ -120,7 +120,7 @@ pub async fn recheck_suspects(node: Arc<Node>) {
         tokio::time::sleep(RECHECK_EVERY).await;
         let (links, upstream) = (&node.links, upstream(&node));
         let recheck = async |id| {
-            let ping = links.call::<Health>(id, Lane::Control, &Request::Ping, PING_PATIENCE);
+            let ping = links.call::<Health>(id, Lane::Control, &Request::Ping, PING_TIMEOUT);
             if !upstream.contains(&id) || ping.await.is_ok_and(|health| health.in_touch) {
                 links.trust(id);
             }

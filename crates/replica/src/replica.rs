@@ -16,7 +16,7 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 /// Several elections' worth.
-const READ_PATIENCE: Duration = Duration::from_secs(5);
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// One server's copy of the cluster's state. Dropping the last clone stops it as a crash would.
 #[derive(Clone)]
@@ -35,7 +35,7 @@ impl Drop for Owner {
     fn drop(&mut self) {
         self.node.halt(Code::Unavailable.because("it was dropped"));
         self.node.replace_run(None).inspect(|run| run.log.abandon());
-        self.node.machine.discard();
+        self.node.applier.discard();
         self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }
@@ -74,18 +74,18 @@ impl Replica {
 
     /// The store as it is, which may be behind the cluster.
     pub fn store(&self) -> Result<Store> {
-        self.node.machine.store()
+        self.node.applier.store()
     }
 
     /// The store is absent during a state copy, and a new one after it. The copy starts when
     /// every handle and fork of the old one is dropped.
     pub fn watch_store(&self) -> watch::Receiver<Option<Store>> {
-        self.node.machine.store.subscribe()
+        self.node.applier.store.subscribe()
     }
 
     /// The store, once it has everything that was acknowledged before this call.
     pub async fn current(&self) -> Result<Store> {
-        self.node.within(READ_PATIENCE, self.pass_barrier()).await
+        self.node.within(READ_TIMEOUT, self.reach_read_index()).await
     }
 
     /// The store, once it has had `block`. Asks no peer if it has already.
@@ -96,23 +96,23 @@ impl Replica {
         }
         let arrived = async {
             tokio::select! {
-                () = self.node.machine.until(|_| holder().is_some()) => self.store(),
-                current = self.pass_barrier() => current,
+                () = self.node.applier.until(|_| holder().is_some()) => self.store(),
+                current = self.reach_read_index() => current,
             }
         };
-        let store = self.node.within(READ_PATIENCE, arrived).await?;
+        let store = self.node.within(READ_TIMEOUT, arrived).await?;
         store.check_has_had(block).map(|()| store)
     }
 
     /// Waits until this server has a store of which `holds` is true. Asks no peer.
     pub async fn until(&self, holds: impl Fn(&Store) -> bool) {
-        self.node.machine.until(|_| self.store().is_ok_and(|store| holds(&store))).await;
+        self.node.applier.until(|_| self.store().is_ok_and(|store| holds(&store))).await;
     }
 
-    async fn pass_barrier(&self) -> Result<Store> {
-        let count = self.node.barrier.count().await;
-        self.node.machine.reach(count).await;
-        self.node.machine.store_with(count)
+    async fn reach_read_index(&self) -> Result<Store> {
+        let count = self.node.read_index.count().await;
+        self.node.applier.reach(count).await;
+        self.node.applier.store_with(count)
     }
 
     /// Returns once the command is on a majority's disks, and applied here unless that takes
@@ -126,7 +126,7 @@ impl Replica {
 
     /// The voters, then the followers, as far as this server knows.
     pub fn members(&self) -> Vec<Member> {
-        let (config, position) = (&self.node.config, self.node.machine.position());
+        let (config, position) = (&self.node.config, self.node.applier.position());
         let readdress = |member: Member| match position.address_of(member.id, config) {
             Some(address) => Member { address, ..member },
             None => member,

@@ -30,7 +30,7 @@ pub async fn run(node: Arc<Node>) {
 fn adjust(node: &Node, held: Option<(File, u64)>) -> Option<(File, u64)> {
     let (disk, dir) = (&node.config.store.disk, &node.config.data_dir);
     let Ok(free_bytes) = disk.free_bytes(dir) else { return held };
-    let stats = node.machine.store().map(|store| store.stats());
+    let stats = node.applier.store().map(|store| store.stats());
     let layer_bytes = stats.map_or(0, |stats| stats.layer_bytes / stats.layers.max(1));
     let wanted = (RESERVED_LAYERS * layer_bytes).next_power_of_two().clamp(LEAST_BYTES, MOST_BYTES);
     let was_short = node.is_short_of_disk.load(Ordering::SeqCst);

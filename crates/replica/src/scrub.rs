@@ -59,7 +59,7 @@ pub async fn scrub_chain(node: Arc<Node>) {
 
 /// Returns where to go on, which is 0 at the end.
 async fn chain_step(node: &Node, from: u64) -> Result<u64> {
-    let store = node.machine.store()?;
+    let store = node.applier.store()?;
     let resume = match blocking(move || store.check_chain_file(from)).await?? {
         ChainCheck::SoundUpTo(next) => return Ok(next),
         ChainCheck::SoundToTheEnd => return Ok(0),
@@ -75,7 +75,7 @@ async fn chain_step(node: &Node, from: u64) -> Result<u64> {
             let request = Request::ChainRecords { from: resume };
             let theirs: Vec<_> =
                 node.links.call(peer, Lane::Copies, &request, PEER_TIMEOUT).await?;
-            let store = node.machine.store()?;
+            let store = node.applier.store()?;
             blocking(move || store.repair_chain_file(resume, &theirs)).await?
         };
         match repair.await {

@@ -91,7 +91,7 @@ async fn serve(node: &Arc<Host>, envelope: Envelope) -> Result<Bytes> {
 
 fn admit(node: &Host, envelope: &Envelope) -> Result<()> {
     let Envelope { version, cluster, founding, to, .. } = envelope;
-    let (config, position) = (&node.config, node.machine.position());
+    let (config, position) = (&node.config, node.applier.position());
     let both_have_state = !founding.is_empty() && !position.founding.is_empty();
     let mismatch = if *version != VERSION {
         format!("speaks peer protocol {VERSION}, not {version}")
@@ -109,7 +109,7 @@ fn admit(node: &Host, envelope: &Envelope) -> Result<()> {
 
 fn check_eras(node: &Host, envelope: &Envelope) -> Result<()> {
     let (own, theirs): (_, Eras) =
-        (node.machine.position(), codec::decode("eras", &envelope.eras)?);
+        (node.applier.position(), codec::decode("eras", &envelope.eras)?);
     let sender_is = theirs.is_overruled_by(envelope.applied, &own.eras);
     match (sender_is, own.eras.is_overruled_by(own.applied(), &theirs)) {
         (false, false) => Ok(()),
@@ -134,19 +134,19 @@ async fn answer(node: &Arc<Host>, from: crate::ServerId, request: Request) -> Re
         Request::SkipTo { vote, meta } => encode(&node.run()?.skip_to(node, vote, meta).await?),
         Request::Probe { surveyor } => encode(&node.run()?.probed(node, from, surveyor).await),
         Request::Adverts(heard) => encode(&gossip::answer(node, heard)),
-        Request::Digest { applied } => encode(&node.machine.digest_up_to(applied)),
+        Request::Digest { applied } => encode(&node.applier.digest_up_to(applied)),
         Request::ChainRecords { from } => {
-            let store = node.machine.store()?;
+            let store = node.applier.store()?;
             encode(&blocking(move || store.chain_records(from)).await??)
         }
-        Request::Verdict(attempt) => encode(&node.machine.store()?.verdict(attempt).await?),
+        Request::Verdict(attempt) => encode(&node.applier.store()?.verdict(attempt).await?),
         Request::Ping => encode(&node.health()),
         Request::HoldLog => encode(&node.run().map(|run| run.hold_log())?),
-        Request::Store(request) => return node.machine.store()?.answer(request).await,
+        Request::Store(request) => return node.applier.store()?.answer(request).await,
         Request::Submit { leader, submission } => {
             encode(&node.run()?.propose(node, leader, submission).await?)
         }
-        Request::Barrier { leader_only } => encode(&confirm::answer(node, leader_only).await?),
+        Request::ReadIndex { leader_only } => encode(&confirm::answer(node, leader_only).await?),
         Request::Admin(order) => encode(&voter::administer(node, order).await?),
         Request::Entries { from } => encode(&feed::answer(node, from).await?),
         Request::Layer { block, wait_ms } => {

@@ -21,7 +21,7 @@ use std::{
 };
 
 /// The store sets its own, shorter deadlines.
-const PATIENCE: Duration = Duration::from_secs(600);
+const TIMEOUT: Duration = Duration::from_secs(600);
 
 pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
     let config = node.config.clone();
@@ -29,7 +29,7 @@ pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
     let store = opened.await.map_err(OpenError::Refused)??;
     let position = Position::of(&store, &node.config).map_err(OpenError::Refused)?;
     store.connect(node.me.id, StorePeers::new(node));
-    node.machine.install(store, position);
+    node.applier.install(store, position);
     Ok(())
 }
 
@@ -48,7 +48,7 @@ impl Peers for StorePeers {
         let Some(node) = self.0.upgrade() else { return Vec::new() };
         let mut ids = relay::upstream(&node);
         let configured = node.config.members.iter().map(|member| member.id);
-        let mut rest: BTreeSet<_> = node.machine.position().followers.keys().copied().collect();
+        let mut rest: BTreeSet<_> = node.applier.position().followers.keys().copied().collect();
         rest.extend(configured);
         rest.retain(|id| *id != node.me.id && !ids.contains(id));
         ids.extend(rest);
@@ -68,7 +68,7 @@ impl Peers for StorePeers {
             let reply = match lane {
                 peers::Lane::Reads => Either::Left(links.ask(to, &request)),
                 peers::Lane::Bulk => {
-                    Either::Right(links.call_raw(to, Lane::Copies, &request, PATIENCE))
+                    Either::Right(links.call_raw(to, Lane::Copies, &request, TIMEOUT))
                 }
             };
             node.unless_stopped(reply).await

@@ -10,14 +10,14 @@ use forkwood_trees::{AttemptId, Code, Result};
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::{future::pending, time::Duration};
 
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 const ASK_PEERS_EVERY: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 pub async fn submit(node: &Host, action: Action) -> Verdict {
     let attempt = action.attempt();
     // A verdict never changes, so a server that has it needs no majority.
-    if let (Some(attempt), Ok(store)) = (attempt, node.machine.store())
+    if let (Some(attempt), Ok(store)) = (attempt, node.applier.store())
         && let Ok(Some(verdict)) = store.verdict(attempt).await
     {
         return verdict;
@@ -29,9 +29,9 @@ pub async fn submit(node: &Host, action: Action) -> Verdict {
         return verdict.unwrap_or_else(|| Err(for_lack_of_room.because(trouble)));
     }
     attempt.into_iter().for_each(|attempt| node.unsettled.add(attempt));
-    node.machine.prepare(action.proposal());
+    node.applier.prepare(action.proposal());
     let submission = Submission { origin: node.me.id, nonce: rand::random(), action };
-    let verdict = node.machine.expect_verdict(submission.nonce);
+    let verdict = node.applier.expect_verdict(submission.nonce);
     let settled = async {
         tokio::select! {
             biased;
@@ -39,7 +39,7 @@ pub async fn submit(node: &Host, action: Action) -> Verdict {
             why = keep_offering(node, &submission) => Ok(Err(for_lack_of_room.because(why))),
         }
     };
-    node.within(PATIENCE, settled).await.map_err(|e| Code::OutcomeUnknown.because(e.message))?
+    node.within(TIMEOUT, settled).await.map_err(|e| Code::OutcomeUnknown.because(e.message))?
 }
 
 /// As [`submit`], but a server whose own disk hangs gets the verdict from a peer.
@@ -62,7 +62,7 @@ pub async fn submit_for_client(node: &Host, command: Command) -> Verdict {
 
 /// Any server that has a verdict has the final one.
 async fn ask_peers(node: &Host, attempt: AttemptId) -> Option<Verdict> {
-    let (request, position) = (Request::Verdict(attempt), node.machine.position());
+    let (request, position) = (Request::Verdict(attempt), node.applier.position());
     let ask = |id| node.links.call::<Option<Verdict>>(id, Lane::Control, &request, ASK_PEERS_EVERY);
     let voters = position.voters.voter_ids().filter(|id| *id != node.me.id);
     let mut replies: FuturesUnordered<_> = voters.map(ask).collect();
@@ -90,7 +90,7 @@ async fn keep_offering(node: &Host, submission: &Submission) -> String {
     loop {
         let leader = node.leader_other_than(ended).await;
         // Once an entry of a later leader is applied, this leader's entries are applied or gone.
-        let superseded = node.machine.until(|at| at.last.is_some_and(|id| id.leader_id > leader));
+        let superseded = node.applier.until(|at| at.last.is_some_and(|id| id.leader_id > leader));
         tokio::select! {
             biased;
             () = superseded => ended = Some(leader),
@@ -112,7 +112,7 @@ async fn offer(node: &Host, leader: Leadership, submission: &Submission) -> Opti
         async { node.run()?.propose(node, leader, submission.clone()).await }.await
     } else {
         let request = Request::Submit { leader, submission: submission.clone() };
-        node.links.call(leader.node_id, Lane::Log, &request, PATIENCE).await
+        node.links.call(leader.node_id, Lane::Log, &request, TIMEOUT).await
     };
     // An attempt gets one verdict however often it is logged, and the roster is a set.
     let harmless_twice = !matches!(&submission.action, Action::Chain(c) if c.attempt().is_none());

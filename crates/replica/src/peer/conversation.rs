@@ -137,16 +137,16 @@ pub async fn answer_questions<F: Future<Output = forkwood_trees::Result<Bytes>>>
     answers.forward(sink).await
 }
 
-/// Where to send messages, and those that come. A wait of `patience` for one is an error.
+/// Where to send messages, and those that come. A wait of `silence` for one is an error.
 fn frames<M: Message + Default>(
     socket: impl Socket,
-    patience: Duration,
+    silence: Duration,
 ) -> (impl Sink<Bytes, Error = io::Error>, impl Stream<Item = io::Result<M>>) {
     let framed =
         LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES).new_framed(socket);
     let (sink, frames) = framed.split();
     let messages = stream::try_unfold(frames, move |mut frames| async move {
-        let Some(frame) = timeout(patience, frames.try_next()).await?? else { return Ok(None) };
+        let Some(frame) = timeout(silence, frames.try_next()).await?? else { return Ok(None) };
         Ok(Some((M::decode(frame.freeze())?, frames)))
     });
     (sink, messages)

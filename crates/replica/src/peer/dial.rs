@@ -11,9 +11,9 @@ use tokio::{
 use tokio_rustls::{TlsConnector, rustls};
 use tonic::transport::{Channel, Endpoint};
 
-const CONNECT_PATIENCE: Duration = Duration::from_secs(2);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// No keep-alive covers TLS, and a lane whose peer loses power in mid-handshake would wait for ever.
-const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -29,13 +29,13 @@ pub(super) struct Dialer {
 
 impl Dialer {
     pub async fn connect(self) -> io::Result<Box<dyn Socket>> {
-        let tcp = timeout(CONNECT_PATIENCE, TcpStream::connect(&self.address)).await??;
+        let tcp = timeout(CONNECT_TIMEOUT, TcpStream::connect(&self.address)).await??;
         (self.tune)(&tcp)?;
         let Some(tls) = self.tls else { return Ok(Box::new(tcp)) };
         let host = self.address.rsplit_once(':').map_or("", |(host, _)| host);
         let name = host.trim_matches(['[', ']']).to_owned().try_into().map_err(io::Error::other)?;
         let handshake = TlsConnector::from(tls).connect(name, tcp);
-        Ok(Box::new(timeout(HANDSHAKE_PATIENCE, handshake).await??))
+        Ok(Box::new(timeout(HANDSHAKE_TIMEOUT, handshake).await??))
     }
 
     /// It connects when it is first used, and again after a break, on the current runtime.

@@ -106,9 +106,9 @@ impl Links {
         to: ServerId,
         lane: Lane,
         request: &Request,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<R> {
-        codec::decode("a peer's reply", &self.call_raw(to, lane, request, patience).await?)
+        codec::decode("a peer's reply", &self.call_raw(to, lane, request, timeout).await?)
     }
 
     pub async fn call_raw(
@@ -116,7 +116,7 @@ impl Links {
         to: ServerId,
         lane: Lane,
         request: &Request,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<Bytes> {
         let (mut client, cut) = self.client(to, lane)?;
         let mut first = self.envelope(to, request);
@@ -127,7 +127,7 @@ impl Links {
         if let Request::Submit { .. } = request {
             call.metadata_mut().insert(ENTRY_BYTES_HEADER, bytes.into());
         }
-        let reply = within(to, patience, &cut, client.call(call)).await;
+        let reply = within(to, timeout, &cut, client.call(call)).await;
         Ok(self.heed(reply)?.into_inner().data)
     }
 
@@ -157,10 +157,10 @@ impl Links {
         to: ServerId,
         lane: Lane,
         request: &Request,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<Incoming> {
         let (mut client, cut) = self.client(to, lane)?;
-        let reply = within(to, patience, &cut, client.fetch(self.envelope(to, request))).await;
+        let reply = within(to, timeout, &cut, client.fetch(self.envelope(to, request))).await;
         Ok(Incoming { from: to, pieces: self.heed(reply)?.into_inner(), cut })
     }
 
@@ -249,11 +249,11 @@ impl Incoming {
 
 async fn within<T>(
     to: ServerId,
-    patience: Duration,
+    timeout: Duration,
     cut: &CancellationToken,
     call: impl Future<Output = Result<T, tonic::Status>>,
 ) -> Result<T> {
-    match tokio::time::timeout(patience, cut.run_until_cancelled(call)).await {
+    match tokio::time::timeout(timeout, cut.run_until_cancelled(call)).await {
         Ok(Some(Ok(reply))) => Ok(reply),
         Ok(Some(Err(status))) => Err(codec::decode("", status.details())
             .unwrap_or_else(|_| unreachable(to, status.message()))),

@@ -40,7 +40,7 @@ pub enum Request {
     /// `false` if it was not logged.
     Submit { leader: Leadership, submission: Submission },
     /// A count of entries that covers all that was acknowledged before the request: `u64`.
-    Barrier { leader_only: bool },
+    ReadIndex { leader_only: bool },
     /// To the leader: the count of entries after which it has taken effect, as `u64`.
     Admin(Order),
     /// Committed entries, waiting briefly for the first: [`Feed`].

@@ -67,15 +67,15 @@ pub async fn start<'a>(node: &Arc<Node>, run: &'a Arc<Run>) -> Result<&'a Raft> 
 
     // Raft needs a state that reaches its log.
     let needed = log.index().purged.next_index().max(1);
-    node.machine.want(needed);
-    node.machine.reach(needed).await;
-    let position = node.machine.position();
-    node.machine.make_durable(position.applied()).await;
+    node.applier.want(needed);
+    node.applier.reach(needed).await;
+    let position = node.applier.position();
+    node.applier.make_durable(position.applied()).await;
     log.skip_to(position.last.ok_or_else(|| stopped("the state was just discarded"))?).await?;
 
     let network = Network { node: node.clone(), run: run.clone(), target: 0 };
-    let machine = StateMachine::new(node.clone(), run.clone(), &position);
-    let raft = Raft::new(node.me.id, raft_config(&node.config)?, network, log, machine).await;
+    let applier = StateMachine::new(node.clone(), run.clone(), &position);
+    let raft = Raft::new(node.me.id, raft_config(&node.config)?, network, log, applier).await;
     Ok(run.started(raft.map_err(stopped)?))
 }
 

@@ -3,7 +3,7 @@
 //! Raft's own timeouts are ignored: they derive from the heartbeat, and a large entry on a slow
 //! link would never arrive within one. A silent peer's calls end when its probe fails.
 
-use super::{Run, run::SKIP_PATIENCE};
+use super::{Run, run::SKIP_TIMEOUT};
 use crate::{
     ServerId,
     consensus::{Types, Vote},
@@ -24,8 +24,8 @@ use serde::de::DeserializeOwned;
 use std::{collections::BTreeSet, fmt::Display, sync::Arc, time::Duration};
 
 /// Long enough for the peer to sync a vote to a very slow disk.
-const CONTROL_PATIENCE: Duration = Duration::from_secs(5);
-const APPEND_PATIENCE: Duration = Duration::from_secs(120);
+const CONTROL_TIMEOUT: Duration = Duration::from_secs(5);
+const APPEND_TIMEOUT: Duration = Duration::from_secs(120);
 
 type Sent<T> = Result<T, RPCError<Types>>;
 
@@ -38,7 +38,7 @@ pub struct Network {
 
 impl Network {
     async fn control<R: DeserializeOwned>(&self, request: Request) -> Sent<R> {
-        let sent = self.node.links.call(self.target, Lane::Control, &request, CONTROL_PATIENCE);
+        let sent = self.node.links.call(self.target, Lane::Control, &request, CONTROL_TIMEOUT);
         let reply = sent.await.map_err(unreachable)?;
         // Or a new leader would take the voters that have just elected it for silent.
         self.node.links.trust(self.target);
@@ -90,7 +90,7 @@ impl RaftNetworkV2<Types> for Network {
             self.control(Request::Append(request)).await?
         } else {
             let request = Request::Append(request);
-            let sent = self.node.links.call(self.target, Lane::Log, &request, APPEND_PATIENCE);
+            let sent = self.node.links.call(self.target, Lane::Log, &request, APPEND_TIMEOUT);
             sent.await.map_err(unreachable)?
         };
         Ok(result.map_err(Into::into))
@@ -126,9 +126,9 @@ impl RaftNetworkV2<Types> for Network {
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         let request = Request::SkipTo { vote, meta: snapshot.meta };
-        let patience = SKIP_PATIENCE + CONTROL_PATIENCE;
+        let timeout = SKIP_TIMEOUT + CONTROL_TIMEOUT;
         tokio::select! {
-            sent = self.node.links.call(self.target, Lane::Control, &request, patience) => {
+            sent = self.node.links.call(self.target, Lane::Control, &request, timeout) => {
                 Ok(sent.map_err(unreachable)?)
             }
             closed = cancel => Err(closed.into()),

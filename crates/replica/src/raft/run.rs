@@ -38,7 +38,7 @@ use tokio::sync::RwLock;
 pub const CLOSE_BEHIND_ENTRIES: u64 = 32;
 /// Raft reads all that is committed and not applied into memory at once.
 const MOST_BACKLOG_BYTES: u64 = 256 << 20;
-pub const SKIP_PATIENCE: Duration = Duration::from_secs(2);
+pub const SKIP_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Run {
     pub id: u64,
@@ -129,7 +129,7 @@ impl Run {
 
     /// The newest that this voter knows of, committed or not.
     pub fn voters(&self, node: &Node) -> Voters {
-        let position = node.machine.position();
+        let position = node.applier.position();
         let index = self.log.index();
         unapplied(index.voters(), &position).last().unwrap_or(&position.voters).clone()
     }
@@ -140,7 +140,7 @@ impl Run {
         let leaving = node.progress.lock().leaving;
         let fit = caught_up && !leaving && node.trouble().is_none() && node.in_touch();
         let unreachable = node.links.suspects().into_keys().collect();
-        let position = node.machine.position();
+        let position = node.applier.position();
         let index = self.log.index();
         let state_reaches_log = position.applied() >= index.purged.next_index();
         let applied = if state_reaches_log { position.voters.clone() } else { Voters::default() };
@@ -223,7 +223,7 @@ impl Run {
         request: AppendEntriesRequest<Types>,
     ) -> Result<StreamAppendResult<Types>> {
         let raft = self.raft()?;
-        let (applied, committed) = (node.machine.applied(), request.leader_commit.next_index());
+        let (applied, committed) = (node.applier.applied(), request.leader_commit.next_index());
         // A voter that is copying a state must go on counting towards the majority.
         if applied > 0 && !request.entries.is_empty() {
             let backlog: u64 = self.log.index().slots(applied..committed).map(|s| s.bytes).sum();
@@ -232,7 +232,7 @@ impl Run {
             }
         }
         for submission in request.entries.iter().filter_map(consensus::submission) {
-            node.machine.prepare(submission.action.proposal());
+            node.applier.prepare(submission.action.proposal());
         }
         let result = raft.append_entries(request).await.map_err(stopped)?;
         if result.is_ok() && committed <= applied + CLOSE_BEHIND_ENTRIES {
@@ -249,12 +249,12 @@ impl Run {
         meta: SnapshotMetaOf<Types>,
     ) -> Result<SnapshotResponse<Types>> {
         let (raft, count) = (self.raft()?, meta.last_log_id.next_index());
-        node.machine.want(count);
+        node.applier.want(count);
         let durable = async {
-            node.machine.make_durable(count).await;
+            node.applier.make_durable(count).await;
             Ok(())
         };
-        node.within(SKIP_PATIENCE, durable).await?;
+        node.within(SKIP_TIMEOUT, durable).await?;
         raft.install_full_snapshot(vote, Snapshot { meta, snapshot: () }).await.map_err(stopped)
     }
 
@@ -272,7 +272,7 @@ impl Run {
         if submission.action.proposal().is_some() {
             self.check_room(node)?;
         }
-        node.machine.prepare(submission.action.proposal());
+        node.applier.prepare(submission.action.proposal());
         let (responder, committed, completed) = ProgressResponder::new();
         raft.write(submission).with_leader(leader).responder(responder).await.map_err(stopped)?;
         // The leader's own apply may wait for a layer from the very server that asks.

@@ -1,4 +1,4 @@
-//! Raft's view of the machine.
+//! Raft's view of the applier.
 //!
 //! A snapshot is only a log position that is durable in the store. Raft purges its log up to a
 //! snapshot and no further, so the log always covers what a power loss could take from the store.
@@ -28,7 +28,7 @@ type Meta = SnapshotMetaOf<Types>;
 pub struct StateMachine {
     node: Arc<Node>,
     run: Arc<Run>,
-    /// What Raft has applied. The machine may be further, through the feed.
+    /// What Raft has applied. The applier may be further, through the feed.
     applied: Meta,
     snapshot: Arc<Mutex<Meta>>,
 }
@@ -52,7 +52,7 @@ impl RaftSnapshotBuilder<Types> for StateMachine {
 
     async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, ()>> {
         let meta = self.applied.clone();
-        self.unless_stopped(self.node.machine.make_durable(meta.last_log_id.next_index())).await?;
+        self.unless_stopped(self.node.applier.make_durable(meta.last_log_id.next_index())).await?;
         let mut newest = self.snapshot.lock();
         if newest.last_log_id < meta.last_log_id {
             *newest = meta.clone();
@@ -76,7 +76,7 @@ impl RaftStateMachine<Types> for StateMachine {
         while let Some((entry, responder)) = entries.try_next().await? {
             self.run.committed.store(entry.log_id.index + 1, Ordering::SeqCst);
             let peers = Peers::new(&self.node, &entry, None);
-            self.unless_stopped(self.node.machine.apply(&entry, &peers)).await?;
+            self.unless_stopped(self.node.applier.apply(&entry, &peers)).await?;
             consensus::advance(&mut self.applied, &entry);
             responder.into_iter().for_each(|responder| responder.send(()));
         }

@@ -38,7 +38,7 @@ pub async fn administer(node: &Host, order: Order) -> Result<u64> {
         AdminCommand::ReplaceVoter { old, new } => (Some((new.id, new.address)), Some(old)),
         AdminCommand::HandOver { to } => {
             move_leadership(node, &run, attempt, to, order.leader_before).await?;
-            return Ok(node.machine.applied());
+            return Ok(node.applier.applied());
         }
         AdminCommand::SkipCatchUp => return Err(invalid("that command is not for the leader")),
     };
@@ -52,7 +52,7 @@ pub async fn administer(node: &Host, order: Order) -> Result<u64> {
             Err(error) => refuse(node, attempt, error).await?,
         },
     };
-    let is_done = node.machine.until(|position| {
+    let is_done = node.applier.until(|position| {
         change.servers().all(|id| position.goal().is_met_for(id, &position.voters))
     });
     let mut leaders = node.leader.subscribe();
@@ -64,15 +64,15 @@ pub async fn administer(node: &Host, order: Order) -> Result<u64> {
         }
     }
     // The operator may now destroy a removed voter, so no restart may need to hear from it.
-    let applied = node.machine.applied();
-    node.machine.make_durable(applied).await;
+    let applied = node.applier.applied();
+    node.applier.make_durable(applied).await;
     Ok(applied)
 }
 
 /// The verdict that another copy of the command has had.
 async fn verdict(node: &Host, run: &Run, attempt: AttemptId) -> Result<Option<Verdict>> {
-    node.machine.reach(run.confirmed_count().await?).await;
-    node.machine.store()?.verdict(attempt).await
+    node.applier.reach(run.confirmed_count().await?).await;
+    node.applier.store()?.verdict(attempt).await
 }
 
 /// Logs a final refusal, so that no late copy of the command succeeds. One may have already.
@@ -110,7 +110,7 @@ async fn move_leadership(
 /// Checks a change, and brings its new voter up to date.
 async fn prepare(node: &Host, run: &Run, change: &MemberChange) -> Result<()> {
     if let Some(id) = change.remove {
-        let position = node.machine.position();
+        let position = node.applier.position();
         let is_follower = position.followers.contains_key(&id);
         if is_follower && change.add.is_none() {
             return Ok(());
@@ -123,7 +123,7 @@ async fn prepare(node: &Host, run: &Run, change: &MemberChange) -> Result<()> {
     if let Some((id, address)) = &change.add {
         bring_up(node, run, *id, address).await?;
     }
-    let goal = node.machine.position().goal().after(change);
+    let goal = node.applier.position().goal().after(change);
     let goal = goal.ok_or_else(|| invalid("the last voter cannot be removed"))?;
     check_majority_answers(node, run, &goal.voter_ids()).await
 }
@@ -151,7 +151,7 @@ async fn bring_up(node: &Host, run: &Run, id: ServerId, address: &str) -> Result
 }
 
 async fn check_address(node: &Host, run: &Run, id: ServerId, address: &str) -> Result<()> {
-    if let Some(known) = node.machine.position().address_of(id, &node.config)
+    if let Some(known) = node.applier.position().address_of(id, &node.config)
         && known != address
     {
         return Err(invalid(format!(

@@ -24,7 +24,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// Never returns.
 pub async fn run(node: &Host, run: &Run, raft: &Raft) -> Result<()> {
     loop {
-        node.machine.until(|position| position.goal().next_step(&position.voters).is_some()).await;
+        node.applier.until(|position| position.goal().next_step(&position.voters).is_some()).await;
         if !raft.is_leader() {
             tokio::time::sleep(RETRY_PAUSE).await;
         } else if let Err(error) = step(node, run, raft).await {
@@ -36,8 +36,8 @@ pub async fn run(node: &Host, run: &Run, raft: &Raft) -> Result<()> {
 
 async fn step(node: &Host, run: &Run, raft: &Raft) -> Result<()> {
     // An earlier leader's last commands may not be applied yet.
-    node.machine.reach(run.confirmed_count().await?).await;
-    let position = node.machine.position();
+    node.applier.reach(run.confirmed_count().await?).await;
+    let position = node.applier.position();
     let Some(next) = position.goal().next_step(&position.voters) else { return Ok(()) };
     let new = next.get_joint_config().last().expect("a membership has voters");
     if next.get_joint_config().len() > 1 {
@@ -75,7 +75,7 @@ pub async fn dismiss_silent_newcomers(node: &Host, raft: &Raft) -> Result<()> {
     let mut silent_since = BTreeMap::new();
     loop {
         tokio::time::sleep(NEWCOMER_TIMEOUT / 60).await;
-        let position = node.machine.position();
+        let position = node.applier.position();
         let is_silent = |id: &ServerId| {
             !position.is_voter(*id)
                 && !position.goal().voter_ids().contains(id)

@@ -87,7 +87,7 @@ async fn chores(node: &Host, run: &Run, raft: &Raft) -> Result<()> {
             return Err(Code::Corrupt.because("a log segment failed its checksum"));
         }
         trim(node, run, raft).await?;
-        let cannot_apply = node.trouble().is_some() || node.machine.applied() == 0;
+        let cannot_apply = node.trouble().is_some() || node.applier.applied() == 0;
         stuck_rounds = if cannot_apply || is_uncallable(node, run) { stuck_rounds + 1 } else { 0 };
         if stuck_rounds > ROUNDS_BEFORE_HANDING_OVER && raft.is_leader() {
             // An error means that no other voter is better off.

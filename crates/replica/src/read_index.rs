@@ -11,7 +11,7 @@ use tokio::sync::{Notify, watch};
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
-pub struct Barrier {
+pub struct ReadIndex {
     rounds_begun: AtomicU64,
     /// The last round that succeeded, and its count. Each asker holds a receiver.
     answered: watch::Sender<(u64, u64)>,
@@ -20,7 +20,7 @@ pub struct Barrier {
     failing: Mutex<Option<(Instant, Error)>>,
 }
 
-impl Barrier {
+impl ReadIndex {
     /// Waits for as long as there is no majority.
     pub async fn count(&self) -> u64 {
         let mut answers = self.answered.subscribe();
@@ -28,7 +28,7 @@ impl Barrier {
         let too_old = self.rounds_begun.load(Ordering::SeqCst);
         self.asked.notify_one();
         let answer = answers.wait_for(|(round, _)| *round > too_old).await;
-        answer.expect("the sender is part of this barrier").1
+        answer.expect("the sender is part of this read index").1
     }
 
     /// Runs a round whenever someone waits for one. `ask` learns the count.

@@ -28,7 +28,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// `turn` is taken before any other lock.
 #[derive(Default)]
-pub struct Machine {
+pub struct Applier {
     pub store: watch::Sender<Option<Store>>,
     pub position: watch::Sender<Arc<Position>>,
     pub recent: watch::Sender<Recent>,
@@ -56,7 +56,7 @@ pub struct Digest {
     chain: u128,
 }
 
-impl Machine {
+impl Applier {
     pub fn new(log_keep_bytes: u64) -> Self {
         Self { log_keep_bytes, ..Self::default() }
     }
@@ -138,7 +138,7 @@ impl Machine {
     pub async fn until(&self, mut done: impl FnMut(&Position) -> bool) {
         let mut positions = self.position.subscribe();
         let reached = positions.wait_for(|position| done(position)).await;
-        reached.expect("the sender is part of this machine");
+        reached.expect("the sender is part of this applier");
     }
 
     /// The verdict of the entry with this nonce, sent as the position moves past it.
