@@ -12,6 +12,7 @@ use forkwood_store::{
 };
 use forkwood_trees::{Code, Result};
 use futures::future::join_all;
+use itertools::Itertools;
 use std::{
     cmp::Reverse,
     sync::Arc,
@@ -22,6 +23,8 @@ use tokio::time::sleep;
 const CHECK_EVERY: Duration = Duration::from_millis(200);
 /// The store gets this long to repair damage in place, which is far cheaper.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(15);
+/// So many of the servers with the fewest clients are asked before the nearest.
+const IDLE_DONORS: usize = 2;
 const PING_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long after its copy a server may go on asking, if it cannot catch up.
 const LONGEST_CATCH_UP: Duration = Duration::from_secs(600);
@@ -140,7 +143,7 @@ impl Copier {
     }
 }
 
-/// The nearest peer that is current, or else the one that is furthest. One that has failed comes
+/// An idle or near peer that is current, or else the one that is furthest. One that has failed comes
 /// after those that have not, and a damaged one never: two servers might each close their store for
 /// the other's.
 async fn choose_donor(node: &Node, least_applied: u64, failed: &[ServerId]) -> Result<ServerId> {
@@ -148,7 +151,9 @@ async fn choose_donor(node: &Node, least_applied: u64, failed: &[ServerId]) -> R
         let health = node.links.call(id, Lane::Control, &Request::Ping, PING_TIMEOUT).await;
         health.map(|health: Health| (id, health))
     };
-    let answers = join_all(relay::upstream(node).into_iter().map(ask)).await;
+    let idle = relay::idlest(node).into_iter().filter(|id| Some(*id) != node.leader_id());
+    let peers = Vec::from_iter(idle.take(IDLE_DONORS).chain(relay::upstream(node)).unique());
+    let answers = join_all(peers.into_iter().map(ask)).await;
     let sound = answers.iter().flatten().filter(|(_, h)| !h.damaged && h.applied >= least_applied);
     let donor = sound.min_by_key(|(id, health)| {
         let lag = (!health.in_touch).then_some(Reverse(health.applied));
