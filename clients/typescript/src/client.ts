@@ -181,6 +181,16 @@ export class Client implements AsyncDisposable {
     return this.#cluster.onFirst(ask, { server });
   }
 
+  /** Says that this client validates or reads. Its forks then go where validators gather. */
+  expectNoBuilding(): void {
+    this.#cluster.saidItBuilds = false;
+  }
+
+  /** Says that this client builds. Its forks then keep away from where validators gather. */
+  expectBuilding(): void {
+    this.#cluster.saidItBuilds = true;
+  }
+
   /** Closes the forks that are still open, then the connections. */
   async close(): Promise<void> {
     await Promise.all([...this.#channels].map((channel) => channel.close()));
@@ -192,11 +202,12 @@ export class Client implements AsyncDisposable {
   }
 
   async #open(block: number | undefined, server?: number): Promise<Pipeline> {
-    const open = (link: Link, maxLagMs?: number) =>
-      Pipeline.open(link, block, this.#spares, maxLagMs);
-    const pipeline = await this.#cluster.onFirst(open, { forFork: true, server });
-    if (pipeline.isCrowded) this.#cluster.chooseFavouriteAnew();
-    return pipeline;
+    const open = async (link: Link, maxLagMs?: number): Promise<Pipeline> => {
+      const pipeline = await Pipeline.open(link, block, this.#spares, maxLagMs);
+      if (pipeline.isCrowded) this.#cluster.chooseFavouriteAnew(link);
+      return pipeline;
+    };
+    return this.#cluster.onFirst(open, { forFork: true, server });
   }
 
   #outcome(id: Buffer, isQuestion = false): Promise<proto.Header> {

@@ -18,7 +18,10 @@ use crate::{
     wire::ResponseBody,
 };
 use forkwood_trees::{BlockNumber, Code, Result};
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 /// Servers that are asked, and how often in all. Each time costs a round trip.
 const CANDIDATES: usize = 8;
@@ -90,6 +93,11 @@ impl Client {
         let mut links = self.links();
         servers::rank(&mut links, Purpose::Build);
         let best = links.first()?.tier();
+        let is_for_validators = |link: &Arc<Link>| link.is_for_validators.load(Relaxed);
+        let others = links.iter().filter(|link| link.tier() == best && !is_for_validators(link));
+        if 2 * others.count() >= links.len() {
+            links.retain(|link| !is_for_validators(link));
+        }
         let farthest = links[0].distance().map(|nearest| 2 * nearest + WORTH_A_CORE);
         let is_in_reach = |link: &Link| farthest.is_none() || link.distance() <= farthest;
         links.retain(|link| link.tier() == best && is_in_reach(link));

@@ -1,6 +1,7 @@
 //! The memory allocator.
 
-use libmimalloc_sys::{mi_collect, mi_option_set_default, mi_option_t};
+use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_set_default, mi_option_t};
+use std::sync::Once;
 
 // Forks allocate and free on different threads, which the system allocator handles slowly.
 #[global_allocator]
@@ -17,9 +18,17 @@ pub fn keep_memory_between_slots() {
     unsafe { mi_option_set_default(PURGE_DELAY_MS, 30_000) }
 }
 
-/// Gives free memory back to the kernel now, for a server that is near its limit.
+/// For a server that is near its limit: gives free memory back to the kernel, now and from now on.
+/// Huge pages go too, since one byte in use keeps a whole one.
 #[allow(unsafe_code)]
 pub fn release_free_memory() {
+    static FROM_NOW_ON: Once = Once::new();
+    FROM_NOW_ON.call_once(|| {
+        #[cfg(target_os = "linux")]
+        let _ = rustix::thread::disable_transparent_huge_pages(true);
+        // SAFETY: this stores one word, and other threads do right with either value of it.
+        unsafe { mi_option_set(PURGE_DELAY_MS, 0) }
+    });
     // SAFETY: any thread may collect at any time. The bindings mark every call as unsafe.
     unsafe { mi_collect(true) }
 }

@@ -27,7 +27,7 @@ async fn until_all_on(clients: &[Client], servers: &[u64]) {
 async fn validators_gather_and_move_on_when_a_server_fails() {
     let dir = tempfile::tempdir().unwrap();
     let home = dir.path().join("c");
-    let options = LocalOptions { voters: 1, followers: 4, parts: 2, ..<_>::default() };
+    let options = LocalOptions { voters: 1, followers: 3, parts: 2, ..<_>::default() };
     let program = env!("CARGO_BIN_EXE_forkwood").as_ref();
     let cluster = LocalCluster::create(&home, program, &options, &|_| ()).unwrap();
     cluster.up().await.unwrap();

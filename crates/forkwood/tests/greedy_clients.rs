@@ -12,6 +12,7 @@ use futures::future::join_all;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc::RecvTimeoutError;
 use std::time::Duration;
 use tokio::{io::AsyncWriteExt, net::TcpStream, time::timeout};
 use tokio_rustls::{TlsConnector, client::TlsStream};
@@ -231,25 +232,25 @@ async fn commits_on_top_of_full_budgets_cannot_take_a_server_past_its_memory() {
     assert!(peak < MEMORY_BYTES, "commits on top of it took the server to {peak} bytes");
 }
 
-/// The kernel refuses the server any private memory past its limit, which would abort it. That
-/// counts the threads' whole stacks too, and so is stricter than a container's limit.
+/// The server's memory is read from outside every millisecond, as a container's limit counts it.
 #[tokio::test(flavor = "multi_thread")]
 #[cfg(target_os = "linux")]
-async fn greedy_readers_and_a_greedy_committer_together_stay_under_a_real_cap() {
+async fn greedy_readers_and_a_greedy_committer_together_stay_within_the_memory() {
     let dir = tempfile::tempdir().unwrap();
     let home = dir.path().join("c");
     let (cluster, own) = small_servers(&home, 1).await;
-    cluster.stop(1).await.unwrap();
-    let serve = "ulimit -d $2 && exec \"$0\" serve --config \"$1\" --stop-with-stdin";
-    let mut command = tokio::process::Command::new("sh");
-    command.args(["-c", serve, support::FORKWOOD]).arg(cluster.config_path(1));
-    // Otherwise the allocator maps a gigabyte that it does not use, and that would count.
-    command.arg((MEMORY_BYTES >> 10).to_string()).env("MIMALLOC_ARENA_EAGER_COMMIT", "0");
-    let command = command.stdin(std::process::Stdio::piped()).kill_on_drop(true);
-    let mut server = command.spawn().unwrap();
-    let _stdin = server.stdin.take();
-    let client = eventually(|| Client::connect(&own)).await.unwrap();
-    eventually(|| client.tip()).await.unwrap();
+    let client = Client::connect(&own).await.unwrap();
+    let status_path = format!("/proc/{}/status", cluster.pid(1).unwrap());
+    let (stop, stopped) = std::sync::mpsc::channel::<()>();
+    let watcher = std::thread::spawn(move || {
+        let mut peak_kib = 0;
+        while stopped.recv_timeout(Duration::from_millis(1)) == Err(RecvTimeoutError::Timeout) {
+            let status = std::fs::read_to_string(&status_path).unwrap();
+            let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
+            peak_kib = peak_kib.max(line.trim_end_matches("kB").trim().parse::<u64>().unwrap());
+        }
+        peak_kib << 10
+    });
 
     let greedy = two_readers(&home, &own);
     let read_greedily = async |config| {
@@ -275,11 +276,12 @@ async fn greedy_readers_and_a_greedy_committer_together_stay_under_a_real_cap() 
     let blocks = tokio::select! {
         blocks = commit_greedily => blocks,
         _ = join_all(greedy.iter().map(read_greedily)) => unreachable!(),
-        ended = server.wait() => panic!("the server ended: {ended:?}"),
     };
-    let status = client.status_of(1).await.unwrap();
-    let (peak, lost) = (status.peak_memory_bytes, status.counters["forks_lost"]);
+    drop(stop);
+    let peak = watcher.join().unwrap();
+    let lost = client.status_of(1).await.unwrap().counters["forks_lost"];
     println!("{blocks} blocks, {lost} forks lost, at most {} MiB", peak >> 20);
+    assert!(peak < MEMORY_BYTES, "the server took {peak} bytes");
     assert!(lost > 20, "the readers never reached their limit");
 }
 

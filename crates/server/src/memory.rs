@@ -4,6 +4,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// Above this, the allocator gives back at once what is free.
 const RELEASE_PERCENT: u64 = 60;
+/// A server with less than this can fill it between two samples, so it never keeps free memory.
+const SMALL_BYTES: u64 = 1 << 30;
 /// Above this, the account shrinks by the excess, which readers feel first.
 const SHORT_PERCENT: u64 = 90;
 /// Above this, not even a committer gets a new fork.
@@ -26,7 +28,7 @@ impl Memory {
     pub fn sample(&self) {
         self.measure();
         if let Some(release) = self.release
-            && self.bytes_above(RELEASE_PERCENT).is_some()
+            && (self.total_bytes < SMALL_BYTES || self.bytes_above(RELEASE_PERCENT).is_some())
         {
             release();
             self.measure();

@@ -6,6 +6,7 @@ import { ForkwoodError } from '../errors.js';
 import * as proto from '../generated/forkwood.js';
 import { kindOf, ruleFor, verdictOrUnknown } from './failure.js';
 import { type ClusterFacts, Link } from './link.js';
+import { rank } from './ranking.js';
 
 /** A call that finds the list of servers older than this has it fetched again, without waiting. */
 const SERVER_LIST_LIFE_MS = 30_000;
@@ -18,11 +19,12 @@ const SHORT_LIST_LIFE_MS = 1000;
 const MOST_DETOURS = 5;
 /** A server gives up waiting by itself after this. */
 const SERVER_TIMEOUT_MS = 5000;
+const MEASURED_SERVERS = 8;
 
 type CallOn<T> = (link: Link, maxLagMs?: number) => Promise<T>;
 
 export interface Routing {
-  /** Goes where this client has the fewest forks. Other calls stay with one server. */
+  /** Whether the call opens a fork. */
   forFork?: boolean;
   /** Tries only this server, and once. */
   server?: number;
@@ -33,6 +35,9 @@ export interface Routing {
 }
 
 export class Cluster {
+  /** What the caller has said. Without that, a client that may commit is taken for a builder. */
+  saidItBuilds: boolean | undefined;
+  #mayCommit = false;
   #links: Link[] = [];
   readonly #facts: ClusterFacts = {};
   /** When the list was last asked for, and how long it may be used at most. */
@@ -76,7 +81,8 @@ export class Cluster {
     return described;
   }
 
-  #takeList({ servers, offeredCores }: proto.Description): void {
+  #takeList({ servers, offeredCores, validatorServers, mayCommit }: proto.Description): void {
+    this.#mayCommit = mayCommit;
     const known = [...this.#links, ...this.#retired];
     const same = (a: proto.Server, b: proto.Server) => a.id === b.id && a.address === b.address;
     this.#links = servers
@@ -85,7 +91,10 @@ export class Cluster {
         (to) =>
           known.find((link) => same(link.server, to)) ?? new Link(to, this.settings, this.#facts),
       );
-    for (const link of this.#links) link.cores = offeredCores[link.server.id] ?? link.cores;
+    for (const link of this.#links) {
+      link.cores = offeredCores[link.server.id] ?? link.cores;
+      link.isForValidators = validatorServers.includes(link.server.id);
+    }
     const left = known.filter((link) => !this.#links.includes(link));
     this.#retired = left.filter((link) => link.forks > 0);
     for (const link of left) if (link.forks === 0) link.close();
@@ -165,19 +174,23 @@ export class Cluster {
 
   #ranked(links: Link[], { forFork, server }: Routing): Link[] {
     const allowed = links.filter((link) => server === undefined || link.server.id === server);
-    const isPreferred = (link: Link) => link.server.address === this.settings.prefer;
-    return allowed.sort(
-      (a, b) =>
-        Number(a.health.isShunned) - Number(b.health.isShunned) ||
-        Number(isPreferred(b)) - Number(isPreferred(a)) ||
-        Number(a.cores === 0) - Number(b.cores === 0) ||
-        (forFork ? a.forks - b.forks : 0) ||
-        a.rank - b.rank,
-    );
+    if (!forFork) return rank(allowed, 'call');
+    rank(allowed, (this.saidItBuilds ?? this.#mayCommit) ? 'build' : 'validate');
+    // In the background, so it is later forks that gain.
+    for (const { server, distance, cores } of allowed.slice(0, MEASURED_SERVERS)) {
+      const isDirect = !Object.hasOwn(this.settings.via, server.address);
+      if (allowed.length > 1 && cores > 0 && isDirect) distance.measure(server.address);
+    }
+    return allowed;
   }
 
-  chooseFavouriteAnew(): void {
+  /** `crowded` has asked for the next fork to go elsewhere. */
+  chooseFavouriteAnew(crowded: Link): void {
     for (const link of this.#links) link.drawAgain();
+    crowded.distance.noteCrowded();
+    if (performance.now() - this.#list.askedMs > SHORT_LIST_LIFE_MS) {
+      this.describe(0).catch(() => {});
+    }
   }
 
   close(): void {

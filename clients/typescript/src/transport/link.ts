@@ -6,6 +6,7 @@ import type * as proto from '../generated/forkwood.js';
 import type { Call } from './call.js';
 import { decode } from './codec.js';
 import { Connection } from './connection.js';
+import { Distance } from './distance.js';
 import { Unreachable } from './failure.js';
 import { Health } from './health.js';
 
@@ -21,6 +22,9 @@ export class Link {
   forks = 0;
   /** What the server offers to clients. One that nobody has heard from yet counts as small. */
   cores = 1;
+  /** The cluster gathers its validators on some servers, and this is one. */
+  isForValidators = false;
+  readonly distance = new Distance();
   readonly health = new Health();
   #draw = Math.random();
   #connection: Connection | undefined;

@@ -30,7 +30,7 @@ export function openSocket(address: string, { tls, via }: Settings): Socket {
   }
 }
 
-function hostAndPort(address: string): { host: string; port: number } {
+export function hostAndPort(address: string): { host: string; port: number } {
   const url = URL.canParse(`grpc://${address}`) ? new URL(`grpc://${address}`) : undefined;
   if (!url?.port) throw new ForkwoodError('invalid_argument', `"${address}" is not host:port`);
   return { host: url.hostname.replace(/^\[|\]$/g, ''), port: Number(url.port) };

@@ -1,9 +1,7 @@
 //! Freeing large things on a thread of their own.
 
-use super::bulk;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{LazyLock, mpsc};
-use std::time::Instant;
 
 /// Things waiting to be freed. No budget counts them any more.
 const MOST_WAITING: usize = 256;
@@ -11,7 +9,7 @@ const MOST_WAITING: usize = 256;
 const FEW_WAITING: usize = 32;
 
 static WAITING: AtomicUsize = AtomicUsize::new(0);
-pub(super) static BIN: LazyLock<mpsc::Sender<Pieces>> = LazyLock::new(|| {
+static BIN: LazyLock<mpsc::Sender<Pieces>> = LazyLock::new(|| {
     let (bin, garbage) = mpsc::channel();
     let thread = std::thread::Builder::new().name("discard".into());
     thread.spawn(|| garbage.into_iter().for_each(free)).expect("a thread can be started");
@@ -37,9 +35,9 @@ pub(crate) fn discard_in_pieces(pieces: Vec<impl Send + 'static>) {
 
 fn free(pieces: Pieces) {
     for () in pieces {
-        let now = Instant::now();
-        if WAITING.load(Relaxed) <= FEW_WAITING && bulk::is_short_work_coming(now) {
-            bulk::offer_core(now);
+        // The kernel would leave this thread its core for milliseconds, while a request waits.
+        if WAITING.load(Relaxed) <= FEW_WAITING {
+            std::thread::yield_now();
         }
     }
     WAITING.fetch_sub(1, Relaxed);

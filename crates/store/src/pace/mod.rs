@@ -1,7 +1,7 @@
-//! Sharing the cores: all work runs in slices, and bulk work gives way to the rest.
+//! Sharing the cores: all work runs in slices, and bulk work takes turns with the rest.
 //!
 //! A request starts on the runtime's thread that received it, and takes turns there with the other
-//! requests. If it turns out long, it moves with its parallel jobs to the threads of [`bulk`].
+//! requests. If it turns out long, it and its parallel jobs go through the fair queue of [`bulk`].
 
 mod bulk;
 mod discard;
@@ -48,9 +48,7 @@ fn since_epoch_ns(time: Instant) -> u64 {
 /// The cores that optional work may take just now: those that run no request, if the machine has
 /// that many idle.
 pub(crate) fn idle_cores() -> usize {
-    static POLLS: LazyLock<bool> = LazyLock::new(|| std::env::var("FORKWOOD_NO_LOADAVG").is_err());
-    let own = cores().saturating_sub(Work::running());
-    if *POLLS { own.min(machine::idle_cores()) } else { own }
+    cores().saturating_sub(Work::running()).min(machine::idle_cores())
 }
 
 /// Keeps long work within its slices.

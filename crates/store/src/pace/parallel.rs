@@ -3,7 +3,7 @@
 //! The request works through its jobs itself, and helpers take from the same list when they get a
 //! core. So it never waits for a helper to start, and on a full machine it counts as one.
 
-use super::bulk::{self, GIVEN_FOR_ONE_KEPT, Place, Role};
+use super::bulk::Role;
 use super::work::{Job, Work};
 use super::{Pace, cores, idle_cores};
 use futures::FutureExt;
@@ -12,43 +12,14 @@ use parking_lot::Mutex;
 use std::convert::Infallible;
 use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
-
-/// The rest of a longer time was spent waiting.
-const LONGEST_JOB: Duration = Duration::from_millis(4);
 
 type Results<T, E> = BoxFuture<'static, Result<Vec<T>, E>>;
 type List = Mutex<std::vec::IntoIter<BoxFuture<'static, ()>>>;
 
 /// Runs jobs of up to a few milliseconds each on every core that can be had. Outside a request they
 /// count as the commit path's. Results keep their order.
-///
-/// A job may be left without a core at any instruction, so it must take no lock that other forks
-/// often need.
 pub(crate) fn in_parallel<T, E>(jobs: Vec<impl Job<Result<T, E>>>) -> Results<T, E>
-where
-    T: Send + 'static,
-    E: Send + 'static,
-{
-    with_helpers(Role::Helper, jobs)
-}
-
-/// Runs a few pieces of one request side by side if there is room, and otherwise in place. They
-/// may take any lock. Waking a core costs about 50 µs, so each should take several times that.
-pub(crate) fn on_idle_cores<T, E>(pieces: Vec<impl Job<Result<T, E>>>) -> Results<T, E>
-where
-    T: Send + 'static,
-    E: Send + 'static,
-{
-    if idle_cores() > 0 || Work::current_or_own().is_awaited() {
-        with_helpers(Role::Request, pieces)
-    } else {
-        try_join_all(pieces).boxed()
-    }
-}
-
-fn with_helpers<T, E>(role: Role, jobs: Vec<impl Job<Result<T, E>>>) -> Results<T, E>
 where
     T: Send + 'static,
     E: Send + 'static,
@@ -60,51 +31,49 @@ where
     Box::pin(async move {
         tokio::select! {
             biased;
-            never = work_through(role, jobs) => match never {},
+            never = work_through(jobs) => match never {},
             results = try_join_all(results) => results,
         }
     })
 }
 
-async fn work_through(role: Role, jobs: Vec<BoxFuture<'static, ()>>) -> Infallible {
+/// Runs a few pieces of one request side by side if there is room, and otherwise in place.
+/// Waking a core costs about 50 µs, so each should take several times that.
+pub(crate) fn on_idle_cores<T, E>(pieces: Vec<impl Job<Result<T, E>>>) -> Results<T, E>
+where
+    T: Send + 'static,
+    E: Send + 'static,
+{
+    if idle_cores() > 0 || Work::current_or_own().is_awaited() {
+        in_parallel(pieces)
+    } else {
+        try_join_all(pieces).boxed()
+    }
+}
+
+async fn work_through(jobs: Vec<BoxFuture<'static, ()>>) -> Infallible {
     // More than the cores, since a job may wait for a disk or another server.
     let helpers = jobs.len().min(2 * cores()) - 1;
     let (work, list) = (Work::current_or_own(), Arc::new(Mutex::new(jobs.into_iter())));
     for _ in 0..helpers {
-        work.start(role, help(work.clone(), Arc::downgrade(&list)));
+        work.start(Role::Request, help(Arc::downgrade(&list)));
     }
     if !work.is_bulk() {
         // Tokio keeps the newest task for this thread, where no idle one could take it.
         tokio::spawn(async {});
     }
-    do_own_part(work, list).await
+    help(Arc::downgrade(&list)).await;
+    std::future::pending().await
 }
 
 /// The list goes when its request fails or is dropped.
-async fn help(work: Arc<Work>, list: Weak<List>) {
-    let (mut pace, next) = (Pace::new(), move || list.upgrade()?.lock().next());
-    while bulk::place_of_helpers(&work) != Place::Nowhere
-        && let Some(job) = next()
-    {
+async fn help(list: Weak<List>) {
+    let mut pace = Pace::new();
+    let next = move || list.upgrade()?.lock().next();
+    while let Some(job) = next() {
         job.await;
         pace.breathe().await;
     }
-}
-
-/// Beside helpers on spare threads it mostly rests, as it would keep a core from looking free.
-async fn do_own_part(work: Arc<Work>, list: Arc<List>) -> Infallible {
-    let (mut pace, next) = (Pace::new(), || list.lock().next());
-    while let Some(job) = next() {
-        let started = Instant::now();
-        job.await;
-        match bulk::place_of_helpers(&work) {
-            Place::Spare => {
-                bulk::rest(started.elapsed().min(LONGEST_JOB) * GIVEN_FOR_ONE_KEPT).await
-            }
-            _ => pace.breathe().await,
-        }
-    }
-    std::future::pending().await
 }
 
 /// Parts a job from its result, or its panic.

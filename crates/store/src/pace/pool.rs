@@ -3,23 +3,28 @@
 use super::cores;
 use async_task::Runnable;
 use parking_lot::{Condvar, Mutex};
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::Sleep;
 
+thread_local! {
+    static IS_IN_POOL: Cell<bool> = const { Cell::new(false) };
+}
+
 pub(super) struct Pool {
     queue: Mutex<Queue<Runnable>>,
     queued: Condvar,
-    /// For the jobs' timers and blocking calls. A new thread inherits the priority of the one that
-    /// starts it, so this pool's blocking threads must serve nobody else.
+    /// For the jobs' timers and blocking calls.
     runtime: Runtime,
 }
 
 impl Pool {
-    /// Each thread calls `prepare` first. The threads last as long as the process.
-    pub fn start(name: &str, prepare: fn()) -> &'static Self {
+    /// The threads last as long as the process.
+    pub fn start() -> &'static Self {
+        let name = "bulk";
         let started = "a thread can be started";
         let mut runtime = Builder::new_multi_thread();
         let runtime = runtime.worker_threads(1).thread_name(name).enable_time().build();
@@ -27,11 +32,7 @@ impl Pool {
         let pool = &*Box::leak(Box::new(Self { queue, queued, runtime: runtime.expect(started) }));
         for _ in 0..cores() {
             let thread = std::thread::Builder::new().name(name.into());
-            let serve = move || {
-                prepare();
-                pool.serve();
-            };
-            thread.spawn(serve).expect(started);
+            thread.spawn(|| pool.serve()).expect(started);
         }
         pool
     }
@@ -47,7 +48,12 @@ impl Pool {
         tokio::time::sleep(span)
     }
 
+    pub fn serves_this_thread() -> bool {
+        IS_IN_POOL.get()
+    }
+
     fn serve(&self) {
+        IS_IN_POOL.set(true);
         let _runtime = self.runtime.enter();
         loop {
             let mut queue = self.queue.lock();

@@ -160,17 +160,12 @@ impl Work {
     ) -> T {
         let in_place = poll_fn(|cx| {
             SHORT_SLICES.fetch_add(1, Relaxed);
-            let (polled, ended) = self.slice(|| Pin::new(&mut job).poll(cx));
+            let (polled, _) = self.slice(|| Pin::new(&mut job).poll(cx));
             SHORT_SLICES.fetch_sub(1, Relaxed);
             match polled {
                 Poll::Pending if !self.is_bulk() => Poll::Pending,
                 Poll::Pending => Poll::Ready(None),
-                Poll::Ready(done) => {
-                    if !self.is_bulk() {
-                        bulk::note_short_work(ended);
-                    }
-                    Poll::Ready(Some(done))
-                }
+                Poll::Ready(done) => Poll::Ready(Some(done)),
             }
         });
         match in_place.await {

@@ -1,0 +1,34 @@
+// The order in which a client tries the servers.
+
+import { asNearAs } from './distance.js';
+import type { Link } from './link.js';
+
+/** A validator that holds its last forks keeps its server, and a fleet in one process spreads. */
+const FORKS_KEPT_TOGETHER = 4;
+
+/**
+ * A validator's fork goes where validators gather, and a builder's to the other servers. Other
+ * calls stay with one server.
+ */
+export type Purpose = 'validate' | 'build' | 'call';
+
+/** Sorts the links in place. */
+export function rank(links: Link[], purpose: Purpose): Link[] {
+  const tier = (link: Link): number =>
+    8 * Number(link.health.isShunned) +
+    4 * Number(link.server.address !== link.settings.prefer) +
+    2 * Number(link.cores === 0) +
+    Number(purpose === (link.isForValidators ? 'build' : 'validate'));
+  const bestTier = Math.min(...links.map(tier));
+  const distanceMs = (link: Link): number => link.distance.ms ?? Number.POSITIVE_INFINITY;
+  const best = links.filter((link) => tier(link) === bestTier);
+  const nearMs = asNearAs(Math.min(...best.map(distanceMs)));
+  const isFar = (link: Link): number => Number(distanceMs(link) > nearMs);
+  const forks = (link: Link): number =>
+    ({ validate: Math.floor(link.forks / FORKS_KEPT_TOGETHER), build: link.forks, call: 0 })[
+      purpose
+    ];
+  return links.sort(
+    (a, b) => tier(a) - tier(b) || isFar(a) - isFar(b) || forks(a) - forks(b) || a.rank - b.rank,
+  );
+}
