@@ -2,6 +2,7 @@
 
 mod allocator;
 mod arguments;
+mod aztec_socket;
 mod commands;
 mod leaves;
 mod logging;

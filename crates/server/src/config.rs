@@ -63,6 +63,9 @@ pub struct ServerConfig {
     /// Has the program's allocator give its free memory back to the system.
     #[serde(skip)]
     pub release_memory: Option<fn()>,
+    /// The program's version with its commit, for the status.
+    #[serde(skip)]
+    pub build: Option<&'static str>,
 }
 
 /// All sizes follow from `memory_bytes`. The other keys override a part of that.
@@ -125,6 +128,7 @@ impl ServerConfig {
             disk: Disk::default(),
             busy_span: None,
             release_memory: None,
+            build: None,
         }
     }
 

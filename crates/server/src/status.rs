@@ -83,7 +83,7 @@ impl Node {
             uptime_s: self.started.elapsed().as_secs_f64(),
             monitor: self.monitor_address.to_string(),
             hash_kernel: format!("{:?}", forkwood_trees::HashKernel::in_use()),
-            version: env!("CARGO_PKG_VERSION").into(),
+            version: self.config.build.unwrap_or(env!("CARGO_PKG_VERSION")).into(),
             ..ServerStatus::default()
         };
         if let Ok(store) = self.replica.store() {

@@ -10,16 +10,6 @@ fn hash<const K: usize>(inputs: [Field; K]) -> Field {
     Field::from_bytes(forkwood_hash::hash(&inputs.map(Field::to_bytes))).unwrap()
 }
 
-fn root(spec: &TreeSpec) -> Field {
-    let hasher = TreeHasher::new(spec);
-    let mut row = hasher.leaves(&spec.prefilled_leaves());
-    for level in 0..spec.height {
-        row.resize(row.len().next_multiple_of(2).max(2), hasher.zero(level));
-        row = hasher.nodes_above(level, row.as_chunks().0);
-    }
-    row[0]
-}
-
 #[test]
 fn the_sponge_gives_the_known_hashes() {
     let hashes = [
@@ -54,7 +44,8 @@ fn both_profiles_start_at_the_known_roots() {
         "0x2f0cca73c45257423590c1f1f28d691f0a15466b16febe82b931527d58c082bb",
     ];
     for (name, known) in [("aztec", aztec), ("ledgerline", ledgerline)] {
-        let roots: Vec<_> = Genesis::profile(name).unwrap().trees.iter().map(root).collect();
+        let roots: Vec<_> =
+            Genesis::profile(name).unwrap().trees.iter().map(TreeSpec::prefilled_root).collect();
         assert_eq!(roots, known.map(field), "{name}");
     }
 }
@@ -63,7 +54,7 @@ fn both_profiles_start_at_the_known_roots() {
 fn the_aztec_5_profile_starts_at_the_archive_root_of_that_version() {
     let archive = Genesis::profile("aztec-5").unwrap().trees.swap_remove(TreeId::ARCHIVE.at());
     let known = "0x177a4955b31ecaafad999753938a44e526b54c5ba5d536688227f85f15cfbdf5";
-    assert_eq!(root(&archive), field(known));
+    assert_eq!(archive.prefilled_root(), field(known));
 }
 
 #[test]
@@ -75,7 +66,7 @@ fn the_first_archive_leaf_is_the_hash_of_an_empty_header() {
         let trees = [TreeId::MESSAGES, TreeId::NOTES, TreeId::NULLIFIERS, TreeId::PUBLIC_DATA];
         for (tree, fields) in trees.into_iter().zip(header[3..].chunks_mut(2)) {
             let spec = genesis.tree(tree).unwrap();
-            fields.copy_from_slice(&[root(spec), Field::from(spec.prefill)]);
+            fields.copy_from_slice(&[spec.prefilled_root(), Field::from(spec.prefill)]);
         }
         assert_eq!(genesis.tree(TreeId::ARCHIVE).unwrap().leaves[0].key, hash(header), "{name}");
     }

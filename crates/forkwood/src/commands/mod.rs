@@ -89,6 +89,9 @@ pub enum Command {
     Export(export::Args),
     /// Make a store from leaves in CSV files
     Import(export::ImportArgs),
+    /// Serve the socket through which Aztec's node and VM reach their world state
+    #[command(subcommand)]
+    Msgpack(crate::aztec_socket::Command),
     /// Print a shell's completion script
     Completions(completions::Args),
 }
@@ -124,6 +127,7 @@ impl Command {
             Self::Restore(args) => args.run().await,
             Self::Export(args) => args.run().await,
             Self::Import(args) => args.run().await,
+            Self::Msgpack(command) => command.run().await,
             Self::Completions(args) => args.run(),
         }
     }

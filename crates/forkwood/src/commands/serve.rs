@@ -29,6 +29,7 @@ impl Args {
         let mut config = ServerConfig::load(&self.config)?;
         config.release_memory = Some(allocator::release_free_memory);
         config.followed_file = Some(self.config.clone());
+        config.build = Some(env!("FORKWOOD_VERSION"));
         abort_on_panic();
         let signalled = signals::stop_request()?;
         let _pid_file = config.pid_file.as_deref().map(PidFile::claim).transpose()?;

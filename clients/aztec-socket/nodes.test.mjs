@@ -1,0 +1,169 @@
+// What the socket does beyond Aztec's own server: shared clusters, lost ones, and bad input.
+import assert from 'node:assert/strict';
+import { once } from 'node:events';
+import fs from 'node:fs';
+import net from 'node:net';
+import { describe, test } from 'node:test';
+import { at, build, field, LATEST, on } from './drivers.mjs';
+import { Bed, FORKWOOD, forkwood, REAL, SHAPE } from './servers.mjs';
+import { frame, pack } from './wire.mjs';
+
+const stateOf = async ({ call }) =>
+  (await call('GetTreeInfo', { treeId: 4, revision: at(LATEST) })).root;
+
+/** Builds blocks on Aztec's own server. The branch makes their content differ. */
+async function extend(real, first, last, branch) {
+  const blocks = [];
+  for (let blockNumber = first; blockNumber <= last; blockNumber++) {
+    const own = field(1000 * branch + blockNumber);
+    const content = {
+      paddedNoteHashes: [own],
+      paddedL1ToL2Messages: [],
+      paddedNullifiers: [{ nullifier: own }],
+      publicDataWrites: [{ slot: field(5), value: own }],
+    };
+    blocks.push(await build(real.call, { ...content, blockNumber, blockHeaderHash: own }));
+    await real.call('SyncBlock', blocks.at(-1));
+  }
+  return blocks;
+}
+
+describe('nodes', { concurrency: 4 }, () => {
+  test('those that lag, reorg, start late and restart share one chain, which is rewound once', async (context) => {
+    const bed = Bed.for(context);
+    const cluster = await bed.cluster('--history-blocks', 8);
+    const real = await bed.start(REAL, 'real');
+    const common = await extend(real, 1, 30, 1);
+    const old = await extend(real, 31, 32, 1);
+    await real.call('UnwindBlocks', { toBlockNumber: 30 });
+    const replacement = await extend(real, 31, 33, 2);
+    const sync = async ({ call }, blocks) => {
+      for (const block of blocks) await call('SyncBlock', block);
+    };
+    const node = (name, config = cluster) => bed.start(FORKWOOD, name, { cluster: config });
+    await bed.on('issue', 'client', 'plain', '--role', 'committer');
+
+    const [first, restarted] = [
+      await node('first'),
+      await node('restarted', `${bed.dir}/c/clients/plain/client.toml`),
+    ];
+    await sync(restarted, common.slice(0, 3));
+    await restarted.stop();
+    await sync(first, common);
+    const [lagging, stale] = [
+      await node('restarted', `${bed.dir}/c/clients/plain/client.toml`),
+      await node('stale'),
+    ];
+    const { forkId } = await stale.call('CreateFork', { latest: true, blockNumber: 0 });
+    const pruned = await stale.call('GetSiblingPath', {
+      treeId: 0,
+      revision: on(forkId),
+      leafIndex: 5,
+    });
+    assert.deepEqual(
+      pruned,
+      await real.call('GetSiblingPath', { treeId: 0, revision: at(0), leafIndex: 5 }),
+    );
+    await Promise.all([sync(lagging, common.slice(3)), sync(stale, common)]);
+
+    await Promise.all([sync(first, old), sync(lagging, old)]);
+    for (const { call } of [first, lagging]) await call('UnwindBlocks', { toBlockNumber: 30 });
+    await assert.rejects(sync(lagging, replacement), /admin/);
+    await sync(first, replacement);
+    await sync(stale, old);
+    await stale.call('UnwindBlocks', { toBlockNumber: 30 });
+    for (const behind of [lagging, stale]) await sync(behind, replacement);
+
+    for (const each of [first, lagging, stale])
+      assert.deepEqual(await stateOf(each), await stateOf(real));
+    const tip = JSON.parse(await forkwood('tip', '--json', '--cluster', cluster));
+    assert.deepEqual([tip.block ?? tip.number, tip.height], [35, 33]);
+  });
+
+  test('a block with a wrong state or archive root is refused, and changes nothing', async (context) => {
+    const bed = Bed.for(context);
+    const [real, ours] = [await bed.start(REAL, 'real'), await bed.start(FORKWOOD, 'ours')];
+    const before = await stateOf(real);
+    const [block] = await extend(real, 1, 1, 1);
+    const roots = { expectedPreviousArchiveRoot: before, expectedArchiveRoot: await stateOf(real) };
+    const faults = [
+      { paddedNoteHashes: [] },
+      { blockStateRef: [] },
+      { blockNumber: 2 },
+      { expectedArchiveRoot: before },
+      { expectedPreviousArchiveRoot: field(1) },
+      { newField: 1 },
+    ];
+    for (const fault of faults)
+      await assert.rejects(
+        ours.call('SyncBlock', { ...block, ...roots, ...fault }),
+        (error) => !/socket closed/.test(error.message),
+      );
+    await ours.call('SyncBlock', { ...block, ...roots });
+  });
+
+  test('with the cluster gone, the only error on a fork is that it is not found', async (context) => {
+    const bed = Bed.for(context);
+    const { call } = await bed.start(FORKWOOD, 'ours', {
+      cluster: await bed.cluster('--voters', 1),
+    });
+    const { forkId } = await call('CreateFork', { latest: true, blockNumber: 0 });
+    bed.signal(1, 'SIGKILL');
+    const revisions = [on(forkId), { ...on(forkId), includeUncommitted: false }];
+    const lost = { message: 'Fork not found' };
+    await Promise.all(
+      revisions.map((revision) =>
+        assert.rejects(call('FindLowLeaf', { treeId: 0, revision, key: field(9) }), lost),
+      ),
+    );
+    await bed.on('cluster', 'up');
+    await assert.rejects(call('GetTreeInfo', { treeId: 0, revision: on(forkId) }), lost);
+  });
+
+  test('a cut, oversized or malformed frame closes that connection only', async (context) => {
+    const server = await Bed.for(context).start(FORKWOOD, 'ours');
+    assert.equal(fs.statSync(server.path).mode & 0o777, 0o600);
+    const status = pack([['WsdbGetStatus', {}]]);
+    const frames = [
+      frame(status).subarray(0, -1),
+      Buffer.from([1, 0, 0, 0x10]),
+      frame(),
+      frame(status, Buffer.alloc(1)),
+      frame(Buffer.alloc(9000, 0x91)),
+    ];
+    for (const [number, bytes] of frames.entries()) {
+      const socket = net
+        .connect(server.path)
+        .on('error', () => {})
+        .resume();
+      socket[number === 0 ? 'end' : 'write'](bytes);
+      await once(socket, 'close');
+      assert.equal(socket.bytesRead, 0);
+      await server.call('GetStatus');
+    }
+    await server.stop();
+    assert.equal(server.log().match(/closed a connection/g).length, frames.length);
+  });
+
+  test('a wrong start says why', async (context) => {
+    const bed = Bed.for(context);
+    const run = (input, ...more) =>
+      forkwood(
+        'msgpack',
+        'run',
+        '--input',
+        `${bed.dir}/${input}`,
+        '--data-dir',
+        bed.dir,
+        ...SHAPE,
+        ...more,
+      );
+    await assert.rejects(run('w.shm'), /shared memory/);
+    await assert.rejects(run('w.sock', '--new-flag', 1), /--new-flag/);
+    await assert.rejects(
+      run('w.sock', '--genesis-timestamp', 5, '--cluster', await bed.cluster('--voters', 1)),
+      /another genesis.*genesis.toml/,
+    );
+    assert.match(fs.readFileSync(`${bed.dir}/genesis.toml`, 'utf8'), /aztec-6/);
+  });
+});

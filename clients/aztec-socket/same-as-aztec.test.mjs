@@ -1,0 +1,133 @@
+// No reply differs from that of Aztec's own server: under its real VM, and under random requests.
+import assert from 'node:assert/strict';
+import { spawn } from 'node:child_process';
+import fs from 'node:fs';
+import { describe, test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { at, field, on, random, recordings, replay } from './drivers.mjs';
+import { Bed, FORKWOOD, forkwood } from './servers.mjs';
+import { unpack } from './wire.mjs';
+
+const drivers = [
+  ...Object.entries(recordings).map(([name, recording]) => [name, replay(recording)]),
+  ...Array.from({ length: 10 }, (_, seed) => [`seed ${seed + 1}`, random(seed + 1)]),
+];
+
+describe('replies', { concurrency: 4 }, () => {
+  for (const [number, [name, drive]] of drivers.entries()) {
+    for (const isEmbedded of [true, false]) {
+      const ids = number % 2 === Number(isEmbedded);
+      test(`${name}, ${isEmbedded ? 'embedded' : 'on a cluster'}, ${ids ? 'with' : 'without'} ids`, async (context) => {
+        const bed = Bed.for(context);
+        await bed.compare(drive, {
+          ids,
+          cluster: isEmbedded ? undefined : await bed.cluster('--voters', 1),
+        });
+      });
+    }
+  }
+
+  const faults = {
+    killed: async (bed, server) => {
+      await bed.on('cluster', 'up');
+      bed.signal(server, 'SIGKILL');
+    },
+    'frozen for 3 s': (bed, server) => {
+      bed.signal(server, 'SIGSTOP');
+      bed.thawed = sleep(3000).then(() => bed.signal(server, 'SIGCONT'));
+    },
+    'made the leader': (bed, server) =>
+      forkwood('admin', 'hand-over', server, '--cluster', `${bed.dir}/c/client.toml`),
+  };
+  for (const [fault, strike] of Object.entries(faults)) {
+    for (const [name, drive] of [drivers[0], drivers.at(-1)]) {
+      test(`${name}, while each server in turn is ${fault}`, async (context) => {
+        const bed = Bed.for(context);
+        const before = async (requests) => {
+          const server = [100, 250, 400].indexOf(requests) + 1;
+          if (server === 0) return;
+          await bed.thawed;
+          await strike(bed, server);
+        };
+        await bed.compare(drive, { before, cluster: await bed.cluster() });
+        await bed.thawed;
+      });
+    }
+  }
+
+  test('random requests, while another client has taken all forks and leases run out', async (context) => {
+    const bed = Bed.for(context);
+    const cluster = await bed.cluster('--voters', 1);
+    await bed.on('cluster', 'down');
+    const config = `${bed.dir}/c/node-1/server.toml`;
+    const limits = '[limits]\nforks = 32\nlease_ms = 4000\n';
+    fs.writeFileSync(config, fs.readFileSync(config, 'utf8').replace('[limits]\n', limits));
+    await bed.on('cluster', 'up');
+    const before = async (requests) => {
+      if (requests !== 100) return;
+      const hog = spawn(FORKWOOD, ['run', '--cluster', cluster]);
+      for (let name = 0; name < 40; name++) hog.stdin.write(`{"op": "fork", "name": "${name}"}\n`);
+      for await (const answers of hog.stdout) if (answers.includes('overloaded')) break;
+      hog.kill('SIGKILL');
+    };
+    await bed.compare(random(11), { before, cluster });
+  });
+
+  test('a planted stale root makes the comparison fail', async (context) => {
+    let first;
+    const tamper = (reply) => {
+      const [kind, { treeId }] = unpack(reply);
+      if (kind !== 'WsdbGetTreeInfoResponse' || treeId !== 1) return reply;
+      first ??= reply;
+      return first;
+    };
+    await assert.rejects(Bed.for(context).compare(drivers[0][1], { tamper }), /WsdbGetTreeInfo/);
+  });
+
+  test('a key that was found is forgotten when its write is reverted', (context) =>
+    Bed.for(context).compare(async ({ call }) => {
+      const { forkId } = await call('CreateFork', { latest: true, blockNumber: 0 });
+      const find = () => call('FindLowLeaf', { treeId: 0, revision: on(forkId), key: field(500) });
+      for (const keys of [[500], [400, 500]]) {
+        await call('CreateCheckpoint', { forkId });
+        await call('SequentialInsertNullifier', {
+          forkId,
+          leaves: keys.map((key) => ({ nullifier: field(key) })),
+        });
+        await Promise.all([find(), find()]);
+        await call('RevertCheckpoint', { forkId });
+        await find();
+      }
+    }));
+
+  test('a genesis with prefilled slots and a timestamp', async (context) => {
+    const slots = [1000, 2000].map((slot) => [slot, 7].map((n) => field(n).toString('hex')));
+    const more = [
+      '--prefilled-public-data',
+      JSON.stringify(slots),
+      '--genesis-timestamp',
+      '1700000000',
+    ];
+    const drive = async ({ call }) => {
+      for (const treeId of [0, 1, 2, 3, 4]) await call('GetTreeInfo', { treeId, revision: at(0) });
+      await call('GetPublicDataLeafPreimage', { revision: at(0), leafIndex: 126 });
+    };
+    await Bed.for(context).compare(drive, { more });
+  });
+});
+
+test('a transfer takes at most 12 round trips', async (context) => {
+  const bed = Bed.for(context);
+  const server = await bed.start(FORKWOOD, 'ours', {
+    env: { FORKWOOD_LOG: 'forkwood::aztec_socket=debug' },
+  });
+  const { ran } = await replay(recordings.builder)(server, bed.dir);
+  await server.call('DeleteFork', { forkId: 1 }).catch(() => {});
+  await server.stop();
+  const roundTrips = [...server.log().matchAll(/round_trips\D+?(\d+)/g)].reduce(
+    (sum, [, n]) => sum + Number(n),
+    0,
+  );
+  context.diagnostic(`${roundTrips} round trips for ${ran} transactions`);
+  assert.ok(roundTrips > 0 && roundTrips <= 12 * ran, `${roundTrips} for ${ran}`);
+});

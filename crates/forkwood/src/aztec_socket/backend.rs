@@ -1,0 +1,210 @@
+//! Where the state is, under Aztec's ids, and how long a failure that may pass is retried.
+
+use super::{genesis::TREES, requests::Tree};
+use crate::{arguments::connect, target::Target};
+use anyhow::{Context, bail};
+use forkwood_client::ReplayableFork;
+use forkwood_store::{Options, Store};
+use forkwood_trees::{
+    Answer, BlockNumber, Code, Error, Genesis, Header, Height, Op, Read, Result, TreeId, TreeSpec,
+    TreeState,
+};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::{sync::OnceCell, time::sleep};
+
+/// Aztec keeps 64 checkpoints behind its finalized block.
+const HISTORY_BLOCKS: u64 = 2048;
+/// Outlasts a pause, an election and a restart.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+pub struct Backend {
+    pub target: Target,
+    ids: [TreeId; 5],
+    /// Aztec reads and forks block 0 for good, so a store of just that block stands in once it is pruned.
+    block_0: OnceCell<Target>,
+    block_0_dir: PathBuf,
+}
+
+pub enum Fork {
+    Embedded(Store, Box<forkwood_store::Fork>),
+    Cluster(Box<ReplayableFork>),
+}
+
+impl Backend {
+    pub async fn open(
+        cluster: Option<&Path>,
+        dir: &Path,
+        genesis: &Genesis,
+    ) -> anyhow::Result<Self> {
+        std::fs::create_dir_all(dir).with_context(|| dir.display().to_string())?;
+        let target = match cluster {
+            Some(config) => Target::Cluster(connect(config).await?),
+            None => embedded(&dir.join("store"), genesis)?,
+        };
+        let has = target.genesis();
+        if has.seed.is_some()
+            || has.trees.len() != TREES.len()
+            || !genesis.trees.iter().all(|tree| has.trees.contains(tree))
+        {
+            let file = dir.join("genesis.toml");
+            std::fs::write(&file, genesis.to_toml())?;
+            bail!(
+                "the state has another genesis than this node. Found a cluster on {}",
+                file.display()
+            );
+        }
+        if let Target::Cluster(client) = &target {
+            let kept = client.status().await.into_iter().find_map(|(_, status)| status.ok());
+            if let Some(blocks) =
+                kept.map(|status| status.history_blocks).filter(|n| *n < HISTORY_BLOCKS)
+            {
+                tracing::warn!(
+                    "the cluster keeps {blocks} blocks: run `forkwood admin history {HISTORY_BLOCKS}`"
+                );
+            }
+        }
+        let ids = TREES.map(|name| has.tree_named(name).expect("the trees were compared"));
+        Ok(Self { target, ids, block_0: OnceCell::new(), block_0_dir: dir.join("block-0") })
+    }
+
+    pub fn id(&self, tree: Tree) -> TreeId {
+        self.ids[tree as usize]
+    }
+
+    pub fn spec(&self, tree: Tree) -> &TreeSpec {
+        &self.target.genesis().trees[self.id(tree).at()]
+    }
+
+    /// From the genesis's order into that of Aztec's ids.
+    pub fn states(&self, trees: &[TreeState]) -> [TreeState; 5] {
+        self.ids.map(|id| trees[id.at()])
+    }
+
+    pub async fn header(&self, block: BlockNumber) -> Result<Header> {
+        match &self.target {
+            Target::Embedded { store, .. } => store.header(block).map(Arc::unwrap_or_clone),
+            Target::Cluster(client) => retrying(|| client.header(block)).await,
+        }
+    }
+
+    pub async fn canonical_at(&self, height: u64) -> Result<Option<Header>> {
+        match &self.target {
+            Target::Embedded { store, .. } => {
+                Ok(store.canonical_at(Height(height))?.map(Arc::unwrap_or_clone))
+            }
+            Target::Cluster(client) => match client.canonical_at(Height(height)).await {
+                Err(error) if error.code == Code::BlockNotFound => Ok(None),
+                header => header.map(Some),
+            },
+        }
+    }
+
+    pub async fn read(&self, block: BlockNumber, reads: Vec<Read>) -> Result<Vec<Answer>> {
+        let read =
+            async |target: &Target| target.read(block, reads.clone()).await.into_iter().collect();
+        match retrying(|| read(&self.target)).await {
+            Err(error) if is_pruned_block_0(&error, block) => read(self.block_0().await?).await,
+            answers => answers,
+        }
+    }
+
+    pub async fn fork(&self, block: BlockNumber) -> Result<Fork> {
+        match retrying(|| Fork::open(&self.target, block)).await {
+            Err(error) if is_pruned_block_0(&error, block) => {
+                Fork::open(self.block_0().await?, block).await
+            }
+            fork => fork,
+        }
+    }
+
+    async fn block_0(&self) -> Result<&Target> {
+        self.block_0
+            .get_or_try_init(async || embedded(&self.block_0_dir, self.target.genesis()))
+            .await
+    }
+}
+
+impl Fork {
+    async fn open(target: &Target, block: BlockNumber) -> Result<Self> {
+        Ok(match target {
+            Target::Embedded { store, .. } => {
+                Self::Embedded(store.clone(), Box::new(store.fork(Some(block))?))
+            }
+            Target::Cluster(client) => {
+                let fork = ReplayableFork::open(client, Some(block)).await?;
+                Self::Cluster(Box::new(fork.rebuilding_when_lost()))
+            }
+        })
+    }
+
+    /// Gives each op's answer or its refusal. The outer error is the fork's end. No change may
+    /// follow a read in `ops`, so that whatever follows a failure can run again.
+    pub async fn run(&mut self, ops: Vec<Op>) -> Result<Vec<Result<Answer>>> {
+        let (started, mut answers) = (Instant::now(), Vec::with_capacity(ops.len()));
+        loop {
+            let rest = &ops[answers.len()..];
+            let results = match self {
+                Self::Embedded(_, fork) => fork.run(rest).await,
+                Self::Cluster(fork) => fork.submit(rest.to_vec()).await,
+            };
+            let mut failure = None;
+            answers.extend(results.into_iter().map_while(|result| match result {
+                Err(error) if !error.code.is_about_content() => {
+                    failure = Some(error);
+                    None
+                }
+                result => Some(result),
+            }));
+            let Some(failure) = failure else { return Ok(answers) };
+            match self {
+                Self::Cluster(fork) if started.elapsed() < RETRY_TIMEOUT => {
+                    sleep(RETRY_PAUSE).await;
+                    // If this fails, so does the next try.
+                    let _ = fork.rebuild().await;
+                }
+                _ => return Err(Code::ForkNotFound.because(failure.message)),
+            }
+        }
+    }
+
+    pub async fn commit(&mut self, metadata: Vec<u8>) -> Result<Header> {
+        match self {
+            Self::Embedded(store, fork) => {
+                store.commit(fork, metadata).await.map(Arc::unwrap_or_clone)
+            }
+            Self::Cluster(fork) => fork.commit(metadata).await,
+        }
+    }
+}
+
+/// Repeats `call` while it fails in a way that may pass.
+pub async fn retrying<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) -> Result<T> {
+    use Code::{OutcomeUnknown, Overloaded, StaleBase, Unavailable};
+    let started = Instant::now();
+    loop {
+        match call().await {
+            Err(Error { code: Unavailable | Overloaded | OutcomeUnknown | StaleBase, .. })
+                if started.elapsed() < RETRY_TIMEOUT =>
+            {
+                sleep(RETRY_PAUSE).await
+            }
+            result => return result,
+        }
+    }
+}
+
+fn is_pruned_block_0(error: &Error, block: BlockNumber) -> bool {
+    error.code == Code::BlockPruned && block == BlockNumber(0)
+}
+
+fn embedded(dir: &Path, genesis: &Genesis) -> Result<Target> {
+    if !Store::exists(dir) {
+        Store::create(dir, genesis, HISTORY_BLOCKS, &Options::default(), &|_| ())?;
+    }
+    Target::embedded(dir)
+}

@@ -1,0 +1,269 @@
+//! One node's own chain: its blocks, and how far it has finalized and forgotten them.
+//!
+//! The cluster's chain may be ahead of it or on another branch. The node's roots and archive leaves
+//! come from headers, so it can start and catch up when its tip has left the window.
+
+mod status;
+mod sync;
+
+use super::{
+    backend::{Backend, retrying},
+    requests::{NEWEST, Tree, invalid},
+};
+use anyhow::{Context, ensure};
+use forkwood_disk::Disk;
+use forkwood_trees::{BlockNumber, Code, Field, Header, LeafIndex, Result, TreeState};
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::HashMap,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+const MARKS_FILE: &str = "forkwood-node.json";
+const HEADERS_IN_FLIGHT: usize = 64;
+
+/// A block that the node has synced.
+#[derive(Clone, Copy)]
+pub struct Synced {
+    /// Aztec's number of it.
+    pub height: u64,
+    pub number: BlockNumber,
+    hash: Field,
+    /// In the order of Aztec's ids.
+    pub trees: [TreeState; 5],
+}
+
+pub struct Chain {
+    backend: Arc<Backend>,
+    marks_file: PathBuf,
+    own: RwLock<Own>,
+}
+
+#[derive(Default)]
+struct Own {
+    /// By height.
+    blocks: Vec<Synced>,
+    /// The first height of each hash.
+    heights: HashMap<Field, u64>,
+    finalized: u64,
+    oldest: u64,
+}
+
+/// All that is saved. The blocks follow from the tip.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Marks {
+    tip: BlockNumber,
+    tip_hash: Field,
+    finalized: u64,
+    oldest: u64,
+}
+
+impl Own {
+    fn tip(&self) -> Synced {
+        *self.blocks.last().expect("the genesis is never unwound")
+    }
+
+    fn push(&mut self, block: Synced) {
+        assert_eq!(block.height, self.blocks.len() as u64);
+        self.heights.entry(block.hash).or_insert(block.height);
+        self.blocks.push(block);
+    }
+
+    /// `top` and its ancestors, unless the node has unwound it since.
+    fn up_to(&self, top: &Synced) -> Result<&[Synced]> {
+        let blocks = self.blocks.get(..=top.height as usize);
+        let blocks = blocks.filter(|blocks| blocks[top.height as usize].hash == top.hash);
+        blocks
+            .ok_or_else(|| Code::BlockNotFound.because(format!("Block {} was unwound", top.height)))
+    }
+}
+
+impl Chain {
+    pub async fn open(backend: Arc<Backend>, dir: &Path) -> anyhow::Result<Self> {
+        let marks_file = dir.join(MARKS_FILE);
+        let mut chain = Self { backend, marks_file, own: RwLock::default() };
+        let file = chain.marks_file.display().to_string();
+        chain.own = RwLock::new(chain.load().await.context(file)?);
+        Ok(chain)
+    }
+
+    async fn load(&self) -> anyhow::Result<Own> {
+        let marks: Option<Marks> = match std::fs::read(&self.marks_file) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
+            read => Some(serde_json::from_slice(&read?)?),
+        };
+        let tip = marks.as_ref().map_or(BlockNumber(0), |marks| marks.tip);
+        let (mut headers, mut wanted, mut blocks) =
+            (self.headers_down(tip, BlockNumber(0)), tip, Vec::new());
+        while let Some(header) = headers.try_next().await? {
+            if header.number == wanted {
+                wanted = header.parent;
+                blocks.push(self.synced(&header)?);
+            }
+        }
+        let mut own = Own::default();
+        blocks.into_iter().rev().for_each(|block| own.push(block));
+        if let Some(Marks { tip_hash, finalized, oldest, .. }) = marks {
+            ensure!(own.tip().hash == tip_hash, "it is of another chain: delete it to sync anew");
+            (own.finalized, own.oldest) = (finalized, oldest);
+        }
+        Ok(own)
+    }
+
+    /// The headers of all blocks with these numbers, dropped ones too.
+    fn headers_down(
+        &self,
+        from: BlockNumber,
+        to: BlockNumber,
+    ) -> stream::BoxStream<'_, Result<Header>> {
+        let numbers = stream::iter((to.0..=from.0).rev());
+        numbers
+            .map(|number| self.backend.header(BlockNumber(number)))
+            .buffered(HEADERS_IN_FLIGHT)
+            .boxed()
+    }
+
+    fn synced(&self, header: &Header) -> Result<Synced> {
+        let hash = match header.metadata[..].try_into() {
+            _ if header.height.0 == 0 => self.backend.spec(Tree::Archive).leaves[0].key,
+            Ok(bytes) => Field::from_bytes(bytes)?,
+            Err(_) => {
+                return Err(invalid(format!("block {} is not one of Aztec's", header.number)));
+            }
+        };
+        let trees = self.backend.states(&header.trees);
+        Ok(Synced { height: header.height.0, number: header.number, hash, trees })
+    }
+
+    fn save(&self) -> Result<()> {
+        let own = self.own.read();
+        let (tip, finalized, oldest) = (own.tip(), own.finalized, own.oldest);
+        drop(own);
+        let marks = Marks { tip: tip.number, tip_hash: tip.hash, finalized, oldest };
+        let json = serde_json::to_vec(&marks).expect("it has only plain fields");
+        Ok(tokio::task::block_in_place(|| Disk::default().write_atomic(&self.marks_file, &json))?)
+    }
+
+    pub fn block(&self, height: u64) -> Result<Synced> {
+        let own = self.own.read();
+        let height = if height == NEWEST { own.tip().height } else { height };
+        let block = own.blocks.get(height as usize).filter(|_| height == 0 || height >= own.oldest);
+        block.copied().ok_or_else(|| {
+            invalid(format!("Unable to read block {height}, failed to get block data"))
+        })
+    }
+
+    /// Whether a fork of this block may live on.
+    pub fn keeps(&self, block: &Synced) -> bool {
+        self.block(block.height).is_ok_and(|own| own.hash == block.hash)
+    }
+
+    pub fn hash_at(&self, top: &Synced, height: u64) -> Result<Option<Field>> {
+        Ok(self.own.read().up_to(top)?.get(height as usize).map(|block| block.hash))
+    }
+
+    pub fn find_hashes(
+        &self,
+        top: &Synced,
+        hashes: &[Field],
+        from: LeafIndex,
+    ) -> Result<Vec<Option<LeafIndex>>> {
+        let own = self.own.read();
+        let blocks = own.up_to(top)?;
+        let find = |hash: &Field| {
+            let first = from.0.max(*own.heights.get(hash)?) as usize;
+            blocks
+                .get(first..)?
+                .iter()
+                .find(|block| block.hash == *hash)
+                .map(|block| LeafIndex(block.height))
+        };
+        Ok(hashes.iter().map(find).collect())
+    }
+
+    pub fn blocks_that_added(
+        &self,
+        top: &Synced,
+        tree: Tree,
+        indices: &[u64],
+    ) -> Result<Vec<Option<u64>>> {
+        let own = self.own.read();
+        let blocks = own.up_to(top)?;
+        let adder = |index: &u64| {
+            let height = blocks.partition_point(|block| block.trees[tree as usize].size <= *index);
+            blocks.get(height).map(|block| block.height)
+        };
+        Ok(indices.iter().map(adder).collect())
+    }
+
+    /// Like Aztec, it goes as far as it may before it refuses. The cluster's chain stays.
+    pub fn unwind(&self, to: u64) -> Result<()> {
+        let mut own = self.own.write();
+        let (tip, finalized) = (own.tip().height, own.finalized);
+        if to >= tip {
+            return Err(invalid(format!(
+                "Unable to unwind blocks to block number {to}, current pending block {tip}"
+            )));
+        }
+        let kept = to.max(finalized);
+        own.blocks.truncate(kept as usize + 1);
+        own.heights.retain(|_, height| *height <= kept);
+        drop(own);
+        self.save()?;
+        if to < finalized {
+            Err(invalid(format!("Unable to unwind block: {finalized}, it is finalized")))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub async fn finalize(&self, height: u64) -> Result<()> {
+        if height <= self.own.read().finalized {
+            return Ok(());
+        }
+        let block = self.block(height)?;
+        let finalize = || async {
+            match self.shared_twin_of(&block).await? {
+                Some(twin) => self.backend.target.finalize(twin).await,
+                None => Err(invalid(format!(
+                    "Unable to finalize block {height}: the cluster has dropped it"
+                ))),
+            }
+        };
+        match retrying(finalize).await {
+            // It is left to a node that has the role.
+            Err(error) if error.code != Code::PermissionDenied => return Err(error),
+            _ => self.own.write().finalized = block.height,
+        }
+        self.save()
+    }
+
+    /// Like Aztec, it goes as far as it may before it refuses. The cluster prunes by its window.
+    pub fn remove_history(&self, to: u64) -> Result<()> {
+        let mut own = self.own.write();
+        let (oldest, finalized) = (own.oldest, own.finalized);
+        if to <= oldest {
+            return Err(invalid(format!(
+                "Unable to remove historical blocks to block number {to}, blocks not found. Current oldest block: {oldest}"
+            )));
+        }
+        own.oldest = to.min(finalized.max(oldest));
+        drop(own);
+        self.save()?;
+        if to > finalized {
+            Err(invalid(format!("Unable to remove historical block: {to}, it is not finalized")))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The cluster's canonical block with the same content. The archive's root covers all ancestors.
+    async fn shared_twin_of(&self, block: &Synced) -> Result<Option<BlockNumber>> {
+        let shared = self.backend.canonical_at(block.height).await?;
+        Ok(shared.filter(|it| self.backend.states(&it.trees) == block.trees).map(|it| it.number))
+    }
+}

@@ -1,0 +1,46 @@
+//! One connection: its frames, and the order of their replies.
+
+use super::{bridge::Bridge, replies, requests};
+use bytes::Bytes;
+use futures::{FutureExt, SinkExt, StreamExt, TryStreamExt, future::ready, stream};
+use std::io;
+use tokio::net::UnixStream;
+use tokio_util::codec::LengthDelimitedCodec;
+
+const MAX_FRAME_BYTES: usize = 256 << 20;
+const REQUESTS_IN_FLIGHT: usize = 1024;
+const ID_BYTES: usize = 8;
+
+pub async fn serve(bridge: Bridge, socket: UnixStream) {
+    if let Err(error) = converse(bridge, socket).await {
+        tracing::warn!("closed a connection: {error}");
+    }
+}
+
+async fn converse(bridge: Bridge, socket: UnixStream) -> io::Result<()> {
+    let mut framing = LengthDelimitedCodec::builder();
+    let framed = framing.little_endian().max_frame_length(MAX_FRAME_BYTES).new_framed(socket);
+    let (mut out, mut frames) = framed.split::<Bytes>();
+    let Some(first) = frames.try_next().await? else { return Ok(()) };
+    // Later versions of Aztec put an id before each request, and take the replies in any order.
+    let is_bare = matches!(first[..], [0x91, 0x92, _, b'W', b's', b'd', b'b', ..])
+        || matches!(first[..], [0x91, 0x92, 0xd9, _, b'W', b's', b'd', b'b', ..]);
+    let id_bytes = if is_bare { 0 } else { ID_BYTES };
+
+    let replies = stream::once(ready(Ok(first))).chain(frames).and_then(|frame| {
+        let (id, request) = frame.split_at(id_bytes.min(frame.len()));
+        let mut reply = id.to_vec();
+        ready(requests::decode(request).map_err(io::Error::other).map(|(name, request)| {
+            // The request takes its place in its fork's order here, and not when it is awaited.
+            bridge.submit(request).map(move |fields| {
+                replies::encode(&name, fields, &mut reply);
+                Ok(reply.into())
+            })
+        }))
+    });
+    let mut replies = match is_bare {
+        true => replies.try_buffered(REQUESTS_IN_FLIGHT).boxed(),
+        false => replies.try_buffer_unordered(REQUESTS_IN_FLIGHT).boxed(),
+    };
+    out.send_all(&mut replies).await
+}

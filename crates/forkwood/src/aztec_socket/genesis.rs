@@ -1,0 +1,102 @@
+//! The genesis that Aztec's command line implies.
+
+use anyhow::{Context, Result};
+use forkwood_trees::{Field, Genesis, Item, TreeId, TreeSpec};
+use std::collections::BTreeMap;
+
+/// The trees' names, in the order of Aztec's ids.
+pub const TREES: [&str; 5] = ["nullifiers", "notes", "public_data", "messages", "archive"];
+
+/// The fields of a block header, and where its hash has the trees and the timestamp.
+const HEADER_FIELDS: usize = 23;
+const HEADER_TREES_AT: usize = 3;
+const HEADER_TIMESTAMP_AT: usize = 16;
+
+type ByTree = BTreeMap<usize, u64>;
+
+#[derive(clap::Args)]
+#[group(id = "aztec_genesis")]
+pub struct Args {
+    /// By Aztec's tree id, such as {0:42,1:42}
+    #[arg(long, value_parser = by_tree)]
+    tree_heights: ByTree,
+    /// The sizes of the indexed trees at genesis, likewise
+    #[arg(long, value_parser = by_tree)]
+    tree_prefill: ByTree,
+    /// The separator of a block header's hash
+    #[arg(long)]
+    initial_header_generator_point: u64,
+    #[arg(long, default_value_t = 0)]
+    genesis_timestamp: u64,
+    /// JSON: pairs of a slot and its value, in hex
+    #[arg(long, default_value = "[]")]
+    prefilled_public_data: String,
+    /// JSON: keys in hex
+    #[arg(long, default_value = "[]")]
+    prefilled_nullifiers: String,
+}
+
+impl Args {
+    pub fn derive(&self) -> Result<Genesis> {
+        let mut genesis = Genesis::profile("aztec-5")?;
+        genesis.name = "aztec-6".into();
+        for (id, name) in TREES.into_iter().enumerate() {
+            let tree = genesis.tree_named(name)?;
+            let spec = &mut genesis.trees[tree.at()];
+            let height = self.tree_heights.get(&id);
+            let height = height.with_context(|| format!("--tree-heights lacks tree {id}"))?;
+            spec.height = (*height).try_into().context("--tree-heights")?;
+            if spec.kind.is_indexed() {
+                let prefill = self.tree_prefill.get(&id);
+                spec.prefill =
+                    *prefill.with_context(|| format!("--tree-prefill lacks tree {id}"))?;
+            }
+        }
+        genesis.trees[TreeId::NULLIFIERS.at()].leaves =
+            self.nullifiers().context("--prefilled-nullifiers")?;
+        genesis.trees[TreeId::PUBLIC_DATA.at()].leaves =
+            self.slots().context("--prefilled-public-data")?;
+        genesis.validate()?;
+        genesis.trees[TreeId::ARCHIVE.at()].leaves = vec![self.header_hash(&genesis.trees).into()];
+        Ok(genesis)
+    }
+
+    fn nullifiers(&self) -> Result<Vec<Item>> {
+        let keys: Vec<String> = serde_json::from_str(&self.prefilled_nullifiers)?;
+        keys.iter().map(|key| Ok(field(key)?.into())).collect()
+    }
+
+    fn slots(&self) -> Result<Vec<Item>> {
+        let pairs: Vec<(String, String)> = serde_json::from_str(&self.prefilled_public_data)?;
+        pairs
+            .iter()
+            .map(|(key, value)| Ok(Item { key: field(key)?, value: field(value)? }))
+            .collect()
+    }
+
+    fn header_hash(&self, trees: &[TreeSpec]) -> Field {
+        let mut header = [Field::ZERO; HEADER_FIELDS];
+        header[0] = self.initial_header_generator_point.into();
+        header[HEADER_TIMESTAMP_AT] = self.genesis_timestamp.into();
+        let in_header = [TreeId::MESSAGES, TreeId::NOTES, TreeId::NULLIFIERS, TreeId::PUBLIC_DATA];
+        for (tree, fields) in in_header.into_iter().zip(header[HEADER_TREES_AT..].chunks_mut(2)) {
+            let spec = &trees[tree.at()];
+            fields.copy_from_slice(&[spec.prefilled_root(), spec.prefill.into()]);
+        }
+        Field::from_trusted_bytes(forkwood_hash::hash(&header.map(Field::to_bytes)))
+    }
+}
+
+fn field(hex: &str) -> Result<Field> {
+    Ok(format!("0x{}", hex.trim_start_matches("0x")).parse()?)
+}
+
+fn by_tree(text: &str) -> Result<ByTree> {
+    let form = "must be like {0:42,1:42}";
+    let pairs = text.strip_prefix('{').and_then(|text| text.strip_suffix('}')).context(form)?;
+    let pair = |pair: &str| {
+        let (tree, number) = pair.split_once(':').context(form)?;
+        Ok((tree.trim().parse()?, number.trim().parse()?))
+    };
+    pairs.split(',').map(pair).collect()
+}

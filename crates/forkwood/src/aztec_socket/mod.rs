@@ -1,0 +1,106 @@
+//! `forkwood msgpack run`: the socket through which Aztec's node and C++ VM reach their world state.
+//!
+//! Aztec blames a transaction for any error that it gets while running one. So a failure that may
+//! pass is retried, and one that does not ends the fork, which aborts the whole block.
+
+mod backend;
+mod bridge;
+mod chain;
+mod connection;
+mod fork;
+mod genesis;
+mod reads;
+mod replies;
+mod requests;
+
+use anyhow::{Context, Result, ensure};
+use backend::Backend;
+use bridge::Bridge;
+use rustix::{fs::Mode, process};
+use std::{
+    os::unix::fs::FileTypeExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+use tokio::net::UnixListener;
+
+const PARENT_CHECK_PERIOD: Duration = Duration::from_millis(500);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Serve the socket, with the options that Aztec's node passes
+    Run(Args),
+}
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The Unix socket to listen on
+    #[arg(long, value_name = "PATH.sock")]
+    input: PathBuf,
+    /// Holds this node's place on the chain, and without a cluster the state itself
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// The client config of a cluster that holds the state
+    #[arg(long, env = "FORKWOOD_CLUSTER", value_name = "CLIENT.TOML")]
+    cluster: Option<PathBuf>,
+    #[command(flatten)]
+    genesis: genesis::Args,
+    #[command(flatten)]
+    _ignored: Ignored,
+}
+
+/// The sizes of what only Aztec's own server has.
+#[derive(clap::Args)]
+struct Ignored {
+    #[arg(long, hide = true)]
+    threads: Option<String>,
+    #[arg(long, hide = true)]
+    map_sizes: Option<String>,
+    #[arg(long, hide = true)]
+    request_ring_size: Option<String>,
+    #[arg(long, hide = true)]
+    response_ring_size: Option<String>,
+}
+
+impl Command {
+    pub async fn run(self) -> Result<()> {
+        let Self::Run(args) = self;
+        let (parent, stop) = (process::getppid(), crate::signals::stop_request()?);
+        let genesis = args.genesis.derive()?;
+        // First, since Aztec waits only briefly for the socket. Its connections queue meanwhile.
+        let listener = listen(&args.input)?;
+        let serve = async {
+            let backend = Backend::open(args.cluster.as_deref(), &args.data_dir, &genesis).await?;
+            let bridge = Bridge::start(backend, &args.data_dir).await?;
+            loop {
+                tokio::spawn(connection::serve(bridge.clone(), listener.accept().await?.0));
+            }
+        };
+        let orphaned = async {
+            while process::getppid() == parent {
+                tokio::time::sleep(PARENT_CHECK_PERIOD).await;
+            }
+        };
+        let result = tokio::select! {
+            failed = serve => failed,
+            () = stop => Ok(()),
+            () = orphaned => Ok(()),
+        };
+        // Aztec may have deleted the directory already.
+        let _ = std::fs::remove_file(&args.input);
+        result
+    }
+}
+
+fn listen(path: &Path) -> Result<UnixListener> {
+    let is_shared_memory = path.extension().is_some_and(|ending| ending == "shm");
+    ensure!(!is_shared_memory, "shared memory is not served: leave WSDB_TRANSPORT unset");
+    if path.symlink_metadata().is_ok_and(|file| file.file_type().is_socket()) {
+        std::fs::remove_file(path)?;
+    }
+    // The socket is the owner's alone from its first moment.
+    let earlier = process::umask(Mode::from_raw_mode(0o177));
+    let listener = UnixListener::bind(path);
+    process::umask(earlier);
+    listener.with_context(|| format!("cannot listen on {}", path.display()))
+}
