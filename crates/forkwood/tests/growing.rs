@@ -3,6 +3,8 @@
 mod support;
 
 use serde_json::{Value, json};
+use std::io::{BufRead, BufReader};
+use std::process::Child;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use support::{CLUSTER, Shell, eventually, free_addresses};
 
@@ -108,4 +110,47 @@ fn a_write_protected_backup_is_restored_onto_holders_that_each_get_their_share()
     eventually("the parts are served", || parts_held(&shell, new) == [4, 4, 4]);
     shell.script(new, &block_lines(10));
     assert_true_to_a_whole_base(&shell, new, 10);
+}
+
+#[test]
+fn on_real_hosts_the_command_says_what_to_start_and_a_whole_base_outlasts_an_early_restart() {
+    let shell = Shell::new();
+    let [voter, holder] = free_addresses();
+    shell.ok(&format!("init --dir real --voters {voter} --leaves 60000"));
+    shell.ok("found --config real/node-1/server.toml --history-blocks 4");
+    let real = "--cluster real/client.toml";
+    let serves = || shell.output(&format!("tip {real}"), b"").status.success();
+    let mut server = shell.serve("real/node-1");
+    eventually("it serves", serves);
+    shell.script(real, &(1..=6).flat_map(block_lines).collect::<Vec<_>>());
+    let start_growing =
+        || shell.command(&format!("grow --dir real --holders {holder}")).spawn().unwrap();
+    let await_words = |grow: &mut Child, words: &str| {
+        let mut lines = BufReader::new(grow.stdout.as_mut().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap().contains(words)), "it never said {words:?}");
+    };
+    let mut interrupted = start_growing();
+    await_words(&mut interrupted, "forkwood serve");
+    interrupted.kill().unwrap();
+    interrupted.wait().unwrap();
+
+    // The holder has not been started, so the voter must not give up the only copy.
+    assert!(server.wait().unwrap().success());
+    let whole = shell.read("real/node-1/server.toml");
+    let spread = "[spread]\nparts = 4\ncopies = 1\ncopy = 1\nfrom_whole_base = true";
+    shell.write("real/node-1/server.toml", format!("{whole}\n{spread}"));
+    shell.fails("serve --config real/node-1/server.toml", &["keeps its whole base"]);
+    shell.write("real/node-1/server.toml", whole);
+    let mut server = shell.serve("real/node-1");
+    eventually("it serves again", serves);
+
+    let mut new_holder = shell.serve("real/node-2");
+    let mut grow = start_growing();
+    await_words(&mut grow, "and restart it");
+    assert!(server.wait().unwrap().success());
+    let mut server = shell.serve("real/node-1");
+    assert!(grow.wait().unwrap().success());
+    assert_eq!(parts_held(&shell, real), [0, 4]);
+    assert_true_to_a_whole_base(&shell, real, 6);
+    assert!(server.wait().unwrap().success() && new_holder.wait().unwrap().success());
 }

@@ -31,7 +31,6 @@ pub(crate) struct Forest {
     pub proofs_failed: AtomicU64,
     /// The memory that forks hold.
     pub fork_bytes: Arc<AtomicU64>,
-    hashers: Vec<TreeHasher>,
     window_keys: Vec<WindowKeys>,
     shortcuts: Vec<Shortcuts>,
 }
@@ -91,7 +90,6 @@ impl Forest {
             shared_batches: SharedBatches::new(options.hash_cache_bytes / 8),
             proofs_failed: AtomicU64::new(0),
             fork_bytes: Arc::default(),
-            hashers: genesis.trees.iter().map(TreeHasher::new).collect(),
             window_keys: genesis.iter().map(|(tree, _)| WindowKeys::new(tree)).collect(),
             genesis,
             options,
@@ -119,7 +117,7 @@ impl Forest {
 
     #[inline]
     pub fn hasher(&self, tree: TreeId) -> &TreeHasher {
-        &self.hashers[tree.at()]
+        &self.base.hashers[tree.at()]
     }
 
     #[inline]
@@ -133,7 +131,7 @@ impl Forest {
     }
 
     pub fn trees(&self) -> impl Iterator<Item = TreeId> + use<> {
-        (0..self.hashers.len() as u8).map(TreeId)
+        (0..self.base.hashers.len() as u8).map(TreeId)
     }
 
     pub fn change_shelf(&self, change: impl Fn(&mut Shelf)) {

@@ -16,8 +16,9 @@ use forkwood_trees::{Code, Result, TreeId};
 
 /// An index keeps its merged-away files while it is being read, so it is read this much faster.
 const KEYS_HASTE: u64 = 4;
-/// What hashing a leaf is paced as. At the default rate the audit takes one stripe a second.
-const AUDIT_BYTES_PER_LEAF: u64 = 2048;
+/// What hashing a leaf is paced as. At the default rate the audit takes a stripe every
+/// two seconds, which is about 1% of a core.
+const AUDIT_BYTES_PER_LEAF: u64 = 4096;
 
 /// Told the bytes just read. It may sleep, and its error ends the pass.
 type Pace<'a> = &'a mut dyn FnMut(u64) -> Result<()>;

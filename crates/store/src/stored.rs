@@ -27,7 +27,7 @@ pub(crate) struct Stored<'a> {
     pub base: &'a Base,
     shelf: &'a Shelf,
     pub layout: &'a Layout,
-    pub hasher: TreeHasher,
+    pub hasher: &'a TreeHasher,
     pub block: BlockNumber,
     pub state: TreeState,
     root: Place,
@@ -43,13 +43,12 @@ impl<'a> StoredState<'a> {
     /// `block` must be one that it [can read](StoredState::can_read).
     pub fn stored(self, layout: &'a Layout, block: BlockNumber) -> Result<Stored<'a>> {
         let (tree, layer) = (layout.tree, self.shelf.holder(Place { block, ordinal: 0 })?);
-        let spec = self.chain.read().genesis()?.tree(tree)?.clone();
         let root = layer.map_or(Ok(Place::BASE), |layer| layer.root(tree));
         Ok(Stored {
             base: self.base,
             shelf: self.shelf,
             layout,
-            hasher: TreeHasher::new(&spec),
+            hasher: &self.base.hashers[tree.at()],
             block,
             state: self.header(block)?.trees[tree.at()],
             root: root.inspect_err(|_| self.base.damage.lock().layers = true)?,

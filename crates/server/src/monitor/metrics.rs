@@ -36,6 +36,8 @@ const COUNTED: &[(&str, MetricType, &str, &str)] = &[
     ("proofs_failed", Counter, "proofs_failed", "Times that records here missed their root"),
     ("folded_bytes", Counter, "folded_bytes", "Bytes written to the base"),
     ("scrubs", Counter, "scrubs", "Finished passes of the scrub over the disk"),
+    ("audits", Counter, "audits", "Finished passes of hashing the base against the roots"),
+    ("fetched_part_bytes", Counter, "fetched_part_bytes", "Bytes received for parts of the base"),
     ("repairs", Counter, "repairs", "Repairs of damaged data from a peer"),
     ("peer_bytes_sent", Counter, "peer_sent_bytes", "Payload sent to other servers"),
     ("copied_bytes", Counter, "copied_bytes", "Payload received for copies of the state"),

@@ -37,7 +37,7 @@ use arc_swap::ArcSwap;
 use damage::Damage;
 use fetched::Fetched;
 use forkwood_disk::Disk;
-use forkwood_trees::{BlockNumber, Code, Error, Genesis, Result, TreeId, TreeState};
+use forkwood_trees::{BlockNumber, Code, Error, Genesis, Result, TreeHasher, TreeId, TreeState};
 use holding::Joining;
 use index::Indexes;
 use layout::Layout;
@@ -53,6 +53,8 @@ pub struct Base {
     genesis: Genesis,
     /// By tree.
     pub(crate) layouts: Arc<[Layout]>,
+    /// By tree.
+    pub(crate) hashers: Vec<TreeHasher>,
     /// Its manifest speaks for the whole base: no part is folded less, or read if started further.
     top: Arc<Part>,
     /// By id, those that can be read here, the top included.
@@ -101,6 +103,7 @@ impl Base {
             dir: dir.into(),
             genesis: genesis.clone(),
             layouts: genesis.iter().map(layout).collect(),
+            hashers: genesis.trees.iter().map(TreeHasher::new).collect(),
             top,
             parts: ArcSwap::from_pointee(slots),
             indexes: genesis.iter().map(|_| Default::default()).collect(),

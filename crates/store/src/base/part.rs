@@ -47,8 +47,10 @@ impl Part {
                 let layout = Layout { tree, kind: spec.kind, parts: manifest.parts };
                 let path = column_path(dir, tree, column);
                 // Every record of a missing file fails its checksum, and is repaired.
-                let file =
-                    if path.try_exists()? { disk.open(&path)? } else { create(disk, dir, &path)? };
+                let file = match path.try_exists()? || disk.is_read_only() {
+                    true => open_file(disk, &path)?,
+                    false => create(disk, dir, &path)?,
+                };
                 files.push(ColumnFile::new(
                     file,
                     FileLayout { layout, part: id, column },

@@ -2,7 +2,9 @@
 
 use super::Piece;
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Code, Field, Leaf, LeafIndex, Result, TreeKind, TreeState};
+use forkwood_trees::{
+    BlockNumber, Code, Field, Leaf, LeafIndex, MAX_TREE_SIZE, Result, TreeKind, TreeState,
+};
 use serde::{Deserialize, Serialize};
 
 const UNREADABLE: u8 = 0;
@@ -70,6 +72,10 @@ impl Content {
 
     pub fn unpack(piece: Piece, kind: TreeKind, packed: Packed) -> Result<Self> {
         let Packed { block, state, row: bytes, path } = packed;
+        let malformed = || Code::InvalidArgument.because(format!("a malformed copy of {piece}"));
+        if state.size > MAX_TREE_SIZE {
+            return Err(malformed());
+        }
         let mut rest = &bytes[..];
         let places = piece.row(state.size);
         let row: Option<Vec<_>> =
@@ -77,7 +83,7 @@ impl Content {
         let fits = rest.is_empty() && path.len() == piece.siblings(state.size).count();
         match row.filter(|row| fits && !row.is_empty()) {
             Some(row) => Ok(Self { piece, block, state, row, path }),
-            None => Err(Code::InvalidArgument.because(format!("a malformed copy of {piece}"))),
+            None => Err(malformed()),
         }
     }
 }

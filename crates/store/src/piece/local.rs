@@ -107,7 +107,7 @@ impl Stored<'_> {
 
     /// Whether the piece and the records that follow from it give this block's root.
     pub fn is_sound(&self, piece: Piece) -> bool {
-        let proved = self.content(piece).prove(&self.hasher);
+        let proved = self.content(piece).prove(self.hasher);
         proved.is_some_and(|proved| self.faults(&proved).is_ok_and(|faults| faults.is_empty()))
     }
 }

@@ -20,7 +20,7 @@ impl Repair<'_> {
         if own.row.is_empty() {
             return Ok(());
         }
-        if let Some(proved) = own.prove(&stored.hasher) {
+        if let Some(proved) = own.prove(stored.hasher) {
             return self.overwrite(layout, &proved);
         }
         let is_held = state.base.part(piece.part(layout.parts)).is_ok();
@@ -49,7 +49,7 @@ impl Repair<'_> {
             return Err(still_damaged(piece, "there is no peer").into());
         };
         let is_usable = |proved: &Proved| state.can_read(proved.block) && state.agrees_with(proved);
-        let fetched = donors.fetch((piece, stored.block), &stored.hasher, Some(own), &is_usable);
+        let fetched = donors.fetch((piece, stored.block), stored.hasher, Some(own), &is_usable);
         fetched.map_err(|unfetched| match unfetched {
             Unfetched::TooNew(error) => {
                 Unrepaired::PeersMovedOn(still_damaged(piece, &error.message))

@@ -34,7 +34,7 @@ impl Stopped {
             layout::stripes(size).into_par_iter().map(check).collect::<Result<_>>()?;
         if let Some(roots) = stripes.iter().map(|stripe| stripe.root).collect() {
             let mut matched = Ok(());
-            subtree::hash_top(&stored.hasher, size, roots, |at, hash| {
+            subtree::hash_top(stored.hasher, size, roots, |at, hash| {
                 matched = matched.clone().and_then(|()| stored.expect(at, hash));
             });
             matched?;
@@ -70,7 +70,7 @@ impl Stopped {
         leaves.truncate((indices.end - indices.start) as usize);
         let hashes = stored.hash_leaves(&leaves, &stored_hashes)?;
         let mut matched = Ok(());
-        let root = subtree::hash_stripe_above(&stored.hasher, size, stripe, hashes, |at, hash| {
+        let root = subtree::hash_stripe_above(stored.hasher, size, stripe, hashes, |at, hash| {
             matched = matched.clone().and_then(|()| stored.expect(at, hash));
         });
         matched?;

@@ -94,3 +94,14 @@ async fn a_broken_list_is_found_though_every_hash_holds() {
     Store::create_with(dir.path(), &genesis, 3, &options, load).unwrap();
     assert!(verify(dir.path()).unwrap_err().message.contains("linked in key order"));
 }
+
+#[tokio::test]
+async fn a_missing_file_is_reported_and_not_made_again() {
+    let (dir, options) = (tempdir().unwrap(), options(Disk::default()));
+    Store::create(dir.path(), &Default::default(), 3, &options, &|_| ()).unwrap();
+    let lost = dir.path().join("base/part-1/1.leaves");
+    fs::remove_file(&lost).unwrap();
+    let error = verify(dir.path()).unwrap_err();
+    assert!(error.code == Code::Corrupt && error.message.contains("1.leaves"), "{error}");
+    assert!(!lost.exists());
+}

@@ -226,6 +226,8 @@ impl Growth {
         {
             anyhow::bail!("server {id} has stopped; see {}", cluster.log_path(id).display());
         }
+        // Otherwise the client hears of a new holder only after half a minute.
+        let _keeps_the_old_list = self.client.refresh_servers().await;
         let all = self.client.status().await.into_iter();
         Ok(all.filter_map(|(server, status)| Some((server.id, status.ok()?))).collect())
     }
