@@ -6,6 +6,7 @@ use super::work::{Job, Share, Work};
 use futures::FutureExt;
 use futures::future::Shared;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// A job on the bulk threads. It is cancelled when the last clone is dropped.
 #[derive(Clone)]
@@ -19,6 +20,11 @@ impl<T: Clone + Send + 'static> Background<T> {
     pub fn start(share: Option<Share>, job: impl Job<T>) -> Self {
         let work = Work::new(share, true);
         Self { outcome: bulk::spawn(work.clone(), Role::Request, job).shared(), work }
+    }
+
+    /// Gives the job, to its end, the priority of work that others wait for.
+    pub fn hurry(&self) {
+        self.work.followers.fetch_add(1, Relaxed);
     }
 
     /// Meanwhile the job has the priority of work that others wait for.

@@ -11,11 +11,13 @@ mod origin;
 mod payload;
 mod receive;
 
+use crate::adopt::Draft;
 use crate::drafts::Drafting;
 use crate::forest::Forest;
 use crate::pace::{self, Background, Share};
 use crate::peers::{Link, PeerId};
 use crate::trail::Cursor;
+use crate::view::View;
 use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Result, TreeState};
 use parking_lot::Mutex;
@@ -47,6 +49,8 @@ pub(crate) struct Publications {
     link: OnceLock<(PeerId, Link)>,
     /// This server's and the others', oldest first.
     live: Mutex<Vec<Arc<Publication>>>,
+    /// The base of the last one that was hurried.
+    hurried: Mutex<Option<BlockNumber>>,
     /// How many publications of other servers have been proved and run here.
     pub runs: AtomicU64,
 }
@@ -101,6 +105,23 @@ impl Forest {
 impl Publications {
     pub fn connect(&self, me: PeerId, link: &Link) {
         self.link.get_or_init(|| (me, link.clone()));
+    }
+
+    /// Starts the proving and running of a publication whose base `view` is at.
+    ///
+    /// Validators and the commit will need the first one on each tip, so it does not give way to
+    /// requests. Any others do, or a publisher could take every server's cores from their clients.
+    fn start(
+        &self,
+        view: &View,
+        share: Share,
+        job: impl Future<Output = Result<Arc<Draft>>> + Send + 'static,
+    ) -> Background<Result<Arc<Draft>>> {
+        let (job, base) = (Background::start(Some(share), job), view.block.header.number);
+        if view.next_number_if_tip().is_some() && self.hurried.lock().replace(base) != Some(base) {
+            job.hurry();
+        }
+        job
     }
 
     pub fn sweep(&self) {

@@ -68,7 +68,7 @@ impl View {
         let mut copy = self.clone();
         copy.cursors.clone_from(&ends);
         let states = trees.clone();
-        let job = Background::start(Some(share), async move {
+        let job = forest.publications.start(self, share, async move {
             let draft = copy.prove_published(&states, payloads).await?;
             copy.stage(&draft, &states).await;
             Ok(Arc::new(draft))

@@ -31,8 +31,8 @@ impl Forest {
         publication.drafting.get_or_init(|| {
             let Announcement { base, trees, .. } = publication.announcement.clone();
             let (payloads, ends) = (publication.payloads.clone(), publication.ends.clone());
-            let run = run(view, trees.clone(), payloads, ends);
-            let job = Background::start(Some(publication.share.clone()), run);
+            let run = run(view.clone(), trees.clone(), payloads, ends);
+            let job = self.publications.start(&view, publication.share.clone(), run);
             Arc::downgrade(&self.drafts.add(Drafting { base, trees, job }))
         });
         Ok(())
