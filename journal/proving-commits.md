@@ -20,7 +20,7 @@ proof does.
 | Copy every leaf and sibling into the trail as it is read | On paper: 15 MB more for each of 30 builders, of which 29 lose | No |
 | Read them again, and hash both the old and the new root from that | On paper: 0.73 million hashes for a default block | No: the fork has the new hashes already |
 | Have a second server check the layer against its own parent | A round trip and a proof on the commit's path, and nothing for an embedded store | No |
-| **Read them again, hash the old root, and compare with what the trail used** | 0.44 million hashes, and 8 bytes a node | Kept |
+| **Read them again, hash the old root, and compare with what the trail used** | On paper: 0.44 million hashes, and 8 bytes a node | Kept |
 
 The comparison needs no copies. A `Link` change and the `Add` after it spell out the low leaf as it was taken to be, and an `Update`
 all of it but the value, which is overwritten and so does not matter. Each overlay node has a 64-bit fingerprint of the siblings
@@ -29,6 +29,9 @@ the proof has their old values too, and one fingerprint for the whole run is eno
 choose their errors.
 
 The proof hashes whole groups from their leaves' contents, and the layer is built from those same leaves.
+
+**Wrong guess:** that this would take 0.3 s of CPU, like a block's own roots. Hashing every neighbour from its contents adds half as many
+hashes again, and with the reading and the layer a default block took 0.56 to 1.06 s on a busy machine where building it took 1.0 s.
 
 ## Other servers
 

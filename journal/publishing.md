@@ -33,6 +33,28 @@ The origin does not wait for its own proof before it sends, since each receiver 
 id and names its base, so it can later name a proposal. A publisher has at most two publications on any server, and one share of each
 server's CPU.
 
+With the whole machine busy, a publication that gave way to requests had once not finished after a second, and its commit took 629 ms
+where the others took 33 to 63. So the first one on each tip has the priority of work that others wait for. Later ones take turns with
+requests, or one publisher could take every server's cores. Four runs of the load generator with and without that, on a shared machine, were
+too noisy to tell them apart.
+
+The multiproof is sent to servers with a whole base too, which could read it from their own. On paper that would cut a default block from
+about 17 MB to 1.7 MB for each server, for about the same CPU, and would cost a cold base 24,000 reads. It was not built.
+
+## Staging the layer
+
+A commit was local work on a 26 MB layer: its body, its links and its file. All three depend only on the fork, the tip and the next number, so
+each server now does them when it has proved a publication, under a name that a start deletes. The commit renames the file and adds the keys to
+the window's index. If another block has taken the number, the file is dropped and the layer written as before.
+
+| One embedded store, 16 million leaves, a default block, on a busy machine (`11d187a`) | Commit, with its own syncs | Its CPU |
+|---|---|---|
+| Not published: the proof, then the layer | 296 to 488 ms | 0.66 to 1.04 s |
+| Published | 61 to 158 ms | 50 to 140 ms |
+| **Published and staged** | 26 to 41 ms | 10 to 20 ms |
+
+On three servers of that machine, with 6 builders and 100 validators, the commit's median was 22 ms, and no server pulled or hashed a block again.
+
 ## Waiting for another fork
 
 Forks that made the same write took turns, so with a holder paused six of them failed after 6, 12, 18 s and so on. Giving the waiters

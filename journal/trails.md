@@ -116,3 +116,38 @@ whoever returns first hashes all that has gathered. The next commit removes it.
 | 80 validators: CPU each | 36 to 38 ms | 44 to 47 ms |
 
 A yield at each of 25 levels costs more than the 3 to 6 µs that a filled batch saves.
+
+The trees of one request can share a vector with no yield, since one task polls them all (`trail/lanes.rs`). They go up a level at a time, the
+empty levels above the top included. One transaction's write and roots, embedded, 16 million leaves, four runs each on a busy machine (`11d187a`):
+
+| | CPU |
+|---|---|
+| A tree at a time | 875 to 1,082 µs |
+| **Shared lanes** | 560 to 648 µs |
+
+62% of what is left is the kernel's 40 dependent steps. The default workload gains nothing, since its requests seldom hash two trees.
+
+## Reverts
+
+With 1% of transactions reverted, every validator paid for the whole block. A fork that tried a transaction beside a shared trail merged the
+short segments behind it, and put its copy in their place for later forks. When it reverted, the copy was freed, and the way to the shared trail
+was gone. Now a copy queues behind the segment that it copies, and is found only once that is freed. A try that is reverted beside a followed
+segment is also kept for 6 s, for the next fork. With 10% of 2,000 transactions reverted, five replays took 2.16, 1.18, 0.06, 0.05 and 0.06 s of
+CPU, against 1.09, 1.09, 0.06, 0.05 and 0.06 s with none. The two changes were not measured apart.
+
+A builder that first asked for hashes inside a checkpoint lost them at each revert, and hashed its whole block for every try. A revert now makes
+the saved point from the try's overlay, as a fork in the middle of another's write does. A try after 4,000 transactions takes 1.7 ms, against
+1.2 ms if the builder had asked for roots before it.
+
+## A huge write beside a small fork
+
+A segment's log copies itself as it grows, under its lock, and a fork that shared two keys with a write of 1.5 million read that log. A segment now
+ends at 32,768 changes, or at 16 times those before it, so a fork shares a lock only with writes near its own size. The slowest read was then 7.8 ms
+with a shared start and 14.2 ms without one, on a busy machine.
+
+## What is left in a builder
+
+After stored leaf hashes, the kernel was 55% of the profile of 16 builders on 8 cores of a busy machine, so they ran at 1.8 times the bare kernel. A
+model with flat tables reached 1.1 on a quiet one. Making, walking and freeing overlay nodes is about 14%, reading records 9% and page faults 3%, and
+nothing else reaches 3%. Neither arenas nor flat tables were built. A prototype of arenas gained 5 to 9%, with `unsafe` and every old version kept
+until the fork ends. Tables that change in place need an undo log for checkpoints, and a conversion once a trail is followed.

@@ -65,6 +65,7 @@ impl Node {
     pub fn new(
         config: ServerConfig,
         replica: Replica,
+        scheduler: Scheduler,
         tasks: Tasks,
         control: Handle,
         monitor_address: SocketAddr,
@@ -76,7 +77,7 @@ impl Node {
             replica,
             runtime: Handle::current(),
             control,
-            scheduler: Scheduler::new(Handle::current()),
+            scheduler,
             forks: Forks::default(),
             writes: Arc::new(RecentWrites::new(sizes.write_cache_bytes)),
             admission: Admission::new(sizes),

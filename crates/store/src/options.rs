@@ -1,6 +1,7 @@
 //! One store's own settings. The history window is not among them: it belongs to the chain.
 
 use crate::base::Spread;
+use crate::pace::Scheduler;
 use forkwood_disk::Disk;
 use std::time::Duration;
 use sysinfo::{Process, ProcessRefreshKind, ProcessesToUpdate};
@@ -35,6 +36,8 @@ pub struct Options {
     pub archive_every_events: u64,
     /// This server's place in a spread base, or `None` if it holds a whole one.
     pub spread: Option<Spread>,
+    /// Where blocks that other servers publish are run. By default, on the store's own threads.
+    pub scheduler: Option<Scheduler>,
 }
 
 /// The memory of the machine or the container, from which default budgets are cut.
@@ -71,6 +74,7 @@ impl Options {
             scrub_bytes_per_s: 8 << 20,
             archive_every_events: 256,
             spread: None,
+            scheduler: None,
             hash_cache_bytes: (memory / 16).min(512 << 20),
             // At 64 MiB it reaches as far down as a full window of scattered writes has been.
             shortcut_bytes: (memory / 128).min(64 << 20),

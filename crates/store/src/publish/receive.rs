@@ -7,7 +7,7 @@ use crate::block::Block;
 use crate::drafts::Drafting;
 use crate::forest::Forest;
 use crate::layer::write::TreeBody;
-use crate::pace::Background;
+use crate::pace::{Background, Share};
 use crate::peers::{Link, PeerId, Request};
 use crate::trail::Cursor;
 use crate::view::View;
@@ -58,7 +58,8 @@ impl Forest {
             return Err(Code::Overloaded.because("there is no memory to spare for a publication"));
         }
         let earlier = live.iter().find(|it| it.announcement.publisher == announcement.publisher);
-        let share = earlier.map(|earlier| earlier.share.clone()).unwrap_or_default();
+        let new_share = || self.options.scheduler.as_ref().map(Share::on).unwrap_or_default();
+        let share = earlier.map_or_else(new_share, |earlier| earlier.share.clone());
         let relay = source(announcement.origin, *me, link.peers.ids());
         let start = |tree| {
             let fetch = fetch(link.clone(), relay, announcement.clone(), tree);
