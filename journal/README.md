@@ -12,7 +12,8 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [previews](previews.md), [publishing](publishing.md) | How a server runs a block before its validators do, and nobody learns of it sooner |
 | | [proving-commits](proving-commits.md) | How one server's bad disk is kept out of the chain |
 | | [scheduling](scheduling.md) | How bulk work gives way to reads |
-| | [memory-budgets](memory-budgets.md) | How no client can run a server out of memory |
+| | [memory-budgets](memory-budgets.md), [one-account](one-account.md) | How no client can run a server out of memory, or hold up another |
+| | [request-time](request-time.md) | How a server tells where a request's time went |
 | Storage | [layers-and-links](layers-and-links.md) | How a layer is the same bytes on every server |
 | | [shortcuts](shortcuts.md) | How to find a node's layer without following links |
 | | [base-layout](base-layout.md) | How to lay out the base, and fold into it in place |

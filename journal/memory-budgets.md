@@ -1,5 +1,7 @@
 # Making the memory budgets hold
 
+This is the design of 0.1.0. Its pools gave way to [one account](one-account.md), and its way of charging queues stayed.
+
 ## The problem
 
 No client may run a server out of memory. A review found that the default limits' worst cases came to more than the

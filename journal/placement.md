@@ -86,6 +86,27 @@ they never left: 8 servers that came late had still not relieved the fullest aft
 The first version counted a client for 60 s after its last fork. Each slot the first validator on a server is taken for a builder and may
 move, so the servers counted 528 of 400, and the shares were a third too large. A client now counts until it misses a slot.
 
+## Gathering validators on a spread base
+
+Each server that takes validators sends every holder of its copy a stream of messages, and messages cost where queries hardly do. With no database behind them, 134 validators on 2 of a copy's 15 servers
+took 2.7 to 3.0 s and 20 s of CPU, and on all 15 took 3.5 to 3.9 s and 65 to 78 s. The rule below is tested on local processes; its gain in the product was not measured alone.
+
+| Option | Verdict |
+|---|---|
+| The operator sets `takes_clients` | Builders need those servers, and nothing spreads out after a failure |
+| The leader assigns servers in the log | A stored format, for a hint |
+| Each server decides for itself and advertises it | At a start each knows only itself, so all gather, and the news takes another round of gossip |
+| **Every server works it out from the same adverts** | No new state. A server that has validators keeps them until the others would be under 75% full, which is the hysteresis |
+
+A client was taken for a builder whenever its writes were not known. With gathering that never heals: the first validator on a server is sent to an empty one, where it is first again. So there a reader is a validator
+unless it says otherwise, and the caller's word always stands. A validator that held its last fork also alternated between two servers, as it went where it had fewest, and was counted on both. It now stays until it has four.
+
+**Nearness** is the least of three TCP handshakes. A ping over HTTP/2 would need a TLS connection to each candidate, and would measure the server's queue. A crowded server counts as a little further than
+the near ones, and not as last, or a client would leave its region to escape a crowd.
+
+**Weighing by hash speed is gone.** It gained 7% at one load on 40 machines and did not move the load that fits (above), for a benchmark in every server ten times a second. That was not measured again, since
+it needs unlike machines. Crowding stays, as it is now what moves validators.
+
 ## What servers know of each other
 
 A new client must learn from any one server which others take no clients. In the log, that would change the stored position's format,

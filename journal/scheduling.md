@@ -38,6 +38,27 @@ Putting everything at `SCHED_IDLE` would be wrong in three ways, and each shaped
 
 A share belongs to a connection, because whole fleets use one identity. Someone who opens many connections gets many shares.
 
+## The idle threads go
+
+The guard against inversion was a rule that nothing checked, and helpers did take shared locks: the hash cache's, the queue's own, and a spread base's record cache. A starved helper also holds up its request's job.
+So the close second was built again, now only for clients' work that nobody else waits for: one driver task a thread takes a slice from the fair queue and yields. The commit path keeps its own threads.
+Both are in `cc09e62`, chosen by `FORKWOOD_BULK`.
+
+`forkwood timings neighbours --leaves 500000 --duration-ms 2000` on a quiet 32-core EPYC, with the server on 8 cores. The slowest answer in each of three runs, in ms:
+
+| Beside eight looping 40,000-leaf inserts | Idle threads | **In turns on the runtime** |
+|---|---|---|
+| 1 read | 0.6, 0.5, 0.6 | 0.8, 4.0, 2.7 |
+| 1,000 reads | 2.3, 4.9, 2.0 | 2.1, 2.7, 4.5 |
+| A 64-leaf insert, which takes 18 to 24 on an idle server | 37, 31, 37 | 21, 19, 22 |
+| The same beside a frozen client's 128 inserts | 133, 21, 23 | 16, 17, 14 |
+| Large inserts a second | 1.2, 1.3, 1.2 | 1.2, 1.1, 1.2 |
+
+A lone read can now wait a few milliseconds where it waited under one. In return the worst case is gone, with `STARVED`, the resting and the yields to the kernel.
+
+**Not measured again:** validation beside bulk writers, whose runs of the two other designs passed a time limit that was set too tight, so the first table stands for it; the one-core server; and the poll of
+`/proc/loadavg`, whose figures were lost from the same runs' output. The poll stays on its earlier gain of about 4% where servers share a machine.
+
 ## The slow reads
 
 A trace of the one-core server (`perf record -e sched:sched_switch -e cpu-clock`) showed what had the core while a read waited:

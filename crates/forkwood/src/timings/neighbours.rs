@@ -67,7 +67,7 @@ impl<'a> Suite<'a> {
         dir: PathBuf,
         parts: u64,
     ) -> Result<Self> {
-        let local = LocalOptions { parts, followers: 3 * (parts - 1), ..LocalOptions::default() };
+        let local = LocalOptions { parts, ..LocalOptions::default() };
         let cluster = crate::commands::start_seeded(&dir, setup.seed(), local).await?;
         cluster.stop(SERVER).await?;
         let memory_bytes = Some(conditions.memory_bytes);
