@@ -34,6 +34,40 @@ At first a server did not ask an origin that it suspected of being down, and wai
 at a load of 150 showed healthy servers hashing a block again in two runs of eight. We did not tell the two causes apart, and removed both:
 the origin is always asked, and is given 1.5 s.
 
+## The log's share of a commit
+
+With publishing, no server pulled or hashed any of 11 default blocks, on three voters with a whole base or on six holders of a spread one. What
+is left is the log and the apply. We stamped 18 commits of 1.5 MB entries on three local voters, with the machine at a load of 70 on 32 cores:
+
+| Median ms after the fork's server submits | |
+|---|---|
+| The leader has the entry | 4 |
+| Another voter has it; the leader has synced it | 11; 12 |
+| That voter has synced it | 20 |
+| Committed; the fork's server starts to apply | 22; 27 |
+| Applied there | 71 |
+
+So on that machine the log alone missed the target of 20 ms, and took under two fifths of the commit. The leader's sync already overlaps the
+sending. We did not measure on a quiet machine, and changed nothing:
+
+| Idea | Verdict |
+|---|---|
+| Write segments out beforehand, so that a sync changes no metadata | A sync of 2 MB took 2.3 ms against 2.8 at p50, and 6.2 against 5.9 at p90; of 300 bytes, 0.62 against 0.67. Within the noise |
+| Apply on the leader's reply, without waiting for Raft to say so | At most one hop. Not built |
+| Send the steps to the voters' disks at `publish`, and log only their digest | Would remove two transfers and the large sync, which is most of the 22 ms. Not built: an entry would then depend on a file outside the log, which every repair and the catch-up rule would have to cover |
+
+## Catching up, and lost packets
+
+A server that was behind asked for each layer from the server that had built the block, which has clients by definition. It now first asks the two
+ready servers with the fewest, and takes a state copy from one of those too. A peer that lacks the layer costs 50 ms. The ranking has a test; its
+effect on a slot was not measured.
+
+Connections that a server dials get the same 20 ms retransmission timer as clients' and accepted ones. That was not measured on peer links either,
+since the test machine's kernel could not drop packets.
+
+There are still two ways to move a layer. The commit's waits for the block, is hedged, and tells a slow peer from a silent one within a second. The
+store's own serves repairs and copies, also of a stopped store. Merging them would put a blocking fetch in chunks on the commit's path.
+
 ## Followers
 
 The leader must not feed every follower, as it would with Raft's learners. Followers form a tree under the other voters instead.

@@ -18,3 +18,10 @@ These were reasoned, and only the kept ones were built.
 | The changes | Store a list in each layer | Changes the format, and every block would pay |
 | | Replay the logged steps | The log is on voters only, and lacks the low leaves |
 | | **Compare the layer's groups with the parent's** | Kept. The price is that the oldest readable block has none |
+
+## Measured
+
+A default block changes about 59,800 leaves, on a state of 2 million. Its changes took 74 ms of server CPU, a new client's handshake included. With
+the machine at a load of 45 to 75 on 32 cores, they arrived in 134 to 283 ms in TypeScript, and `forkwood changes` took 110 to 260 ms from start to
+end. The target is 100 ms, so it was missed there; a quiet machine was not tried. The largest items in a profile are locating groups and checking
+their checksums. Only a map needs its parent's leaves, since an old leaf of a set changes only by being linked to a new one. That shortcut was not measured.

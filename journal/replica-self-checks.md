@@ -1,6 +1,6 @@
 # What a replica checks about itself
 
-All of these options were reasoned. The kept ones were built, and shown with real processes.
+All of these options were reasoned. The kept ones were built, and have tests on running replicas.
 
 ## Diverged chains
 
@@ -27,6 +27,9 @@ was a state copy, and no voter copies from a damaged one.
 | | **Purge past the segment** | Kept. The store has those entries, and the vote is written again before any deletion. A follower that is far behind may have to copy the state |
 | `chain` | **Write a peer's records in place** | Kept. One entry makes one record, so offsets agree on all servers. The sound record before the damage must equal the peer's, and so must the one after |
 
+Offsets can differ if a voter's removal was applied by version 0.1.0 on one server and by a later one on another, since only the later stamp notes
+the address. The repair is then refused, and the state is copied as before.
+
 ## Full disks
 
 With every voter's disk full, no vote could be saved, so the tip was unavailable, and the command that frees space could not be logged.
@@ -37,6 +40,8 @@ With every voter's disk full, no vote could be saved, so the tip was unavailable
 | Purge the log for room | A purge starts with a write, and a young cluster has little log |
 | A reserve in a named file | Backups, `tar` and `du` would all meet it |
 | **A reserve in a file without a name, and early refusals** | Kept. It is four average layers, so a small cluster on a small volume is not refused |
+
+Three voters on one 200 MB tmpfs, which another program then filled, still gave the tip, handed over, and took `admin history 2`, which freed 14 MB.
 
 ## A leader that cannot be called
 
