@@ -227,6 +227,9 @@ transactions never merged two levels of a key index. And it knew only flipped bi
 | Views and replayable forks | Recorded as the plain operations that they stand for | The model needed no new rule but "a rebuild reopens the fork" |
 | Damage | The harness's own, beside the simulated disk's | It draws the kind of file first, and puts back whole directories. Like the reference trees, it is written twice on purpose |
 
+The first long runs with 1,000 transactions a block failed their own demand for a merge of the key index: a holder needs 32,000 keys of one tree for that, and got fewer.
+Such a run now begins with 30,000 nullifiers for each holder.
+
 Calm calls are few under dense faults: 2 to 4% of those in two runs of 60 s, and 21% on separate machines. So a run with `--faults` and no kinds is worth having too.
 
 ### Making 1,000 trials cheap

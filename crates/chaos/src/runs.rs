@@ -12,6 +12,7 @@ use crate::{
 use anyhow::Result;
 use forkwood_client::{Client, ClientConfig};
 use forkwood_server::{ServerConfig, local::LocalOptions};
+use forkwood_trees::{Field, TreeId, Write};
 use futures::future::try_join_all;
 use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use std::{path::Path, sync::Arc, time::Duration};
@@ -23,8 +24,9 @@ const LOG_KEEP_BYTES: u64 = 256 << 10;
 const SPREAD_LEASE_MS: u64 = 4000;
 /// A run of this length must have reached the code that [`Options::required_counters`] names.
 const LONG_RUN: Duration = Duration::from_secs(60);
-/// Blocks of this many transactions fill a level of the key index in a long run.
 const LARGE_BLOCK_TXS: u64 = 1000;
+/// Nearly what the top level of a holder's key index takes before it is merged into the next.
+const TOP_LEVEL_KEYS: u64 = 30_000;
 
 pub struct Options {
     pub cluster: LocalOptions,
@@ -60,14 +62,18 @@ impl Shape {
 }
 
 impl Options {
+    /// Smaller blocks would not fill a level of the key index within the run.
+    fn must_merge_keys(&self) -> bool {
+        self.duration >= LONG_RUN && self.workload.txs_per_block >= LARGE_BLOCK_TXS
+    }
+
     fn required_counters(&self) -> Vec<String> {
-        let is_large = self.workload.txs_per_block >= LARGE_BLOCK_TXS;
         let counters = [
             ("blocks_adopted", true),
             ("blocks_pulled", true),
             ("folded_bytes", true),
             ("previews", true),
-            ("key_merges", is_large),
+            ("key_merges", self.must_merge_keys()),
         ];
         let required = counters.into_iter().filter(|&(_, due)| due && self.duration >= LONG_RUN);
         required.map(|(name, _)| name.into()).collect()
@@ -95,6 +101,13 @@ pub async fn run(
     });
     let mut testbed = testbed.await?;
     testbed.required_counters = options.required_counters();
+    if options.must_merge_keys() {
+        for holder in 0..cluster.parts {
+            let keys = (1..=TOP_LEVEL_KEYS).map(|key| Field::from_noise(holder << 32 | key));
+            let write = Write::default().with(TreeId::NULLIFIERS, keys);
+            eventually(|| testbed.probe.commit(vec![write.clone().into()])).await?;
+        }
+    }
     let load = testbed.load(workload.clone());
     let nemesis = Nemesis { testbed: &testbed, seed: workload.seed, faults, log };
     if let Err(error) = nemesis.run(*duration).await {
