@@ -44,7 +44,7 @@ export function serve(path, answer) {
             : 8;
         const reply = answer(body.subarray(idBytes));
         const send = async () => void socket.write(frame(body.subarray(0, idBytes), await reply));
-        if (idBytes) send();
+        if (idBytes) void send();
         else last = last.then(send);
       });
     })

@@ -241,7 +241,8 @@ export class Pipeline implements Channel {
 
   /**
    * Gives the fork up if its server cannot tell a commit's outcome though the others can, as when
-   * its disk hangs. To ask them bars the attempt, so one that may yet win gets a second chance.
+   * its disk hangs. To ask them bars the attempt, so a commit that is merely slow is left alone:
+   * they are asked only once the tip has moved, or if its server is still cut off at a repeat.
    */
   async #whyStuck(message: Buffer | undefined): Promise<string | undefined> {
     const verdict = message && decode(proto.ForkResponse, message).verdict?.verdict;
@@ -252,7 +253,13 @@ export class Pipeline implements Channel {
     const asked = this.elsewhere.tip().catch(() => undefined);
     const tip = await Promise.race([asked, sleep(settings.livenessMs, undefined)]);
     // A server that gave the tip is forgiven, and is not stuck.
-    const isStuck = tip && health.isShunned && (this.inDoubt || tip.number !== this.base.number);
+    if (!tip || !health.isShunned) return undefined;
+    const isCutOff = () =>
+      this.link.unary('Tip', [], proto.Header).then(
+        () => false,
+        () => true,
+      );
+    const isStuck = tip.number !== this.base.number || (this.inDoubt && (await isCutOff()));
     return isStuck ? `its server is stuck: ${error.reason}` : undefined;
   }
 

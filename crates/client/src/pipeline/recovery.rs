@@ -49,15 +49,18 @@ impl Pipeline {
     }
 
     /// Gives the fork up if its server cannot tell a commit's outcome though the others can, as when
-    /// its disk hangs. To ask them bars the attempt, so one that may yet win gets a second chance.
+    /// its disk hangs. To ask them bars the attempt, so a commit that is merely slow is left alone:
+    /// they are asked only once the tip has moved, or if its server is still cut off at a repeat.
     pub(super) async fn loss_if_stuck(&self, verdict: &Result<Header>) -> Option<Error> {
         let unknown = verdict.as_ref().err().filter(|error| error.code == Code::OutcomeUnknown)?;
         self.seat.0.health.shun(FailureKind::Refused(unknown.code).rule().shun);
         let tip =
             timeout(self.client.cluster.dialer.liveness(), self.client.tip()).await.ok()?.ok()?;
+        let own_server = self.client.on(self.seat.0.server.id);
         // A server that gave the tip is forgiven, and is not stuck.
-        let is_stuck =
-            self.seat.0.health.is_shunned() && (self.attempt_in_doubt || tip.number != self.base);
+        let is_stuck = self.seat.0.health.is_shunned()
+            && (tip.number != self.base
+                || self.attempt_in_doubt && own_server.tip().await.is_err());
         is_stuck.then(|| {
             Code::ForkNotFound.because(format!("its server is stuck: {}", unknown.message))
         })
