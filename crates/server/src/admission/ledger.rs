@@ -370,6 +370,11 @@ impl Ledger {
             if claim.class != Class::Small {
                 taken_up.extend(blocked_at.map(queue));
             }
+            // A commit has the same headroom as large claims, so later ones could starve it.
+            if claim.class == Class::Commit && blocked_at == Some(Level::Everyone) {
+                let large = |is_reader| (Level::Everyone, Class::Large, is_reader);
+                taken_up.extend([false, true].map(large));
+            }
             let head = self.waiting.get_mut(&(claim.client, claim.class)).expect("it waits");
             let since = head[0].blocked.map_or(now, |(_, since)| since);
             head[0].blocked = blocked_at.map(|level| (level, since));

@@ -14,6 +14,7 @@ mod last_resort;
 mod limits;
 mod lost_forks;
 mod misread_input;
+mod neighbours;
 mod own_authority;
 mod placement;
 mod proxy;

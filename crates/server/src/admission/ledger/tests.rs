@@ -81,6 +81,19 @@ fn large_claims_are_granted_in_order() {
 }
 
 #[test]
+fn no_later_large_claim_passes_a_commit_that_waits() {
+    let mut ledger = ledger();
+    let other = ClientId { number: 5, is_reader: false };
+    ledger.add(other, Use::Work, ledger.ceiling_bytes(Level::Everyone, Class::Commit) - 100 * MIB);
+    let commit = ask(&mut ledger, response(BUILDER, Class::Commit, 200 * MIB));
+    assert!(!is_granted_at_once(&mut ledger, response(FIRST, Class::Large, 50 * MIB)));
+    assert!(is_granted_at_once(&mut ledger, response(FIRST, Class::Small, MIB)));
+    ledger.subtract(other, Use::Work, 101 * MIB);
+    ledger.grant();
+    assert_eq!(answer(&mut ledger, commit), Some(Ok(())));
+}
+
+#[test]
 fn readers_cannot_take_the_reserve() {
     let mut ledger = ledger();
     for client in [FIRST, SECOND, THIRD] {
