@@ -1,6 +1,6 @@
 //! Reading a block by key. The indexes suggest leaves, and the leaves themselves decide.
 
-use super::Block;
+use super::{Block, Few};
 use crate::base::fetched::Retained;
 use crate::keys::Candidates;
 use forkwood_trees::{Code, Field, Leaf, LeafIndex, LowLeaf, Result, TreeId};
@@ -42,34 +42,42 @@ impl Block {
     ) -> Result<Vec<(u64, Leaf)>> {
         let base = &self.forest.base;
         let mut lows = vec![(0, Leaf::EMPTY); keys.len()];
-        let mut open: Vec<usize> = (0..keys.len()).collect();
+        let mut open: Few<usize> = (0..keys.len()).collect();
         // Most keys are old, so the base goes first. A fold may move a key from the window to the
         // base between the two look-ups, so the base goes last as well.
         for source in [Source::AtHand, Source::Window, Source::Base] {
             if open.is_empty() {
                 break;
             }
-            let asked: Vec<Field> = open.iter().map(|&want| keys[want]).collect();
+            let asked: Few<Field> = open.iter().map(|&want| keys[want]).collect();
             let candidates = match source {
                 Source::AtHand => base.low_candidates_at_hand(tree, &asked, with_paths).await,
                 Source::Window => asked.iter().map(|key| self.recent_lows(tree, key)).collect(),
-                Source::Base => base.low_candidates(tree, &asked, with_paths, fetched).await,
-            };
-            let mut candidates = candidates?;
-            // The likeliest candidate comes first, and nearly always makes the others needless.
-            let others: Vec<Candidates> =
-                candidates.iter_mut().map(|c| c.drain(c.len().min(1)..).collect()).collect();
-            for mut round in [candidates, others] {
-                for (candidates, &want) in round.iter_mut().zip(&open) {
-                    candidates.retain(|_| lows[want].1.is_empty());
+                Source::Base => {
+                    Box::pin(base.low_candidates(tree, &asked, with_paths, fetched)).await
                 }
-                for (at, index, leaf) in self.read_candidates(tree, &round).await? {
+            };
+            let candidates = candidates?;
+            // The likeliest candidate comes first, and nearly always makes the others needless.
+            for ranks in [0..1, 1..usize::MAX] {
+                let is_open = |at: &usize| lows[open[*at]].1.is_empty();
+                let of_key = |at: usize| {
+                    let ranked = candidates[at].iter().take(ranks.end).skip(ranks.start);
+                    ranked.map(move |index| (at, *index))
+                };
+                let (wants, indices) =
+                    self.filled(tree, (0..open.len()).filter(is_open).flat_map(of_key));
+                if indices.is_empty() {
+                    continue;
+                }
+                let leaves = self.leaves(tree, &indices).await?;
+                for ((at, index), leaf) in wants.into_iter().zip(indices).zip(leaves) {
                     if leaf.is_low_leaf_of(&asked[at]) {
                         lows[open[at]] = (index, leaf);
                     }
                 }
             }
-            open.retain(|&want| lows[want].1.is_empty());
+            open.retain(|&mut want| lows[want].1.is_empty());
         }
         match open.first() {
             None => Ok(lows),
@@ -78,12 +86,6 @@ impl Block {
                     .because(format!("the key index has no low leaf for {}", keys[want])))
             }
         }
-    }
-
-    /// Where each key's low leaf is, for one who does not need the leaf.
-    pub async fn low_indices(&self, tree: TreeId, keys: &[Field]) -> Result<Vec<LowLeaf>> {
-        let lows = self.low_leaves(tree, keys).await?.into_iter().zip(keys);
-        Ok(lows.map(|((index, leaf), key)| low_of(key, index, &leaf)).collect())
     }
 
     fn recent_lows(&self, tree: TreeId, key: &Field) -> Result<Candidates> {
@@ -107,7 +109,11 @@ impl Block {
             self.forest.base.search_values(tree, values, LeafIndex(from)).await?;
         candidates.iter_mut().zip(folded).for_each(|(all, folded)| all.extend(folded));
         let mut found: Vec<Option<u64>> = vec![None; values.len()];
-        for (want, index, leaf) in self.read_candidates(tree, &candidates).await? {
+        let of_value = |(want, all): (usize, Candidates)| all.into_iter().map(move |at| (want, at));
+        let (wants, indices) =
+            self.filled(tree, candidates.into_iter().enumerate().flat_map(of_value));
+        let leaves = self.leaves(tree, &indices).await?;
+        for ((want, index), leaf) in wants.into_iter().zip(indices).zip(leaves) {
             if leaf.key == values[want] && index >= from {
                 found[want] = Some(found[want].map_or(index, |other| other.min(index)));
             }
@@ -115,21 +121,14 @@ impl Block {
         Ok(found)
     }
 
-    /// Each candidate's place in `candidates`, index and leaf.
-    async fn read_candidates(
+    /// Those of the candidates that this block has filled: the keys' places, and the indices.
+    fn filled(
         &self,
         tree: TreeId,
-        candidates: &[Candidates],
-    ) -> Result<impl Iterator<Item = (usize, u64, Leaf)> + use<>> {
-        let (mut wants, mut indices) = (Vec::new(), Vec::new());
-        for (want, candidates) in candidates.iter().enumerate() {
-            for index in candidates.iter().filter(|index| index.0 < self.size(tree)) {
-                wants.push(want);
-                indices.push(index.0);
-            }
-        }
-        let leaves = self.leaves(tree, &indices).await?;
-        Ok(wants.into_iter().zip(indices).zip(leaves).map(|((want, at), leaf)| (want, at, leaf)))
+        candidates: impl Iterator<Item = (usize, LeafIndex)>,
+    ) -> (Few<usize>, Few<u64>) {
+        let size = self.size(tree);
+        candidates.filter(|(_, index)| index.0 < size).map(|(at, index)| (at, index.0)).unzip()
     }
 }
 

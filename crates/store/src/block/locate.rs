@@ -1,7 +1,7 @@
 //! Finding the layer, or the base, that has a block's version of a record.
 
-use super::Block;
 use super::shortcuts::Newest;
+use super::{Block, Few};
 use crate::forest::Shelf;
 use crate::layer::{Layer, links::Place};
 use crate::record::{NodeAt, top_level};
@@ -13,8 +13,8 @@ use std::ops::Range;
 /// Which of the wanted nodes are where. The numbers are places in the list of wants.
 #[derive(Default)]
 pub(super) struct Located<'a> {
-    pub in_layers: Vec<(usize, &'a Layer, u32)>,
-    pub in_base: Vec<usize>,
+    pub in_layers: Few<(usize, &'a Layer, u32)>,
+    pub in_base: Few<usize>,
     pub empty: Vec<usize>,
 }
 
@@ -141,7 +141,7 @@ impl Search<'_, '_> {
         match self.shelf.holder(place)? {
             Some(layer) => self.steps.push(Step { layer, ordinal: place.ordinal, level, span }),
             None if place == Place::EMPTY => self.located.empty.extend(&self.walking[span]),
-            None => self.located.in_base.extend(&self.walking[span]),
+            None => self.located.in_base.extend_from_slice(&self.walking[span]),
         }
         Ok(())
     }

@@ -22,6 +22,9 @@ use std::ops::RangeInclusive;
 use std::sync::atomic::{Ordering, fence};
 use std::sync::{Arc, OnceLock};
 
+/// A list with an entry for each read of one kind, of which a request has few.
+pub(crate) type Few<T> = smallvec::SmallVec<[T; 4]>;
+
 /// Holding one pins it: nothing that it reads is folded over or deleted unless it is revoked.
 pub(crate) struct Block {
     pub forest: Arc<Forest>,

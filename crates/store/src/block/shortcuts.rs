@@ -5,6 +5,7 @@
 //! ancestor of the reader, then it has the reader's version. If its number is folded, then so is
 //! every writer before it. In any other case the reader follows links.
 
+use super::Few;
 use crate::layer::{self, links::Place};
 use crate::record::{NodeAt, group_level, top_level};
 use arc_swap::ArcSwap;
@@ -38,7 +39,7 @@ pub(super) struct Newest {
     /// The places of nodes below this level are those of their ancestors at it.
     pub lowest: u8,
     pub folded_size: u64,
-    pub places: Vec<Place>,
+    pub places: Few<Place>,
 }
 
 impl Shortcuts {

@@ -1,8 +1,8 @@
 //! Reading a block's nodes and leaves by position.
 
-use super::Block;
 use super::group_hashes::Needed;
 use super::locate::Located;
+use super::{Block, Few};
 use crate::layer::Layer;
 use crate::record::{Group, NodeAt, top_level};
 use forkwood_trees::{Field, Leaf, Result, TreeId};
@@ -54,7 +54,7 @@ impl Block {
     /// Leaves below the size.
     pub async fn leaves(&self, tree: TreeId, indices: &[u64]) -> Result<Vec<Leaf>> {
         let mut leaves = vec![Leaf::EMPTY; indices.len()];
-        let groups: Vec<u64> =
+        let groups: Few<u64> =
             indices.iter().map(|index| index >> self.group_level(tree)).collect();
         self.groups(tree, &groups, |want, group| {
             leaves[want] = group.leaf(indices[want]);
@@ -75,12 +75,12 @@ impl Block {
         }
         let shelf = self.forest.shelf.load();
         let at = |&position| NodeAt { level: self.group_level(tree), position };
-        let wants: Vec<NodeAt> = groups.iter().map(at).collect();
+        let wants: Few<NodeAt> = groups.iter().map(at).collect();
         let Located { in_layers, in_base, empty } =
             self.locate(&shelf, tree, &wants, Layer::want_group).await?;
         empty.into_iter().for_each(|want| visit(want, Group::empty(self.hasher(tree).kind())));
         if !in_base.is_empty() {
-            let from_base: Vec<u64> = in_base.iter().map(|&want| groups[want]).collect();
+            let from_base: Few<u64> = in_base.iter().map(|&want| groups[want]).collect();
             self.forest
                 .base
                 .groups(tree, &from_base, |at, group| visit(in_base[at], group))

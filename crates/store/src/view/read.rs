@@ -1,60 +1,37 @@
 //! Answering a run of reads together, so that their look-ups and hashing are batched.
 
+mod batch;
 mod get;
 mod shared_values;
 
 use super::View;
-use super::tree::Tree;
 use crate::pace::{self, Pace};
-use forkwood_trees::{Answer, BlockNumber, Code, Error, Field, LeafIndex, Read, Result, TreeId};
+use batch::{Batch, VALUES_PER_STEP};
+use forkwood_trees::{Answer, BlockNumber, Code, Error, LeafIndex, Read, Result, TreeId};
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
-use smallvec::SmallVec;
 use std::convert::Infallible;
 use std::time::Duration;
 
 /// About a slice, if all are path reads that miss the cache.
-const READS_A_STEP: usize = 32;
-const VALUES_A_STEP: usize = 128;
+const READS_PER_STEP: usize = 32;
 /// The fewest paths that are worth waking a core for.
-const PATHS_A_PIECE: usize = 16;
+const PATHS_PER_PIECE: usize = 16;
 /// A read that is tried again alone, and takes this long, needs whatever failed its batch.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// The reads of one kind, with the places of their answers.
-#[derive(Default)]
-struct Asked<T> {
-    places: SmallVec<[usize; 4]>,
-    questions: SmallVec<[T; 4]>,
-}
-
-impl<T> Asked<T> {
-    fn push(&mut self, place: usize, question: T) {
-        self.places.push(place);
-        self.questions.push(question);
-    }
-}
-
-#[derive(Default)]
-struct TreeReads<'a> {
-    leaves: Asked<u64>,
-    paths: Asked<u64>,
-    lows: Asked<Field>,
-    finds: Asked<(&'a [Field], u64)>,
-}
 
 impl View {
     /// Appends one answer for each read.
     pub async fn read(&mut self, reads: &[&Read], answers: &mut Vec<Result<Answer>>) {
         let is_path = |read: &&Read| matches!(read, Read::Path { .. });
         // On a spread base the time goes into round trips, which are shared only within one task.
-        if reads.len() >= 2 * PATHS_A_PIECE
+        if reads.len() >= 2 * PATHS_PER_PIECE
             && self.block.forest.base.searches_alone()
             && reads.iter().all(is_path)
             && let idle @ 1.. = pace::idle_cores()
         {
-            let pieces = (reads.len() / PATHS_A_PIECE).min(1 + idle);
-            self.read_in_pieces(reads, pieces, answers).await;
+            let pieces = (reads.len() / PATHS_PER_PIECE).min(1 + idle);
+            Box::pin(self.read_in_pieces(reads, pieces, answers)).await;
         } else {
             self.read_in_steps(reads, answers).await;
         }
@@ -86,7 +63,7 @@ impl View {
 
     async fn read_in_steps(&mut self, reads: &[&Read], answers: &mut Vec<Result<Answer>>) {
         let mut pace = Pace::new();
-        for reads in reads.chunks(READS_A_STEP) {
+        for reads in reads.chunks(READS_PER_STEP) {
             pace.breathe().await;
             let start = answers.len();
             answers.extend(reads.iter().map(|read| self.check(read).map(|()| Answer::Written)));
@@ -147,7 +124,7 @@ impl View {
 
     /// Replaces each `Ok` among `answers`, which marks a read that passed its check.
     async fn answer(&mut self, reads: &[&Read], answers: &mut [Result<Answer>]) -> Result<()> {
-        let mut trees: Vec<(TreeId, TreeReads)> = Vec::with_capacity(self.cursors.len());
+        let mut batch = Batch::new();
         for (place, (&read, answer)) in reads.iter().zip(answers.iter_mut()).enumerate() {
             let Ok(answer) = answer else { continue };
             match *read {
@@ -156,7 +133,7 @@ impl View {
                     *answer = Answer::Sizes(self.cursors.iter().map(|c| c.size).collect())
                 }
                 Read::LeafBlock { tree, ref indices } => {
-                    *answer = Answer::LeafBlock(self.leaf_blocks(tree, indices).await?);
+                    *answer = Answer::LeafBlock(Box::pin(self.leaf_blocks(tree, indices)).await?);
                 }
                 Read::Get { tree, ref keys, paths } => {
                     *answer = Answer::Get(Box::pin(self.get(tree, keys, paths)).await?);
@@ -167,26 +144,22 @@ impl View {
                 Read::SharedValues { tree, ref keys } => {
                     *answer = Box::pin(self.shared_values(tree, keys)).await?;
                 }
-                Read::Leaf { tree, index } => of(&mut trees, tree).leaves.push(place, index.0),
-                Read::Path { tree, index } => of(&mut trees, tree).paths.push(place, index.0),
-                Read::LowLeaf { tree, key } => of(&mut trees, tree).lows.push(place, key),
-                Read::Find { tree, ref values, from } => {
-                    of(&mut trees, tree).finds.push(place, (values, from.0));
-                }
+                Read::Leaf { tree, index } => batch.leaf(place, tree, index),
+                Read::Path { tree, index } => batch.path(place, tree, index),
+                Read::LowLeaf { tree, key } => batch.low_leaf(place, tree, key, None),
+                Read::Find { tree, ref values, from } => match values[..] {
+                    [key] if self.spec(tree)?.kind.is_indexed() => {
+                        batch.low_leaf(place, tree, key, Some(from));
+                    }
+                    _ => batch.find(place, tree, values, from),
+                },
             }
         }
-        let has_paths =
-            |tree| trees.iter().any(|(id, r)| *id == tree && !r.paths.places.is_empty());
-        let unhashed = self.cursors.iter_mut().filter(|c| has_paths(c.tree) && !c.is_hashed());
-        let hashing: Vec<_> = unhashed.map(|cursor| cursor.hash(&self.block)).collect();
+        let unhashed =
+            self.cursors.iter_mut().filter(|it| batch.has_paths_of(it.tree) && !it.is_hashed());
+        let hashing: Vec<_> = unhashed.map(|cursor| cursor.hash(&self.block).boxed()).collect();
         try_join_all(hashing).await?;
-
-        let reading: Vec<_> =
-            trees.iter().map(|(id, reads)| reads.answer(self.tree(*id))).collect();
-        for (place, answer) in try_join_all(reading).await?.into_iter().flatten() {
-            answers[place] = Ok(answer);
-        }
-        Ok(())
+        batch.answer(self, answers).await
     }
 
     async fn leaf_blocks(
@@ -196,7 +169,7 @@ impl View {
     ) -> Result<Vec<Option<BlockNumber>>> {
         let mut blocks = Vec::with_capacity(indices.len());
         let mut pace = Pace::new();
-        for indices in indices.chunks(VALUES_A_STEP) {
+        for indices in indices.chunks(VALUES_PER_STEP) {
             pace.breathe().await;
             let (block, indices) = (self.block.header.number, indices.iter().map(|index| index.0));
             let lookup = self.chain.read().leaf_blocks(block, tree.at(), indices);
@@ -204,44 +177,4 @@ impl View {
         }
         Ok(blocks)
     }
-}
-
-fn of<'t, 'a>(trees: &'t mut Vec<(TreeId, TreeReads<'a>)>, tree: TreeId) -> &'t mut TreeReads<'a> {
-    let at = trees.iter().position(|(id, _)| *id == tree).unwrap_or_else(|| {
-        trees.push((tree, TreeReads::default()));
-        trees.len() - 1
-    });
-    &mut trees[at].1
-}
-
-impl TreeReads<'_> {
-    /// The kinds run concurrently, so that their waits for a cold or remote base overlap.
-    async fn answer(&self, tree: Tree<'_>) -> Result<Vec<(usize, Answer)>> {
-        let mut finds = Vec::with_capacity(self.finds.questions.len());
-        for &(values, from) in &self.finds.questions {
-            finds.push(find(tree, values, from));
-        }
-        let (leaves, paths, lows, finds) = futures::try_join!(
-            tree.leaves(&self.leaves.questions),
-            tree.paths(&self.paths.questions),
-            tree.low_indices(&self.lows.questions),
-            try_join_all(finds),
-        )?;
-        let lows = lows.into_iter().map(Answer::LowLeaf);
-        let answers =
-            leaves.into_iter().map(Answer::Leaf).chain(paths.into_iter().map(Answer::Path));
-        let places =
-            [&self.leaves.places, &self.paths.places, &self.lows.places, &self.finds.places];
-        Ok(places.into_iter().flatten().copied().zip(answers.chain(lows).chain(finds)).collect())
-    }
-}
-
-async fn find(tree: Tree<'_>, values: &[Field], from: u64) -> Result<Answer> {
-    let mut found = Vec::with_capacity(values.len());
-    let mut pace = Pace::new();
-    for values in values.chunks(VALUES_A_STEP) {
-        pace.breathe().await;
-        found.extend(tree.find(values, from).await?.into_iter().map(|index| index.map(LeafIndex)));
-    }
-    Ok(Answer::Find(found))
 }

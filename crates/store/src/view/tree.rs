@@ -1,6 +1,6 @@
 //! Batched reads of one tree of a view: the cursor's changes first, and the block for the rest.
 
-use crate::block::{Block, low_of};
+use crate::block::{Block, Few, low_of};
 use crate::record::NodeAt;
 use crate::trail::Cursor;
 use forkwood_trees::{Field, Leaf, LowLeaf, Result};
@@ -47,7 +47,7 @@ impl Tree<'_> {
         Ok(lows.into_iter().flatten().collect())
     }
 
-    /// [`Tree::low_leaves`] without the leaves, which can save a spread base a round trip.
+    /// [`Tree::low_leaves`] without the leaves, so the trail is not asked for newer versions.
     pub async fn low_indices(self, keys: &[Field]) -> Result<Vec<LowLeaf>> {
         if keys.is_empty() {
             return Ok(Vec::new());
@@ -55,16 +55,18 @@ impl Tree<'_> {
         let mut lows =
             self.changed(keys, |logs, key| logs.low_leaf(*key).map(|(at, l)| low_of(key, at, &l)));
         let (places, asked) = select(keys, |at| lows[at].is_none());
-        let in_block = self.block.low_indices(self.cursor.tree, &asked).await?;
-        places.into_iter().zip(in_block).for_each(|(at, low)| lows[at] = Some(low));
-        Ok(lows.into_iter().flatten().collect())
+        let in_block = self.block.low_leaves(self.cursor.tree, &asked).await?;
+        for (at, (index, leaf)) in places.into_iter().zip(in_block) {
+            lows[at] = Some(low_of(&keys[at], index, &leaf));
+        }
+        Ok(lows.into_iter().map(|low| low.expect("the block has answered the rest")).collect())
     }
 
     /// The lowest index at or after `from` that holds each value, or in an indexed tree each key.
     pub async fn find(self, values: &[Field], from: u64) -> Result<Vec<Option<u64>>> {
         let tree = self.cursor.tree;
         if self.block.hasher(tree).kind().is_indexed() {
-            let lows = self.low_indices(values).await?.into_iter();
+            let lows = Box::pin(self.low_indices(values)).await?.into_iter();
             let present = lows.map(|low| low.present.then_some(low.index.0));
             return Ok(present.map(|index| index.filter(|&index| index >= from)).collect());
         }
@@ -122,6 +124,6 @@ impl Tree<'_> {
 }
 
 /// The places that `keep` accepts, and the things at them.
-fn select<T: Copy>(things: &[T], keep: impl Fn(usize) -> bool) -> (Vec<usize>, Vec<T>) {
+fn select<T: Copy>(things: &[T], keep: impl Fn(usize) -> bool) -> (Few<usize>, Few<T>) {
     things.iter().copied().enumerate().filter(|(at, _)| keep(*at)).unzip()
 }

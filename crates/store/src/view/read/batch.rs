@@ -1,0 +1,145 @@
+//! Sorting a request's reads into one look-up for each tree and kind, and running those together.
+
+use crate::pace::Pace;
+use crate::view::{View, tree::Tree};
+use forkwood_trees::{Answer, Field, Leaf, LeafIndex, LowLeaf, Result, TreeId};
+use futures::future::{BoxFuture, FutureExt, TryFutureExt, try_join_all};
+use smallvec::SmallVec;
+
+pub(super) const VALUES_PER_STEP: usize = 128;
+
+/// The reads of one kind in one tree, with the places of their answers.
+struct LookUp<'a> {
+    tree: TreeId,
+    places: SmallVec<[Place; 4]>,
+    questions: Questions<'a>,
+}
+
+#[derive(Clone, Copy)]
+struct Place {
+    at: usize,
+    /// For a `find` that is answered from its key's low leaf, its first index.
+    find_from: Option<LeafIndex>,
+}
+
+enum Questions<'a> {
+    Leaves(SmallVec<[u64; 4]>),
+    Paths(SmallVec<[u64; 4]>),
+    LowLeaves(SmallVec<[Field; 4]>),
+    /// One `find`.
+    Find(&'a [Field], LeafIndex),
+}
+
+enum Found {
+    Leaves(Vec<Option<Leaf>>),
+    Paths(Vec<Vec<Field>>),
+    LowLeaves(Vec<LowLeaf>),
+    Find(Vec<Option<LeafIndex>>),
+}
+
+/// Each method takes the place of the read's answer.
+pub(super) struct Batch<'a>(Vec<LookUp<'a>>);
+
+impl<'a> Batch<'a> {
+    pub fn new() -> Self {
+        Self(Vec::with_capacity(8))
+    }
+
+    pub fn leaf(&mut self, at: usize, tree: TreeId, index: LeafIndex) {
+        let place = Place { at, find_from: None };
+        if let Questions::Leaves(all) = self.add(place, tree, Questions::Leaves(SmallVec::new())) {
+            all.push(index.0);
+        }
+    }
+
+    pub fn path(&mut self, at: usize, tree: TreeId, index: LeafIndex) {
+        let place = Place { at, find_from: None };
+        if let Questions::Paths(all) = self.add(place, tree, Questions::Paths(SmallVec::new())) {
+            all.push(index.0);
+        }
+    }
+
+    /// With `find_from`, it is a `find` of one key in an indexed tree.
+    pub fn low_leaf(&mut self, at: usize, tree: TreeId, key: Field, find_from: Option<LeafIndex>) {
+        let none = Questions::LowLeaves(SmallVec::new());
+        if let Questions::LowLeaves(all) = self.add(Place { at, find_from }, tree, none) {
+            all.push(key);
+        }
+    }
+
+    pub fn find(&mut self, at: usize, tree: TreeId, values: &'a [Field], from: LeafIndex) {
+        let places = SmallVec::from_elem(Place { at, find_from: None }, 1);
+        self.0.push(LookUp { tree, places, questions: Questions::Find(values, from) });
+    }
+
+    pub fn has_paths_of(&self, tree: TreeId) -> bool {
+        self.0.iter().any(|its| its.tree == tree && matches!(its.questions, Questions::Paths(_)))
+    }
+
+    /// The look-ups run concurrently, so that their waits for a cold or remote base overlap. The
+    /// trees with paths must be hashed.
+    pub async fn answer(&self, view: &View, answers: &mut [Result<Answer>]) -> Result<()> {
+        let found = try_join_all(self.0.iter().map(|its| its.start(view.tree(its.tree)))).await?;
+        for (look_up, found) in self.0.iter().zip(found) {
+            let places = look_up.places.iter();
+            let mut put = |place: &Place, answer| answers[place.at] = Ok(answer);
+            match found {
+                Found::Leaves(all) => {
+                    places.zip(all).for_each(|(at, it)| put(at, Answer::Leaf(it)))
+                }
+                Found::Paths(all) => places.zip(all).for_each(|(at, it)| put(at, Answer::Path(it))),
+                Found::LowLeaves(all) => {
+                    places.zip(all).for_each(|(at, it)| put(at, at.answer_from(it)))
+                }
+                Found::Find(all) => put(&look_up.places[0], Answer::Find(all)),
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the place to the tree's look-up of this kind, which starts with `none` if it is new.
+    fn add(&mut self, place: Place, tree: TreeId, none: Questions<'a>) -> &mut Questions<'a> {
+        let kind = std::mem::discriminant(&none);
+        let is_alike =
+            |its: &LookUp<'a>| its.tree == tree && std::mem::discriminant(&its.questions) == kind;
+        let at = self.0.iter().position(is_alike).unwrap_or_else(|| {
+            self.0.push(LookUp { tree, places: SmallVec::new(), questions: none });
+            self.0.len() - 1
+        });
+        self.0[at].places.push(place);
+        &mut self.0[at].questions
+    }
+}
+
+impl Place {
+    fn answer_from(self, low: LowLeaf) -> Answer {
+        match self.find_from {
+            Some(from) => {
+                Answer::Find(vec![(low.present && low.index >= from).then_some(low.index)])
+            }
+            None => Answer::LowLeaf(low),
+        }
+    }
+}
+
+impl LookUp<'_> {
+    /// Each kind has a future of several kilobytes, so only those that are needed are made.
+    fn start<'v>(&'v self, tree: Tree<'v>) -> BoxFuture<'v, Result<Found>> {
+        match &self.questions {
+            Questions::Leaves(indices) => tree.leaves(indices).map_ok(Found::Leaves).boxed(),
+            Questions::Paths(indices) => tree.paths(indices).map_ok(Found::Paths).boxed(),
+            Questions::LowLeaves(keys) => tree.low_indices(keys).map_ok(Found::LowLeaves).boxed(),
+            Questions::Find(values, from) => find(tree, values, *from).boxed(),
+        }
+    }
+}
+
+async fn find(tree: Tree<'_>, values: &[Field], from: LeafIndex) -> Result<Found> {
+    let mut found = Vec::with_capacity(values.len());
+    let mut pace = Pace::new();
+    for values in values.chunks(VALUES_PER_STEP) {
+        pace.breathe().await;
+        found.extend(tree.find(values, from.0).await?.into_iter().map(|at| at.map(LeafIndex)));
+    }
+    Ok(Found::Find(found))
+}
