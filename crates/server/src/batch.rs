@@ -25,7 +25,6 @@ impl Batch {
         needs_values: impl Fn(TreeId) -> bool,
     ) -> Option<Self> {
         let mut batch = Self { ops: Vec::with_capacity(encoded.len()), ..Self::default() };
-        let mut has_new_writes = false;
         for (place, op) in encoded.iter().enumerate() {
             let op =
                 match wire::require_values(op, &needs_values).and_then(|()| wire::decode_op(op)) {
@@ -33,7 +32,6 @@ impl Batch {
                     Ok(WireOp::Write(write)) => {
                         writes.decode(write, audience).map(|(write, was_known)| {
                             batch.write_was_known = was_known;
-                            has_new_writes |= !was_known;
                             Op::Write(write)
                         })
                     }
@@ -49,9 +47,6 @@ impl Batch {
             if let Err(error) = op.and_then(|op| batch.push(op)) {
                 batch.refusals.push((place, error));
             }
-        }
-        if has_new_writes {
-            writes.arrived.notify_waiters();
         }
         Some(batch)
     }

@@ -8,11 +8,10 @@ use crate::{
     monitor::{Refusals, Stages},
     node::Node,
     outbox::{Outbox, holding},
-    writes::{Audience, MANY_WRITES, UPLOAD_TIMEOUT},
+    writes::Audience,
 };
 use bytes::Bytes;
 use forkwood_client::proto::Timing;
-use forkwood_client::wire::WireOp;
 use forkwood_client::wire::{self, Broken, Inbox, Request, RequestBody, Response};
 use forkwood_trees::{Code, Error, Result, TreeId, TreeKind};
 use h2::server::SendResponse;
@@ -20,7 +19,7 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-use tokio::time::{timeout, timeout_at};
+use tokio::time::timeout;
 
 /// An item of 32 bytes takes 64 when decoded, beside the message itself.
 const MEMORY_PER_REQUEST_BYTE: u64 = 3;
@@ -99,7 +98,13 @@ impl Stream {
         let message = message.expect("a message whose length is known comes whole, or fails");
         let arrived = self.inbox.source().last_arrival();
         let stages = Stages { arrived, taken: Instant::now(), memory_wait: Duration::ZERO };
-        let (request, memory) = decode(node, audience, self.omission, message, memory).await;
+        let (node, omission) = (node.clone(), self.omission);
+        let decode = move || {
+            let needs_values = |tree| omission == Omission::IsRefused && is_map(&node, tree);
+            let batch = |ops: &[&[u8]]| Batch::decode(ops, &node.writes, audience, needs_values);
+            (Request::decode(&message, batch), memory)
+        };
+        let (request, memory) = wire::off_thread_if_large(length, decode).await;
         let request = request.map_err(malformed)?;
         let mut for_ops = None;
         if let RequestBody::Ops(Some(batch)) = &request.body
@@ -170,38 +175,5 @@ pub(crate) fn refusal(broken: Broken) -> Error {
     match broken {
         Broken::Protocol(why) => Code::InvalidArgument.because(why),
         Broken::Transport(why) => Code::Unavailable.because(why),
-    }
-}
-
-/// The reservation goes with the work, which outlives this future if it is on another thread.
-async fn decode(
-    node: &Arc<Node>,
-    audience: Audience,
-    omission: Omission,
-    message: Bytes,
-    mut memory: Reserved,
-) -> (Result<Request<Option<Batch>>>, Reserved) {
-    let deadline = Instant::now() + UPLOAD_TIMEOUT;
-    loop {
-        let arrived = node.writes.arrived.notified();
-        let (its_node, its_message) = (node.clone(), message.clone());
-        let decode = move || {
-            let (node, mut may_wait) = (&its_node, false);
-            let needs_values = |tree| omission == Omission::IsRefused && is_map(node, tree);
-            let request = Request::decode(&its_message, |ops| {
-                let batch = Batch::decode(ops, &node.writes, audience, needs_values);
-                let is_digest =
-                    |op: &&&[u8]| matches!(wire::decode_op(op), Ok(WireOp::KnownWrite(_)));
-                may_wait = batch.is_none() && ops.iter().filter(is_digest).count() >= MANY_WRITES;
-                batch
-            });
-            (request, may_wait, memory)
-        };
-        let (request, may_wait, kept) = wire::off_thread_if_large(message.len(), decode).await;
-        memory = kept;
-        if !may_wait || Instant::now() >= deadline {
-            return (request, memory);
-        }
-        _ = timeout_at(deadline.into(), arrived).await;
     }
 }

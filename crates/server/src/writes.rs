@@ -12,17 +12,11 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-use tokio::sync::Notify;
 
 /// Keeps the lock brief when most writes are in use.
 const MOST_PASSED_OVER: usize = 64;
 /// Several slots, so that the cache follows the load and not the server's age.
 const LIFE: Duration = Duration::from_secs(30);
-/// Sending a request with this many writes again costs more than a short wait.
-pub(crate) const MANY_WRITES: usize = 4;
-/// A client names writes by digest only when another is ahead of it, but a few bytes of digests
-/// overtake that one's upload. They wait this long for it.
-pub(crate) const UPLOAD_TIMEOUT: Duration = Duration::from_millis(30);
 
 /// Who may name a write: one identity, by the hash of its name, or everyone.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -42,8 +36,6 @@ type Key = (WriteDigest, Audience);
 pub(crate) struct RecentWrites {
     budget_bytes: usize,
     kept: RwLock<Kept>,
-    /// Told when a request has brought new writes.
-    pub arrived: Notify,
 }
 
 #[derive(Default)]
@@ -55,11 +47,7 @@ struct Kept {
 
 impl RecentWrites {
     pub fn new(budget_bytes: u64) -> Self {
-        Self {
-            budget_bytes: budget_bytes as usize,
-            kept: RwLock::default(),
-            arrived: Notify::new(),
-        }
+        Self { budget_bytes: budget_bytes as usize, kept: RwLock::default() }
     }
 
     pub fn get(&self, digest: WriteDigest, own: Audience) -> Option<Arc<Write>> {

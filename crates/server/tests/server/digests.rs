@@ -60,15 +60,3 @@ async fn nobody_else_learns_what_a_committer_has_written() {
     assert!(was_known("another-validator", Access::Reader).await);
     assert!(was_known("another-builder", Access::Committer).await);
 }
-
-#[tokio::test(flavor = "multi_thread")]
-async fn many_digests_that_nobody_uploads_are_asked_for_after_the_wait() {
-    let cluster = Cluster::of(1).await;
-    let client = cluster.admin().await;
-    replay(&client, 0..1).await;
-    let (fork, _) = replay(&client, 0..1).await;
-    let answers = fork.submit((1..9).map(|n| write(n).into()).collect()).await;
-    assert_eq!(answers, vec![Ok(Answer::Written); 8]);
-    assert_eq!(counter(&client, 1, "digests_missed").await, 1);
-    assert_eq!(note_count(&fork).await, 900);
-}
