@@ -9,6 +9,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [stored-levels](stored-levels.md) | Which levels to store, and which to recompute |
 | | [padding](padding.md) | How to make Aztec's empty leaves nearly free |
 | Forks | [trails](trails.md) | How validators share one execution |
+| | [batched-reads](batched-reads.md) | What a validator's ten reads cost, and why |
 | | [previews](previews.md), [publishing](publishing.md) | How a server runs a block before its validators do, and nobody learns of it sooner |
 | | [proving-commits](proving-commits.md) | How one server's bad disk is kept out of the chain |
 | | [scheduling](scheduling.md) | How bulk work gives way to reads |
@@ -33,6 +34,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [client-failover](client-failover.md) | How a client rides out a silent server |
 | | [saying-what-is-meant](saying-what-is-meant.md) | How no request is misread, and Aztec nodes share a chain |
 | | [typescript-execution](typescript-execution.md) | How TypeScript executors and Aztec's callers avoid round trips |
+| | [executor-view](executor-view.md) | How an executor's dependent reads take two round trips a block |
 | | [write-digests](write-digests.md) | How validators avoid uploading the same block |
 | | [placement](placement.md) | Which server takes a fork |
 | Format 2 | [fresh-pages](fresh-pages.md) | How a read knows that a page is not stale, and mapping against reading |
