@@ -22,6 +22,12 @@ Each pair gained 8.5 to 12%. The change has three parts, which were not measured
 - A `find` of one key in an indexed tree joins that tree's low-leaf look-up.
 - The lists of a look-up stay inline up to four entries.
 
+## The staged pass itself gained nothing that could be measured
+
+It was tried in 45 lines, which were not committed: each look-up paused after it had prefetched its index pages, links or records, and the request's other
+look-ups ran their stage before it read them. Four pairs differed by −12.5, +1.4, +3.3 and −4.1%, and without the path by −3.8 to +1.8%. A guess at why: the
+profile's time is in the calls that issue the prefetches, which wait for the page tables, and not in the reads after them. The machine has no counters to confirm it.
+
 ## What is left
 
 One read in ten is a path, and it is over 40% of the time. Most of that is hashing the levels inside a group, a few lanes at a time. The rest of the
