@@ -43,7 +43,7 @@ A 32-core machine at a load of 40 to 120, one run each.
 | A 64-leaf insert beside a frozen client and a large insert | 44 to 50 s | 22 ms |
 | Blocks of 3 committed beside an idle reader | 0 | 3 |
 | Memory used for each byte counted, under 13,000 hashed checkpoints | 1.9 to 2.3 | 1.1 |
-| Peak of a 512 MiB server: two greedy readers and four racing commits of the largest size, for 20 rounds | Over 512 MiB, under a like load | 341 MiB; 38 blocks saved, 2,659 forks lost |
+| Peak of a 512 MiB server: two greedy readers and four racing commits of the largest size, for 20 rounds | Over 512 MiB, under a like load | 341 MiB, with 38 blocks saved and 2,659 forks lost; 381 MiB in the dev profile |
 
 [performance.md](../docs/performance.md) has the probe's figures from a quiet machine.
 
