@@ -1,6 +1,6 @@
 //! Operations on names: creating, opening, renaming and removing.
 
-use crate::{File, Simulator, at, sim::Change};
+use crate::{File, Simulator, at, resident::ResidentBudget, sim::Change};
 use std::{
     fs, io,
     os::unix::fs::OpenOptionsExt,
@@ -16,6 +16,7 @@ pub struct Disk {
     /// next sync as a success, so nothing more is written or synced through this handle.
     failed_sync: Arc<OnceLock<String>>,
     is_read_only: bool,
+    pub(crate) resident: ResidentBudget,
 }
 
 impl Disk {
@@ -26,6 +27,15 @@ impl Disk {
     /// A real disk that needs no permission to write. Syncs do nothing, and other changes fail.
     pub fn read_only() -> Self {
         Self { is_read_only: true, ..Self::default() }
+    }
+
+    /// The same disk, whose [`File::keep_resident`] may lock this much memory in all. By default, none.
+    pub fn with_resident_bytes(self, bytes: u64) -> Self {
+        Self { resident: ResidentBudget::new(bytes), ..self }
+    }
+
+    pub fn resident_bytes_left(&self) -> u64 {
+        self.resident.left_bytes()
     }
 
     pub fn is_read_only(&self) -> bool {

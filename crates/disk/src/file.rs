@@ -95,6 +95,12 @@ impl File {
         at(&self.path, Map::new(&self.file, len, len))
     }
 
+    /// Keeps the pages of `map` in memory once they have been read, as far as
+    /// [`Disk::with_resident_bytes`] and the system allow. Call it again when the file has grown.
+    pub fn keep_resident(&self, map: &Map) {
+        map.keep_resident(&self.disk.resident);
+    }
+
     /// [`File::map`] for a file that grows and is read at scattered places. It reserves addresses
     /// to grow into, so that it can mostly reuse `earlier`, a mapping of the same file.
     pub fn map_growing(&self, earlier: Option<&Map>) -> io::Result<Map> {

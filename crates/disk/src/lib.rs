@@ -12,6 +12,7 @@ mod gather;
 mod journal;
 mod map;
 mod prefetch;
+mod resident;
 mod scratch;
 mod sim;
 mod unreadable;

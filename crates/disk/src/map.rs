@@ -1,6 +1,7 @@
 //! A read-only file mapping that knows which of its pages are in memory.
 #![allow(unsafe_code)]
 
+use crate::resident::{Locked, ResidentBudget};
 use crate::{
     prefetch::{MAX_READ_PAGES, now_s},
     unreadable::Guard,
@@ -42,6 +43,7 @@ struct Mapping {
     /// Dropped before `bytes`.
     guard: Guard,
     bytes: Mmap,
+    locked: Locked,
     /// For each span: the second at which it was checked, then one bit a resident page.
     spans: Box<[AtomicU64]>,
 }
@@ -54,13 +56,17 @@ impl Map {
         let bytes = unsafe { MmapOptions::new().len(capacity).map(file) }?;
         let spans = (0..bytes.len().div_ceil(SPAN_BYTES)).map(|_| AtomicU64::new(0)).collect();
         let guard = Guard::new(file, &bytes)?;
-        let mapping = Arc::new(Mapping { guard, bytes, spans });
+        let mapping = Arc::new(Mapping { guard, bytes, locked: Locked::default(), spans });
         Ok(Self { mapping, len })
     }
 
     /// The same mapping for a file that has grown to `len`, if it reaches that far.
     pub(crate) fn grown(&self, len: usize) -> Option<Self> {
         (len <= self.mapping.bytes.len()).then(|| Self { mapping: self.mapping.clone(), len })
+    }
+
+    pub(crate) fn keep_resident(&self, budget: &ResidentBudget) {
+        self.mapping.locked.extend(self, budget);
     }
 
     /// Whether some pages show zeros because they could not be read.

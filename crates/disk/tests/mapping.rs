@@ -27,3 +27,22 @@ fn a_page_that_cannot_be_read_shows_zeros_until_the_file_is_written() {
     assert_eq!((map[4095], map[19_999]), (7, 8));
     assert!(!map.has_unreadable_pages());
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn resident_mappings_stay_within_their_budget_and_give_it_back() {
+    let (dir, disk) = (tempfile::tempdir().unwrap(), Disk::default().with_resident_bytes(30_000));
+    let file = disk.create(&dir.path().join("nodes")).unwrap();
+    file.write_at(&[7; 20_000], 0).unwrap();
+    let map = file.map_growing(None).unwrap();
+    file.keep_resident(&map);
+    file.keep_resident(&map);
+    assert_eq!(disk.resident_bytes_left(), 10_000);
+
+    file.write_at(&[7; 20_000], 20_000).unwrap();
+    let grown = file.map_growing(Some(&map)).unwrap();
+    file.keep_resident(&grown);
+    assert_eq!((disk.resident_bytes_left(), &grown[..]), (0, &[7; 40_000][..]));
+    drop((map, grown));
+    assert_eq!(disk.resident_bytes_left(), 30_000);
+}

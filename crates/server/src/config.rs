@@ -90,6 +90,8 @@ pub struct Limits {
     pub window_budget_bytes: Option<u64>,
     /// Memory for the hashes below the lowest stored level.
     pub hash_cache_bytes: Option<u64>,
+    /// Memory in which the key index and the upper levels are locked, so that leaves cannot evict them.
+    pub resident_bytes: Option<u64>,
     /// How fast the background scrub reads the disk. 0 turns it off.
     pub scrub_bytes_per_s: Option<u64>,
     /// A cap on live forks, with reads at blocks counting as forks while they last.
@@ -204,7 +206,7 @@ impl ServerConfig {
     pub fn store_options(&self) -> Options {
         let (limits, default) = (&self.limits, Options::for_memory(self.memory_bytes()));
         Options {
-            disk: self.disk.clone(),
+            disk: self.disk.clone().with_resident_bytes(self.sizes().resident_bytes),
             lease: duration(limits.lease_ms, default.lease),
             pin_deadline: duration(limits.pin_deadline_ms, default.pin_deadline),
             pin_budget_bytes: limits.pin_budget_bytes.unwrap_or(default.pin_budget_bytes),

@@ -7,6 +7,8 @@ use forkwood_store::Options;
 const LEAST_MEMORY_BYTES: u64 = 256 << 20;
 /// The log's newest entries, the threads and the program's tables.
 const PROCESS_BYTES: u64 = 64 << 20;
+/// A smaller server needs all its memory for forks, so by default it locks none.
+const LEAST_LOCKING_MEMORY_BYTES: u64 = 12 << 30;
 
 /// [`Limits`] with the defaults filled in.
 #[derive(Clone)]
@@ -33,6 +35,7 @@ pub(crate) struct Sizes {
     pub ordinary_window_bytes: u64,
     pub hash_cache_bytes: u64,
     pub write_cache_bytes: u64,
+    pub resident_bytes: u64,
 }
 
 impl Sizes {
@@ -48,12 +51,16 @@ impl Sizes {
         let large_headroom_bytes = uploads_bytes.max(memory_bytes / 16);
         let small_headroom_bytes = memory_bytes / 64;
         let window_bytes = limits.window_budget_bytes.unwrap_or(memory_bytes / 8);
+        let is_large = memory_bytes >= LEAST_LOCKING_MEMORY_BYTES;
+        let resident_bytes =
+            limits.resident_bytes.unwrap_or(if is_large { memory_bytes / 8 } else { 0 });
         let set_aside = [
             PROCESS_BYTES,
             // The allocator's slack, and the kernel's buffers for sockets.
             memory_bytes / 10,
             hash_cache_bytes,
             write_cache_bytes,
+            resident_bytes,
             2 * store.shortcut_bytes,
             handshakes * CONNECTION_BYTES,
             // Every server must apply the block that another has admitted.
@@ -78,6 +85,7 @@ impl Sizes {
             ordinary_window_bytes: window_bytes.max(memory_bytes / 4),
             hash_cache_bytes,
             write_cache_bytes,
+            resident_bytes,
         }
     }
 

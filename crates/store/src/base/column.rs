@@ -2,6 +2,7 @@
 
 use super::ages::{FileSalt, PageAges, Salt};
 use super::file_layout::FileLayout;
+use super::layout::Column;
 use arc_swap::{ArcSwap, Guard};
 use forkwood_disk::{File, Map, PAGE_BYTES};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -58,7 +59,7 @@ pub fn write_stretch(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
 
 impl ColumnFile {
     pub fn new(file: File, layout: FileLayout, salt: Salt) -> io::Result<Self> {
-        let map = file.map_growing(None)?;
+        let map = map_of(&file, layout, None)?;
         Ok(Self {
             file,
             layout,
@@ -91,8 +92,17 @@ impl ColumnFile {
 
     /// Shows readers what was written past the old end.
     pub fn remap(&self) -> io::Result<()> {
-        self.map.store(Arc::new(self.file.map_growing(Some(&self.map()))?));
+        self.map.store(Arc::new(map_of(&self.file, self.layout, Some(&self.map()))?));
         self.is_empty.store(self.map().is_empty(), Ordering::Release);
         Ok(())
     }
+}
+
+/// Every path needs the upper nodes, and every read of a padded tree its marks.
+fn map_of(file: &File, layout: FileLayout, earlier: Option<&Map>) -> io::Result<Map> {
+    let map = file.map_growing(earlier)?;
+    if matches!(layout.column, Column::Nodes | Column::Marks) {
+        file.keep_resident(&map);
+    }
+    Ok(map)
 }

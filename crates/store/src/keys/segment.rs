@@ -7,7 +7,7 @@ use super::{
     reach::Reach,
 };
 use crate::record::{self, CHECKSUM_BYTES};
-use forkwood_disk::{Disk, Map, PAGE_BYTES, Prefetch};
+use forkwood_disk::{Disk, File, Map, PAGE_BYTES, Prefetch};
 use forkwood_trees::Result;
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, path::Path};
@@ -44,6 +44,13 @@ pub struct Segment {
     pub fences: Fences,
 }
 
+/// Every look-up by key needs a page of the index, so it stays in memory if it can.
+fn map_of(file: &File) -> Result<Map> {
+    let map = file.map()?.scattered();
+    file.keep_resident(&map);
+    Ok(map)
+}
+
 impl Segment {
     /// Writes trimmed entries to a new file, which is not synced.
     pub fn write(disk: &Disk, dir: &Path, id: u64, entries: &[Entry]) -> Result<Self> {
@@ -66,7 +73,7 @@ impl Segment {
         record::seal(&mut out[listing.pages * PAGE_BYTES..], listing.fences_salt());
         let file = disk.create(&dir.join(listing.file_name()))?;
         file.write_at(&out, 0)?;
-        let segment = Self { listing, map: file.map()?.scattered(), fences: Fences::new(fences) };
+        let segment = Self { listing, map: map_of(&file)?, fences: Fences::new(fences) };
         // Mapping the pages now spares the readers a fault on each.
         segment.load(0..listing.pages)?;
         Ok(segment)
@@ -90,7 +97,7 @@ impl Segment {
             let key = words(record::field(fence).as_bytes());
             Entry::new(key, fence[KEY_BYTES].into(), u64::from_le_bytes(index), reach)
         });
-        Ok(Self { listing, map: file.map()?.scattered(), fences: Fences::new(fences.collect()) })
+        Ok(Self { listing, map: map_of(&file)?, fences: Fences::new(fences.collect()) })
     }
 
     pub fn len(&self) -> usize {
