@@ -17,6 +17,8 @@ A profile of format 1 had a builder spend 15% of its CPU on hashing the unchange
 The extra read would be a page on a cold base and a round on a spread one, so `next_key` stays. A commit's proof hashes the leaves
 themselves, so a wrong stored hash cannot reach the chain.
 
+With the hashes and the page checks, a slot in memory took 11% less CPU, and a leaf took 106.7 bytes ([cold-base.md](cold-base.md)).
+
 ## Level 5 left the leaves
 
 The hashes make a tile of 64 leaves 7.6 kB in a set and 9.7 kB in a map, so the low part of a path would span more pages than before.

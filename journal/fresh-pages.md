@@ -59,6 +59,10 @@ write for each page written, so each fold appends to a log, at about 4 bytes a p
 
 Known gap: if a short tile loses its mark and is repaired as an ordinary tile, and later both its mark and its old slot come back, the slot can pass. That takes three faults in one tile.
 
+## Does it bite?
+
+With any age accepted (`crates/chaos/planted/age-unchecked.patch`), all three clusters of a run of 60 trials with lost writes failed, two of them with a wrong answer. The cost is in [cold-base.md](cold-base.md).
+
 ## Unreadable pages
 
 A mapped page that the disk cannot read raised SIGBUS, at every start if it was in a layer. Reading first with `MADV_POPULATE_READ` gives an
