@@ -60,6 +60,10 @@ That invariant found two more faults at once, in a rule that we had just argued 
 | Five voters, no change at all. B acknowledges an entry, wins the next term, and is emptied. It counts itself as "the leader, heard", while the old leader completes a majority with B's forgotten copy. Version 0.1.0 has this too | 8 steps, 221,000 states | Some answer must have an entry of that leader's, which implies all that it was elected with |
 | A newcomer is elected under a joint step that only it and B have. B forgets, hears all the old voters, and never asks the newcomer | 10 steps, 190,000 states | A survey of all includes servers that are being added. One that stays silent is dropped after a minute, or a failed addition would block every later restart of all |
 
+With the whole rule the largest searches found nothing: 2.0 million states for replacing one of four voters, and 1.1 million for five voters and three
+terms. Both start after a fixed opening; from the first election, two searches of that kind had not ended after ten minutes on a loaded machine. Five
+voters with two restarts were searched only after such an opening too.
+
 Forbidding a newcomer to campaign until its change is committed would also do, but then a majority that is up can be without a candidate. That
 was reasoned, not modelled.
 

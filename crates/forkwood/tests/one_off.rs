@@ -98,4 +98,10 @@ fn events_and_changes_show_what_each_block_wrote() {
     let next = shell.json(&format!("events {CLUSTER} --cursor {} --count 1", event["cursor"]));
     assert_eq!(next["block"], 3);
     shell.fails(&format!("changes {CLUSTER} 4"), &["block_not_found"]);
+
+    shell.commit_blocks("--data store", 1..=3);
+    for target in [CLUSTER, "--data store"] {
+        let answers = shell.script(target, &[serde_json::json!({"op": "changes", "block": 2})]);
+        assert_eq!(answers[0]["trees"], event["trees"]);
+    }
 }

@@ -271,3 +271,15 @@ fn nothing_is_lost_while_one_of_four_voters_is_removed_or_replaced() {
     Cluster::of(4, 2, crashes(1)).changing_to(&[0, 1, 2]).holds();
     Cluster::of(4, 2, crashes(1)).changing_to(&[0, 1, 3, 4]).after(&[CHANGE_BEGUN]).holds();
 }
+
+#[test]
+#[ignore = "it takes minutes"]
+fn nothing_is_lost_when_a_new_leader_of_five_forgets() {
+    Cluster::of(5, 3, 1).after(HOLDER_ELECTED).holds();
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn nothing_is_lost_when_two_of_five_forget_after_an_election() {
+    Cluster::of(5, 2, 2).after(HOLDER_ELECTED).holds();
+}
