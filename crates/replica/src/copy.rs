@@ -30,7 +30,13 @@ const PING_TIMEOUT: Duration = Duration::from_millis(500);
 const LONGEST_CATCH_UP: Duration = Duration::from_secs(600);
 
 pub async fn run(node: Arc<Node>) {
-    let mut copier = Copier { node: node.clone(), failed_donors: Vec::new(), was_sound: false };
+    let mut copier = Copier {
+        node: node.clone(),
+        failed_donors: Vec::new(),
+        was_sound: false,
+        had_donor_at: Instant::now(),
+    };
+    let mut last_failure = None;
     let mut needed_since = None;
     loop {
         sleep(CHECK_EVERY).await;
@@ -58,16 +64,17 @@ pub async fn run(node: Arc<Node>) {
         match result {
             Ok(()) => {
                 needed_since = None;
+                last_failure = None;
                 let node = node.clone();
                 node.clone().spawn(async move { hold_logs_until_current(&node).await });
             }
             Err(CopyError::Misfit(error)) => return node.halt(error),
             Err(CopyError::Failed(error)) => {
-                let how = format!("it must copy the state, but cannot yet: {}", error.message);
-                let mut progress = node.progress.lock();
-                if node.applier.store().is_err()
-                    && progress.copying.replace(how.clone()) != Some(how)
-                {
+                if node.applier.store().is_err() {
+                    let how = format!("it must copy the state, but cannot yet: {}", error.message);
+                    node.progress.lock().copying = Some(how);
+                }
+                if last_failure.replace(error.clone()).as_ref() != Some(&error) {
                     tracing::warn!(%error, "the state copy will be tried again");
                 }
             }
@@ -92,6 +99,8 @@ struct Copier {
     failed_donors: Vec<ServerId>,
     /// Whether the store on the disk was open until this closed it for a copy.
     was_sound: bool,
+    /// When a try last ended that had found a donor.
+    had_donor_at: Instant,
 }
 
 impl Copier {
@@ -109,7 +118,7 @@ impl Copier {
             Ok(donor) => donor,
             Err(error) => {
                 // The old store may now be the best that the cluster has.
-                if is_shut && self.was_sound {
+                if is_shut && self.was_sound && self.had_donor_at.elapsed() > REPAIR_TIMEOUT {
                     self.open().await?;
                 }
                 return Err(error.into());
@@ -127,7 +136,10 @@ impl Copier {
         self.failed_donors.push(donor);
         let counter = node.clone();
         let fetched = move |bytes| counter.progress.lock().copied_bytes += bytes;
-        copy_state(&config.data_dir, &config.store, StorePeers::new(&node), donor, fetched).await?;
+        let peers = StorePeers::new(&node);
+        let copied = copy_state(&config.data_dir, &config.store, peers, donor, fetched).await;
+        self.had_donor_at = Instant::now();
+        copied?;
         self.open().await?;
         self.failed_donors.clear();
         tracing::info!(donor, applied = node.applier.applied(), "copied the state");

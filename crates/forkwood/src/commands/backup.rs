@@ -36,7 +36,7 @@ pub struct RestoreArgs {
     /// What `forkwood backup` wrote
     #[arg(long, value_name = "DIR")]
     from: PathBuf,
-    /// The `data_dir` of a server with a whole base that is yet to be founded
+    /// The `data_dir` of a server that is yet to be founded. It gets the whole state
     #[arg(long, value_name = "DIR", required_unless_present = "config")]
     data: Option<PathBuf>,
     /// The config of a server that is yet to be founded. A holder gets only its share

@@ -206,14 +206,15 @@ impl StateCopy<'_> {
     fn run(&self, saved: Option<Progress>, purpose: Purpose) -> Result<ChainSummary, CopyError> {
         let is_lent = |saved: &Progress| self.borrower.folded_layers(saved.layers_through);
         let is_lent = saved.as_ref().map(is_lent).transpose()?.flatten().is_some();
-        let parts = self.options.spread.as_ref().map_or(1, |spread| spread.parts);
-        let progress = match saved.filter(|saved| saved.parts[0].manifest.parts == parts) {
+        let fits = |saved: &Progress| {
+            let (has_parts, parts) = (saved.parts.len() - 1, saved.parts[0].manifest.parts);
+            self.options.spread.as_ref().map_or(has_parts == parts.into(), |it| it.parts == parts)
+        };
+        let progress = match saved.filter(fits) {
             Some(saved) if is_lent => self.fetch(saved)?,
             Some(saved) if saved.has_window => saved,
             // The next try draws another id, and a donor has room for only a few loans.
-            _ => {
-                self.fetch(self.start(parts, purpose).inspect_err(|_| self.borrower.end_loan())?)?
-            }
+            _ => self.fetch(self.start(purpose).inspect_err(|_| self.borrower.end_loan())?)?,
         };
         let (layers, summary) = self.check_and_fold(progress)?;
         self.borrower.end_loan();
@@ -221,12 +222,14 @@ impl StateCopy<'_> {
         Ok(summary)
     }
 
-    fn start(&self, parts: u16, purpose: Purpose) -> Result<Progress, CopyError> {
+    fn start(&self, purpose: Purpose) -> Result<Progress, CopyError> {
         let loan = self.borrower.loan;
         let Start { genesis, folded, parts: donors_parts } =
             self.borrower.ask(CopyRequest::Start(loan))?;
+        // Without settings it keeps the donor's cut, so that the copy can still be dealt to holders.
+        let parts = self.options.spread.as_ref().map_or(donors_parts, |spread| spread.parts);
         let held = match (&self.options.spread, purpose) {
-            (None, _) => vec![PartId(1)],
+            (None, _) => (1..=parts).map(PartId).collect(),
             (Some(spread), Purpose::Restore) => spread.holds.iter().copied().collect(),
             (Some(spread), Purpose::Join) if spread.from_whole_base && donors_parts == 1 => {
                 Vec::new()
@@ -268,9 +271,10 @@ impl StateCopy<'_> {
         };
         let started = self.fetch_parts(&progress, &keep_up)?;
         let rest = self.borrow_rest(started)?;
-        self.make_room(
-            rest.chain_bytes + 2 * rest.layers.iter().map(|(_, bytes)| bytes).sum::<u64>(),
-        )?;
+        let is_here = |block| shelf.borrow().layers.contains_key(block);
+        let lacking = rest.layers.iter().filter(|(block, _)| !is_here(block));
+        // A layer's links add up to half of its body.
+        self.make_room(rest.chain_bytes + lacking.map(|(_, bytes)| bytes * 3 / 2).sum::<u64>())?;
         keep_up()?;
         for (count, &lent) in rest.layers.iter().enumerate() {
             self.borrower.add_layer(&files, &mut shelf.borrow_mut(), lent)?;

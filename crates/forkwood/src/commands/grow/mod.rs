@@ -172,12 +172,18 @@ impl Growth {
 
         let bar = progress::bar("Freeing the older servers' disks", older.len() as u64);
         for id in older {
+            let was_whole = !places.contains_key(&id);
             let place = places.remove(&id).unwrap_or_else(|| {
                 let copy = Spread::dealt(id, template.copies, 1).copy;
                 Spread { copy, holds: BTreeSet::new(), from_whole_base: true, ..template.clone() }
             });
             self.set_place(id, place.clone())?;
             let kept: Vec<u32> = place.holds.iter().map(|part| part.0.into()).collect();
+            // After an interruption the config is spread already, and only the server can tell.
+            let base_parts = statuses.get(&id).and_then(|status| status.counters.get("base_parts"));
+            if was_whole || base_parts == Some(&1) {
+                self.restart(id, &bar).await?;
+            }
             self.wait_until_it_holds(id, &kept, &bar).await?;
             bar.inc(1);
         }
@@ -191,15 +197,10 @@ impl Growth {
         kept: &[u32],
         bar: &ProgressBar,
     ) -> Result<()> {
-        let mut was_restarted = false;
         loop {
             let status = self.client.status_of(id).await;
             if status.as_ref().is_ok_and(|status| status.ready && status.parts == kept) {
                 return Ok(());
-            }
-            let is_whole = status.is_ok_and(|status| status.counters.get("base_parts") == Some(&1));
-            if is_whole && !std::mem::replace(&mut was_restarted, true) {
-                self.restart(id, bar).await?;
             }
             bar.set_message(format!("Waiting for server {id}"));
             tokio::time::sleep(POLL_PERIOD).await;
