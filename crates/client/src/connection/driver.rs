@@ -1,42 +1,94 @@
 //! The future that does a connection's reading and writing.
+//!
+//! A task polls it, and so does the sender of a request that comes alone. Tokio runs three tasks in
+//! a row that wake each other, and for a fourth it wakes another thread. From a response to the
+//! next request, this task would be that fourth.
 
 use crate::wire::Socket;
-use futures::FutureExt;
+use futures::{FutureExt, task::AtomicWaker};
 use parking_lot::Mutex;
 use std::{
     future::poll_fn,
-    sync::Arc,
-    task::{Context, Poll, Waker},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    task::{Context, Poll, Wake, Waker},
 };
 
 pub(super) type Http2 = h2::client::Connection<Box<dyn Socket>>;
 
-/// Shared with the connection's calls, so that it outlives its task when the runtime stops.
+/// Shared with the connection's calls, so it also outlives its task when the runtime stops.
 #[derive(Clone)]
-pub(super) struct Driver(Arc<Mutex<Option<Http2>>>);
+pub(super) struct Driver(Arc<Shared>);
+
+struct Shared {
+    state: Mutex<State>,
+    bell: Arc<Bell>,
+    /// Rings the bell. The connection is polled with this one, whoever polls it.
+    waker: Waker,
+}
+
+struct State {
+    http2: Option<Http2>,
+    has_ended: bool,
+}
+
+#[derive(Default)]
+struct Bell {
+    task: AtomicWaker,
+    /// Set by the holder of the state's lock, who polls the connection after clearing it.
+    is_muted: AtomicBool,
+}
+
+impl Wake for Bell {
+    fn wake(self: Arc<Self>) {
+        if !self.is_muted.load(SeqCst) {
+            self.task.wake();
+        }
+    }
+}
 
 impl Driver {
     pub fn new(http2: Http2) -> Self {
-        Self(Arc::new(Mutex::new(Some(http2))))
+        let state = Mutex::new(State { http2: Some(http2), has_ended: false });
+        let bell = Arc::<Bell>::default();
+        Self(Arc::new(Shared { state, waker: bell.clone().into(), bell }))
     }
 
     /// Returns when the connection has ended.
     pub async fn run(&self) {
-        poll_fn(|cx| self.poll(cx)).await;
+        poll_fn(|cx| {
+            self.0.bell.task.register(cx.waker());
+            self.0.state.lock().poll(&self.0.waker)
+        })
+        .await;
     }
 
     /// Closes the socket, which fails the calls.
     pub fn stop(&self) {
-        let _dropped_unlocked = self.0.lock().take();
+        let _dropped_unlocked = self.0.state.lock().http2.take();
     }
 
-    /// Writes what the socket takes at once. It displaces the waker of [`Self::run`], so it is only
-    /// for a runtime that is stopping.
-    pub fn flush_at_shutdown(&self) {
-        let _ = self.poll(&mut Context::from_waker(Waker::noop()));
+    /// Writes what `queue` has queued, as far as the socket takes it, without the task.
+    pub fn write_at_once(&self, queue: impl FnOnce()) {
+        let Shared { state, bell, waker } = &*self.0;
+        let mut state = state.lock();
+        bell.is_muted.store(true, SeqCst);
+        queue();
+        bell.is_muted.store(false, SeqCst);
+        if state.poll(waker).is_ready() {
+            bell.task.wake();
+        }
     }
+}
 
-    fn poll(&self, cx: &mut Context) -> Poll<()> {
-        self.0.lock().as_mut().map_or(Poll::Ready(()), |http2| http2.poll_unpin(cx).map(drop))
+impl State {
+    fn poll(&mut self, waker: &Waker) -> Poll<()> {
+        if let Some(http2) = self.http2.as_mut().filter(|_| !self.has_ended) {
+            let _ = std::task::ready!(http2.poll_unpin(&mut Context::from_waker(waker)));
+        }
+        self.has_ended = true;
+        Poll::Ready(())
     }
 }

@@ -64,12 +64,16 @@ impl Watch {
         Waiting { watch: self, bytes }
     }
 
+    pub fn has_waiting_calls(&self) -> bool {
+        self.waiting.load(Relaxed) > 0
+    }
+
     fn received(&self) -> u64 {
         self.traffic.bytes_received.load(Relaxed)
     }
 
     fn is_owed_an_answer(&self) -> bool {
-        self.waiting.load(Relaxed) > 0 || self.received_before_call.load(Relaxed) == self.received()
+        self.has_waiting_calls() || self.received_before_call.load(Relaxed) == self.received()
     }
 
     /// False as soon as a tick ends with more bytes received than `before`.

@@ -151,14 +151,22 @@ impl Call {
         let _ = self.outbox.send_data(message, false);
     }
 
+    /// Like [`Self::send`], for a call's only unanswered message. If other calls are waiting too,
+    /// their messages may share a write, so it is left to the connection's task.
+    pub fn send_alone(&mut self, message: Bytes) {
+        if self.connection.watch.has_waiting_calls() {
+            return self.send(message);
+        }
+        self.connection.driver.write_at_once(|| _ = self.outbox.send_data(message, false));
+    }
+
     pub fn finish_sending(&mut self) {
         let _ = self.outbox.send_data(Bytes::new(), true);
     }
 
     /// Like [`Self::finish_sending`], when the runtime is stopping and no task will run again.
     pub fn finish_at_shutdown(&mut self) {
-        self.finish_sending();
-        self.connection.driver.flush_at_shutdown();
+        self.connection.driver.write_at_once(|| _ = self.outbox.send_data(Bytes::new(), true));
     }
 
     /// The next message, or `None` once the call has succeeded. Safe to cancel.

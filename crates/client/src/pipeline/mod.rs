@@ -295,7 +295,12 @@ impl Pipeline {
         let (ops, bytes) = (self.unanswered[at].ops.clone(), self.unanswered[at].bytes);
         let (acked, by_digest) = (self.acked, self.by_digest);
         let encode = move || wire::encode_ops(acked + 1 + at as u64, acked, &ops, bytes, by_digest);
-        self.call.send(wire::off_thread_if_large(bytes, encode).await);
+        let request = wire::off_thread_if_large(bytes, encode).await;
+        if self.unanswered.len() == 1 {
+            self.call.send_alone(request)
+        } else {
+            self.call.send(request)
+        }
     }
 
     fn send_commit(&mut self) {
