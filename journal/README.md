@@ -35,6 +35,8 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [saying-what-is-meant](saying-what-is-meant.md) | How no request is misread, and Aztec nodes share a chain |
 | | [typescript-execution](typescript-execution.md) | How TypeScript executors and Aztec's callers avoid round trips |
 | | [executor-view](executor-view.md) | How an executor's dependent reads take two round trips a block |
+| | [lone-requests](lone-requests.md) | What the client spends on a request that comes alone |
+| | [aztec-socket](aztec-socket.md) | How Aztec's own node and VM run on Forkwood |
 | | [write-digests](write-digests.md) | How validators avoid uploading the same block |
 | | [placement](placement.md) | Which server takes a fork |
 | Format 2 | [fresh-pages](fresh-pages.md) | How a read knows that a page is not stale, and mapping against reading |

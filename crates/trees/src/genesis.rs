@@ -1,6 +1,6 @@
 //! The genesis file: which trees exist and what they hold at block 0.
 
-use crate::{BadSetting, Code, Field, Item, Leaf, LeafIndex, Result, TreeHasher, TreeId};
+use crate::{BadSetting, Code, Field, Item, Leaf, LeafIndex, Result, TreeId};
 use serde::{Deserialize, Deserializer, Serialize};
 
 /// The most leaves that a tree of any height can store, since indices take five bytes on disk.
@@ -143,17 +143,6 @@ impl TreeSpec {
             }
         }
         leaves
-    }
-
-    /// The root of the prefilled leaves alone.
-    pub fn prefilled_root(&self) -> Field {
-        let hasher = TreeHasher::new(self);
-        let mut row = hasher.leaves(&self.prefilled_leaves());
-        for level in 0..self.height {
-            row.resize(row.len().next_multiple_of(2).max(2), hasher.zero(level));
-            row = hasher.nodes_above(level, row.as_chunks().0);
-        }
-        row[0]
     }
 
     fn fault(&self) -> Option<&'static str> {

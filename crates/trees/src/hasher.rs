@@ -106,6 +106,19 @@ impl TreeHasher {
     }
 }
 
+impl TreeSpec {
+    /// The root of the prefilled leaves alone.
+    pub fn prefilled_root(&self) -> Field {
+        let hasher = TreeHasher::new(self);
+        let mut row = hasher.leaves(&self.prefilled_leaves());
+        for level in 0..self.height {
+            row.resize(row.len().next_multiple_of(2).max(2), hasher.zero(level));
+            row = hasher.nodes_above(level, row.as_chunks().0);
+        }
+        row[0]
+    }
+}
+
 /// `hash` of the inputs, except that those equal to `empty` give `known` for free.
 fn skipping<T: Copy + PartialEq>(
     inputs: &[T],

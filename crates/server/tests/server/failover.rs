@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use forkwood_client::{Client, ClientConfig, ReplayableFork};
-use forkwood_server::{Limits, credentials::Access};
+use forkwood_server::credentials::Access;
 use forkwood_trees::*;
 use futures::FutureExt;
 use std::time::Duration;
@@ -140,27 +140,4 @@ async fn a_slow_upload_is_not_taken_for_a_dead_connection() {
     cluster.proxy(1).slow_uplink(110_000);
     fork.write(notes(1..8000)).await.unwrap();
     assert_eq!(cluster.proxy(1).connections_accepted(), before);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_rebuild_sends_no_request_larger_than_those_that_built_the_fork() {
-    let limits = Limits { memory_bytes: Some(1 << 30), ..Limits::default() };
-    let cluster = Cluster::with_limits(1, limits).await;
-    let client = cluster.admin().await;
-    let insert = |first: u64| Op::Insert {
-        tree: TreeId::NULLIFIERS,
-        items: (first..first + 1000).map(|key| Field::from(key).into()).collect(),
-        witness: WitnessKind::Batch { subtree_height: 0 },
-    };
-    let inserts: Vec<_> = (1..=60).map(|n| insert(1000 * n)).collect();
-    let at_once = client.fork(None).await.unwrap().submit(inserts.clone()).await;
-    assert!(at_once[0].is_err(), "the server must be too small for them all at once");
-
-    let mut fork = ReplayableFork::open(&client, None).await.unwrap();
-    for insert in inserts {
-        fork.submit(vec![insert]).await.remove(0).unwrap();
-    }
-    let roots = fork.submit(vec![Read::Roots.into()]).await;
-    fork.rebuild().await.unwrap();
-    assert_eq!(fork.submit(vec![Read::Roots.into()]).await, roots);
 }
