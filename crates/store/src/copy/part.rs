@@ -56,13 +56,20 @@ pub(crate) struct PartProgress {
     trees_done: u8,
     /// Of the next tree. They are fetched from the right.
     pieces_done: usize,
+    /// Over all trees.
+    stripes_done: u64,
 }
 
 impl PartProgress {
     pub fn new(part: PartId, parts: u16, folded: &Header) -> Self {
         let sizes = folded.trees.iter().map(|tree| tree.size).collect();
         let manifest = Manifest::new(part, parts, folded.number, sizes);
-        Self { manifest, trees_done: 0, pieces_done: 0 }
+        Self { manifest, trees_done: 0, pieces_done: 0, stripes_done: 0 }
+    }
+
+    /// The stripes that are on the disk.
+    pub fn done(&self) -> u64 {
+        self.stripes_done
     }
 
     pub fn is_complete(&self) -> bool {
@@ -192,6 +199,7 @@ impl PartCopy<'_> {
         for block in blocks.into_iter().rev() {
             manifest.folding.started = manifest.folding.started.max(block?);
             progress.pieces_done += 1;
+            progress.stripes_done += 1;
         }
         Ok(())
     }

@@ -9,6 +9,12 @@ use crate::store::Inner;
 use forkwood_trees::Result;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+/// How long a fetch that has begun keeps its layers while no donor gives it more. Once they are
+/// folded, it has to start again.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 impl Inner {
     /// Gives up each part that another server of this copy has taken over, and fetches each
@@ -82,16 +88,29 @@ impl Inner {
                 && header.is_some_and(|it| it.trees[proved.piece.tree.at()] == proved.state)
         };
         let count = |bytes| _ = self.fetched_part_bytes.fetch_add(bytes, Relaxed);
-        let copy = PartCopy {
-            disk,
-            genesis: &self.forest.genesis,
-            donors: &Donors::new(remote.link()?, None, &count),
-            workers: &Workers::in_background()?,
-            is_usable: &is_usable,
-            give_up_old: &|| Ok(()),
-        };
         let save = |progress: &PartProgress| save_progress(disk, &progress_path, progress);
-        copy.run((&incoming, &home), &mut progress, &save)?;
+        let (link, workers) = (remote.link()?, Workers::in_background()?);
+        let mut advanced_at = Instant::now();
+        loop {
+            let done_before = progress.done();
+            let copy = PartCopy {
+                disk,
+                genesis: &self.forest.genesis,
+                donors: &Donors::new(link, None, &count),
+                workers: &workers,
+                is_usable: &is_usable,
+                give_up_old: &|| Ok(()),
+            };
+            let Err(error) = copy.run((&incoming, &home), &mut progress, &save) else { break };
+            if progress.done() > done_before {
+                advanced_at = Instant::now();
+            }
+            if progress.done() == 0 || advanced_at.elapsed() > STALL_TIMEOUT {
+                return Err(error);
+            }
+            link.check_open()?;
+            std::thread::sleep(RETRY_PAUSE);
+        }
         PartCopy::finish(disk, &incoming, &progress.manifest)?;
         disk.remove_all(&home)?;
         disk.rename(&incoming, &home)?;

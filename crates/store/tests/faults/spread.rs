@@ -7,11 +7,13 @@ use crate::history::{History, KeyShape, applied, ascending, files, flip, quick_o
 use crate::net::{Net, eventually};
 use bytes::Bytes;
 use forkwood_store::base::PartId;
+use forkwood_store::peers::Lane;
 use forkwood_store::{LayerSource, Options, Spread, Store, copy_state};
 use forkwood_trees::{BlockNumber, Code, Field, Op, Read};
 use futures::future::BoxFuture;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tempfile::{TempDir, tempdir};
 
@@ -283,6 +285,46 @@ async fn a_part_that_does_not_open_stays_until_a_checked_one_has_replaced_it() {
         cluster.up[&4].stats().missing_parts.is_empty() && cluster.up[&5].stats().repairs > 0
     })
     .await;
+    cluster.check().await;
+    cluster.stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rebuild_that_loses_its_donors_for_a_while_goes_on_where_it_was() {
+    let history = History::new(31, 120_000, 14, 20, Field::from_noise).await;
+    let mut cluster = Cluster::new(history, PATIENT).await;
+    cluster.run_to(6).await;
+    cluster.folded().await;
+    cluster.stop(4).await;
+    std::fs::remove_dir_all(cluster.disks[&4].0.path().join("base/part-2")).unwrap();
+    let size = |tree: usize| cluster.up[&1].chain().oldest.trees[tree].size;
+    let is_in_part_2 = |tree: usize, stripe: u64| (stripe + tree as u64) % 8 == 1;
+    let stripes =
+        |tree| (0..size(tree).div_ceil(4096)).filter(|&at| is_in_part_2(tree, at)).count();
+    let (notes, all) = (stripes(0), (0..5).map(stripes).sum::<usize>());
+    assert!(0 < notes && notes < all);
+
+    // The notes get through, and then nothing until more blocks have been folded elsewhere.
+    let [allowed, given, refused] = [notes, 0, 0].map(|count| Arc::new(AtomicUsize::new(count)));
+    let counts = (allowed.clone(), given.clone(), refused.clone());
+    *cluster.net.hook.lock() = Some(Arc::new(move |_, lane| {
+        let (allowed, given, refused) = &counts;
+        let is_refused = lane == Lane::Bulk && given.load(Relaxed) >= allowed.load(Relaxed);
+        let count = if is_refused { refused } else { given };
+        count.fetch_add((lane == Lane::Bulk).into(), Relaxed);
+        let cut = Code::Unavailable.because("the link is cut");
+        Box::pin(async move { if is_refused { Err(cut) } else { Ok(()) } })
+    }));
+    cluster.start(4);
+    eventually("the fetch has stalled", async || refused.load(Relaxed) > 0).await;
+    cluster.run_to(14).await;
+    let oldest = cluster.up[&1].chain().oldest.number;
+    eventually("the others have folded", async || cluster.up[&1].stats().folded == oldest).await;
+    allowed.store(usize::MAX, Relaxed);
+
+    eventually("the part is back", async || cluster.up[&4].stats().missing_parts.is_empty()).await;
+    assert_eq!(given.load(Relaxed), all);
+    cluster.folded().await;
     cluster.check().await;
     cluster.stop_and_verify().await;
 }
