@@ -23,6 +23,7 @@ impl Client {
         all
     }
 
+    /// Asks one server about itself, once. Only [`Client::status`] fills in `lag`.
     pub async fn status_of(&self, server_id: u64) -> Result<ServerStatus> {
         self.on(server_id).ask("Status", &proto::Empty {}).await
     }

@@ -29,6 +29,7 @@ impl Client {
         self.ask::<proto::Header>("CanonicalAt", &request).await?.try_into()
     }
 
+    /// Follows the tip. Nothing is sent until the first [`TipSubscription::next`].
     pub fn subscribe_tip(&self) -> TipSubscription {
         TipSubscription { client: self.clone(), call: None, last: None }
     }

@@ -76,6 +76,7 @@ impl Client {
         Ok(Self { cluster: Arc::new(cluster), only: None })
     }
 
+    /// The cluster's trees, as a server described them when the client connected.
     pub fn genesis(&self) -> &Genesis {
         &self.cluster.genesis
     }

@@ -66,6 +66,7 @@ impl ClientConfig {
         BadSetting::unless(self.liveness_ms > 0, "liveness_ms", "must be above 0")
     }
 
+    /// The text of a `client.toml`. Paths are written as they are.
     pub fn to_toml(&self) -> Result<String> {
         toml::to_string(self).map_err(|error| Code::InvalidArgument.because(error.to_string()))
     }

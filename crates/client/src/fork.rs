@@ -48,10 +48,12 @@ macro_rules! typed {
 }
 
 impl Fork {
+    /// The name under which its server lists the fork.
     pub fn id(&self) -> ForkId {
         self.id
     }
 
+    /// The block that the fork was made from.
     pub fn base(&self) -> &Header {
         &self.base
     }
@@ -95,29 +97,35 @@ impl Fork {
     }
 
     typed! {
-        /// Atomic over all its trees.
+        /// Applies items to any number of trees. If one item is refused, no tree changes.
         fn write(write: Write) -> () { write, Answer::Written => () }
+        /// Writes to an indexed tree one item after another, and proves each change.
         fn insert_sequential(tree: TreeId, items: Vec<Item>) -> SequentialWitness {
             Op::Insert { tree, items, witness: WitnessKind::Sequential },
             Answer::Sequential(witness) => witness
         }
+        /// Writes to an indexed tree as [`WitnessKind::Batch`] describes, and proves it.
         fn insert_batch(tree: TreeId, items: Vec<Item>, subtree_height: u8) -> BatchWitness {
             Op::Insert { tree, items, witness: WitnessKind::Batch { subtree_height } },
             Answer::Batch(witness) => witness
         }
-        /// One entry a tree, in genesis order.
+        /// Each tree's root and size, in genesis order.
         fn roots() -> Vec<TreeState> { Read::Roots, Answer::Roots(roots) => roots }
+        /// Each tree's size, in genesis order. Unlike the roots, these need no hashing.
         fn sizes() -> Vec<u64> { Read::Sizes, Answer::Sizes(sizes) => sizes }
-        /// `None` past the size.
+        /// The leaf at a position, or `None` past the size.
         fn leaf(tree: TreeId, index: LeafIndex) -> Option<Leaf> {
             Read::Leaf { tree, index }, Answer::Leaf(leaf) => leaf
         }
+        /// The siblings of a position from the leaf level up, also past the size.
         fn path(tree: TreeId, index: LeafIndex) -> Vec<Field> {
             Read::Path { tree, index }, Answer::Path(path) => path
         }
+        /// Finds the leaf of an indexed tree with the largest key that is at most `key`.
         fn low_leaf(tree: TreeId, key: Field) -> LowLeaf {
             Read::LowLeaf { tree, key }, Answer::LowLeaf(low) => low
         }
+        /// For each value or key, the lowest index at or after `from` that holds it.
         fn find(tree: TreeId, values: Vec<Field>, from: LeafIndex) -> Vec<Option<LeafIndex>> {
             Read::Find { tree, values, from }, Answer::Find(indices) => indices
         }
@@ -129,12 +137,15 @@ impl Fork {
         fn values(tree: TreeId, keys: Vec<Field>) -> Values {
             Read::Values { tree, keys }, Answer::Values(values) => values
         }
+        /// The block that added each leaf, or `None` for one that the fork's base lacks.
         fn leaf_block(tree: TreeId, indices: Vec<LeafIndex>) -> Vec<Option<BlockNumber>> {
             Read::LeafBlock { tree, indices }, Answer::LeafBlock(blocks) => blocks
         }
-        /// This and the next two give the checkpoints that are open afterwards.
+        /// Saves the state of all trees, and gives the number of open checkpoints.
         fn checkpoint() -> u32 { Op::Checkpoint, Answer::Depth(depth) => depth }
+        /// Ends the newest checkpoint and undoes the writes since. Gives the number still open.
         fn revert() -> u32 { Op::Revert, Answer::Depth(depth) => depth }
+        /// Ends the newest checkpoint and keeps the writes since. Gives the number still open.
         fn keep() -> u32 { Op::Keep, Answer::Depth(depth) => depth }
         /// Lets every client's forks share the work of this fork as it now stands. A proposer calls
         /// it when its block is final. It changes no answer.

@@ -14,6 +14,7 @@ const CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 type Load<T> = Box<dyn Fn() -> Result<T> + Send + Sync>;
 
+/// A value that is loaded from files, such as certificates, and loaded again when they change.
 pub struct Reloading<T> {
     paths: Vec<PathBuf>,
     load: Load<T>,
@@ -29,6 +30,8 @@ struct Checked {
 }
 
 impl<T> Reloading<T> {
+    /// Calls `load` now, and fails if that does. [`Reloading::current`] calls it again when the
+    /// content of one of `paths` has changed.
     pub fn new(
         paths: Vec<PathBuf>,
         load: impl Fn() -> Result<T> + Send + Sync + 'static,

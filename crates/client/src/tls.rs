@@ -27,6 +27,7 @@ pub struct TlsFiles {
     pub ca: PathBuf,
     /// This end's certificate, then any intermediate ones.
     pub cert: PathBuf,
+    /// The private key of `cert`.
     pub key: PathBuf,
 }
 
@@ -37,6 +38,7 @@ impl TlsFiles {
         Self { ca: dir.join(self.ca), cert: dir.join(self.cert), key: dir.join(self.key) }
     }
 
+    /// All three files, for a caller that watches them for changes.
     pub fn paths(&self) -> Vec<PathBuf> {
         vec![self.ca.clone(), self.cert.clone(), self.key.clone()]
     }
@@ -57,6 +59,7 @@ impl TlsFiles {
         Ok(config)
     }
 
+    /// The settings of a listener that demands a certificate from `ca`. The files are read once.
     pub fn for_server(&self) -> Result<rustls::ServerConfig> {
         let (roots, chain, key) = (self.roots()?, certificates(&self.cert)?, self.private_key()?);
         let clients = WebPkiClientVerifier::builder_with_provider(roots, provider()).build();

@@ -9,37 +9,53 @@ use std::sync::Arc;
 /// The new block, or the tip after any other command. The same on every replica.
 pub type Verdict = Result<Arc<Header>>;
 
+/// A change to the chain. Stores that apply the same commands in the same order reach the same
+/// verdicts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
+    /// Makes the proposal the next block, if its base is the tip.
     Commit(Proposal),
+    /// Moves the tip back.
     Rewind {
+        /// A repeat under this id gets the first verdict, and does nothing.
         attempt: AttemptId,
+        /// The command is refused unless this block is the tip.
         from: BlockNumber,
+        /// The canonical block that becomes the tip.
         to: BlockNumber,
     },
+    /// Forbids rewinds to below a block.
     Finalize {
+        /// The canonical block that becomes final.
         block: BlockNumber,
     },
     /// Asks for an attempt's verdict, and makes it `not_committed` for good if it has none.
     Fence {
+        /// The attempt whose verdict is wanted.
         attempt: AttemptId,
     },
+    /// Sets the length of the history window.
     SetHistory {
+        /// How many canonical blocks stay readable, at most [`crate::MAX_HISTORY_BLOCKS`].
         blocks: u64,
     },
     /// Leaves the next numbers unused for good, since blocks that were lost may have had them.
     SkipNumbers {
+        /// How many block numbers to leave out.
         count: u64,
     },
     /// Only moves the caller's stamp.
     Nothing,
     /// An operator's command with one verdict, so that a late copy of it does nothing.
     Administer {
+        /// A repeat under this id gets the first verdict, and does nothing.
         attempt: AttemptId,
+        /// What the operator changes.
         setting: Setting,
     },
 }
 
+/// What a [`Command::Administer`] changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Setting {
     /// As [`Command::SetHistory`].
@@ -51,6 +67,7 @@ pub enum Setting {
 }
 
 impl Command {
+    /// The id under which the command's verdict is kept, if it has one.
     pub fn attempt(&self) -> Option<AttemptId> {
         match *self {
             Self::Commit(Proposal { attempt, .. })
@@ -68,10 +85,13 @@ impl Command {
 /// A fork's content, offered as the next block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
+    /// A repeat under this id gets the first verdict, and does nothing.
     pub attempt: AttemptId,
+    /// The block that the fork was made from, which must still be the tip.
     pub base: BlockNumber,
     /// What the steps must lead to.
     pub trees: Vec<TreeState>,
+    /// The committer's own bytes, for the block's header.
     pub metadata: Vec<u8>,
     /// The digest of the proved layer, which the logs of format 1 lack, and then the steps.
     pub steps: Bytes,

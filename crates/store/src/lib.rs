@@ -7,7 +7,11 @@
 //! Store ─► chain (the rules), and the ledger, pruning and leases around them
 //! ```
 
+#![warn(missing_docs)]
+
+// The hidden modules are the on-disk structures, public only for tests and tools.
 mod adopt;
+#[doc(hidden)]
 pub mod base;
 mod block;
 mod chain;
@@ -16,7 +20,9 @@ mod copy;
 mod drafts;
 mod forest;
 mod fork;
+#[doc(hidden)]
 pub mod keys;
+#[doc(hidden)]
 pub mod layer;
 pub mod load;
 mod options;
@@ -25,6 +31,7 @@ pub mod peers;
 mod piece;
 mod proof;
 mod publish;
+#[doc(hidden)]
 pub mod record;
 mod refusal;
 mod repair;

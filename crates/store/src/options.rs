@@ -9,8 +9,10 @@ use sysinfo::{Process, ProcessRefreshKind, ProcessesToUpdate};
 /// What a key takes in the window's index.
 pub const WINDOW_KEY_BYTES: u64 = 18;
 
+/// The settings of one open store. The default is [`Options::for_memory`] of this machine.
 #[derive(Clone)]
 pub struct Options {
+    /// The real file system, or a simulated one for tests.
     pub disk: Disk,
     /// How long a fork lives after its last use.
     pub lease: Duration,

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct EventCursor(pub u64);
 
+/// What happened to the block of a [`ChainEvent`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum EventKind {
@@ -18,9 +19,12 @@ pub enum EventKind {
     Finalized,
 }
 
+/// One commit, rewind or finalization.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChainEvent {
+    /// What happened to `block`.
     pub kind: EventKind,
+    /// The new tip, or for a finalization the block that became final.
     pub block: Header,
     /// Where to resume once this event has been handled.
     pub cursor: EventCursor,
@@ -31,6 +35,7 @@ pub struct ChainEvent {
 pub enum EventsFrom {
     /// After everything that was acknowledged before the call.
     Now,
+    /// With the event that follows the one that gave this cursor.
     Cursor(EventCursor),
     /// Right after that block's commit. Block 0 gives the whole chain.
     AfterBlock(crate::BlockNumber),
@@ -39,7 +44,9 @@ pub enum EventsFrom {
 /// Some events in order, and where the next begin.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EventsPage {
+    /// Oldest first. Empty if nothing has happened since the page's start.
     pub events: Vec<ChainEvent>,
+    /// Where to ask for the next page.
     pub next: EventCursor,
 }
 
@@ -49,6 +56,7 @@ pub type TreeChanges = Vec<(LeafIndex, Leaf)>;
 /// A page may be empty though more follow.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ChangesPage {
+    /// This page's leaves, as they are after the block.
     pub leaves: TreeChanges,
     /// Where the next page begins, if there is one.
     pub next: Option<LeafIndex>,

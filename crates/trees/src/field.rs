@@ -9,6 +9,7 @@ use std::{cmp::Ordering, fmt, str::FromStr};
 pub struct Field(pub(crate) [u8; 32]);
 
 impl Field {
+    /// Also the hash of padding and of an unfilled position.
     pub const ZERO: Self = Self([0; 32]);
 
     /// Refuses a value that is not below the modulus, since it would hash like a smaller one.
@@ -28,16 +29,19 @@ impl Field {
         Self(bytes)
     }
 
+    /// The integer as 32 big-endian bytes.
     #[inline]
     pub const fn to_bytes(self) -> [u8; 32] {
         self.0
     }
 
+    /// Borrows the integer's 32 big-endian bytes.
     #[inline]
     pub const fn as_bytes(&self) -> &[u8; 32] {
         &self.0
     }
 
+    /// Whether this is [`Field::ZERO`].
     #[inline]
     pub fn is_zero(&self) -> bool {
         *self == Self::ZERO

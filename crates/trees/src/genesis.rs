@@ -8,36 +8,51 @@ pub const MAX_TREE_SIZE: u64 = 1 << 40;
 const MAX_PREFILL: u64 = 1 << 20;
 const MAX_TREES: usize = 16;
 
+/// The trees of a state and their content at block 0. A state keeps its genesis for good.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
+    /// A label for people, such as the name of a built-in profile.
     pub name: String,
+    /// From 1 to 16 trees. A tree's position here is its [`TreeId`].
     pub trees: Vec<TreeSpec>,
     /// Generated leaves that block 0 holds after the prefill, for tests and benchmarks.
     pub seed: Option<Seed>,
 }
 
+/// A request for generated leaves at block 0. [`crate::seed`] defines them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Seed {
+    /// Equal seeds and counts give equal leaves.
     pub seed: u64,
     /// Over all trees.
     pub leaves: u64,
 }
 
+/// What a tree's leaves hold, and how it can be searched.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum TreeKind {
+    /// Leaves are values in the order of writing, and may repeat. Notes are kept in such a tree.
     AppendOnly,
+    /// Leaves are unique keys, linked in key order so that absence can be proved. Nullifiers are
+    /// kept in such a tree.
     IndexedSet,
+    /// An indexed set whose keys have values that can be replaced. Public data is kept in such a
+    /// tree.
     IndexedMap,
 }
 
+/// One tree's shape, hashing and content at genesis.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TreeSpec {
+    /// What scripts and commands call the tree. It is unique within a genesis.
     pub name: String,
+    /// Whether the tree is append-only, a set or a map.
     pub kind: TreeKind,
+    /// The levels between the leaves and the root, from 4 to 52. A path has this many siblings.
     pub height: u8,
     /// Hashed in front of each node's children.
     pub node_separator: Option<u64>,
@@ -60,6 +75,7 @@ fn whole_items<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Item>, 
 }
 
 impl TreeKind {
+    /// Whether the leaves are linked in key order, as those of a set or a map are.
     #[inline]
     pub fn is_indexed(self) -> bool {
         self != Self::AppendOnly
@@ -67,6 +83,7 @@ impl TreeKind {
 }
 
 impl Genesis {
+    /// The names that [`Genesis::profile`] takes. The first is the default.
     pub const PROFILES: [&str; 3] = ["ledgerline", "aztec", "aztec-5"];
 
     /// A built-in genesis.
@@ -79,14 +96,17 @@ impl Genesis {
         })
     }
 
+    /// Parses and validates the text of a genesis file. An error names the line at fault.
     pub fn from_toml(text: &str) -> Result<Self> {
         crate::parse_settings(text, Self::validate)
     }
 
+    /// The text of a genesis file, which [`Genesis::from_toml`] reads back.
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("a genesis holds only tables, lists, strings and integers")
     }
 
+    /// Checks the number of trees, that their names differ, and each tree's height and prefill.
     pub fn validate(&self) -> Result<(), BadSetting> {
         let count_fits = (1..=MAX_TREES).contains(&self.trees.len());
         BadSetting::unless(count_fits, "trees", format!("must list 1 to {MAX_TREES} trees"))?;
@@ -100,14 +120,17 @@ impl Genesis {
         })
     }
 
+    /// The trees with their ids, in genesis order.
     pub fn iter(&self) -> impl Iterator<Item = (TreeId, &TreeSpec)> {
         self.trees.iter().enumerate().map(|(at, tree)| (TreeId(at as u8), tree))
     }
 
+    /// The tree with this id, or `invalid_argument` if there is none.
     pub fn tree(&self, id: TreeId) -> Result<&TreeSpec> {
         self.trees.get(id.at()).map_or_else(|| invalid(format!("there is no tree {id}")), Ok)
     }
 
+    /// The id of the tree with this name, or `invalid_argument` with the names that exist.
     pub fn tree_named(&self, name: &str) -> Result<TreeId> {
         let found = self.iter().find(|(_, tree)| tree.name == name);
         let unknown = || {

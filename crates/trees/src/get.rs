@@ -10,9 +10,11 @@ pub type Values = Arc<[Option<Field>]>;
 /// A key's own leaf, or else its low leaf.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
+    /// The position of `leaf` in its tree.
     pub index: LeafIndex,
     /// Whether the leaf holds the key itself.
     pub present: bool,
+    /// The leaf with the largest key that is at most the one asked for.
     pub leaf: Leaf,
     /// Empty unless paths were asked for.
     pub path: Vec<Field>,
@@ -27,19 +29,23 @@ impl From<Entry> for Witness {
 /// Keys that are no secret, and that many clients ask for alike, such as those of a proposal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SharedKeys {
+    /// The keys themselves, which the server then remembers by their digest.
     Listed(Arc<[Field]>),
     /// Stands for keys that some client has listed to this server already.
     Named(KeysDigest),
 }
 
+/// A short name for a list of keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct KeysDigest {
     /// BLAKE3 of the keys end to end.
     pub hash: [u8; 32],
+    /// How many keys the list has, which lets a server budget for the answer.
     pub count: u32,
 }
 
 impl SharedKeys {
+    /// How many keys there are, whether they are listed or only named.
     pub fn count(&self) -> usize {
         match self {
             Self::Listed(keys) => keys.len(),
@@ -49,6 +55,7 @@ impl SharedKeys {
 }
 
 impl KeysDigest {
+    /// The digest of these keys in this order.
     pub fn of(keys: &[Field]) -> Self {
         let (mut hasher, mut bytes) = (blake3::Hasher::new(), Vec::new());
         // BLAKE3 is several times faster on long inputs.

@@ -6,6 +6,7 @@ use forkwood_hash::{Bytes, Kernel};
 /// Hashes staged on the stack at a time: a whole number of the widest kernel's batches.
 const STAGED: usize = 64;
 
+/// The hashing rules of one tree: its kind, its separators and its empty subtrees.
 #[derive(Clone, Debug)]
 pub struct TreeHasher {
     kind: TreeKind,
@@ -16,6 +17,7 @@ pub struct TreeHasher {
 }
 
 impl TreeHasher {
+    /// Hashes the empty subtree of every level, so make one hasher a tree and keep it.
     pub fn new(spec: &TreeSpec) -> Self {
         let mut hasher = Self {
             kind: spec.kind,
@@ -30,11 +32,13 @@ impl TreeHasher {
         hasher
     }
 
+    /// The tree's kind, which decides the fields that a leaf's hash covers.
     #[inline]
     pub fn kind(&self) -> TreeKind {
         self.kind
     }
 
+    /// The level of the root, which is also the length of a path.
     #[inline]
     pub fn height(&self) -> u8 {
         (self.zeros.len() - 1) as u8
@@ -51,6 +55,7 @@ impl TreeHasher {
         &self.zeros[..self.height().into()]
     }
 
+    /// The parent of two children. [`TreeHasher::nodes`] is faster for many pairs.
     pub fn node(&self, left: Field, right: Field) -> Field {
         self.nodes(&[[left, right]])[0]
     }
@@ -81,6 +86,8 @@ impl TreeHasher {
         skipping(pairs, &empty, self.zero(level + 1), |pairs| self.nodes(pairs))
     }
 
+    /// The hash of each leaf. Padding gives zero, and a leaf of an append-only tree gives its
+    /// value.
     pub fn leaves(&self, leaves: &[Leaf]) -> Vec<Field> {
         let next = |leaf: &Leaf| Field::from(leaf.next_index.0);
         skipping(leaves, &Leaf::EMPTY, Field::ZERO, |leaves| {

@@ -34,11 +34,16 @@ newtypes! {
 }
 
 impl TreeId {
-    // The positions in both built-in profiles.
+    // The positions in all built-in profiles.
+    /// The append-only tree of note hashes.
     pub const NOTES: Self = Self(0);
+    /// The indexed set of spent nullifiers.
     pub const NULLIFIERS: Self = Self(1);
+    /// The indexed map from public slots to their values.
     pub const PUBLIC_DATA: Self = Self(2);
+    /// The append-only tree of messages.
     pub const MESSAGES: Self = Self(3);
+    /// The append-only tree of block headers' hashes.
     pub const ARCHIVE: Self = Self(4);
 
     /// For indexing lists that have one entry a tree.

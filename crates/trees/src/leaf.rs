@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 pub struct Item {
     /// The key, or in an append-only tree the whole leaf.
     pub key: Field,
+    /// What an indexed map stores under `key`. Zero is a value like any other, and deletes nothing.
     #[serde(default)]
     pub value: Field,
 }
@@ -17,6 +18,7 @@ impl Item {
     /// Padding.
     pub const EMPTY: Self = Self { key: Field::ZERO, value: Field::ZERO };
 
+    /// Whether this is padding: both its key and its value are zero.
     #[inline]
     pub fn is_empty(&self) -> bool {
         *self == Self::EMPTY
@@ -35,9 +37,11 @@ impl From<Field> for Item {
 pub struct Leaf {
     /// The key, or in an append-only tree the whole leaf.
     pub key: Field,
+    /// What an indexed map stores under `key`.
     pub value: Field,
     /// The next larger key in the tree, or zero for the largest.
     pub next_key: Field,
+    /// The position of the leaf that holds `next_key`, or zero for the largest key.
     pub next_index: LeafIndex,
 }
 
@@ -50,11 +54,13 @@ impl Leaf {
         next_index: LeafIndex(0),
     };
 
+    /// Whether this is padding: every field is zero.
     #[inline]
     pub fn is_empty(&self) -> bool {
         *self == Self::EMPTY
     }
 
+    /// The key and the value, without the link to the next key.
     #[inline]
     pub fn item(&self) -> Item {
         Item { key: self.key, value: self.value }

@@ -3,6 +3,8 @@
 //! The store, the server and the clients all speak in these types, and a client can check a
 //! proof with this crate alone.
 
+#![warn(missing_docs)]
+
 mod block;
 mod error;
 mod events;

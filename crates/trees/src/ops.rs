@@ -8,50 +8,70 @@ use std::sync::Arc;
 /// A question to a view: a fork or a block. The answer is the [`Answer`] of the same name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Read {
+    /// Every tree's root and size. On a fork this hashes what has been written.
     Roots,
     /// The trees' sizes, which unlike their roots need no hashing.
     Sizes,
+    /// The leaf at one position.
     Leaf {
+        /// The tree to read.
         tree: TreeId,
+        /// The leaf's position, which must be below 2^height.
         index: LeafIndex,
     },
     /// The siblings from the leaf level up, also past the size.
     Path {
+        /// The tree to read.
         tree: TreeId,
+        /// The leaf's position, which must be below 2^height.
         index: LeafIndex,
     },
     /// The leaf with the largest key that is at most `key`. Indexed trees only.
     LowLeaf {
+        /// The indexed tree to search.
         tree: TreeId,
+        /// The key, which the tree need not hold.
         key: Field,
     },
     /// For each value (in an indexed tree, key) the lowest index at or after `from` that holds it.
     Find {
+        /// The tree to search.
         tree: TreeId,
+        /// What to look for. Padding is never found.
         values: Vec<Field>,
+        /// Matches at lower indices are ignored.
         from: LeafIndex,
     },
     /// The block that added each leaf. A fork answers for its base.
     LeafBlock {
+        /// The tree to read.
         tree: TreeId,
+        /// The leaves' positions.
         indices: Vec<LeafIndex>,
     },
     /// Each key's leaf or low leaf, which with its path proves that the tree has or lacks the key.
-    /// This and the next two take indexed trees only.
+    /// Indexed trees only.
     Get {
+        /// The indexed tree to search.
         tree: TreeId,
+        /// The keys, which the tree need not hold.
         keys: Vec<Field>,
+        /// Whether each leaf comes with its path. On a fork, paths need hashing.
         paths: bool,
     },
     /// The compact form of [`Read::Get`].
     Values {
+        /// The indexed tree to search.
         tree: TreeId,
+        /// The keys, which the tree need not hold.
         keys: Vec<Field>,
     },
     /// [`Read::Values`] **of a fork's base**, for keys that are public. The server keeps the answer
     /// for whoever asks next. Answered by [`Answer::Values`] or [`Answer::KeysUnknown`].
     SharedValues {
+        /// The indexed tree to search.
         tree: TreeId,
+        /// The keys, or the digest of a list that the server is likely to know.
         keys: SharedKeys,
     },
 }
@@ -59,41 +79,57 @@ pub enum Read {
 /// Items for any number of trees, applied atomically.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Write {
+    /// Each tree's items, in the order that they are applied. A tree may have several lists.
     pub trees: Vec<(TreeId, Vec<Item>)>,
 }
 
 impl Write {
+    /// Adds a list of items for `tree`. A bare [`Field`] stands for an item without a value.
     pub fn with(mut self, tree: TreeId, items: impl IntoIterator<Item: Into<Item>>) -> Self {
         self.trees.push((tree, items.into_iter().map(Into::into).collect()));
         self
     }
 
+    /// The number of items over all trees, padding included.
     pub fn item_count(&self) -> usize {
         self.trees.iter().map(|(_, items)| items.len()).sum()
     }
 }
 
+/// Which of Aztec's two ways of inserting an [`Op::Insert`] follows and proves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WitnessKind {
+    /// One item after another. Empty items are skipped, and an update adds no leaf.
     Sequential,
-    Batch { subtree_height: u8 },
+    /// All low leaves are changed first, and the new leaves are then appended together. An empty
+    /// item or an update leaves padding at its position.
+    Batch {
+        /// The levels that [`BatchWitness::subtree_path`] leaves out. Alignment is not checked.
+        subtree_height: u8,
+    },
 }
 
 /// One operation on a fork.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Op {
+    /// Sees every change that was submitted before it.
     Read(Read),
     /// Answered by [`Answer::Written`].
     Write(Arc<Write>),
     /// Writes to one indexed tree. Answered by [`Answer::Sequential`] or [`Answer::Batch`].
     Insert {
+        /// The indexed tree to write to.
         tree: TreeId,
+        /// The keys to add, or in a map the slots to set.
         items: Vec<Item>,
+        /// How the items are applied, and which witnesses come back.
         witness: WitnessKind,
     },
-    /// This and the next two are answered by [`Answer::Depth`].
+    /// Saves the state of all trees on the fork's stack. Answered by [`Answer::Depth`].
     Checkpoint,
+    /// Ends the newest checkpoint and restores its state. Answered by [`Answer::Depth`].
     Revert,
+    /// Ends the newest checkpoint and keeps the writes since. Answered by [`Answer::Depth`].
     Keep,
     /// Lets every client's forks share the work of this fork as it now stands. It changes no
     /// answer, and is answered by [`Answer::Written`].
@@ -119,45 +155,69 @@ impl From<Write> for Op {
     }
 }
 
+/// The result of a [`Read`] or an [`Op`] that succeeded.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     /// One entry a tree, in genesis order.
     Roots(Vec<TreeState>),
+    /// Each tree's filled positions, padding included, in genesis order.
     Sizes(Vec<u64>),
     /// `None` past the size.
     Leaf(Option<Leaf>),
+    /// The siblings from the leaf level up.
     Path(Vec<Field>),
+    /// Where the key's low leaf is.
     LowLeaf(LowLeaf),
+    /// For each value its index, or `None` if the tree lacks it at or after `from`.
     Find(Vec<Option<LeafIndex>>),
+    /// For each index the block that added the leaf, or `None` past the block's size.
     LeafBlock(Vec<Option<BlockNumber>>),
+    /// A write or a publish has taken effect.
     Written,
+    /// The witnesses of an insert with [`WitnessKind::Sequential`].
     Sequential(SequentialWitness),
+    /// The witnesses of an insert with [`WitnessKind::Batch`].
     Batch(BatchWitness),
     /// The checkpoints that are open afterwards.
     Depth(u32),
+    /// One entry a key, in the order asked.
     Get(Vec<Entry>),
+    /// One value a key, in the order asked.
     Values(Values),
     /// The server does not know the keys of that digest, so list them.
     KeysUnknown,
 }
 
+/// Where a key is in an indexed tree, or the leaf whose link passes over it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LowLeaf {
+    /// The position of the leaf with the largest key that is at most the one asked for.
     pub index: LeafIndex,
     /// Whether that leaf holds the key itself.
     pub present: bool,
 }
 
+/// The proof of a sequential insert. Both lists have an entry for each item that is not empty.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SequentialWitness {
+    /// Each item's low leaf and its path, just before the item changed that leaf.
     pub low_leaves: Vec<Witness>,
+    /// Each new leaf's position and path, just before the leaf was stored. An update has
+    /// [`Witness::blank`].
     pub insertions: Vec<Witness>,
 }
 
+/// The proof of a batch insert.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BatchWitness {
+    /// In the order of `sorted_leaves`, each item's low leaf just before the item changed it. Empty
+    /// items have none, and [`Witness::blank`] fills the list up at the end.
     pub low_leaves: Vec<Witness>,
+    /// The items by descending key, empty ones included.
     pub sorted_leaves: Vec<Item>,
+    /// The position in the request of each of `sorted_leaves`.
     pub sorted_indices: Vec<u64>,
+    /// The path of the first new position, after the low leaves have changed, without its first
+    /// `subtree_height` siblings.
     pub subtree_path: Vec<Field>,
 }

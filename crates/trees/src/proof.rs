@@ -6,8 +6,11 @@ use serde::{Deserialize, Serialize};
 /// A leaf, its index and its siblings from the leaf level up.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Witness {
+    /// The leaf's position, whose bits say on which side each sibling is.
     pub index: LeafIndex,
+    /// The preimage of the hash at that position.
     pub leaf: Leaf,
+    /// One sibling for each level of the tree.
     pub path: Vec<Field>,
 }
 

@@ -120,6 +120,7 @@ impl SeededTree {
         self.prefill() + self.generated
     }
 
+    /// How many leaves the genesis file puts before the generated ones.
     #[inline]
     pub fn prefill(&self) -> u64 {
         self.prefilled.len() as u64

@@ -28,9 +28,12 @@ const MAX_SERVERS_TOLD: usize = 8;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyList(pub Vec<(TreeId, Arc<[Field]>)>);
 
+/// What an executor's view has asked of the servers in order to read its base.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Fetches {
+    /// Requests for keys that were sent.
     pub round_trips: u64,
+    /// The keys that those requests asked for or loaded.
     pub keys: u64,
     /// The reads that had to wait for a server.
     pub misses: u64,
@@ -55,6 +58,7 @@ struct State {
 type Answered = SetOnce<Result<Vec<Option<Field>>>>;
 
 impl KeyList {
+    /// The number of keys over all trees.
     pub fn key_count(&self) -> usize {
         self.0.iter().map(|(_, keys)| keys.len()).sum()
     }

@@ -26,6 +26,7 @@ use writer::Writer;
 /// A dry run that still finds new keys after this many passes leaves the rest to the real run.
 const MAX_DRY_PASSES: usize = 8;
 
+/// How much an [`ExecutorView`] caches, and how it batches its writes.
 #[derive(Clone, Copy, Debug)]
 pub struct ViewOptions {
     /// The view keeps at least this many of the keys that it has read from the base, and at most
@@ -79,6 +80,7 @@ impl ExecutorView {
         Self(Arc::new(Inner { base, overlay: Mutex::default(), mode }))
     }
 
+    /// The block that the view was forked from.
     pub fn base(&self) -> &Header {
         &self.0.base.header
     }
@@ -118,16 +120,18 @@ impl ExecutorView {
         self.write(tree, TreeKind::AppendOnly, leaf.into())
     }
 
-    /// This and the next two give the checkpoints that are open afterwards. Writes stay here for as
-    /// long as a checkpoint could revert them.
+    /// Saves the view's state, and gives the number of open checkpoints. Writes stay in the client
+    /// for as long as a checkpoint could revert them.
     pub fn checkpoint(&self) -> Result<u32> {
         self.change(|overlay| Ok(overlay.checkpoint()))
     }
 
+    /// Ends the newest checkpoint and undoes the writes since. Gives the number still open.
     pub fn revert(&self) -> Result<u32> {
         self.change(Overlay::revert)
     }
 
+    /// Ends the newest checkpoint and keeps the writes since. Gives the number still open.
     pub fn keep(&self) -> Result<u32> {
         self.change(Overlay::keep)
     }

@@ -56,10 +56,12 @@ impl ReplayableFork {
         Self { rebuilds_when_lost: true, ..self }
     }
 
+    /// The block that the fork was made from, which a rebuild does not change.
     pub fn base(&self) -> &Header {
         self.fork.base()
     }
 
+    /// The id of the server that holds the fork now.
     pub fn server(&self) -> u64 {
         self.fork.server()
     }

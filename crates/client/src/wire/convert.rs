@@ -34,6 +34,7 @@ fn row(code: Code) -> (Code, ErrorCode, Grpc) {
     *CODES.iter().find(|row| row.0 == code).expect("every code has a row")
 }
 
+/// The gRPC status for an error, with the exact code in the trailer `forkwood-code`.
 pub fn to_status(error: Error) -> Status {
     let mut status = Status::new(row(error.code).2, error.message);
     let name = error.code.to_string().parse().expect("a code's name is ASCII");
@@ -60,6 +61,7 @@ pub fn cluster_header(cluster: &str) -> HeaderValue {
     HeaderValue::from_bytes(encoded.as_encoded_bytes()).expect("base64 is fit for a header")
 }
 
+/// Reads a fork's id, an attempt's id or a resume token, which is 16 big-endian bytes.
 pub fn id_from_bytes(bytes: &[u8]) -> Result<u128> {
     bytes.try_into().map(u128::from_be_bytes).map_err(|_| malformed("an id takes 16 bytes"))
 }

@@ -57,17 +57,20 @@ pub struct Inbox<S> {
 }
 
 impl Inbox<RecvStream> {
+    /// Waits for the stream's trailers, which hold a call's gRPC status.
     pub async fn trailers(&mut self) -> Result<Option<HeaderMap>, Broken> {
         Ok(self.stream.trailers().await?)
     }
 }
 
 impl<S: Source> Inbox<S> {
+    /// A message that is longer than `limit_bytes` breaks the stream, before it is buffered.
     pub fn new(stream: S, limit_bytes: usize) -> Self {
         let (unread, prefix, prefix_filled, partial) = Default::default();
         Self { stream, limit_bytes, unread, prefix, prefix_filled, partial }
     }
 
+    /// The stream that the messages come from.
     pub fn source(&self) -> &S {
         &self.stream
     }

@@ -22,7 +22,9 @@ pub use socket::{Counted, Socket, Traffic, tune};
 use forkwood_trees::{Code, Op, Read, Result, SharedKeys};
 use std::ops::Add;
 
+/// The HTTP/2 path of a fork's stream.
 pub const FORK_PATH: &str = "/forkwood.v1.Forkwood/Fork";
+/// The HTTP/2 path of the call that reads at a block without a fork.
 pub const READ_PATH: &str = "/forkwood.v1.Forkwood/Read";
 /// On a request: refuse it if you have been behind for this long, as other servers may not be.
 pub const MAX_LAG_HEADER: &str = "forkwood-max-lag-ms";
@@ -35,6 +37,7 @@ pub const PROTOCOL_REVISION: u32 = 1;
 pub const MAX_REQUEST_BYTES: usize = 128 << 20;
 /// Above the largest answer that the other limits allow.
 pub const MAX_RESPONSE_BYTES: usize = 255 << 20;
+/// The most operations in one request.
 pub const MAX_OPS: usize = 1024;
 /// Items in one request's inserts, and keys whose paths it gets, whose answers are a hundred times their size.
 pub const MAX_WITNESSED_ITEMS: usize = 1 << 16;
@@ -46,22 +49,30 @@ const LOOKUPS_PER_VALUE: usize = 5;
 
 // Fixed windows, the connection's large enough for all its streams: with HTTP/2's defaults, one
 // stream that nobody reads hangs the others.
+/// How much one stream may send ahead of its reader.
 pub const STREAM_WINDOW_BYTES: u32 = 256 << 10;
+/// The forks and calls that one connection carries at once.
 pub const MAX_STREAMS: u32 = 8000;
+/// Room for the windows of all streams, so that one that is not read blocks no other.
 pub const CONNECTION_WINDOW_BYTES: u32 = STREAM_WINDOW_BYTES * MAX_STREAMS;
+/// The largest HTTP/2 frame that either end accepts.
 pub const MAX_FRAME_BYTES: u32 = 64 << 10;
 
 /// What some operations count against the limits of one request.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Weight {
+    /// Counts against [`MAX_OPS`].
     pub ops: usize,
     /// An upper bound.
     pub request_bytes: usize,
+    /// Counts against [`MAX_WITNESSED_ITEMS`].
     pub witnessed_items: usize,
+    /// Counts against [`MAX_LOOKUPS`].
     pub lookups: usize,
 }
 
 impl Weight {
+    /// The weight of one operation. Weights add up with `+`.
     pub fn of(op: &Op) -> Self {
         let one = Self { ops: 1, request_bytes: 64, ..Self::default() };
         let with = |bytes: usize| Self { request_bytes: one.request_bytes + bytes, ..one };

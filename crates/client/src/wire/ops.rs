@@ -13,8 +13,11 @@ const MAX_LISTS: usize = 256;
 /// An op whose write is still encoded, so that a server can look it up instead of decoding it.
 #[derive(Debug, PartialEq, Eq)]
 pub enum WireOp<'a> {
+    /// Any operation but a write, decoded.
     Op(Op),
+    /// A write as it was sent, for [`decode_write`].
     Write(&'a [u8]),
+    /// Stands for a write that the server is thought to have seen.
     KnownWrite(WriteDigest),
 }
 
@@ -24,6 +27,7 @@ pub fn is_worth_a_digest(write_bytes: usize) -> bool {
     (512..=512 << 10).contains(&write_bytes)
 }
 
+/// Reads one `Op` message, and refuses a field that it does not know.
 pub fn decode_op(message: &[u8]) -> Result<WireOp<'_>> {
     let (tag, body) = one_of(message)?;
     let body = body.bytes()?;
@@ -72,6 +76,7 @@ fn decode_read(tag: u64, body: &[u8]) -> Result<Read> {
     })
 }
 
+/// Reads the `Write` message that [`WireOp::Write`] holds, and refuses a number outside the field.
 pub fn decode_write(message: &[u8]) -> Result<Write> {
     parse_exactly::<1>(message)?;
     Ok(Write { trees: list(message, 1, MAX_LISTS, decode_items)? })

@@ -20,18 +20,23 @@ pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 
+/// The bytes that have passed through some sockets, TLS's own included.
 #[derive(Debug, Default)]
 pub struct Traffic {
+    /// Bytes that the kernel has accepted for sending.
     pub bytes_sent: AtomicU64,
+    /// Bytes that have been read from the kernel.
     pub bytes_received: AtomicU64,
 }
 
+/// A TCP connection that adds what it sends and receives to a [`Traffic`].
 pub struct Counted {
     tcp: TcpStream,
     traffic: Arc<Traffic>,
 }
 
 impl Counted {
+    /// Also sets the connection up with [`tune`].
     pub fn new(tcp: TcpStream, traffic: Arc<Traffic>) -> io::Result<Self> {
         tune(&tcp)?;
         Ok(Self { tcp, traffic })

@@ -56,6 +56,7 @@ impl Spread {
         }))
     }
 
+    /// Refuses a number of parts that is out of range, and a copy or a part that does not exist.
     pub fn validate(&self) -> Result<(), BadSetting> {
         let Self { parts, copies, copy, .. } = *self;
         let rule = format!("must be 2 to {MAX_PARTS}");

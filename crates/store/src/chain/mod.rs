@@ -26,19 +26,25 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+/// How many canonical blocks stay readable, unless the chain is given another number.
 pub const DEFAULT_HISTORY_BLOCKS: u64 = 256;
 /// Each block in the window is one mapped file, and the kernel limits those.
 pub const MAX_HISTORY_BLOCKS: u64 = 8192;
 
+/// The chain's state at one moment.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChainSummary {
+    /// The newest canonical block.
     pub tip: Arc<Header>,
+    /// No rewind can go below this block.
     pub finalized: Arc<Header>,
     /// The oldest canonical block that can be read.
     pub oldest: Arc<Header>,
     /// Blocks that a rewind dropped and that can still be read.
     pub dropped: Vec<BlockNumber>,
+    /// The number that the next committed block will get.
     pub next_number: BlockNumber,
+    /// How many canonical blocks stay readable.
     pub history_blocks: u64,
 }
 

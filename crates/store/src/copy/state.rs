@@ -61,6 +61,7 @@ enum Purpose {
 pub enum CopyError {
     /// The settings cut the base otherwise than the cluster does, so no try can succeed.
     Misfit(Error),
+    /// Any other failure, such as a peer's or the disk's. Another try may succeed.
     Failed(Error),
 }
 
@@ -71,6 +72,7 @@ impl<E: Into<Error>> From<E> for CopyError {
 }
 
 impl CopyError {
+    /// The cause, for a caller that treats both cases alike.
     pub fn into_error(self) -> Error {
         let (Self::Misfit(error) | Self::Failed(error)) = self;
         error

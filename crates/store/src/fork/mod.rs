@@ -64,6 +64,7 @@ impl Fork {
         self.forest.ptr_eq(&Arc::downgrade(forest))
     }
 
+    /// A handle with which another task can observe or end this fork.
     pub fn watcher(&self) -> ForkWatcher {
         self.watcher.clone()
     }

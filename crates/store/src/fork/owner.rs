@@ -2,6 +2,7 @@
 
 use crate::trail::Audience;
 
+/// Whose a fork is, which decides which other forks may share its work.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Owner {
     /// The program that embeds the store. It keeps no secrets from itself or from readers.

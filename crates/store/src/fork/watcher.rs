@@ -45,10 +45,12 @@ impl ForkWatcher {
         Self(Arc::new(Shared { id: ForkId(rand::random()), base, slot }))
     }
 
+    /// The random name that the fork got when it was made.
     pub fn id(&self) -> ForkId {
         self.0.id
     }
 
+    /// The block that the fork was made from.
     pub fn base(&self) -> &Arc<Header> {
         &self.0.base
     }
@@ -69,6 +71,7 @@ impl ForkWatcher {
         slot.holdings.clone()
     }
 
+    /// The time since the fork's lease was last renewed.
     pub fn idle(&self) -> Duration {
         self.0.slot.lock().last_use.elapsed()
     }

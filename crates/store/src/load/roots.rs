@@ -10,6 +10,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+/// The roots of stripes that were hashed earlier, so that a load need not hash their leaves again.
 #[derive(Serialize, Deserialize)]
 pub struct StripeRoots {
     genesis: Genesis,
@@ -36,6 +37,7 @@ impl StripeRoots {
         })
     }
 
+    /// The encoding that [`StripeRoots::from_bytes`] reads.
     pub fn to_bytes(&self) -> Vec<u8> {
         record::sealed(&encode(self))
     }

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 /// The leaves of every tree. It is asked from many threads, in no order.
 pub trait LeafSource: Sync {
+    /// How many positions of the tree are filled, padding included.
     fn size(&self, tree: TreeId) -> u64;
 
     /// The leaves of these indices, which are below the size; linked, if the tree is indexed.
@@ -26,6 +27,7 @@ pub trait LeafSource: Sync {
         None
     }
 
+    /// The key of the leaf at `index`, or in an append-only tree its value.
     fn key(&self, tree: TreeId, index: LeafIndex) -> Result<Field> {
         Ok(self.leaves(tree, index.0..index.0 + 1)?[0].key)
     }
@@ -38,11 +40,13 @@ pub struct Seeded {
 }
 
 impl Seeded {
+    /// The leaves that `genesis` defines: its prefill, then those of its seed.
     pub fn new(genesis: &Genesis) -> Result<Self> {
         let trees = genesis.iter().map(|(tree, _)| SeededTree::new(genesis, tree));
         Ok(Self { trees: trees.collect::<Result<_>>()?, roots: None })
     }
 
+    /// Has the load take the roots of stripes from `roots`, instead of hashing their leaves.
     pub fn knowing(self, roots: StripeRoots) -> Self {
         Self { roots: Some(roots), ..self }
     }

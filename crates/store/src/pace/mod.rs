@@ -59,6 +59,7 @@ pub struct Pace {
 }
 
 impl Pace {
+    /// The first slice starts with the first [`Pace::breathe`].
     pub fn new() -> Self {
         Self::default()
     }

@@ -24,6 +24,7 @@ struct State {
 }
 
 impl Scheduler {
+    /// Runs bulk work as tasks of `runtime`, at most one for each of its worker threads.
     pub fn new(runtime: Handle) -> Self {
         Self(Arc::new(Shared { runtime, state: Mutex::default() }))
     }

@@ -25,12 +25,14 @@ pub struct TimeSplit {
     pub disk: Duration,
     /// All the rest: finding and reading records, and following or extending a trail.
     pub lookups: Duration,
+    /// The rounds that `holders` was spent on.
     pub rounds: HolderRounds,
 }
 
 /// Rounds to the holders. What `to_leave` and `at_holder` leave of a round was spent in flight.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct HolderRounds {
+    /// How many rounds the request made.
     pub count: u64,
     /// From a round's start until the message that was answered last had left.
     pub to_leave: Duration,

@@ -16,7 +16,9 @@ pub type PeerId = u64;
 /// Requests of different lanes must not share a connection, lest a read queue behind a copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {
+    /// Small requests that something is waiting for.
     Reads,
+    /// Large transfers, such as copies of the state.
     Bulk,
 }
 

@@ -14,9 +14,11 @@ const STEP_BYTES: u64 = 1 << 20;
 pub enum ChainCheck {
     /// Go on from this offset.
     SoundUpTo(u64),
+    /// Every record from the given offset on is sound.
     SoundToTheEnd,
     /// `resume` is the offset of the last sound record before the damage, or 0 if there is none.
     Damaged {
+        /// The offset from which the file must be replaced.
         resume: u64,
     },
 }

@@ -28,6 +28,7 @@ impl Store {
         self.decide_alone(Command::Finalize { block }).await.map(drop)
     }
 
+    /// Sets how many canonical blocks stay readable. Blocks that are already pruned do not return.
     pub async fn set_history(&self, blocks: u64) -> Result<()> {
         self.decide_alone(Command::SetHistory { blocks }).await.map(drop)
     }

@@ -91,25 +91,34 @@ struct Blocks {
     pruned: Vec<(Weak<Block>, Instant)>,
 }
 
+/// A store's present sizes, and its counts since it was opened.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
+    /// Live forks.
     pub forks: u64,
     /// Pruned blocks that forks or snapshots keep.
     pub pins: u64,
+    /// The memory of all forks' changes. What several share counts once.
     pub fork_bytes: u64,
+    /// Blocks that have a layer file, since they are not yet folded or deleted.
     pub layers: u64,
+    /// The disk space of those layers.
     pub layer_bytes: u64,
     /// The layers' keys, which are indexed in memory.
     pub window_keys: u64,
     /// How much of the hash cache is filled.
     pub hash_cache_bytes: u64,
+    /// The disk space of the base.
     pub base_bytes: u64,
     /// Written to the base since the store was opened.
     pub folded_bytes: u64,
+    /// The newest block that has been folded into the base.
     pub folded: BlockNumber,
-    /// Blocks whose hashes came from a fork here, from a peer, or from hashing the steps again.
+    /// Blocks whose hashes came from a fork or a publication here.
     pub blocks_adopted: u64,
+    /// Blocks whose hashes came from a peer.
     pub blocks_pulled: u64,
+    /// Blocks whose steps had to be hashed again.
     pub blocks_rehashed: u64,
     /// Blocks that were published on another server, and were proved and run here.
     pub previews: u64,
@@ -121,8 +130,9 @@ pub struct Stats {
     pub key_merges: u64,
     /// How often a request has waited for the holders of a spread base.
     pub holder_rounds: u64,
-    /// Keys that this holder has searched its index for, and the leaves that it then had to read.
+    /// Keys that this holder has searched its index for.
     pub keys_searched: u64,
+    /// Leaves that the index suggested for those keys, and that then had to be read.
     pub leaves_suggested: u64,
     /// Finished passes of the scrub.
     pub scrubs: u64,
@@ -139,14 +149,17 @@ pub struct Stats {
 }
 
 impl Store {
+    /// The trees that the store was created with.
     pub fn genesis(&self) -> &Genesis {
         &self.inner.forest.genesis
     }
 
+    /// The newest canonical block that this store has applied.
     pub fn tip(&self) -> Arc<Header> {
         self.inner.chain.read().tip().clone()
     }
 
+    /// A channel that holds the tip. A slow receiver skips some.
     pub fn watch_tip(&self) -> watch::Receiver<Arc<Header>> {
         self.inner.tip.subscribe()
     }
@@ -166,6 +179,7 @@ impl Store {
         self.inner.look_up(|chain| chain.canonical_at(height)).read()
     }
 
+    /// The tip, the final block and the window, all as of one moment.
     pub fn chain(&self) -> ChainSummary {
         self.inner.chain.read().summary()
     }
@@ -175,6 +189,7 @@ impl Store {
         self.inner.look_up(|chain| chain.verdict(attempt)).fetch().await
     }
 
+    /// Pins `block` for reading. It fails as `block_pruned` if the block has left the window.
     pub fn snapshot(&self, block: BlockNumber) -> Result<Snapshot> {
         self.inner.view(Some(block)).map(Snapshot)
     }
@@ -220,6 +235,7 @@ impl Store {
             .await
     }
 
+    /// The store's sizes and counts. It takes time in proportion to the forks and layers.
     pub fn stats(&self) -> Stats {
         let (inner, forest) = (&self.inner, &self.inner.forest);
         let shelf = forest.shelf.load();

@@ -62,6 +62,7 @@ pub enum OpenError {
 }
 
 impl OpenError {
+    /// The cause, for a caller that treats both cases alike.
     pub fn into_error(self) -> Error {
         let (Self::Damaged(error) | Self::Refused(error)) = self;
         error

@@ -19,10 +19,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 /// What [`Store::verify`] found to be sound.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Verified {
+    /// The newest canonical block.
     pub tip: BlockNumber,
     /// In the parts of the base that are here.
     pub base_leaves: u64,
+    /// How many layer files were checked.
     pub layers: u64,
+    /// The parts of the base that are in this directory.
     pub parts_held: Vec<PartId>,
     /// 1 if the base is whole.
     pub parts: u16,

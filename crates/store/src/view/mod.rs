@@ -35,6 +35,7 @@ pub struct Extent {
     pub new_leaves: u64,
     /// Writes of a leaf, new or old. A new key in an indexed tree makes two.
     pub changes: u64,
+    /// Positions that were filled with the empty leaf.
     pub padding: u64,
     /// About the memory that proving it takes.
     pub proof_bytes: u64,
@@ -107,10 +108,12 @@ impl View {
 pub struct Snapshot(pub(crate) View);
 
 impl Snapshot {
+    /// The block that the snapshot reads.
     pub fn header(&self) -> &Arc<forkwood_trees::Header> {
         &self.0.block.header
     }
 
+    /// Runs `reads` in batches, and gives one answer for each.
     pub async fn read(&self, reads: &[Read]) -> Vec<Result<Answer>> {
         self.clone().read_as(&Share::default(), reads.to_vec()).await
     }

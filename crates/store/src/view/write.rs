@@ -9,6 +9,7 @@ use forkwood_trees::{Code, Field, Genesis, Item, Result, TreeId, TreeKind, TreeS
 use futures::future::try_join_all;
 use std::sync::Arc;
 
+/// The most items in one write, over all its trees.
 pub const MAX_WRITE_ITEMS: usize = 1 << 22;
 /// In one tree of one fork. It keeps a layer's ordinals within 32 bits.
 pub(crate) const MAX_CHANGES: u32 = 1 << 25;
