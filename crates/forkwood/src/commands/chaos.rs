@@ -21,9 +21,6 @@ use std::{
     time::Duration,
 };
 
-/// A trial mostly waits.
-const CLUSTERS_PER_CORE: usize = 3;
-
 #[derive(clap::Args)]
 pub struct Args {
     /// Fixes the data, the schedule of faults, and every size that is not given
@@ -84,7 +81,7 @@ struct Disks {
     /// The kinds of damage to draw from
     #[arg(long, value_delimiter = ',', requires = "trials", default_values_t = Damage::ALL.to_vec())]
     damage: Vec<Damage>,
-    /// How many clusters run trials at once [default: 3 for each core]
+    /// How many clusters run trials at once [default: one for each core]
     #[arg(long, requires = "trials")]
     at_once: Option<NonZeroUsize>,
 }
@@ -189,7 +186,7 @@ impl Args {
                 dir: dir.into(),
                 seeds: self.seed..self.seed.saturating_add(count),
                 damages: self.disks.damage.clone(),
-                at_once: self.disks.at_once.map_or(CLUSTERS_PER_CORE * cores, NonZeroUsize::get),
+                at_once: self.disks.at_once.map_or(cores, NonZeroUsize::get),
             };
             trials.run(log).await
         };
