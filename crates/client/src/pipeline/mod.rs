@@ -381,7 +381,7 @@ impl Pipeline {
     fn note_time(&self, response: &[u8]) {
         if let Some(times) = &mut *self.client.cluster.request_times.lock()
             && let Some(request) = self.unanswered.front()
-            && let Ok(timing) = Response::decode_timing(response)
+            && let Ok(Some(timing)) = Response::decode_timing(response)
         {
             times.add(request.sent.elapsed(), &timing);
         }

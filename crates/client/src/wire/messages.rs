@@ -197,10 +197,10 @@ impl Response {
         encoder.finish()
     }
 
-    /// All zero if the response has none.
-    pub fn decode_timing(message: &[u8]) -> Result<proto::Timing> {
-        let [.., timing] = parse::<8>(message)?;
-        timing.message()
+    /// All zero if the response has none, and `None` for a `resend`, which ends no request.
+    pub fn decode_timing(message: &[u8]) -> Result<Option<proto::Timing>> {
+        let [_, _, _, _, resend, _, _, timing] = parse(message)?;
+        (resend.uint()? == 0).then(|| timing.message()).transpose()
     }
 
     pub fn decode(message: &[u8]) -> Result<Self> {
