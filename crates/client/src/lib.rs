@@ -16,6 +16,8 @@
 //! # }
 //! ```
 
+#![warn(missing_docs)]
+
 mod admin;
 mod chain;
 mod client;
@@ -38,6 +40,7 @@ mod turns;
 pub mod wire;
 
 /// The messages and tonic stubs that are generated from `forkwood.proto`.
+#[allow(missing_docs, reason = "generated code")]
 pub mod proto {
     tonic::include_proto!("forkwood.v1");
 

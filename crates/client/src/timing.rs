@@ -6,11 +6,13 @@ use std::time::Duration;
 /// Sums over all the requests with ops that a client's forks have had answered.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RequestTimes {
+    /// How many requests the sums cover.
     pub requests: u64,
     /// From encoding each request until its response was taken from there. What
     /// `server.total_ns` leaves of it is the network, both kernels, TLS and HTTP/2. That holds for
     /// requests that are sent one at a time.
     pub round_trips: Duration,
+    /// The time that the servers say they took, and on what.
     pub server: Timing,
 }
 

@@ -57,27 +57,44 @@ pub fn frame(message: &impl prost::Message) -> Bytes {
 /// A `ForkRequest`, or a `ReadRequest` with its block number as `seq`.
 #[derive(Debug)]
 pub struct Request<T> {
+    /// The request's number on its fork. An `open`, a `resume` and a keep-alive need none.
     pub seq: Option<u64>,
+    /// The last response that the client has, or 0 for none.
     pub acked: u64,
+    /// What the client asks for.
     pub body: RequestBody<T>,
 }
 
+/// What a request asks for. `T` is whatever the receiver decodes the ops into.
 #[derive(Debug)]
 pub enum RequestBody<T> {
+    /// Starts a fork, as the first request of a stream.
     Open {
+        /// The fork's base, or `None` for the tip.
         block: Option<BlockNumber>,
+        /// A server that is at least this busy answers [`ResponseBody::Busy`] and opens nothing.
         too_busy_percent: Option<u64>,
+        /// A random id that a `Resume` must repeat, so that no other process can take the fork.
         resume_token: Option<u128>,
+        /// Whether responses with answers say where their time went.
         is_timed: bool,
     },
+    /// Goes on with a fork whose stream broke, as the first request of a new stream.
     Resume {
+        /// The id that [`ResponseBody::Opened`] gave.
         fork: ForkId,
+        /// The token that the fork was opened with.
         resume_token: Option<u128>,
     },
+    /// Operations to run in order. With none, the request only renews the lease.
     Ops(T),
+    /// Offers the fork as the next block.
     Commit {
+        /// The id under which the verdict can be asked for again.
         attempt: AttemptId,
+        /// The committer's own bytes, for the block's header.
         metadata: Vec<u8>,
+        /// The commit is refused unless the fork has these roots.
         roots: ExpectedRoots,
     },
 }
@@ -134,17 +151,41 @@ fn decode_commit<T>(message: &[u8]) -> Result<RequestBody<T>> {
 /// A `ForkResponse`, or with no `seq` a `ReadResponse`.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Response {
+    /// The request that this answers. In `Opened`, the last request that has run.
     pub seq: u64,
+    /// What the server says.
     pub body: ResponseBody,
 }
 
+/// What a server says to one request.
 #[derive(Debug, PartialEq, Eq)]
 pub enum ResponseBody {
-    Opened { fork: ForkId, base: Header, is_crowded: bool },
-    Answers { answers: Vec<Result<Answer>>, write_was_known: bool },
+    /// The fork is open, or has resumed.
+    Opened {
+        /// The id with which a new stream can resume the fork.
+        fork: ForkId,
+        /// The block that the fork was made from.
+        base: Header,
+        /// The server has well over its share of clients, so later forks should go elsewhere.
+        is_crowded: bool,
+    },
+    /// The request's ops have run.
+    Answers {
+        /// One for each op, in order.
+        answers: Vec<Result<Answer>>,
+        /// The server had seen the request's last write before, so it may well know the next.
+        write_was_known: bool,
+    },
+    /// The new block, or why the commit did not make one.
     Verdict(Result<Header>),
+    /// The server lacks a write that was named by its digest, so nothing ran. The client sends this
+    /// request and all later ones again, with whole writes.
     Resend,
-    Busy { load_percent: u64 },
+    /// The server is too busy by the client's own limit, and has opened no fork.
+    Busy {
+        /// The server's busy forks for every 100 cores.
+        load_percent: u64,
+    },
 }
 
 impl Response {
@@ -161,6 +202,7 @@ impl Response {
         self.encode_with(None)
     }
 
+    /// [`Response::encode`], with the time that the request took if that is given.
     pub fn encode_with(&self, timing: Option<&proto::Timing>) -> Vec<u8> {
         let mut encoder = Encoder::new(self.bytes() + timing.map_or(0, |_| TIMING_BYTES));
         let w = &mut encoder.0;
@@ -203,6 +245,7 @@ impl Response {
         (resend.uint()? == 0).then(|| timing.message()).transpose()
     }
 
+    /// Reads a message without its gRPC prefix. [`Response::decode_timing`] reads its timing.
     pub fn decode(message: &[u8]) -> Result<Self> {
         let [seq, opened, _, verdict, resend, write_was_known, busy] = parse(message)?;
         let body = if opened.is_present() {
