@@ -26,7 +26,8 @@ pub(crate) struct Batch {
     pub added: Instant,
     /// Set when the first look-up starts.
     pub has_keys: SetOnce<()>,
-    pub look_up: Turn<()>,
+    /// Its aim is the number of keys.
+    pub look_up: Turn<usize>,
     values: OnceLock<Values>,
 }
 

@@ -11,8 +11,13 @@ use tokio::time::timeout_at;
 /// Validators ask within a millisecond of each other, and only the first should send the keys. The
 /// others wait this long for them, which is all that a frozen client can cost.
 const UPLOAD_TIMEOUT: Duration = Duration::from_millis(20);
-/// After this a fork no longer waits for another's look-up, and makes its own.
-const LOOK_UP_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// After this a fork no longer waits for another's look-up of so many keys, and makes its own. It
+/// must be well over what a spread or cold base needs, or hundreds of forks would all give up and
+/// slow each other further.
+fn look_up_timeout(keys: usize) -> Duration {
+    Duration::from_millis(500) + Duration::from_micros(250 * keys as u64)
+}
 
 impl View {
     /// As of the block, whatever this view has written.
@@ -37,10 +42,11 @@ impl View {
     async fn look_up_once(&self, id: BatchId, keys: &[Field]) -> Result<Values> {
         let batches = &self.block.forest.shared_batches;
         let (batch, _) = batches.find_or_add(id);
+        let timeout = look_up_timeout(keys.len());
         let _held = loop {
-            match batch.look_up.take(()) {
+            match batch.look_up.take(keys.len()) {
                 Ok(held) => break Some(held),
-                Err(taken) if !taken.clone().ends_within(LOOK_UP_TIMEOUT).await => break None,
+                Err(taken) if !taken.clone().ends_within(timeout).await => break None,
                 Err(_) => {}
             }
         };
@@ -58,8 +64,9 @@ impl View {
 async fn awaited(batch: &Arc<Batch>) -> Option<Values> {
     if batch.values().is_none() {
         timeout_at(batch.added + UPLOAD_TIMEOUT, batch.has_keys.wait()).await.ok()?;
-        if let Err(taken) = batch.look_up.take(()) {
-            taken.ends_within(LOOK_UP_TIMEOUT).await;
+        if let Err(taken) = batch.look_up.take(0) {
+            let timeout = look_up_timeout(taken.aim);
+            taken.ends_within(timeout).await;
         }
     }
     batch.values()
