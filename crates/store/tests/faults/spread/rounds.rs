@@ -3,7 +3,10 @@
 use super::{Cluster, PATIENT};
 use crate::history::{History, KeyShape, ascending};
 use forkwood_store::{Stats, Store};
-use forkwood_trees::{Answer, Field, LeafIndex, Op, Read, TreeId, Write};
+use forkwood_trees::{Answer, Field, LeafIndex, Op, Read, SharedKeys, TreeId, Write};
+use futures::future::{FutureExt, join_all};
+use std::sync::Arc;
+use std::time::Duration;
 
 const REQUESTS: u64 = 40;
 
@@ -82,4 +85,28 @@ async fn every_key_shape_takes_one_round_a_request_and_few_leaves_a_key() {
         }
         cluster.stop_and_verify().await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn forks_share_one_look_up_of_a_long_list_though_the_holders_are_slow() {
+    let history = History::new(61, 30_000, 8, 500, Field::from_noise).await;
+    let mut cluster = Cluster::new(history, PATIENT).await;
+    cluster.run_to(8).await;
+    cluster.folded().await;
+    *cluster.net.hook.lock() =
+        Some(Arc::new(|_, _| tokio::time::sleep(Duration::from_millis(600)).map(Ok).boxed()));
+    let (store, reference) = (&cluster.up[&7], &cluster.history.reference);
+    let tree = TreeId::NULLIFIERS;
+    let mut keys: Vec<Field> = (2_000_000..2_012_000).map(Field::from_noise).collect();
+    keys.push(key_at(reference, tree, 3_000).await);
+    let steps = keys.len().div_ceil(128) as u64;
+    let ops = [Op::from(Read::SharedValues { tree, keys: SharedKeys::Listed(keys.into()) })];
+    let expected = reference.fork(None).unwrap().run(&ops).await;
+
+    let before = store.stats().holder_rounds;
+    let ask = async |_| assert_eq!(store.fork(None).unwrap().run(&ops).await, expected);
+    join_all((0..8).map(ask)).await;
+    let rounds = store.stats().holder_rounds - before;
+    assert!((steps..2 * steps).contains(&rounds), "{rounds} rounds for {steps} steps");
+    cluster.stop_and_verify().await;
 }
