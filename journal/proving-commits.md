@@ -31,7 +31,9 @@ choose their errors.
 The proof hashes whole groups from their leaves' contents, and the layer is built from those same leaves.
 
 **Wrong guess:** that this would take 0.3 s of CPU, like a block's own roots. Hashing every neighbour from its contents adds half as many
-hashes again, and with the reading and the layer a default block took 0.56 to 1.06 s on a busy machine where building it took 1.0 s.
+hashes again, and with the reading and the layer a default block took 0.56 to 1.06 s on a busy machine where building it took 1.0 s. On a quiet one without IFMA
+it took 2.1 to 2.7 s, against 2.3 to 2.8 s. Every server pays that once a slot, so five servers add about four builders to a slot's thirty. Those
+figures include hashing the changed leaves a second time for the layer, on paper a seventh of the work. They now come from the overlay.
 
 ## Other servers
 

@@ -53,7 +53,25 @@ the window's index. If another block has taken the number, the file is dropped a
 | Published | 61 to 158 ms | 50 to 140 ms |
 | **Published and staged** | 26 to 41 ms | 10 to 20 ms |
 
-On three servers of that machine, with 6 builders and 100 validators, the commit's median was 22 ms, and no server pulled or hashed a block again.
+A quiet 32-core machine without IFMA, with 30 million leaves on 8 of its cores, gave 392 to 484 ms, 39 to 53 ms and 18 to 33 ms for the same three
+rows, in nine runs each. With three servers, 8 builders and 400 validators there, the commit's median was 16 to 40 ms in six runs.
+
+On three servers of the busy machine, with 6 builders and 100 validators, the commit's median was 22 ms, and no server pulled or hashed a block again.
+
+## Predicting the next write
+
+If a validator's last two writes had the same size, an idle core hashes where its next would end. It was measured again with publishing, on the quiet
+machine without IFMA.
+
+| Validation | With | Without |
+|---|---|---|
+| 80 validators, embedded on 8 cores, with about 3 ms between requests; 18 runs each | 1.02 to 1.08 s | 1.08 to 1.11 s |
+| Their CPU | 4.5 to 5.8 s | 5.1 to 5.9 s |
+| 400 validators and three servers on loopback, which fill the machine; 3 runs each | 1.81 to 1.87 s | 1.64 to 1.70 s |
+| The build in those runs, which it cannot affect | 1.55 to 1.62 s | 1.46 to 1.52 s |
+
+It gains 6% where requests are a round trip apart, as it did on separate machines, and so it stays. On loopback it gains nothing and may lose: the run
+with it always came first, and its builds were slower too, so the two effects were not told apart.
 
 ## Waiting for another fork
 

@@ -125,7 +125,8 @@ empty levels above the top included. One transaction's write and roots, embedded
 | A tree at a time | 875 to 1,082 µs |
 | **Shared lanes** | 560 to 648 µs |
 
-62% of what is left is the kernel's 40 dependent steps. The default workload gains nothing, since its requests seldom hash two trees.
+Without IFMA, on a quiet machine, it was 1,645 to 1,835 µs against 1,322 to 1,492.
+With IFMA, 62% of what is left is the kernel's 40 dependent steps. The default workload gains nothing, since its requests seldom hash two trees.
 
 ## Reverts
 

@@ -1,22 +1,21 @@
-//! Turning a hashed view into the body of a layer. Only the changed leaves are hashed again.
+//! Turning a hashed view into the body of a layer, without hashing anything.
 
 use crate::block::{Block, Groups};
 use crate::layer::digest::LayerDigest;
 use crate::layer::files::StagedFile;
 use crate::layer::write::TreeBody;
-use crate::pace::{self, Pace};
+use crate::pace;
 use crate::record;
 use crate::trail::{Change, Cursor};
 use crate::view::View;
 use bytes::Bytes;
-use forkwood_trees::{Error, Field, Leaf, LeafIndex, Result, TreeHasher, TreeKind, TreeState};
+use forkwood_trees::{Error, Field, Leaf, LeafIndex, Result, TreeKind, TreeState};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use std::convert::Infallible;
 use std::sync::Arc;
 
 const GROUPS_PER_JOB: usize = 1024;
-const HASHES_PER_STEP: usize = 64;
 
 /// The body of a layer whose block has no number yet.
 pub(crate) struct Draft {
@@ -77,18 +76,22 @@ pub(crate) async fn tree_body(
     let (kind, old_size) = (block.hasher(cursor.tree).kind(), block.size(cursor.tree));
     assert_eq!(cursor.size, state.size, "a layer is built from a cursor with its state");
     let changes = Arc::new(cursor.net_changes(0).await);
+    let hashes = Arc::new({
+        let (cursor, changes) = (cursor.clone(), changes.clone());
+        let items = changes.len();
+        let hashes = move || cursor.overlay().map(|overlay| overlay.leaf_hashes(&changes));
+        pace::sized(items, hashes).await.unwrap_or_default()
+    });
     let mut jobs = Vec::new();
     let mut start = 0;
     while start < changes.len() {
         let groups = by_group(&changes[start..], kind).take(GROUPS_PER_JOB);
         let span = start..start + groups.map(<[_]>::len).sum::<usize>();
         start = span.end;
-        let (block, changes, old, tree) =
-            (block.clone(), changes.clone(), old.clone(), cursor.tree);
+        let (changes, hashes, old) = (changes.clone(), hashes.clone(), old.clone());
         jobs.push(async move {
-            Ok::<_, Infallible>(
-                changed_groups(block.hasher(tree), old_size, &old, &changes[span]).await,
-            )
+            let (changes, hashes) = (&changes[span.clone()], &hashes[span]);
+            Ok::<_, Infallible>(changed_groups(kind, old_size, &old, changes, hashes))
         });
     }
     let Ok(done) = pace::in_parallel(jobs).await;
@@ -110,21 +113,14 @@ fn by_group(changes: &[Change], kind: TreeKind) -> impl Iterator<Item = &[Change
 
 /// The positions and records of the groups that differ from the block's. Leaving out those that
 /// were written back as they were makes a layer depend on the state alone, not on the way to it.
-async fn changed_groups(
-    hasher: &TreeHasher,
+fn changed_groups(
+    kind: TreeKind,
     old_size: u64,
     old: &Groups,
     changes: &[Change],
+    new_hashes: &[Field],
 ) -> (Vec<u64>, Bytes) {
-    let (kind, mut pace) = (hasher.kind(), Pace::new());
-    let mut new_hashes = Vec::with_capacity(changes.len());
-    for changes in changes.chunks(HASHES_PER_STEP) {
-        pace.breathe().await;
-        new_hashes
-            .extend(hasher.leaves(&changes.iter().map(|change| change.leaf).collect::<Vec<_>>()));
-    }
-    let mut new_hashes = new_hashes.into_iter();
-
+    let mut new_hashes = new_hashes.iter().copied();
     let (width, group_bytes) = (record::group_leaves(kind), record::group_bytes(kind));
     let mut positions = Vec::new();
     let mut records = Vec::with_capacity(changes.len().min(GROUPS_PER_JOB) * group_bytes);

@@ -1,6 +1,7 @@
 //! Overlays: the hashes at one point of a trail, as a copy-on-write tree over the block.
 
 use super::lanes::Lanes;
+use super::log::Change;
 use super::node::Node;
 use super::points::Hashed;
 use super::segment::MANY_CHANGES;
@@ -57,6 +58,22 @@ impl Overlay {
             let stored = level.min(self.level);
             found(level, node.hash_at(stored), stored);
         }
+    }
+
+    /// The hash of the leaf of each of `changes`, which are the last to their leaves and ascend.
+    pub fn leaf_hashes(&self, changes: &[Change]) -> Vec<Field> {
+        let mut hashes = Vec::with_capacity(changes.len());
+        let mut unvisited = vec![self.top()];
+        while let (Some(node), Some(wanted)) = (unvisited.pop(), changes.get(hashes.len())) {
+            match &node.children {
+                Some([left, right]) => unvisited.extend([right, left]),
+                None if node.first_leaf == wanted.index => hashes.push(node.hash_at(0)),
+                // A position of padding at which the trail was once hashed.
+                None => {}
+            }
+        }
+        assert_eq!(hashes.len(), changes.len(), "an overlay has every changed leaf");
+        hashes
     }
 
     /// The hashes of changed nodes, given as one ascending row a level with the top's row last.
