@@ -64,3 +64,15 @@ fn a_damaged_backup_is_not_restored() {
     shell.fails("restore --from c/node-1/data --data d", &["not a backup"]);
     shell.fails("verify --data c/node-1/data", &["in use"]);
 }
+
+#[test]
+fn a_backup_that_was_cut_short_at_its_very_end_is_finished_with_the_newest_blocks() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.commit_blocks(CLUSTER, 1..=2);
+    shell.ok(&format!("backup {CLUSTER} --to b"));
+    shell.write("b/unfinished-backup", "");
+    shell.commit_blocks(CLUSTER, 3..=4);
+    assert!(shell.ok(&format!("backup {CLUSTER} --to b")).contains("up to block 4"));
+    assert!(shell.ok("verify --data b").contains("up to block 4"));
+    shell.fails(&format!("backup {CLUSTER} --to b"), &["not empty"]);
+}

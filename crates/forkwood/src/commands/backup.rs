@@ -1,7 +1,7 @@
 //! `forkwood backup` and `forkwood restore`.
 
 use super::upgrade::upgrade;
-use crate::{arguments::ClusterArg, output, progress};
+use crate::{arguments::ClusterArg, output, progress, signals};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use forkwood_client::Client;
@@ -16,6 +16,8 @@ use std::fs::DirEntry;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+/// An empty file in a backup, until the command has reported it complete.
+const UNFINISHED: &str = "unfinished-backup";
 /// Where [`Scratch`] puts the temporary copy of an earlier release's backup.
 const UPGRADED: &str = "unfinished-upgrade";
 
@@ -67,7 +69,8 @@ impl Args {
     pub async fn run(self) -> Result<()> {
         // A copy replaces whatever store it finds, and a backup must never do that.
         let (to, name) = (&self.to, self.to.display());
-        let is_cut_short = is_being_copied(to) && !is_a_servers(to);
+        let (marker, disk) = (to.join(UNFINISHED), Disk::default());
+        let is_cut_short = marker.exists() && !is_a_servers(to);
         ensure!(is_unused(to) || is_cut_short, "{name} exists and is not empty");
 
         let client = self.cluster.connect().await?;
@@ -90,12 +93,19 @@ impl Args {
                 false => format!("cannot copy from server {donor}"),
             })
         };
-        let mut copied = copy().await?;
-        // One that was cut short long ago may have had to end with the blocks of that time.
-        if copied.next_number <= acknowledged {
-            copied = copy().await?;
-        }
-        let tip = copied.tip.number;
+        disk.create_dir(to)?;
+        disk.create(&marker)?;
+        disk.sync_dir(to)?;
+        // Never dropped, so that no signal turns a backup that has lost its marker into a failure.
+        std::mem::forget(signals::stop_request()?);
+        let copied = signals::until_stopped(async {
+            let copied = copy().await?;
+            // One that was cut short long ago may have had to end with the blocks of that time.
+            if copied.next_number <= acknowledged { copy().await } else { Ok(copied) }
+        });
+        let tip = copied.await?.tip.number;
+        disk.remove(&marker)?;
+        disk.sync_dir(to)?;
         output::line(format_args!(
             "{name} holds server {donor}'s state up to block {tip}, verified."
         ))
