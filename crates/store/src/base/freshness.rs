@@ -17,6 +17,15 @@ impl Base {
                 Err(error) => tracing::error!(%error, part = %part.id, "a manifest is damaged"),
             }
         }
+        for tree in self.layouts.iter().map(|layout| layout.tree) {
+            // No other index may take this one's directory meanwhile.
+            let _writer = self.writer.lock();
+            match self.index(tree).map_or(Ok(false), |index| index.keys.mend_manifest()) {
+                Ok(false) => {}
+                Ok(true) => tracing::warn!(%tree, "wrote a key index's damaged manifest again"),
+                Err(error) => tracing::error!(%error, %tree, "a key index's manifest is damaged"),
+            }
+        }
     }
 }
 

@@ -117,6 +117,11 @@ impl Directory {
         self.remove_all_but(&version.ids())
     }
 
+    /// Whether the manifest on the disk is that of `version`.
+    pub fn has_saved(&self, version: &Version) -> bool {
+        self.disk.read(&self.path.join(MANIFEST)).is_ok_and(|bytes| bytes == version.manifest())
+    }
+
     fn remove_all_but(&self, kept: &HashSet<u64>) -> Result<()> {
         for name in self.disk.list(&self.path)? {
             if id_of(&name).is_some_and(|id| !kept.contains(&id)) {

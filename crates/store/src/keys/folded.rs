@@ -145,6 +145,18 @@ impl FoldedKeys {
         Ok(())
     }
 
+    /// Writes the manifest again if the disk does not have it as it is here, and returns whether it
+    /// did. Otherwise only the next start would read it.
+    pub fn mend_manifest(&self) -> Result<bool> {
+        let mut writer = self.writer.lock();
+        if self.directory.has_saved(&self.current.load()) {
+            return Ok(false);
+        }
+        writer.unsaved = true;
+        drop(writer);
+        self.sync().map(|()| true)
+    }
+
     /// The file name and the length of each segment.
     pub fn segments(&self) -> Vec<(String, usize)> {
         let version = self.current.load();

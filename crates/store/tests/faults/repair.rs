@@ -215,3 +215,21 @@ async fn a_base_that_the_chain_does_not_descend_from_costs_no_layer() {
     assert!(error.message.contains("ancestors"), "{error}");
     assert!(!layers.is_empty() && files(&dir.join("layers")) == layers);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_scrub_writes_a_key_indexs_stale_manifest_again() {
+    let (history, dir) =
+        (History::new(16, 500, 12, 20, Field::from_noise).await, tempdir().unwrap());
+    let options = Options { scrub_bytes_per_s: 1 << 30, ..quick_options(dir.path()) };
+    let store = history.create(dir.path(), &options).unwrap();
+    let path = dir.path().join("base/keys/1/manifest");
+    let stale = std::fs::read(&path).unwrap();
+    history.run_to(&store, 12).await;
+    let current = std::fs::read(&path).unwrap();
+    assert_ne!(stale, current);
+
+    std::fs::write(&path, stale).unwrap();
+    eventually("it is written again", async || std::fs::read(&path).unwrap() == current).await;
+    drop(store);
+    Store::verify(dir.path(), &|_, _| ()).unwrap();
+}
