@@ -17,7 +17,8 @@ use std::time::{Duration, Instant};
 const LARGE_ROUND_QUERIES: usize = 256;
 /// A message takes no further round once it has this many queries.
 const MESSAGE_QUERIES: usize = 512;
-const MESSAGES_IN_FLIGHT: usize = 2;
+/// For small rounds, and for large ones, which gain nothing by waiting for each other.
+const MESSAGES_IN_FLIGHT: [usize; 2] = [2, 8];
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(4);
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(200);
 /// A holder whose reply was of no use is asked last for this long.
@@ -69,10 +70,10 @@ impl Queue {
     }
 
     /// Takes the next message's rounds, if there are any and it may leave.
-    fn next_batch(&mut self, now: Instant) -> Option<Batch> {
+    fn next_batch(&mut self, max_in_flight: usize, now: Instant) -> Option<Batch> {
         // Other holders may have finished a round while it waited.
         self.rounds.retain(|(round, ..)| round.is_open());
-        if self.rounds.is_empty() || self.sent_at.len() >= MESSAGES_IN_FLIGHT {
+        if self.rounds.is_empty() || self.sent_at.len() >= max_in_flight {
             return None;
         }
         let (mut batch, mut queries) = (Batch::new(), 0);
@@ -105,7 +106,8 @@ impl Batcher {
         let mut state = self.state.lock();
         let queue = &mut state.queues[lane];
         queue.rounds.push_back((round.clone(), parts, now));
-        let (batch, hedge_delay) = (queue.next_batch(now), queue.hedge_delay());
+        let batch = queue.next_batch(MESSAGES_IN_FLIGHT[lane], now);
+        let hedge_delay = queue.hedge_delay();
         drop(state);
         if let Some(batch) = batch {
             link.runtime.spawn(self.clone().carry(link.clone(), lane, batch, now));
@@ -142,7 +144,7 @@ impl Batcher {
             let at = queue.sent_at.iter().position(|&at| at == sent_at);
             queue.sent_at.swap_remove(at.expect("each message in flight is listed"));
             sent_at = Instant::now();
-            match queue.next_batch(sent_at) {
+            match queue.next_batch(MESSAGES_IN_FLIGHT[lane], sent_at) {
                 Some(next) => batch = next,
                 None => return,
             }

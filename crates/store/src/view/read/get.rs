@@ -6,13 +6,29 @@ use forkwood_trees::{Entry, Field, Leaf, LeafIndex, Result, TreeId, Values};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::sync::Arc;
 
-/// About a slice, with and without paths.
-const KEYS_PER_STEP: usize = 128;
-const PATHS_PER_STEP: usize = 32;
-/// Steps that wait for a disk or another server wait together, and so share a round trip.
-const STEPS_AT_ONCE: usize = 128;
 /// The fewest steps that are worth waking a core for.
 const STEPS_PER_PIECE: usize = 4;
+
+/// How a list of keys is cut up.
+#[derive(Clone, Copy)]
+struct Steps {
+    keys_each: usize,
+    /// So many steps wait for a disk or another server together.
+    at_once: usize,
+}
+
+impl Steps {
+    /// With a whole base a step takes about a slice. With a spread base it is a large round, which
+    /// queues apart from other forks' requests.
+    fn of(view: &View, with_paths: bool) -> Self {
+        match (view.block.forest.base.searches_alone(), with_paths) {
+            (true, false) => Self { keys_each: 128, at_once: 128 },
+            (true, true) => Self { keys_each: 32, at_once: 128 },
+            (false, false) => Self { keys_each: 512, at_once: 8 },
+            (false, true) => Self { keys_each: 256, at_once: 8 },
+        }
+    }
+}
 
 impl View {
     pub(super) async fn get(
@@ -36,7 +52,7 @@ impl View {
             };
             Ok(lows.into_iter().zip(keys).map(entry).collect())
         };
-        self.in_steps(keys, if with_paths { PATHS_PER_STEP } else { KEYS_PER_STEP }, entries).await
+        self.in_steps(keys, Steps::of(self, with_paths), entries).await
     }
 
     pub(super) async fn values(&self, tree: TreeId, keys: &[Field]) -> Result<Values> {
@@ -44,14 +60,14 @@ impl View {
             let lows = view.tree(tree).low_leaves(&keys).await?.into_iter().zip(keys);
             Ok(lows.map(|((_, leaf), key)| (leaf.key == key).then_some(leaf.value)).collect())
         };
-        Ok(self.in_steps(keys, KEYS_PER_STEP, values).await?.into())
+        Ok(self.in_steps(keys, Steps::of(self, false), values).await?.into())
     }
 
-    /// Runs `step` on each `keys_per_step` keys, on as many cores as are idle, and keeps the order.
+    /// Runs `step` on each step's keys, on as many cores as are idle, and keeps the order.
     async fn in_steps<T, F>(
         &self,
         keys: &[Field],
-        keys_per_step: usize,
+        Steps { keys_each, at_once }: Steps,
         step: impl Fn(Arc<Self>, Vec<Field>) -> F + Copy + Send + Sync + 'static,
     ) -> Result<Vec<T>>
     where
@@ -61,17 +77,17 @@ impl View {
         let view = Arc::new(self.clone());
         let piece = |keys: &[Field]| {
             let (view, keys) = (view.clone(), keys.to_vec());
-            let steps = stream::iter((0..keys.len()).step_by(keys_per_step)).map(move |first| {
-                let keys = keys[first..keys.len().min(first + keys_per_step)].to_vec();
+            let steps = stream::iter((0..keys.len()).step_by(keys_each)).map(move |first| {
+                let keys = keys[first..keys.len().min(first + keys_each)].to_vec();
                 let step = step(view.clone(), keys);
                 async move {
                     Pace::new().breathe().await;
                     step.await
                 }
             });
-            steps.buffered(STEPS_AT_ONCE).try_concat()
+            steps.buffered(at_once).try_concat()
         };
-        let pieces = match keys.len() / (STEPS_PER_PIECE * keys_per_step) {
+        let pieces = match keys.len() / (STEPS_PER_PIECE * keys_each) {
             0 | 1 => return piece(keys).await,
             most => most.min(1 + pace::idle_cores()),
         };

@@ -91,15 +91,19 @@ async fn every_key_shape_takes_one_round_a_request_and_few_leaves_a_key() {
 async fn forks_share_one_look_up_of_a_long_list_though_the_holders_are_slow() {
     let history = History::new(61, 30_000, 8, 500, Field::from_noise).await;
     let mut cluster = Cluster::new(history, PATIENT).await;
+    // Shared lists are kept in a share of this cache.
+    cluster.stop(7).await;
+    cluster.disks.get_mut(&7).unwrap().1.hash_cache_bytes = 16 << 20;
+    cluster.start(7);
     cluster.run_to(8).await;
     cluster.folded().await;
     *cluster.net.hook.lock() =
-        Some(Arc::new(|_, _| tokio::time::sleep(Duration::from_millis(600)).map(Ok).boxed()));
+        Some(Arc::new(|_, _| tokio::time::sleep(Duration::from_millis(250)).map(Ok).boxed()));
     let (store, reference) = (&cluster.up[&7], &cluster.history.reference);
     let tree = TreeId::NULLIFIERS;
-    let mut keys: Vec<Field> = (2_000_000..2_012_000).map(Field::from_noise).collect();
+    let mut keys: Vec<Field> = (2_000_000..2_024_000).map(Field::from_noise).collect();
     keys.push(key_at(reference, tree, 3_000).await);
-    let steps = keys.len().div_ceil(128) as u64;
+    let steps = keys.len().div_ceil(512) as u64;
     let ops = [Op::from(Read::SharedValues { tree, keys: SharedKeys::Listed(keys.into()) })];
     let expected = reference.fork(None).unwrap().run(&ops).await;
 
