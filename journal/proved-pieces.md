@@ -79,6 +79,11 @@ fetched its four parts within 5 s of starting, and each voter's restart took 2 s
 - Each growth took 30 s longer than its work. The guess was that holders waited out a silent peer. It was the command's client, which learns of new servers twice a minute.
 - A first test expected a donor to mend three faults. It mended two, rightly: after its first bad piece the copy asked the other donor, and never met the third.
 - The simulated disk could lose a file that was renamed between directories under both names, which no file system does. It now keeps the old name until that directory is synced.
+- A backup of a spread base was first made as one part. That broke restoring it with `--data` onto holders, which 0.1.0 allowed, so a copy without `[spread]` keeps its donor's cut.
+- One interrupted backup in 15 could not be resumed: the signal came between the end of the copy and the exit. The command now keeps a marker of its own.
+- Under heavy load, one missed ping made a server reopen the store that it was replacing. It now waits until it has had no donor for 15 s.
+
+In 400 disk trials of `chaos` on this design none failed. In 90 of them the server copied the state, and in the rest it repaired in place or needed nothing.
 
 ## Not done
 
