@@ -239,6 +239,11 @@ Calm calls are few under dense faults: 2 to 4% of those in two runs of 60 s, and
 | A new cluster for each | 7 to 17 s | Release build, on a machine at a load of 40 to 100. Page zeroing and creating files led the profile |
 | 25 trials on one cluster, with the scrub's old pause of 30 s | 2.6 s | Debug build, whole base. Damage that no read met took 30 s to heal |
 | The same, with a scrub every second that also hashes | 6.3 s | Debug build, both layouts. The scrub was 44% of it |
+| The same, with a scrub every 4 s, 12 clusters on 8 contended cores | 6.2 s | Release build, 1,000 trials. The scrub was a third |
+| One cluster a core, on 14 cores, after the scrub's hashing was halved | 3.7 s | Release build, 1,000 trials in 7 minutes |
+
+The aim was a few minutes on a few cores, and this misses it. A cluster's scrubs and heartbeats cost by the second, so a busy machine makes each trial dearer. At a load of 490 the trials only timed out.
+Giving the fast scrub to two servers of each cluster, and harming only those, should save a quarter; it was not built.
 
 A trial in one process on the simulated disk would be far cheaper, and `store::faults::stale` does that. It cannot show that a server starts, asks its peers and heals, which is where half of 0.1.0's failures were.
 
@@ -265,7 +270,42 @@ the state until that entry is in. The planted old rule was then caught in the fi
 | A replayable fork that could not be rebuilt said `block_pruned`, for a commit too | Separate machines |
 | A commit on a removed voter that still ran stayed `outcome_unknown` | The rehearsal for those. It did not recur once clients asked other servers for a verdict |
 | A zeroed manifest under a running server was never noticed | The ninth trial |
+| Nor was a lost write to a key index's manifest, until the next fold | Trial 651 of the first 1,000, and no other |
+| After one failed state copy, a server reopened its damaged store and tried no other for 40 s | Trial 225, on a starved machine. The fix was not tried against a failing donor |
 
 Two wrong guesses were the checker's own. A rewind to the tip itself is an event. And a voter that waits for another says that the other "can be started on an empty directory", which a first rule took for a server naming its own cure.
 
 One older reproduction of a stale key index went on passing after the index had moved, because its pattern matched no file. A trial fails if it finds nothing to damage.
+
+## The check of version 0.2.0
+
+All on 7fc6e3b.
+
+| Check | Result |
+|---|---|
+| 1,000 trials of bad disks: 507 on voters, 271 on followers, 222 on holders; half on a spread base | 60 million answers, no violation. No server needed an operator |
+| Seeds 30 to 39, 60 s each, with drawn layouts | 155 faults, 14.7 million answers, no violation |
+| The eight planted bugs | Each caught, under the promise that it breaks |
+| 45 reproductions of 0.1.0's faults | All pass. Seven cases were ported: six because format 2 moved what they damage, one because clients now wait for a frozen server |
+
+The planted early acknowledgement first showed as `no_crash`, since Raft's checks of its own state live in a second crate, whose assertions were still on.
+
+### On separate machines
+
+Two clusters shared six virtual machines of two cores (AMD EPYC, about 3 ms round trip): five voters with a whole base, and three copies of a spread base on six servers. Each had 120,000 seeded leaves
+and a window of 8. A seventh machine recorded for 300 s as five identities, with blocks of 12 and of 600 transactions. The plan had six power losses (three on all servers, one of those on capped disks),
+four partitions, two pauses, a spell of packet loss, and a machine destroyed and replaced. A voter of the whole base was replaced, with a partition 0.3 s after the command.
+
+| Commit | Base | Blocks | Calls, and those that met no fault | Answers compared | Violations |
+|---|---|---|---|---|---|
+| 350a88f | Whole | 1,141 | 168,965; 36,190 | 4,103,732 | 18, all `block_pruned` from views and replayable forks |
+| 350a88f | Spread | 1,085 | 177,919; 38,912 | 4,661,883 | 23, the same |
+| 7fc6e3b | Whole | 1,326 | 183,189; 39,843 | 4,649,716 | None |
+| 7fc6e3b | Spread | 1,197 | 189,606; 42,182 | 5,580,548 | None |
+
+`verify` passed on every disk after the second run. All four minutes of the plan count as one fault, so errors were judged only before and after it.
+
+Seen and left: `status` lists a removed voter as a voter if it happens to ask that server first, while it still runs.
+
+**Not covered.** The load uses only the Rust client. Neither privacy nor "forks do not stall each other" is judged from a history: tests and timings hold those. CI checks that the planted patches apply,
+and not that they are caught, since each needs a build. The soak was not run again.
