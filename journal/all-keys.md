@@ -59,7 +59,7 @@ Timers inside one server, as means:
 So on 16 GiB the two came out about level: what the second round had cost went into cold searches. We kept all trees for the simpler code and for machines that can hold them. The four threads were removed.
 
 At full size it gave 7.6 s against 8.0 s for `--whole-keys` on another day, with 30 more servers. With 8-core servers and the keys on a RAM disk it gave 8.1 s in a rehearsal, and 7.0 s once
-the clients had machines of their own; there 8 of 10 slots committed within 6 s ([scaling.md](../docs/scaling.md)). **The two designs were never run on the same machines at the same time.**
+the clients had machines of their own; there 8 of 10 slots committed within 6 s ([figures-0.1.0.md](figures-0.1.0.md#the-whole-network-on-998-machines)). **The two designs were never run on the same machines at the same time.**
 `--whole-keys` stays, for a state whose keys fit no one machine.
 
 **Elsewhere it costs nothing that we could see.** On one idle 32-core machine with 8 million leaves, `cf5c1bb` and `0fa60dd` ran in turn, three times each, with blocks of 2,000 transactions,

@@ -4,7 +4,7 @@
 
 The first rehearsal, on about 100 machines at `a5e5b0d`, had 65 servers with `--whole-keys` and 60 history readers. Its slots took 7.3 / 8.1 s (p50 / max) on a 9 s clock, 10.8 / 13.2 s on the 6 s one,
 8.3 / 16.6 s with failures, and 14.3 s with 4,000 validators. We put the large run off, since more clients would only have measured the same miss, and made [a request wait once](all-keys.md) in place of twice.
-That did not bring the slot under 6 s either, and we ran it anyway. [scaling.md](../docs/scaling.md) has the figures.
+That did not bring the slot under 6 s either, and we ran it anyway. [figures-0.1.0.md](figures-0.1.0.md#the-whole-network-on-998-machines) has the figures.
 
 **Wrong guess: that machines cost nothing much until they run.** The plan was 30 slots of each scenario. Adding 880 machines and copying the program to them took 16 minutes, all paid for, with the 79 servers
 idle meanwhile. That was three quarters of what we could still spend, and left under six minutes: 10 slots, 9 slots and 2. Start the clients' machines while the servers are seeding, not afterwards.

@@ -123,7 +123,7 @@ about 7. **That is a floor of over 5 s on these machines, so the target of 3.5 s
 
 ## At 2 billion leaves again
 
-The 6.5 s of a tenth of the state became 8 to 9 s on 33 four-core machines ([figures](../docs/performance.md#spread-base-on-separate-machines)).
+The 6.5 s of a tenth of the state became 8 to 9 s on 33 four-core machines ([figures](figures-0.1.0.md#spread-base-on-separate-machines)).
 A holder's 20 GiB did not fit its 13 GiB of page cache. Its 5,000 cold reads a second are few, but a round waits for the slowest of up to ten holders.
 
 **Wrong guess:** that memory alone would bring back 6.5 s. On 65 holders that had room for their parts a slot took 7.3 s. That cluster also had 13 holders
