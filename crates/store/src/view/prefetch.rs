@@ -27,7 +27,7 @@ impl View {
             return Retained::default();
         }
         // A write changes its low leaves, so hashing will need the nodes beside their paths.
-        let written = writes.clone().flat_map(|write| self.keys_to_look_up(write));
+        let written = self.keys_to_look_up(writes.clone());
         let to_change =
             |(tree, key)| Query { with_path: true, ..Query::key(tree, Search::Low, key) };
         let mut queries: Vec<Query> = written.map(to_change).take(MAX_QUERIES).collect();

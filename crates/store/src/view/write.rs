@@ -71,11 +71,18 @@ impl View {
         self.take_steps(steps).await
     }
 
-    /// The keys of `write` whose low leaves are worth fetching before it runs.
-    pub fn keys_to_look_up(&self, write: &Write) -> impl Iterator<Item = (TreeId, Field)> {
-        let lists = write.trees.iter().filter(|(tree, items)| {
+    /// The keys of `writes` whose low leaves are worth fetching before they run.
+    pub fn keys_to_look_up<'a>(
+        &self,
+        writes: impl Iterator<Item = &'a Write>,
+    ) -> impl Iterator<Item = (TreeId, Field)> {
+        // A cursor can only judge the steps that come next, so a tree's first list speaks for all.
+        let mut verdicts = vec![None; self.cursors.len()];
+        let lists = writes.flat_map(|write| &write.trees).filter(move |(tree, items)| {
+            let will_look_up = || self.cursors[tree.at()].will_look_up(&self.block, items);
             self.spec(*tree).is_ok_and(|spec| spec.kind.is_indexed())
-                && self.cursors[tree.at()].will_look_up(&self.block, items)
+                && !items.is_empty()
+                && *verdicts[tree.at()].get_or_insert_with(will_look_up)
         });
         lists.flat_map(|(tree, items)| {
             items.iter().filter(|item| !item.is_empty()).map(|item| (*tree, item.key))

@@ -114,3 +114,29 @@ async fn forks_share_one_look_up_of_a_long_list_though_the_holders_are_slow() {
     assert!((steps..2 * steps).contains(&rounds), "{rounds} rounds for {steps} steps");
     cluster.stop_and_verify().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_request_that_repeats_many_known_writes_sends_no_keys() {
+    let history = History::new(62, 30_000, 8, 500, Field::from_noise).await;
+    let mut cluster = Cluster::new(history, PATIENT).await;
+    cluster.run_to(8).await;
+    cluster.folded().await;
+    // With one copy left, no hedged search can end late and be counted.
+    for id in [2, 3, 5, 6] {
+        cluster.stop(id).await;
+    }
+    let keys = |n: u64| (0..50).map(move |at| Field::from_noise(3_000_000 + 50 * n + at));
+    let write = |n| Op::from(Write::default().with(TreeId::NULLIFIERS, keys(n)));
+    let ops: Vec<Op> = (0..10).map(write).chain([Read::Roots.into()]).collect();
+    let searched = || cluster.up.values().map(|it| it.stats().keys_searched).sum::<u64>();
+    let expected = cluster.history.reference.fork(None).unwrap().run(&ops).await;
+
+    let mut first = cluster.up[&7].fork(None).unwrap();
+    assert_eq!(first.run(&ops).await, expected);
+    let before = searched();
+    assert!(before >= 500);
+    assert_eq!(cluster.up[&7].fork(None).unwrap().run(&ops).await, expected);
+    assert_eq!(searched(), before);
+    drop(first);
+    cluster.stop_and_verify().await;
+}
