@@ -47,5 +47,5 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [library-assumptions](library-assumptions.md) | Whether the libraries do what we assume |
 | | [local-clusters](local-clusters.md) | How tests start and stop real servers |
 | Measuring | [load-generator](load-generator.md) | How to load a cluster and check its answers |
-| | [baseline](baseline.md) | What the first version did |
+| | [baseline](baseline.md), [figures-0.1.0](figures-0.1.0.md) | What the first version did, and the first release |
 | | [slot-on-separate-machines](slot-on-separate-machines.md), [scaling-out](scaling-out.md) | Where a slot's time goes on five machines, and on many |

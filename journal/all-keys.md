@@ -1,5 +1,7 @@
 # A copy of all keys on the servers that take clients
 
+**Deleted in `cfb11bc`,** for [one round to every holder](one-round.md). Its parent has the code.
+
 ## Problem
 
 With 2 billion leaves in a spread base a slot took 8 s, and its 592 requests in a row left no room for a second round to the holders.

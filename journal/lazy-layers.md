@@ -1,5 +1,7 @@
 # Serving before the window has arrived
 
+**Deleted in `cfb11bc`,** when [one round to every holder](one-round.md) replaced the followers that needed it. Its parent has the code.
+
 ## Problem
 
 A follower of a spread base holds no part, so the window is nearly all that it copies: 256 layers of up to 31 MB. It fetched them

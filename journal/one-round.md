@@ -51,3 +51,71 @@ a minute at 130 million leaves, once in a holder's life, for a second way to wri
 - A read that ran out of time reported the failure of its last round. That round had often only just been sent, so a server that the holders had passed over said
   `unavailable` in place of `block_pruned`. A fault test caught it.
 - That the machines would be as they were the day before. A bare round trip took 3 ms and not 1.6, and a hash 1,500 to 1,900 ns and not 700.
+
+## Measured
+
+All on virtual machines with 8 cores and 32 GB, whose traffic goes through tunnels that use their own cores. About a fifth of the time was stolen, and up to half on a busy
+generator. Three sets of machines were tried, and on each the slot's messages alone, with no database (the *floor*), took over 5 s. The floor moved by a factor
+of two within an hour, so **no ratio to it below is better than about 30%.** Every run is one run of 2 to 8 slots, one after another. None gave a wrong answer.
+
+### One copy on 8 servers, 200 million leaves
+
+| Run | Slot p50 / worst, s | Build / validate | CPU a slot, s | Floor, s |
+|---|---|---|---|---|
+| First set: one round, with validators on every server (`834c9e5`) | 10.4 / 12.0 | 4.2 / 5.9 | 220 | 7.8 |
+| The same, one builder and one validator | 7.1 | 3.3 / 3.7 | | 6.4 |
+| Second set: validators gathered, and blocks published with their leaves (`a39903b`) | 8.1 / 9.7 | 3.9 / 4.3 | 177 | 6.7 |
+| The same with 1 message in flight to a holder, not 2 | 8.8 / 17.6 | 4.6 / 4.2 | 189 | |
+| With 6 | 8.1 / 10.2 | 3.5 / 4.6 | 192 | |
+| With 64 | 8.2 / 9.4 | 3.4 / 4.8 | 208 | |
+| 0.1.0 with `--whole-keys`, as the machines slowed | 13.1 / 14.4 | 7.1 / 6.6 | 189 | 9.8 |
+| 0.1.0 with `--all-keys`: 6 holders, and only 2 servers for the clients, which were full | 21.6 / 27.4 | | 153 | |
+| One round again, with cold caches, as they slowed further | 15.7 / 18.6 | 6.2 / 9.5 | 271 | 13.1 |
+
+So one round ran at 1.2 times the floor twice, and 0.1.0 at 1.35 once. That is inside the floor's own drift: **the timings do not prove a gain.** The count does:
+299 rounds for 299 requests, where there were two for each.
+
+The number of messages in flight only moves time between waiting to leave and being in flight. Two costs the least CPU. Choosing the nearest copy, and hedging, were not measured alone.
+
+### Three copies on 48 servers, 2 billion leaves
+
+[performance.md](../docs/performance.md#two-billion-leaves-on-48-servers) has the last run of each workload. These came before it, at `c68452b`.
+
+| Run | Slot p50 / worst, s | Build / validate | CPU a slot, s |
+|---|---|---|---|
+| Default, with the generator on 4 machines | 11.7 / 13.6 | 4.1 / 7.8 | 502 |
+| The same on 16 | 10.7 / 12.4 | 4.0 / 6.5 | 499 |
+| Twenty minutes and 40 commits later (`93a26e6`) | 8.8 / 9.0 | 3.5 / 5.0 | 436 |
+
+The floor was measured four times. Its builders' chains took 3.7 to 8.4 s. Its validators' median chain took 3.3 to 5.8 s, and their slowest 5 to 18 s. Its best was 9 s in all,
+and after that it was often slower than the database. So on these machines the goal of 6 s was out of reach of any design that keeps 296 requests in a row.
+
+With 4 generator machines the slowest validators spent 4.9 s on the client's network, and the mean one 2.1 s. The generator's machine was the queue, with 30 to 50% stolen.
+
+**What it would take.** A lone builder and validator need 7.1 s, of which 4.7 s is in flight. That leaves fewer requests (which [the executor's view](executor-view.md) gives),
+or a shorter round trip. More servers cannot help.
+
+### Long lists, which the default workload never sends
+
+`transfers` makes three requests a chain, yet its first run on 48 servers took 5.5 s, with validators queued for the holders for 3 s of it. They made 47 rounds each, where we expected none.
+
+| Change | Slot p50 / worst, s | Rounds a validator | Its wait to leave, s | CPU a slot, s |
+|---|---|---|---|---|
+| None (`c68452b`) | 5.5 / 6.4 | 47 | 2.2 | 456 |
+| A fork waits for another's look-up of a key list in proportion to its keys, not for 0.5 s; and a list's steps are large rounds, 8 in flight (`93a26e6`) | 4.7 / 5.0 | 30 | 1.4 | 384 |
+| The same on the 6 s clock, just after a restart and beside a holder's rebuild | 11.5 / 32.9 | 58 | 3.3 | 969 |
+| A request's writes to a tree are judged by the first of them | 4.3 / 5.8 | 27 | 1.3 | 382 |
+| The same on the 6 s clock | 4.5 / 16.5 | 26 | 1.5 | 383 |
+
+**Two diagnoses, two real faults, and neither was the main cause.** Each has a test that fails without its fix. But the default workload gained as much over the same
+minutes, so neither gain shows in the slot.
+
+1. We read "many rounds" as 400 validators that each looked up the key list, once the first look-up had taken over 0.5 s. With slow holders eight forks did make 392 rounds
+   for a list of 47. Small steps also queued among other forks' requests.
+2. Whether a write's keys are worth fetching was judged from the fork's position at the start of the request. Every write but the first then failed to match the trail's next
+   step, and looked new. The default workload sends one write a request, and so hid it.
+
+**What remains is not explained.** Validators still make 27 rounds and hash nothing, and the holders search 75 million times a slot. In 57% of their executions a digest missed, so
+the writes were sent whole. The next thing to try: `will_look_up` does not ask whether a published trail could be joined when the fork stands at the end of its own segment, as a new fork does.
+
+The third row shows what such load does on a clock. A prefetch that runs out of time is repeated write by write, which adds to the queue that delayed it: one request made 194 rounds in 21 s.
