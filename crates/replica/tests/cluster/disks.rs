@@ -46,6 +46,10 @@ async fn full_disks_refuse_commits_until_there_is_room() {
     let (cluster, disks) = simulated().await;
     let (leader, _) = cluster.leader().await;
     let before = cluster.commit(leader).await;
+    // A store that still had this block to write would fail before the log, and catch no commit.
+    for id in 1..=3 {
+        cluster.current(id).await.sync().await.unwrap();
+    }
     let [(_a, caught), (_b, refused)] =
         [cluster.propose(leader, 5).await, cluster.propose(leader, 5).await];
     disks.iter().for_each(|disk| disk.set_full(true));
