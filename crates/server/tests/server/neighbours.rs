@@ -14,6 +14,7 @@ async fn server_with_about_100_mib_for_readers() -> Cluster {
     let limits = Limits {
         memory_bytes: Some(12 << 30),
         commit_budget_bytes: Some(6447 << 20),
+        resident_bytes: Some(0),
         ..Limits::default()
     };
     Cluster::with_limits(1, limits).await
