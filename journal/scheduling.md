@@ -92,3 +92,17 @@ Hashing goes a level at a time within one tree. A write of 27 transactions gives
 levels are narrower than the 16 lanes. Batching across trees and forks was built, and
 [lost](trails.md#filling-lanes-across-trees-and-forks). Paths stop at the highest level that the tree's size reaches; the 14 or so single hashes from there to the root
 are done only when a root is asked for.
+
+## What deleting the idle-priority threads cost
+
+Measured afterwards, on a quiet 32-core machine without IFMA, as 0.1.0 against `19e9d78`. Other changes lie between those two, so the cause is inferred.
+
+| | 0.1.0 | After |
+|---|---|---|
+| p99 of a path read beside four bulk writers | 1.1, 1.3 ms | 2.3 ms |
+| The same on one core | 1.4, 1.3 ms | 5.4, 10.9 ms |
+| The default slot beside `bulk_forks=8`, five servers and the generator sharing the cores | not run | 2.1 times its time alone |
+| The same on five separate machines | 5.0 s, and 4.3 to 5.6 alone | 6.0 s, and 4.6 to 6.7 alone |
+
+So the worst insert got better and the typical read beside bulk work got worse. The kernel's idle class also made one server's bulk work give way to *other processes*, which no
+scheduler inside a server can do. That matters where servers share a machine. The trade was made on the probe alone, and should be weighed again with these four rows.
