@@ -309,3 +309,8 @@ Seen and left: `status` lists a removed voter as a voter if it happens to ask th
 
 **Not covered.** The load uses only the Rust client. Neither privacy nor "forks do not stall each other" is judged from a history: tests and timings hold those. CI checks that the planted patches apply,
 and not that they are caught, since each needs a build. The soak was not run again.
+
+## A run can still fall short of a merge
+
+Seed 13, for 60 s beside two test suites, broke no promise in 2.7 million answers but failed its `coverage`: no key index was merged. How many blocks fold in a minute depends on
+the machine and on the faults, so that is the likely cause, though it was not traced. A run that went on until it had merged would not depend on either. Seed 17 passed beside it.
