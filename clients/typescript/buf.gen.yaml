@@ -1,7 +1,7 @@
 version: v2
 clean: true
 inputs:
-  - directory: ../../crates/client/proto
+  - directory: ../../crates/proto
 plugins:
   - local: protoc-gen-ts_proto
     out: src/generated

@@ -6,7 +6,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use forkwood_chaos::{ServerId, disks::files_under, load::Workload, testbed::Testbed};
-use forkwood_server::local::LocalOptions;
+use forkwood_cluster::local::LocalOptions;
 use plotters::prelude::*;
 use std::{fs, path::Path, time::Duration};
 

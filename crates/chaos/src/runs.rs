@@ -11,7 +11,8 @@ use crate::{
 };
 use anyhow::Result;
 use forkwood_client::{Client, ClientConfig};
-use forkwood_server::{ServerConfig, local::LocalOptions};
+use forkwood_cluster::local::LocalOptions;
+use forkwood_server::ServerConfig;
 use forkwood_trees::{Field, TreeId, Write};
 use futures::future::try_join_all;
 use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};

@@ -186,6 +186,12 @@ impl Client {
         let allowed = |link: &&Arc<Link>| self.only.is_none_or(|id| id == link.server.id);
         self.cluster.links.read().iter().filter(allowed).cloned().collect()
     }
+
+    /// Gives the sums since the last call, and starts them afresh. Servers report their part only
+    /// for forks that are opened after the first call.
+    pub fn take_request_times(&self) -> RequestTimes {
+        self.cluster.request_times.lock().replace(RequestTimes::default()).unwrap_or_default()
+    }
 }
 
 impl Cluster {

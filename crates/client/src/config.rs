@@ -1,9 +1,9 @@
-//! The client's settings, and the reading of TOML files.
+//! The client's settings.
 
-use crate::TlsFiles;
-use forkwood_trees::{BadSetting, Code, Error, Result, parse_settings};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::{collections::BTreeMap, fmt::Display, fs, path::Path};
+use forkwood_proto::{TlsFiles, read_settings};
+use forkwood_trees::{BadSetting, Code, Result};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, path::Path};
 
 /// Outlasts a pause or a broken link of 5 s.
 const DEFAULT_RESUME_MS: u64 = 6000;
@@ -70,18 +70,4 @@ impl ClientConfig {
     pub fn to_toml(&self) -> Result<String> {
         toml::to_string(self).map_err(|error| Code::InvalidArgument.because(error.to_string()))
     }
-}
-
-/// Reads a settings file. A mistake is reported with its file, line and key.
-pub fn read_settings<T: DeserializeOwned>(
-    path: &Path,
-    validate: impl FnOnce(&T) -> Result<(), BadSetting>,
-) -> Result<T> {
-    let text = fs::read_to_string(path).map_err(in_file(path))?;
-    parse_settings(&text, validate).map_err(|error| in_file(path)(error.message))
-}
-
-/// Makes an error that blames a file of settings or credentials.
-pub fn in_file<E: Display>(path: &Path) -> impl Fn(E) -> Error {
-    move |why| Code::InvalidArgument.because(format!("{}: {why}", path.display()))
 }

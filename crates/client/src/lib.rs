@@ -30,32 +30,19 @@ mod fork;
 mod pipeline;
 mod placement;
 mod refusals;
-mod reloading;
 mod replay;
 mod rules;
 mod servers;
 mod timing;
-mod tls;
 mod turns;
-pub mod wire;
-
-/// The messages and tonic stubs that are generated from `forkwood.proto`.
-#[allow(missing_docs, reason = "generated code")]
-pub mod proto {
-    tonic::include_proto!("forkwood.v1");
-
-    /// For the reflection service.
-    pub const FILE_DESCRIPTOR_SET: &[u8] = tonic::include_file_descriptor_set!("forkwood");
-}
 
 pub use chain::TipSubscription;
 pub use client::Client;
-pub use config::{ClientConfig, in_file, read_settings};
+pub use config::ClientConfig;
 pub use events::Events;
 pub use executor::{ExecutorView, Fetches, KeyList, ViewOptions};
 pub use fork::Fork;
+pub use forkwood_proto::{TlsFiles, in_file, proto, read_settings, wire};
 pub use proto::{ForkInfo, Server, ServerStatus, admin_request::Command as AdminCommand};
-pub use reloading::Reloading;
 pub use replay::ReplayableFork;
 pub use timing::RequestTimes;
-pub use tls::TlsFiles;

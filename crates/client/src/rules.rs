@@ -1,5 +1,6 @@
 //! What the client does about each kind of failure. `tests/failure-rules.txt` has it as a table.
 
+use forkwood_proto::wire;
 use forkwood_trees::Code;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -57,7 +58,7 @@ impl FailureKind {
             retry,
             shun,
             may_have_happened: matches!(self, Refused(OutcomeUnknown) | Cut),
-            is_verdict: retry == Retry::Never && self != Refused(PermissionDenied),
+            is_verdict: matches!(self, Refused(code) if wire::is_verdict(code)),
             resumes: matches!(self, Refused(Overloaded) | NotSent | Cut),
         }
     }

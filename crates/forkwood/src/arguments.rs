@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use forkwood_client::{Client, ClientConfig, read_settings};
-use forkwood_server::layout::Holding;
+use forkwood_cluster::layout::Holding;
 use forkwood_store::{DEFAULT_HISTORY_BLOCKS, MAX_HISTORY_BLOCKS};
 use forkwood_trees::{Genesis, Seed};
 use std::path::{Path, PathBuf};

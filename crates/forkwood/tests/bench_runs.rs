@@ -244,7 +244,7 @@ fn each_client_has_an_identity_of_its_own() {
 #[test]
 fn several_processes_give_one_merged_report() {
     let shell = shell();
-    let meet = forkwood_server::local::free_address().unwrap();
+    let meet = forkwood_cluster::local::free_address().unwrap();
     let line = |process, more: &str| {
         let team = format!("--meet {meet} --processes 3 --process {process}");
         format!("bench w.toml --cluster c/client.toml --json {team} --set racers=2 {more}")
@@ -271,7 +271,7 @@ async fn a_run_goes_on_without_a_lost_builder_and_a_lost_validator() {
     let shell = shell();
     let config = ClientConfig::load(shell.path("c/client.toml")).unwrap();
     let workload: Workload = toml::from_str(SMALL).unwrap();
-    let meet = forkwood_server::local::free_address().unwrap().to_string();
+    let meet = forkwood_cluster::local::free_address().unwrap().to_string();
     let options = |process| {
         let team = Some(Team { meet: meet.clone(), processes: 13, process });
         Options { team, ..Options::default() }
@@ -300,7 +300,7 @@ async fn a_run_goes_on_without_a_lost_builder_and_a_lost_validator() {
 fn a_recorded_run_passes_the_checker_unless_it_hides_a_commit() {
     let shell = shell();
     shell.ok("bench w.toml --cluster c/client.toml");
-    let meet = forkwood_server::local::free_address().unwrap();
+    let meet = forkwood_cluster::local::free_address().unwrap();
     let line = |process| {
         format!(
             "bench w.toml --cluster c/client.toml --meet {meet} --processes 2 --process {process} \

@@ -1,11 +1,11 @@
 //! On a spread base, validators gather on two servers of a copy and builders use the others.
 
 use forkwood_client::{Client, ClientConfig};
-use forkwood_server::{
-    credentials::Access,
+use forkwood_cluster::{
     layout::Layout,
     local::{LocalCluster, LocalOptions},
 };
+use forkwood_server::credentials::Access;
 use futures::future::join_all;
 use std::time::Duration;
 

@@ -4,9 +4,10 @@ mod support;
 
 use forkwood_chaos::probe::eventually;
 use forkwood_client::{Client, ClientConfig, Fork, wire};
+use forkwood_cluster::Authority;
+use forkwood_cluster::local::{LocalCluster, LocalOptions};
 use forkwood_server::Limits;
-use forkwood_server::credentials::{Access, Authority};
-use forkwood_server::local::{LocalCluster, LocalOptions};
+use forkwood_server::credentials::Access;
 use forkwood_trees::{Code, Error, Field, LeafIndex, Op, Read, TreeId, Write};
 use futures::future::join_all;
 use std::path::Path;

@@ -1,7 +1,7 @@
 //! One request's operations: decoded, held to the limits, and matched with their answers.
 
 use crate::writes::{self, Audience, RecentWrites};
-use forkwood_client::wire::{self, Weight, WireOp};
+use forkwood_proto::wire::{self, Weight, WireOp};
 use forkwood_trees::{Answer, Error, Op, Result, TreeId};
 
 #[derive(Default)]

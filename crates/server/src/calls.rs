@@ -16,7 +16,7 @@ use crate::{
     stream::{Stream, refusal},
 };
 use bytes::Bytes;
-use forkwood_client::{
+use forkwood_proto::{
     proto::{self, forkwood_server::ForkwoodServer},
     wire::{self, Broken, Inbox, Source},
 };

@@ -2,8 +2,8 @@
 
 use crate::credentials::Revoked;
 use crate::sizes::Sizes;
-use forkwood_client::{TlsFiles, read_settings};
 use forkwood_disk::Disk;
+use forkwood_proto::{TlsFiles, read_settings};
 use forkwood_replica::{Member, ReplicaConfig, ServerId};
 use forkwood_store::{Options, Spread};
 use forkwood_trees::{BadSetting, Code, Result};
@@ -225,7 +225,7 @@ impl ServerConfig {
         let (cluster, dir) = (self.cluster.clone(), self.data_dir.clone());
         let mut config = ReplicaConfig::new(cluster, self.id, dir, self.members.clone());
         config.dial = self.dial.clone();
-        config.tune_socket = forkwood_client::wire::tune;
+        config.tune_socket = forkwood_proto::wire::tune;
         config.store = self.store_options();
         config.tls = self.tls.as_ref().map(TlsFiles::for_client).transpose()?.map(Into::into);
         config.leader_lease = duration(self.leader_lease_ms, config.leader_lease);

@@ -3,7 +3,7 @@
 //! HTTP/2 flushes after every frame of some size, and each flush is a TLS record, a system call, a
 //! packet and a wake-up at the other end.
 
-use forkwood_client::wire::Socket;
+use forkwood_proto::wire::Socket;
 use parking_lot::Mutex;
 use std::{
     io::{self, IoSlice},

@@ -5,7 +5,7 @@ use crate::{
     lag::MaxLag,
     node::{Caller, Node},
 };
-use forkwood_client::{proto, wire::off_thread_if_large};
+use forkwood_proto::{proto, wire::off_thread_if_large};
 use forkwood_store::CHANGES_PAGE_LEAVES;
 use forkwood_trees::{BlockNumber, Code, EventsFrom, LeafIndex, Result, TreeId};
 use std::{sync::Arc, time::Duration};

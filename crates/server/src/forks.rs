@@ -6,7 +6,7 @@ use crate::{
     load::{Busy, Load},
     stream::Stream,
 };
-use forkwood_client::ForkInfo;
+use forkwood_proto::proto::ForkInfo;
 use forkwood_store::ForkWatcher;
 use forkwood_trees::{Code, Error, ForkId, Result};
 use parking_lot::Mutex;

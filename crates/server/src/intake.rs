@@ -5,7 +5,7 @@
 
 use crate::admission::{Holder, Permit};
 use bytes::Bytes;
-use forkwood_client::wire::{Broken, MAX_STREAMS, Source};
+use forkwood_proto::wire::{Broken, MAX_STREAMS, Source};
 use forkwood_trees::Result;
 use h2::RecvStream;
 use parking_lot::Mutex;

@@ -1,7 +1,7 @@
 //! Refusing calls that the server would otherwise misread.
 
 use bytes::Bytes;
-use forkwood_client::{proto::FILE_DESCRIPTOR_SET, wire};
+use forkwood_proto::{proto::FILE_DESCRIPTOR_SET, wire};
 use forkwood_trees::{Code, Result};
 use http::{HeaderMap, header::USER_AGENT};
 use prost_reflect::{DescriptorPool, DynamicMessage, ReflectMessage, ServiceDescriptor};

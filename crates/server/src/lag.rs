@@ -4,7 +4,7 @@
 //! take no time, and a server that is cut off cannot count what it lacks.
 
 use crate::node::Node;
-use forkwood_client::wire::MAX_LAG_HEADER;
+use forkwood_proto::wire::MAX_LAG_HEADER;
 use forkwood_store::{Command, Store, Verdict};
 use forkwood_trees::{BlockNumber, Code, Error, Result};
 use http::HeaderMap;

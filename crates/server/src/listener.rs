@@ -11,7 +11,7 @@ use crate::{
     writes::Audience,
 };
 use bytes::Bytes;
-use forkwood_client::wire::{self, Counted, Socket};
+use forkwood_proto::wire::{self, Counted, Socket};
 use forkwood_replica::CONVERSATION_MARK;
 use forkwood_store::Share;
 use forkwood_trees::{Code, Result};

@@ -12,7 +12,7 @@ use crate::{
     tasks::Tasks,
     writes::{Audience, RecentWrites},
 };
-use forkwood_client::wire::{Traffic, off_thread_if_large};
+use forkwood_proto::wire::{Traffic, off_thread_if_large};
 use forkwood_replica::Replica;
 use forkwood_store::{Scheduler, Share};
 use forkwood_trees::{Code, Result};

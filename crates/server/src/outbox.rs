@@ -2,7 +2,7 @@
 
 use crate::intake::Entry;
 use bytes::Bytes;
-use forkwood_client::wire::Broken;
+use forkwood_proto::wire::Broken;
 use h2::{SendStream, server::SendResponse};
 use http::{HeaderValue, Response, header::CONTENT_TYPE};
 use std::future::poll_fn;

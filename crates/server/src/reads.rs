@@ -7,7 +7,7 @@ use crate::{
     node::{Caller, Node},
     stream::{self, Stream, refusal},
 };
-use forkwood_client::wire::{Request, RequestBody, Response, ResponseBody};
+use forkwood_proto::wire::{Request, RequestBody, Response, ResponseBody};
 use forkwood_trees::{BlockNumber, Code, Op, Result};
 use std::{
     sync::Arc,

@@ -6,7 +6,7 @@ use crate::{
     lag::MaxLag,
     node::Node,
 };
-use forkwood_client::{
+use forkwood_proto::{
     proto::{self, Empty, admin_request, forkwood_server::Forkwood},
     wire::{PROTOCOL_REVISION, id_from_bytes, to_status},
 };

@@ -4,7 +4,7 @@ use crate::{
     monitor::{Refusals, Throttle},
     node::Node,
 };
-use forkwood_client::ServerStatus;
+use forkwood_proto::proto::ServerStatus;
 use forkwood_replica::Phase;
 use rustix::time::{ClockId, clock_gettime};
 use std::{

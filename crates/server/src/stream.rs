@@ -11,8 +11,8 @@ use crate::{
     writes::Audience,
 };
 use bytes::Bytes;
-use forkwood_client::proto::Timing;
-use forkwood_client::wire::{self, Broken, Inbox, Request, RequestBody, Response};
+use forkwood_proto::proto::Timing;
+use forkwood_proto::wire::{self, Broken, Inbox, Request, RequestBody, Response};
 use forkwood_trees::{Code, Error, Result, TreeId, TreeKind};
 use h2::server::SendResponse;
 use std::{

@@ -1,7 +1,7 @@
 //! The `WatchTip` call.
 
 use crate::{lag::MaxLag, node::Node};
-use forkwood_client::{proto, wire::to_status};
+use forkwood_proto::{proto, wire::to_status};
 use forkwood_trees::{Header, Result};
 use futures::stream;
 use std::{sync::Arc, time::Duration};

@@ -1,7 +1,7 @@
 //! The server's chores: ending lost forks, and reporting health.
 
 use crate::{crowding, forks::Signal, node::Node, service::Service};
-use forkwood_client::proto::forkwood_server::ForkwoodServer;
+use forkwood_proto::proto::forkwood_server::ForkwoodServer;
 use forkwood_replica::Phase;
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;

@@ -4,7 +4,7 @@
 //! not proposed yet, so they are known to its own identity only.
 
 use crate::credentials::{Access, Identity};
-use forkwood_client::wire::{self, WriteDigest};
+use forkwood_proto::wire::{self, WriteDigest};
 use forkwood_trees::{Item, Result, Write};
 use parking_lot::RwLock;
 use std::{

@@ -17,12 +17,12 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use forkwood_client::{Client, ClientConfig, ServerStatus};
-use forkwood_server::{
-    Role, ServerConfig,
-    credentials::{Access, Authority, DEFAULT_DAYS},
+use forkwood_cluster::{
+    Authority, DEFAULT_DAYS,
     layout::CLIENT_FILE,
     local::{LocalCluster, LocalOptions},
 };
+use forkwood_server::{Role, ServerConfig, credentials::Access};
 use forkwood_trees::Code;
 use futures::future::try_join_all;
 use parking_lot::Mutex;

@@ -6,7 +6,7 @@ use crate::{
     history::{Call, Recorder},
 };
 use anyhow::Result;
-use forkwood_server::local::LocalCluster;
+use forkwood_cluster::local::LocalCluster;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use std::{

@@ -10,7 +10,8 @@ pub use summary::{Failure, Summary};
 
 use crate::{damage::Damage, runs::shorten_spread_leases, testbed::Testbed};
 use anyhow::{Context, Result};
-use forkwood_server::{ServerConfig, local::LocalOptions};
+use forkwood_cluster::local::LocalOptions;
+use forkwood_server::ServerConfig;
 use forkwood_trees::{Genesis, Seed};
 use futures::{StreamExt, stream};
 use std::{ops::Range, path::PathBuf, sync::Arc};

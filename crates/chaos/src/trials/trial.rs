@@ -10,7 +10,7 @@ use crate::{
     testbed::Testbed,
 };
 use anyhow::{Context, Result};
-use forkwood_server::local::LocalOptions;
+use forkwood_cluster::local::LocalOptions;
 use forkwood_trees::{Field, Item, LeafIndex, Op, Read, TreeId, Write};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use std::time::Duration;

@@ -5,8 +5,9 @@ use crate::{arguments::ClusterArg, output, progress, signals};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use forkwood_client::Client;
+use forkwood_cluster::local::copy_tree;
 use forkwood_disk::{Disk, Scratch};
-use forkwood_server::{ServerConfig, local::copy_tree};
+use forkwood_server::ServerConfig;
 use forkwood_store::peers::{Lane, PeerId, Peers};
 use forkwood_store::{
     ChainSummary, CopyError, Options, Store, copy_state, is_being_copied, restore_state,

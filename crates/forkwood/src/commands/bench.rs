@@ -7,8 +7,9 @@ use forkwood_bench::{
     Identities, Identity, Options, Report, Tamper, Team, WARM_UP_SLOTS, Workload, data::Recipe,
 };
 use forkwood_client::{Client, ClientConfig, TlsFiles, read_settings};
-use forkwood_server::credentials::{Access, Authority};
-use forkwood_server::local::{LocalCluster, LocalOptions};
+use forkwood_cluster::Authority;
+use forkwood_cluster::local::{LocalCluster, LocalOptions};
+use forkwood_server::credentials::Access;
 use forkwood_store::DEFAULT_HISTORY_BLOCKS;
 use forkwood_trees::{Answer, Field, Genesis, Seed};
 use std::net::SocketAddr;

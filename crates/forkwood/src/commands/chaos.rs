@@ -13,7 +13,7 @@ use forkwood_chaos::{
     trials::{Summary, Trials},
 };
 use forkwood_client::ClientConfig;
-use forkwood_server::local::LocalOptions;
+use forkwood_cluster::local::LocalOptions;
 use forkwood_trees::{Genesis, Seed};
 use std::{
     num::NonZeroUsize,

@@ -4,8 +4,8 @@ use crate::arguments::{GenesisArgs, HoldingArgs, connect, default_history_blocks
 use crate::{output, progress};
 use anyhow::{Result, ensure};
 use forkwood_client::{AdminCommand, Client, Server};
+use forkwood_cluster::local::{LocalCluster, LocalOptions};
 use forkwood_server::Role;
-use forkwood_server::local::{LocalCluster, LocalOptions};
 use std::env::current_exe;
 use std::path::{Path, PathBuf};
 

@@ -6,7 +6,7 @@ use crate::{output, signals};
 use anyhow::{Context, Result, bail, ensure};
 use forkwood_bench::{Execution, Options, Pace, Span, Workload};
 use forkwood_client::Client;
-use forkwood_server::local::{LocalCluster, LocalOptions};
+use forkwood_cluster::local::{LocalCluster, LocalOptions};
 use forkwood_trees::{Answer, Genesis, Read, Seed};
 use indicatif::HumanCount;
 use std::path::Path;

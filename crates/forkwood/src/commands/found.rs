@@ -3,7 +3,8 @@
 use crate::arguments::{default_history_blocks, history_blocks, read_genesis};
 use crate::{output, progress};
 use anyhow::{Context, Result, ensure};
-use forkwood_server::{ServerConfig, layout};
+use forkwood_cluster::layout;
+use forkwood_server::ServerConfig;
 use forkwood_store::Store;
 use forkwood_store::load::{Seeded, StripeRoots, load_spread};
 use std::path::PathBuf;

@@ -3,7 +3,7 @@
 use crate::arguments::GenesisArgs;
 use crate::{output, progress};
 use anyhow::{Context, Result, ensure};
-use forkwood_server::layout::{Layout, Spreading};
+use forkwood_cluster::layout::{Layout, Spreading};
 use forkwood_server::{Member, Role, ServerConfig};
 use std::collections::HashSet;
 use std::net::IpAddr;

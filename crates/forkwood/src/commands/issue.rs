@@ -3,8 +3,10 @@
 use super::init::{Address, listen_where_reachable};
 use crate::{arguments::HoldingArgs, output};
 use anyhow::{Context, Result};
-use forkwood_server::credentials::{Access, DEFAULT_DAYS};
-use forkwood_server::{Member, Role, layout::Layout};
+use forkwood_cluster::DEFAULT_DAYS;
+use forkwood_cluster::layout::Layout;
+use forkwood_server::credentials::Access;
+use forkwood_server::{Member, Role};
 use std::path::PathBuf;
 
 #[derive(clap::Subcommand)]

@@ -2,7 +2,8 @@
 
 use crate::{allocator, signals};
 use anyhow::Result;
-use forkwood_server::{ServerConfig, local::pid_file::PidFile};
+use forkwood_cluster::local::pid_file::PidFile;
+use forkwood_server::ServerConfig;
 use std::path::PathBuf;
 
 /// Each thread has a heap of its own, which keeps tens of MiB that no budget counts.

@@ -4,7 +4,7 @@ use super::{Blocks, Figure, Setup, accepted, timed};
 use anyhow::{Result, ensure};
 use forkwood_bench::Workload;
 use forkwood_client::Client;
-use forkwood_server::local::LocalCluster;
+use forkwood_cluster::local::LocalCluster;
 use forkwood_trees::BlockNumber;
 use std::{path::Path, process::Stdio, time::Duration};
 

@@ -10,7 +10,7 @@ mod script_pipe;
 use anyhow::Result;
 use forkwood_bench::data::{Origin, Recipe, SeededRng};
 use forkwood_bench::{Percentiles, Workload};
-use forkwood_server::local::{LocalCluster, LocalOptions};
+use forkwood_cluster::local::{LocalCluster, LocalOptions};
 use forkwood_trees::{Answer, BlockNumber, Genesis, Seed};
 use serde::Serialize;
 use std::{path::Path, time::Duration};

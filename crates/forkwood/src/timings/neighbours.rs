@@ -3,11 +3,11 @@
 use super::{Figure, Setup, accepted, on_cores, timed};
 use anyhow::Result;
 use forkwood_client::{Client, ClientConfig, Fork};
-use forkwood_server::{
-    credentials::Access,
+use forkwood_cluster::{
     layout::Layout,
     local::{LocalCluster, LocalOptions},
 };
+use forkwood_server::credentials::Access;
 use forkwood_trees::{Field, Item, LeafIndex, Op, Read, TreeId, WitnessKind, Write};
 use futures::future::try_join_all;
 use std::{

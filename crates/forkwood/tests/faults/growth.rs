@@ -10,7 +10,7 @@ use forkwood_chaos::{
     probe::{Identities, Probe, RETRY_PAUSE},
 };
 use forkwood_client::Client;
-use forkwood_server::local::LocalCluster;
+use forkwood_cluster::local::LocalCluster;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use std::{path::Path, process::Stdio, sync::Arc, time::Duration};
 use tempfile::TempDir;

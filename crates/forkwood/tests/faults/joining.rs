@@ -3,7 +3,7 @@
 use crate::rig::{Rig, commit, seeded, small_block, three_voters};
 use anyhow::Result;
 use forkwood_chaos::{load::Workload, network::Party, probe::eventually};
-use forkwood_server::local::LocalOptions;
+use forkwood_cluster::local::LocalOptions;
 use forkwood_trees::Code;
 use std::time::Duration;
 

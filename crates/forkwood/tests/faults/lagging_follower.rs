@@ -3,7 +3,7 @@
 use crate::rig::{Rig, commit, small_block, three_voters};
 use anyhow::Result;
 use forkwood_chaos::{load::Traffic, probe::RETRY_PAUSE};
-use forkwood_server::local::LocalOptions;
+use forkwood_cluster::local::LocalOptions;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_acknowledged_block_is_forked_at_once_on_a_lagging_follower() -> Result<()> {

@@ -6,7 +6,7 @@ use crate::{
 };
 use anyhow::Result;
 use forkwood_chaos::load::Workload;
-use forkwood_server::local::LocalOptions;
+use forkwood_cluster::local::LocalOptions;
 use forkwood_trees::seed::mix;
 use futures::future::try_join_all;
 use std::time::Duration;

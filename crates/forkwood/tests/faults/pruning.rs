@@ -3,7 +3,7 @@
 use crate::rig::{Rig, WINDOW, three_voters};
 use anyhow::Result;
 use forkwood_chaos::{load::Workload, nemesis::Fault};
-use forkwood_server::local::LocalOptions;
+use forkwood_cluster::local::LocalOptions;
 use std::time::Duration;
 
 #[tokio::test(flavor = "multi_thread")]

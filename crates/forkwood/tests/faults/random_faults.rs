@@ -3,7 +3,7 @@
 use crate::rig::{PROGRAM, Rig, seeded, three_voters};
 use anyhow::{Result, ensure};
 use forkwood_chaos::{check::Promise, nemesis::Fault};
-use forkwood_server::local::{LocalCluster, LocalOptions};
+use forkwood_cluster::local::{LocalCluster, LocalOptions};
 use serde_json::Value;
 use tokio::process::Command;
 

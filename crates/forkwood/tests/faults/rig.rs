@@ -10,7 +10,8 @@ use forkwood_chaos::{
     probe::{Probe, eventually},
     testbed::Testbed,
 };
-use forkwood_server::{ServerConfig, local::LocalOptions};
+use forkwood_cluster::local::LocalOptions;
+use forkwood_server::ServerConfig;
 use forkwood_trees::{Code, Genesis, Header, Op, Seed};
 use std::{path::Path, sync::LazyLock, thread::available_parallelism, time::Duration};
 use tempfile::TempDir;

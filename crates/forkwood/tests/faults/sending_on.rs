@@ -4,7 +4,8 @@ use crate::rig::{Rig, commit, small_block, three_voters};
 use anyhow::Result;
 use forkwood_chaos::{ServerId, network::Party, probe::eventually};
 use forkwood_client::{AdminCommand, Client, Fork};
-use forkwood_server::{ServerConfig, local::LocalOptions};
+use forkwood_cluster::local::LocalOptions;
+use forkwood_server::ServerConfig;
 use forkwood_trees::{BlockNumber, Code, Field, Read, TreeId, Write};
 use std::time::Duration;
 

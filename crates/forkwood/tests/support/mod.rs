@@ -25,7 +25,7 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
 }
 
 pub fn free_addresses<const N: usize>() -> [String; N] {
-    [(); N].map(|()| forkwood_server::local::free_address().unwrap().to_string())
+    [(); N].map(|()| forkwood_cluster::local::free_address().unwrap().to_string())
 }
 
 /// A scratch directory in which commands run. Dropping it stops the clusters that they started.

@@ -2,7 +2,7 @@
 
 use super::{Identity, Revoked};
 use crate::ServerConfig;
-use forkwood_client::{Reloading, in_file, wire::Socket};
+use forkwood_proto::{Reloading, in_file, wire::Socket};
 use forkwood_trees::Result;
 use std::{
     collections::BTreeSet,

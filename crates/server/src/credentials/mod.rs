@@ -3,11 +3,9 @@
 //! The subject's common name is the identity, and its organizational unit is the role, so any
 //! authority can issue them.
 
-mod authority;
 mod gate;
 mod revoked;
 
-pub use authority::{Authority, DEFAULT_DAYS};
 pub(crate) use gate::{Gate, Pass};
 pub use revoked::Revoked;
 

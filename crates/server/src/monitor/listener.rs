@@ -7,7 +7,7 @@ use crate::{
     listener::{accept, bind},
     node::Node,
 };
-use forkwood_client::wire::Socket;
+use forkwood_proto::wire::Socket;
 use forkwood_trees::Result;
 use http::{Request, StatusCode, header::HOST, uri::Authority};
 use hyper::{server::conn::http1, service::service_fn};

@@ -6,7 +6,7 @@ use super::{
     time_split::PARTS,
 };
 use crate::admission::Level;
-use forkwood_client::{ServerStatus, TlsFiles};
+use forkwood_proto::{TlsFiles, proto::ServerStatus};
 use prometheus_client::{
     collector::Collector,
     encoding::{DescriptorEncoder, NoLabelSet, text::encode},

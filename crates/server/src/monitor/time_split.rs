@@ -1,6 +1,6 @@
 //! Where the time of forks' requests goes, for their clients and for the metrics.
 
-use forkwood_client::proto::Timing;
+use forkwood_proto::proto::Timing;
 use forkwood_store::Timeline;
 use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},

@@ -2,7 +2,7 @@
 
 use super::Session;
 use crate::{blocks::room_for_commit, credentials::Access};
-use forkwood_client::wire::verdict_or_unknown;
+use forkwood_proto::wire::verdict_or_unknown;
 use forkwood_store::{Command, Verdict};
 use forkwood_trees::{AttemptId, Code, Error, ExpectedRoots, Header, Op, Result};
 

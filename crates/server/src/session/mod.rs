@@ -19,7 +19,7 @@ use crate::{
 };
 use bytes::Bytes;
 use commit::Doubt;
-use forkwood_client::wire::{Broken, Request, RequestBody, Response, ResponseBody};
+use forkwood_proto::wire::{Broken, Request, RequestBody, Response, ResponseBody};
 use forkwood_store::{Fork, Pace};
 use forkwood_trees::{Error, Header, Result};
 use sent::Sent;

@@ -11,7 +11,7 @@ use crate::{
     outbox::holding,
     stream::{Stream, refusal},
 };
-use forkwood_client::wire::{Request, RequestBody, Response, ResponseBody};
+use forkwood_proto::wire::{Request, RequestBody, Response, ResponseBody};
 use forkwood_store::Owner;
 use forkwood_trees::{BlockNumber, Code, ForkId, Result};
 use std::{

@@ -6,7 +6,7 @@ use crate::{
     batch::Batch,
     monitor::{Kinds, Stages},
 };
-use forkwood_client::{proto::Timing, wire::ResponseBody};
+use forkwood_proto::{proto::Timing, wire::ResponseBody};
 use forkwood_store::Share;
 use forkwood_trees::{Answer, Code, Op, Read, Result};
 use std::time::{Duration, Instant};

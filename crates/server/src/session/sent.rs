@@ -3,7 +3,7 @@
 
 use crate::stream::Encoded;
 use bytes::Bytes;
-use forkwood_client::wire::{MAX_FRAME_BYTES, STREAM_WINDOW_BYTES};
+use forkwood_proto::wire::{MAX_FRAME_BYTES, STREAM_WINDOW_BYTES};
 use std::collections::VecDeque;
 
 /// With the window that our clients use, no more than this is sent and not yet taken in.

@@ -2,7 +2,8 @@
 
 use crate::support::*;
 use forkwood_client::{AdminCommand, Client, ClientConfig};
-use forkwood_server::credentials::{Access, Authority};
+use forkwood_cluster::Authority;
+use forkwood_server::credentials::Access;
 use forkwood_trees::*;
 use std::os::unix::fs::PermissionsExt;
 

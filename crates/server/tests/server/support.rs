@@ -2,10 +2,8 @@
 
 use crate::proxy::Proxy;
 use forkwood_client::{Client, ClientConfig, Fork, proto};
-use forkwood_server::{
-    Limits, Member, Role, ServerConfig,
-    credentials::{Access, Authority},
-};
+use forkwood_cluster::Authority;
+use forkwood_server::{Limits, Member, Role, ServerConfig, credentials::Access};
 use forkwood_trees::{Field, Genesis, Result, TreeId, Write};
 use std::{fs, net::TcpListener, ops::Range, time::Duration};
 use tempfile::TempDir;

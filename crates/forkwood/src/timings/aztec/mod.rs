@@ -10,7 +10,7 @@ use super::{Blocks, Figure, Setup, accepted, on_cores, timed};
 use anyhow::Result;
 use forkwood_bench::{Percentiles, Workload, data::process_cpu};
 use forkwood_client::{Client, Fork};
-use forkwood_server::local::LocalCluster;
+use forkwood_cluster::local::LocalCluster;
 use forkwood_trees::{BlockNumber, HashKernel, Op};
 use std::{path::Path, time::Duration};
 use tokio::time::{Instant, sleep};

@@ -6,11 +6,12 @@
 //! client.toml    an admin's client config, with its certificate beside it
 //! ```
 
-use crate::credentials::{Access, Authority, DEFAULT_DAYS};
-use crate::{Member, Role, ServerConfig, ServerId};
+use crate::{Authority, DEFAULT_DAYS};
 use anyhow::{Context, Result, ensure};
 use forkwood_client::{ClientConfig, read_settings};
 use forkwood_disk::Disk;
+use forkwood_server::credentials::Access;
+use forkwood_server::{Member, Role, ServerConfig, ServerId};
 use forkwood_store::{Spread, base::PartId, load::StripeRoots};
 use forkwood_trees::Genesis;
 use std::fs;

@@ -9,9 +9,9 @@ pub use create::{LocalOptions, copy_tree};
 pub use ports::free_address;
 
 use crate::layout::{self, CLIENT_FILE, Holding, Layout};
-use crate::{Member, Role, ServerConfig, ServerId};
 use anyhow::{Result, bail, ensure};
 use forkwood_client::{Client, ClientConfig, read_settings};
+use forkwood_server::{Member, Role, ServerConfig, ServerId};
 use futures::future::{join_all, select_all, try_join_all};
 use parking_lot::Mutex;
 use process::Process;

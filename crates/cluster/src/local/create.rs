@@ -2,9 +2,9 @@
 
 use super::{LocalCluster, ports};
 use crate::layout::{GENESIS_FILE, Layout, Spreading};
-use crate::{Member, Role, ServerConfig};
 use anyhow::{Context, Result, ensure};
 use forkwood_client::read_settings;
+use forkwood_server::{Member, Role, ServerConfig};
 use forkwood_store::{DEFAULT_HISTORY_BLOCKS, Options, Store};
 use forkwood_trees::Genesis;
 use rayon::prelude::*;
@@ -84,7 +84,7 @@ impl LocalCluster {
         ids.into_par_iter().try_for_each(|id| -> Result<()> {
             fs::rename(staged(id), cluster.data_dir(id))?;
             File::open(layout.server_dir(id))?.sync_all()?;
-            Ok(crate::found(&cluster.config(id)?, genesis, *history_blocks, &|_| ())?)
+            Ok(forkwood_server::found(&cluster.config(id)?, genesis, *history_blocks, &|_| ())?)
         })?;
         layout.write_admin()?;
         Ok(cluster)

@@ -1,8 +1,8 @@
 //! A small certificate authority, for clusters that do not bring their own.
 
-use super::{Access, Identity};
 use forkwood_client::{TlsFiles, in_file};
 use forkwood_disk::Disk;
+use forkwood_server::credentials::{Access, Identity};
 use forkwood_trees::{Code, Result};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,

@@ -4,8 +4,8 @@ use prost::Message;
 use std::{env, error::Error, fs, path::Path};
 
 fn main() -> Result<(), Box<dyn Error>> {
-    println!("cargo:rerun-if-changed=proto/forkwood.proto");
-    let files = protox::compile(["forkwood.proto"], ["proto"])?;
+    println!("cargo:rerun-if-changed=forkwood.proto");
+    let files = protox::compile(["forkwood.proto"], ["."])?;
     fs::write(Path::new(&env::var("OUT_DIR")?).join("forkwood.bin"), files.encode_to_vec())?;
     let mut builder = tonic_prost_build::configure().btree_map(".").generate_default_stubs(true);
     for message in ["Server", "ServerStatus", "ForkInfo"] {

@@ -1,10 +1,7 @@
 //! Headers, ids and errors as generated messages and gRPC statuses, and back.
 
 use super::protobuf::{field_from_bytes, malformed};
-use crate::{
-    proto::{self, ErrorCode},
-    rules::FailureKind,
-};
+use crate::proto::{self, ErrorCode};
 use forkwood_trees::{BlockNumber, Code, Error, Header, Height, Result, TreeState};
 use http::HeaderValue;
 use tonic::{Code as Grpc, Status, metadata::BinaryMetadataValue};
@@ -49,10 +46,18 @@ pub fn from_status(status: &Status) -> Option<Error> {
     Some(code.because(status.message()))
 }
 
+/// Whether a refusal with this code says that a change did not happen, and never will.
+pub fn is_verdict(code: Code) -> bool {
+    use Code::*;
+    !matches!(
+        code,
+        Overloaded | Unavailable | OutcomeUnknown | Corrupt | Storage | PermissionDenied
+    )
+}
+
 /// Once a change may have reached the log, only a verdict can say that it did not happen.
 pub fn verdict_or_unknown(error: Error) -> Error {
-    let is_verdict = FailureKind::Refused(error.code).rule().is_verdict;
-    if is_verdict { error } else { Code::OutcomeUnknown.because(error.message) }
+    if is_verdict(error.code) { error } else { Code::OutcomeUnknown.because(error.message) }
 }
 
 /// A cluster's name as gRPC encodes a binary header: in base64, without padding.

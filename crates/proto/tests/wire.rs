@@ -1,7 +1,7 @@
 //! The hand-written encoding agrees with the code generated from the `.proto`, and no bytes can
 //! make its decoders panic or expand.
 
-use forkwood_client::{proto, wire};
+use forkwood_proto::{proto, wire};
 use forkwood_trees::*;
 use prost::Message;
 use rand::{Rng, SeedableRng, rngs::StdRng};
