@@ -51,16 +51,12 @@ impl Sizes {
         let large_headroom_bytes = uploads_bytes.max(memory_bytes / 16);
         let small_headroom_bytes = memory_bytes / 64;
         let window_bytes = limits.window_budget_bytes.unwrap_or(memory_bytes / 8);
-        let is_large = memory_bytes >= LEAST_LOCKING_MEMORY_BYTES;
-        let resident_bytes =
-            limits.resident_bytes.unwrap_or(if is_large { memory_bytes / 8 } else { 0 });
         let set_aside = [
             PROCESS_BYTES,
             // The allocator's slack, and the kernel's buffers for sockets.
             memory_bytes / 10,
             hash_cache_bytes,
             write_cache_bytes,
-            resident_bytes,
             2 * store.shortcut_bytes,
             handshakes * CONNECTION_BYTES,
             // Every server must apply the block that another has admitted.
@@ -68,12 +64,26 @@ impl Sizes {
             large_headroom_bytes,
             small_headroom_bytes,
         ];
+        let unlocked_bytes = set_aside.into_iter().fold(memory_bytes, u64::saturating_sub);
+        let reserve_bytes = memory_bytes / 8;
+        // Locking only makes reads faster, so by default it gives way to every size that is set.
+        let promised = [
+            reserve_bytes,
+            large_headroom_bytes,
+            small_headroom_bytes,
+            limits.forks_budget_bytes.unwrap_or(0),
+        ];
+        let spare_bytes = promised.into_iter().fold(unlocked_bytes, u64::saturating_sub);
+        let is_large = memory_bytes >= LEAST_LOCKING_MEMORY_BYTES;
+        let default_resident_bytes =
+            if is_large { (memory_bytes / 8).min(spare_bytes / 2) } else { 0 };
+        let resident_bytes = limits.resident_bytes.unwrap_or(default_resident_bytes);
         // The rest is for files and peers: without a descriptor, no block can be saved.
         let connections = limits.connections.unwrap_or(open_files / 2);
         let unlimited = |limit: Option<u64>| limit.unwrap_or(u64::MAX);
         Self {
-            lasting_bytes: set_aside.into_iter().fold(memory_bytes, u64::saturating_sub),
-            reserve_bytes: memory_bytes / 8,
+            lasting_bytes: unlocked_bytes.saturating_sub(resident_bytes),
+            reserve_bytes,
             large_headroom_bytes,
             small_headroom_bytes,
             uploads_bytes,
@@ -106,4 +116,20 @@ fn the_defaults_leave_room_for_readers_on_any_machine() {
     for memory in [1, 256 << 20, 1 << 30, 3800 << 20, 32 << 30, 1 << 40] {
         assert!(Sizes::new(&Limits::default(), memory, u64::MAX).leaves_room_for_readers());
     }
+}
+
+#[test]
+fn the_default_locked_memory_never_makes_other_sizes_invalid() {
+    let sizes = |limits: &Limits| Sizes::new(limits, 32 << 30, u64::MAX);
+    assert_eq!(sizes(&Limits::default()).resident_bytes, 4 << 30);
+    let mut valid = 0;
+    for hash_cache_bytes in (0..32 << 30).step_by(256 << 20) {
+        let limits = Limits { hash_cache_bytes: Some(hash_cache_bytes), ..Limits::default() };
+        let unlocked = sizes(&Limits { resident_bytes: Some(0), ..limits.clone() });
+        assert_eq!(sizes(&limits).leaves_room_for_readers(), unlocked.leaves_room_for_readers());
+        valid += usize::from(unlocked.leaves_room_for_readers());
+    }
+    assert!((40..100).contains(&valid), "{valid} sizes were valid");
+    let for_forks = Limits { forks_budget_bytes: Some(20 << 30), ..Limits::default() };
+    assert_eq!(sizes(&for_forks).resident_bytes, 0);
 }
