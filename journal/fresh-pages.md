@@ -57,7 +57,21 @@ write for each page written, so each fold appends to a log, at about 4 bytes a p
 - **A layer cannot use its block's number,** since it is built before it has one. Its mask follows from each tree's root, sizes and changed groups.
 - **A repair keeps a page's age,** so it may only write what the page should have held anyway.
 
-Known gap: if a short tile loses its mark and is repaired as an ordinary tile, and later both its mark and its old slot come back, the slot can pass. That takes three faults in one tile.
+## Which of a tile's two places counts
+
+A short tile has a slot, and a hole where an ordinary one would lie. Each place has its own ages, and a file of marks, which had none, chose between them. So a tile could lose
+its mark, be repaired and folded in its hole, and later get its mark and slot back: the slot's page had never been folded again, and its stale records passed. That was first
+put down as three faults in one tile. It took fewer: a fold that ran while the mark read as zeros also wrote to the hole, with no repair involved.
+
+| Option | |
+|---|---|
+| Ages for the marks' pages | Repair cannot know what a damaged mark was, and must keep the page's age, so the old mark would pass again |
+| Log the tiles that repair made ordinary | Leaves the fold that meets a lost mark |
+| Fold both places | Doubles the writes of a padded tree, and fills its holes |
+| **One bit a tile in memory, in the log of ages** | Built. The choice is as fresh as the manifest, and a read no longer waits for a mark's page |
+
+The loader, a state copy and the upgrade still write marks, since they write stripes in parallel and a copy must resume. Those are read only while the part has no log. No fold has
+finished by then, so both places hold the same records and either choice is right. `padding::marks_that_are_lost_and_later_come_back_bring_no_stale_record` gave a wrong answer before the change.
 
 ## Does it bite?
 

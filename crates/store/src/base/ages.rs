@@ -5,7 +5,7 @@
 //! that is stale, or from another file, fails like any other damage, at every read.
 //!
 //! The ages are in memory, at 4 bytes a page. Each fold appends its changes to a log, and the
-//! manifest has the log's length and digest.
+//! manifest has the log's length and digest. The log also says which tiles are short.
 
 use super::{Folding, PartId, layout::Column};
 use crate::record::{self, Mask};
@@ -29,7 +29,7 @@ const MIN_COMPACTED_BYTES: u64 = 4096;
 
 /// The low bits of a block's number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Age(u32);
+pub struct Age(pub(super) u32);
 
 impl From<BlockNumber> for Age {
     fn from(block: BlockNumber) -> Self {
@@ -169,11 +169,17 @@ pub struct LogEnd {
     digest: u64,
 }
 
+impl LogEnd {
+    pub fn is_empty(self) -> bool {
+        self.bytes == 0
+    }
+}
+
 /// Some pages of one of the part's files, each as its distance from the one before, and its age.
 type Entry = (usize, Vec<(usize, Age)>);
 
-/// The pages of each of a part's files that one fold wrote, ascending.
-pub type Written = [Vec<usize>];
+/// What one fold has changed in each of a part's tables, ascending.
+pub type Written = [Vec<(usize, Age)>];
 
 /// Only the part's one writer uses it.
 #[derive(Clone)]
@@ -212,15 +218,9 @@ impl AgeLog {
         Ok(log)
     }
 
-    /// Durably logs that the `written` pages now have `age`, and returns the longer log. That
-    /// counts only once a manifest has its [`AgeLog::end`]. The part has `pages` in all.
-    pub fn extended(
-        &self,
-        tables: &[&PageAges],
-        pages: u64,
-        written: &Written,
-        age: Age,
-    ) -> Result<Self> {
+    /// Durably logs the `written` entries, and returns the longer log. That counts only once a
+    /// manifest has its [`AgeLog::end`]. The part has `pages` in all.
+    pub fn extended(&self, tables: &[&PageAges], pages: u64, written: &Written) -> Result<Self> {
         let limit = MIN_COMPACTED_BYTES.max(pages * MAX_LOG_BYTES_PER_PAGE);
         let path = self.path(self.end.name);
         let (mut log, file) = if (1..=limit).contains(&self.end.bytes) && path.exists() {
@@ -229,7 +229,7 @@ impl AgeLog {
             self.compacted(tables)?
         };
         for (number, pages) in written.iter().enumerate() {
-            log.append(&file, number, pages.iter().map(|&page| (page, age)))?;
+            log.append(&file, number, pages.iter().copied())?;
         }
         file.sync()?;
         Ok(log)
@@ -255,6 +255,11 @@ impl AgeLog {
             // If it stays, it is replaced when its name is next used.
             let _ = self.disk.remove_all(&self.path(old.end.name));
         }
+    }
+
+    /// Deletes a file of the part that this log has replaced. If it stays, it is never read.
+    pub fn remove_superseded(&self, name: &Path) {
+        let _ = self.disk.remove_all(&self.dir.join(name));
     }
 
     pub fn end(&self) -> LogEnd {
@@ -307,13 +312,13 @@ mod tests {
         let mut log = AgeLog::open(&disk, dir.path(), LogEnd::default(), &[&table]).unwrap();
         let mut compactions = 0;
         for block in 1..40 {
-            let pages: Vec<usize> = (0..5000).step_by(block).collect();
             let age = Age(block as u32);
-            log.extended(&[&table], 100, &[vec![1, 2, 3]], age).unwrap();
-            let next = log.extended(&[&table], 100, std::slice::from_ref(&pages), age).unwrap();
+            let pages: Vec<_> = (0..5000).step_by(block).map(|page| (page, age)).collect();
+            log.extended(&[&table], 100, &[vec![(1, age), (2, age)]]).unwrap();
+            let next = log.extended(&[&table], 100, std::slice::from_ref(&pages)).unwrap();
             compactions += usize::from(next.end.name != log.end.name);
             log.replace_by(next);
-            pages.into_iter().for_each(|page| table.set(page, age));
+            pages.into_iter().for_each(|(page, age)| table.set(page, age));
 
             let reopened = PageAges::default();
             assert!(AgeLog::open(&disk, dir.path(), log.end(), &[&reopened]).unwrap().is_sound());

@@ -98,10 +98,10 @@ impl ColumnFile {
     }
 }
 
-/// Every path needs the upper nodes, and every read of a padded tree its marks.
+/// Every path needs the upper nodes.
 fn map_of(file: &File, layout: FileLayout, earlier: Option<&Map>) -> io::Result<Map> {
     let map = file.map_growing(earlier)?;
-    if matches!(layout.column, Column::Nodes | Column::Marks) {
+    if layout.column == Column::Nodes {
         file.keep_resident(&map);
     }
     Ok(map)

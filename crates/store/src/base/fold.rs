@@ -87,16 +87,22 @@ impl Base {
         let (tree, lowest) = (layout.tree, if only_top { STRIPE_LEVEL } else { 0 });
         let lacks = |part: &Part, layer: &Layer| part.folding().folded < layer.number();
 
-        let (mut paddings, mut written) = (Vec::new(), 0);
+        let (mut paddings, mut new_short_tiles) = (Vec::new(), Vec::new());
         for layer in step {
             let Padding { short_tiles, records } =
                 Padding::of(layout.kind, layer.added(tree), &layer.positions(tree)?);
-            for fold in folds.iter().filter(|fold| !only_top && lacks(fold.part, layer)) {
-                let is_here = |tile: &u64| layout.part_of(tile / STRIPE_TILES) == fold.part.id;
-                written += fold.shorten(layout, short_tiles.iter().copied().filter(is_here))?;
-            }
+            new_short_tiles.push(short_tiles);
             let records = records.into_iter().filter(|r| r.subtree(layout.kind).level >= lowest);
             paddings.push(records.map(|r| (r, self.top.padding(layout, r))).collect::<Vec<_>>());
+        }
+        for fold in folds.iter_mut() {
+            let part = fold.part;
+            let lacking = step.iter().zip(&new_short_tiles).filter(|(layer, _)| lacks(part, layer));
+            let tiles = lacking.flat_map(|(_, tiles)| tiles.iter().copied());
+            fold.shorten(
+                layout,
+                tiles.filter(|tile| layout.part_of(tile / STRIPE_TILES) == part.id),
+            );
         }
 
         let mut changes: Vec<_> =
@@ -118,6 +124,7 @@ impl Base {
         let unreadable = |record| {
             self.damaged_record(tree, record, Code::Storage.because("the disk cannot read it"));
         };
+        let mut written = 0;
         for (fold, changes) in folds.iter_mut().zip(changes) {
             written += fold.write(changes, &unreadable)?;
         }

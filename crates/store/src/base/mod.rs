@@ -26,6 +26,7 @@ pub(crate) mod query;
 mod read;
 mod records;
 pub(crate) mod short;
+mod short_tiles;
 
 pub(crate) use holders::{Effort, Holders};
 pub use layout::{PartId, Record};

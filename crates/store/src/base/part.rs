@@ -6,6 +6,7 @@ use super::file_layout::FileLayout;
 use super::layout::{Column, Layout, PartId, Record};
 use super::manifest::{self, Folding, Manifest};
 use super::short;
+use super::short_tiles::ShortTiles;
 use forkwood_disk::{Disk, File, PAGE_BYTES};
 use forkwood_trees::{BlockNumber, Code, Field, Genesis, Result, TreeHasher, TreeId, TreeSpec};
 use parking_lot::Mutex;
@@ -13,10 +14,17 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
-/// The files of records that each tree has in this part.
+/// The files that each tree has in a new part.
 pub fn columns(id: PartId) -> &'static [Column] {
     if id == PartId::TOP { &[Column::Nodes] } else { &Column::ALL }
 }
+
+/// Those of [`columns`] that hold records.
+pub fn record_columns(id: PartId) -> &'static [Column] {
+    if id == PartId::TOP { &[Column::Nodes] } else { &RECORD_COLUMNS }
+}
+
+const RECORD_COLUMNS: [Column; 3] = [Column::Leaves, Column::Nodes, Column::Short];
 
 pub struct Part {
     pub id: PartId,
@@ -26,8 +34,10 @@ pub struct Part {
     /// Follows from the manifest, and needs no lock.
     unsettled: AtomicU64,
     age_log: Mutex<AgeLog>,
-    /// By tree, then as in [`columns`].
+    /// By tree, then as in [`record_columns`].
     files: Vec<ColumnFile>,
+    /// By tree.
+    short_tiles: Vec<ShortTiles>,
     /// By tree, the hashes of empty subtrees.
     zeros: Vec<Vec<Field>>,
 }
@@ -42,9 +52,15 @@ impl Part {
             return Err(Code::Corrupt.because(format!("{} is of another genesis", dir.display())));
         }
         let mut files = Vec::new();
+        let short_tiles: Vec<_> = genesis.iter().map(|_| ShortTiles::default()).collect();
         for (tree, spec) in genesis.iter() {
-            for &column in columns(id) {
-                let layout = Layout { tree, kind: spec.kind, parts: manifest.parts };
+            let layout = Layout { tree, kind: spec.kind, parts: manifest.parts };
+            let marks_path = column_path(dir, tree, Column::Marks);
+            if manifest.ages.is_empty() && marks_path.try_exists()? {
+                let marks = disk.read(&marks_path)?;
+                short_tiles[tree.at()].insert_marked(layout, id, manifest.salt, &marks);
+            }
+            for &column in record_columns(id) {
                 let path = column_path(dir, tree, column);
                 // Every record of a missing file fails its checksum, and is repaired.
                 let file = match path.try_exists()? || disk.is_read_only() {
@@ -63,7 +79,8 @@ impl Part {
             (0..=spec.height).map(|level| hasher.zero(level)).collect()
         };
         let zeros = genesis.trees.iter().map(zeros).collect();
-        let age_log = Mutex::new(AgeLog::open(disk, dir, manifest.ages, &tables(&files))?);
+        let age_log = AgeLog::open(disk, dir, manifest.ages, &tables(&files, &short_tiles))?;
+        short_tiles.iter().for_each(ShortTiles::note_loaded);
         let unsettled = AtomicU64::new(Unsettled::of(manifest.folding).to_bits());
         // A process may have died between writing the manifest and syncing it.
         manifest_file.sync()?;
@@ -72,8 +89,9 @@ impl Part {
             manifest: Mutex::new(manifest),
             manifest_file,
             unsettled,
-            age_log,
+            age_log: Mutex::new(age_log),
             files,
+            short_tiles,
             zeros,
         };
         part.check_is_of_one_moment().map(|()| part)
@@ -93,8 +111,18 @@ impl Part {
         if self.id == PartId::TOP {
             tree.at()
         } else {
-            Column::ALL.len() * tree.at() + column as usize
+            RECORD_COLUMNS.len() * tree.at() + column as usize
         }
+    }
+
+    #[inline]
+    pub(super) fn short_tiles(&self, tree: TreeId) -> &ShortTiles {
+        &self.short_tiles[tree.at()]
+    }
+
+    /// What the log of ages stores: each file's ages, and then each tree's short tiles.
+    pub(super) fn tables(&self) -> Vec<&PageAges> {
+        tables(&self.files, &self.short_tiles)
     }
 
     /// The ages that pages may have besides those in their files' tables.
@@ -141,17 +169,17 @@ impl Part {
         *self.manifest.lock() = manifest;
     }
 
-    /// Ends a fold whose records are synced: `block` is now the age of the `written` pages.
+    /// Ends a fold whose records are synced, and logs what it has `written`.
     pub(super) fn settle(
         &self,
         written: &Written,
         block: BlockNumber,
         sizes: Vec<u64>,
     ) -> Result<()> {
-        let (tables, mut log) = (tables(&self.files), self.age_log.lock());
+        let (tables, mut log) = (self.tables(), self.age_log.lock());
         let pages =
             self.files.iter().map(|file| file.map().len().div_ceil(PAGE_BYTES) as u64).sum();
-        let extended = log.extended(&tables, pages, written, block.into())?;
+        let extended = log.extended(&tables, pages, written)?;
         let manifest = self.save(|manifest| {
             manifest.folding.folded = block;
             manifest.sizes = sizes;
@@ -159,11 +187,21 @@ impl Part {
         })?;
         // Until the manifest shows, readers admit the new age in any page.
         for (table, pages) in tables.iter().zip(written) {
-            pages.iter().for_each(|&page| table.set(page, block.into()));
+            pages.iter().for_each(|&(page, age)| table.set(page, age));
         }
         self.show(manifest);
-        log.replace_by(extended);
+        self.replace_log(&mut log, extended);
         Ok(())
+    }
+
+    /// The manifest must have the end of `next`.
+    fn replace_log(&self, log: &mut AgeLog, next: AgeLog) {
+        if log.end().is_empty() && !next.end().is_empty() {
+            for tree in (0..).map(TreeId).take(self.short_tiles.len()) {
+                log.remove_superseded(&column_path(Path::new(""), tree, Column::Marks));
+            }
+        }
+        log.replace_by(next);
     }
 
     /// Writes the manifest and the log of ages again if the disk no longer has them as they are
@@ -175,10 +213,10 @@ impl Part {
         if is_sound && log.is_sound() {
             return Ok(false);
         }
-        let (compacted, file) = log.compacted(&tables(&self.files))?;
+        let (compacted, file) = log.compacted(&self.tables())?;
         file.sync()?;
         self.show(self.save(|manifest| manifest.ages = compacted.end())?);
-        log.replace_by(compacted);
+        self.replace_log(&mut log, compacted);
         Ok(true)
     }
 
@@ -199,8 +237,9 @@ impl Part {
     }
 }
 
-fn tables(files: &[ColumnFile]) -> Vec<&PageAges> {
-    files.iter().map(|file| &file.ages).collect()
+fn tables<'a>(files: &'a [ColumnFile], short_tiles: &'a [ShortTiles]) -> Vec<&'a PageAges> {
+    let ages = files.iter().map(|file| &file.ages);
+    ages.chain(short_tiles.iter().map(|tiles| &tiles.words)).collect()
 }
 
 fn create(disk: &Disk, dir: &Path, path: &Path) -> io::Result<File> {

@@ -12,7 +12,6 @@ use super::{Base, Folding, PartId, Record, part::Part};
 use crate::keys::{Candidates, FoldedKeys, Search};
 use crate::record::{Group, NodeAt, group_level};
 use bytes::BytesMut;
-use forkwood_disk::Prefetch;
 use forkwood_trees::{
     BlockNumber, Code, Field, LeafIndex, MAX_TREE_SIZE, Result, TreeId, TreeKind,
 };
@@ -226,10 +225,6 @@ impl Base {
 }
 
 async fn warm<'a>(located: &[Located<'a>]) -> Result<RecordBatch<'a>> {
-    let mut prefetch = Prefetch::new();
-    // The records of a path that lie in a tile all lie in its group's.
-    located.iter().for_each(|it| it.part.want_mark(&mut prefetch, it.layout, it.first));
-    prefetch.wait().await?;
     let mut batch = RecordBatch::default();
     for it in located {
         for record in it.records() {

@@ -7,7 +7,6 @@ use super::records::RecordBatch;
 use super::{Base, PartId, Record};
 use crate::keys::{Candidates, Search};
 use crate::record::{self, Group, NodeAt};
-use forkwood_disk::Prefetch;
 use forkwood_trees::{Code, Field, LeafIndex, Result, TreeId};
 
 /// Records read between two yields: tens of microseconds if warm, one wait for the disk if not.
@@ -98,7 +97,6 @@ impl Base {
         mut decode: impl FnMut(usize, &[u8]) -> Result<()>,
     ) -> Result<()> {
         let (layout, parts) = (&self.layouts[tree.at()], self.parts.load());
-        let has_short_tiles = parts.iter().flatten().any(|part| part.has_short_tiles(layout));
         let mut elsewhere = Vec::new();
         for first in (0..count).step_by(SLICE_RECORDS) {
             if first > 0 {
@@ -106,15 +104,6 @@ impl Base {
             }
             let places = first..count.min(first + SLICE_RECORDS);
             let mut batch = RecordBatch::default();
-            if has_short_tiles {
-                let mut prefetch = Prefetch::new();
-                for record in places.clone().map(&record) {
-                    if let Some(part) = &parts[layout.locate(record).part.at()] {
-                        part.want_mark(&mut prefetch, layout, record);
-                    }
-                }
-                prefetch.wait().await?;
-            }
             for record in places.clone().map(&record) {
                 let spot = layout.locate(record);
                 if let Some(part) = &parts[spot.part.at()] {

@@ -5,71 +5,41 @@ use super::column::{ColumnFile, LastMap};
 use super::layout::{Column, Layout, Record, STRIPE_TILES, Spot};
 use super::part::{self, Part};
 use super::patch::{Patch, Purpose};
-use super::{PartId, short};
+use super::short;
 use crate::pace::{self, Phase};
-use crate::record::{MAX_GROUP_BYTES, Mask, Masked};
+use crate::record::{MAX_GROUP_BYTES, Masked};
 use forkwood_disk::{Gather, PAGE_BYTES, Prefetch};
 use forkwood_trees::Result;
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::{Ordering, fence};
 
 /// A checksum that a fold is just overwriting can be read half old and half new.
 const READS_UNDER_A_FOLD: usize = 3;
-static ZEROS: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
 
 /// By column, the mapping that a batch used last.
 type Maps<'a> = [LastMap<'a>; Column::ALL.len()];
 
-#[derive(Clone, Copy, PartialEq)]
-enum Tile {
-    Ordinary,
-    Short,
-    /// Its mark is damaged, so none of its records can be read until one is written.
-    Unknown,
-}
-
 enum Found {
     At(Column, Range<usize>),
     Padding,
-    Nowhere,
 }
 
 impl Part {
-    /// False for a tree without padding, which therefore pays nothing for short tiles.
     #[inline]
-    pub fn has_short_tiles(&self, layout: &Layout) -> bool {
-        self.id != PartId::TOP && !self.file(layout.tree, Column::Marks).is_empty()
-    }
-
-    fn tile(&self, layout: &Layout, tile: u64) -> Tile {
-        let marks = self.file(layout.tree, Column::Marks);
-        match marks.map().get(layout.tile_range(tile, Column::Marks)) {
-            None | Some([0, 0, 0, 0]) => Tile::Ordinary,
-            Some(mark) if mark == short::mark(marks.salt, tile) => Tile::Short,
-            Some(_) => Tile::Unknown,
-        }
+    fn is_short(&self, layout: &Layout, tile: u64) -> bool {
+        let short_tiles = self.short_tiles(layout.tree);
+        short_tiles.has_any() && short_tiles.contains(layout, tile)
     }
 
     #[inline]
     fn find(&self, layout: &Layout, record: Record, spot: Spot) -> Found {
-        if spot.column != Column::Leaves || !self.has_short_tiles(layout) {
+        if spot.column != Column::Leaves
+            || !self.is_short(layout, short::tile_of(layout.kind, record))
+        {
             return Found::At(spot.column, spot.bytes);
         }
-        match self.tile(layout, short::tile_of(layout.kind, record)) {
-            Tile::Ordinary => Found::At(spot.column, spot.bytes),
-            Tile::Short => short::locate(layout, record)
-                .map_or(Found::Padding, |bytes| Found::At(Column::Short, bytes)),
-            Tile::Unknown => Found::Nowhere,
-        }
-    }
-
-    /// Asks for what [`RecordBatch::want`] reads.
-    pub fn want_mark(&self, prefetch: &mut Prefetch, layout: &Layout, record: Record) {
-        if self.has_short_tiles(layout) {
-            let mark = layout.tile_range(short::tile_of(layout.kind, record), Column::Marks);
-            prefetch.want(&self.file(layout.tree, Column::Marks).map(), mark);
-        }
+        short::locate(layout, record)
+            .map_or(Found::Padding, |bytes| Found::At(Column::Short, bytes))
     }
 
     /// Shows `read` a record of this part in its portable form, unchecked: a stale or misplaced one
@@ -119,7 +89,7 @@ impl Part {
         for column in [Column::Leaves, Column::Short, Column::Nodes] {
             let map = self.file(layout.tree, column).map();
             for tile in stripe * STRIPE_TILES..(stripe + 1) * STRIPE_TILES {
-                let is_short = self.tile(layout, tile) == Tile::Short;
+                let is_short = self.is_short(layout, tile);
                 if column == Column::Nodes || is_short == (column == Column::Short) {
                     prefetch.want(&map, layout.tile_range(tile, column));
                 }
@@ -134,19 +104,9 @@ impl Part {
         let mut changes = Changes::new(self, layout);
         for &(record, bytes) in records {
             changes.add(record, Masked::portable(bytes));
-            // The tile may be one that has lost its mark.
-            if layout.locate(record).column == Column::Leaves {
-                let tile = short::tile_of(layout.kind, record);
-                let slot = layout.tile_range(tile, Column::Short);
-                let short = self.file(layout.tree, Column::Short).map();
-                let has_slot = short.get(slot).is_some_and(|slot| slot != &ZEROS[..slot.len()]);
-                if has_slot && self.tile(layout, tile) == Tile::Ordinary {
-                    changes.no_longer_short.insert(tile);
-                }
-            }
         }
         let mut pages = 0;
-        for &column in part::columns(self.id) {
+        for &column in part::record_columns(self.id) {
             let ages = &self.file(layout.tree, column).ages;
             pages += changes.write(column, |page| ages.get(page), &Purpose::Repair)?.len();
         }
@@ -228,7 +188,6 @@ impl<'a> RecordBatch<'a> {
             Found::Padding => {
                 short::encode_padding(layout.kind, record, part.zeros(layout.tree), portable);
             }
-            Found::Nowhere => return read(&[]),
         }
         read(portable)
     }
@@ -239,27 +198,19 @@ pub struct Changes<'a> {
     part: &'a Part,
     pub layout: &'a Layout,
     patches: [Vec<Patch<'a>>; Column::ALL.len()],
-    /// These tiles are ordinary from now on, and no old version may be left to be found.
-    no_longer_short: BTreeSet<u64>,
 }
 
 impl<'a> Changes<'a> {
     pub fn new(part: &'a Part, layout: &'a Layout) -> Self {
-        Self { part, layout, patches: Default::default(), no_longer_short: BTreeSet::new() }
+        Self { part, layout, patches: Default::default() }
     }
 
     /// It replaces any earlier version that was added.
     pub fn add(&mut self, record: Record, Masked { bytes, mask }: Masked<'a>) {
         let spot = self.layout.locate(record);
-        let (column, place) = match self.part.find(self.layout, record, spot.clone()) {
-            Found::At(column, place) => (column, place),
-            Found::Padding => return,
-            Found::Nowhere => {
-                self.no_longer_short.insert(short::tile_of(self.layout.kind, record));
-                (spot.column, spot.bytes)
-            }
-        };
-        self.patches[column as usize].push(Patch { offset: place.start, bytes, mask });
+        if let Found::At(column, place) = self.part.find(self.layout, record, spot) {
+            self.patches[column as usize].push(Patch { offset: place.start, bytes, mask });
+        }
     }
 
     /// Writes one file's share, each record with the age of its page, and returns the pages written.
@@ -274,15 +225,6 @@ impl<'a> Changes<'a> {
         for patch in &mut patches {
             let page = last_page(&(patch.offset..patch.offset + patch.bytes.len()));
             patch.mask = patch.mask ^ file.salt.mask(age_of(page));
-        }
-        if matches!(column, Column::Short | Column::Marks) {
-            let slots = self.no_longer_short.iter().map(|&at| self.layout.tile_range(at, column));
-            let zeros = |slot: Range<usize>| Patch {
-                offset: slot.start,
-                bytes: &ZEROS[..slot.len()],
-                mask: Mask::NONE,
-            };
-            patches.extend(slots.map(zeros));
         }
         // Each level ascends already, and the stable sort merges such runs.
         patches.sort_by_key(|patch| patch.offset);

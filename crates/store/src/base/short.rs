@@ -2,10 +2,7 @@
 //!
 //! Padding below the size never changes. So a full tile that is padding after its first few
 //! leaves stores only those and the nodes above them, in a smaller slot of another file, and
-//! leaves a hole where it would have been. A *mark* says so.
-//!
-//! Only a sound mark turns records into padding. Without one, a reader goes to the hole, and
-//! zeros fail their checksum. Repair then fills the hole, and the tile is an ordinary one.
+//! leaves a hole where it would have been. `short_tiles.rs` knows which tiles are short.
 
 use super::ages::{Age, FileSalt};
 use super::layout::{self, Column, HALF_LEVEL, Layout, Record, TILE_LEVEL};

@@ -64,9 +64,7 @@ async fn steps_layers_the_base_and_its_copy_leave_padding_out() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn zeroed_or_flipped_files_are_refused_and_then_repaired_by_a_peer_that_is_behind() {
     let history = History::padded(2, 0, 16, 12).await;
-    for (name, zeroed) in
-        [("0.marks", true), ("1.marks", true), ("1.marks", false), ("1.short", true)]
-    {
+    for (name, zeroed) in [("0.short", true), ("1.short", true), ("1.short", false)] {
         let ((store, dir), (peer, _peer_dir)) =
             (store_at(&history, 8).await, store_at(&history, 7).await);
         let notes = |store: &Store| store.chain().oldest.trees[0].size;
@@ -93,6 +91,52 @@ async fn zeroed_or_flipped_files_are_refused_and_then_repaired_by_a_peer_that_is
         history.run_to(&store, 16).await;
         eventually("all reads true", async || history.refusals(&store, 1).await.is_empty()).await;
         net.dissolve().await;
+    }
+}
+
+/// A tile has two places, each with ages of its own. Whichever one a store comes to use, the other
+/// must never pass for it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn marks_that_are_lost_and_later_come_back_bring_no_stale_record() {
+    let history = History::padded(2, 0, 20, 12).await;
+    for (name, is_zeroed, is_repaired) in
+        [("1", true, true), ("1", false, true), ("0", true, true), ("1", true, false)]
+    {
+        let ((peer, _peer_dir), net, dir) =
+            (store_at(&history, 10).await, Net::default(), tempdir().unwrap());
+        let open = || Store::open(dir.path(), quick_options(dir.path())).unwrap();
+        net.join(1, &peer);
+        copy_state(dir.path(), &quick_options(dir.path()), net.peers_of(2), 1, |_| ())
+            .await
+            .unwrap();
+        let paths =
+            ["marks", "short"].map(|it| dir.path().join(format!("base/part-1/{name}.{it}")));
+        let earlier = paths.each_ref().map(|path| std::fs::read(path).unwrap());
+        let spoil = |byte: &u8| if is_zeroed { 0 } else { byte ^ 0x10 };
+        std::fs::write(&paths[0], earlier[0].iter().map(spoil).collect::<Vec<_>>()).unwrap();
+
+        let store = open();
+        let refusals = history.refusals(&store, 1).await;
+        assert!(!refusals.is_empty() && refusals.iter().all(|error| error.code == Code::Corrupt));
+        if is_repaired {
+            net.join(2, &store);
+            let is_whole = async || history.refusals(&store, 1).await.is_empty();
+            eventually("all is repaired", is_whole).await;
+        }
+        net.dissolve().await;
+        while history.step_with(&store, &history).await.unwrap() {}
+        // A fold that needs a leaf which is not repaired stops, after it has written its records.
+        let folded = store.prune().await;
+        assert!(folded.is_ok() || !is_repaired, "{folded:?}");
+        drop(store);
+
+        for (path, bytes) in paths.iter().zip(&earlier) {
+            let now = std::fs::read(path).unwrap_or_default();
+            std::fs::write(path, [bytes, now.get(bytes.len()..).unwrap_or_default()].concat())
+                .unwrap();
+        }
+        let refusals = history.refusals(&open(), 1).await;
+        assert!(refusals.iter().all(|error| error.code == Code::Corrupt), "{refusals:?}");
     }
 }
 
