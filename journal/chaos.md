@@ -305,7 +305,9 @@ four partitions, two pauses, a spell of packet loss, and a machine destroyed and
 
 `verify` passed on every disk after the second run. All four minutes of the plan count as one fault, so errors were judged only before and after it.
 
-Seen and left: `status` lists a removed voter as a voter if it happens to ask that server first, while it still runs.
+Also seen: `status` listed a removed voter as a voter if it asked that server first, while it still ran. The leader stops sending to a voter before that voter has applied its own
+removal. The client now takes the members from the server with the most entries, and a server that gets no entries asks its peers for them. We did not make `Describe` linearizable, since
+`status` is needed most when there is no majority.
 
 **Not covered.** The load uses only the Rust client. Neither privacy nor "forks do not stall each other" is judged from a history: tests and timings hold those. CI checks that the planted patches apply,
 and not that they are caught, since each needs a build. The soak was not run again.

@@ -1,26 +1,47 @@
 //! The client's calls for operators.
 
 use crate::{
-    AdminCommand, Client, ForkInfo, Server, ServerStatus, client::unary, proto, servers::Purpose,
-    turns::Failed,
+    AdminCommand, Client, ForkInfo, Server, ServerStatus,
+    client::unary,
+    proto,
+    servers::{Link, Purpose},
+    turns::{Failed, first_answer},
 };
 use bytes::Bytes;
 use forkwood_trees::Result;
 use futures::future::join_all;
+use prost::Message;
+use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 impl Client {
-    /// Asks every server at once about itself.
+    /// Asks every member at once about itself.
+    ///
+    /// The server that this client first asked may be behind, or removed. So the members are those
+    /// that the server with the most entries lists, and the client keeps that list.
     pub async fn status(&self) -> Vec<(Server, Result<ServerStatus>)> {
-        let ask = async |server: Server| {
-            let status = self.status_of(server.id).await;
-            (server, status)
-        };
-        let mut all = join_all(self.servers().into_iter().map(ask)).await;
-        let applied = all.iter().flat_map(|(_, status)| status).map(|s| s.applied_entries).max();
-        for status in all.iter_mut().flat_map(|(_, status)| status) {
-            status.lag = applied.unwrap_or(0) - status.applied_entries;
+        let mut links = self.on_any().known_links();
+        let mut answers: Vec<(Arc<Link>, Result<ServerStatus>)> = Vec::new();
+        loop {
+            links.retain(|link| answers.iter().all(|(asked, _)| asked.server != link.server));
+            let ask = async |link: &Arc<Link>| (link.clone(), ask_once(link, "Status").await);
+            answers.extend(join_all(links.iter().map(ask)).await);
+            links = match describe_at_furthest(&answers).await {
+                Some(described) => self.cluster.list(described),
+                None => answers.iter().map(|(link, _)| link.clone()).collect(),
+            };
+            let answer_of = |link: &Arc<Link>| {
+                let (_, status) = answers.iter().find(|(asked, _)| asked.server == link.server)?;
+                Some((link.server.clone(), status.clone()))
+            };
+            if let Some(all) = links.iter().map(answer_of).collect() {
+                return with_lags(all);
+            }
         }
-        all
+    }
+
+    /// The members, as [`Client::status`] finds them.
+    pub async fn members(&self) -> Vec<Server> {
+        self.status().await.into_iter().map(|(server, _)| server).collect()
     }
 
     /// Asks one server about itself, once. Only [`Client::status`] fills in `lag`.
@@ -51,4 +72,32 @@ impl Client {
         let sent = self.on_first(Purpose::Admin, |turn| unary(turn, "Administer", &request)).await;
         sent.map(|proto::Empty {}| ()).map_err(Failed::for_a_change)
     }
+}
+
+async fn ask_once<T: Message + Default>(link: &Arc<Link>, method: &str) -> Result<T> {
+    let ask = |turn| unary(turn, method, &proto::Empty {});
+    let answer = first_answer(|_| vec![link.clone()], Purpose::Call, Duration::ZERO, ask).await;
+    answer.map_err(|failed| failed.error)
+}
+
+async fn describe_at_furthest(
+    answers: &[(Arc<Link>, Result<ServerStatus>)],
+) -> Option<proto::Description> {
+    let mut known: Vec<_> =
+        answers.iter().filter_map(|(link, status)| Some((link, status.as_ref().ok()?))).collect();
+    known.sort_by_key(|(_, status)| Reverse(status.applied_entries));
+    for (link, _) in known {
+        if let Ok(described) = ask_once(link, "Describe").await {
+            return Some(described);
+        }
+    }
+    None
+}
+
+fn with_lags(mut all: Vec<(Server, Result<ServerStatus>)>) -> Vec<(Server, Result<ServerStatus>)> {
+    let applied = all.iter().flat_map(|(_, status)| status).map(|s| s.applied_entries).max();
+    for status in all.iter_mut().flat_map(|(_, status)| status) {
+        status.lag = applied.unwrap_or(0) - status.applied_entries;
+    }
+    all
 }

@@ -182,7 +182,7 @@ impl Client {
         self.known_links()
     }
 
-    fn known_links(&self) -> Vec<Arc<Link>> {
+    pub(crate) fn known_links(&self) -> Vec<Arc<Link>> {
         let allowed = |link: &&Arc<Link>| self.only.is_none_or(|id| id == link.server.id);
         self.cluster.links.read().iter().filter(allowed).cloned().collect()
     }
@@ -195,7 +195,8 @@ impl Client {
 }
 
 impl Cluster {
-    fn list(&self, described: proto::Description) {
+    /// Takes the description's servers for the client's own, and gives the ways to them.
+    pub fn list(&self, described: proto::Description) -> Vec<Arc<Link>> {
         let proto::Description {
             mut servers,
             offered_cores,
@@ -217,6 +218,7 @@ impl Cluster {
                 link.cores.store(*cores, Relaxed);
             }
         }
+        links.clone()
     }
 }
 

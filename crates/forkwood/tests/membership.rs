@@ -2,6 +2,8 @@
 
 mod support;
 
+use forkwood_client::{Client, ClientConfig};
+use std::{io::Write, net::TcpStream};
 use support::{CLUSTER, Shell, eventually, free_addresses};
 
 #[test]
@@ -54,4 +56,34 @@ fn a_follower_joins_and_leaves() {
     shell.kill("c/node-3/pid");
     shell.ok(&format!("admin remove 3 {CLUSTER}"));
     eventually("two servers are left", || servers().as_array().unwrap().len() == 2);
+}
+
+#[test]
+fn a_removed_server_that_still_runs_lists_the_members_without_itself() {
+    let shell = Shell::with_cluster("--followers 1");
+    shell.ok("cluster add --dir c --voter");
+    let config = ClientConfig::load(shell.path("c/client.toml")).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let listed = runtime.block_on(Client::connect(&config)).unwrap();
+    let all = runtime.block_on(listed.status());
+    assert_eq!(all.len(), 5);
+
+    for (removed, left) in [(1, vec![2, 3, 4, 5]), (4, vec![2, 3, 5])] {
+        let (server, status) = &all[removed - 1];
+        let through_it = ClientConfig { servers: vec![server.address.clone()], ..config.clone() };
+        let connect = || runtime.block_on(Client::connect(&through_it)).unwrap();
+        let connected_before = connect();
+        shell.ok(&format!("admin remove {removed} {CLUSTER}"));
+        for client in [connect(), connected_before] {
+            let members = runtime.block_on(client.status()).into_iter().map(|(it, _)| it.id);
+            assert_eq!(members.collect::<Vec<_>>(), left);
+        }
+
+        let ids = || connect().servers().iter().map(|server| server.id).collect::<Vec<_>>();
+        eventually("it describes the cluster as it is", || ids() == left);
+        let mut page = TcpStream::connect(&status.as_ref().unwrap().monitor).unwrap();
+        page.write_all(b"GET /metrics HTTP/1.0\r\nHost: localhost\r\n\r\n").unwrap();
+        let metrics = std::io::read_to_string(page).unwrap();
+        assert!(metrics.contains("role=\"non-member\""), "{metrics}");
+    }
 }

@@ -2,6 +2,7 @@
 //!
 //! Adverts only steer clients, so they stay out of the log. A follower swaps all that it knows with
 //! its relay, and a voter with the other voters, which needs no connection that blocks do not.
+//! A server that gets no entries also asks who the members are.
 
 use crate::{
     Role,
@@ -23,6 +24,12 @@ pub async fn run(node: Arc<Node>) {
         let request = Request::Adverts(node.adverts.board());
         if let Ok(heard) = node.links.call(peer, Lane::Control, &request, TIMEOUT).await {
             node.adverts.merge(node.me.id, heard);
+        }
+        if !node.in_touch()
+            && let Ok(roster) =
+                node.links.call(peer, Lane::Control, &Request::Roster, TIMEOUT).await
+        {
+            node.roster.note(roster);
         }
     };
     let mut pause = FIRST_PAUSE;

@@ -9,7 +9,7 @@
 //! raft                                      one run of Raft, and the survey before it
 //! copy, scrub, agreement, reserve, gossip, store_peers, layers, relay
 //! node                                      the state that all tasks share
-//! peer, applier, log, read_index, position, consensus, and the plain types
+//! peer, applier, log, read_index, roster, position, consensus, and the plain types
 //! ```
 
 mod admin;
@@ -42,6 +42,7 @@ mod recent;
 mod relay;
 mod replica;
 mod reserve;
+mod roster;
 mod scrub;
 mod service;
 mod status;

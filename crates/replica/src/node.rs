@@ -8,6 +8,7 @@ use crate::{
     log::Log,
     peer::{Health, Links},
     read_index::ReadIndex,
+    roster::HeardRoster,
     unsettled::Unsettled,
 };
 use forkwood_trees::{Code, Error, Result};
@@ -29,6 +30,7 @@ pub struct Node {
     pub links: Links,
     pub read_index: ReadIndex,
     pub adverts: Adverts,
+    pub roster: HeardRoster,
     /// A hint: the newest leader heard of.
     pub leader: watch::Sender<Option<Leadership>>,
     /// A voter's, while it is open.
@@ -76,6 +78,7 @@ impl Node {
             applier,
             read_index: ReadIndex::default(),
             adverts: Adverts::default(),
+            roster: HeardRoster::default(),
             leader: watch::Sender::default(),
             log: Mutex::default(),
             progress: Mutex::default(),
@@ -184,6 +187,7 @@ impl Node {
         ReplicaStatus {
             id: self.me.id,
             role: self.me.role,
+            is_member: !self.roster.leaves_out(self.me.id, &self.applier.position()),
             phase,
             reason,
             leader: leader.map(|leader| leader.node_id).filter(|_| self.follows_leader()),
@@ -199,7 +203,8 @@ impl Node {
     fn phase(&self) -> (Phase, String) {
         let position = self.applier.position();
         let is_voter = self.me.role == Role::Voter;
-        let stranger = is_voter && !position.is_voter(self.me.id);
+        let stranger = is_voter
+            && (!position.is_voter(self.me.id) || self.roster.leaves_out(self.me.id, &position));
         let leader = self.leader_id().filter(|_| is_voter);
         let uncallable = leader.and_then(|leader| self.links.suspects().remove(&leader));
         let problem = (self.trouble())

@@ -126,13 +126,7 @@ impl Replica {
 
     /// The voters, then the followers, as far as this server knows.
     pub fn members(&self) -> Vec<Member> {
-        let (config, position) = (&self.node.config, self.node.applier.position());
-        let readdress = |member: Member| match position.address_of(member.id, config) {
-            Some(address) => Member { address, ..member },
-            None => member,
-        };
-        let members: Vec<_> = position.members().map(readdress).collect();
-        if members.is_empty() { config.members.clone() } else { members }
+        self.node.roster.members(&self.node.applier.position(), &self.node.config)
     }
 
     /// Reaches the other servers within a few seconds.

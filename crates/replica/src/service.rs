@@ -13,6 +13,7 @@ use crate::{
     feed, gossip, layers,
     node::blocking,
     raft::Host,
+    roster::Roster,
     voter,
 };
 use bytes::Bytes;
@@ -134,6 +135,7 @@ async fn answer(node: &Arc<Host>, from: crate::ServerId, request: Request) -> Re
         Request::SkipTo { vote, meta } => encode(&node.run()?.skip_to(node, vote, meta).await?),
         Request::Probe { surveyor } => encode(&node.run()?.probed(node, from, surveyor).await),
         Request::Adverts(heard) => encode(&gossip::answer(node, heard)),
+        Request::Roster => encode(&Roster::of(&node.applier.position(), &node.config)),
         Request::Digest { applied } => encode(&node.applier.digest_up_to(applied)),
         Request::ChainRecords { from } => {
             let store = node.applier.store()?;

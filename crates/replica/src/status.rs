@@ -32,7 +32,10 @@ impl fmt::Display for Phase {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub id: ServerId,
+    /// What its config makes it.
     pub role: Role,
+    /// False before it is added, and after it is removed.
+    pub is_member: bool,
     pub phase: Phase,
     /// Why the phase is not `Serving`, or what is wrong with the disk. Empty when all is well.
     pub reason: String,

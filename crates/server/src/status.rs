@@ -63,7 +63,11 @@ impl Node {
         ];
         let mut status = ServerStatus {
             id: replica.id,
-            role: if leads { "leader".into() } else { replica.role.to_string() },
+            role: match (replica.is_member, leads) {
+                (false, _) => "non-member".into(),
+                (true, true) => "leader".into(),
+                (true, false) => replica.role.to_string(),
+            },
             ready: self.is_ready(),
             waiting_for: replica.reason,
             leader: replica.leader,

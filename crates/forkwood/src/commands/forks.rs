@@ -32,7 +32,7 @@ impl Args {
         let client = self.cluster.connect().await?;
         let ask = async |server: u64| (server, client.forks_on(server).await);
         let (mut rows, mut unlisted) = (Vec::new(), Vec::new());
-        for (server, forks) in join_all(client.servers().iter().map(|s| ask(s.id))).await {
+        for (server, forks) in join_all(client.members().await.iter().map(|s| ask(s.id))).await {
             match forks {
                 Ok(forks) => rows.extend(forks.into_iter().map(|fork| Row { server, fork })),
                 Err(error) => unlisted.push(format!("server {server}: {error}")),

@@ -43,6 +43,9 @@ impl Args {
         // A leader that is cut off goes on claiming the role, but in an old term.
         let known = answers.iter().filter_map(|(_, status)| status.as_ref().ok());
         let leader = known.filter(|s| s.role == "leader").max_by_key(|s| s.term).map(|s| s.id);
+        if leader.is_none() {
+            eprintln!("No leader answered, so the servers listed may be out of date.");
+        }
         let report = Report { leader, servers: answers.into_iter().map(Row::new).collect() };
         if self.json {
             return output::json(&report);

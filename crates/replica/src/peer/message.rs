@@ -55,6 +55,8 @@ pub enum Request {
     Verdict(AttemptId),
     /// Records of the `chain` file from that offset: `Vec<Vec<u8>>`.
     ChainRecords { from: u64 },
+    /// The members by the receiver's own log: `Roster`.
+    Roster,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,0 +1,60 @@
+//! The members as a peer knows them, for a server whose own log has stopped.
+//!
+//! The leader sends a removed voter no more entries, so that voter's position lists it for ever.
+
+use crate::{Member, ReplicaConfig, ServerId, position::Position};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// The voters, then the followers, after `applied` entries.
+#[derive(Serialize, Deserialize)]
+pub struct Roster {
+    applied: u64,
+    members: Vec<Member>,
+}
+
+impl Roster {
+    pub fn of(position: &Position, config: &ReplicaConfig) -> Self {
+        let readdress = |member: Member| match position.address_of(member.id, config) {
+            Some(address) => Member { address, ..member },
+            None => member,
+        };
+        Self { applied: position.applied(), members: position.members().map(readdress).collect() }
+    }
+}
+
+/// The newest roster that a peer has sent.
+#[derive(Default)]
+pub struct HeardRoster(Mutex<Option<Arc<Roster>>>);
+
+impl HeardRoster {
+    pub fn note(&self, roster: Roster) {
+        let mut known = self.0.lock();
+        if known.as_ref().is_none_or(|known| known.applied < roster.applied) {
+            *known = Some(Arc::new(roster));
+        }
+    }
+
+    /// By this roster or by `position`, whichever is newer. With neither, by the config.
+    pub fn members(&self, position: &Position, config: &ReplicaConfig) -> Vec<Member> {
+        match self.newer_than(position) {
+            Some(roster) => roster.members.clone(),
+            None if position.last.is_none() => config.members.clone(),
+            None => Roster::of(position, config).members,
+        }
+    }
+
+    /// Whether [`Self::members`] leaves out `id`. A config always lists its own server.
+    pub fn leaves_out(&self, id: ServerId, position: &Position) -> bool {
+        match self.newer_than(position) {
+            Some(roster) => roster.members.iter().all(|member| member.id != id),
+            None if position.last.is_none() => false,
+            None => !position.is_voter(id) && !position.followers.contains_key(&id),
+        }
+    }
+
+    fn newer_than(&self, position: &Position) -> Option<Arc<Roster>> {
+        self.0.lock().clone().filter(|roster| roster.applied > position.applied())
+    }
+}
