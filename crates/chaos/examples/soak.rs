@@ -5,8 +5,9 @@
 //!     cargo run --release --example soak -- target/release/forkwood docs/images/soak.svg
 
 use anyhow::{Context, Result, bail, ensure};
-use forkwood_chaos::{ServerId, disks::files_under, load::Workload, testbed::Testbed};
+use forkwood_chaos::{disks::files_under, load::Workload, testbed::Testbed};
 use forkwood_cluster::local::LocalOptions;
+use forkwood_trees::ServerId;
 use plotters::prelude::*;
 use std::{fs, path::Path, time::Duration};
 
@@ -80,7 +81,7 @@ async fn measure(testbed: &Testbed, id: ServerId) -> Result<[f64; 6]> {
         let files = places.iter().flat_map(|place| files_under(&dir.join(place)));
         files.flat_map(fs::metadata).map(|file| file.len() as f64 / MIB).sum()
     };
-    let status = testbed.probe.client().status_of(id).await?;
+    let status = testbed.probe.client().status_of(id.0).await?;
     let (forks, cache) = (status.forks as f64, status.counters["hash_cache_bytes"] as f64 / MIB);
     let state = mib(&["base", "chain", "chain-index"]);
     Ok([forks, heap_kib / 1024.0, cache, mib(&["layers"]), mib(&["raft"]), state])

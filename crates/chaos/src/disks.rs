@@ -1,11 +1,11 @@
 //! Harm to a server's data directory, and the wait for its repair.
 
 use crate::{
-    ServerId,
     damage::{Damage, Target},
     testbed::Testbed,
 };
 use anyhow::{Result, ensure};
+use forkwood_trees::ServerId;
 use rand::Rng;
 use std::{
     fs,

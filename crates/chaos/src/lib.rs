@@ -20,5 +20,4 @@ mod runs;
 pub mod testbed;
 pub mod trials;
 
-pub use forkwood_server::ServerId;
 pub use runs::{Configs, Options, Shape, record, run};

@@ -1,6 +1,7 @@
 //! Loopback proxies between the parties of a local cluster, which can be stalled, slowed or cut.
 
-use crate::{ServerId, testbed::Disturbances};
+use crate::testbed::Disturbances;
+use forkwood_trees::ServerId;
 use std::{
     collections::BTreeMap,
     io,
@@ -75,8 +76,8 @@ impl Network {
         disturbances: Arc<Disturbances>,
     ) -> io::Result<Self> {
         let (mut links, mut listeners) = (BTreeMap::new(), JoinSet::new());
-        for from in (1..=servers).map(Party::Server).chain([Party::Clients]) {
-            for to in (1..=servers).filter(|&to| from != Party::Server(to)) {
+        for from in (1..=servers.0).map(ServerId).map(Party::Server).chain([Party::Clients]) {
+            for to in (1..=servers.0).map(ServerId).filter(|&to| from != Party::Server(to)) {
                 let listener = TcpListener::bind("127.0.0.1:0").await?;
                 let (conditions, watched) = watch::channel(Conditions::default());
                 let (address, bytes) = (listener.local_addr()?, Arc::<AtomicU64>::default());

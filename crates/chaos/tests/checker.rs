@@ -7,7 +7,7 @@ use forkwood_chaos::{
 };
 use forkwood_trees::{
     Answer, BlockNumber, Code, EventCursor, EventKind, Field, Genesis, Header, Height, LeafIndex,
-    Op, Read, Result, TreeId, Write,
+    Op, Read, Result, ServerId, TreeId, Write,
 };
 use std::time::Duration;
 
@@ -88,7 +88,7 @@ impl Story {
 
     fn calm(&mut self) -> &mut Self {
         self.then(Call::Calm(Calm {
-            servers: vec![1, 2],
+            servers: vec![ServerId(1), ServerId(2)],
             lease_ms: 20_000,
             pin_ms: 60_000,
             spread: false,
@@ -104,7 +104,7 @@ impl Story {
 
     /// Names the server of the last call.
     fn on(&mut self, server: u64) -> &mut Self {
-        self.events.last_mut().expect("a story has a start").server = Some(server);
+        self.events.last_mut().expect("a story has a start").server = Some(ServerId(server));
         self
     }
 
@@ -278,7 +278,7 @@ fn corrupt_needs_harm_to_that_servers_own_disk() {
     let needless = vec![Promise::NoNeedlessErrors];
     for (disk, broken) in [(Some(1), vec![]), (Some(2), needless.clone()), (None, needless)] {
         let mut story = Story::new();
-        story.calm().wait(5).then(Call::Disturbed { disk });
+        story.calm().wait(5).then(Call::Disturbed { disk: disk.map(ServerId) });
         assert_eq!(story.read_fails(0, Code::Corrupt).on(1).broken(), broken);
     }
 }

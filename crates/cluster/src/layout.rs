@@ -11,9 +11,9 @@ use anyhow::{Context, Result, ensure};
 use forkwood_client::{ClientConfig, read_settings};
 use forkwood_disk::Disk;
 use forkwood_server::credentials::Access;
-use forkwood_server::{Member, Role, ServerConfig, ServerId};
+use forkwood_server::{Member, Role, ServerConfig};
 use forkwood_store::{Spread, base::PartId, load::StripeRoots};
-use forkwood_trees::Genesis;
+use forkwood_trees::{Genesis, ServerId};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -47,7 +47,7 @@ impl Spreading {
     }
 
     pub(crate) fn place(&self, id: ServerId, voters: u64) -> Result<Option<Spread>> {
-        let spread = Spread::dealt(id, voters.try_into()?, self.parts.try_into()?);
+        let spread = Spread::dealt(id.0, voters.try_into()?, self.parts.try_into()?);
         spread.validate()?;
         Ok((self.parts > 1).then_some(spread))
     }
@@ -141,14 +141,14 @@ impl Layout {
         let newest = self.server_ids()?.pop().expect("the list is never empty");
         let mut config =
             read_settings(&self.server_dir(newest).join(SERVER_FILE), ServerConfig::validate)?;
-        let member = Member { id: newest + 1, address, role };
+        let member = Member { id: ServerId(newest.0 + 1), address, role };
         config.members.retain(|other| other.role == Role::Voter && other.address != member.address);
         config.members.push(member.clone());
         (config.id, config.listen) = (member.id, None);
         config.dial.clear();
         match &mut config.spread {
             Some(spread) => {
-                let by_id = Spread::dealt(member.id, spread.copies, 1).copy;
+                let by_id = Spread::dealt(member.id.0, spread.copies, 1).copy;
                 spread.copy = holding.copy.unwrap_or(by_id);
                 spread.holds = holding.parts.iter().copied().map(PartId).collect();
             }

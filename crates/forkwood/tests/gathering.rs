@@ -6,6 +6,7 @@ use forkwood_cluster::{
     local::{LocalCluster, LocalOptions},
 };
 use forkwood_server::credentials::Access;
+use forkwood_trees::ServerId;
 use futures::future::join_all;
 use std::time::Duration;
 
@@ -41,6 +42,6 @@ async fn validators_gather_and_move_on_when_a_server_fails() {
     until_all_on(&validators, &[2, 3]).await;
     until_all_on(&connect(Access::Committer).await, &[1, 4, 5]).await;
 
-    cluster.kill(3).await.unwrap();
+    cluster.kill(ServerId(3)).await.unwrap();
     until_all_on(&validators, &[2, 4]).await;
 }

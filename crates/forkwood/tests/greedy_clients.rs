@@ -8,7 +8,7 @@ use forkwood_cluster::Authority;
 use forkwood_cluster::local::{LocalCluster, LocalOptions};
 use forkwood_server::Limits;
 use forkwood_server::credentials::Access;
-use forkwood_trees::{Code, Error, Field, LeafIndex, Op, Read, TreeId, Write};
+use forkwood_trees::{Code, Error, Field, LeafIndex, Op, Read, ServerId, TreeId, Write};
 use futures::future::join_all;
 use std::path::Path;
 use std::sync::Arc;
@@ -126,7 +126,8 @@ async fn small_servers(home: &Path, voters: u64) -> (LocalCluster, ClientConfig)
     let limit = |limits: &mut Limits| {
         (limits.memory_bytes, limits.lease_ms) = (Some(MEMORY_BYTES), Some(3_600_000));
     };
-    (1..=voters).for_each(|id| cluster.edit_config(id, |c| limit(&mut c.limits)).unwrap());
+    (1..=voters)
+        .for_each(|id| cluster.edit_config(ServerId(id), |c| limit(&mut c.limits)).unwrap());
     cluster.up().await.unwrap();
     let own = ClientConfig { liveness_ms: 120_000, ..cluster.client_config().unwrap() };
     (cluster, own)
@@ -241,7 +242,7 @@ async fn greedy_readers_and_a_greedy_committer_together_stay_within_the_memory()
     let home = dir.path().join("c");
     let (cluster, own) = small_servers(&home, 1).await;
     let client = Client::connect(&own).await.unwrap();
-    let status_path = format!("/proc/{}/status", cluster.pid(1).unwrap());
+    let status_path = format!("/proc/{}/status", cluster.pid(ServerId(1)).unwrap());
     let (stop, stopped) = std::sync::mpsc::channel::<()>();
     let watcher = std::thread::spawn(move || {
         let mut peak_kib = 0;

@@ -7,7 +7,7 @@ use crate::{
     status::Order,
     voter,
 };
-use forkwood_trees::{AttemptId, Code, Result};
+use forkwood_trees::{AttemptId, Code, Result, ServerId};
 use std::{
     sync::atomic::Ordering,
     time::{Duration, Instant},
@@ -52,7 +52,7 @@ async fn send(node: &Host, order: Order) -> Result<u64> {
     }
 }
 
-async fn current_leader(node: &Host) -> Result<crate::ServerId> {
+async fn current_leader(node: &Host) -> Result<ServerId> {
     node.applier.reach(node.read_index.count().await).await;
     Ok(node.leader_other_than(None).await.node_id)
 }

@@ -1,6 +1,6 @@
 //! What each server offers to clients, as last heard. The newer advert of a server wins.
 
-use crate::ServerId;
+use forkwood_trees::ServerId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -71,13 +71,16 @@ mod tests {
         for (old, new) in [(0, 8), (8, 0)] {
             let advert = |cores| Advert { cores, ..Advert::default() };
             let (before, after, peer) = <(Adverts, Adverts, Adverts)>::default();
-            [4, old].into_iter().for_each(|cores| before.post(1, advert(cores)));
-            peer.merge(2, before.board());
-            after.post(1, advert(new));
-            after.merge(1, peer.board());
-            peer.merge(2, after.board());
-            peer.merge(2, before.board());
-            assert_eq!([after.board()[&1].1, peer.board()[&1].1], [advert(new); 2]);
+            [4, old].into_iter().for_each(|cores| before.post(ServerId(1), advert(cores)));
+            peer.merge(ServerId(2), before.board());
+            after.post(ServerId(1), advert(new));
+            after.merge(ServerId(1), peer.board());
+            peer.merge(ServerId(2), after.board());
+            peer.merge(ServerId(2), before.board());
+            assert_eq!(
+                [after.board()[&ServerId(1)].1, peer.board()[&ServerId(1)].1],
+                [advert(new); 2]
+            );
         }
     }
 }

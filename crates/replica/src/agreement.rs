@@ -5,14 +5,13 @@
 //! server that goes on would give other answers for the same block, and no client could tell.
 
 use crate::{
-    ServerId,
     applier::Digest,
     era::overruled,
     node::{Node, blocking},
     peer::{Lane, Request},
     relay,
 };
-use forkwood_trees::{Code, Error, Result};
+use forkwood_trees::{Code, Error, Result, ServerId};
 use futures::future::join_all;
 use std::{sync::Arc, time::Duration};
 
@@ -142,9 +141,21 @@ mod tests {
     #[test]
     fn only_a_majority_settles_a_difference() {
         let (same, other) = (Some(true), Some(false));
-        assert_eq!(judge(&[(1, same), (2, None), (3, None)]), Finding::Agrees);
-        assert_eq!(judge(&[(1, same), (2, same), (3, other)]), Finding::Agrees);
-        assert_eq!(judge(&[(1, same), (2, None), (3, other)]), Finding::Tied(vec![3]));
-        assert_eq!(judge(&[(1, same), (2, other), (3, other)]), Finding::Outvoted(vec![2, 3]));
+        assert_eq!(
+            judge(&[(ServerId(1), same), (ServerId(2), None), (ServerId(3), None)]),
+            Finding::Agrees
+        );
+        assert_eq!(
+            judge(&[(ServerId(1), same), (ServerId(2), same), (ServerId(3), other)]),
+            Finding::Agrees
+        );
+        assert_eq!(
+            judge(&[(ServerId(1), same), (ServerId(2), None), (ServerId(3), other)]),
+            Finding::Tied(vec![ServerId(3)])
+        );
+        assert_eq!(
+            judge(&[(ServerId(1), same), (ServerId(2), other), (ServerId(3), other)]),
+            Finding::Outvoted(vec![ServerId(2), ServerId(3)])
+        );
     }
 }

@@ -1,6 +1,6 @@
 //! What a replica is told when it starts.
 
-use forkwood_trees::{Code, Result};
+use forkwood_trees::{Code, Result, ServerId};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,11 +10,8 @@ use std::{
 };
 use tokio_rustls::rustls;
 
-/// Names one server within its cluster. Ids start at 1.
-pub type ServerId = u64;
-
 /// JavaScript's numbers, and so JSON's in practice, are exact only up to this.
-const MAX_SERVER_ID: ServerId = (1 << 53) - 1;
+const MAX_SERVER_ID: ServerId = ServerId((1 << 53) - 1);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -88,7 +85,7 @@ impl ReplicaConfig {
     pub(crate) fn me(&self) -> Result<&Member> {
         let invalid = |message: String| Err(Code::InvalidArgument.because(message));
         let ids: BTreeSet<_> = self.members.iter().map(|member| member.id).collect();
-        if ids.len() != self.members.len() || ids.contains(&0) {
+        if ids.len() != self.members.len() || ids.contains(&ServerId(0)) {
             return invalid("server ids start at 1, and no two members may share one".into());
         }
         if let Some(id) = ids.last().filter(|id| **id > MAX_SERVER_ID) {

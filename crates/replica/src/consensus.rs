@@ -1,13 +1,14 @@
 //! The types that Raft is built over, and what a log entry holds.
 
-use crate::ServerId;
 use forkwood_store::{Command, Proposal};
-use forkwood_trees::AttemptId;
+use forkwood_trees::{AttemptId, ServerId};
 use openraft::{BasicNode, EntryPayload, alias};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
-openraft::declare_raft_types!(pub Types: D = Submission, R = (), Node = BasicNode);
+openraft::declare_raft_types!(
+    pub Types: D = Submission, R = (), NodeId = ServerId, Node = BasicNode
+);
 
 pub type Entry = alias::EntryOf<Types>;
 /// A term and a server. These are totally ordered, and each leads at most once.

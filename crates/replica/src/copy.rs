@@ -1,7 +1,6 @@
 //! Replaces the store with a copy of a peer's, when it is missing, too far behind or beyond repair.
 
 use crate::{
-    ServerId,
     node::{Node, blocking},
     peer::{Health, LOG_HOLD, Lane, Request},
     relay,
@@ -10,7 +9,7 @@ use crate::{
 use forkwood_store::{
     CopyError, NeedsCopy, OpenError, Store, abandon_copy, copy_state, is_being_copied, mend_store,
 };
-use forkwood_trees::{Code, Result};
+use forkwood_trees::{Code, Result, ServerId};
 use futures::future::join_all;
 use itertools::Itertools;
 use std::{
@@ -142,7 +141,7 @@ impl Copier {
         copied?;
         self.open().await?;
         self.failed_donors.clear();
-        tracing::info!(donor, applied = node.applier.applied(), "copied the state");
+        tracing::info!(donor = donor.0, applied = node.applier.applied(), "copied the state");
         Ok(())
     }
 

@@ -6,11 +6,8 @@
 //! A server that is cut off cannot compare, so the block numbers leap too: what it still answers
 //! about a dropped block, no other server answers differently.
 
-use crate::{
-    ServerId,
-    consensus::{LogId, Vote},
-};
-use forkwood_trees::{Code, Error};
+use crate::consensus::{LogId, Vote};
+use forkwood_trees::{Code, Error, ServerId};
 use serde::{Deserialize, Serialize};
 
 const TERMS: u64 = 1_000_000_000;

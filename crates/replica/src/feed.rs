@@ -1,13 +1,13 @@
 //! Committed entries from a peer: a follower's only source, and a voter's way over a gap.
 
 use crate::{
-    Role, ServerId, codec,
+    Role, codec,
     layers::Peers,
     peer::{Feed, Lane, Request},
     raft::Host,
     relay,
 };
-use forkwood_trees::{Code, Result};
+use forkwood_trees::{Code, Result, ServerId};
 use std::{sync::Arc, time::Duration};
 
 /// A relay answers at least this often, with or without entries.

@@ -9,7 +9,7 @@ use crate::{
     position::Position,
     status::Order,
 };
-use forkwood_trees::AttemptId;
+use forkwood_trees::{AttemptId, ServerId};
 use openraft::{BasicNode, EntryPayload, Membership, raft::AppendEntriesRequest};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use std::collections::BTreeMap;
@@ -31,24 +31,31 @@ fn mutate(bytes: &[u8], rng: &mut StdRng) -> Vec<u8> {
 }
 
 fn entries() -> Vec<Entry> {
-    let voters: Membership<_, _> = BTreeMap::from([(1, BasicNode::new("a:1"))]).into();
-    let action = Action::AddFollower { id: 4, address: "b:2".into() };
-    let joins = EntryPayload::Normal(Submission { origin: 4, nonce: 7, action });
+    let voters: Membership<_, _> = BTreeMap::from([(ServerId(1), BasicNode::new("a:1"))]).into();
+    let action = Action::AddFollower { id: ServerId(4), address: "b:2".into() };
+    let joins = EntryPayload::Normal(Submission { origin: ServerId(4), nonce: 7, action });
     let with = |index, payload| Entry { payload, ..log::entry(1, index) };
     vec![log::entry(1, 0), with(1, EntryPayload::Membership(voters)), with(2, joins)]
 }
 
 #[test]
 fn messages_and_stamps() {
-    let (vote, last) = (Vote::new(1, 1), Some(LogId::new(Leadership { term: 1, node_id: 1 }, 9)));
+    let (vote, last) = (
+        Vote::new(1, ServerId(1)),
+        Some(LogId::new(Leadership { term: 1, node_id: ServerId(1) }, 9)),
+    );
     let append =
         AppendEntriesRequest { vote, prev_log_id: last, entries: entries(), leader_commit: last };
-    let new = Member { id: 4, address: "b:2".into(), role: Role::Voter };
-    let command = AdminCommand::ReplaceVoter { old: 1, new };
+    let new = Member { id: ServerId(4), address: "b:2".into(), role: Role::Voter };
+    let command = AdminCommand::ReplaceVoter { old: ServerId(1), new };
     let position = entries().iter().fold(Position::default(), |at, entry| at.after(entry, false).0);
     let samples = [
         encode(&Request::Append(append)),
-        encode(&Request::Admin(Order { attempt: AttemptId(5), command, leader_before: 1 })),
+        encode(&Request::Admin(Order {
+            attempt: AttemptId(5),
+            command,
+            leader_before: ServerId(1),
+        })),
         encode(&Feed { entries: Some(entries()), committed: 3, in_touch: true, leader: None }),
         position.stamp(),
     ];

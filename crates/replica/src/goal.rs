@@ -3,10 +3,8 @@
 //! A command only edits the goal, in one log entry that is its verdict. Whoever leads then moves
 //! Raft towards the goal, so a change outlives the leader that began it and never runs twice.
 
-use crate::{
-    ServerId,
-    consensus::{MemberChange, Voters},
-};
+use crate::consensus::{MemberChange, Voters};
+use forkwood_trees::ServerId;
 use openraft::{BasicNode, Membership};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -82,14 +80,16 @@ mod tests {
     use super::*;
 
     /// The sets of voters and the members after each step.
-    fn steps(changes: &[MemberChange]) -> Vec<(Vec<Vec<ServerId>>, Vec<ServerId>)> {
-        let founders = Membership::new_with_defaults(vec![[1, 2, 3].into()], [9]);
+    fn steps(changes: &[MemberChange]) -> Vec<(Vec<Vec<u64>>, Vec<u64>)> {
+        let founders =
+            Membership::new_with_defaults(vec![[1, 2, 3].map(ServerId).into()], [ServerId(9)]);
         let mut voters = Voters::new(None, founders);
         let goal = changes.iter().try_fold(Goal::of(&voters), Goal::after).unwrap();
         let mut steps = Vec::new();
         while let Some(next) = goal.next_step(&voters) {
-            let sets = next.get_joint_config().iter().map(|set| set.iter().copied().collect());
-            steps.push((sets.collect(), next.nodes().map(|(id, _)| *id).collect()));
+            let sets =
+                next.get_joint_config().iter().map(|set| set.iter().map(|id| id.0).collect());
+            steps.push((sets.collect(), next.nodes().map(|(id, _)| id.0).collect()));
             voters = Voters::new(None, next);
         }
         let mut changed = changes.iter().flat_map(MemberChange::servers);
@@ -108,18 +108,18 @@ mod tests {
     #[test]
     fn a_change_of_one_voter_takes_a_joint_step() {
         let joint = (vec![vec![1, 2, 3], vec![1, 2]], vec![1, 2, 3, 9]);
-        assert_eq!(steps(&[remove(3)]), [joint, (vec![vec![1, 2]], vec![1, 2, 9])]);
+        assert_eq!(steps(&[remove(ServerId(3))]), [joint, (vec![vec![1, 2]], vec![1, 2, 9])]);
         let joint = (vec![vec![1, 2, 3], vec![1, 2, 3, 9]], vec![1, 2, 3, 9]);
-        assert_eq!(steps(&[add(9)]), [joint, (vec![vec![1, 2, 3, 9]], vec![1, 2, 3, 9])]);
+        assert_eq!(steps(&[add(ServerId(9))]), [joint, (vec![vec![1, 2, 3, 9]], vec![1, 2, 3, 9])]);
     }
 
     #[test]
     fn a_server_that_never_voted_leaves_in_one_step() {
-        assert_eq!(steps(&[remove(9)]), [(vec![vec![1, 2, 3]], vec![1, 2, 3])]);
+        assert_eq!(steps(&[remove(ServerId(9))]), [(vec![vec![1, 2, 3]], vec![1, 2, 3])]);
     }
 
     #[test]
     fn a_later_command_undoes_one_that_has_not_begun() {
-        assert_eq!(steps(&[remove(3), add(3)]), []);
+        assert_eq!(steps(&[remove(ServerId(3)), add(ServerId(3))]), []);
     }
 }

@@ -9,7 +9,7 @@ use crate::log::Log;
 use crate::position::Position;
 use forkwood_disk::{Disk, Journal};
 use forkwood_store::Command;
-use forkwood_trees::AttemptId;
+use forkwood_trees::{AttemptId, ServerId};
 use openraft::{BasicNode, EntryPayload, Membership};
 use serde::{Serialize, de::DeserializeOwned};
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,15 +23,15 @@ fn assert_stored_as<T: Serialize + DeserializeOwned>(value: T, golden: &str) {
 
 /// Stored as `0302` and the index.
 fn log_id(index: u64) -> LogId {
-    LogId::new(Leadership { term: 3, node_id: 2 }, index)
+    LogId::new(Leadership { term: 3, node_id: ServerId(2) }, index)
 }
 
 #[test]
 fn actions() {
     assert_stored_as(Action::Chain(Command::Nothing), "0006");
-    assert_stored_as(Action::AddFollower { id: 4, address: "d".into() }, "01040164");
-    assert_stored_as(Action::RemoveFollower { id: 4 }, "0204");
-    let change = MemberChange { add: Some((4, "d".into())), remove: Some(5) };
+    assert_stored_as(Action::AddFollower { id: ServerId(4), address: "d".into() }, "01040164");
+    assert_stored_as(Action::RemoveFollower { id: ServerId(4) }, "0204");
+    let change = MemberChange { add: Some((ServerId(4), "d".into())), remove: Some(ServerId(5)) };
     assert_stored_as(Action::ChangeMembers { attempt: AttemptId(7), change }, "0307010401640105");
 }
 
@@ -39,13 +39,17 @@ fn actions() {
 fn entries_and_votes() {
     let entry = |payload| Entry { log_id: log_id(9), payload };
     assert_stored_as(entry(EntryPayload::Blank), "03020900");
-    let submission = Submission { origin: 4, nonce: 5, action: Action::Chain(Command::Nothing) };
+    let submission =
+        Submission { origin: ServerId(4), nonce: 5, action: Action::Chain(Command::Nothing) };
     assert_stored_as(entry(EntryPayload::Normal(submission)), "0302090104050006");
-    let nodes = BTreeMap::from([(1, BasicNode::new("a")), (2, BasicNode::new("b"))]);
-    let joint = Membership::new(vec![BTreeSet::from([1]), BTreeSet::from([2])], nodes).unwrap();
+    let nodes =
+        BTreeMap::from([(ServerId(1), BasicNode::new("a")), (ServerId(2), BasicNode::new("b"))]);
+    let joint =
+        Membership::new(vec![BTreeSet::from([ServerId(1)]), BTreeSet::from([ServerId(2)])], nodes)
+            .unwrap();
     assert_stored_as(entry(EntryPayload::Membership(joint)), "03020902020101010202010161020162");
-    assert_stored_as(Vote::new(3, 2), "030200");
-    assert_stored_as(Vote::new_committed(3, 2), "030201");
+    assert_stored_as(Vote::new(3, ServerId(2)), "030200");
+    assert_stored_as(Vote::new_committed(3, ServerId(2)), "030201");
 }
 
 #[tokio::test]
@@ -61,7 +65,7 @@ async fn a_segment_with_every_kind_of_record() {
     journal.sync().unwrap();
 
     let log = Log::open(&disk, dir.path(), 1 << 20).unwrap();
-    assert_eq!(log.index().vote, Some(Vote::new_committed(3, 2)));
+    assert_eq!(log.index().vote, Some(Vote::new_committed(3, ServerId(2))));
     assert_eq!(log.index().purged, Some(log_id(0)));
     assert_eq!(log.index().last(), Some(log_id(1)));
     log.close().await;
@@ -78,16 +82,16 @@ fn a_stamp() {
     assert_eq!(position.last, Some(log_id(9)));
     assert_eq!(position.cluster, "c");
     assert_eq!(position.founding, [0xf1, 0xf2]);
-    let in_that_era = LogId::new(Leadership { term: 1_000_000_001, node_id: 2 }, 10);
+    let in_that_era = LogId::new(Leadership { term: 1_000_000_001, node_id: ServerId(2) }, 10);
     assert_eq!(position.eras.numbers_skipped_by(in_that_era), 0);
     assert_eq!(*position.voters.log_id(), Some(log_id(7)));
     let members: Vec<_> = position.members().map(|member| (member.id, member.address)).collect();
-    assert_eq!(members, [(1, "a".to_owned()), (4, "d".to_owned())]);
-    assert!(position.is_voter(1) && !position.is_voter(4));
+    assert_eq!(members, [(ServerId(1), "a".to_owned()), (ServerId(4), "d".to_owned())]);
+    assert!(position.is_voter(ServerId(1)) && !position.is_voter(ServerId(4)));
 
     // A goal of voter 2 at "b" without server 1, and voter 3 once at "c".
     let stamp = [stamp, hex::decode("0101020162010101030163").unwrap()].concat();
     let position = Position::from_stamp(&stamp).unwrap();
-    assert_eq!(position.goal().voter_ids(), BTreeSet::from([2]));
+    assert_eq!(position.goal().voter_ids(), BTreeSet::from([ServerId(2)]));
     assert_eq!(position.stamp(), stamp);
 }

@@ -1,7 +1,7 @@
 //! Pulls a block's layer from a peer, when no fork here has the block's content.
 
 use crate::{
-    Role, ServerId,
+    Role,
     consensus::{self, Entry},
     node::{Node, blocking},
     peer::{Incoming, Lane, Request},
@@ -10,7 +10,7 @@ use crate::{
 use bytes::Bytes;
 use forkwood_disk::PAGE_BYTES;
 use forkwood_store::LayerSource;
-use forkwood_trees::{BlockNumber, Code, Result};
+use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use itertools::Itertools;
 use std::time::Duration;

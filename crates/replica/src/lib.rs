@@ -52,7 +52,7 @@ mod unsettled;
 mod voter;
 
 pub use adverts::Advert;
-pub use config::{Member, ReplicaConfig, Role, ServerId};
+pub use config::{Member, ReplicaConfig, Role};
 pub use founding::found;
 pub use peer::{CONVERSATION_MARK, ENTRY_BYTES_HEADER};
 pub use raft::verify_log;

@@ -1,7 +1,7 @@
 //! What the tasks of one replica share.
 
 use crate::{
-    Member, Phase, ReplicaConfig, ReplicaStatus, Role, ServerId,
+    Member, Phase, ReplicaConfig, ReplicaStatus, Role,
     adverts::Adverts,
     applier::Applier,
     consensus::Leadership,
@@ -11,7 +11,7 @@ use crate::{
     roster::HeardRoster,
     unsettled::Unsettled,
 };
-use forkwood_trees::{Code, Error, Result};
+use forkwood_trees::{Code, Error, Result, ServerId};
 use parking_lot::Mutex;
 use std::{
     sync::{

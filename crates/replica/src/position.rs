@@ -1,13 +1,13 @@
 //! How far a store has got in the log, and who is in the cluster at that point.
 
 use crate::{
-    Member, ReplicaConfig, Role, ServerId, codec,
+    Member, ReplicaConfig, Role, codec,
     consensus::{self, Action, Entry, Leadership, LogId, Voters},
     era::Eras,
     goal::Goal,
 };
 use forkwood_store::{Command, Setting, Store};
-use forkwood_trees::{Code, Result};
+use forkwood_trees::{Code, Result, ServerId};
 use openraft::{BasicNode, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -51,7 +51,7 @@ impl Position {
         let chain = store.chain();
         let state = (store.genesis().to_toml(), chain.tip, chain.finalized, chain.next_number);
         let agreed = (state, chain.history_blocks, voters.keys().collect::<Vec<_>>());
-        let last = Some(LogId::new(Leadership { term: 0, node_id: 0 }, 0));
+        let last = Some(LogId::new(Leadership { term: 0, node_id: ServerId(0) }, 0));
         Self {
             last,
             cluster: config.cluster.clone(),

@@ -5,11 +5,11 @@
 //! to a voter or to a follower with a lower id, so a detour cannot make a cycle.
 
 use crate::{
-    Advert, ServerId,
+    Advert,
     node::Node,
     peer::{Health, Lane, Request},
 };
-use forkwood_trees::{Code, Result};
+use forkwood_trees::{Code, Result, ServerId};
 use futures::future::join_all;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -49,7 +49,7 @@ fn rank(
     let mut roots: Vec<_> = others().filter(|id| Some(*id) != leader).collect();
     let first_level = roots.len().max(1) * FAN_OUT;
     let mut order = Vec::new();
-    let mut place = followers.binary_search(&me).unwrap_or(me as usize % first_level);
+    let mut place = followers.binary_search(&me).unwrap_or(me.0 as usize % first_level);
     while place >= first_level {
         // Orphans go to different neighbours, so that no one relay takes them all.
         let (parent, birth) = ((place - first_level) / FAN_OUT, place % FAN_OUT);
@@ -78,7 +78,7 @@ pub fn idlest(node: &Node) -> Vec<ServerId> {
 fn rank_idlest(me: ServerId, mut adverts: BTreeMap<ServerId, Advert>) -> Vec<ServerId> {
     adverts.retain(|_, advert| advert.is_ready);
     let mut ids = Vec::from_iter(adverts.keys().copied());
-    ids.sort_by_key(|id| (adverts[id].regulars, adverts[id].cores > 0, id.wrapping_sub(me)));
+    ids.sort_by_key(|id| (adverts[id].regulars, adverts[id].cores > 0, id.0.wrapping_sub(me.0)));
     ids
 }
 
@@ -103,7 +103,7 @@ fn rank_sources(
     rest: &[ServerId],
 ) -> Vec<ServerId> {
     takers.push(origin);
-    takers.sort_unstable_by_key(|id| id.wrapping_sub(origin));
+    takers.sort_unstable_by_key(|id| id.0.wrapping_sub(origin.0));
     let parent = |place: usize| place.saturating_sub(1) / FAN_OUT;
     let first = match takers.iter().position(|id| *id == me) {
         Some(place) => parent(place),
@@ -133,32 +133,36 @@ pub async fn recheck_suspects(node: Arc<Node>) {
 mod tests {
     use super::*;
 
-    const VOTERS: [ServerId; 5] = [1, 2, 3, 4, 5];
+    const VOTERS: [ServerId; 5] = [ServerId(1), ServerId(2), ServerId(3), ServerId(4), ServerId(5)];
 
     fn ranks() -> Vec<(ServerId, Vec<ServerId>)> {
-        let followers: Vec<_> = (6..206).collect();
-        followers.iter().map(|&id| (id, rank(id, &VOTERS, &followers, Some(3)))).collect()
+        let followers: Vec<_> = (6..206).map(ServerId).collect();
+        followers.iter().map(|&id| (id, rank(id, &VOTERS, &followers, Some(ServerId(3))))).collect()
     }
 
     #[test]
     fn no_server_feeds_more_than_the_fan_out_and_the_leader_feeds_none() {
         let ranks = ranks();
         let fed_by = |relay| ranks.iter().filter(|(_, order)| order[0] == relay).count();
-        assert_eq!(fed_by(3), 0);
-        assert_eq!((1..206).map(fed_by).max(), Some(FAN_OUT));
+        assert_eq!(fed_by(ServerId(3)), 0);
+        assert_eq!((1..206).map(ServerId).map(fed_by).max(), Some(FAN_OUT));
     }
 
     #[test]
     fn layers_come_from_servers_with_clients_evenly_and_without_a_cycle() {
-        let (origin, rest) = (50, Vec::from_iter(1..=40));
+        let origin = ServerId(50);
+        let rest = Vec::from_iter((1..=40).map(ServerId));
+        let takers = || (41..=60).map(ServerId);
         let sources =
-            |me| rank_sources(me, origin, (41..=60).filter(|id| *id != 50).collect(), &rest);
-        for taker in 41..=60 {
+            |me| rank_sources(me, origin, takers().filter(|id| *id != origin).collect(), &rest);
+        for taker in takers() {
             assert_eq!(rest.iter().filter(|id| sources(**id)[0] == taker).count(), 2);
         }
-        for me in (41..=60).filter(|id| *id != origin) {
-            let distance = |id: ServerId| id.wrapping_sub(origin);
-            assert!(sources(me).iter().all(|id| *id > 40 && distance(*id) < distance(me)));
+        for me in takers().filter(|id| *id != origin) {
+            let distance = |id: ServerId| id.0.wrapping_sub(origin.0);
+            assert!(
+                sources(me).iter().all(|id| *id > ServerId(40) && distance(*id) < distance(me))
+            );
         }
     }
 
@@ -167,9 +171,9 @@ mod tests {
         let advert = |cores, regulars| Advert { cores, regulars, is_ready: true, ..<_>::default() };
         let unready = Advert { is_ready: false, ..advert(0, 0) };
         let adverts = [advert(8, 100), advert(8, 0), advert(0, 0), unready, advert(0, 0)];
-        let ranked = |me| rank_idlest(me, (1..).zip(adverts).collect());
-        assert_eq!(ranked(4), [5, 3, 2, 1]);
-        assert_eq!(ranked(6), [3, 5, 2, 1]);
+        let ranked = |me| rank_idlest(me, (1..).map(ServerId).zip(adverts).collect());
+        assert_eq!(ranked(ServerId(4)), [5, 3, 2, 1].map(ServerId));
+        assert_eq!(ranked(ServerId(6)), [3, 5, 2, 1].map(ServerId));
     }
 
     #[test]
@@ -177,7 +181,7 @@ mod tests {
         for (id, order) in ranks() {
             assert!(order.iter().all(|relay| *relay < id), "{id}: {order:?}");
             assert!(VOTERS.iter().all(|voter| order.contains(voter)));
-            assert_eq!(order.last(), Some(&3));
+            assert_eq!(order.last(), Some(&ServerId(3)));
         }
     }
 }

@@ -1,13 +1,13 @@
 //! The handle through which a server uses its replica.
 
 use crate::{
-    AdminCommand, Advert, Member, ReplicaConfig, ReplicaStatus, ServerId, admin, lifecycle,
+    AdminCommand, Advert, Member, ReplicaConfig, ReplicaStatus, admin, lifecycle,
     node::{Node, joined},
     raft::Host,
     service, submit,
 };
 use forkwood_store::{Command, Store, Verdict};
-use forkwood_trees::{AttemptId, BlockNumber, Code, Error, Result};
+use forkwood_trees::{AttemptId, BlockNumber, Code, Error, Result, ServerId};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{
     runtime::{Handle, Runtime},

@@ -2,7 +2,8 @@
 //!
 //! The leader sends a removed voter no more entries, so that voter's position lists it for ever.
 
-use crate::{Member, ReplicaConfig, ServerId, position::Position};
+use crate::{Member, ReplicaConfig, position::Position};
+use forkwood_trees::ServerId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;

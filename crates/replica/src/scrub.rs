@@ -80,7 +80,11 @@ async fn chain_step(node: &Node, from: u64) -> Result<u64> {
         };
         match repair.await {
             Ok(()) => {
-                tracing::warn!(peer, after_byte = resume, "repaired damaged records of the chain");
+                tracing::warn!(
+                    peer = peer.0,
+                    after_byte = resume,
+                    "repaired damaged records of the chain"
+                );
                 return Ok(resume);
             }
             Err(error) => failure = error,

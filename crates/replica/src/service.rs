@@ -17,7 +17,7 @@ use crate::{
     voter,
 };
 use bytes::Bytes;
-use forkwood_trees::{Code, Result};
+use forkwood_trees::{Code, Result, ServerId};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use std::{
     sync::{Arc, atomic::Ordering},
@@ -85,7 +85,7 @@ impl Service {
 async fn serve(node: &Arc<Host>, envelope: Envelope) -> Result<Bytes> {
     admit(node, &envelope)?;
     let request = codec::decode("a peer's request", &envelope.body)?;
-    let reply = answer(node, envelope.from, request).await?;
+    let reply = answer(node, ServerId(envelope.from), request).await?;
     node.links.sent_bytes.fetch_add(reply.len() as u64, Ordering::Relaxed);
     Ok(reply)
 }
@@ -100,7 +100,7 @@ fn admit(node: &Host, envelope: &Envelope) -> Result<()> {
         format!("belongs to the cluster `{}`, not to `{cluster}`", config.cluster)
     } else if both_have_state && *founding != position.founding {
         "was founded with another genesis, history or set of voters".to_owned()
-    } else if *to != config.id {
+    } else if *to != config.id.0 {
         format!("was dialled as server {to}")
     } else {
         return check_eras(node, envelope);
@@ -114,7 +114,7 @@ fn check_eras(node: &Host, envelope: &Envelope) -> Result<()> {
     let sender_is = theirs.is_overruled_by(envelope.applied, &own.eras);
     match (sender_is, own.eras.is_overruled_by(own.applied(), &theirs)) {
         (false, false) => Ok(()),
-        (true, false) => Err(era::overruled(envelope.from)),
+        (true, false) => Err(era::overruled(ServerId(envelope.from))),
         (false, true) => node.links.heed(Err(era::overruled(node.me.id))),
         // Neither may stop the other, or a stale server could stop a whole cluster.
         (true, true) => Err(Code::PermissionDenied.because(format!(
@@ -125,7 +125,7 @@ fn check_eras(node: &Host, envelope: &Envelope) -> Result<()> {
     }
 }
 
-async fn answer(node: &Arc<Host>, from: crate::ServerId, request: Request) -> Result<Bytes> {
+async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<Bytes> {
     use codec::encode;
     let reply = match request {
         Request::Append(append) => encode(&node.run()?.append(node, append).await?),
@@ -165,8 +165,8 @@ mod tests {
 
     #[tokio::test]
     async fn another_version_or_addressee_is_refused_before_the_body_is_read() {
-        let members = vec![Member { id: 1, address: "a:1".into(), role: Role::Voter }];
-        let config = ReplicaConfig::new("test".into(), 1, "unused".into(), members);
+        let members = vec![Member { id: ServerId(1), address: "a:1".into(), role: Role::Voter }];
+        let config = ReplicaConfig::new("test".into(), ServerId(1), "unused".into(), members);
         let node = Node::new(config, tokio::runtime::Handle::current()).unwrap();
         let service = Service(Arc::new(Host::new(node)));
         let body = codec::encode(&Request::Ping).into();

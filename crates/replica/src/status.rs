@@ -1,7 +1,7 @@
 //! What a replica tells operators, and what they can tell it.
 
-use crate::{Member, Role, ServerId};
-use forkwood_trees::AttemptId;
+use crate::{Member, Role};
+use forkwood_trees::{AttemptId, ServerId};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 

@@ -1,7 +1,6 @@
 //! Opens the store and lends it the links, for its copies, its repairs and a spread base.
 
 use crate::{
-    ServerId,
     node::{Node, blocking},
     peer::{Lane, Request},
     position::Position,
@@ -12,7 +11,7 @@ use forkwood_store::{
     OpenError, Store,
     peers::{self, Peers},
 };
-use forkwood_trees::{Code, Result};
+use forkwood_trees::{Code, Result, ServerId};
 use futures::future::{BoxFuture, Either};
 use std::{
     collections::BTreeSet,

@@ -4,9 +4,9 @@ use crate::credentials::Revoked;
 use crate::sizes::Sizes;
 use forkwood_disk::Disk;
 use forkwood_proto::{TlsFiles, read_settings};
-use forkwood_replica::{Member, ReplicaConfig, ServerId};
+use forkwood_replica::{Member, ReplicaConfig};
 use forkwood_store::{Options, Spread};
-use forkwood_trees::{BadSetting, Code, Result};
+use forkwood_trees::{BadSetting, Code, Result, ServerId};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -154,7 +154,7 @@ impl ServerConfig {
     pub fn validate(&self) -> Result<(), BadSetting> {
         let Limits { lease_ms, calls, connections, message_budget_bytes, .. } = self.limits;
         let positive = [
-            ("id", Some(self.id)),
+            ("id", Some(self.id.0)),
             ("leader_lease_ms", self.leader_lease_ms),
             ("limits.memory_bytes", self.limits.memory_bytes),
             ("limits.lease_ms", lease_ms),

@@ -9,8 +9,8 @@
 //! few servers as can carry them. Every server works out which from the same adverts.
 
 use crate::{credentials::Identity, node::Node};
-use forkwood_replica::{Advert, ServerId};
-use forkwood_trees::BlockNumber;
+use forkwood_replica::Advert;
+use forkwood_trees::{BlockNumber, ServerId};
 use parking_lot::Mutex;
 use std::{
     cmp::Reverse,
@@ -176,7 +176,12 @@ mod tests {
         let connections: Vec<_> = (0..40).map(|_| Arc::new(Identity::local())).collect();
         let slot = || connections.iter().filter(|it| crowding.admit(it, BASE, false)).count();
         assert_eq!(slot(), 0);
-        (0..reviews).for_each(|_| crowding.review(1, &[(1, advert(cores, 40)), (2, other)].into()));
+        (0..reviews).for_each(|_| {
+            crowding.review(
+                ServerId(1),
+                &[(ServerId(1), advert(cores, 40)), (ServerId(2), other)].into(),
+            )
+        });
         assert!(!crowding.admit(&Arc::new(Identity::local()), BASE, true), "builders see to it");
         slot()
     }
@@ -215,29 +220,29 @@ mod tests {
             is_voter: id <= 3,
             ..advert(8, if takers.contains(&id) { each } else { 0 })
         };
-        (1..=45).map(|id| (id, server(id))).collect()
+        (1..=45).map(|id| (ServerId(id), server(id))).collect()
     }
 
     #[test]
     fn validators_gather_on_two_servers_of_each_copy() {
         let scattered = spread(400, 1..=45);
-        assert_eq!(gathering(&scattered), (4..=9).collect());
-        assert_eq!([4, 10].map(|id| allowed_regulars(id, &scattered)), [72, 0]);
+        assert_eq!(gathering(&scattered), (4..=9).map(ServerId).collect());
+        assert_eq!([4, 10].map(|id| allowed_regulars(ServerId(id), &scattered)), [72, 0]);
     }
 
     #[test]
     fn more_servers_gather_when_those_fill_and_stop_only_well_below_that() {
-        assert_eq!(gathering(&spread(540, 4..=9)), (4..=9).collect());
-        assert_eq!(gathering(&spread(600, 4..=9)), (4..=12).collect());
-        assert_eq!(gathering(&spread(540, 4..=12)), (4..=12).collect());
-        assert_eq!(gathering(&spread(400, 4..=12)), (4..=9).collect());
+        assert_eq!(gathering(&spread(540, 4..=9)), (4..=9).map(ServerId).collect());
+        assert_eq!(gathering(&spread(600, 4..=9)), (4..=12).map(ServerId).collect());
+        assert_eq!(gathering(&spread(540, 4..=12)), (4..=12).map(ServerId).collect());
+        assert_eq!(gathering(&spread(400, 4..=12)), (4..=9).map(ServerId).collect());
     }
 
     #[test]
     fn the_next_server_of_its_copy_stands_in_for_one_that_fails() {
         let mut adverts = spread(400, 4..=9);
-        adverts.remove(&4);
-        adverts.get_mut(&8).unwrap().is_ready = false;
-        assert_eq!(gathering(&adverts), [5, 6, 7, 9, 10, 11].into());
+        adverts.remove(&ServerId(4));
+        adverts.get_mut(&ServerId(8)).unwrap().is_ready = false;
+        assert_eq!(gathering(&adverts), [5, 6, 7, 9, 10, 11].map(ServerId).into());
     }
 }

@@ -37,5 +37,5 @@ mod writes;
 
 pub use config::{Limits, ServerConfig};
 pub use config_upgrade::upgrade_config;
-pub use forkwood_replica::{Member, Role, ServerId};
+pub use forkwood_replica::{Member, Role};
 pub use serve::{found, serve};

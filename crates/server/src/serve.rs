@@ -56,7 +56,7 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     node.spawn(listener.run(router));
     node.spawn_on(&node.control, monitor.run(node.clone()));
     let (id, address) = (node.config.id, &node.config.member()?.address);
-    tracing::info!(id, address, monitor = %node.monitor_address, "listening");
+    tracing::info!(id = id.0, address, monitor = %node.monitor_address, "listening");
 
     let result = tokio::select! {
         failure = node.replica.stopped() => Err(failure),

@@ -12,7 +12,7 @@ use forkwood_proto::{
 };
 use forkwood_replica::{AdminCommand, Member, Role};
 use forkwood_store::{Command, Setting};
-use forkwood_trees::{AttemptId, BlockNumber, Code, Height, Result, TreeKind};
+use forkwood_trees::{AttemptId, BlockNumber, Code, Height, Result, ServerId, TreeKind};
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -52,14 +52,16 @@ impl Service {
         let attempt = attempt_or_new(&request.attempt)?;
         let command = match request.command {
             Some(Asked::AddVoter(proto::Server { id, address, .. })) => {
-                AdminCommand::AddVoter { id, address }
+                AdminCommand::AddVoter { id: ServerId(id), address }
             }
             Some(Asked::ReplaceVoter(proto::Replacement { old, new: Some(new) })) => {
-                let new = Member { id: new.id, address: new.address, role: Role::Voter };
-                AdminCommand::ReplaceVoter { old, new }
+                let new = Member { id: ServerId(new.id), address: new.address, role: Role::Voter };
+                AdminCommand::ReplaceVoter { old: ServerId(old), new }
             }
-            Some(Asked::RemoveServer(id)) => AdminCommand::Remove { id },
-            Some(Asked::HandOver(id)) => AdminCommand::HandOver { to: (id != 0).then_some(id) },
+            Some(Asked::RemoveServer(id)) => AdminCommand::Remove { id: ServerId(id) },
+            Some(Asked::HandOver(id)) => {
+                AdminCommand::HandOver { to: (id != 0).then_some(ServerId(id)) }
+            }
             Some(Asked::SkipCatchUp(_)) => AdminCommand::SkipCatchUp,
             Some(Asked::SetHistoryBlocks(blocks)) => {
                 let command = Command::Administer { attempt, setting: Setting::History(blocks) };
@@ -82,7 +84,7 @@ impl Forkwood for Service {
     async fn describe(&self, request: Request<Empty>) -> Reply<proto::Description> {
         let store = self.0.replica.store().map_err(to_status)?;
         let server = |Member { id, address, role }| proto::Server {
-            id,
+            id: id.0,
             address,
             voter: role == Role::Voter,
         };
@@ -99,12 +101,12 @@ impl Forkwood for Service {
         let adverts = self.0.replica.adverts(Duration::MAX).into_iter();
         Ok(Response::new(proto::Description {
             cluster_id: self.0.config.cluster.clone(),
-            server_id: self.0.config.id,
+            server_id: self.0.config.id.0,
             servers: self.0.replica.members().into_iter().map(server).collect(),
             trees: store.genesis().trees.iter().map(tree).collect(),
             genesis_toml: store.genesis().to_toml(),
-            offered_cores: adverts.map(|(id, advert)| (id, advert.cores)).collect(),
-            validator_servers: crowding::validator_servers(&self.0),
+            offered_cores: adverts.map(|(id, advert)| (id.0, advert.cores)).collect(),
+            validator_servers: crowding::validator_servers(&self.0).iter().map(|id| id.0).collect(),
             may_commit: caller.is_some_and(|caller| caller.require(Access::Committer).is_ok()),
             protocol_revision: PROTOCOL_REVISION,
             lease_ms: self.0.lease.as_millis() as u64,

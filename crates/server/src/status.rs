@@ -62,7 +62,7 @@ impl Node {
             ("copied_bytes", replica.copied_bytes),
         ];
         let mut status = ServerStatus {
-            id: replica.id,
+            id: replica.id.0,
             role: match (replica.is_member, leads) {
                 (false, _) => "non-member".into(),
                 (true, true) => "leader".into(),
@@ -70,10 +70,10 @@ impl Node {
             },
             ready: self.is_ready(),
             waiting_for: replica.reason,
-            leader: replica.leader,
+            leader: replica.leader.map(|id| id.0),
             term: replica.term,
             applied_entries: replica.applied_entries,
-            relay: replica.relay,
+            relay: replica.relay.map(|id| id.0),
             forks: forks.len() as u64,
             pins: pins.len() as u64,
             cores: self.forks.load.cores as u32,

@@ -1,7 +1,7 @@
 //! Newtypes that keep block numbers, heights, leaf indices and ids apart.
 
 use serde::{Deserialize, Serialize};
-use std::fmt;
+use std::{fmt, num::ParseIntError, str::FromStr};
 
 macro_rules! newtypes {
     ($($(#[$doc:meta])* $name:ident($inner:ty) = $format:literal;)*) => {$(
@@ -31,6 +31,37 @@ newtypes! {
     ForkId(u128) = "{:032x}";
     /// A random name for one attempt to commit or rewind, which gets one verdict.
     AttemptId(u128) = "{:032x}";
+}
+
+/// A server's number in its cluster, from 1.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ServerId(pub u64);
+
+impl fmt::Display for ServerId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// Prints the bare number, since messages for operators list sets of servers.
+impl fmt::Debug for ServerId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{self}")
+    }
+}
+
+impl From<u64> for ServerId {
+    fn from(number: u64) -> Self {
+        Self(number)
+    }
+}
+
+impl FromStr for ServerId {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIntError> {
+        text.parse().map(Self)
+    }
 }
 
 impl TreeId {

@@ -31,7 +31,7 @@ pub use forkwood_hash::Kernel as HashKernel;
 pub use genesis::{Genesis, MAX_TREE_SIZE, Seed, TreeKind, TreeSpec};
 pub use get::{Entry, KeysDigest, SharedKeys, Values};
 pub use hasher::TreeHasher;
-pub use ids::{AttemptId, BlockNumber, ForkId, Height, LeafIndex, TreeId};
+pub use ids::{AttemptId, BlockNumber, ForkId, Height, LeafIndex, ServerId, TreeId};
 pub use leaf::{Item, Leaf};
 pub use ops::{Answer, BatchWitness, LowLeaf, Op, Read, SequentialWitness, WitnessKind, Write};
 pub use proof::Witness;

@@ -1,6 +1,7 @@
 //! When the cluster was under faults, from the notes in a history.
 
 use crate::history::{Call, Calm, Event};
+use forkwood_trees::ServerId;
 
 /// A client's connections, and its opinion of each server, recover for this long after a fault.
 const AFTERMATH_US: u64 = 2_000_000;
@@ -9,7 +10,7 @@ struct Span {
     from_us: u64,
     to_us: u64,
     /// The server whose disk was harmed.
-    disk: Option<u64>,
+    disk: Option<ServerId>,
 }
 
 pub struct Disturbances<'a> {

@@ -1,7 +1,7 @@
 //! What the checker found.
 
 use crate::history::Event;
-use forkwood_trees::Code;
+use forkwood_trees::{Code, ServerId};
 use serde::Serialize;
 use std::{collections::BTreeMap, fmt};
 
@@ -36,7 +36,7 @@ pub struct Violation {
     /// With `host`, finds the event in the history.
     pub sent_us: u64,
     pub host: u32,
-    pub server: Option<u64>,
+    pub server: Option<ServerId>,
     pub what: String,
 }
 

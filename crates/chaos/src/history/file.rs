@@ -2,6 +2,7 @@
 
 use super::{Call, Event, Label};
 use anyhow::Context;
+use forkwood_trees::ServerId;
 use parking_lot::Mutex;
 use std::{
     fs::File,
@@ -57,7 +58,7 @@ impl<W: Write> Recorder<W> {
     }
 
     /// Records something that began at `sent_us` and has just ended. Calls use [`Self::track`].
-    pub fn record(&self, sent_us: u64, server: Option<u64>, call: Call) {
+    pub fn record(&self, sent_us: u64, server: Option<ServerId>, call: Call) {
         let got_us = self.now_us();
         self.write(&Event { host: self.host, sent_us, got_us, server, abandoned: false, call });
     }

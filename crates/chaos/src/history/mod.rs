@@ -8,7 +8,7 @@ pub use pending::Pending;
 
 use forkwood_trees::{
     Answer, BlockNumber, Code, Error, EventCursor, EventKind, Genesis, Header, Height, Leaf,
-    LeafIndex, Op, Read, Result, TreeChanges, TreeId,
+    LeafIndex, Op, Read, Result, ServerId, TreeChanges, TreeId,
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::Range};
@@ -21,7 +21,7 @@ pub struct Event {
     pub sent_us: u64,
     pub got_us: u64,
     /// The server that was asked, unless the client chose.
-    pub server: Option<u64>,
+    pub server: Option<ServerId>,
     /// The caller stopped waiting at `got_us`, and the call may still have taken effect.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub abandoned: bool,
@@ -152,7 +152,7 @@ pub enum Call {
     /// A fault begins, and lasts until the next [`Call::Calm`].
     Disturbed {
         /// The server whose disk it harms, if any.
-        disk: Option<u64>,
+        disk: Option<ServerId>,
     },
     /// The machine under the cluster stood still from `sent_us` to `got_us`.
     Stall {},
@@ -175,7 +175,7 @@ pub enum Call {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Calm {
     /// Its members. Any other server may be down.
-    pub servers: Vec<u64>,
+    pub servers: Vec<ServerId>,
     /// A fork that is idle for this long may be lost.
     pub lease_ms: u64,
     /// So may a fork of this age whose base has been pruned.

@@ -1,7 +1,7 @@
 //! The one place where a call ends: as answered, refused or abandoned, with its time.
 
 use super::{Call, Event, Recorder};
-use forkwood_trees::{Code, Result};
+use forkwood_trees::{Code, Result, ServerId};
 use std::{io::Write, marker::PhantomData, ops::Deref};
 
 /// A call that is under way. If it is dropped before [`end`](Self::end), it is recorded as
@@ -13,7 +13,7 @@ where
     F: Fn(Result<&T>) -> Call,
 {
     recorder: R,
-    server: Option<u64>,
+    server: Option<ServerId>,
     sent_us: u64,
     describe: F,
     answered: Option<Call>,
@@ -27,14 +27,14 @@ where
     F: Fn(Result<&T>) -> Call,
 {
     /// Call this before the request is sent. `describe` makes the record from the answer.
-    pub fn begin(recorder: R, server: Option<u64>, describe: F) -> Self {
+    pub fn begin(recorder: R, server: Option<ServerId>, describe: F) -> Self {
         let sent_us = recorder.now_us();
         Self { recorder, server, sent_us, describe, answered: None, answer_type: PhantomData }
     }
 
     /// Names the server that took the call, where the client chose it.
     pub fn taken_by(&mut self, server: u64) {
-        self.server = Some(server);
+        self.server = Some(ServerId(server));
     }
 
     pub fn end(mut self, got: &Result<T>) {
@@ -67,7 +67,7 @@ impl<W: Write> Recorder<W> {
     /// Runs a call and records how it ended. `asked` must not be sent before it is first polled.
     pub async fn track<T>(
         &self,
-        server: Option<u64>,
+        server: Option<ServerId>,
         asked: impl Future<Output = Result<T>>,
         describe: impl Fn(Result<&T>) -> Call,
     ) -> Result<T> {

@@ -3,13 +3,13 @@
 mod voters;
 
 use crate::{
-    ServerId,
     damage::Damage,
     network::{Party, crosses},
     testbed::Testbed,
 };
 use anyhow::{Context, Result};
 use forkwood_client::AdminCommand;
+use forkwood_trees::ServerId;
 use forkwood_trees::seed::mix;
 use rand::{
     Rng, SeedableRng,
@@ -187,7 +187,7 @@ impl Nemesis<'_> {
             Fault::OneWay => network.stall(one_way),
             Fault::OneWayCalls => network.stall_calls(one_way),
             Fault::RandomLinks => network.stall(|a, b| match (a.min(b), a.max(b)) {
-                (Party::Server(a), Party::Server(b)) => mix(noise, a << 32 | b) % 5 < 2,
+                (Party::Server(a), Party::Server(b)) => mix(noise, a.0 << 32 | b.0) % 5 < 2,
                 _ => false,
             }),
             Fault::SlowLinks => network.throttle(|a, b| is_victim(a) || is_victim(b), 50_000),
@@ -203,7 +203,7 @@ impl Nemesis<'_> {
             }
             // It may well fail, beside another fault.
             Fault::HandOver => {
-                drop(probe.client().administer(AdminCommand::HandOver(victims[0])).await)
+                drop(probe.client().administer(AdminCommand::HandOver(victims[0].0)).await)
             }
             Fault::ReplaceVoter => self.testbed.replace_voter(victims[0], outward).await?,
             Fault::CutChangeShort => self.testbed.cut_change_short(rng, self.log).await?,

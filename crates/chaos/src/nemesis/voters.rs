@@ -5,14 +5,13 @@
 
 use super::millis;
 use crate::{
-    ServerId,
     network::Party,
     probe::{PATIENCE, eventually},
     testbed::Testbed,
 };
 use anyhow::{Context, Result, ensure};
 use forkwood_client::{AdminCommand, Server, proto::Replacement};
-use forkwood_trees::{Code, Field, TreeId, Write};
+use forkwood_trees::{Code, Field, ServerId, TreeId, Write};
 use rand::{Rng, rngs::StdRng, seq::SliceRandom};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -41,7 +40,7 @@ impl Testbed {
             self.cluster.kill(old).await?;
         }
         self.remove_voter(old).await?;
-        self.retire(old, new.id).await
+        self.retire(old, ServerId(new.id)).await
     }
 
     /// Replaces a voter, with a partition, kills or a lost disk in the middle of the change.
@@ -69,10 +68,10 @@ impl Testbed {
         }
         let new = self.start_spare(old).await?;
         let command = match change {
-            Change::Remove => AdminCommand::RemoveServer(old),
+            Change::Remove => AdminCommand::RemoveServer(old.0),
             Change::Add => AdminCommand::AddVoter(new.clone()),
             Change::Replace => {
-                AdminCommand::ReplaceVoter(Replacement { old, new: Some(new.clone()) })
+                AdminCommand::ReplaceVoter(Replacement { old: old.0, new: Some(new.clone()) })
             }
         };
         // Its verdict does not matter, since the change is completed afterwards in any case.
@@ -85,7 +84,7 @@ impl Testbed {
                 self.kill_during_change(leader, go, rng).await
             }?;
             self.heal()?;
-            self.cluster.start(new.id)
+            self.cluster.start(ServerId(new.id))
         };
         let sent_on_cue = async {
             if gone.await.is_ok() {
@@ -101,7 +100,7 @@ impl Testbed {
         }
         self.add_voter(&new).await?;
         self.remove_voter(old).await?;
-        self.retire(old, new.id).await
+        self.retire(old, ServerId(new.id)).await
     }
 
     async fn kill_during_change(
@@ -194,7 +193,7 @@ impl Testbed {
         self.cluster.edit_config(id, |config| config.spread = spread)?;
         self.cluster.start(id)?;
         let address = self.cluster.config(id)?.member()?.address.clone();
-        Ok(Server { id, address, ..Server::default() })
+        Ok(Server { id: id.0, address, ..Server::default() })
     }
 
     async fn add_voter(&self, new: &Server) -> Result<()> {
@@ -204,7 +203,7 @@ impl Testbed {
 
     async fn remove_voter(&self, id: ServerId) -> Result<()> {
         let remove = async || {
-            match self.probe.client().administer(AdminCommand::RemoveServer(id)).await {
+            match self.probe.client().administer(AdminCommand::RemoveServer(id.0)).await {
                 // An earlier command, whose verdict was lost, has removed it.
                 Err(error) if error.message.contains("is not a member") => Ok(()),
                 verdict => verdict,

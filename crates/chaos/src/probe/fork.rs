@@ -4,7 +4,7 @@ use super::{Probe, RETRY_PAUSE, digests, each, is_unknown, lives};
 use crate::history::{Call, Got, Label, Pending, metadata_of};
 use crate::load::Traffic;
 use forkwood_client::Fork;
-use forkwood_trees::{AttemptId, BlockNumber, Header, Op, Result};
+use forkwood_trees::{AttemptId, BlockNumber, Header, Op, Result, ServerId};
 use futures::future::maybe_done;
 use std::{pin::pin, time::Duration};
 
@@ -28,7 +28,12 @@ impl Probe {
             pending.taken_by(fork.server());
         }
         pending.end(&fork);
-        fork.map(|fork| RecordedFork { probe: self.on(fork.server()), fork, label, turns: 0 })
+        fork.map(|fork| RecordedFork {
+            probe: self.on(ServerId(fork.server())),
+            fork,
+            label,
+            turns: 0,
+        })
     }
 }
 

@@ -8,14 +8,11 @@ pub use executor::RecordedView;
 pub use fork::RecordedFork;
 pub use replayable::RecordedReplayable;
 
-use crate::{
-    ServerId,
-    history::{Call, Got, Label, Recorder, find_all},
-};
+use crate::history::{Call, Got, Label, Recorder, find_all};
 use forkwood_client::Client;
 use forkwood_trees::{
     Answer, AttemptId, BlockNumber, Code, EventKind, EventsFrom, Header, Height, LeafIndex, Op,
-    Read, Result, TreeChanges, TreeId,
+    Read, Result, ServerId, TreeChanges, TreeId,
 };
 use rand::{Rng, seq::IndexedRandom};
 use std::{
@@ -99,17 +96,17 @@ impl Probe {
     }
 
     pub fn on(&self, server: ServerId) -> Self {
-        Self { client: self.identity.on(server), server: Some(server), ..self.clone() }
+        Self { client: self.identity.on(server.0), server: Some(server), ..self.clone() }
     }
 
     pub fn each_server(&self) -> Vec<Self> {
-        self.client.servers().iter().map(|server| self.on(server.id)).collect()
+        self.client.servers().iter().map(|server| self.on(ServerId(server.id))).collect()
     }
 
     /// Mostly a random server, dead or alive; sometimes the client's own choice, with its retries.
     pub fn anywhere(&self, rng: &mut impl Rng) -> Self {
         match self.client.servers().choose(rng) {
-            Some(server) if rng.random_ratio(3, 4) => self.on(server.id),
+            Some(server) if rng.random_ratio(3, 4) => self.on(ServerId(server.id)),
             _ => self.on_any_as(&self.identity),
         }
     }
@@ -138,7 +135,7 @@ impl Probe {
     /// each says only that its block exists, with that header.
     pub async fn follow_tips(&self) {
         let mut tips = self.client.subscribe_tip();
-        while self.client.servers().iter().any(|listed| self.server == Some(listed.id)) {
+        while self.client.servers().iter().any(|listed| self.server == Some(ServerId(listed.id))) {
             // The wait for a block that may never come is no call, so it cannot be abandoned.
             let sent_us = self.recorder().now_us();
             match tips.next().await {

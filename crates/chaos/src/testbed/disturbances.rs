@@ -1,9 +1,7 @@
 //! Notes in the history when faults begin, and when the cluster is calm again.
 
-use crate::{
-    ServerId,
-    history::{Call, Calm, Recorder},
-};
+use crate::history::{Call, Calm, Recorder};
+use forkwood_trees::ServerId;
 use parking_lot::Mutex;
 use std::{
     collections::BTreeSet,

@@ -7,7 +7,6 @@ pub(crate) use disturbances::Disturbances;
 pub use servers::Servers;
 
 use crate::{
-    ServerId,
     audit::{self, Start},
     check::{Report, check},
     history::{Call, Calm, Recorder, read_histories},
@@ -23,7 +22,7 @@ use forkwood_cluster::{
     local::{LocalCluster, LocalOptions},
 };
 use forkwood_server::{Role, ServerConfig, credentials::Access};
-use forkwood_trees::Code;
+use forkwood_trees::{Code, ServerId};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use std::{
@@ -97,7 +96,8 @@ impl Testbed {
         configure: impl Fn(&mut ServerConfig),
     ) -> Result<Self> {
         let cluster = block_in_place(|| LocalCluster::create(dir, program, options, &|_| ()))?;
-        let (voters, others) = cluster.servers().iter().partition(|&&id| id <= options.voters);
+        let (voters, others) =
+            cluster.servers().iter().partition(|&&id| id <= ServerId(options.voters));
         let members =
             Members { voters, others, spare: cluster.add(Role::Voter, &Default::default())?.id };
         let recorder = Arc::new(Recorder::create(&dir.join(HISTORY_FILE), 0)?);
@@ -156,7 +156,7 @@ impl Testbed {
     pub async fn leader(&self) -> Option<ServerId> {
         let statuses = self.probe.client().status().await.into_iter().flat_map(|(_, got)| got);
         let leaders = statuses.filter(|status| status.leader == Some(status.id));
-        leaders.max_by_key(|status| status.term).map(|status| status.id)
+        leaders.max_by_key(|status| status.term).map(|status| ServerId(status.id))
     }
 
     /// Waits until the server's status satisfies `holds`.
@@ -178,7 +178,7 @@ impl Testbed {
 
     /// A restart resets the counters, so every status that is seen adds to what has been reached.
     async fn status(&self, id: ServerId) -> forkwood_trees::Result<ServerStatus> {
-        let status = self.probe.client().status_of(id).await?;
+        let status = self.probe.client().status_of(id.0).await?;
         let mut reached = self.reached.lock();
         for name in COVERAGE_COUNTERS {
             let most = reached.entry(name.into()).or_default();

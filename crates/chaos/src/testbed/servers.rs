@@ -1,12 +1,10 @@
 //! A local cluster's processes, with a record of every exit that no fault caused.
 
 use super::disturbances::Disturbances;
-use crate::{
-    ServerId,
-    history::{Call, Recorder},
-};
+use crate::history::{Call, Recorder};
 use anyhow::Result;
 use forkwood_cluster::local::LocalCluster;
+use forkwood_trees::ServerId;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use std::{

@@ -1,10 +1,10 @@
 //! How each trial ended, and their sums.
 
 use crate::{
-    ServerId,
     check::{Promise, Report, counts},
     damage::Damage,
 };
+use forkwood_trees::ServerId;
 use serde::Serialize;
 use std::{collections::BTreeMap, fmt};
 

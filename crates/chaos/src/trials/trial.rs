@@ -3,7 +3,6 @@
 
 use super::summary::{Cure, Record};
 use crate::{
-    ServerId,
     damage::Damage,
     load::Traffic,
     probe::{Probe, eventually},
@@ -11,7 +10,7 @@ use crate::{
 };
 use anyhow::{Context, Result};
 use forkwood_cluster::local::LocalOptions;
-use forkwood_trees::{Field, Item, LeafIndex, Op, Read, TreeId, Write};
+use forkwood_trees::{Field, Item, LeafIndex, Op, Read, ServerId, TreeId, Write};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use std::time::Duration;
 
@@ -44,11 +43,11 @@ impl<'a> Trial<'a> {
         let victim = *candidates.choose(&mut rng).expect("every layout has both");
         let damage = *damages.choose(&mut rng).expect("the caller names some damage");
         let is_spread = layout.parts > 1;
-        let victim_kind = match (is_spread, victim <= layout.voters) {
+        let victim_kind = match (is_spread, victim <= ServerId(layout.voters)) {
             (false, true) => "voter",
             (false, false) => "follower",
             (true, true) => "spread voter",
-            (true, false) if victim <= layout.voters * layout.parts => "spread holder",
+            (true, false) if victim.0 <= layout.voters * layout.parts => "spread holder",
             (true, false) => "spread follower",
         };
         let record = Record {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use forkwood_client::read_settings;
 use forkwood_server::{Member, Role, ServerConfig};
 use forkwood_store::{DEFAULT_HISTORY_BLOCKS, Options, Store};
-use forkwood_trees::Genesis;
+use forkwood_trees::{Genesis, ServerId};
 use rayon::prelude::*;
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
@@ -63,7 +63,8 @@ impl LocalCluster {
         };
         let seeders: Vec<u64> = ids.clone().filter(|&id| seeder(id) == id).collect();
         seeders.par_iter().try_for_each(|&id| -> Result<()> {
-            let options = Options { spread: spreading.place(id, *voters)?, ..Options::default() };
+            let options =
+                Options { spread: spreading.place(ServerId(id), *voters)?, ..Options::default() };
             let progress = if id == 1 { progress } else { &|_| () };
             Ok(Store::create(&staged(id), genesis, *history_blocks, &options, progress)?)
         })?;
@@ -73,7 +74,7 @@ impl LocalCluster {
         let member = |id: u64| {
             let address = ports::free_address()?.to_string();
             Ok(Member {
-                id,
+                id: ServerId(id),
                 address,
                 role: if id <= *voters { Role::Voter } else { Role::Follower },
             })
@@ -82,9 +83,14 @@ impl LocalCluster {
         layout.write_servers(&members, spreading, genesis, localize)?;
         let cluster = Self::open(dir, program)?;
         ids.into_par_iter().try_for_each(|id| -> Result<()> {
-            fs::rename(staged(id), cluster.data_dir(id))?;
-            File::open(layout.server_dir(id))?.sync_all()?;
-            Ok(forkwood_server::found(&cluster.config(id)?, genesis, *history_blocks, &|_| ())?)
+            fs::rename(staged(id), cluster.data_dir(ServerId(id)))?;
+            File::open(layout.server_dir(ServerId(id)))?.sync_all()?;
+            Ok(forkwood_server::found(
+                &cluster.config(ServerId(id))?,
+                genesis,
+                *history_blocks,
+                &|_| (),
+            )?)
         })?;
         layout.write_admin()?;
         Ok(cluster)
@@ -92,8 +98,10 @@ impl LocalCluster {
 
     /// What the cluster's files say. The history window is not among them, so it is the default.
     pub fn options(&self) -> Result<LocalOptions> {
-        let genesis =
-            read_settings(&self.layout.server_dir(1).join(GENESIS_FILE), Genesis::validate)?;
+        let genesis = read_settings(
+            &self.layout.server_dir(ServerId(1)).join(GENESIS_FILE),
+            Genesis::validate,
+        )?;
         let mut options = LocalOptions { voters: 0, genesis, ..LocalOptions::default() };
         for id in self.servers() {
             let config = self.config(id)?;
@@ -102,7 +110,7 @@ impl LocalCluster {
                 Role::Follower => options.followers += 1,
             }
         }
-        if let Some(spread) = self.config(1)?.spread {
+        if let Some(spread) = self.config(ServerId(1))?.spread {
             options.parts = spread.first_holders().into();
             let holders = u64::from(spread.copies) * (options.parts - 1);
             options.followers = options.followers.saturating_sub(holders);

@@ -11,7 +11,8 @@ pub use ports::free_address;
 use crate::layout::{self, CLIENT_FILE, Holding, Layout};
 use anyhow::{Result, bail, ensure};
 use forkwood_client::{Client, ClientConfig, read_settings};
-use forkwood_server::{Member, Role, ServerConfig, ServerId};
+use forkwood_server::{Member, Role, ServerConfig};
+use forkwood_trees::ServerId;
 use futures::future::{join_all, select_all, try_join_all};
 use parking_lot::Mutex;
 use process::Process;
@@ -103,7 +104,7 @@ impl LocalCluster {
         for id in ids {
             // A follower joins by itself.
             let joins = self.config(id)?.member()?.role == Role::Follower;
-            if joins || listed.iter().any(|server| server.id == id) {
+            if joins || listed.iter().any(|server| server.id == id.0) {
                 members.push(id);
             } else {
                 self.stop(id).await?;
@@ -182,8 +183,8 @@ impl LocalCluster {
 }
 
 async fn probe(config: &ClientConfig, id: ServerId) -> Result<()> {
-    let server = Client::connect(config).await?.on(id);
-    let status = server.status_of(id).await?;
+    let server = Client::connect(config).await?.on(id.0);
+    let status = server.status_of(id.0).await?;
     ensure!(status.ready, "{}", status.waiting_for);
     server.tip().await?;
     Ok(())

@@ -8,10 +8,11 @@ use forkwood_client::Client;
 use forkwood_cluster::local::copy_tree;
 use forkwood_disk::{Disk, Scratch};
 use forkwood_server::ServerConfig;
-use forkwood_store::peers::{Lane, PeerId, Peers};
+use forkwood_store::peers::{Lane, Peers};
 use forkwood_store::{
     ChainSummary, CopyError, Options, Store, copy_state, is_being_copied, restore_state,
 };
+use forkwood_trees::ServerId;
 use futures::future::{BoxFuture, FutureExt};
 use std::fs::DirEntry;
 use std::path::{Path, PathBuf};
@@ -51,18 +52,18 @@ pub struct RestoreArgs {
 struct Donors(Client);
 
 impl Peers for Donors {
-    fn ids(&self) -> Vec<PeerId> {
-        self.0.servers().iter().map(|server| server.id).collect()
+    fn ids(&self) -> Vec<ServerId> {
+        self.0.servers().iter().map(|server| ServerId(server.id)).collect()
     }
 
     fn ask(
         &self,
-        peer: PeerId,
+        peer: ServerId,
         _: Lane,
         request: Bytes,
     ) -> BoxFuture<'static, forkwood_trees::Result<Bytes>> {
         let client = self.0.clone();
-        async move { client.back_up_from(peer, request).await }.boxed()
+        async move { client.back_up_from(peer.0, request).await }.boxed()
     }
 }
 
@@ -85,8 +86,9 @@ impl Args {
         let donors = Arc::new(Donors(client));
         let copy = async || {
             let (bar, options) = (bar.clone(), Options::default());
-            let copied =
-                copy_state(to, &options, donors.clone(), donor, move |bytes| bar.inc(bytes));
+            let copied = copy_state(to, &options, donors.clone(), ServerId(donor), move |bytes| {
+                bar.inc(bytes)
+            });
             copied.await.map_err(CopyError::into_error).with_context(|| match is_being_copied(to) {
                 true => {
                     format!("the backup in {name} is not complete; the same command resumes it")

@@ -154,7 +154,7 @@ async fn add(dir: &Path, voter: bool, holding: HoldingArgs) -> Result<()> {
     let (id, role, joining) = (member.id, member.role, progress::spinner("Joining"));
     cluster.start(id)?;
     if voter {
-        let command = AdminCommand::AddVoter(Server { id, address: member.address, voter });
+        let command = AdminCommand::AddVoter(Server { id: id.0, address: member.address, voter });
         client.administer(command).await?;
     }
     cluster.serving(id).await?;

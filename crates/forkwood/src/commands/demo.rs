@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use forkwood_bench::{Execution, Options, Pace, Span, Workload};
 use forkwood_client::Client;
 use forkwood_cluster::local::{LocalCluster, LocalOptions};
-use forkwood_trees::{Answer, Genesis, Read, Seed};
+use forkwood_trees::{Answer, Genesis, Read, Seed, ServerId};
 use indicatif::HumanCount;
 use std::path::Path;
 use std::sync::Arc;
@@ -83,7 +83,7 @@ async fn kill_the_leader(cluster: &LocalCluster) -> Result<()> {
     let client = Client::connect(&cluster.client_config()?).await?;
     let saved = client.tip().await?;
     let leader = client.status_of(1).await?.leader.context("the cluster has no leader")?;
-    cluster.kill(leader).await?;
+    cluster.kill(ServerId(leader)).await?;
     let killed = Instant::now();
     let next = client.fork(None).await?.commit(Vec::new()).await?;
     let (pause_ms, block) = (killed.elapsed().as_millis(), saved.number);

@@ -5,6 +5,7 @@ use crate::{output, progress};
 use anyhow::{Context, Result, ensure};
 use forkwood_cluster::layout::{Layout, Spreading};
 use forkwood_server::{Member, Role, ServerConfig};
+use forkwood_trees::ServerId;
 use std::collections::HashSet;
 use std::net::IpAddr;
 use std::path::PathBuf;
@@ -46,7 +47,7 @@ impl Args {
         let voters = self.voters.into_iter().map(|address| (address, Role::Voter));
         let all = voters.chain(self.followers.into_iter().map(|address| (address, Role::Follower)));
         let member = |(id, (Address(address), role))| Member { id, address, role };
-        let members: Vec<_> = (1..).zip(all).map(member).collect();
+        let members: Vec<_> = (1..).map(ServerId).zip(all).map(member).collect();
         let mut seen = HashSet::new();
         for Member { address, .. } in &members {
             ensure!(seen.insert(address), "{address} is given twice");

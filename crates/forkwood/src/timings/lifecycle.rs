@@ -5,7 +5,7 @@ use anyhow::{Result, ensure};
 use forkwood_bench::Workload;
 use forkwood_client::Client;
 use forkwood_cluster::local::LocalCluster;
-use forkwood_trees::BlockNumber;
+use forkwood_trees::{BlockNumber, ServerId};
 use std::{path::Path, process::Stdio, time::Duration};
 
 const MISSED_BLOCKS: u64 = 10;
@@ -31,25 +31,29 @@ pub async fn run(setup: &Setup, dir: &Path, history_blocks: u64) -> Result<Vec<F
     let (time, tip) = timed(commit(history_blocks + MISSED_BLOCKS)).await?;
     record("a block, executed and committed back to back", time / tip.0 as u32);
 
-    record("stopping a server", timed(cluster.stop(SERVER)).await?.0);
+    record("stopping a server", timed(cluster.stop(ServerId(SERVER))).await?.0);
     record("restart after a stop", start(&cluster, &client, tip).await?);
-    cluster.kill(SERVER).await?;
+    cluster.kill(ServerId(SERVER)).await?;
     record("restart after a kill", start(&cluster, &client, tip).await?);
-    cluster.stop(SERVER).await?;
+    cluster.stop(ServerId(SERVER)).await?;
     let tip = commit(MISSED_BLOCKS).await?;
     record(
         &format!("restart, {MISSED_BLOCKS} blocks behind"),
         start(&cluster, &client, tip).await?,
     );
-    cluster.stop(SERVER).await?;
-    std::fs::remove_dir_all(cluster.data_dir(SERVER))?;
+    cluster.stop(ServerId(SERVER)).await?;
+    std::fs::remove_dir_all(cluster.data_dir(ServerId(SERVER)))?;
     record("restart with an empty disk", start(&cluster, &client, tip).await?);
     cluster.down().await?;
     record("restart of the whole cluster", timed(cluster.up()).await?.0);
 
     cluster.down().await?;
     let mut verify = tokio::process::Command::new(std::env::current_exe()?);
-    verify.arg("verify").arg("--data").arg(cluster.data_dir(SERVER)).stdout(Stdio::null());
+    verify
+        .arg("verify")
+        .arg("--data")
+        .arg(cluster.data_dir(ServerId(SERVER)))
+        .stdout(Stdio::null());
     let (time, status) = timed(async { Ok(verify.kill_on_drop(true).status().await?) }).await?;
     ensure!(status.success(), "the copied state does not verify");
     record("verify", time);

@@ -8,7 +8,7 @@ use forkwood_cluster::{
     local::{LocalCluster, LocalOptions},
 };
 use forkwood_server::credentials::Access;
-use forkwood_trees::{Field, Item, LeafIndex, Op, Read, TreeId, WitnessKind, Write};
+use forkwood_trees::{Field, Item, LeafIndex, Op, Read, ServerId, TreeId, WitnessKind, Write};
 use futures::future::try_join_all;
 use std::{
     path::{Path, PathBuf},
@@ -54,7 +54,7 @@ pub async fn run(setup: &Setup, dir: &Path, conditions: &Conditions) -> Result<V
 
     let mut spread = Suite::start(setup, conditions, dir.join("spread"), 2).await?;
     spread.probe("on an idle spread base").await?;
-    spread.cluster.kill(DEAD_HOLDER).await?;
+    spread.cluster.kill(ServerId(DEAD_HOLDER)).await?;
     spread.probe("beside a dead holder").await?;
     whole.figures.append(&mut spread.figures);
     Ok(whole.figures)
@@ -69,10 +69,11 @@ impl<'a> Suite<'a> {
     ) -> Result<Self> {
         let local = LocalOptions { parts, ..LocalOptions::default() };
         let cluster = crate::commands::start_seeded(&dir, setup.seed(), local).await?;
-        cluster.stop(SERVER).await?;
+        cluster.stop(ServerId(SERVER)).await?;
         let memory_bytes = Some(conditions.memory_bytes);
-        cluster.edit_config(SERVER, |config| config.limits.memory_bytes = memory_bytes)?;
-        on_cores(conditions.cores, || cluster.start(SERVER))?;
+        cluster
+            .edit_config(ServerId(SERVER), |config| config.limits.memory_bytes = memory_bytes)?;
+        on_cores(conditions.cores, || cluster.start(ServerId(SERVER)))?;
         cluster.up().await?;
         Ok(Self { setup, conditions, dir, cluster, figures: Vec::new() })
     }
@@ -142,8 +143,8 @@ impl<'a> Suite<'a> {
         self.probe("beside a frozen client").await?;
         self.note_memory("memory of the server with that client").await?;
         // Its forks would outlive it by their lease.
-        self.cluster.kill(SERVER).await?;
-        on_cores(self.conditions.cores, || self.cluster.start(SERVER))?;
+        self.cluster.kill(ServerId(SERVER)).await?;
+        on_cores(self.conditions.cores, || self.cluster.start(ServerId(SERVER)))?;
         self.cluster.up().await.map(drop)
     }
 

@@ -6,12 +6,13 @@ use crate::{
 };
 use anyhow::Result;
 use forkwood_chaos::probe::eventually;
-use forkwood_trees::{Code, Field, TreeId, Write};
+use forkwood_trees::{Code, Field, ServerId, TreeId, Write};
 use futures::future::try_join_all;
 use std::time::Duration;
 
 async fn simulate(rig: &Rig, ids: &[u64]) -> Result<Vec<Simulated>> {
-    let servers = try_join_all(ids.iter().map(|&id| Simulated::start(rig, id, |_| ()))).await?;
+    let servers =
+        try_join_all(ids.iter().map(|&id| Simulated::start(rig, ServerId(id), |_| ()))).await?;
     rig.settle().await?;
     Ok(servers)
 }

@@ -3,6 +3,7 @@
 use crate::rig::{Rig, WINDOW, commit, seeded, small_block};
 use anyhow::Result;
 use forkwood_chaos::{audit, damage::Damage};
+use forkwood_trees::ServerId;
 use rand::{SeedableRng, rngs::StdRng};
 
 /// The audit needs every leaf from the damaged server, and `verify` a whole disk afterwards.
@@ -14,12 +15,13 @@ async fn flip(place: &str, while_running: bool) -> Result<()> {
             commit(&rig.probe, small_block(100 * round + number)).await?;
         }
         if !while_running {
-            rig.cluster.stop(id).await?;
+            rig.cluster.stop(ServerId(id)).await?;
         }
         for _ in 0..3 {
-            rig.probe.fault("flipped-bit", rig.damage(id, Damage::FlipBit, place, rng).await?);
+            rig.probe
+                .fault("flipped-bit", rig.damage(ServerId(id), Damage::FlipBit, place, rng).await?);
         }
-        rig.cluster.start(id)?;
+        rig.cluster.start(ServerId(id))?;
         let load = rig.usual_load();
         rig.more_blocks(3 * WINDOW).await?;
         load.stop().await;
@@ -54,19 +56,19 @@ async fn in_a_layer_of_a_running_server() -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn in_a_layer_that_every_peer_has_folded_since() -> Result<()> {
     let rig = Rig::new(seeded(2000)).await?;
-    commit(&rig.probe.on(1), small_block(0)).await?;
-    rig.cluster.stop(1).await?;
+    commit(&rig.probe.on(ServerId(1)), small_block(0)).await?;
+    rig.cluster.stop(ServerId(1)).await?;
     rig.probe.fault(
         "flipped-bit",
-        rig.damage(1, Damage::FlipBit, "layers", &mut StdRng::seed_from_u64(1)).await?,
+        rig.damage(ServerId(1), Damage::FlipBit, "layers", &mut StdRng::seed_from_u64(1)).await?,
     );
     let load = rig.usual_load();
     rig.more_blocks(8 * WINDOW).await?;
     load.stop().await;
-    rig.garbage_is_collected(2).await?;
-    rig.cluster.start(1)?;
+    rig.garbage_is_collected(ServerId(2)).await?;
+    rig.cluster.start(ServerId(1))?;
     rig.become_whole().await?;
-    rig.garbage_is_collected(1).await?;
+    rig.garbage_is_collected(ServerId(1)).await?;
     rig.finish(None).await.map(drop)
 }
 

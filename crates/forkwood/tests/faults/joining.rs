@@ -4,7 +4,7 @@ use crate::rig::{Rig, commit, seeded, small_block, three_voters};
 use anyhow::Result;
 use forkwood_chaos::{load::Workload, network::Party, probe::eventually};
 use forkwood_cluster::local::LocalOptions;
-use forkwood_trees::Code;
+use forkwood_trees::{Code, ServerId};
 use std::time::Duration;
 
 /// Empties a server, and throttles it and kills it twice while it joins.
@@ -79,7 +79,7 @@ async fn two_voters_that_the_log_has_left_behind_do_not_wait_for_each_other() ->
 async fn all_holders_of_some_parts_fall_behind_the_log_and_lose_none() -> Result<()> {
     let options = LocalOptions { parts: 2, ..seeded(20_000) };
     let rig = Rig::configured(options, |config| config.log_keep_bytes = Some(1)).await?;
-    let (voter, holders) = (rig.probe.on(1), rig.members().others);
+    let (voter, holders) = (rig.probe.on(ServerId(1)), rig.members().others);
     for number in 0..10 {
         commit(&voter, small_block(number)).await?;
     }

@@ -48,7 +48,7 @@ async fn the_leader_stays_while_large_blocks_cross_a_slow_link() -> Result<()> {
     for id in rig.members().voters {
         let has_both = |status: &ServerStatus| {
             // Also while it is still waiting for a layer.
-            assert_eq!((status.leader, status.term), (Some(leader), term));
+            assert_eq!((status.leader, status.term), (Some(leader.0), term));
             status.tip == 2
         };
         rig.status_when(id, has_both).await?;
@@ -68,7 +68,7 @@ async fn the_leader_stays_while_the_largest_block_crosses_slow_links_and_disks()
     let (leader, origin) = (voters[0], voters[1]);
     let config = ClientConfig { liveness_ms: 120_000, ..rig.cluster.client_config()? };
     let client = Client::connect(&config).await?;
-    let fork = client.on(origin).fork(None).await?;
+    let fork = client.on(origin.0).fork(None).await?;
     for first in (1..=MOST_NOTES).step_by(1 << 16) {
         fork.write(notes(first..first + (1 << 16))).await?;
     }
@@ -86,7 +86,7 @@ async fn the_leader_stays_while_the_largest_block_crosses_slow_links_and_disks()
     for id in voters {
         let status = patiently(|| rig.status_when(id, |status| status.tip == 1)).await?;
         assert_eq!(status.term, term);
-        let saved = client.on(id).fork(Some(block.number)).await?;
+        let saved = client.on(id.0).fork(Some(block.number)).await?;
         assert_eq!(saved.path(TreeId::NOTES, last).await?, path);
     }
     futures::future::try_join_all(servers.into_iter().map(Simulated::stop)).await?;

@@ -7,6 +7,7 @@ use crate::{
 use anyhow::Result;
 use forkwood_chaos::load::Workload;
 use forkwood_cluster::local::LocalOptions;
+use forkwood_trees::ServerId;
 use forkwood_trees::seed::mix;
 use futures::future::try_join_all;
 use std::time::Duration;
@@ -39,8 +40,8 @@ async fn cut_power_to_all(rig: Rig) -> Result<()> {
     });
     for round in 0..9 {
         let in_recovery = round % 3 == 2;
-        let start = async |id| {
-            let calls = if in_recovery { mix(round, id) % 12 } else { u64::from(u32::MAX) };
+        let start = async |id: ServerId| {
+            let calls = if in_recovery { mix(round, id.0) % 12 } else { u64::from(u32::MAX) };
             Simulated::start(&rig, id, |disk| disk.cut_power_after(calls)).await
         };
         let servers = try_join_all(rig.members().all().into_iter().map(start)).await?;

@@ -4,6 +4,7 @@ use crate::rig::{PROGRAM, Rig, seeded, three_voters};
 use anyhow::{Result, ensure};
 use forkwood_chaos::{check::Promise, nemesis::Fault};
 use forkwood_cluster::local::{LocalCluster, LocalOptions};
+use forkwood_trees::ServerId;
 use serde_json::Value;
 use tokio::process::Command;
 
@@ -93,10 +94,10 @@ async fn changes_of_voters_that_are_cut_short_lose_no_block() -> Result<()> {
 async fn a_server_that_ends_by_itself_fails_the_run() -> Result<()> {
     let rig = Rig::new(three_voters()).await?;
     // The testbed does not learn of a kill that goes past it.
-    LocalCluster::kill(&rig.cluster, 2).await?;
+    LocalCluster::kill(&rig.cluster, ServerId(2)).await?;
     let report = rig.report(None).await?;
     let broken: Vec<_> = report.violations.iter().map(|it| (it.promise, it.server)).collect();
-    assert_eq!(broken, [(Promise::NoCrash, Some(2))]);
+    assert_eq!(broken, [(Promise::NoCrash, Some(ServerId(2)))]);
     Ok(())
 }
 
@@ -109,9 +110,9 @@ async fn histories_of_several_hosts_pass_together_and_fail_apart() -> Result<()>
         chaos(&["--cluster", &config, "--seconds", "3", "--host", host, "--record", history]).await
     };
     let restart = async {
-        rig.status_when(1, |status| status.tip > 4).await?;
-        rig.cluster.kill(1).await?;
-        rig.cluster.start(1)
+        rig.status_when(ServerId(1), |status| status.tip > 4).await?;
+        rig.cluster.kill(ServerId(1)).await?;
+        rig.cluster.start(ServerId(1))
     };
     tokio::try_join!(record("1", &histories[0]), record("2", &histories[1]), restart)?;
     chaos(&["--check", &histories[0], &histories[1]]).await?;

@@ -2,7 +2,6 @@
 
 use anyhow::{Result, ensure};
 use forkwood_chaos::{
-    ServerId,
     check::Report,
     disks::files_under,
     load::{Load, Traffic, Workload},
@@ -12,7 +11,7 @@ use forkwood_chaos::{
 };
 use forkwood_cluster::local::LocalOptions;
 use forkwood_server::ServerConfig;
-use forkwood_trees::{Code, Genesis, Header, Op, Seed};
+use forkwood_trees::{Code, Genesis, Header, Op, Seed, ServerId};
 use std::{path::Path, sync::LazyLock, thread::available_parallelism, time::Duration};
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};

@@ -2,11 +2,11 @@
 
 use crate::rig::{Rig, commit, small_block, three_voters};
 use anyhow::Result;
-use forkwood_chaos::{ServerId, network::Party, probe::eventually};
+use forkwood_chaos::{network::Party, probe::eventually};
 use forkwood_client::{AdminCommand, Client, Fork};
 use forkwood_cluster::local::LocalOptions;
 use forkwood_server::ServerConfig;
-use forkwood_trees::{BlockNumber, Code, Field, Read, TreeId, Write};
+use forkwood_trees::{BlockNumber, Code, Field, Read, ServerId, TreeId, Write};
 use std::time::Duration;
 
 /// The longest that a client passes over a server that sent it on.
@@ -20,7 +20,7 @@ async fn rig_with_clients_on(takers: &[ServerId]) -> Result<Rig> {
     let heard = async || {
         client.refresh_servers().await?;
         let forks = futures::future::try_join_all((0..4).map(|_| client.fork(None))).await?;
-        let is_heard = forks.iter().all(|fork| takers.contains(&fork.server()));
+        let is_heard = forks.iter().all(|fork| takers.contains(&ServerId(fork.server())));
         is_heard.then_some(()).ok_or_else(|| Code::Unavailable.because("not yet"))
     };
     eventually(heard).await?;
@@ -28,13 +28,13 @@ async fn rig_with_clients_on(takers: &[ServerId]) -> Result<Rig> {
 }
 
 async fn calls_sent_on(client: &Client, id: ServerId) -> Result<u64> {
-    Ok(client.status_of(id).await?.counters["calls_sent_on"])
+    Ok(client.status_of(id.0).await?.counters["calls_sent_on"])
 }
 
 async fn fork_until_it_is_on(client: &Client, id: ServerId) -> Result<Fork> {
     let elsewhere = || Code::Unavailable.because(format!("forks avoid server {id}"));
     let fork = async || {
-        Some(client.fork(None).await?).filter(|fork| fork.server() == id).ok_or_else(elsewhere)
+        Some(client.fork(None).await?).filter(|fork| fork.server() == id.0).ok_or_else(elsewhere)
     };
     Ok(eventually(fork).await?)
 }
@@ -42,10 +42,10 @@ async fn fork_until_it_is_on(client: &Client, id: ServerId) -> Result<Fork> {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_voter_or_follower_that_is_cut_off_sends_clients_on_until_it_is_back() -> Result<()> {
     for id in [2, 4] {
-        let rig = rig_with_clients_on(&[id]).await?;
+        let rig = rig_with_clients_on(&[ServerId(id)]).await?;
         let client = rig.probe.client();
-        rig.network.partition(&[id]);
-        let block = commit(&rig.probe.on(1), small_block(0)).await?;
+        rig.network.partition(&[ServerId(id)]);
+        let block = commit(&rig.probe.on(ServerId(1)), small_block(0)).await?;
         // The probe may have asked it for the commit's outcome, and so pass it over for a while.
         let sent_on = async || {
             assert_eq!(rig.probe.tip().await?, block);
@@ -58,13 +58,13 @@ async fn a_voter_or_follower_that_is_cut_off_sends_clients_on_until_it_is_back()
             assert_ne!(client.fork(base).await?.server(), id);
         }
         tokio::time::sleep(BRIEF_SHUN).await;
-        let before = calls_sent_on(client, id).await?;
+        let before = calls_sent_on(client, ServerId(id)).await?;
         rig.probe.finalize(block.number).await?;
-        assert!(calls_sent_on(client, id).await? > before);
+        assert!(calls_sent_on(client, ServerId(id)).await? > before);
         assert!(client.on(id).fork(Some(BlockNumber(0))).await.is_ok(), "it still serves by name");
 
         rig.network.heal();
-        assert_eq!(*fork_until_it_is_on(client, id).await?.base(), block);
+        assert_eq!(*fork_until_it_is_on(client, ServerId(id)).await?.base(), block);
         rig.finish(None).await?;
     }
     Ok(())
@@ -72,9 +72,9 @@ async fn a_voter_or_follower_that_is_cut_off_sends_clients_on_until_it_is_back()
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_server_that_hears_the_leader_but_has_blocks_to_fetch_sends_clients_on() -> Result<()> {
-    let rig = rig_with_clients_on(&[4]).await?;
+    let rig = rig_with_clients_on(&[ServerId(4)]).await?;
     let client = rig.probe.client();
-    rig.network.throttle(|from, _| from == Party::Server(4), 20_000);
+    rig.network.throttle(|from, _| from == Party::Server(ServerId(4)), 20_000);
     let mut tip = client.on(1).tip().await?;
     for first in [1, 100_001, 200_001] {
         let fork = client.on(1).fork(None).await?;
@@ -84,17 +84,17 @@ async fn a_server_that_hears_the_leader_but_has_blocks_to_fetch_sends_clients_on
     }
     let fork = client.fork(None).await?;
     assert_eq!((fork.base(), fork.server() == 4), (&tip, false));
-    assert!(calls_sent_on(client, 4).await? > 0);
+    assert!(calls_sent_on(client, ServerId(4)).await? > 0);
 
     rig.network.heal();
-    assert_eq!(*fork_until_it_is_on(client, 4).await?.base(), tip);
+    assert_eq!(*fork_until_it_is_on(client, ServerId(4)).await?.base(), tip);
     rig.discard();
     Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_client_that_every_server_sends_on_is_served_all_the_same() -> Result<()> {
-    let rig = rig_with_clients_on(&[1, 2, 3, 4]).await?;
+    let rig = rig_with_clients_on(&[ServerId(1), ServerId(2), ServerId(3), ServerId(4)]).await?;
     let client = rig.probe.client();
     rig.network.stall(|from, to| from != Party::Clients && to != Party::Clients);
     // This waits out the server's own patience, which is more lag than a first try allows.
@@ -102,9 +102,9 @@ async fn a_client_that_every_server_sends_on_is_served_all_the_same() -> Result<
     for id in [2, 3, 4] {
         client.on(id).administer(AdminCommand::Drain(true)).await?;
     }
-    let before = calls_sent_on(client, 1).await?;
+    let before = calls_sent_on(client, ServerId(1)).await?;
     assert_eq!(client.fork(Some(BlockNumber(0))).await?.server(), 1);
-    assert!(calls_sent_on(client, 1).await? > before);
+    assert!(calls_sent_on(client, ServerId(1)).await? > before);
     rig.discard();
     Ok(())
 }

@@ -2,8 +2,8 @@
 
 use crate::rig::{Rig, commit, seeded, small_block};
 use anyhow::Result;
-use forkwood_chaos::ServerId;
 use forkwood_cluster::local::LocalOptions;
+use forkwood_trees::ServerId;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_block_is_hashed_again_while_the_followers_die_one_by_one() -> Result<()> {

@@ -2,8 +2,9 @@
 
 use crate::rig::Rig;
 use anyhow::Result;
-use forkwood_chaos::{ServerId, disks::remove_tree};
+use forkwood_chaos::disks::remove_tree;
 use forkwood_disk::Simulator;
+use forkwood_trees::ServerId;
 use std::{path::PathBuf, thread::JoinHandle};
 use tokio::sync::oneshot;
 

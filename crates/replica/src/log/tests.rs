@@ -4,6 +4,7 @@ use super::*;
 use crate::consensus::{Action, Leadership, Submission, Voters};
 use forkwood_disk::Simulator;
 use forkwood_store::{Command, Proposal};
+use forkwood_trees::ServerId;
 use futures::{Stream, TryStreamExt};
 use openraft::{
     EntryPayload, RaftSnapshotBuilder, Snapshot,
@@ -86,16 +87,23 @@ pub fn entry(term: u64, index: u64) -> Entry {
     let (attempt, base, trees, metadata) = Default::default();
     let action = Action::Chain(Command::Commit(Proposal { attempt, base, trees, metadata, steps }));
     Entry {
-        log_id: LogId::new(Leadership { term, node_id: 1 }, index),
-        payload: EntryPayload::Normal(Submission { origin: 1, nonce: index.into(), action }),
+        log_id: LogId::new(Leadership { term, node_id: ServerId(1) }, index),
+        payload: EntryPayload::Normal(Submission {
+            origin: ServerId(1),
+            nonce: index.into(),
+            action,
+        }),
     }
 }
 
 /// The entries, and one record of each other kind, encoded.
 pub fn records(entries: Vec<Entry>) -> Vec<Vec<u8>> {
     let (first, last) = (entries[0].log_id, entries.last().map(|entry| entry.log_id));
-    let others =
-        [Record::Vote(Vote::new(1, 1)), Record::TruncateAfter(last), Record::PurgeThrough(first)];
+    let others = [
+        Record::Vote(Vote::new(1, ServerId(1))),
+        Record::TruncateAfter(last),
+        Record::PurgeThrough(first),
+    ];
     let records = entries.into_iter().map(Record::Entry).chain(others);
     records.map(|record| crate::codec::encode(&record)).collect()
 }
@@ -123,7 +131,7 @@ fn random_record(log: &Log, term: &mut u64, rng: &mut StdRng) -> Record {
     };
     let some_id = ids.get(rng.random_range(0..=ids.len())).copied();
     match (rng.random_range(0..12), some_id) {
-        (0, _) => Record::Vote(Vote::new(*term, 1)),
+        (0, _) => Record::Vote(Vote::new(*term, ServerId(1))),
         (1, Some(id)) => {
             *term += 1;
             Record::TruncateAfter(Some(id))
@@ -158,7 +166,7 @@ async fn after_power_loss_it_holds_what_was_acknowledged_and_at_most_one_change_
 async fn purged_segments_are_deleted() {
     let dir = TempDir::new().unwrap();
     let mut log = Log::open(&Disk::default(), dir.path(), SEGMENT_BYTES).unwrap();
-    log.save_vote(&Vote::new(1, 1)).await.unwrap();
+    log.save_vote(&Vote::new(1, ServerId(1))).await.unwrap();
     for index in 0..100 {
         log.blocking_append([entry(1, index)]).await.unwrap();
     }

@@ -7,9 +7,9 @@ use super::{
     pieces,
     proto::{Envelope, Piece, peer_client::PeerClient},
 };
-use crate::{ReplicaConfig, ServerId, codec, consensus::Voters, era, position::Position};
+use crate::{ReplicaConfig, codec, consensus::Voters, era, position::Position};
 use bytes::{Bytes, BytesMut};
-use forkwood_trees::{Code, Error, Result};
+use forkwood_trees::{Code, Error, Result, ServerId};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use serde::de::DeserializeOwned;
 use std::{
@@ -78,7 +78,7 @@ impl Links {
 
     pub fn suspect(&self, id: ServerId, reason: &Error) {
         if self.suspects.lock().insert(id, reason.message.clone()).is_none() {
-            tracing::info!(server = id, reason = reason.message, "routing around a peer");
+            tracing::info!(server = id.0, reason = reason.message, "routing around a peer");
         }
     }
 
@@ -180,8 +180,8 @@ impl Links {
             version: VERSION,
             cluster: self.config.cluster.clone(),
             founding: Bytes::copy_from_slice(&position.founding),
-            from: self.config.id,
-            to,
+            from: self.config.id.0,
+            to: to.0,
             body,
             applied: position.applied(),
             eras: codec::encode(&position.eras).into(),
@@ -275,8 +275,8 @@ mod tests {
     async fn a_lane_dials_again_when_its_peer_falls_silent_in_mid_handshake() {
         let peer = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = peer.local_addr().unwrap().to_string();
-        let members = vec![Member { id: 1, address, role: Role::Voter }];
-        let mut config = ReplicaConfig::new("test".into(), 2, "unused".into(), members);
+        let members = vec![Member { id: ServerId(1), address, role: Role::Voter }];
+        let mut config = ReplicaConfig::new("test".into(), ServerId(2), "unused".into(), members);
         #[allow(deprecated, reason = "no handshake is finished, so any provider will do")]
         let tls = ClientConfig::builder().with_root_certificates(RootCertStore::empty());
         config.tls = Some(tls.with_no_client_auth().into());
@@ -284,7 +284,7 @@ mod tests {
         let calls = async {
             // The limit only turns a hang into a failure.
             for _ in 0..120 {
-                let call = links.call_raw(1, Lane::Layers, &Request::Ping, STALL).await;
+                let call = links.call_raw(ServerId(1), Lane::Layers, &Request::Ping, STALL).await;
                 assert!(call.is_err());
             }
         };

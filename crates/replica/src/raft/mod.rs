@@ -14,7 +14,7 @@ pub use run::{CLOSE_BEHIND_ENTRIES, Run};
 pub use survey::Floor;
 
 use crate::{ReplicaConfig, consensus::Types, node::Node};
-use forkwood_trees::{Code, Error, Result};
+use forkwood_trees::{Code, Error, Result, ServerId};
 use network::Network;
 use openraft::{LogIdOptionExt, RaftLogReader, SnapshotPolicy, storage::RaftLogStorage};
 use parking_lot::Mutex;
@@ -73,7 +73,7 @@ pub async fn start<'a>(node: &Arc<Node>, run: &'a Arc<Run>) -> Result<&'a Raft> 
     node.applier.make_durable(position.applied()).await;
     log.skip_to(position.last.ok_or_else(|| stopped("the state was just discarded"))?).await?;
 
-    let network = Network { node: node.clone(), run: run.clone(), target: 0 };
+    let network = Network { node: node.clone(), run: run.clone(), target: ServerId(0) };
     let applier = StateMachine::new(node.clone(), run.clone(), &position);
     let raft = Raft::new(node.me.id, raft_config(&node.config)?, network, log, applier).await;
     Ok(run.started(raft.map_err(stopped)?))

@@ -5,11 +5,11 @@
 
 use super::{Run, run::SKIP_TIMEOUT};
 use crate::{
-    ServerId,
     consensus::{Types, Vote},
     node::Node,
     peer::{Ballot, Lane, Request},
 };
+use forkwood_trees::ServerId;
 use openraft::{
     AnyError, BasicNode, RaftNetworkFactory, RaftNetworkV2,
     alias::SnapshotOf,

@@ -6,11 +6,11 @@ use super::{
     survey::{self, Floor, Heard, Standing},
 };
 use crate::{
-    ServerId, era,
+    era,
     node::Node,
     peer::{Lane, Request},
 };
-use forkwood_trees::Result;
+use forkwood_trees::{Result, ServerId};
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::{
     collections::{BTreeSet, HashMap},

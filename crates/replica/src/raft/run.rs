@@ -5,14 +5,13 @@ use super::{
     survey::{Floor, Standing},
 };
 use crate::{
-    ServerId,
     consensus::{self, Entry, Leadership, Submission, Types, Vote, Voters},
     log::Log,
     node::Node,
     peer::{Ballot, LOG_HOLD},
     position::Position,
 };
-use forkwood_trees::{Code, Result};
+use forkwood_trees::{Code, Result, ServerId};
 use openraft::{
     LogIdOptionExt, ReadPolicy, Snapshot,
     alias::SnapshotMetaOf,

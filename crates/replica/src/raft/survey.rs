@@ -3,10 +3,8 @@
 //! An old disk looks like a good one, so every start is treated as a loss of votes and entries.
 //! `docs/replication.md` argues each clause.
 
-use crate::{
-    ServerId,
-    consensus::{LogId, Vote, Voters},
-};
+use crate::consensus::{LogId, Vote, Voters};
+use forkwood_trees::ServerId;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -5,7 +5,7 @@ use super::{
     reconfigure::check_majority_answers,
 };
 use crate::{
-    AdminCommand, Role, ServerId,
+    AdminCommand, Role,
     consensus::{Action, MemberChange},
     raft::{
         Host, Run,
@@ -15,7 +15,7 @@ use crate::{
     submit::submit,
 };
 use forkwood_store::{Command, Setting, Verdict};
-use forkwood_trees::{AttemptId, Code, Error, Result};
+use forkwood_trees::{AttemptId, Code, Error, Result, ServerId};
 use openraft::BasicNode;
 use std::time::{Duration, Instant};
 

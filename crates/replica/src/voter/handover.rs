@@ -1,10 +1,7 @@
 //! The leader passes the leadership to a voter that is fit for it.
 
-use crate::{
-    ServerId,
-    raft::{CLOSE_BEHIND_ENTRIES, Host, Run, probe::probe, stopped},
-};
-use forkwood_trees::{Code, Result};
+use crate::raft::{CLOSE_BEHIND_ENTRIES, Host, Run, probe::probe, stopped};
+use forkwood_trees::{Code, Result, ServerId};
 use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::LogIdOptionExt;
 use std::time::Duration;

@@ -2,7 +2,6 @@
 
 use super::handover::hand_over_to;
 use crate::{
-    ServerId,
     consensus::{Action, MemberChange},
     raft::{
         Host, Raft, Run,
@@ -10,7 +9,7 @@ use crate::{
     },
     submit::submit,
 };
-use forkwood_trees::{AttemptId, Code, Result};
+use forkwood_trees::{AttemptId, Code, Result, ServerId};
 use futures::future::join_all;
 use openraft::{EntryPayload, Precondition};
 use std::{
@@ -86,7 +85,7 @@ pub async fn dismiss_silent_newcomers(node: &Host, raft: &Raft) -> Result<()> {
         silent_since = silent.map(since).collect();
         for (&id, since) in &silent_since {
             if raft.is_leader() && since.elapsed() > NEWCOMER_TIMEOUT {
-                tracing::warn!(server = id, "giving up on a server that was to become a voter");
+                tracing::warn!(server = id.0, "giving up on a server that was to become a voter");
                 let change = MemberChange { add: None, remove: Some(id) };
                 let attempt = AttemptId(rand::random());
                 let _tried_again = submit(node, Action::ChangeMembers { attempt, change }).await;

@@ -3,11 +3,10 @@
 
 use super::{hand_over, reconfigure};
 use crate::{
-    ServerId,
     node::blocking,
     raft::{Floor, Host, Raft, Run, probe, stopped},
 };
-use forkwood_trees::{Code, Result};
+use forkwood_trees::{Code, Result, ServerId};
 use openraft::{Instant, LogIdOptionExt, async_runtime::WatchReceiver};
 use std::{convert::Infallible, sync::atomic::Ordering, time::Duration};
 use tokio::time::sleep;
@@ -43,7 +42,11 @@ async fn follow(node: &Host, raft: &Raft) -> Result<Infallible> {
         };
         let leader = vote.committed.then_some(vote.leader_id);
         if node.leader.send_if_modified(|known| std::mem::replace(known, leader) != leader) {
-            tracing::info!(term = vote.leader_id.term, leader = node.leader_id(), "leadership");
+            tracing::info!(
+                term = vote.leader_id.term,
+                leader = node.leader_id().map(|id| id.0),
+                "leadership"
+            );
         }
         if confirmed {
             node.touch();

@@ -3,7 +3,7 @@
 use crate::harness::{Cluster, copy_dir};
 use forkwood_replica::{AdminCommand, Phase, Replica};
 use forkwood_store::Command;
-use forkwood_trees::{Code, Read};
+use forkwood_trees::{Code, Read, ServerId};
 
 /// A block is on A and B only, B loses it, and A stops. B and C are a majority, but without it.
 async fn two_of_three_do_not_go_on_without_the_block(emptied: bool) {
@@ -47,15 +47,15 @@ async fn an_empty_disk_does_not_help_to_lose_a_block() {
 #[tokio::test(flavor = "multi_thread")]
 async fn after_a_majority_of_disks_is_lost_only_an_operator_can_go_on() {
     let cluster = Cluster::of(3).await;
-    let header = cluster.commit(1).await;
+    let header = cluster.commit(ServerId(1)).await;
     for id in [2, 3] {
-        cluster.wipe(id).await;
+        cluster.wipe(ServerId(id)).await;
     }
     for id in [2, 3] {
-        cluster.start(id).await;
+        cluster.start(ServerId(id)).await;
     }
-    cluster.until_says(2, "no majority of the voters has its log").await;
-    cluster.admin(2, AdminCommand::SkipCatchUp).await.unwrap();
+    cluster.until_says(ServerId(2), "no majority of the voters has its log").await;
+    cluster.admin(ServerId(2), AdminCommand::SkipCatchUp).await.unwrap();
     cluster.assert_all_at(&header).await;
 }
 
@@ -75,15 +75,15 @@ async fn one_of_five_restarts_while_another_is_dead() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_operator_can_end_the_wait_for_a_voter_that_is_gone() {
     let cluster = Cluster::of(3).await;
-    let first = cluster.commit(1).await;
-    cluster.kill(3).await;
-    cluster.kill(2).await;
-    cluster.start(2).await;
-    cluster.until_says(2, "[3] have not answered").await;
-    cluster.admin(2, AdminCommand::SkipCatchUp).await.unwrap();
-    let second = cluster.commit(2).await;
+    let first = cluster.commit(ServerId(1)).await;
+    cluster.kill(ServerId(3)).await;
+    cluster.kill(ServerId(2)).await;
+    cluster.start(ServerId(2)).await;
+    cluster.until_says(ServerId(2), "[3] have not answered").await;
+    cluster.admin(ServerId(2), AdminCommand::SkipCatchUp).await.unwrap();
+    let second = cluster.commit(ServerId(2)).await;
     assert_eq!(second.parent, first.number);
-    let again = cluster.admin(2, AdminCommand::SkipCatchUp).await;
+    let again = cluster.admin(ServerId(2), AdminCommand::SkipCatchUp).await;
     assert_eq!(again.unwrap_err().code, Code::InvalidArgument);
 }
 
@@ -91,60 +91,62 @@ async fn an_operator_can_end_the_wait_for_a_voter_that_is_gone() {
 async fn servers_with_blocks_that_an_override_dropped_never_contradict_the_cluster() {
     let cluster = Cluster::founded(3, 1, |_| {}).await;
     cluster.start_all(1..=4).await;
-    let kept = cluster.commit(1).await;
+    let kept = cluster.commit(ServerId(1)).await;
     cluster.assert_all_at(&kept).await;
-    cluster.shut_down(3).await;
+    cluster.shut_down(ServerId(3)).await;
     let mut dropped = Vec::new();
     for id in [1, 4, 1] {
-        dropped.push(cluster.commit(id).await);
+        dropped.push(cluster.commit(ServerId(id)).await);
     }
-    let mut fork = cluster.current(4).await.fork(None).unwrap();
-    cluster.wire.cut(&[1, 4], &[2, 3]);
-    cluster.wipe(2).await;
+    let mut fork = cluster.current(ServerId(4)).await.fork(None).unwrap();
+    cluster.wire.cut(&[ServerId(1), ServerId(4)], &[ServerId(2), ServerId(3)]);
+    cluster.wipe(ServerId(2)).await;
     for id in [2, 3] {
-        cluster.start(id).await;
+        cluster.start(ServerId(id)).await;
     }
     for id in [2, 3] {
-        cluster.until_says(id, "[1] have not answered").await;
-        cluster.admin(id, AdminCommand::SkipCatchUp).await.unwrap();
+        cluster.until_says(ServerId(id), "[1] have not answered").await;
+        cluster.admin(ServerId(id), AdminCommand::SkipCatchUp).await.unwrap();
     }
-    assert_eq!(cluster.commit(3).await.parent, kept.number);
+    assert_eq!(cluster.commit(ServerId(3)).await.parent, kept.number);
 
     // Those that are cut off cannot know, so the numbers that they answer for stay unused.
     for header in dropped {
-        let stale = cluster.replica(4).with_block(header.number).await.unwrap();
+        let stale = cluster.replica(ServerId(4)).with_block(header.number).await.unwrap();
         assert_eq!(stale.header(header.number).unwrap(), header);
-        let refusal = cluster.replica(3).with_block(header.number).await.err().unwrap();
+        let refusal = cluster.replica(ServerId(3)).with_block(header.number).await.err().unwrap();
         assert_eq!(refusal.code, Code::BlockPruned);
     }
 
     cluster.wire.heal();
     for id in [1, 4] {
-        cluster.until_says(id, "empty its data directory").await;
-        cluster.until("it gives up its store", || cluster.replica(id).store().is_err()).await;
-        assert!(cluster.replica(id).current().await.is_err());
-        cluster.shut_down(id).await;
-        let restart = Replica::start(cluster.config(id)).await.err().unwrap();
+        cluster.until_says(ServerId(id), "empty its data directory").await;
+        cluster
+            .until("it gives up its store", || cluster.replica(ServerId(id)).store().is_err())
+            .await;
+        assert!(cluster.replica(ServerId(id)).current().await.is_err());
+        cluster.shut_down(ServerId(id)).await;
+        let restart = Replica::start(cluster.config(ServerId(id))).await.err().unwrap();
         assert!(restart.message.contains("empty its data directory"), "{restart}");
-        cluster.wipe(id).await;
+        cluster.wipe(ServerId(id)).await;
     }
     assert_eq!(fork.run_one(Read::Roots).await.unwrap_err().code, Code::ForkNotFound);
     cluster.start_all([1, 4]).await;
-    cluster.assert_all_at(&*cluster.commit(4).await).await;
+    cluster.assert_all_at(&*cluster.commit(ServerId(4)).await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn empty_servers_found_nothing() {
     let cluster = Cluster::founded(3, 0, |_| {}).await;
     for id in 1..=3 {
-        cluster.wipe(id).await;
-        cluster.start(id).await;
+        cluster.wipe(ServerId(id)).await;
+        cluster.start(ServerId(id)).await;
     }
-    let verdict = cluster.replica(1).submit(Command::Nothing).await;
+    let verdict = cluster.replica(ServerId(1)).submit(Command::Nothing).await;
     assert_eq!(verdict.unwrap_err().code, Code::OutcomeUnknown);
     for id in 1..=3 {
-        cluster.until_says(id, "no peer that has one").await;
-        assert!(cluster.replica(id).store().is_err());
+        cluster.until_says(ServerId(id), "no peer that has one").await;
+        assert!(cluster.replica(ServerId(id)).store().is_err());
     }
 }
 

@@ -2,22 +2,22 @@
 
 use crate::harness::Cluster;
 use forkwood_store::Command;
-use forkwood_trees::{BlockNumber, Code};
+use forkwood_trees::{BlockNumber, Code, ServerId};
 use futures::future::join_all;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_block_from_any_server_is_on_all_without_being_hashed_again() {
     let cluster = Cluster::of(3).await;
     for origin in 1..=3 {
-        let header = cluster.commit(origin).await;
+        let header = cluster.commit(ServerId(origin)).await;
         for id in 1..=3 {
-            let store = cluster.replica(id).with_block(header.number).await.unwrap();
+            let store = cluster.replica(ServerId(id)).with_block(header.number).await.unwrap();
             assert_eq!(*store.fork(Some(header.number)).unwrap().base(), header);
         }
         cluster.assert_all_at(&header).await;
     }
     for id in 1..=3 {
-        let stats = cluster.current(id).await.stats();
+        let stats = cluster.current(ServerId(id)).await.stats();
         assert_eq!((stats.blocks_adopted, stats.blocks_pulled, stats.blocks_rehashed), (1, 2, 0));
     }
 }
@@ -25,8 +25,8 @@ async fn a_block_from_any_server_is_on_all_without_being_hashed_again() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_lone_voter_commits_and_comes_back() {
     let cluster = Cluster::of(1).await;
-    let header = cluster.commit(1).await;
-    cluster.kill(1).await;
+    let header = cluster.commit(ServerId(1)).await;
+    cluster.kill(ServerId(1)).await;
     cluster.start_all([1]).await;
     cluster.assert_all_at(&header).await;
 }
@@ -35,9 +35,11 @@ async fn a_lone_voter_commits_and_comes_back() {
 async fn of_racing_commits_on_different_servers_exactly_one_wins() {
     let cluster = Cluster::of(3).await;
     for leaves in [0, 5, 0] {
-        let racers = join_all([1, 2, 3, 1, 2, 3].map(|id| cluster.propose(id, leaves))).await;
+        let racers =
+            join_all([1, 2, 3, 1, 2, 3].map(|id| cluster.propose(ServerId(id), leaves))).await;
         let race = racers.iter().zip([1, 2, 3].repeat(2));
-        let verdicts = join_all(race.map(|((_, c), id)| cluster.settle(id, c.clone()))).await;
+        let verdicts =
+            join_all(race.map(|((_, c), id)| cluster.settle(ServerId(id), c.clone()))).await;
         let (won, lost): (Vec<_>, Vec<_>) = verdicts.into_iter().partition(Result::is_ok);
         assert_eq!(won.len(), 1);
         assert!(lost.into_iter().all(|verdict| verdict.unwrap_err().code == Code::StaleBase));
@@ -48,15 +50,18 @@ async fn of_racing_commits_on_different_servers_exactly_one_wins() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_attempt_has_one_verdict_on_every_server() {
     let cluster = Cluster::of(3).await;
-    let (_fork, fenced) = cluster.propose(1, 5).await;
+    let (_fork, fenced) = cluster.propose(ServerId(1), 5).await;
     let fence = |command: &Command| Command::Fence { attempt: command.attempt().unwrap() };
-    assert_eq!(cluster.settle(2, fence(&fenced)).await.unwrap_err().code, Code::NotCommitted);
-    assert_eq!(cluster.settle(1, fenced).await.unwrap_err().code, Code::NotCommitted);
+    assert_eq!(
+        cluster.settle(ServerId(2), fence(&fenced)).await.unwrap_err().code,
+        Code::NotCommitted
+    );
+    assert_eq!(cluster.settle(ServerId(1), fenced).await.unwrap_err().code, Code::NotCommitted);
 
-    let (_fork, commit) = cluster.propose(1, 5).await;
-    let header = cluster.settle(1, commit.clone()).await.unwrap();
-    assert_eq!(cluster.settle(2, fence(&commit)).await.unwrap(), header);
-    assert_eq!(cluster.settle(3, commit).await.unwrap(), header);
+    let (_fork, commit) = cluster.propose(ServerId(1), 5).await;
+    let header = cluster.settle(ServerId(1), commit.clone()).await.unwrap();
+    assert_eq!(cluster.settle(ServerId(2), fence(&commit)).await.unwrap(), header);
+    assert_eq!(cluster.settle(ServerId(3), commit).await.unwrap(), header);
     cluster.assert_all_at(&header).await;
 }
 

@@ -2,6 +2,7 @@
 
 use crate::harness::{Cluster, dir_bytes};
 use forkwood_replica::Phase;
+use forkwood_trees::ServerId;
 
 async fn with_a_short_log() -> Cluster {
     let cluster = Cluster::founded(3, 0, |config| config.log_keep_bytes = 16 << 10).await;
@@ -12,7 +13,7 @@ async fn with_a_short_log() -> Cluster {
 /// Commits well past the log and the history window, on the servers that are up.
 async fn run_ahead(cluster: &Cluster, via: u64, leaves: u64) {
     for _ in 0..12 {
-        cluster.commit_leaves(via, leaves).await;
+        cluster.commit_leaves(ServerId(via), leaves).await;
     }
     for id in cluster.ids() {
         cluster.until("the log is trimmed", || cluster.status(id).log_bytes <= 16 << 10).await;
@@ -43,22 +44,24 @@ async fn a_voter_that_the_log_has_left_behind_copies_and_then_counts() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_copy_that_is_slow_and_killed_fetches_the_state_about_once() {
     let cluster = with_a_short_log().await;
-    cluster.wipe(3).await;
+    cluster.wipe(ServerId(3)).await;
     run_ahead(&cluster, 1, 8000).await;
-    let state_bytes = dir_bytes(&cluster.data_dir(1));
+    let state_bytes = dir_bytes(&cluster.data_dir(ServerId(1)));
     cluster.wire.throttle(4_000_000);
 
     let mut fetched = 0;
     let join = async {
-        cluster.start(3).await;
-        cluster.until("half is copied", || cluster.status(3).copied_bytes > state_bytes / 2).await;
-        assert_eq!(cluster.status(3).phase, Phase::Copying);
-        fetched += cluster.status(3).copied_bytes;
-        cluster.kill(3).await;
+        cluster.start(ServerId(3)).await;
+        cluster
+            .until("half is copied", || cluster.status(ServerId(3)).copied_bytes > state_bytes / 2)
+            .await;
+        assert_eq!(cluster.status(ServerId(3)).phase, Phase::Copying);
+        fetched += cluster.status(ServerId(3)).copied_bytes;
+        cluster.kill(ServerId(3)).await;
         cluster.start_all([3]).await;
-        fetched += cluster.status(3).copied_bytes;
+        fetched += cluster.status(ServerId(3)).copied_bytes;
     };
-    let header = cluster.under_load(1, join).await;
+    let header = cluster.under_load(ServerId(1), join).await;
     cluster.wire.heal();
     cluster.assert_all_at(&header).await;
     assert!(fetched < state_bytes * 3 / 2, "{fetched} bytes for a state of {state_bytes}");
@@ -68,35 +71,35 @@ async fn a_copy_that_is_slow_and_killed_fetches_the_state_about_once() {
 async fn a_follower_keeps_its_state_while_the_voters_are_opening_their_logs() {
     let cluster = Cluster::founded(3, 1, |_| {}).await;
     cluster.start_all(1..=4).await;
-    cluster.shut_down(4).await;
-    let header = cluster.commit(1).await;
+    cluster.shut_down(ServerId(4)).await;
+    let header = cluster.commit(ServerId(1)).await;
     cluster.assert_all_at(&header).await;
 
     // With a file in its place, a log does not open until the test puts it back.
     let paths = |id| ["raft/log", "log-aside"].map(|name| cluster.data_dir(id).join(name));
     for id in 1..=3 {
-        cluster.shut_down(id).await;
-        let [log, aside] = paths(id);
+        cluster.shut_down(ServerId(id)).await;
+        let [log, aside] = paths(ServerId(id));
         std::fs::rename(&log, aside).unwrap();
         std::fs::write(log, "").unwrap();
     }
     for id in 1..=4 {
-        cluster.start(id).await;
+        cluster.start(ServerId(id)).await;
     }
     let has_asked_all = || {
-        let status = cluster.status(4);
+        let status = cluster.status(ServerId(4));
         assert_eq!((status.phase, status.copied_bytes), (Phase::CatchingUp, 0));
         status.reason.matches("not running as a voter").count() == 3
     };
     cluster.until("the follower has asked every voter", has_asked_all).await;
 
     for id in 1..=3 {
-        cluster.kill(id).await;
-        let [log, aside] = paths(id);
+        cluster.kill(ServerId(id)).await;
+        let [log, aside] = paths(ServerId(id));
         std::fs::remove_file(&log).unwrap();
         std::fs::rename(aside, log).unwrap();
     }
     cluster.start_all(1..=3).await;
     cluster.assert_all_at(&header).await;
-    assert_eq!(cluster.status(4).copied_bytes, 0);
+    assert_eq!(cluster.status(ServerId(4)).copied_bytes, 0);
 }

@@ -2,15 +2,15 @@
 
 use crate::harness::{Cluster, files_in};
 use forkwood_disk::{Disk, Simulator};
-use forkwood_replica::{Phase, ServerId, verify_log};
+use forkwood_replica::{Phase, verify_log};
 use forkwood_store::Command;
-use forkwood_trees::Code;
+use forkwood_trees::{Code, ServerId};
 use std::{os::unix::fs::FileExt, path::Path};
 
 /// Three voters, each on a simulated disk.
 async fn simulated() -> (Cluster, Vec<Simulator>) {
     let cluster = Cluster::founded(3, 0, |config| config.log_keep_bytes = 64 << 10).await;
-    let simulators = (1..=3).map(|id| simulate(&cluster, id)).collect();
+    let simulators = (1..=3).map(|id| simulate(&cluster, ServerId(id))).collect();
     cluster.start_all(1..=3).await;
     (cluster, simulators)
 }
@@ -27,7 +27,7 @@ async fn after_a_failed_sync_a_voter_stops_and_acknowledges_nothing() {
     let (leader, others) = cluster.leader().await;
     cluster.wire.cut(&[others[0]], &[leader, others[1]]);
     let (_fork, commit) = cluster.propose(leader, 5).await;
-    disks[others[1] as usize - 1].fail_next_sync();
+    disks[others[1].0 as usize - 1].fail_next_sync();
     let verdict = cluster.replica(leader).submit(commit.clone()).await;
     assert_eq!(verdict.unwrap_err().code, Code::OutcomeUnknown);
     assert_eq!(cluster.replica(others[1]).stopped().await.code, Code::Storage);
@@ -48,7 +48,7 @@ async fn full_disks_refuse_commits_until_there_is_room() {
     let before = cluster.commit(leader).await;
     // A store that still had this block to write would fail before the log, and catch no commit.
     for id in 1..=3 {
-        cluster.current(id).await.sync().await.unwrap();
+        cluster.current(ServerId(id)).await.sync().await.unwrap();
     }
     let [(_a, caught), (_b, refused)] =
         [cluster.propose(leader, 5).await, cluster.propose(leader, 5).await];
@@ -69,13 +69,13 @@ async fn full_disks_refuse_commits_until_there_is_room() {
 async fn a_leader_with_a_full_disk_makes_way() {
     let (cluster, disks) = simulated().await;
     let (leader, others) = cluster.leader().await;
-    disks[leader as usize - 1].set_full(true);
+    disks[leader.0 as usize - 1].set_full(true);
     cluster.commit(others[0]).await;
     cluster
         .until("another leads", || others.iter().any(|id| cluster.status(*id).leader == Some(*id)))
         .await;
     let header = cluster.commit(others[1]).await;
-    disks[leader as usize - 1].set_full(false);
+    disks[leader.0 as usize - 1].set_full(false);
     cluster.assert_all_at(&header).await;
 }
 
@@ -85,15 +85,15 @@ async fn power_loss_on_all_servers_at_once_tears_no_acknowledged_block() {
     for seed in 0..6 {
         let mut acknowledged = None;
         for _ in 0..3 + 4 * seed {
-            acknowledged = Some(cluster.commit_leaves(1 + seed % 3, 300).await);
+            acknowledged = Some(cluster.commit_leaves(ServerId(1 + seed % 3), 300).await);
         }
         disks.iter().for_each(|disk| disk.cut_power_after(0));
         for (id, disk) in (1..).zip(&mut disks) {
-            cluster.kill(id).await;
+            cluster.kill(ServerId(id)).await;
             let image = cluster.dir.path().join(format!("{id}-after-{seed}"));
             disk.crash_image(&image, seed).unwrap();
-            cluster.edit(id, |config| config.data_dir = image);
-            *disk = simulate(&cluster, id);
+            cluster.edit(ServerId(id), |config| config.data_dir = image);
+            *disk = simulate(&cluster, ServerId(id));
         }
         cluster.start_all(1..=3).await;
         cluster.assert_all_at(&acknowledged.unwrap()).await;
@@ -113,21 +113,22 @@ fn flip_a_bit_in_the_largest_file(path: &Path) {
 async fn a_flipped_bit_anywhere_is_repaired_from_a_peer() {
     let cluster = Cluster::of(3).await;
     for _ in 0..8 {
-        cluster.commit_leaves(1, 500).await;
+        cluster.commit_leaves(ServerId(1), 500).await;
     }
     for place in ["raft/log", "chain", "layers", "base"] {
-        cluster.current(3).await.prune().await.unwrap();
-        cluster.shut_down(3).await;
-        flip_a_bit_in_the_largest_file(&cluster.data_dir(3).join(place));
+        cluster.current(ServerId(3)).await.prune().await.unwrap();
+        cluster.shut_down(ServerId(3)).await;
+        flip_a_bit_in_the_largest_file(&cluster.data_dir(ServerId(3)).join(place));
         cluster.start_all([3]).await;
         let noticed = || {
-            let set_aside =
-                place == "raft/log" && cluster.data_dir(3).join("raft/damaged-log").exists();
-            let repaired = cluster.replica(3).store().is_ok_and(|store| store.stats().repairs > 0);
-            set_aside || repaired || cluster.status(3).copied_bytes > 0
+            let set_aside = place == "raft/log"
+                && cluster.data_dir(ServerId(3)).join("raft/damaged-log").exists();
+            let repaired =
+                cluster.replica(ServerId(3)).store().is_ok_and(|store| store.stats().repairs > 0);
+            set_aside || repaired || cluster.status(ServerId(3)).copied_bytes > 0
         };
         cluster.until(place, noticed).await;
-        let header = cluster.commit(1).await;
+        let header = cluster.commit(ServerId(1)).await;
         cluster.assert_all_at(&header).await;
     }
 }
@@ -136,27 +137,33 @@ async fn a_flipped_bit_anywhere_is_repaired_from_a_peer() {
 async fn damage_in_old_records_of_every_voter_is_mended_while_they_run() {
     let cluster = Cluster::of(3).await;
     for _ in 0..300 {
-        cluster.commit_leaves(1, 1).await;
+        cluster.commit_leaves(ServerId(1), 1).await;
     }
     let chain = |id| std::fs::read(cluster.data_dir(id).join("chain")).unwrap();
     let mut sound = Vec::new();
     for id in 1..=3 {
-        cluster.current(id).await.sync().await.unwrap();
-        sound.push(chain(id));
+        cluster.current(ServerId(id)).await.sync().await.unwrap();
+        sound.push(chain(ServerId(id)));
         for place in ["chain", "raft/log/000000000000"] {
-            let file = std::fs::File::options().write(true).open(cluster.data_dir(id).join(place));
+            let file = std::fs::File::options()
+                .write(true)
+                .open(cluster.data_dir(ServerId(id)).join(place));
             file.unwrap().write_all_at(&vec![0; 1 << (4 * id)], 10_000 * id).unwrap();
         }
-        assert!(verify_log(&cluster.data_dir(id)).is_err());
+        assert!(verify_log(&cluster.data_dir(ServerId(id))).is_err());
     }
     for (id, sound) in (1..).zip(sound) {
-        cluster.until("the chain is as it was", || chain(id)[28..sound.len()] == sound[28..]).await;
-        cluster.until("the log is sound", || verify_log(&cluster.data_dir(id)).is_ok()).await;
+        cluster
+            .until("the chain is as it was", || chain(ServerId(id))[28..sound.len()] == sound[28..])
+            .await;
+        cluster
+            .until("the log is sound", || verify_log(&cluster.data_dir(ServerId(id))).is_ok())
+            .await;
     }
-    let header = cluster.commit(2).await;
+    let header = cluster.commit(ServerId(2)).await;
     for id in 1..=3 {
-        assert_eq!(cluster.status(id).copied_bytes, 0);
-        cluster.kill(id).await;
+        assert_eq!(cluster.status(ServerId(id)).copied_bytes, 0);
+        cluster.kill(ServerId(id)).await;
     }
     cluster.start_all(1..=3).await;
     cluster.assert_all_at(&header).await;
@@ -192,7 +199,7 @@ async fn a_server_that_cannot_apply_a_commit_learns_its_verdict_from_a_peer() {
     let (cluster, disks) = simulated().await;
     let (leader, others) = cluster.leader().await;
     let (_fork, command) = cluster.propose(others[0], 5).await;
-    disks[others[0] as usize - 1].set_full(true);
+    disks[others[0].0 as usize - 1].set_full(true);
     let header = cluster.replica(others[0]).submit(command.clone()).await.unwrap();
     assert_eq!(cluster.current(leader).await.tip(), header);
     assert_ne!(cluster.replica(others[0]).store().unwrap().tip(), header);

@@ -3,7 +3,7 @@
 use crate::harness::Cluster;
 use forkwood_replica::Phase;
 use forkwood_store::Command;
-use forkwood_trees::Code;
+use forkwood_trees::{Code, ServerId};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn acknowledged_blocks_outlive_the_leader_and_a_restart_of_all() {
@@ -77,18 +77,18 @@ async fn a_leader_that_reaches_one_voter_of_five_lets_it_elect_another() {
 async fn a_server_that_has_lost_the_leader_does_not_say_that_it_serves() {
     let cluster = Cluster::founded(3, 1, |_| {}).await;
     cluster.start_all(1..=4).await;
-    let header = cluster.commit(1).await;
+    let header = cluster.commit(ServerId(1)).await;
     cluster.assert_all_at(&header).await;
-    cluster.wire.cut(&[1], &[2, 3]);
-    cluster.wire.cut(&[2], &[3]);
+    cluster.wire.cut(&[ServerId(1)], &[ServerId(2), ServerId(3)]);
+    cluster.wire.cut(&[ServerId(2)], &[ServerId(3)]);
     for id in 1..=4 {
-        let is_cut_off = || cluster.status(id).phase == Phase::CutOff;
+        let is_cut_off = || cluster.status(ServerId(id)).phase == Phase::CutOff;
         cluster.until("it says that it is cut off", is_cut_off).await;
-        cluster.until_says(id, "not in touch with a leader").await;
-        cluster.replica(id).with_block(header.number).await.unwrap();
+        cluster.until_says(ServerId(id), "not in touch with a leader").await;
+        cluster.replica(ServerId(id)).with_block(header.number).await.unwrap();
     }
     cluster.wire.heal();
     for id in 1..=4 {
-        cluster.until_serving(id).await;
+        cluster.until_serving(ServerId(id)).await;
     }
 }

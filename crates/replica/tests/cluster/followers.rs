@@ -2,30 +2,30 @@
 
 use crate::harness::Cluster;
 use forkwood_replica::{AdminCommand, Role};
-use forkwood_trees::Code;
+use forkwood_trees::{Code, ServerId};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_empty_follower_joins_commits_and_leaves() {
     let cluster = Cluster::founded(3, 1, |_| {}).await;
     cluster.start_all(1..=3).await;
-    cluster.commit(1).await;
+    cluster.commit(ServerId(1)).await;
     cluster.start_all([4]).await;
-    let header = cluster.commit(4).await;
+    let header = cluster.commit(ServerId(4)).await;
     cluster.assert_all_at(&header).await;
-    assert_eq!(cluster.replica(1).members()[3].role, Role::Follower);
-    assert_eq!(cluster.current(1).await.stats().blocks_rehashed, 0);
+    assert_eq!(cluster.replica(ServerId(1)).members()[3].role, Role::Follower);
+    assert_eq!(cluster.current(ServerId(1)).await.stats().blocks_rehashed, 0);
 
-    cluster.admin(2, AdminCommand::Remove { id: 4 }).await.unwrap();
-    assert_eq!(cluster.replica(2).members().len(), 3);
+    cluster.admin(ServerId(2), AdminCommand::Remove { id: ServerId(4) }).await.unwrap();
+    assert_eq!(cluster.replica(ServerId(2)).members().len(), 3);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_lagging_follower_waits_for_an_acknowledged_block_and_never_denies_it() {
     let cluster = Cluster::founded(3, 1, |_| {}).await;
     cluster.start_all(1..=4).await;
-    cluster.wire.cut(&[4], &[1, 2, 3]);
-    let header = cluster.commit(1).await;
-    let follower = cluster.replica(4);
+    cluster.wire.cut(&[ServerId(4)], &[ServerId(1), ServerId(2), ServerId(3)]);
+    let header = cluster.commit(ServerId(1)).await;
+    let follower = cluster.replica(ServerId(4));
     let (block, tip) = tokio::join!(follower.with_block(header.number), follower.current());
     assert_eq!([block, tip].map(|answer| answer.err().unwrap().code), [Code::Unavailable; 2]);
     cluster.wire.heal();
@@ -39,18 +39,24 @@ async fn blocks_go_round_a_dead_relay_and_one_that_is_cut_off() {
     cluster.start_all(1..=13).await;
     let (leader, _) = cluster.leader().await;
     let relay_of = |id| cluster.status(id).relay.unwrap();
-    cluster.until("the tree forms", || relay_of(12) == 4 && relay_of(13) == 4).await;
-    cluster.until("the leader feeds none", || (4..=13).all(|id| relay_of(id) != leader)).await;
+    cluster
+        .until("the tree forms", || {
+            relay_of(ServerId(12)) == ServerId(4) && relay_of(ServerId(13)) == ServerId(4)
+        })
+        .await;
+    cluster
+        .until("the leader feeds none", || (4..=13).all(|id| relay_of(ServerId(id)) != leader))
+        .await;
 
-    let others: Vec<_> = (1..=11).filter(|id| *id != 4).collect();
-    cluster.wire.cut(&[4], &others);
+    let others: Vec<_> = (1..=11).filter(|id| *id != 4).map(ServerId).collect();
+    cluster.wire.cut(&[ServerId(4)], &others);
     let header = cluster.commit(leader).await;
-    assert_eq!(cluster.current(13).await.tip(), header);
+    assert_eq!(cluster.current(ServerId(13)).await.tip(), header);
     cluster.wire.heal();
-    cluster.until("the tree forms again", || relay_of(13) == 4).await;
+    cluster.until("the tree forms again", || relay_of(ServerId(13)) == ServerId(4)).await;
 
-    cluster.kill(4).await;
+    cluster.kill(ServerId(4)).await;
     cluster.kill(leader).await;
-    let header = cluster.commit(12).await;
+    let header = cluster.commit(ServerId(12)).await;
     cluster.assert_all_at(&header).await;
 }

@@ -2,22 +2,26 @@
 
 use crate::harness::Cluster;
 use forkwood_replica::AdminCommand;
-use forkwood_trees::Code;
+use forkwood_trees::{Code, ServerId};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn any_server_hands_the_leadership_to_any_voter_under_load() {
     let cluster = Cluster::of(3).await;
     let moves = async {
         for to in [1, 2, 3, 1] {
-            cluster.admin(2, AdminCommand::HandOver { to: Some(to) }).await.unwrap();
-            assert_eq!(cluster.leader().await.0, to);
+            cluster
+                .admin(ServerId(2), AdminCommand::HandOver { to: Some(ServerId(to)) })
+                .await
+                .unwrap();
+            assert_eq!(cluster.leader().await.0, ServerId(to));
         }
-        cluster.admin(3, AdminCommand::HandOver { to: None }).await.unwrap();
-        assert_ne!(cluster.leader().await.0, 1);
-        let unknown = cluster.admin(1, AdminCommand::HandOver { to: Some(9) }).await;
+        cluster.admin(ServerId(3), AdminCommand::HandOver { to: None }).await.unwrap();
+        assert_ne!(cluster.leader().await.0, ServerId(1));
+        let unknown =
+            cluster.admin(ServerId(1), AdminCommand::HandOver { to: Some(ServerId(9)) }).await;
         assert_eq!(unknown.unwrap_err().code, Code::InvalidArgument);
     };
-    let header = cluster.under_load(3, moves).await;
+    let header = cluster.under_load(ServerId(3), moves).await;
     cluster.assert_all_at(&header).await;
 }
 
@@ -28,7 +32,7 @@ async fn a_leader_has_a_successor_by_the_time_it_has_shut_down() {
         let (leader, others) = cluster.leader().await;
         let restart = async {
             cluster.shut_down(leader).await;
-            let named = |id: &u64| cluster.status(*id).leader == Some(*id);
+            let named = |id: &ServerId| cluster.status(*id).leader == Some(*id);
             assert!(others.iter().any(named));
             cluster.start_all([leader]).await;
         };

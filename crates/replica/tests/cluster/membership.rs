@@ -1,9 +1,9 @@
 //! Voters are added, removed and replaced while commits go on.
 
 use crate::harness::{Cluster, member};
-use forkwood_replica::{AdminCommand, Role, ServerId};
+use forkwood_replica::{AdminCommand, Role};
 use forkwood_store::{Command, Setting};
-use forkwood_trees::{AttemptId, Code};
+use forkwood_trees::{AttemptId, Code, ServerId};
 
 fn add(id: ServerId) -> AdminCommand {
     AdminCommand::AddVoter { id, address: member(id, Role::Voter).address }
@@ -19,15 +19,15 @@ async fn a_cluster_grows_to_five_and_outlives_two_of_its_founders() {
     let cluster = Cluster::of(3).await;
     let grow = async {
         for id in [4, 5] {
-            cluster.start(id).await;
-            cluster.admin(2, add(id)).await.unwrap();
+            cluster.start(ServerId(id)).await;
+            cluster.admin(ServerId(2), add(ServerId(id))).await.unwrap();
         }
     };
-    cluster.under_load(1, grow).await;
-    assert_eq!(voters(&cluster, 5).await, [1, 2, 3, 4, 5]);
-    cluster.kill(1).await;
-    cluster.kill(2).await;
-    let header = cluster.commit(4).await;
+    cluster.under_load(ServerId(1), grow).await;
+    assert_eq!(voters(&cluster, ServerId(5)).await, [1, 2, 3, 4, 5].map(ServerId));
+    cluster.kill(ServerId(1)).await;
+    cluster.kill(ServerId(2)).await;
+    let header = cluster.commit(ServerId(4)).await;
     cluster.assert_all_at(&header).await;
 }
 
@@ -37,74 +37,78 @@ async fn a_dead_voter_is_replaced_and_the_leader_removed() {
     let (leader, others) = cluster.leader().await;
     cluster.wipe(others[0]).await;
     let change = async {
-        cluster.start(4).await;
-        let replace = AdminCommand::ReplaceVoter { old: others[0], new: member(4, Role::Voter) };
+        cluster.start(ServerId(4)).await;
+        let replace =
+            AdminCommand::ReplaceVoter { old: others[0], new: member(ServerId(4), Role::Voter) };
         cluster.admin(others[1], replace).await.unwrap();
-        cluster.admin(4, AdminCommand::Remove { id: leader }).await.unwrap();
+        cluster.admin(ServerId(4), AdminCommand::Remove { id: leader }).await.unwrap();
         cluster.kill(leader).await;
     };
     let header = cluster.under_load(others[1], change).await;
-    assert_eq!(voters(&cluster, 4).await, [others[1], 4]);
+    assert_eq!(voters(&cluster, ServerId(4)).await, [others[1], ServerId(4)]);
 
     // Their configs still name the founders, of whom only one is left.
     for id in cluster.ids() {
         cluster.kill(id).await;
     }
-    cluster.start_all([others[1], 4]).await;
+    cluster.start_all([others[1], ServerId(4)]).await;
     cluster.assert_all_at(&header).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_change_that_would_stop_the_cluster_is_refused() {
     let cluster = Cluster::of(3).await;
-    cluster.kill(3).await;
-    for id in [2, 9] {
-        let refused = cluster.admin(1, AdminCommand::Remove { id }).await;
+    cluster.kill(ServerId(3)).await;
+    for id in [2, 9].map(ServerId) {
+        let refused = cluster.admin(ServerId(1), AdminCommand::Remove { id }).await;
         assert_eq!(refused.unwrap_err().code, Code::InvalidArgument);
     }
-    assert_eq!(voters(&cluster, 1).await, [1, 2, 3]);
-    cluster.commit(1).await;
+    assert_eq!(voters(&cluster, ServerId(1)).await, [1, 2, 3].map(ServerId));
+    cluster.commit(ServerId(1)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_late_copy_of_a_command_gets_the_first_verdict_and_does_nothing() {
     let cluster = Cluster::of(3).await;
     let (removal, refused, hand_over) = (AttemptId(1), AttemptId(2), AttemptId(3));
-    let (remove_3, to_1) = (AdminCommand::Remove { id: 3 }, AdminCommand::HandOver { to: Some(1) });
-    cluster.replica(2).admin(hand_over, to_1.clone()).await.unwrap();
-    cluster.replica(1).admin(removal, remove_3.clone()).await.unwrap();
-    let first = cluster.replica(1).admin(refused, remove_3.clone()).await;
+    let (remove_3, to_1) = (
+        AdminCommand::Remove { id: ServerId(3) },
+        AdminCommand::HandOver { to: Some(ServerId(1)) },
+    );
+    cluster.replica(ServerId(2)).admin(hand_over, to_1.clone()).await.unwrap();
+    cluster.replica(ServerId(1)).admin(removal, remove_3.clone()).await.unwrap();
+    let first = cluster.replica(ServerId(1)).admin(refused, remove_3.clone()).await;
     assert_eq!(first.unwrap_err().code, Code::InvalidArgument);
-    cluster.admin(2, add(3)).await.unwrap();
-    cluster.admin(1, AdminCommand::HandOver { to: Some(2) }).await.unwrap();
+    cluster.admin(ServerId(2), add(ServerId(3))).await.unwrap();
+    cluster.admin(ServerId(1), AdminCommand::HandOver { to: Some(ServerId(2)) }).await.unwrap();
 
-    cluster.replica(1).admin(removal, remove_3.clone()).await.unwrap();
-    cluster.replica(1).admin(hand_over, to_1).await.unwrap();
-    let second = cluster.replica(2).admin(refused, remove_3).await;
+    cluster.replica(ServerId(1)).admin(removal, remove_3.clone()).await.unwrap();
+    cluster.replica(ServerId(1)).admin(hand_over, to_1).await.unwrap();
+    let second = cluster.replica(ServerId(2)).admin(refused, remove_3).await;
     assert_eq!(second.unwrap_err().code, Code::NotCommitted);
-    assert_eq!(voters(&cluster, 1).await, [1, 2, 3]);
-    assert_eq!(cluster.leader().await.0, 2);
+    assert_eq!(voters(&cluster, ServerId(1)).await, [1, 2, 3].map(ServerId));
+    assert_eq!(cluster.leader().await.0, ServerId(2));
 
     let history = |id, blocks| Command::Administer {
         attempt: AttemptId(id),
         setting: Setting::History(blocks),
     };
     for command in [history(4, 2), history(5, 100), history(4, 2)] {
-        cluster.settle(3, command).await.unwrap();
+        cluster.settle(ServerId(3), command).await.unwrap();
     }
-    assert_eq!(cluster.current(1).await.chain().history_blocks, 100);
+    assert_eq!(cluster.current(ServerId(1)).await.chain().history_blocks, 100);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_voter_is_judged_and_listed_at_the_address_that_it_was_added_with() {
     let cluster = Cluster::of(3).await;
-    cluster.admin(1, AdminCommand::Remove { id: 3 }).await.unwrap();
-    cluster.wipe(3).await;
-    let moved = AdminCommand::AddVoter { id: 3, address: "moved.invalid:1".into() };
-    let refusal = cluster.admin(1, moved.clone()).await.unwrap_err();
+    cluster.admin(ServerId(1), AdminCommand::Remove { id: ServerId(3) }).await.unwrap();
+    cluster.wipe(ServerId(3)).await;
+    let moved = AdminCommand::AddVoter { id: ServerId(3), address: "moved.invalid:1".into() };
+    let refusal = cluster.admin(ServerId(1), moved.clone()).await.unwrap_err();
     assert!(refusal.message.contains("answers at moved.invalid:1"), "{refusal}");
-    cluster.start(3).await;
-    cluster.admin(1, moved).await.unwrap();
-    cluster.current(2).await;
-    assert_eq!(cluster.replica(2).members()[2].address, "moved.invalid:1");
+    cluster.start(ServerId(3)).await;
+    cluster.admin(ServerId(1), moved).await.unwrap();
+    cluster.current(ServerId(2)).await;
+    assert_eq!(cluster.replica(ServerId(2)).members()[2].address, "moved.invalid:1");
 }

@@ -2,8 +2,8 @@
 
 use crate::node::Node;
 use forkwood_client::{Client, ClientConfig, ServerStatus};
-use forkwood_replica::{Member, ServerId};
-use forkwood_trees::Result;
+use forkwood_replica::Member;
+use forkwood_trees::{Result, ServerId};
 use futures::future::join_all;
 use serde::Serialize;
 use std::time::{Duration, Instant};
@@ -47,7 +47,7 @@ impl Peers {
         let ask = async |Member { id, address, .. }| {
             let status = match &client {
                 _ if id == node.config.id => Ok(node.status()),
-                Ok(client) => client.status_of(id).await,
+                Ok(client) => client.status_of(id.0).await,
                 Err(error) => Err(error.clone()),
             };
             let error = status.as_ref().err().map(|error| error.message.clone());
@@ -78,7 +78,8 @@ impl State {
         };
         let client = Client::connect(&config).await?;
         // The server that described the cluster may itself be behind. If so, ask again next time.
-        let knows = |member: &Member| client.servers().iter().any(|server| server.id == member.id);
+        let knows =
+            |member: &Member| client.servers().iter().any(|server| server.id == member.id.0);
         self.client = members.iter().all(knows).then(|| (members.to_vec(), client.clone()));
         Ok(client)
     }

@@ -76,7 +76,7 @@ impl Monitor {
     pub(super) async fn report(&self) -> Vec<u8> {
         let mut report = Report {
             cluster: self.node.config.cluster.clone(),
-            server: self.node.config.id,
+            server: self.node.config.id.0,
             members: self.node.replica.members().len(),
             servers: self.peers.rows(&self.node).await,
             read_p50_ms: self.history.read_ms(&self.node, 0.5),

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 
 /// Three voters and two followers.
 async fn cluster_where_clients_go_to(takers: &[u64]) -> Cluster {
-    let cluster = Cluster::configured(3, 2, |c| c.takes_clients = takers.contains(&c.id)).await;
+    let cluster = Cluster::configured(3, 2, |c| c.takes_clients = takers.contains(&c.id.0)).await;
     until_all_describe(&cluster, takers).await;
     cluster
 }

@@ -4,7 +4,7 @@ use crate::proxy::Proxy;
 use forkwood_client::{Client, ClientConfig, Fork, proto};
 use forkwood_cluster::Authority;
 use forkwood_server::{Limits, Member, Role, ServerConfig, credentials::Access};
-use forkwood_trees::{Field, Genesis, Result, TreeId, Write};
+use forkwood_trees::{Field, Genesis, Result, ServerId, TreeId, Write};
 use std::{fs, net::TcpListener, ops::Range, time::Duration};
 use tempfile::TempDir;
 use tokio::{
@@ -43,7 +43,7 @@ impl Cluster {
         let host = format!("127.{nth}.{a}.{}", b.clamp(1, 254));
         let ports: Vec<_> = (0..servers).map(|_| TcpListener::bind((&*host, 0)).unwrap()).collect();
         let member = |(port, id): (TcpListener, u64)| Member {
-            id,
+            id: ServerId(id),
             address: port.local_addr().unwrap().to_string(),
             role: if id <= voters { Role::Voter } else { Role::Follower },
         };

@@ -9,14 +9,14 @@ use crate::base::PartId;
 use crate::base::manifest::{self, Manifest};
 use crate::forest::Shelf;
 use crate::layer::files::LayerFiles;
-use crate::peers::{Lane, Link, PeerId, Peers};
+use crate::peers::{Lane, Link, Peers};
 use crate::piece::{Donors, Proved};
 use crate::repair::fetch_missing_layer;
 use crate::store::{Ledger, Paths, Stopped, lock, lock_store};
 use crate::stored::StoredState;
 use crate::{ChainSummary, Options, Store, pace};
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Code, Error, Genesis, Result, TreeId, TreeState};
+use forkwood_trees::{BlockNumber, Code, Error, Genesis, Result, ServerId, TreeId, TreeState};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -90,7 +90,7 @@ pub async fn copy_state(
     dir: &Path,
     options: &Options,
     peers: Arc<dyn Peers>,
-    donor: PeerId,
+    donor: ServerId,
     fetched: impl Fn(u64) + Send + Sync + 'static,
 ) -> Result<ChainSummary, CopyError> {
     let (dir, options) = (dir.to_owned(), options.clone());
@@ -107,18 +107,18 @@ pub async fn restore_state(
 ) -> Result<ChainSummary> {
     struct OneStore(Store);
     impl Peers for OneStore {
-        fn ids(&self) -> Vec<PeerId> {
-            vec![0]
+        fn ids(&self) -> Vec<ServerId> {
+            vec![ServerId(0)]
         }
 
-        fn ask(&self, _: PeerId, _: Lane, request: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+        fn ask(&self, _: ServerId, _: Lane, request: Bytes) -> BoxFuture<'static, Result<Bytes>> {
             let store = self.0.clone();
             Box::pin(async move { store.answer_backup(request).await })
         }
     }
     let (dir, options) = (dir.to_owned(), options.clone());
     with_link(Arc::new(OneStore(from)), move |link| {
-        let copied = copy(&dir, &options, link, 0, &fetched, Purpose::Restore);
+        let copied = copy(&dir, &options, link, ServerId(0), &fetched, Purpose::Restore);
         copied
             .map_err(CopyError::into_error)
             .inspect_err(|_| drop(Staging::new(&options.disk, &dir).discard()))
@@ -175,7 +175,7 @@ fn copy(
     dir: &Path,
     options: &Options,
     link: &Link,
-    donor: PeerId,
+    donor: ServerId,
     fetched: &(dyn Fn(u64) + Sync),
     purpose: Purpose,
 ) -> Result<ChainSummary, CopyError> {

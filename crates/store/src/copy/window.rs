@@ -4,10 +4,10 @@ use super::{CHUNK_BYTES, CopyRequest, LentFile, Listing, LoanId};
 use crate::forest::Shelf;
 use crate::layer::Layer;
 use crate::layer::files::LayerFiles;
-use crate::peers::{Link, PeerId, Request};
+use crate::peers::{Link, Request};
 use crate::repair::pull_layer;
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Code, Result};
+use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use std::ops::Range;
@@ -17,7 +17,7 @@ const CHUNKS_IN_FLIGHT: usize = 8;
 /// Every call blocks.
 pub(super) struct Borrower<'a> {
     pub link: &'a Link,
-    pub donor: PeerId,
+    pub donor: ServerId,
     pub loan: LoanId,
     /// Told the bytes of each reply.
     pub fetched: &'a (dyn Fn(u64) + Sync),

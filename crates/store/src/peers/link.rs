@@ -1,8 +1,8 @@
 //! Typed requests with deadlines, for tasks and for the store's own threads.
 
-use super::{PeerId, Peers, Request, decode, encode};
+use super::{Peers, Request, decode, encode};
 use bytes::Bytes;
-use forkwood_trees::{Code, Result};
+use forkwood_trees::{Code, Result, ServerId};
 use serde::de::DeserializeOwned;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
@@ -36,7 +36,7 @@ impl Link {
 
     pub fn ask<R: DeserializeOwned>(
         &self,
-        peer: PeerId,
+        peer: ServerId,
         request: &Request,
     ) -> impl Future<Output = Result<R>> + Send + use<R> {
         let reply = self.ask_raw(peer, request);
@@ -45,7 +45,7 @@ impl Link {
 
     pub fn ask_raw(
         &self,
-        peer: PeerId,
+        peer: ServerId,
         request: &Request,
     ) -> impl Future<Output = Result<Bytes>> + Send + use<> {
         let (peers, lane, deadline) = (self.peers.clone(), request.lane(), request.deadline());
@@ -57,7 +57,7 @@ impl Link {
         }
     }
 
-    pub fn ask_blocking<R>(&self, peer: PeerId, request: &Request) -> Result<R>
+    pub fn ask_blocking<R>(&self, peer: ServerId, request: &Request) -> Result<R>
     where
         R: DeserializeOwned + Send + 'static,
     {
@@ -65,7 +65,7 @@ impl Link {
     }
 
     /// Tells a peer that a layer from it was damaged. If that is lost, its scrub finds out later.
-    pub fn suspect_layers_of(&self, peer: PeerId) {
+    pub fn suspect_layers_of(&self, peer: ServerId) {
         let _ = self.ask_blocking::<()>(peer, &Request::Suspect(None));
     }
 

@@ -7,11 +7,8 @@ pub(crate) use link::Link;
 pub(crate) use request::{Request, decode, encode};
 
 use bytes::Bytes;
-use forkwood_trees::Result;
+use forkwood_trees::{Result, ServerId};
 use futures::future::BoxFuture;
-
-/// A server's id in its cluster.
-pub type PeerId = u64;
 
 /// Requests of different lanes must not share a connection, lest a read queue behind a copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -25,8 +22,8 @@ pub enum Lane {
 /// Carries opaque requests to another server's `Store::answer`, and brings back its result.
 pub trait Peers: Send + Sync + 'static {
     /// The cluster's other servers.
-    fn ids(&self) -> Vec<PeerId>;
+    fn ids(&self) -> Vec<ServerId>;
 
     /// Dropping the future gives the request up. The caller sets the deadline.
-    fn ask(&self, peer: PeerId, lane: Lane, request: Bytes) -> BoxFuture<'static, Result<Bytes>>;
+    fn ask(&self, peer: ServerId, lane: Lane, request: Bytes) -> BoxFuture<'static, Result<Bytes>>;
 }

@@ -4,8 +4,8 @@ use super::content::Packed;
 use super::{Content, Piece, Proved};
 use crate::base::PartId;
 use crate::base::damage::Suspect;
-use crate::peers::{Link, PeerId, Request};
-use forkwood_trees::{BlockNumber, Code, Error, Result, TreeHasher};
+use crate::peers::{Link, Request};
+use forkwood_trees::{BlockNumber, Code, Error, Result, ServerId, TreeHasher};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -43,7 +43,7 @@ impl From<Unfetched> for Error {
 pub(crate) struct Donors<'a> {
     link: &'a Link,
     /// Asked first while it does not fail. Without one, the load is shared.
-    preferred: Option<PeerId>,
+    preferred: Option<ServerId>,
     /// Told the bytes of each reply.
     fetched: &'a (dyn Fn(u64) + Sync),
     /// Locked before `known`, and held during a survey.
@@ -53,12 +53,12 @@ pub(crate) struct Donors<'a> {
 
 #[derive(Clone, Copy)]
 struct Unasked {
-    id: PeerId,
+    id: ServerId,
     was_silent: bool,
 }
 
 struct Donor {
-    id: PeerId,
+    id: ServerId,
     holdings: Holdings,
     failures: u64,
     in_flight: u64,
@@ -67,7 +67,7 @@ struct Donor {
 impl<'a> Donors<'a> {
     pub fn new(
         link: &'a Link,
-        preferred: Option<PeerId>,
+        preferred: Option<ServerId>,
         fetched: &'a (dyn Fn(u64) + Sync),
     ) -> Self {
         let others = link.peers.ids().into_iter().filter(|&id| Some(id) != preferred);
@@ -139,21 +139,21 @@ impl<'a> Donors<'a> {
     }
 
     /// The peers that answer, the nearest first.
-    pub fn answering(&self) -> Vec<PeerId> {
+    pub fn answering(&self) -> Vec<ServerId> {
         if self.known.lock().is_empty() {
             self.survey();
         }
         self.known.lock().iter().map(|donor| donor.id).collect()
     }
 
-    fn tell(&self, donor: PeerId, suspect: Suspect) {
-        tracing::warn!(donor, piece = %suspect.piece, "asking a peer to check its copy");
+    fn tell(&self, donor: ServerId, suspect: Suspect) {
+        tracing::warn!(donor = donor.0, piece = %suspect.piece, "asking a peer to check its copy");
         // If the message is lost, the peer's own scrub finds the damage later.
         let _ = self.link.ask_blocking::<()>(donor, &Request::Suspect(Some(suspect)));
     }
 
     /// The best holder of the piece that is not among `asked`, with one more request counted.
-    fn take_next(&self, piece: Piece, asked: &[PeerId]) -> Option<PeerId> {
+    fn take_next(&self, piece: Piece, asked: &[ServerId]) -> Option<ServerId> {
         let take = || {
             let mut known = self.known.lock();
             let holders = known.iter_mut().filter(|it| it.has(piece) && !asked.contains(&it.id));
@@ -205,7 +205,7 @@ impl<'a> Donors<'a> {
         count > 0
     }
 
-    fn update(&self, id: PeerId, change: impl FnMut(&mut Donor)) {
+    fn update(&self, id: ServerId, change: impl FnMut(&mut Donor)) {
         self.known.lock().iter_mut().filter(|donor| donor.id == id).for_each(change);
     }
 }

@@ -15,11 +15,11 @@ use crate::adopt::Draft;
 use crate::drafts::Drafting;
 use crate::forest::Forest;
 use crate::pace::{self, Background, Share};
-use crate::peers::{Link, PeerId};
+use crate::peers::Link;
 use crate::trail::Cursor;
 use crate::view::View;
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Result, TreeState};
+use forkwood_trees::{BlockNumber, Result, ServerId, TreeState};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -36,7 +36,7 @@ const PUBLICATIONS_PER_PUBLISHER: usize = 2;
 pub(crate) struct Announcement {
     /// Random, so that nobody can fetch what was not announced to them.
     id: u128,
-    origin: PeerId,
+    origin: ServerId,
     publisher: String,
     pub base: BlockNumber,
     trees: Vec<TreeState>,
@@ -46,7 +46,7 @@ pub(crate) struct Announcement {
 
 #[derive(Default)]
 pub(crate) struct Publications {
-    link: OnceLock<(PeerId, Link)>,
+    link: OnceLock<(ServerId, Link)>,
     /// This server's and the others', oldest first.
     live: Mutex<Vec<Arc<Publication>>>,
     /// The base of the last one that was hurried.
@@ -103,7 +103,7 @@ impl Forest {
 }
 
 impl Publications {
-    pub fn connect(&self, me: PeerId, link: &Link) {
+    pub fn connect(&self, me: ServerId, link: &Link) {
         self.link.get_or_init(|| (me, link.clone()));
     }
 

@@ -10,7 +10,7 @@ use crate::proof::prove_trail;
 use crate::trail::Cursor;
 use crate::view::View;
 use bytes::Bytes;
-use forkwood_trees::{Error, Result, TreeState};
+use forkwood_trees::{Error, Result, ServerId, TreeState};
 use futures::future::{join_all, try_join_all};
 use std::sync::Arc;
 
@@ -42,7 +42,7 @@ impl View {
         let payloads: Vec<_> = self.cursors.iter().filter(|_| link.is_some()).map(gather).collect();
         let announcement = Announcement {
             id: rand::random(),
-            origin: link.map_or(0, |(me, _)| *me),
+            origin: link.map_or(ServerId(0), |(me, _)| *me),
             publisher: publisher.into(),
             base,
             trees: trees.clone(),

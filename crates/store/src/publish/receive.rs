@@ -8,11 +8,11 @@ use crate::drafts::Drafting;
 use crate::forest::Forest;
 use crate::layer::write::TreeBody;
 use crate::pace::{Background, Share};
-use crate::peers::{Link, PeerId, Request};
+use crate::peers::{Link, Request};
 use crate::trail::Cursor;
 use crate::view::View;
 use bytes::Bytes;
-use forkwood_trees::{Code, Error, Result, TreeId, TreeState};
+use forkwood_trees::{Code, Error, Result, ServerId, TreeId, TreeState};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -78,7 +78,7 @@ impl Forest {
 
 async fn fetch(
     link: Link,
-    relay: PeerId,
+    relay: ServerId,
     announcement: Announcement,
     tree: TreeId,
 ) -> Result<Bytes> {
@@ -143,8 +143,8 @@ async fn run_tree(
 }
 
 /// The server above `me` in a tree that has `origin` at its top.
-fn source(origin: PeerId, me: PeerId, mut others: Vec<PeerId>) -> PeerId {
-    let distance = |id: &PeerId| id.wrapping_sub(origin);
+fn source(origin: ServerId, me: ServerId, mut others: Vec<ServerId>) -> ServerId {
+    let distance = |id: &ServerId| id.0.wrapping_sub(origin.0);
     others.sort_unstable_by_key(distance);
     let place = others.partition_point(|id| distance(id) < distance(&me));
     if place <= FAN_OUT { origin } else { others[(place - 1) / FAN_OUT] }
@@ -156,11 +156,12 @@ fn gone() -> Error {
 
 #[test]
 fn payloads_reach_every_server_and_none_sends_them_often() {
-    let source_of = |me| source(17, me, (1..=200).filter(|&id| id != me).collect());
-    let receivers = || (1..=200).filter(|&id| id != 17);
+    let source_of =
+        |me| source(ServerId(17), me, (1..=200).map(ServerId).filter(|&id| id != me).collect());
+    let receivers = || (1..=200).filter(|&id| id != 17).map(ServerId);
     for server in receivers() {
         let mut way = std::iter::successors(Some(server), |&at| Some(source_of(at)));
-        assert!(way.position(|at| at == 17).unwrap() <= 4);
+        assert!(way.position(|at| at == ServerId(17)).unwrap() <= 4);
         assert!(receivers().filter(|&other| source_of(other) == server).count() <= FAN_OUT);
     }
 }

@@ -4,10 +4,10 @@ use super::{Repair, Repaired, Unrepaired};
 use crate::forest::Shelf;
 use crate::layer::Layer;
 use crate::layer::files::LayerFiles;
-use crate::peers::{Link, PeerId, Request};
+use crate::peers::{Link, Request};
 use crate::stored::StoredState;
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Code, Header, Result};
+use forkwood_trees::{BlockNumber, Code, Header, Result, ServerId};
 use std::sync::Arc;
 
 impl Repair<'_> {
@@ -48,7 +48,7 @@ impl Repair<'_> {
             match checked {
                 Ok(pulled) if pulled.body().len() == layer.body().len() => {
                     self.files.restore_body(layer, &pulled.body())?;
-                    tracing::warn!(peer, "repaired layer {block}");
+                    tracing::warn!(peer = peer.0, "repaired layer {block}");
                     self.outcome.repaired += 1;
                     return Ok(());
                 }
@@ -75,7 +75,7 @@ pub(crate) fn fetch_missing_layer(
     for peer in link.peers.ids() {
         match pull_layer(link, peer, header.number) {
             Ok(pulled) if pulled.check_belongs_to(header).is_ok() => {
-                tracing::warn!(peer, "fetched layer {} again", header.number);
+                tracing::warn!(peer = peer.0, "fetched layer {} again", header.number);
                 return files.write_durably(header.number, &pulled.linked_into(shelf)?);
             }
             Ok(_) => {}
@@ -86,7 +86,7 @@ pub(crate) fn fetch_missing_layer(
 }
 
 /// A peer's body of a layer, whose checksums hold. A peer that sends a damaged one is told. It blocks.
-pub(crate) fn pull_layer(link: &Link, peer: PeerId, block: BlockNumber) -> Result<Layer> {
+pub(crate) fn pull_layer(link: &Link, peer: ServerId, block: BlockNumber) -> Result<Layer> {
     let mut body = Vec::new();
     loop {
         let request = Request::Layer { block, offset: body.len() as u64 };

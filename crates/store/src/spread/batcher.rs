@@ -7,7 +7,8 @@
 use super::round::Round;
 use crate::base::parts::PartSet;
 use crate::base::query::Reply;
-use crate::peers::{Link, PeerId, Request};
+use crate::peers::{Link, Request};
+use forkwood_trees::ServerId;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -27,7 +28,7 @@ const FAILURE_PENALTY: Duration = Duration::from_secs(1);
 const DOWN_AFTER: Duration = Duration::from_millis(250);
 
 pub(super) struct Batcher {
-    pub holder: PeerId,
+    pub holder: ServerId,
     state: Mutex<State>,
 }
 
@@ -89,7 +90,7 @@ impl Queue {
 }
 
 impl Batcher {
-    pub fn new(holder: PeerId) -> Self {
+    pub fn new(holder: ServerId) -> Self {
         Self { holder, state: Mutex::default() }
     }
 

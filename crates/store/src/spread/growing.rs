@@ -8,10 +8,10 @@ use crate::base::index::KEYS;
 use crate::base::manifest::{self, Manifest};
 use crate::base::{Base, PartId};
 use crate::copy::with_link;
-use crate::peers::{Link, PeerId, Peers, Request};
+use crate::peers::{Link, Peers, Request};
 use crate::store::{BASE, lock_store};
 use crate::{Options, Store};
-use forkwood_trees::{BlockNumber, Code, Result};
+use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -35,7 +35,7 @@ impl Store {
     pub async fn give_up_whole_base(
         dir: &Path,
         options: &Options,
-        me: PeerId,
+        me: ServerId,
         peers: Arc<dyn Peers>,
     ) -> Result<()> {
         let (dir, options) = (dir.to_owned(), options.clone());

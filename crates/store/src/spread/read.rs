@@ -9,8 +9,7 @@ use crate::base::parts::PartSet;
 use crate::base::query::Query;
 use crate::base::{Base, Effort};
 use crate::pace::{self, Phase};
-use crate::peers::PeerId;
-use forkwood_trees::Result;
+use forkwood_trees::{Result, ServerId};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -71,7 +70,7 @@ impl Remote {
     ) -> Result<()> {
         let (link, routes) = (self.link()?, self.routes.load_full());
         let worst = if effort == Effort::Insist { Health::Down } else { Health::Doubtful };
-        let mut asked: Vec<PeerId> = Vec::new();
+        let mut asked: Vec<ServerId> = Vec::new();
         // Returns when to ask further holders, if any was asked.
         let mut ask = |parts: &PartSet| {
             let (now, mut hedge_at) = (Instant::now(), None);

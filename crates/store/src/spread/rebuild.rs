@@ -3,10 +3,10 @@
 use super::{Remote, Report};
 use crate::base::PartId;
 use crate::copy::{PartCopy, PartProgress, Workers, read_progress, save_progress};
-use crate::peers::{PeerId, decode, encode};
+use crate::peers::{decode, encode};
 use crate::piece::{Donors, Proved};
 use crate::store::Inner;
-use forkwood_trees::Result;
+use forkwood_trees::{Result, ServerId};
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -37,7 +37,7 @@ impl Inner {
                     && peers.contains(&other.server)
             };
             let taker = holders.iter().find(|other| takes_over(other)).map(|other| other.server);
-            let noted = disk.read(&handed_over).ok().map(|id| decode::<PeerId>(&id));
+            let noted = disk.read(&handed_over).ok().map(|id| decode::<ServerId>(&id));
             // A silent taker may yet come back or be rebuilt. One that left the cluster will not.
             if noted
                 .as_ref()

@@ -5,9 +5,9 @@ use super::routes::{Holder, Routes};
 use super::{Report, Spread, batcher::Batcher};
 use crate::Options;
 use crate::base::{Base, Effort, Holders, PartId, fetched::Answers, query::Query};
-use crate::peers::{Link, PeerId, Request};
+use crate::peers::{Link, Request};
 use arc_swap::ArcSwap;
-use forkwood_trees::{BlockNumber, Code, Result};
+use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use std::collections::BTreeMap;
@@ -24,13 +24,13 @@ pub(crate) struct Remote {
     /// How often a request has waited for holders.
     pub rounds: AtomicU64,
     peer_count: AtomicUsize,
-    link: OnceLock<(PeerId, Link)>,
+    link: OnceLock<(ServerId, Link)>,
     known: RwLock<Known>,
 }
 
 struct Known {
     roster: Roster,
-    batchers: BTreeMap<PeerId, Arc<Batcher>>,
+    batchers: BTreeMap<ServerId, Arc<Batcher>>,
 }
 
 impl Remote {
@@ -50,7 +50,7 @@ impl Remote {
         }
     }
 
-    pub fn connect(&self, me: PeerId, link: &Link) {
+    pub fn connect(&self, me: ServerId, link: &Link) {
         self.link.get_or_init(|| (me, link.clone()));
     }
 
@@ -62,7 +62,7 @@ impl Remote {
     pub fn own_report(&self, base: &Base) -> Report {
         let parts = base.held().into_iter().filter(|part| part.id != PartId::TOP);
         Report {
-            server: self.link.get().map_or(0, |&(me, _)| me),
+            server: self.link.get().map_or(ServerId(0), |&(me, _)| me),
             copy: self.spread.copy,
             holds: self.spread.holds.clone(),
             permits: base.started(),
@@ -92,14 +92,14 @@ impl Remote {
         Ok(())
     }
 
-    pub fn due_for_reports(&self, own: &Report, peers: &[PeerId]) -> Vec<PeerId> {
+    pub fn due_for_reports(&self, own: &Report, peers: &[ServerId]) -> Vec<ServerId> {
         self.peer_count.store(peers.len(), Relaxed);
         let known = self.known.write();
         self.rank_holders(&known);
         known.roster.due(own, self.spread.parts, peers, Instant::now())
     }
 
-    pub async fn trade_reports(&self, peer: PeerId, own: Report) -> Result<()> {
+    pub async fn trade_reports(&self, peer: ServerId, own: Report) -> Result<()> {
         let asked_at = Instant::now();
         let report = self.link()?.ask(peer, &Request::Report(own)).await?;
         self.hear(Report { server: peer, ..report })?;

@@ -1,8 +1,7 @@
 //! What a server has heard from the others, and how far that lets it fold. Pure.
 
 use crate::base::{PartId, parts::PartSet};
-use crate::peers::PeerId;
-use forkwood_trees::BlockNumber;
+use forkwood_trees::{BlockNumber, ServerId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
@@ -13,7 +12,7 @@ const STRANGERS_AT_ONCE: usize = 32;
 /// What servers tell each other several times a second.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
-    pub server: PeerId,
+    pub server: ServerId,
     pub copy: u16,
     /// The parts that its settings give it.
     pub holds: BTreeSet<PartId>,
@@ -27,7 +26,7 @@ pub(crate) struct Report {
 
 impl Report {
     /// What a server says that has no part of a spread base, as one with a whole base has not.
-    pub fn of_no_holder(server: PeerId, permits: BlockNumber) -> Self {
+    pub fn of_no_holder(server: ServerId, permits: BlockNumber) -> Self {
         let (holds, folded) = (BTreeSet::new(), BTreeMap::new());
         Self { server, copy: 0, holds, permits, folded, indexed: PartSet::default() }
     }
@@ -59,7 +58,7 @@ pub(super) struct Roster {
     /// Nor does one that withholds its permit for this long after this server gave its own.
     patience: Duration,
     born: Instant,
-    pub reports: BTreeMap<PeerId, (Instant, Report)>,
+    pub reports: BTreeMap<ServerId, (Instant, Report)>,
     /// This server's permits since the newest one that is older than `patience`.
     own_permits: VecDeque<(Instant, BlockNumber)>,
 }
@@ -78,7 +77,7 @@ impl Roster {
 
     /// With which of `peers` to trade reports now. Every server keeps in touch with the holders,
     /// and they seek out the silent, so servers without parts need not know of each other.
-    pub fn due(&self, own: &Report, parts: u16, peers: &[PeerId], now: Instant) -> Vec<PeerId> {
+    pub fn due(&self, own: &Report, parts: u16, peers: &[ServerId], now: Instant) -> Vec<ServerId> {
         let served: BTreeSet<_> = self.recent(now).flat_map(|r| r.folded.keys()).collect();
         let mut strangers = if served.len() < parts.into() { STRANGERS_AT_ONCE } else { 0 };
         let mut is_due = |peer| match self.reports.get(peer) {
@@ -91,7 +90,7 @@ impl Roster {
     }
 
     /// How far this server, which permits `own`, may fold its parts.
-    pub fn horizon(&mut self, own: BlockNumber, peers: &[PeerId], now: Instant) -> BlockNumber {
+    pub fn horizon(&mut self, own: BlockNumber, peers: &[ServerId], now: Instant) -> BlockNumber {
         if self.own_permits.back().is_none_or(|&(_, last)| last < own) {
             self.own_permits.push_back((now, own));
         }
@@ -129,7 +128,7 @@ mod tests {
 
     const SECOND: Duration = Duration::from_secs(1);
 
-    fn report(server: PeerId, copy: u16, permits: u64, folded: u64) -> Report {
+    fn report(server: ServerId, copy: u16, permits: u64, folded: u64) -> Report {
         let folded = [(PartId(1), BlockNumber(folded))].into();
         Report {
             server,
@@ -147,9 +146,11 @@ mod tests {
         let mut roster = Roster::new(3, 10 * SECOND, 60 * SECOND, start);
         let mut horizon = |heard_s: Option<u32>, own, now_s: u32| {
             if let Some(heard_s) = heard_s {
-                roster.reports.insert(2, (start + heard_s * SECOND, report(2, 2, 5, 0)));
+                roster
+                    .reports
+                    .insert(ServerId(2), (start + heard_s * SECOND, report(ServerId(2), 2, 5, 0)));
             }
-            roster.horizon(BlockNumber(own), &[2], start + now_s * SECOND).0
+            roster.horizon(BlockNumber(own), &[ServerId(2)], start + now_s * SECOND).0
         };
         assert_eq!(horizon(None, 8, 0), 0, "not heard yet");
         assert_eq!(horizon(Some(1), 9, 2), 5, "pinned");
@@ -159,25 +160,28 @@ mod tests {
 
     #[test]
     fn servers_without_parts_trade_only_with_holders_which_seek_out_the_silent() {
-        let (now, peers) = (Instant::now(), Vec::from_iter(2..=100));
+        let (now, peers) = (Instant::now(), Vec::from_iter((2..=100).map(ServerId)));
         let mut roster = Roster::new(3, 30 * SECOND, 60 * SECOND, now);
         let holder = |server| report(server, 1, 0, 0);
         let partless = |server| Report { folded: BTreeMap::new(), ..holder(server) };
-        assert_eq!(roster.due(&partless(1), 1, &peers, now), peers[..STRANGERS_AT_ONCE]);
+        assert_eq!(roster.due(&partless(ServerId(1)), 1, &peers, now), peers[..STRANGERS_AT_ONCE]);
 
-        roster.reports.extend([(2, (now, partless(2))), (50, (now, holder(50)))]);
-        assert_eq!(roster.due(&partless(1), 1, &peers, now + 2 * SECOND), [50]);
-        assert_eq!(roster.due(&holder(1), 1, &peers, now), peers[1..]);
-        assert_eq!(roster.due(&holder(1), 1, &peers, now + 2 * SECOND), peers);
+        roster.reports.extend([
+            (ServerId(2), (now, partless(ServerId(2)))),
+            (ServerId(50), (now, holder(ServerId(50)))),
+        ]);
+        assert_eq!(roster.due(&partless(ServerId(1)), 1, &peers, now + 2 * SECOND), [ServerId(50)]);
+        assert_eq!(roster.due(&holder(ServerId(1)), 1, &peers, now), peers[1..]);
+        assert_eq!(roster.due(&holder(ServerId(1)), 1, &peers, now + 2 * SECOND), peers);
     }
 
     #[test]
     fn two_holders_of_one_copy_count_once() {
         let now = Instant::now();
         let mut roster = Roster::new(3, SECOND, SECOND, now);
-        roster.reports.insert(2, (now, report(2, 1, 9, 9)));
-        assert_eq!(roster.folded_by_majority(PartId(1), &report(1, 1, 9, 9)).0, 0);
-        roster.reports.insert(3, (now, report(3, 2, 9, 4)));
-        assert_eq!(roster.folded_by_majority(PartId(1), &report(1, 1, 9, 9)).0, 4);
+        roster.reports.insert(ServerId(2), (now, report(ServerId(2), 1, 9, 9)));
+        assert_eq!(roster.folded_by_majority(PartId(1), &report(ServerId(1), 1, 9, 9)).0, 0);
+        roster.reports.insert(ServerId(3), (now, report(ServerId(3), 2, 9, 4)));
+        assert_eq!(roster.folded_by_majority(PartId(1), &report(ServerId(1), 1, 9, 9)).0, 4);
     }
 }

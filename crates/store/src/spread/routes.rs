@@ -4,7 +4,7 @@ use super::batcher::{Batcher, Health};
 use super::{Report, Spread};
 use crate::base::PartId;
 use crate::base::parts::PartSet;
-use crate::peers::PeerId;
+use forkwood_trees::ServerId;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -63,7 +63,7 @@ impl Routes {
     pub fn choose(
         &self,
         parts: &PartSet,
-        asked: &[PeerId],
+        asked: &[ServerId],
         worst: Health,
         now: Instant,
     ) -> Vec<(&Arc<Batcher>, PartSet)> {

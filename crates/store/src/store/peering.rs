@@ -6,12 +6,12 @@ use crate::copy::chunk;
 use crate::forest::Shelf;
 use crate::layer::Layer;
 use crate::pace;
-use crate::peers::{Link, PeerId, Peers, Request, decode, encode};
+use crate::peers::{Link, Peers, Request, decode, encode};
 use crate::piece::{Holdings, Piece};
 use crate::spread::{Report, report_period};
 use crate::stored::StoredState;
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Code, Result};
+use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -26,7 +26,7 @@ const MAX_REQUEST_QUERIES: usize = 4096;
 impl Store {
     /// Gives the store its peers, to repair damage from and to read a spread base from. Call it
     /// once, inside the runtime that is to carry the requests. `me` is this server's id.
-    pub fn connect(&self, me: PeerId, peers: Arc<dyn Peers>) {
+    pub fn connect(&self, me: ServerId, peers: Arc<dyn Peers>) {
         let link = self.inner.link.get_or_init(|| Link::new(peers));
         self.inner.forest.publications.connect(me, link);
         if let Some(remote) = &self.inner.remote {
@@ -43,7 +43,7 @@ impl Store {
             Request::Report(report) => match &inner.remote {
                 Some(remote) => remote.hear(report).map(|()| encode(&remote.own_report(base))),
                 // The asker fills in the id. Its holders then fold no further than this base.
-                None => Ok(encode(&Report::of_no_holder(0, base.started()))),
+                None => Ok(encode(&Report::of_no_holder(ServerId(0), base.started()))),
             },
             Request::Read(lists) => {
                 let mut queries = Vec::new();
@@ -104,7 +104,7 @@ impl Store {
 }
 
 async fn trade_reports(inner: Weak<Inner>, link: Link) {
-    let mut trades = HashMap::<PeerId, JoinHandle<Result<()>>>::new();
+    let mut trades = HashMap::<ServerId, JoinHandle<Result<()>>>::new();
     while link.check_open().is_ok() {
         let peers = link.peers.ids();
         if let Some(inner) = inner.upgrade()

@@ -3,7 +3,7 @@
 use crate::history::{History, quick_options};
 use crate::net::Net;
 use forkwood_store::{Options, Spread, Store};
-use forkwood_trees::{BlockNumber, Code, Field, LeafIndex, Op, Read, TreeId, Write};
+use forkwood_trees::{BlockNumber, Code, Field, LeafIndex, Op, Read, ServerId, TreeId, Write};
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::sync::Arc;
 use tempfile::{TempDir, tempdir};
@@ -16,7 +16,7 @@ async fn pair(history: &History) -> (Net, Store, Vec<TempDir>) {
         let spread = Some(Spread::dealt(id, 1, 2));
         let options = Options { spread, ..quick_options(dir.path()) };
         stores.push(history.create(dir.path(), &options).unwrap());
-        net.join(id, stores.last().unwrap());
+        net.join(ServerId(id), stores.last().unwrap());
         dirs.push(dir);
     }
     history.check(&stores[0], 4001).await;
@@ -27,7 +27,7 @@ async fn pair(history: &History) -> (Net, Store, Vec<TempDir>) {
 async fn a_read_that_fails_leaves_the_others_of_its_request_answered() {
     let history = History::new(40, 60_000, 0, 1, Field::from_noise).await;
     let (net, store, _dirs) = pair(&history).await;
-    net.leave(2).await;
+    net.leave(ServerId(2)).await;
     let [local, remote] =
         [1, 4097].map(|index| Read::Leaf { tree: TreeId::NOTES, index: LeafIndex(index) });
     let reads = [local.clone(), remote.clone(), Read::Roots, remote, local];

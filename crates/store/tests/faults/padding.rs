@@ -5,7 +5,9 @@ use crate::net::{Net, eventually};
 use forkwood_disk::Disk;
 use forkwood_store::load::{LeafSource, Seeded, load};
 use forkwood_store::{Command, Store, copy_state};
-use forkwood_trees::{Answer, Code, Field, Genesis, Leaf, LeafIndex, Read, Result, TreeId};
+use forkwood_trees::{
+    Answer, Code, Field, Genesis, Leaf, LeafIndex, Read, Result, ServerId, TreeId,
+};
 use std::{ops::Range, path::Path};
 use tempfile::{TempDir, tempdir};
 
@@ -52,9 +54,11 @@ async fn steps_layers_the_base_and_its_copy_leave_padding_out() {
         }
     }
 
-    net.join(1, &store);
+    net.join(ServerId(1), &store);
     let options = quick_options(copy.path());
-    copy_state(copy.path(), &options, net.peers_of(2), 1, |_| ()).await.unwrap();
+    copy_state(copy.path(), &options, net.peers_of(ServerId(2)), ServerId(1), |_| ())
+        .await
+        .unwrap();
     let copied = Store::open(copy.path(), options).unwrap();
     assert_small(&copied);
     history.check(&copied, 61).await;
@@ -84,8 +88,8 @@ async fn zeroed_or_flipped_files_are_refused_and_then_repaired_by_a_peer_that_is
         assert!(!refusals.is_empty() && refusals.iter().all(|error| error.code == Code::Corrupt));
 
         let net = Net::default();
-        net.join(1, &store);
-        net.join(2, &peer);
+        net.join(ServerId(1), &store);
+        net.join(ServerId(2), &peer);
         eventually("all is repaired", async || history.refusals(&store, 1).await.is_empty()).await;
         // Later folds must write to where the repaired records now are.
         history.run_to(&store, 16).await;
@@ -105,10 +109,16 @@ async fn marks_that_are_lost_and_later_come_back_bring_no_stale_record() {
         let ((peer, _peer_dir), net, dir) =
             (store_at(&history, 10).await, Net::default(), tempdir().unwrap());
         let open = || Store::open(dir.path(), quick_options(dir.path())).unwrap();
-        net.join(1, &peer);
-        copy_state(dir.path(), &quick_options(dir.path()), net.peers_of(2), 1, |_| ())
-            .await
-            .unwrap();
+        net.join(ServerId(1), &peer);
+        copy_state(
+            dir.path(),
+            &quick_options(dir.path()),
+            net.peers_of(ServerId(2)),
+            ServerId(1),
+            |_| (),
+        )
+        .await
+        .unwrap();
         let paths =
             ["marks", "short"].map(|it| dir.path().join(format!("base/part-1/{name}.{it}")));
         let earlier = paths.each_ref().map(|path| std::fs::read(path).unwrap());
@@ -119,7 +129,7 @@ async fn marks_that_are_lost_and_later_come_back_bring_no_stale_record() {
         let refusals = history.refusals(&store, 1).await;
         assert!(!refusals.is_empty() && refusals.iter().all(|error| error.code == Code::Corrupt));
         if is_repaired {
-            net.join(2, &store);
+            net.join(ServerId(2), &store);
             let is_whole = async || history.refusals(&store, 1).await.is_empty();
             eventually("all is repaired", is_whole).await;
         }

@@ -3,7 +3,7 @@
 use crate::history::{History, quick_options};
 use crate::net::Net;
 use forkwood_store::{Options, Spread};
-use forkwood_trees::Field;
+use forkwood_trees::{Field, ServerId};
 use futures::future::join_all;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tempfile::tempdir;
@@ -15,7 +15,7 @@ async fn random_requests_are_answered_or_refused() {
     let options = Options { spread: Some(Spread::dealt(1, 1, 1)), ..quick_options(dir.path()) };
     let store = history.create(dir.path(), &options).unwrap();
     // Reports are trusted, so a well-formed one could take parts from a server with a lower id.
-    net.join(u64::MAX, &store);
+    net.join(ServerId(u64::MAX), &store);
     history.run_to(&store, 3).await;
     let (mut random, mut answered) = (StdRng::seed_from_u64(14), 0);
     for _ in 0..300 {

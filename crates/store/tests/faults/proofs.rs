@@ -9,7 +9,9 @@ use crate::net::{Net, eventually};
 use bytes::Bytes;
 use forkwood_store::{Command, Fork, LayerSource, NoPeers, Store};
 use forkwood_store::{layer::Layer, record::Masked};
-use forkwood_trees::{AttemptId, BlockNumber, Code, Field, Genesis, Item, Read, TreeId, Write};
+use forkwood_trees::{
+    AttemptId, BlockNumber, Code, Field, Genesis, Item, Read, ServerId, TreeId, Write,
+};
 use futures::future::BoxFuture;
 use std::ops::Range;
 use tempfile::{TempDir, tempdir};
@@ -187,8 +189,8 @@ async fn a_proposal_without_a_digest_is_proved_by_each_server() {
 async fn a_published_block_is_run_and_followed_without_reading_the_base() {
     let (twins, net) = (Twins::new().await, Net::default());
     let (damaged, _dir) = twins.damaged(twins.records()).await;
-    net.join(1, &twins.sound);
-    net.join(2, &damaged);
+    net.join(ServerId(1), &twins.sound);
+    net.join(ServerId(2), &damaged);
     let mut builder = written(&twins.sound, set([20, 81, 3], 5)).await;
     builder.publish().await.unwrap();
     eventually("it has been run", async || damaged.stats().previews == 1).await;
@@ -213,8 +215,8 @@ async fn what_a_damaged_server_publishes_is_followed_nowhere() {
     let (damaged, _dir) = twins.damaged(twins.records()).await;
     let next = || set([20, 81], 5);
     let roots = written(&twins.sound, next()).await.run_one(Read::Roots).await;
-    net.join(1, &twins.sound);
-    net.join(2, &damaged);
+    net.join(ServerId(1), &twins.sound);
+    net.join(ServerId(2), &damaged);
     let mut builder = written(&damaged, next()).await;
     let _may_be_lost_already = builder.publish().await;
     eventually("the builder is lost", async || builder.lost().is_some()).await;

@@ -3,7 +3,7 @@
 use crate::history::{History, applied, falsify_first_note, files, flip, quick_options};
 use crate::net::{Net, eventually};
 use forkwood_store::{OpenError, Options, Store, mend_store};
-use forkwood_trees::{Code, Field, LeafIndex, Read, TreeId};
+use forkwood_trees::{Code, Field, LeafIndex, Read, ServerId, TreeId};
 use tempfile::{TempDir, tempdir};
 
 /// The store under test is at command 10, and its peer at `peer_at`.
@@ -18,8 +18,8 @@ async fn pair(
     let peer = history.create(dirs[1].path(), &quick_options(dirs[1].path())).unwrap();
     history.run_to(&store, 10).await;
     history.run_to(&peer, peer_at).await;
-    net.join(1, &store);
-    net.join(2, &peer);
+    net.join(ServerId(1), &store);
+    net.join(ServerId(2), &peer);
     (net, store, dirs)
 }
 
@@ -89,7 +89,7 @@ async fn trio(history: &History, scrub_bytes_per_s: u64) -> (Net, Vec<Store>, Ve
         let options = Options { scrub_bytes_per_s, ..quick_options(dir.path()) };
         let store = history.create(dir.path(), &options).unwrap();
         history.run_to(&store, history.commands.len()).await;
-        net.join(id, &store);
+        net.join(ServerId(id), &store);
         stores.push(store);
     }
     (net, stores, dirs)
@@ -132,7 +132,7 @@ async fn a_peer_that_sends_wrong_leaves_is_passed_over_and_told() {
 async fn a_stripe_that_is_damaged_on_every_server_is_pieced_together() {
     let history = History::new(12, 3000, 6, 20, Field::from_noise).await;
     let (net, stores, dirs) = trio(&history, 1 << 30).await;
-    net.muted.lock().replace(1);
+    net.muted.lock().replace(ServerId(1));
     for (dir, offset) in dirs.iter().zip([5, 5000, 10_000]) {
         flip(&dir.path().join("base/part-1/0.leaves"), offset);
     }
@@ -149,7 +149,7 @@ async fn missing_files_of_the_base_and_missing_layers_are_fetched_again() {
     let history = History::new(13, 40_000, 8, 20, Field::from_noise).await;
     let (net, mut stores, dirs) = trio(&history, 0).await;
     let (dir, tip) = (dirs[0].path(), stores[0].tip().number);
-    net.leave(1).await;
+    net.leave(ServerId(1)).await;
     stores.remove(0);
     for lost in ["base/part-1/1.leaves".into(), "base/top/0.nodes".into(), format!("layers/{tip}")]
     {
@@ -158,9 +158,9 @@ async fn missing_files_of_the_base_and_missing_layers_are_fetched_again() {
     let options = Options { scrub_bytes_per_s: 1 << 30, ..quick_options(dir) };
     assert!(matches!(Store::open_if_sound(dir, options.clone()), Err(OpenError::Damaged(_))));
 
-    mend_store(dir, &options, net.peers_of(1)).await.unwrap();
+    mend_store(dir, &options, net.peers_of(ServerId(1))).await.unwrap();
     let store = Store::open(dir, options).unwrap();
-    net.join(1, &store);
+    net.join(ServerId(1), &store);
     eventually("a scrub has found nothing", async || {
         let before = store.stats();
         eventually("a scrub has passed", async || store.stats().scrubs > before.scrubs + 1).await;
@@ -177,7 +177,7 @@ async fn missing_files_of_the_base_and_missing_layers_are_fetched_again() {
 async fn damage_that_waits_for_a_peer_never_asks_for_a_copy() {
     let history = History::new(14, 3000, 6, 20, Field::from_noise).await;
     let (net, stores, dirs) = trio(&history, 1 << 30).await;
-    net.muted.lock().replace(1);
+    net.muted.lock().replace(ServerId(1));
     flip(&dirs[0].path().join("base/part-1/0.leaves"), 5);
     eventually("it is reported", async || stores[0].damage().is_some()).await;
     assert!(stores[0].needs_copy().is_none());

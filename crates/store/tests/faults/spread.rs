@@ -9,7 +9,7 @@ use bytes::Bytes;
 use forkwood_store::base::PartId;
 use forkwood_store::peers::Lane;
 use forkwood_store::{LayerSource, Options, Spread, Store, copy_state};
-use forkwood_trees::{BlockNumber, Code, Field, Op, Read};
+use forkwood_trees::{BlockNumber, Code, Field, Op, Read, ServerId};
 use futures::future::BoxFuture;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -47,12 +47,12 @@ impl Cluster {
     fn start(&mut self, id: u64) {
         let (dir, options) = &self.disks[&id];
         let store = Store::open(dir.path(), options.clone()).unwrap();
-        self.net.join(id, &store);
+        self.net.join(ServerId(id), &store);
         self.up.insert(id, store);
     }
 
     async fn stop(&mut self, id: u64) {
-        self.net.leave(id).await;
+        self.net.leave(ServerId(id)).await;
         self.up.remove(&id);
     }
 
@@ -64,7 +64,9 @@ impl Cluster {
             lease: self.disks[&2].1.lease,
             ..quick_options(dir.path())
         };
-        copy_state(dir.path(), &options, self.net.peers_of(id), 2, |_| ()).await.unwrap();
+        copy_state(dir.path(), &options, self.net.peers_of(ServerId(id)), ServerId(2), |_| ())
+            .await
+            .unwrap();
         self.disks.insert(id, (dir, options));
         self.start(id);
     }
@@ -72,7 +74,9 @@ impl Cluster {
     /// Starts a stopped server as one that the log has left behind: it copies server 2's state.
     async fn rejoin(&mut self, id: u64) {
         let (dir, options) = &self.disks[&id];
-        copy_state(dir.path(), options, self.net.peers_of(id), 2, |_| ()).await.unwrap();
+        copy_state(dir.path(), options, self.net.peers_of(ServerId(id)), ServerId(2), |_| ())
+            .await
+            .unwrap();
         self.start(id);
     }
 
@@ -218,7 +222,7 @@ async fn a_pin_that_was_passed_over_ends_and_does_not_keep_its_server_from_readi
     cluster.run_to(4).await;
     let seventh = cluster.up[&7].clone();
     let pinned = seventh.snapshot(seventh.tip().number).unwrap();
-    *cluster.net.muted.lock() = Some(7);
+    *cluster.net.muted.lock() = Some(ServerId(7));
     cluster.stop(7).await;
     cluster.run_to(20).await;
     cluster.folded().await;
@@ -249,7 +253,7 @@ async fn a_pin_that_is_in_order_does_not_shield_a_later_one_that_was_passed_over
     cluster.run_to(13).await;
     assert!(seventh.snapshot(BlockNumber(4)).is_err() && seventh.snapshot(BlockNumber(2)).is_ok());
 
-    *cluster.net.muted.lock() = Some(7);
+    *cluster.net.muted.lock() = Some(ServerId(7));
     cluster.stop(7).await;
     cluster.run_to(15).await;
     cluster.folded().await;
@@ -335,7 +339,9 @@ async fn a_holder_that_hangs_is_outrun_by_another_copy() {
         Cluster::new(History::new(23, 20_000, 4, 50, Field::from_noise).await, PATIENT).await;
     cluster.run_to(4).await;
     *cluster.net.hook.lock() = Some(Arc::new(|peer, _| {
-        Box::pin(async move { if peer == 4 { std::future::pending().await } else { Ok(()) } })
+        Box::pin(
+            async move { if peer == ServerId(4) { std::future::pending().await } else { Ok(()) } },
+        )
     }));
     cluster.check().await;
     cluster.stop_and_verify().await;

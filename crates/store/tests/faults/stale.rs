@@ -4,7 +4,7 @@ use crate::history::{History, files, options, quick_options};
 use crate::net::{Net, eventually};
 use forkwood_disk::{Disk, Harm, Moment, Simulator, WriteFault};
 use forkwood_store::{Options, Store};
-use forkwood_trees::{Code, Field};
+use forkwood_trees::{Code, Field, ServerId};
 use std::fs;
 use std::path::Path;
 use tempfile::tempdir;
@@ -98,8 +98,8 @@ async fn stale_misplaced_and_cut_off_pages_are_repaired_from_a_peer() {
         let earlier = Moment::capture(dirs[0].path()).unwrap();
         history.run_to(&store, COMMANDS).await;
         history.run_to(&peer, COMMANDS).await;
-        net.join(1, &store);
-        net.join(2, &peer);
+        net.join(ServerId(1), &store);
+        net.join(ServerId(2), &peer);
 
         earlier.inflict(harm, seed, |path| path.ends_with("2.leaves")).unwrap().unwrap();
         eventually("all is repaired", async || {

@@ -5,7 +5,7 @@ use crate::net::{Hook, Net, eventually};
 use forkwood_disk::Simulator;
 use forkwood_store::peers::Lane;
 use forkwood_store::{CopyError, Options, Spread, Store, copy_state, finish_copy, restore_state};
-use forkwood_trees::{Code, Field, Result};
+use forkwood_trees::{Code, Field, Result, ServerId};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -29,7 +29,7 @@ impl Donors {
             .map(|dir| history.create(dir.path(), &quick_options(dir.path())).unwrap());
         for (id, store) in (1..).zip(&stores) {
             history.run_to(store, 5).await;
-            net.join(id, store);
+            net.join(ServerId(id), store);
         }
         Self { history, net, stores, dirs, fetched: Arc::default() }
     }
@@ -59,7 +59,7 @@ impl Donors {
     async fn copy(&self, dir: &Path, options: &Options, donor: u64) -> Result<()> {
         let fetched = self.fetched.clone();
         let count = move |bytes| _ = fetched.fetch_add(bytes, Relaxed);
-        copy_state(dir, options, self.net.peers_of(3), donor, count)
+        copy_state(dir, options, self.net.peers_of(ServerId(3)), ServerId(donor), count)
             .await
             .map(drop)
             .map_err(CopyError::into_error)
@@ -99,7 +99,7 @@ async fn a_slow_copy_that_keeps_breaking_fetches_about_one_state() {
     let attempt = attempts.clone();
     *donors.net.hook.lock() = Some(Arc::new(move |peer, _| {
         // Only one donor can be reached at a time, so each break ends an attempt.
-        let is_reachable = peer == 1 + attempt.load(Relaxed) % 2;
+        let is_reachable = peer == ServerId(1 + attempt.load(Relaxed) % 2);
         let breaks = !is_reachable || requests.fetch_add(1, Relaxed) % 25 == 24;
         Box::pin(async move {
             tokio::time::sleep(Duration::from_millis(70)).await;

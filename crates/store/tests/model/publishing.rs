@@ -6,7 +6,7 @@ use crate::net::{Net, eventually};
 use crate::seeds;
 use crate::world::{Pair, World};
 use forkwood_store::{Command, NoPeers, Owner};
-use forkwood_trees::{AttemptId, Field, Genesis, Item, Op, Read, TreeId, Write};
+use forkwood_trees::{AttemptId, Field, Genesis, Item, Op, Read, ServerId, TreeId, Write};
 
 const TREES: [TreeId; 3] = [TreeId::NOTES, TreeId::NULLIFIERS, TreeId::PUBLIC_DATA];
 const ITEMS: usize = 600;
@@ -39,7 +39,7 @@ async fn forks_that_join_a_published_block_or_leave_it_get_their_own_answers() {
         let (mut draw, mut genesis, net) = (Draw::new(seed), Genesis::default(), Net::default());
         genesis.trees.iter_mut().for_each(|tree| tree.height = 15);
         let mut worlds = [0, 1, 2].map(|_| World::new(&genesis, 2));
-        worlds.iter().zip(1..).for_each(|(world, id)| net.join(id, world.store()));
+        worlds.iter().zip(1..).for_each(|(world, id)| net.join(ServerId(id), world.store()));
         for round in 1..=3 {
             let mut builder = fork_of(&worlds[0], committer("builder"));
             let [block, other] = [0, 1].map(|_| {
@@ -88,7 +88,7 @@ async fn any_fork_can_be_published_with_its_padding_and_reverts() {
         draw.padded = seed % 2 == 1;
         let genesis = draw.genesis();
         let mut worlds = [0, 1].map(|_| World::new(&genesis, 2));
-        worlds.iter().zip(1..).for_each(|(world, id)| net.join(id, world.store()));
+        worlds.iter().zip(1..).for_each(|(world, id)| net.join(ServerId(id), world.store()));
         for round in 1..=6 {
             let (mut builder, mut ops) = (fork_of(&worlds[0], committer("builder")), Vec::new());
             for _ in 0..draw.below(12) {

@@ -5,7 +5,7 @@ use crate::net::{Net, eventually};
 use crate::seeds;
 use crate::world::World;
 use forkwood_store::{Command, NoPeers, Options, Spread};
-use forkwood_trees::AttemptId;
+use forkwood_trees::{AttemptId, ServerId};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn drawn_geneses_on_two_holders_and_a_follower_with_a_tiny_window() {
@@ -14,7 +14,7 @@ async fn drawn_geneses_on_two_holders_and_a_follower_with_a_tiny_window() {
         let genesis = draw.genesis();
         let placed = |id| Options { spread: Some(Spread::dealt(id, 1, 2)), ..Options::default() };
         let mut worlds = [1, 2, 3].map(|id| World::with(&genesis, 2, placed(id)));
-        (1..).zip(&worlds).for_each(|(id, world)| net.join(id, world.store()));
+        (1..).zip(&worlds).for_each(|(id, world)| net.join(ServerId(id), world.store()));
         let mut pinning = worlds[2].fork_tip();
         for attempt in (0..40).map(AttemptId) {
             let (at, stamp) = (draw.below(3), attempt.0.to_le_bytes().to_vec());

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use forkwood_store::Store;
-use forkwood_store::peers::{Lane, PeerId, Peers};
-use forkwood_trees::{Code, Result};
+use forkwood_store::peers::{Lane, Peers};
+use forkwood_trees::{Code, Result, ServerId};
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use std::collections::BTreeMap;
@@ -11,33 +11,33 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// Runs before a request reaches that server. It may fail the request, delay it, or hang.
-pub type Hook = Arc<dyn Fn(PeerId, Lane) -> BoxFuture<'static, Result<()>> + Send + Sync>;
+pub type Hook = Arc<dyn Fn(ServerId, Lane) -> BoxFuture<'static, Result<()>> + Send + Sync>;
 
 #[derive(Clone, Default)]
 pub struct Net {
     /// `None` for a server that is down.
-    stores: Arc<RwLock<BTreeMap<PeerId, Option<Store>>>>,
+    stores: Arc<RwLock<BTreeMap<ServerId, Option<Store>>>>,
     pub hook: Arc<Mutex<Option<Hook>>>,
     /// A server whose requests reach no one.
-    pub muted: Arc<Mutex<Option<PeerId>>>,
+    pub muted: Arc<Mutex<Option<ServerId>>>,
     /// Shared by the requests that are being answered.
     answering: Arc<tokio::sync::RwLock<()>>,
 }
 
-struct Port(Net, PeerId);
+struct Port(Net, ServerId);
 
 impl Net {
-    pub fn peers_of(&self, me: PeerId) -> Arc<dyn Peers> {
+    pub fn peers_of(&self, me: ServerId) -> Arc<dyn Peers> {
         Arc::new(Port(self.clone(), me))
     }
 
-    pub fn join(&self, id: PeerId, store: &Store) {
+    pub fn join(&self, id: ServerId, store: &Store) {
         self.stores.write().insert(id, Some(store.clone()));
         store.connect(id, self.peers_of(id));
     }
 
     /// On return the net holds no clone of that store.
-    pub async fn leave(&self, id: PeerId) {
+    pub async fn leave(&self, id: ServerId) {
         let _none_answering = self.answering.write().await;
         let store = self.stores.write().insert(id, None);
         drop(store);
@@ -54,11 +54,11 @@ impl Net {
 }
 
 impl Peers for Port {
-    fn ids(&self) -> Vec<PeerId> {
+    fn ids(&self) -> Vec<ServerId> {
         self.0.stores.read().keys().copied().filter(|&id| id != self.1).collect()
     }
 
-    fn ask(&self, peer: PeerId, lane: Lane, request: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+    fn ask(&self, peer: ServerId, lane: Lane, request: Bytes) -> BoxFuture<'static, Result<Bytes>> {
         let (net, hook) = (self.0.clone(), self.0.hook.lock().clone());
         let is_muted = *net.muted.lock() == Some(self.1);
         Box::pin(async move {

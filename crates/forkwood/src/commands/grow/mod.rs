@@ -9,8 +9,9 @@ use forkwood_client::{Client, ServerStatus, read_settings};
 use forkwood_cluster::layout::{CLIENT_FILE, Holding, Layout, SERVER_FILE};
 use forkwood_cluster::local::LocalCluster;
 use forkwood_disk::Disk;
-use forkwood_server::{Role, ServerConfig, ServerId};
+use forkwood_server::{Role, ServerConfig};
 use forkwood_store::Spread;
+use forkwood_trees::ServerId;
 use indicatif::{HumanBytes, ProgressBar};
 use plan::Places;
 use serde::{Deserialize, Serialize};
@@ -70,7 +71,7 @@ async fn grow(dir: &Path, count: u64, hosts: Hosts) -> Result<()> {
     }
     let Unfinished { new_holders } = read_settings(&unfinished, |_| Ok(()))?;
     let listed = growth.client.servers().into_iter().map(|server| server.id);
-    let ids: BTreeSet<ServerId> = listed.chain(new_holders.iter().copied()).collect();
+    let ids: BTreeSet<ServerId> = listed.map(ServerId).chain(new_holders.iter().copied()).collect();
     growth.start(&new_holders)?;
     growth.fill(&new_holders).await?;
     growth.release(&ids, &new_holders).await?;
@@ -90,7 +91,7 @@ impl Growth {
     /// Writes their directories, and returns their ids.
     fn add_holders(&self, count: u64) -> Result<Vec<ServerId>> {
         let servers = self.client.servers();
-        let mut places = self.places(servers.iter().map(|server| server.id))?;
+        let mut places = self.places(servers.iter().map(|server| ServerId(server.id)))?;
         let new_places = match places.is_empty() {
             true => {
                 plan::first_holders(count, servers.iter().filter(|it| it.voter).count() as u64)?
@@ -174,7 +175,7 @@ impl Growth {
         for id in older {
             let was_whole = !places.contains_key(&id);
             let place = places.remove(&id).unwrap_or_else(|| {
-                let copy = Spread::dealt(id, template.copies, 1).copy;
+                let copy = Spread::dealt(id.0, template.copies, 1).copy;
                 Spread { copy, holds: BTreeSet::new(), from_whole_base: true, ..template.clone() }
             });
             self.set_place(id, place.clone())?;
@@ -198,7 +199,7 @@ impl Growth {
         bar: &ProgressBar,
     ) -> Result<()> {
         loop {
-            let status = self.client.status_of(id).await;
+            let status = self.client.status_of(id.0).await;
             if status.as_ref().is_ok_and(|status| status.ready && status.parts == kept) {
                 return Ok(());
             }
@@ -230,7 +231,7 @@ impl Growth {
         // Otherwise the client hears of a new holder only after half a minute.
         let _keeps_the_old_list = self.client.refresh_servers().await;
         let all = self.client.status().await.into_iter();
-        Ok(all.filter_map(|(server, status)| Some((server.id, status.ok()?))).collect())
+        Ok(all.filter_map(|(server, status)| Some((ServerId(server.id), status.ok()?))).collect())
     }
 
     /// Of those servers whose settings spread the base.

@@ -1,8 +1,8 @@
 //! Which parts new holders get. Pure.
 
 use anyhow::{Context, Result, ensure};
-use forkwood_server::ServerId;
 use forkwood_store::Spread;
+use forkwood_trees::ServerId;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The holders of a spread base, and the servers that hold nothing of it.
@@ -73,11 +73,11 @@ pub fn drop_overridden_claims(places: &mut Places) {
 
 #[test]
 fn new_holders_even_out_each_copy_and_leave_every_part_with_one_holder_in_it() {
-    let mut places: Places = (1..=7).map(|id| (id, Spread::dealt(id, 3, 2))).collect();
+    let mut places: Places = (1..=7).map(|id| (ServerId(id), Spread::dealt(id, 3, 2))).collect();
     let new = more_holders(6, &mut places).unwrap();
     assert_eq!(new.iter().map(|place| place.copy).collect::<Vec<_>>(), [1, 2, 3, 1, 2, 3]);
-    assert!(places[&7].holds.is_empty());
-    places.extend((8..).zip(new));
+    assert!(places[&ServerId(7)].holds.is_empty());
+    places.extend((8..).map(ServerId).zip(new));
     for copy in 1..=3 {
         let holders = places.values().filter(|it| it.copy == copy && !it.holds.is_empty());
         assert!(holders.clone().all(|holder| holder.holds.len() == 2));

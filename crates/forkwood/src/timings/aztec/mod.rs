@@ -11,7 +11,7 @@ use anyhow::Result;
 use forkwood_bench::{Percentiles, Workload, data::process_cpu};
 use forkwood_client::{Client, Fork};
 use forkwood_cluster::local::LocalCluster;
-use forkwood_trees::{BlockNumber, HashKernel, Op};
+use forkwood_trees::{BlockNumber, HashKernel, Op, ServerId};
 use std::{path::Path, time::Duration};
 use tokio::time::{Instant, sleep};
 
@@ -177,10 +177,11 @@ impl Suite<'_> {
 
     /// Restarts the measured server on at most this many cores.
     async fn restart_on(&mut self, cores: usize, hash_cache_bytes: Option<u64>) -> Result<()> {
-        self.cluster.stop(SERVER).await?;
-        self.cluster
-            .edit_config(SERVER, |config| config.limits.hash_cache_bytes = hash_cache_bytes)?;
-        on_cores(cores, || self.cluster.start(SERVER))?;
+        self.cluster.stop(ServerId(SERVER)).await?;
+        self.cluster.edit_config(ServerId(SERVER), |config| {
+            config.limits.hash_cache_bytes = hash_cache_bytes
+        })?;
+        on_cores(cores, || self.cluster.start(ServerId(SERVER)))?;
         self.cluster.up().await?;
         self.client = Client::connect(&self.cluster.client_config()?).await?;
         Ok(())

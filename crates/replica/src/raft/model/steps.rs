@@ -8,6 +8,7 @@ use crate::{
     consensus::{self, Leadership, LogId, Voters},
     raft::survey::{self, Heard, Standing},
 };
+use forkwood_trees::ServerId;
 use openraft::Membership;
 use std::collections::BTreeSet;
 
@@ -226,18 +227,19 @@ impl Cluster {
         let surveys_again = !matches!(self.rule, Rule::Old | Rule::WithoutSurveyingAgain);
         (before == Phase::Surveying || (before != Phase::CaughtUp && surveys_again))
             .then_some(())?;
-        let standing =
-            |(id, report): (u64, &Option<Report>)| Some((id, self.standing(state, (*report)?)));
+        let standing = |(id, report): (u64, &Option<Report>)| {
+            Some((ServerId(id), self.standing(state, (*report)?)))
+        };
         let mut heard: Heard = (0..).zip(reports).filter_map(standing).collect();
         let floor = survey::floor(&heard);
         if self.rule == Rule::WithoutHearingTheLeader {
-            heard.entry(0).or_default();
+            heard.entry(ServerId(0)).or_default();
         }
         if matches!(self.rule, Rule::Old | Rule::WithoutAnEntryOfTheLeader) {
             let caught_up = heard.values().filter(|standing| standing.caught_up);
             let elected = caught_up.filter_map(|s| s.vote).filter(|vote| vote.committed);
             let last = elected.map(|vote| LogId::new(vote.leader_id, 0)).max();
-            heard.insert(u64::MAX, Standing { last, ..Standing::default() });
+            heard.insert(ServerId(u64::MAX), Standing { last, ..Standing::default() });
         }
         survey::decide(&heard).ok()?;
         let last = floor.last.map_or((0, 0), |id| (id.leader_id.term as u8, id.index as u8));
@@ -257,11 +259,11 @@ impl Cluster {
         let Report { vote: (term, committed), log, caught_up, empty, applied } = report;
         let leadership = |term: u8| Leadership {
             term: term.into(),
-            node_id: state.terms[term as usize].candidate.unwrap_or(0).into(),
+            node_id: ServerId(state.terms[term as usize].candidate.unwrap_or(0).into()),
         };
         let id = |(term, place): Entry| Some(LogId::new(leadership(term), place.into()));
         let voters = |entry, config| {
-            let members = |set: Set| (0..8).filter(|id| set >> id & 1 == 1).collect();
+            let members = |set: Set| (0..8).filter(|id| set >> id & 1 == 1).map(ServerId).collect();
             let sets = self.sets(config).map(members).collect();
             // A newcomer is named in an entry that was committed before the change began.
             let names_it = config == Config::Old

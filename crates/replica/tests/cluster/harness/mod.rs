@@ -4,11 +4,10 @@ mod wire;
 
 use forkwood_replica::{
     AdminCommand, CONVERSATION_MARK, Member, Phase, Replica, ReplicaConfig, ReplicaStatus, Role,
-    ServerId,
 };
 use forkwood_store::{Command, Fork, Store, Verdict};
 use forkwood_trees::{
-    AttemptId, BlockNumber, Code, Field, Genesis, Header, LeafIndex, Read, TreeId, Write,
+    AttemptId, BlockNumber, Code, Field, Genesis, Header, LeafIndex, Read, ServerId, TreeId, Write,
 };
 use futures::TryStreamExt;
 use parking_lot::Mutex;
@@ -64,18 +63,19 @@ impl Cluster {
         let (founders, ids) = (voters + followers, 1..=voters + followers + SPARE_IDS);
         for id in ids.clone() {
             let role = if id > voters && id <= founders { Role::Follower } else { Role::Voter };
-            let others = (1..=voters).filter(|other| *other != id).map(|o| member(o, Role::Voter));
-            let members = others.chain([member(id, role)]).collect();
+            let others =
+                (1..=voters).filter(|other| *other != id).map(|o| member(ServerId(o), Role::Voter));
+            let members = others.chain([member(ServerId(id), role)]).collect();
             let data_dir = dir.path().join(id.to_string());
-            let mut config = ReplicaConfig::new("test".into(), id, data_dir, members);
+            let mut config = ReplicaConfig::new("test".into(), ServerId(id), data_dir, members);
             for to in ids.clone() {
-                config.dial.insert(to, wire.proxy(id, to).await);
+                config.dial.insert(ServerId(to), wire.proxy(ServerId(id), ServerId(to)).await);
             }
             edit(&mut config);
             if id <= voters {
                 forkwood_replica::found(&config, &genesis(), HISTORY_BLOCKS, &|_| {}).unwrap();
             }
-            configs.insert(id, config);
+            configs.insert(ServerId(id), config);
         }
         let (configs, running, next_leaf) = (configs.into(), Mutex::default(), 1000.into());
         Self { wire, configs, running, next_leaf, dir }
@@ -117,7 +117,8 @@ impl Cluster {
     }
 
     /// Starts servers, and waits until they serve.
-    pub async fn start_all(&self, ids: impl IntoIterator<Item = ServerId> + Clone) {
+    pub async fn start_all(&self, ids: impl IntoIterator<Item = impl Into<ServerId>>) {
+        let ids: Vec<ServerId> = ids.into_iter().map(Into::into).collect();
         for id in ids.clone() {
             self.start(id).await;
         }

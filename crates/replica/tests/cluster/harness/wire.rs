@@ -1,6 +1,6 @@
 //! A loopback proxy for each ordered pair of servers, which a test can cut or slow down.
 
-use forkwood_replica::ServerId;
+use forkwood_trees::ServerId;
 use parking_lot::Mutex;
 use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::{
