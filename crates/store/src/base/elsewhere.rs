@@ -12,7 +12,7 @@ use futures::{StreamExt, stream};
 /// Under a millisecond of work at each holder.
 const QUERIES_PER_ROUND: usize = 512;
 /// A long list keeps this many rounds under way.
-const ROUNDS_AT_ONCE: usize = 4;
+const ROUNDS_AT_ONCE: usize = 8;
 
 impl Base {
     /// Fetches what a request is about to read, all in one round. It changes no answer, since

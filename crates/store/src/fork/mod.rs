@@ -12,7 +12,7 @@ pub use watcher::ForkWatcher;
 use crate::command::Proposal;
 use crate::forest::Forest;
 use crate::pace::Share;
-use crate::view::{Extent, OPS_PER_PREFETCH, View, encode_steps};
+use crate::view::{Extent, View, encode_steps, stretches};
 use forkwood_trees::{
     Answer, AttemptId, Code, ExpectedRoots, MAX_METADATA_BYTES, Op, Read, Result,
 };
@@ -85,7 +85,7 @@ impl Fork {
             let mut answers = Vec::with_capacity(count);
             let ran = async {
                 let mut state = state?;
-                for stretch in ops.chunks(OPS_PER_PREFETCH) {
+                for stretch in stretches(&ops) {
                     let _at_hand = state.prefetch(stretch).await;
                     state.run(&ops[..answers.len() + stretch.len()], &mut answers).await?;
                 }

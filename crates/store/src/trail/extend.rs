@@ -1,7 +1,7 @@
 //! Taking steps: following a trail where it matches, and resolving the steps where it does not.
 
 use super::log::{Change, Effect, Log, Logs, added};
-use super::segment::{Segment, Turnoff};
+use super::segment::{RunId, Segment, Turnoff};
 use super::{CHANGES_A_STEP, Cursor};
 use crate::block::Block;
 use crate::pace::{self, Pace};
@@ -11,6 +11,9 @@ use std::time::Duration;
 
 /// Steps resolved under one hold of the lock, and keys looked up in one job.
 const STEPS_A_SLICE: usize = 128;
+/// On a spread base a job is a round to the holders, and one this large queues apart from other
+/// forks' small requests.
+const KEYS_PER_ROUND: usize = 512;
 /// Steps whose low leaves are looked up together. Followers wait for at most one such run.
 const STEPS_A_RUN: usize = 4096;
 /// Every look-up probes each segment on the way, so deeper trails are merged as they branch.
@@ -18,6 +21,9 @@ const FREE_DEPTH: u32 = 4;
 /// After this a fork looks its steps up itself. The one that it waits for may be stuck on a disk
 /// or a holder, perhaps for steps that only that one takes.
 const LOOK_UP_TIMEOUT: Duration = Duration::from_millis(20);
+/// The same for a fork that is about to take the very same steps. Its own look-up would be no
+/// quicker, and hundreds of those would slow the holders that all are waiting for.
+const SAME_LOOK_UP_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Cursor {
     /// Moves over `steps`. After an error the cursor is part of the way, and must be thrown away.
@@ -51,12 +57,14 @@ impl Cursor {
     /// alone. Where several forks share the end of a segment, only one of them will.
     pub fn will_look_up(&self, block: &Block, steps: &[Item]) -> bool {
         let Some(&first) = steps.first() else { return false };
-        if self.segment.ends_at(self.count) {
-            return !self.segment.is_followed();
-        }
-        self.clone().follow(&[first]) == 0
-            && self.segment.branch(self.turnoff(first)).is_none()
-            && !self.may_join_published(block, first)
+        let is_new_here = match self.segment.ends_at(self.count) {
+            true => !self.segment.is_followed(),
+            false => {
+                self.clone().follow(&[first]) == 0
+                    && self.segment.branch(self.turnoff(first)).is_none()
+            }
+        };
+        is_new_here && !self.may_join_published(block, first)
     }
 
     /// Moves over the first steps that this segment already has next, and counts them.
@@ -114,30 +122,40 @@ impl Cursor {
     /// Returns the steps taken, which is none if another fork got there first.
     async fn continue_segment(&mut self, block: &Arc<Block>, steps: &[Item]) -> Result<usize> {
         let segment = self.segment.clone();
-        let _turn = match segment.extending.take((self.count, steps[0])) {
+        let run = first_run(steps);
+        let id = RunId::of(self.turnoff(steps[0]), run);
+        let _turn = match segment.extending.take(id) {
             Ok(turn) => Some(turn),
-            Err(other) if other.aim.0 == self.count && other.aim.1 != steps[0] => {
+            Err(other) if other.aim.start.count == self.count && other.aim.start.step != run[0] => {
                 return self.start_branch(block, steps).await;
             }
-            Err(other) => match other.ends_within(LOOK_UP_TIMEOUT).await {
-                true => return Ok(0),
-                false => None,
-            },
+            Err(other) => {
+                let timeout = look_up_timeout(id, other.aim);
+                if other.ends_within(timeout).await {
+                    return Ok(0);
+                }
+                None
+            }
         };
         if !segment.ends_at(self.count) {
             return Ok(0);
         }
-        self.resolve(block, first_run(steps)).await
+        self.resolve(block, run).await
     }
 
     /// Returns the steps taken, which is none if another fork made the same branch meanwhile.
     async fn start_branch(&mut self, block: &Arc<Block>, steps: &[Item]) -> Result<usize> {
         let (segment, turnoff) = (self.segment.clone(), self.turnoff(steps[0]));
-        let _turn = match segment.branching.take(turnoff) {
-            Err(other) if other.aim == turnoff => match other.ends_within(LOOK_UP_TIMEOUT).await {
-                true => return Ok(0),
-                false => None,
-            },
+        let run = &steps[..steps.len().min(STEPS_A_SLICE)];
+        let id = RunId::of(turnoff, run);
+        let _turn = match segment.branching.take(id) {
+            Err(other) if other.aim.start == turnoff => {
+                let timeout = look_up_timeout(id, other.aim);
+                if other.ends_within(timeout).await {
+                    return Ok(0);
+                }
+                None
+            }
             turn => turn.ok(),
         };
         // Merging only runs no longer than what is being merged keeps the depth logarithmic.
@@ -152,7 +170,7 @@ impl Cursor {
         let merged = self.changes(first).await;
         branch.segment.copy_in(&merged, self.count).await;
 
-        let taken = branch.resolve(block, &steps[..steps.len().min(STEPS_A_SLICE)]).await?;
+        let taken = branch.resolve(block, run).await?;
         if !self.segment.offer(turnoff, &branch.segment, false) {
             return Ok(0);
         }
@@ -224,8 +242,15 @@ impl Cursor {
                 Ok(lows)
             }
         };
-        pace::in_parallel(keys.chunks(STEPS_A_SLICE).map(job).collect()).await
+        let is_local = block.forest.base.searches_alone();
+        let keys_per_job = if is_local { STEPS_A_SLICE } else { KEYS_PER_ROUND };
+        pace::in_parallel(keys.chunks(keys_per_job).map(job).collect()).await
     }
+}
+
+/// How long a fork that needs the run `own` waits for the look-up of the run `other`.
+fn look_up_timeout(own: RunId, other: RunId) -> Duration {
+    if own == other { SAME_LOOK_UP_TIMEOUT } else { LOOK_UP_TIMEOUT }
 }
 
 /// The steps to resolve together. Padding is nearly free, so it hardly counts.

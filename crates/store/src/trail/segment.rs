@@ -35,6 +35,21 @@ pub(super) struct Turnoff {
     pub step: Item,
 }
 
+/// Tells whether two forks are about to look up the same steps. It only decides how long one waits
+/// for the other, so the steps between the first and the last are not compared.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct RunId {
+    pub start: Turnoff,
+    steps: usize,
+    last: Item,
+}
+
+impl RunId {
+    pub fn of(start: Turnoff, steps: &[Item]) -> Self {
+        Self { start, steps: steps.len(), last: *steps.last().expect("a run has a first step") }
+    }
+}
+
 /// Lock order: `log` before its parent's. The other locks are held alone.
 pub(super) struct Segment {
     /// Holds the changes before `first`. Only a trail's start has none.
@@ -51,10 +66,10 @@ pub(super) struct Segment {
     /// A branch lives while a fork uses it. Each may be followed by merged copies, which take its
     /// place once it is freed.
     branches: Mutex<HashMap<Turnoff, SmallVec<[Weak<Segment>; 1]>>>,
-    /// For resolving one run of steps at the end. Its aim is where they start, and the first.
-    pub extending: Turn<(u32, Item)>,
+    /// For resolving one run of steps at the end.
+    pub extending: Turn<RunId>,
     /// For starting a branch, so that forks that all start the same one resolve it once.
-    pub branching: Turn<Turnoff>,
+    pub branching: Turn<RunId>,
     pub hashes: Mutex<Hashes>,
     /// For hashing past every hashed point, up to the count that is its aim.
     pub advancing: Turn<u32>,

@@ -6,7 +6,8 @@ mod read;
 mod tree;
 mod write;
 
-pub(crate) use prefetch::OPS_PER_PREFETCH;
+use prefetch::OPS_PER_PREFETCH;
+pub(crate) use prefetch::stretches;
 pub(crate) use write::{
     MAX_CHANGES, Steps, decode_steps, decode_tree_steps, encode_steps, take_field,
 };

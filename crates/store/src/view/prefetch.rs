@@ -7,12 +7,28 @@ use super::View;
 use crate::base::fetched::Retained;
 use crate::base::query::Query;
 use crate::keys::Search;
-use forkwood_trees::{Field, Read, TreeId, Write};
+use forkwood_trees::{Field, Op, Read, TreeId, Write};
 
-/// Bounds what one request keeps at hand, to about 4 MB. The rest is fetched as it is needed.
+/// Bounds what a request's reads keep at hand, to about 4 MB. The rest is fetched as it is needed.
 const MAX_QUERIES: usize = 4096;
+/// The same for its writes, whose paths their trail goes on to keep.
+const MAX_WRITTEN_ITEMS: usize = 8192;
 /// The operations that are foreseen together.
-pub(crate) const OPS_PER_PREFETCH: usize = 2048;
+pub(super) const OPS_PER_PREFETCH: usize = 2048;
+
+/// Cuts `ops` into the runs that are foreseen together. Each write that one prefetch left out would
+/// wait for the holders by itself.
+pub(crate) fn stretches(mut ops: &[Op]) -> impl Iterator<Item = &[Op]> {
+    std::iter::from_fn(move || {
+        let mut items = 0;
+        let fits = |op: &&Op| {
+            items += if let Op::Write(write) = op { write.item_count() } else { 0 };
+            items <= MAX_WRITTEN_ITEMS
+        };
+        let length = ops.iter().take(OPS_PER_PREFETCH).take_while(fits).count();
+        ops.split_off(..length.max(1))
+    })
+}
 
 impl View {
     /// Keeps what it has fetched at hand for as long as the result lives. With a whole base it
@@ -26,17 +42,18 @@ impl View {
         if base.searches_alone() {
             return Retained::default();
         }
+        let mut queries = Vec::new();
+        reads.for_each(|read| self.foresee(read, &mut queries));
         // A write changes its low leaves, so hashing will need the nodes beside their paths.
         let written = self.keys_to_look_up(writes.clone());
         let to_change =
             |(tree, key)| Query { with_path: true, ..Query::key(tree, Search::Low, key) };
-        let mut queries: Vec<Query> = written.map(to_change).take(MAX_QUERIES).collect();
+        queries.extend(written.map(to_change).take(MAX_WRITTEN_ITEMS));
         // Hashing new leaves needs the nodes beside the tree's end. Only the base's last stripe has any.
         let ends = writes.flat_map(|write| &write.trees).filter_map(|&(tree, _)| {
             base.position_query(tree, self.block.header.trees.get(tree.at())?.size, true)
         });
         queries.extend(ends.take(self.cursors.len()));
-        reads.for_each(|read| self.foresee(read, &mut queries));
         Box::pin(base.prefetch(&queries)).await
     }
 

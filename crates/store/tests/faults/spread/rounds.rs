@@ -97,8 +97,7 @@ async fn forks_share_one_look_up_of_a_long_list_though_the_holders_are_slow() {
     cluster.start(7);
     cluster.run_to(8).await;
     cluster.folded().await;
-    *cluster.net.hook.lock() =
-        Some(Arc::new(|_, _| tokio::time::sleep(Duration::from_millis(250)).map(Ok).boxed()));
+    slow_down(&cluster, Duration::from_millis(250));
     let (store, reference) = (&cluster.up[&7], &cluster.history.reference);
     let tree = TreeId::NULLIFIERS;
     let mut keys: Vec<Field> = (2_000_000..2_024_000).map(Field::from_noise).collect();
@@ -138,5 +137,49 @@ async fn a_request_that_repeats_many_known_writes_sends_no_keys() {
     assert_eq!(cluster.up[&7].fork(None).unwrap().run(&ops).await, expected);
     assert_eq!(searched(), before);
     drop(first);
+    cluster.stop_and_verify().await;
+}
+
+/// Holders that take this long over each request.
+fn slow_down(cluster: &Cluster, delay: Duration) {
+    *cluster.net.hook.lock() =
+        Some(Arc::new(move |_, _| tokio::time::sleep(delay).map(Ok).boxed()));
+}
+
+fn nullifiers(keys: std::ops::Range<u64>) -> Op {
+    Write::default().with(TreeId::NULLIFIERS, keys.map(|n| Field::from_noise(4_000_000 + n))).into()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn forks_that_make_the_same_write_share_its_round_though_the_holders_are_slow() {
+    let history = History::new(63, 30_000, 0, 1, Field::from_noise).await;
+    let mut cluster = Cluster::new(history, PATIENT).await;
+    cluster.check().await;
+    let store = &cluster.up[&7];
+    let mut forks = Vec::from_iter((0..8).map(|_| store.fork(None).unwrap()));
+    for fork in &mut forks {
+        fork.run_one(nullifiers(0..10)).await.unwrap();
+    }
+    slow_down(&cluster, Duration::from_millis(100));
+    let before = store.stats().holder_rounds;
+    let written = join_all(forks.iter_mut().map(|fork| fork.run_one(nullifiers(10..100)))).await;
+    assert!(written.iter().all(Result::is_ok));
+    // Each fork also fetches the nodes beside the tree's end.
+    assert_eq!(store.stats().holder_rounds - before, 8 + 1);
+    drop(forks);
+    cluster.stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_request_of_many_long_writes_asks_for_each_key_once_in_full_rounds() {
+    let history = History::new(64, 30_000, 0, 1, Field::from_noise).await;
+    let mut cluster = Cluster::new(history, PATIENT).await;
+    cluster.check().await;
+    let ops = Vec::from_iter((0..12).map(|n| nullifiers(2000 * n..2000 * (n + 1))));
+    let store = &cluster.up[&7];
+    let before = store.stats().holder_rounds;
+    assert!(store.fork(None).unwrap().run(&ops).await.iter().all(Result::is_ok));
+    // Three stretches of 8,000 keys.
+    assert_eq!(store.stats().holder_rounds - before, 3 * 8000_u64.div_ceil(512));
     cluster.stop_and_verify().await;
 }
