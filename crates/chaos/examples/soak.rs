@@ -5,7 +5,7 @@
 //!     cargo run --release --example soak -- target/release/forkwood docs/images/soak.svg
 
 use anyhow::{Context, Result, bail, ensure};
-use forkwood_chaos::{disks::files_under, load::Workload, testbed::Testbed};
+use forkwood_chaos::{damage::files_under, load::Workload, testbed::Testbed};
 use forkwood_cluster::local::LocalOptions;
 use forkwood_trees::ServerId;
 use plotters::prelude::*;

@@ -2,8 +2,8 @@
 
 use crate::{
     history::{Call, attempt_of},
-    load::Traffic,
     probe::{Probe, eventually},
+    traffic::Traffic,
 };
 use anyhow::{Context, ensure};
 use forkwood_trees::{Answer, BlockNumber, Code, Header, Leaf, LeafIndex, Read, Result, TreeId};

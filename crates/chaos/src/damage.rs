@@ -1,6 +1,5 @@
 //! What a bad disk does to the files of a data directory.
 
-use crate::disks::files_under;
 use anyhow::{Context, Result};
 use rand::{Rng, seq::IndexedRandom};
 use std::{
@@ -217,4 +216,10 @@ fn page_aligned(bytes: &[u8]) -> Vec<u8> {
     let mut padded = bytes.to_vec();
     padded.resize(bytes.len().next_multiple_of(PAGE_BYTES), 0);
     padded
+}
+
+/// The files at or under a path, in a fixed order. A running server may remove some meanwhile.
+pub fn files_under(path: &Path) -> Vec<PathBuf> {
+    let entries = walkdir::WalkDir::new(path).sort_by_file_name().into_iter().flatten();
+    entries.filter(|entry| entry.file_type().is_file()).map(|entry| entry.into_path()).collect()
 }

@@ -105,12 +105,6 @@ impl Testbed {
     }
 }
 
-/// The files at or under a path, in a fixed order. A running server may remove some meanwhile.
-pub fn files_under(path: &Path) -> Vec<PathBuf> {
-    let entries = walkdir::WalkDir::new(path).sort_by_file_name().into_iter().flatten();
-    entries.filter(|entry| entry.file_type().is_file()).map(|entry| entry.into_path()).collect()
-}
-
 fn copy_tree(from: &Path, to: &Path) -> Result<()> {
     for entry in walkdir::WalkDir::new(from) {
         let entry = entry?;

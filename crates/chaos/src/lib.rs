@@ -10,6 +10,7 @@ pub mod audit;
 pub mod check;
 pub mod damage;
 pub mod disks;
+mod disturbances;
 pub mod history;
 pub mod load;
 pub mod model;
@@ -18,6 +19,7 @@ pub mod network;
 pub mod probe;
 mod runs;
 pub mod testbed;
+mod traffic;
 pub mod trials;
 
 pub use runs::{Configs, Options, Shape, record, run};

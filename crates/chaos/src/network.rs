@@ -1,6 +1,6 @@
 //! Loopback proxies between the parties of a local cluster, which can be stalled, slowed or cut.
 
-use crate::testbed::Disturbances;
+use crate::disturbances::Disturbances;
 use forkwood_trees::ServerId;
 use std::{
     collections::BTreeMap,

@@ -9,6 +9,7 @@ mod logging;
 mod output;
 pub mod progress;
 mod script;
+mod setup;
 mod signals;
 mod target;
 mod timings;

@@ -3,11 +3,12 @@
 mod actors;
 mod execution;
 mod slot;
-mod traffic;
 
+pub use crate::traffic::Traffic;
 use crate::{
     audit::Start,
     probe::{PATIENCE, Probe, RecordedFork},
+    traffic,
 };
 use forkwood_trees::BlockNumber;
 use parking_lot::Mutex;
@@ -21,7 +22,6 @@ use std::{
     time::Duration,
 };
 use tokio::{sync::watch, task::JoinSet, time::MissedTickBehavior};
-pub use traffic::Traffic;
 
 /// Rounds of one kind that may overlap, so that one frozen server does not halt the load.
 const OVERLAP: usize = 12;

@@ -2,7 +2,7 @@
 
 use super::{Probe, RETRY_PAUSE, digests, each, is_unknown, lives};
 use crate::history::{Call, Got, Label, Pending, metadata_of};
-use crate::load::Traffic;
+use crate::traffic::Traffic;
 use forkwood_client::Fork;
 use forkwood_trees::{AttemptId, BlockNumber, Header, Op, Result, ServerId};
 use futures::future::maybe_done;

@@ -1,14 +1,13 @@
 //! A local cluster of real processes behind proxies, with a probe that records its history.
 
-mod disturbances;
 mod servers;
 
-pub(crate) use disturbances::Disturbances;
 pub use servers::Servers;
 
 use crate::{
     audit::{self, Start},
     check::{Report, check},
+    disturbances::{self, Disturbances},
     history::{Call, Calm, Recorder, read_histories},
     load::{Load, Workload},
     network::{Network, Party},

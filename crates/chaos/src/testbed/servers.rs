@@ -1,6 +1,6 @@
 //! A local cluster's processes, with a record of every exit that no fault caused.
 
-use super::disturbances::Disturbances;
+use crate::disturbances::Disturbances;
 use crate::history::{Call, Recorder};
 use anyhow::Result;
 use forkwood_cluster::local::LocalCluster;

@@ -4,9 +4,9 @@
 use super::summary::{Cure, Record};
 use crate::{
     damage::Damage,
-    load::Traffic,
     probe::{Probe, eventually},
     testbed::Testbed,
+    traffic::Traffic,
 };
 use anyhow::{Context, Result};
 use forkwood_cluster::local::LocalOptions;

@@ -1,6 +1,6 @@
 //! `forkwood backup` and `forkwood restore`.
 
-use super::upgrade::upgrade;
+use crate::setup::upgrade;
 use crate::{arguments::ClusterArg, output, progress, signals};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;

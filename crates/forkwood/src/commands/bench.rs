@@ -8,10 +8,10 @@ use forkwood_bench::{
 };
 use forkwood_client::{Client, ClientConfig, TlsFiles, read_settings};
 use forkwood_cluster::Authority;
-use forkwood_cluster::local::{LocalCluster, LocalOptions};
+use forkwood_cluster::local::LocalOptions;
 use forkwood_server::credentials::Access;
 use forkwood_store::DEFAULT_HISTORY_BLOCKS;
-use forkwood_trees::{Answer, Field, Genesis, Seed};
+use forkwood_trees::{Answer, Field, Seed};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -166,7 +166,7 @@ impl Args {
         });
         lowered.iter().for_each(|note| eprintln!("{note}"));
         let seed = Seed { seed: workload.seed, leaves: workload.initial_leaves };
-        let cluster = start_seeded(dir.path(), seed, local).await?;
+        let cluster = crate::setup::start_seeded(dir.path(), seed, local).await?;
         let config = cluster.client_config()?;
         options.identities = Some(identities_from(&dir.path().join(AUTHORITY_DIR), &config)?);
         let mut report = forkwood_bench::run(&workload, &config, &options).await?;
@@ -209,14 +209,4 @@ pub fn identities_from(authority: &Path, config: &ClientConfig) -> Result<Identi
             authority.issue(dir.path(), name, role, &[], CERTIFICATE_DAYS)?;
         Ok(TlsFiles { ca: trusted.clone(), cert: dir.path().join(cert), key: dir.path().join(key) })
     }))
-}
-
-/// Creates a local cluster of the default trees with this seed, and returns when it serves.
-pub async fn start_seeded(dir: &Path, seed: Seed, local: LocalOptions) -> Result<LocalCluster> {
-    let local =
-        LocalOptions { genesis: Genesis { seed: Some(seed), ..Genesis::default() }, ..local };
-    eprintln!("seeding {} leaves", seed.leaves);
-    let cluster = tokio::task::block_in_place(|| super::cluster::create(dir, &local))?;
-    cluster.up().await?;
-    Ok(cluster)
 }

@@ -1,7 +1,7 @@
 //! `forkwood cluster`: a cluster of processes on this machine.
 
 use crate::arguments::{GenesisArgs, HoldingArgs, connect, default_history_blocks, history_blocks};
-use crate::{output, progress};
+use crate::{output, progress, setup};
 use anyhow::{Result, ensure};
 use forkwood_client::{AdminCommand, Client, Server};
 use forkwood_cluster::local::{LocalCluster, LocalOptions};
@@ -82,7 +82,7 @@ impl Up {
         let reopened = LocalCluster::exists(&self.dir);
         let mut cluster = match reopened {
             true => self.reopen()?,
-            false => create(&self.dir, &self.options()?)?,
+            false => setup::create_cluster(&self.dir, &self.options()?)?,
         };
         cluster.detach();
         let starting = progress::spinner("Starting the servers");
@@ -138,12 +138,6 @@ impl Up {
         );
         Ok(())
     }
-}
-
-/// [`LocalCluster::create`] for this binary, with a progress bar.
-pub fn create(dir: &Path, options: &LocalOptions) -> Result<LocalCluster> {
-    let bar = progress::seeding(&options.genesis);
-    LocalCluster::create(dir, &current_exe()?, options, &|leaves| bar.set_position(leaves))
 }
 
 async fn add(dir: &Path, voter: bool, holding: HoldingArgs) -> Result<()> {

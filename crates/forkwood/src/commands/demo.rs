@@ -1,7 +1,6 @@
 //! `forkwood demo`.
 
 use super::bench::{AUTHORITY_DIR, identities_from};
-use super::cluster;
 use crate::{output, signals};
 use anyhow::{Context, Result, bail, ensure};
 use forkwood_bench::{Execution, Options, Pace, Span, Workload};
@@ -32,7 +31,7 @@ impl Args {
             let seed = Some(Seed { seed: workload.seed, leaves });
             let genesis = Genesis { seed, ..Genesis::default() };
             let options = LocalOptions { genesis, ..LocalOptions::default() };
-            let cluster = cluster::create(dir.path(), &options)?;
+            let cluster = crate::setup::create_cluster(dir.path(), &options)?;
             cluster.up().await?;
             run_slots(&cluster, dir.path(), &workload).await?;
             kill_the_leader(&cluster).await

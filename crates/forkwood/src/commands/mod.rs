@@ -25,8 +25,6 @@ mod timings;
 pub mod upgrade;
 mod verify;
 
-pub use bench::start_seeded;
-
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run slots on a temporary cluster of three servers, and show the result

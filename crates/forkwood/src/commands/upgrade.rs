@@ -1,9 +1,9 @@
 //! `forkwood upgrade`: brings a stopped server's config and data up from an earlier release.
 
-use crate::{output, progress};
+use crate::{output, setup::upgrade};
 use anyhow::{Context, Result};
 use forkwood_server::{ServerConfig, upgrade_config};
-use forkwood_store::{Options, Store};
+use forkwood_store::Store;
 use forkwood_trees::Code;
 use std::path::{Path, PathBuf};
 
@@ -53,13 +53,4 @@ fn report(dir: &Path) -> Result<()> {
         false => "needs no upgrade",
     };
     output::line(format_args!("{} {outcome}.", dir.display()))
-}
-
-/// [`Store::upgrade`], with a progress bar if there is something to do.
-pub fn upgrade(dir: &Path) -> forkwood_trees::Result<bool> {
-    let bar = std::sync::LazyLock::new(|| progress::bar("Upgrading", 0));
-    Store::upgrade(dir, &Options::default().disk, &|done, total| {
-        bar.set_length(total);
-        bar.set_position(done);
-    })
 }

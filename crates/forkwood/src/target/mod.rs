@@ -27,7 +27,7 @@ pub enum Fork {
 
 impl Target {
     pub fn embedded(dir: &Path) -> Result<Self> {
-        crate::commands::upgrade::upgrade(dir)?;
+        crate::setup::upgrade(dir)?;
         // A backup is often write-protected, and can still be read.
         let is_writable = rustix::fs::access(dir, rustix::fs::Access::WRITE_OK).is_ok();
         let disk = if is_writable { Disk::default() } else { Disk::read_only() };

@@ -60,7 +60,7 @@ impl Setup {
 
     async fn cluster(&self, dir: &Path, history_blocks: u64) -> Result<LocalCluster> {
         let local = LocalOptions { history_blocks, ..LocalOptions::default() };
-        crate::commands::start_seeded(dir, self.seed(), local).await
+        crate::setup::start_seeded(dir, self.seed(), local).await
     }
 }
 

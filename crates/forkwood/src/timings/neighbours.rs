@@ -68,7 +68,7 @@ impl<'a> Suite<'a> {
         parts: u64,
     ) -> Result<Self> {
         let local = LocalOptions { parts, ..LocalOptions::default() };
-        let cluster = crate::commands::start_seeded(&dir, setup.seed(), local).await?;
+        let cluster = crate::setup::start_seeded(&dir, setup.seed(), local).await?;
         cluster.stop(ServerId(SERVER)).await?;
         let memory_bytes = Some(conditions.memory_bytes);
         cluster

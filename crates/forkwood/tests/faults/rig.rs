@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use forkwood_chaos::{
     check::Report,
-    disks::files_under,
+    damage::files_under,
     load::{Load, Traffic, Workload},
     nemesis::{Fault, Nemesis},
     probe::{Probe, eventually},
