@@ -1,0 +1,209 @@
+//! The CPU that building a block takes in the embedded store, also in units of the bare hash kernel.
+//!
+//!     cargo run --release --example builders -- DIR JOB [FORKS] [LEAVES]
+//!
+//! It fills DIR on first use. The forks take turns on one core, a request at a time, and the kernel
+//! is timed between their requests. JOB is one of the names in [`requests`].
+
+use forkwood_store::{Options, Store};
+use forkwood_trees::seed::{SeededTree, below, mix};
+use forkwood_trees::{Field, Genesis, Item, LeafIndex, Op, Read, Seed, TreeId, WitnessKind, Write};
+use rustix::time::{ClockId, clock_gettime};
+use std::{error::Error, path::PathBuf};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const TREES: [TreeId; 3] = [TreeId::NOTES, TreeId::NULLIFIERS, TreeId::PUBLIC_DATA];
+const TXS_PER_BLOCK: usize = 8000;
+const TXS_PER_WRITE: usize = 27;
+const WINDOW_BLOCKS: u64 = 16;
+
+/// The default workload's transactions and reads.
+struct Draw<'a> {
+    seeded: &'a [SeededTree; 3],
+    stream: u64,
+    drawn: u64,
+}
+
+impl Draw<'_> {
+    fn below(&mut self, bound: u64) -> u64 {
+        self.drawn += 1;
+        below(mix(self.stream, self.drawn), bound)
+    }
+
+    fn field(&mut self) -> Field {
+        Field::from_noise(self.below(u64::MAX))
+    }
+
+    fn index(&mut self, tree: usize) -> LeafIndex {
+        LeafIndex(self.below(self.seeded[tree].size()))
+    }
+
+    /// Old or new, with equal chances.
+    fn key(&mut self, tree: usize) -> Field {
+        let index = self.index(tree);
+        if self.below(2) == 0 { self.seeded[tree].key(index) } else { self.field() }
+    }
+
+    fn items(&mut self, txs: usize) -> [Vec<Item>; 3] {
+        let notes = (0..2 * txs).map(|_| self.field().into()).collect();
+        let nullifiers = (0..2 * txs).map(|_| self.field().into()).collect();
+        let slots = (0..txs).map(|_| Item { key: self.key(2), value: self.field() }).collect();
+        [notes, nullifiers, slots]
+    }
+
+    fn write(&mut self, txs: usize) -> Op {
+        Write { trees: TREES.into_iter().zip(self.items(txs)).collect() }.into()
+    }
+
+    fn inserts(&mut self, txs: usize, nullifier_witness: WitnessKind) -> [Op; 3] {
+        let [notes, nullifiers, slots] = self.items(txs);
+        [
+            Op::Insert { tree: TREES[1], items: nullifiers, witness: nullifier_witness },
+            Op::Insert { tree: TREES[2], items: slots, witness: WitnessKind::Sequential },
+            Write::default().with(TREES[0], notes).into(),
+        ]
+    }
+
+    fn read(&mut self) -> Op {
+        let kind = self.below(100);
+        let at = if kind < 40 { 1 + self.below(3) / 2 } else { self.below(5) / 2 } as usize;
+        let tree = TREES[at];
+        Op::Read(match kind {
+            ..40 => Read::LowLeaf { tree, key: self.key(at) },
+            40..75 => Read::Leaf { tree, index: self.index(at) },
+            75..90 => Read::Find { tree, values: vec![self.key(at)], from: LeafIndex(0) },
+            _ => Read::Path { tree, index: self.index(at) },
+        })
+    }
+
+    fn then_reads(&mut self, changes: impl IntoIterator<Item = Op>) -> Vec<Op> {
+        changes.into_iter().chain((0..10).map(|_| self.read())).collect()
+    }
+
+    /// What a prover asks for each transaction.
+    fn proof(&mut self, notes_size: u64) -> Vec<Op> {
+        let path = Read::Path { tree: TreeId::NOTES, index: LeafIndex(notes_size) };
+        let inserts = self.inserts(1, WitnessKind::Batch { subtree_height: 1 });
+        [Read::Roots.into(), path.into()].into_iter().chain(inserts).collect()
+    }
+}
+
+/// The requests of one fork.
+fn requests(job: &str, draw: &mut Draw, notes_size: u64) -> Result<Vec<Vec<Op>>, String> {
+    let writes = 0..TXS_PER_BLOCK / TXS_PER_WRITE;
+    let roots = || Op::Read(Read::Roots);
+    let mut requests: Vec<Vec<Op>> = match job {
+        "block" | "replay" => {
+            let request = |_| {
+                let write = draw.write(TXS_PER_WRITE);
+                draw.then_reads([write])
+            };
+            writes.map(request).collect()
+        }
+        "batch" => vec![vec![draw.write(TXS_PER_BLOCK)]],
+        "transactions" => (0..1000).map(|_| vec![draw.write(1), roots()]).collect(),
+        "witnesses" => {
+            let request = |_| {
+                let inserts = draw.inserts(TXS_PER_WRITE, WitnessKind::Sequential);
+                [draw.then_reads(inserts), vec![roots()]].concat()
+            };
+            writes.map(request).collect()
+        }
+        "prover" => {
+            let txs: Vec<_> =
+                (0..TXS_PER_BLOCK as u64).map(|tx| draw.proof(notes_size + 2 * tx)).collect();
+            txs.chunks(200).map(<[_]>::concat).collect()
+        }
+        "search" => {
+            let prefix = vec![draw.write(4000)];
+            let tried = |_| vec![Op::Checkpoint, draw.write(5), roots(), Op::Revert];
+            [prefix].into_iter().chain((0..500).map(tried)).collect()
+        }
+        _ => return Err(format!("there is no job {job}")),
+    };
+    requests.push(vec![roots()]);
+    Ok(requests)
+}
+
+fn cpu_s(clock: ClockId) -> f64 {
+    let now = clock_gettime(clock);
+    now.tv_sec as f64 + now.tv_nsec as f64 / 1e9
+}
+
+#[derive(Default)]
+struct KernelTimer {
+    cpu_s: f64,
+    hashes: usize,
+}
+
+impl KernelTimer {
+    fn sample(&mut self) {
+        let (pairs, mut parents) = ([[[1; 32]; 2]; 256], [[0; 32]; 256]);
+        let started = cpu_s(ClockId::ThreadCPUTime);
+        forkwood_hash::hash_batch(std::hint::black_box(&pairs), &mut parents);
+        self.cpu_s += cpu_s(ClockId::ThreadCPUTime) - started;
+        self.hashes += pairs.len();
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<(), Box<dyn Error>> {
+    let args: Vec<String> = std::env::args().skip(1).collect();
+    let [dir, job, numbers @ ..] = &args[..] else {
+        return Err("usage: builders DIR JOB [FORKS] [LEAVES]".into());
+    };
+    let number = |at: usize, default: u64| numbers.get(at).map_or(Ok(default), |it| it.parse());
+    let (dir, forks) = (PathBuf::from(dir), number(0, 4)?);
+    let seed = Seed { seed: 1, leaves: number(1, 12_000_000)? };
+    let genesis = Genesis { seed: Some(seed), ..Genesis::default() };
+    let seeded = TREES.map(|tree| SeededTree::new(&genesis, tree).expect("the genesis is valid"));
+    let draw = |stream| Draw { seeded: &seeded, stream, drawn: 0 };
+
+    let options = Options { scrub_bytes_per_s: 0, ..Options::default() };
+    if Store::exists(&dir) {
+        forkwood_store::use_cores(1);
+    } else {
+        Store::create(&dir, &genesis, WINDOW_BLOCKS, &options, &|_| ())?;
+    }
+    let store = Store::open(&dir, options)?;
+    while store.tip().height.0 < WINDOW_BLOCKS {
+        let mut fork = store.fork(None)?;
+        fork.run_one(draw(rand::random()).write(TXS_PER_BLOCK)).await?;
+        store.commit(&mut fork, Vec::new()).await?;
+    }
+
+    // The first round maps the state's pages and grows the heap.
+    for round in 0..3 {
+        let stream = rand::random();
+        let mut work = Vec::new();
+        for _ in 0..forks {
+            let mut draw = draw(if job == "replay" { stream } else { rand::random() });
+            let requests = requests(job, &mut draw, store.tip().trees[0].size)?;
+            work.push((store.fork(None)?, requests));
+        }
+        let (started, mut kernel) = (cpu_s(ClockId::ProcessCPUTime), KernelTimer::default());
+        for request in 0..work[0].1.len() {
+            for (fork, requests) in &mut work {
+                for answer in fork.run(&requests[request]).await {
+                    answer?;
+                }
+            }
+            kernel.sample();
+        }
+        let fork_mb = store.stats().fork_bytes as f64 / 1e6 / forks as f64;
+        let _requests: Vec<_> = work.into_iter().map(|(_closed, requests)| requests).collect();
+        // Forks are freed on another thread.
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        let each_s = (cpu_s(ClockId::ProcessCPUTime) - started - kernel.cpu_s) / forks as f64;
+        let hash_s = kernel.cpu_s / kernel.hashes as f64;
+        println!(
+            "round {round}: a fork takes {:.0} ms and {fork_mb:.0} MB; at {:.0} ns a hash that is {:.0} thousand hashes",
+            each_s * 1e3,
+            hash_s * 1e9,
+            each_s / hash_s / 1e3,
+        );
+    }
+    Ok(())
+}
