@@ -48,8 +48,8 @@ impl Prefetch {
 
     /// Starts the way of something that is not mapped from memory to the processor's cache.
     #[inline]
-    pub fn hint<T>(value: &T) {
-        crate::map::hint(value);
+    pub fn hint<T>(address: *const T) {
+        crate::map::hint(address);
     }
 
     fn add_cold(&mut self, map: &Map, page: usize) {

@@ -41,7 +41,7 @@ impl Cursor {
             && self.hashed_before().as_ref().is_some_and(is_behind)
             && pace::idle_cores() > 0
         {
-            let (cursor, block) = (self.clone(), block.clone());
+            let (mut cursor, block) = (self.clone(), block.clone());
             pace::spawn(async move {
                 if let Ok(Some(ahead)) = cursor.hash_ahead(&block, &Lanes::alone(&block)).await {
                     let _freed_unlocked =

@@ -14,7 +14,7 @@ use std::pin::Pin;
 use std::task::Poll;
 
 /// The widest kernel's. A row's whole vectors gain nothing by waiting for other trees.
-const WIDTH: usize = 16;
+pub(super) const WIDTH: usize = 16;
 
 pub(crate) struct Lanes<'a> {
     block: &'a Block,
@@ -39,14 +39,14 @@ impl<'a> Lanes<'a> {
         Self { block, queue: (trees > 1).then(Mutex::default) }
     }
 
-    /// The parent of each pair of nodes at `level`.
-    pub async fn nodes(&self, tree: TreeId, level: u8, pairs: &[[Field; 2]]) -> Vec<Field> {
+    /// The parent of each pair of nodes.
+    pub async fn nodes(&self, tree: TreeId, pairs: &[[Field; 2]]) -> Vec<Field> {
         let hasher = self.block.hasher(tree);
         let (whole, rest) = pairs.split_at(pairs.len() / WIDTH * WIDTH);
         let Some(queue) = self.queue.as_ref().filter(|_| !rest.is_empty()) else {
-            return hasher.nodes_above(level, pairs);
+            return hasher.nodes(pairs);
         };
-        let mut parents = hasher.nodes_above(level, whole);
+        let mut parents = hasher.nodes(whole);
         let start = {
             let mut queue = queue.lock();
             let start = queue.hashed.len() + queue.waiting.len();

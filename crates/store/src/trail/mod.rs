@@ -10,6 +10,7 @@
 //! [`published`] says which forks may find which.
 
 mod check;
+mod circuit;
 mod early;
 mod extend;
 mod keys;

@@ -4,8 +4,10 @@
 //! search never waits for memory on the way through.
 
 use crate::record::NodeAt;
+use forkwood_disk::Prefetch;
 use forkwood_trees::Field;
-use triomphe::ThinArc;
+use std::collections::VecDeque;
+use triomphe::{Arc, ThinArc};
 
 /// A node without its hashes, and with the allocator's rounding.
 pub(super) const NODE_BYTES: u64 = 64;
@@ -30,8 +32,52 @@ pub(super) struct Head {
 }
 
 impl Node {
-    pub fn new(head: Head, hashes: &[Field]) -> Self {
-        Self(ThinArc::from_header_and_slice(head, hashes))
+    /// Uses the memory of `old`, if that is of the right size and nothing else holds it.
+    #[inline]
+    pub fn in_place_of(old: Option<Self>, head: Head, hashes: &[Field]) -> Self {
+        let Some(mut node) =
+            old.filter(|old| old.hashes().len() == hashes.len() && old.is_unique())
+        else {
+            return Self(ThinArc::from_header_and_slice(head, hashes));
+        };
+        node.0.with_arc_mut(|arc| {
+            let own = Arc::get_mut(arc).expect("the only holder has not cloned it");
+            *own.header_mut() = head;
+            own.slice_mut().copy_from_slice(hashes);
+        });
+        node
+    }
+
+    #[inline]
+    fn is_unique(&self) -> bool {
+        ThinArc::strong_count(&self.0) == 1
+    }
+
+    /// The children of a branch. If nothing else holds the branch they are moved out of it, and it
+    /// is then fit only for [`Node::in_place_of`].
+    #[inline]
+    pub fn take_children(&mut self) -> [Self; 2] {
+        let taken = self.0.with_arc_mut(|arc| Arc::get_mut(arc)?.header_mut().children.take());
+        taken.or_else(|| self.children.clone()).expect("only a leaf has no children")
+    }
+
+    /// Starts the head and the first hash on their way to the cache.
+    #[inline]
+    pub fn prefetch(&self) {
+        let start = self.0.ptr().cast::<u8>();
+        Prefetch::hint(start);
+        Prefetch::hint(start.wrapping_add(NODE_BYTES as usize));
+    }
+
+    /// Frees all under this node that nothing else holds: breadth first, so that the cache misses
+    /// overlap.
+    pub fn free(self) {
+        let mut nodes = VecDeque::from([self]);
+        while let Some(mut node) = nodes.pop_front() {
+            if node.is_unique() && node.children.is_some() {
+                nodes.extend(node.take_children().into_iter().inspect(Self::prefetch));
+            }
+        }
     }
 
     /// From its own level up.

@@ -13,7 +13,7 @@ use std::sync::{OnceLock, Weak};
 const LEVELS_OF_PIECES: u32 = 6;
 
 pub(crate) struct Overlay {
-    /// Has the hashes up to `level`, the top stored one. Taken only to free it.
+    /// Has the hashes up to `level`, the top stored one. Taken only with the overlay.
     top: Option<Node>,
     level: u8,
     count: u32,
@@ -33,7 +33,7 @@ impl Overlay {
         }
         let mut node = self.top().hash_at(self.level);
         for level in self.level..hasher.height() {
-            node = lanes.nodes(tree, level, &[[node, hasher.zero(level)]]).await[0];
+            node = lanes.nodes(tree, &[[node, hasher.zero(level)]]).await[0];
         }
         *self.root.get_or_init(|| node)
     }
@@ -43,7 +43,11 @@ impl Overlay {
     }
 
     pub(super) fn top(&self) -> &Node {
-        self.top.as_ref().expect("the top is taken only to free it")
+        self.top.as_ref().expect("the top is taken only with the overlay")
+    }
+
+    pub(super) fn into_top(mut self) -> Node {
+        self.top.take().expect("the top is taken only with the overlay")
     }
 
     /// Calls `found` with the level and hash of each sibling of leaf `index` that has changed. A
@@ -100,13 +104,24 @@ impl Drop for Overlay {
     fn drop(&mut self) {
         // While the heir lives, only the few nodes that it replaced are freed, and they are cached.
         let has_heir = self.heir.get().is_some_and(|heir| heir.strong_count() > 0);
-        if self.count > MANY_CHANGES && !has_heir {
+        if self.top.is_some() && self.count > MANY_CHANGES && !has_heir {
             let mut pieces = Vec::from_iter(self.top.take());
             for _ in 0..LEVELS_OF_PIECES {
                 let split = |node: Node| node.children.clone().map_or(vec![node], Vec::from);
                 pieces = pieces.into_iter().flat_map(split).collect();
             }
-            pace::discard_in_pieces(pieces);
+            pace::discard_in_pieces(pieces.into_iter().map(|top| Piece(Some(top))).collect());
+        }
+    }
+}
+
+/// A subtree that waits to be freed.
+struct Piece(Option<Node>);
+
+impl Drop for Piece {
+    fn drop(&mut self) {
+        if let Some(top) = self.0.take() {
+            top.free();
         }
     }
 }

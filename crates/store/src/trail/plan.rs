@@ -1,6 +1,10 @@
 //! The plan for hashing some subtrees: all that they need is gathered first, so that it can be read
-//! in batches and hashed a whole level at a time.
+//! in batches and hashed in full vectors.
+//!
+//! A plan takes the earlier trie apart along the changed paths, and puts it together again. Nodes
+//! that nothing else holds are updated in place, and the others are copied.
 
+use super::circuit::{Circuit, Gate, Wire};
 use super::lanes::Lanes;
 use super::log::Change;
 use super::node::{HASH_BYTES, Head, NODE_BYTES, Node, fingerprint, meeting_level};
@@ -8,12 +12,13 @@ use crate::block::{Block, PartialTree};
 use crate::pace::Pace;
 use crate::record::NodeAt;
 use forkwood_trees::{Field, Leaf, Result, TreeId};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-const HASHES_A_STEP: usize = 64;
-const SIBLINGS_A_READ: usize = 1024;
-const NODES_A_STEP: usize = 512;
+const LEAVES_PER_STEP: usize = 64;
+const SIBLINGS_PER_READ: usize = 1024;
+const NODES_PER_STEP: usize = 512;
 
 /// Where hashing gets the nodes of one tree that a trail has not changed.
 #[derive(Clone)]
@@ -34,216 +39,285 @@ impl Siblings {
 }
 
 /// A subtree to hash up to `level`, with the highest nodes that two other points have in it.
-#[derive(Clone)]
-pub(super) struct Subtree<N = Node> {
+pub(super) struct Subtree {
     pub level: u8,
-    pub before: Option<N>,
-    pub after: Option<N>,
+    pub before: Option<Node>,
+    pub after: Option<Node>,
     /// Its part of the net changes since `before`.
     pub changes: Range<usize>,
 }
 
-/// Where a subtree's node will be in a plan's `nodes`, and its top hash in the plan's `hashes`.
+/// Where a subtree's node and its top hash go.
 #[derive(Clone, Copy)]
-pub(super) struct Planned {
+pub(super) struct Target {
+    /// A place in the plan's `nodes`.
     node: u32,
-    hash: u32,
+    hash: Wire,
+}
+
+/// A subtree that the descent has yet to reach.
+struct Visit<'a> {
+    target: Target,
+    top: u8,
+    before: Option<Node>,
+    after: Option<&'a Node>,
+    changes: Range<usize>,
 }
 
 /// A node that waits for its hashes.
 struct Draft {
-    node: u32,
+    target: Target,
     at: NodeAt,
-    hashes: Range<u32>,
-    /// How many of the block's nodes it is hashed with. They follow its own hashes.
-    siblings: u8,
+    /// The levels at which it is hashed with the block's nodes. It ends at the node's top hash.
+    run: Range<u8>,
+    /// That of the run's highest level. The others follow it.
+    first_gate: Gate,
     below: Below,
+    /// The node that it replaces, whose memory may do for it.
+    old: Option<Node>,
 }
 
 enum Below {
     Leaf {
         change: u32,
     },
-    Children([u32; 2]),
-    /// Those of a node that has too few hashes, but is otherwise the same.
-    Of(Node),
+    /// The place of the left child in the plan's `nodes`. The right one follows it.
+    Children(u32),
+    /// `old` is the same node, and has the hashes up to the start of the run.
+    Same,
 }
 
-/// Its numbers are places in `hashes`, unless they say otherwise.
+impl Draft {
+    /// The gate that takes the node's ancestor at a `level` of its run, and that one's position.
+    #[inline]
+    fn gate(&self, level: u8) -> (Gate, u64) {
+        (self.first_gate.later_by(self.run.end - 1 - level), self.at.first_leaf() >> level)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Plan {
     /// The changes and padding up to the point that is being hashed.
     count: u32,
     /// Subtrees with at most this many changes are left to other plans.
     cut: usize,
-    pub left_out: Vec<(Planned, Subtree)>,
-    hashes: Vec<Field>,
+    pub left_out: Vec<(Target, Subtree)>,
+    /// Of the subtrees that the plan was made for.
+    results: Vec<Target>,
+    circuit: Circuit,
     nodes: Vec<Option<Node>>,
-    /// Children come before their parents.
+    /// Parents come before their children.
     drafts: Vec<Draft>,
-    leaves: (Vec<Leaf>, Vec<u32>),
-    siblings: (Vec<NodeAt>, Vec<u32>),
-    /// By the level of the children: the left, the right, and their parent.
-    rows: Vec<Vec<[u32; 3]>>,
+    leaves: (Vec<Leaf>, Vec<Wire>),
+    siblings: (Vec<NodeAt>, Vec<Wire>),
 }
 
 impl Plan {
-    pub fn new(count: u32, cut: usize) -> Self {
-        Self { count, cut, ..Self::default() }
+    /// `changes` are by index. The descent is breadth first, so that its cache misses overlap.
+    pub fn new(count: u32, cut: usize, mut subtrees: Vec<Subtree>, changes: &[Change]) -> Self {
+        let mut plan = Self { count, cut, ..Self::default() };
+        if cut == 0 {
+            plan.reserve(&subtrees, changes);
+        }
+        let mut visits = VecDeque::with_capacity(plan.leaves.0.capacity() * 2);
+        for Subtree { level, before, after, changes } in &mut subtrees {
+            let target = Target { node: plan.add_nodes(1), hash: plan.circuit.add_terminal() };
+            plan.results.push(target);
+            visits.push_back(Visit {
+                target,
+                top: *level,
+                before: before.take(),
+                after: after.as_ref(),
+                changes: changes.clone(),
+            });
+        }
+        while let Some(visit) = visits.pop_front() {
+            plan.visit(visit, changes, &mut visits);
+        }
+        plan
     }
 
-    /// `changes` are by index.
-    pub fn add(&mut self, subtree: &Subtree, changes: &[Change]) -> Planned {
-        let Subtree { level, before, after, changes: span } = subtree;
-        let width = if self.cut == 0 { span.len() } else { 0 };
-        self.rows.resize_with(self.rows.len().max((*level).into()), Vec::new);
-        self.rows.iter_mut().for_each(|row| row.reserve(width));
-        self.hashes.reserve(width * usize::from(*level));
-        let (before, after) = (before.as_ref(), after.as_ref());
-        self.descend(Subtree { level: *level, before, after, changes: span.clone() }, changes)
+    /// Makes room for the most that is likely, so that no list is copied as it grows.
+    fn reserve(&mut self, subtrees: &[Subtree], changes: &[Change]) {
+        let (mut leaves, mut gates) = (0, 0);
+        for subtree in subtrees {
+            let own = &changes[subtree.changes.clone()];
+            let apart = own.windows(2).map(|pair| meeting_level(pair[0].index, pair[1].index));
+            leaves += own.len();
+            gates += apart.map(usize::from).sum::<usize>() + usize::from(subtree.level) + 1;
+        }
+        self.circuit.reserve(gates);
+        self.nodes.reserve(2 * gates);
+        self.drafts.reserve(gates);
+        self.leaves = (Vec::with_capacity(leaves), Vec::with_capacity(leaves));
+        self.siblings = (Vec::with_capacity(gates), Vec::with_capacity(gates));
     }
 
-    fn descend(&mut self, subtree: Subtree<&Node>, all: &[Change]) -> Planned {
-        let Subtree { level: top, before, after, changes: span } = subtree;
+    fn add_nodes(&mut self, count: usize) -> u32 {
+        let first = self.nodes.len();
+        self.nodes.resize_with(first + count, || None);
+        first as u32
+    }
+
+    #[inline]
+    fn visit<'a>(&mut self, visit: Visit<'a>, all: &[Change], visits: &mut VecDeque<Visit<'a>>) {
+        let Visit { target, top, mut before, after, changes: span } = visit;
         let changes = &all[span.clone()];
         let (Some(first), Some(last)) = (changes.first(), changes.last()) else {
-            return self.reuse(before.expect("a branch has something on each side"), top);
+            return self.reuse(target, top, before.expect("a branch has something on each side"));
         };
         let level = meeting_level(first.index, last.index);
-        let level = before.map_or(level, |node| level.max(node.meets(first.index)));
+        let level = before.as_ref().map_or(level, |node| level.max(node.meets(first.index)));
         let at = NodeAt { level, position: first.index >> level };
         let after = after.and_then(|node| node.within(at));
         if let Some(same) = after.filter(|n| n.level == level && n.last_change < self.count) {
-            return self.reuse(same, top);
+            return self.reuse(target, top, same.clone());
         }
         if changes.len() <= self.cut {
-            let (before, after) = (before.cloned(), after.cloned());
-            let planned = self.known(None, Field::ZERO);
-            self.left_out.push((planned, Subtree { level: top, before, after, changes: span }));
-            return planned;
+            let subtree = Subtree { level: top, before, after: after.cloned(), changes: span };
+            return self.left_out.push((target, subtree));
         }
         if level == 0 {
+            let wire = self.draft(target, at, 0..top, Below::Leaf { change: first.number }, before);
             self.leaves.0.push(first.leaf);
-            self.leaves.1.push(self.hashes.len() as u32);
-            return self.draft(at, Below::Leaf { change: first.number }, &[Field::ZERO], top);
+            return self.leaves.1.push(wire);
         }
-        let middle = span.start + changes.partition_point(|c| c.index >> (level - 1) & 1 == 0);
-        let mut child = |side, changes| {
-            let child = NodeAt { level: level - 1, position: 2 * at.position + side };
-            let before = before.and_then(|node| node.within(child));
-            self.descend(Subtree { level: child.level, before, after, changes }, all)
-        };
-        let (left, right) = (child(0, span.start..middle), child(1, middle..span.end));
-        self.rows[usize::from(level - 1)].push([left.hash, right.hash, self.hashes.len() as u32]);
-        self.draft(at, Below::Children([left.node, right.node]), &[Field::ZERO], top)
+
+        let side_of = |index: u64| (index >> (level - 1) & 1) as usize;
+        let mut old_children = [None, None];
+        match &mut before {
+            Some(node) if node.level == level => old_children = node.take_children().map(Some),
+            Some(node) => {
+                let side = side_of(node.first_leaf);
+                old_children[side] = before.take();
+            }
+            None => {}
+        }
+        let children = self.add_nodes(2);
+        let wire = self.draft(target, at, level..top, Below::Children(children), before);
+        let gate = self.circuit.add(wire);
+        let middle = span.start + changes.partition_point(|change| side_of(change.index) == 0);
+        let spans = [span.start..middle, middle..span.end];
+        for ((side, before), changes) in (0..).zip(old_children).zip(spans) {
+            if let Some(node) = &before {
+                node.prefetch();
+            }
+            let target = Target { node: children + side, hash: gate.input(side.into()) };
+            visits.push_back(Visit { target, top: level - 1, before, after, changes });
+        }
     }
 
-    fn reuse(&mut self, node: &Node, top: u8) -> Planned {
-        if let Some(&hash) = node.hashes().get(usize::from(top - node.level)) {
-            return self.known(Some(node.clone()), hash);
+    #[inline]
+    fn reuse(&mut self, target: Target, top: u8, node: Node) {
+        let highest = node.level + node.hashes().len() as u8 - 1;
+        if highest >= top {
+            return self.fill(target, top, node);
         }
         let at = NodeAt { level: node.level, position: node.first_leaf >> node.level };
-        self.draft(at, Below::Of(node.clone()), node.hashes(), top)
+        let hash = node.hash_at(highest);
+        let wire = self.draft(target, at, highest..top, Below::Same, Some(node));
+        self.circuit.set(wire, hash);
     }
 
-    fn known(&mut self, node: Option<Node>, hash: Field) -> Planned {
-        self.nodes.push(node);
-        self.hashes.push(hash);
-        Planned { node: self.nodes.len() as u32 - 1, hash: self.hashes.len() as u32 - 1 }
-    }
-
-    /// A node whose hashes start with `lowest`, and go on up to `top` beside the block's nodes.
-    fn draft(&mut self, at: NodeAt, below: Below, lowest: &[Field], top: u8) -> Planned {
-        let start = self.hashes.len() as u32;
-        let end = start + 1 + u32::from(top - at.level);
-        let levels = at.level + lowest.len() as u8 - 1..top;
-        let siblings = levels.len() as u8;
-        self.hashes.extend_from_slice(lowest);
-        self.hashes.resize(end as usize + levels.len(), Field::ZERO);
-        for (level, beside) in levels.zip(end..) {
-            let (own, position) = (start + u32::from(level - at.level), at.first_leaf() >> level);
+    /// Adds the gates of a node's run, and returns the wire for the hash that the run starts from.
+    #[inline]
+    fn draft(
+        &mut self,
+        target: Target,
+        at: NodeAt,
+        run: Range<u8>,
+        below: Below,
+        old: Option<Node>,
+    ) -> Wire {
+        let first_gate = self.circuit.next_gate();
+        let mut wire = target.hash;
+        for level in run.clone().rev() {
+            let (gate, position) = (self.circuit.add(wire), at.first_leaf() >> level);
             self.siblings.0.push(NodeAt { level, position: position ^ 1 });
-            self.siblings.1.push(beside);
-            let (left, right) = if position & 1 == 0 { (own, beside) } else { (beside, own) };
-            self.rows[usize::from(level)].push([left, right, own + 1]);
+            self.siblings.1.push(gate.input(position ^ 1));
+            wire = gate.input(position);
         }
-        let node = self.nodes.len() as u32;
-        self.nodes.push(None);
-        self.drafts.push(Draft { node, at, hashes: start..end, siblings, below });
-        Planned { node, hash: end - 1 }
+        self.drafts.push(Draft { target, at, run, first_gate, below, old });
+        wire
     }
 
-    /// Takes the result for a subtree of `level` that was left out.
-    pub fn fill(&mut self, planned: Planned, level: u8, node: Node) {
-        self.hashes[planned.hash as usize] = node.hash_at(level);
-        self.nodes[planned.node as usize] = Some(node);
+    /// Takes the finished node of a subtree of `level`.
+    #[inline]
+    pub fn fill(&mut self, target: Target, level: u8, node: Node) {
+        self.circuit.set(target.hash, node.hash_at(level));
+        self.nodes[target.node as usize] = Some(node);
     }
 
-    /// The nodes of the `wanted` subtrees, and the bytes of all that were made.
-    pub async fn run(
-        mut self,
-        source: &Siblings,
-        lanes: &Lanes<'_>,
-        wanted: &[Planned],
-    ) -> Result<(Vec<Node>, u64)> {
+    /// The nodes of the plan's subtrees, and the bytes of all that were made.
+    pub async fn run(mut self, source: &Siblings, lanes: &Lanes<'_>) -> Result<(Vec<Node>, u64)> {
+        self.hash(source, lanes).await?;
+        let mut pace = Pace::new();
+        let mut hashes = Vec::new();
+        let mut bytes = 0;
+        while let Some(draft) = self.drafts.pop() {
+            if self.drafts.len().is_multiple_of(NODES_PER_STEP) {
+                pace.breathe().await;
+            }
+            self.finish(draft, &mut hashes);
+            bytes += NODE_BYTES + HASH_BYTES * hashes.len() as u64;
+        }
+        let results = std::mem::take(&mut self.results);
+        Ok((results.iter().map(|target| self.take(target.node)).collect(), bytes))
+    }
+
+    async fn hash(&mut self, source: &Siblings, lanes: &Lanes<'_>) -> Result<()> {
+        let Self { circuit, siblings, leaves, .. } = self;
+        let mut set = |wires: &[Wire], hashes: Vec<Field>| {
+            wires.iter().zip(hashes).for_each(|(&wire, hash)| circuit.set(wire, hash));
+        };
         let (hasher, mut pace) = (source.block.hasher(source.tree), Pace::new());
-        let (siblings, places) = &self.siblings;
-        for (siblings, places) in
-            siblings.chunks(SIBLINGS_A_READ).zip(places.chunks(SIBLINGS_A_READ))
+        for (siblings, wires) in
+            siblings.0.chunks(SIBLINGS_PER_READ).zip(siblings.1.chunks(SIBLINGS_PER_READ))
         {
             pace.breathe().await;
-            put(&mut self.hashes, places.iter().copied(), source.read(siblings).await?);
+            set(wires, source.read(siblings).await?);
         }
-        let (leaves, places) = &self.leaves;
-        for (leaves, places) in leaves.chunks(HASHES_A_STEP).zip(places.chunks(HASHES_A_STEP)) {
+        for (leaves, wires) in
+            leaves.0.chunks(LEAVES_PER_STEP).zip(leaves.1.chunks(LEAVES_PER_STEP))
+        {
             pace.breathe().await;
-            put(&mut self.hashes, places.iter().copied(), hasher.leaves(leaves));
+            set(wires, hasher.leaves(leaves));
         }
-        let mut pairs = Vec::with_capacity(HASHES_A_STEP);
-        for (row, level) in self.rows.iter().zip(0..) {
-            for step in row.chunks(HASHES_A_STEP) {
-                pace.breathe().await;
-                let hash = |place: u32| self.hashes[place as usize];
-                pairs.clear();
-                pairs.extend(step.iter().map(|&[left, right, _]| [hash(left), hash(right)]));
-                let parents = step.iter().map(|[.., parent]| *parent);
-                put(&mut self.hashes, parents, lanes.nodes(source.tree, level, &pairs).await);
-            }
-        }
-        let mut bytes = 0;
-        for (made, draft) in std::mem::take(&mut self.drafts).into_iter().enumerate() {
-            if made % NODES_A_STEP == 0 {
-                pace.breathe().await;
-            }
-            bytes += NODE_BYTES + HASH_BYTES * draft.hashes.len() as u64;
-            self.finish(draft);
-        }
-        Ok((wanted.iter().map(|planned| self.take(planned.node)).collect(), bytes))
+        circuit.run(source.tree, lanes).await;
+        Ok(())
     }
 
-    fn finish(&mut self, Draft { node, at, hashes, siblings, below }: Draft) {
-        let earlier = if let Below::Of(same) = &below { same.siblings } else { 0 };
-        let siblings = &self.hashes[hashes.end as usize..][..siblings.into()];
-        let siblings = siblings.iter().fold(earlier, fingerprint);
-        let (last_change, children) = match below {
+    /// Makes the draft's node, and leaves its hashes in `hashes`.
+    #[inline]
+    fn finish(&mut self, draft: Draft, hashes: &mut Vec<Field>) {
+        hashes.clear();
+        let mut siblings = 0;
+        let (last_change, children) = match draft.below {
             Below::Leaf { change } => (change, None),
-            Below::Of(same) => (same.last_change, same.children.clone()),
-            Below::Children([left, right]) => {
-                let (left, right) = (self.take(left), self.take(right));
+            Below::Children(left) => {
+                let (left, right) = (self.take(left), self.take(left + 1));
                 (left.last_change.max(right.last_change), Some([left, right]))
             }
+            Below::Same => {
+                let same = draft.old.as_ref().expect("the draft extends a node");
+                hashes.extend_from_slice(&same.hashes()[..same.hashes().len() - 1]);
+                siblings = same.siblings;
+                (same.last_change, same.children.clone())
+            }
         };
-        let (first_leaf, level) = (at.first_leaf(), at.level);
+        for level in draft.run.clone() {
+            let (gate, position) = draft.gate(level);
+            hashes.push(*self.circuit.get(gate.input(position)));
+            siblings = fingerprint(siblings, self.circuit.get(gate.input(position ^ 1)));
+        }
+        hashes.push(*self.circuit.get(draft.target.hash));
+        let (first_leaf, level) = (draft.at.first_leaf(), draft.at.level);
         let head = Head { first_leaf, level, last_change, siblings, children };
-        let hashes = &self.hashes[hashes.start as usize..hashes.end as usize];
-        self.nodes[node as usize] = Some(Node::new(head, hashes));
+        self.nodes[draft.target.node as usize] = Some(Node::in_place_of(draft.old, head, hashes));
     }
 
+    #[inline]
     fn take(&mut self, node: u32) -> Node {
         self.nodes[node as usize].take().expect("a node is made before its one parent")
     }
-}
-
-fn put(hashes: &mut [Field], places: impl Iterator<Item = u32>, values: Vec<Field>) {
-    places.zip(values).for_each(|(place, value)| hashes[place as usize] = value);
 }

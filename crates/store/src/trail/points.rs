@@ -4,6 +4,7 @@
 use super::Cursor;
 use super::lanes::Lanes;
 use super::log::CHANGE_BYTES;
+use super::node::Node;
 use super::overlay::Overlay;
 use super::plan::Siblings;
 use super::plan::Subtree;
@@ -127,9 +128,9 @@ impl Cursor {
         if self.count - self.hashed.as_ref().map_or(0, |point| point.count) >= WORTH_KEEPING {
             let point = self.segment.hashes.lock().point(self.count);
             let lanes = Lanes::alone(block);
-            let make = || self.make_overlay(block, &lanes, &point, Some(donor.clone())).boxed();
+            let made = self.make_overlay(block, &lanes, &point, Some(donor.clone())).boxed();
             // The fork meets any error again when it asks for a hash.
-            if point.overlay.get_or_try_init(make).await.is_ok() {
+            if point.overlay.get_or_try_init(|| made).await.is_ok() {
                 self.hashed = Some(point);
             }
         }
@@ -166,7 +167,7 @@ impl Cursor {
     /// Forks that each hashed their own way past the last hashed point would hash the same leaves,
     /// in narrow batches. So one at a time does it, as far as the segment goes if that is near.
     pub(super) async fn hash_ahead(
-        &self,
+        &mut self,
         block: &Arc<Block>,
         lanes: &Lanes<'_>,
     ) -> Result<Option<Self>> {
@@ -176,6 +177,10 @@ impl Cursor {
             ahead.skip_to_end_within(NEAR);
             match self.segment.advancing.take(ahead.count) {
                 Ok(_turn) => {
+                    if ahead.count == self.count {
+                        // Only a point that one cursor holds can be updated in place.
+                        self.hashed = None;
+                    }
                     let point = ahead.segment.hashes.lock().point(ahead.count);
                     return ahead.hash_at(block, lanes, point, asked).await.map(|()| Some(ahead));
                 }
@@ -229,7 +234,7 @@ impl Cursor {
     /// same at the nearest one after it are taken from there, so forks that stop at different
     /// points of one trail still hash each version of a node about once.
     async fn make_overlay(
-        &self,
+        &mut self,
         block: &Arc<Block>,
         lanes: &Lanes<'_>,
         point: &Arc<Hashed>,
@@ -243,10 +248,12 @@ impl Cursor {
         let changes = self.net_changes(from).await;
 
         let level = top_level(self.size);
-        let [before, after] = [&before, &after].map(|point| point.as_ref()?.overlay.get());
-        let top = |overlay: Option<&Overlay>| overlay.map(|overlay| overlay.top().clone());
-        let whole =
-            Subtree { level, before: top(before), after: top(after), changes: 0..changes.len() };
+        let whole = Subtree {
+            level,
+            before: before.and_then(|before| self.start_from(before, point)),
+            after: after.and_then(|after| Some(after.overlay.get()?.top().clone())),
+            changes: 0..changes.len(),
+        };
         let proved = self.segment.proved.get().cloned();
         let siblings = Siblings { block: block.clone(), tree: self.tree, proved };
         let (top, made_bytes) = rehash(siblings, lanes, self.count, whole, changes).await?;
@@ -255,10 +262,24 @@ impl Cursor {
             self.segment.hashes.lock().kept.push(point.clone());
             self.segment.charge(made_bytes);
         }
-        if let Some(before) = before.filter(|_| self.count - from <= NEAR) {
-            before.heir.get_or_init(|| Arc::downgrade(point));
-        }
         Ok(Overlay::new(top, level, self.count))
+    }
+
+    /// The top node of `before`, to make `point` from. If nothing but this cursor holds `before`,
+    /// it is used up, and should the hashing then fail, the next starts from an earlier point.
+    fn start_from(&mut self, before: Arc<Hashed>, point: &Arc<Hashed>) -> Option<Node> {
+        self.hashed = None;
+        match Arc::try_unwrap(before) {
+            Ok(own) => own.overlay.into_inner().map(Overlay::into_top),
+            Err(shared) => {
+                let is_near = self.count - shared.count <= NEAR;
+                let overlay = self.hashed.insert(shared).overlay.get()?;
+                if is_near {
+                    overlay.heir.get_or_init(|| Arc::downgrade(point));
+                }
+                Some(overlay.top().clone())
+            }
+        }
     }
 
     pub(super) fn hashed_before(&self) -> Option<Arc<Hashed>> {

@@ -32,66 +32,42 @@ pub(super) async fn rehash(
     let weight = weigh(&changes);
     let pieces = (weight / PIECE_WEIGHT).min(1 + pace::idle_cores());
     let job_weight = weight.div_ceil(pieces.max(1)).min(JOB_WEIGHT);
-    let changes = Arc::new(changes);
     if weight <= job_weight {
-        let (mut nodes, bytes) = job(&siblings, lanes, count, &[whole], &changes).await?;
+        let plan = Plan::new(count, 0, vec![whole], &changes);
+        let (mut nodes, bytes) = plan.run(&siblings, lanes).await?;
         return Ok((nodes.remove(0), bytes));
     }
 
-    let mut plan = Plan::new(count, job_weight / OLD_LEAF_WEIGHT / SUBTREES_A_JOB);
-    let all = changes.clone();
-    let (top, mut plan) = pace::sized(all.len() / 16, move || (plan.add(&whole, &all), plan)).await;
-    let left_out = std::mem::take(&mut plan.left_out);
-    let (mut jobs, mut weighed) = (Vec::<Vec<Subtree>>::new(), 0);
-    for (_, subtree) in &left_out {
+    let changes = Arc::new(changes);
+    let (cut, all) = (job_weight / OLD_LEAF_WEIGHT / SUBTREES_A_JOB, changes.clone());
+    let mut plan =
+        pace::sized(all.len() / 16, move || Plan::new(count, cut, vec![whole], &all)).await;
+    let mut targets = Vec::new();
+    let mut jobs: Vec<Vec<Subtree>> = Vec::new();
+    let mut weighed = 0;
+    for (target, subtree) in std::mem::take(&mut plan.left_out) {
         let own = weigh(&changes[subtree.changes.clone()]);
+        targets.push((target, subtree.level));
         match jobs.get_mut((weighed + own / 2) / job_weight) {
-            Some(job) => job.push(subtree.clone()),
-            None => jobs.push(vec![subtree.clone()]),
+            Some(job) => job.push(subtree),
+            None => jobs.push(vec![subtree]),
         }
         weighed += own;
     }
     let start = |subtrees: Vec<Subtree>| {
         let (siblings, changes) = (siblings.clone(), changes.clone());
-        async move { job(&siblings, &Lanes::alone(&siblings.block), count, &subtrees, &changes).await }
+        async move {
+            let plan = Plan::new(count, 0, subtrees, &changes);
+            plan.run(&siblings, &Lanes::alone(&siblings.block)).await
+        }
     };
     let done = pace::in_parallel(jobs.into_iter().map(start).collect()).await?;
 
     let bytes_below: u64 = done.iter().map(|(_, bytes)| bytes).sum();
     let nodes = done.into_iter().flat_map(|(nodes, _)| nodes);
-    left_out.into_iter().zip(nodes).for_each(|((at, part), node)| plan.fill(at, part.level, node));
-    let (mut nodes, bytes) = plan.run(&siblings, lanes, &[top]).await?;
+    for ((target, level), node) in targets.into_iter().zip(nodes) {
+        plan.fill(target, level, node);
+    }
+    let (mut nodes, bytes) = plan.run(&siblings, lanes).await?;
     Ok((nodes.remove(0), bytes + bytes_below))
-}
-
-async fn job(
-    siblings: &Siblings,
-    lanes: &Lanes<'_>,
-    count: u32,
-    subtrees: &[Subtree],
-    changes: &[Change],
-) -> Result<(Vec<Node>, u64)> {
-    warm(subtrees, changes);
-    let mut plan = Plan::new(count, 0);
-    let planned: Vec<_> = subtrees.iter().map(|subtree| plan.add(subtree, changes)).collect();
-    plan.run(siblings, lanes, &planned).await
-}
-
-/// Loads the nodes on and beside the changed paths, a step of each path at a time so that their
-/// cache misses overlap. A plan takes them depth first, and would wait for each in turn.
-fn warm(subtrees: &[Subtree], changes: &[Change]) {
-    let mut paths: Vec<(&Node, u64)> = Vec::new();
-    for subtree in subtrees {
-        for top in subtree.before.iter().chain(&subtree.after) {
-            paths.extend(changes[subtree.changes.clone()].iter().map(|change| (top, change.index)));
-        }
-    }
-    while !paths.is_empty() {
-        let children = paths.iter().flat_map(|(node, _)| node.children.iter().flatten());
-        let touch = |node: &Node| node.hashes()[0].as_bytes()[31];
-        std::hint::black_box(children.fold(0, |any, child| any | touch(child)));
-        paths.retain_mut(|(node, index)| {
-            node.children_toward(*index).map(|[toward, _]| *node = toward).is_some()
-        });
-    }
 }
