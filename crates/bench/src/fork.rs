@@ -42,6 +42,15 @@ impl AnyFork {
         }
     }
 
+    /// The id of the server that holds it now. A view does not say.
+    pub async fn server(&self) -> Option<u64> {
+        match self {
+            Self::Plain(fork) => Some(fork.server()),
+            Self::Replayable(fork, _) => Some(fork.lock().await.server()),
+            Self::View(_) => None,
+        }
+    }
+
     /// A plain fork sends the ops at once, and a replayable one when the future is polled.
     pub fn submit(&self, ops: Vec<Op>) -> impl Future<Output = Vec<Result<Answer>>> + Send {
         match self {

@@ -32,6 +32,13 @@ impl Fetched {
     }
 }
 
+/// Some executions of one kind that ended on one server.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Hosted {
+    pub executions: u64,
+    pub time: Duration,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tally {
     pub operations: BTreeMap<Kind, Ended>,
@@ -45,6 +52,8 @@ pub struct Tally {
     pub forks_rebuilt: u64,
     /// Of the builders' and the validators' views.
     pub fetches: BTreeMap<Kind, Fetched>,
+    /// By server id.
+    pub hosted: BTreeMap<(u64, Kind), Hosted>,
     pub refusals: BTreeMap<Code, u64>,
     /// The first message that came with each code.
     pub refusal_examples: BTreeMap<Code, String>,
@@ -72,6 +81,12 @@ impl Tally {
         }
     }
 
+    pub fn add_hosted(&mut self, server: u64, kind: Kind, more: Hosted) {
+        let hosted = self.hosted.entry((server, kind)).or_default();
+        hosted.executions += more.executions;
+        hosted.time += more.time;
+    }
+
     pub fn found_wrong(&mut self, what: String) {
         self.wrong += 1;
         if self.wrong_examples.len() < MAX_EXAMPLES {
@@ -94,6 +109,9 @@ impl Tally {
         self.forks_rebuilt += other.forks_rebuilt;
         for (kind, fetched) in &other.fetches {
             self.fetches.entry(*kind).or_default().add(fetched);
+        }
+        for (&(server, kind), &hosted) in &other.hosted {
+            self.add_hosted(server, kind, hosted);
         }
         for (code, count) in &other.refusals {
             *self.refusals.entry(*code).or_default() += count;

@@ -7,11 +7,13 @@ use std::{
 };
 use tokio::{
     net::{TcpStream, lookup_host},
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 /// The least of these counts, since a queue only ever adds to a round trip.
-const SAMPLES: usize = 3;
+const SAMPLES: usize = 6;
+/// All of a slot's clients start at once, so samples in a row would all meet the same queues.
+const SAMPLE_PAUSE_MS: std::ops::Range<u64> = 200..1000;
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Times TCP's handshake, which the server's kernel answers however busy the server is. Nothing is
@@ -25,7 +27,8 @@ pub(crate) async fn measure(link: Arc<Link>) -> Option<()> {
         let started = Instant::now();
         timeout(SAMPLE_TIMEOUT, TcpStream::connect(address)).await.ok()?.ok()?;
         least = least.min(started.elapsed());
+        link.note_round_trip(least);
+        sleep(Duration::from_millis(rand::random_range(SAMPLE_PAUSE_MS))).await;
     }
-    link.note_round_trip(least);
     Some(())
 }

@@ -18,10 +18,7 @@ use crate::{
     wire::ResponseBody,
 };
 use forkwood_trees::{BlockNumber, Code, Result};
-use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 /// Servers that are asked, and how often in all. Each time costs a round trip.
 const CANDIDATES: usize = 8;
@@ -31,9 +28,6 @@ const FIRST_LIMIT_PERCENT: u64 = 25;
 /// Refusals after which the limit rises, to just above the least load that they showed. All who ask
 /// at once then raise it in step, and the servers fill evenly.
 const OFFERS_A_LIMIT: usize = 2;
-
-/// A builder goes this much further than twice the least round trip, for an idle core.
-const WORTH_A_CORE: Duration = Duration::from_millis(2);
 
 enum Offer {
     Taken(Fork),
@@ -98,7 +92,8 @@ impl Client {
         if 2 * others.count() >= links.len() {
             links.retain(|link| !is_for_validators(link));
         }
-        let farthest = links[0].distance().map(|nearest| 2 * nearest + WORTH_A_CORE);
+        let usable = links.iter().filter(|link| link.tier() == best);
+        let farthest = usable.filter_map(|link| link.distance()).min().map(servers::reach);
         let is_in_reach = |link: &Link| farthest.is_none() || link.distance() <= farthest;
         links.retain(|link| link.tier() == best && is_in_reach(link));
         if links.len() < 2 && farthest.is_none() {

@@ -113,13 +113,19 @@ impl Link {
         self.nearness.lock().crowded_at = Some(Instant::now());
     }
 
-    /// The round trip, if it is known. A crowded server counts as just past the near ones, or its
-    /// neighbours would choose it again.
-    pub fn distance(&self) -> Option<Duration> {
-        let nearness = self.nearness.lock();
-        let is_crowded = nearness.crowded_at.is_some_and(|at| at.elapsed() < CROWDED_LIFE);
-        nearness.round_trip.map(|time| if is_crowded { as_near_as(as_near_as(time)) } else { time })
+    fn is_crowded(&self) -> bool {
+        self.nearness.lock().crowded_at.is_some_and(|at| at.elapsed() < CROWDED_LIFE)
     }
+
+    /// The round trip, if it is known.
+    pub fn distance(&self) -> Option<Duration> {
+        self.nearness.lock().round_trip
+    }
+}
+
+/// The longest round trip that is worth an idle core, for a client whose shortest is `nearest`.
+pub(crate) fn reach(nearest: Duration) -> Duration {
+    2 * nearest + Duration::from_millis(2)
 }
 
 /// The longest round trip that is not worth telling from this one.
@@ -144,6 +150,9 @@ pub(crate) enum Purpose {
 }
 
 /// Sorts the servers into the order in which to try them.
+///
+/// Among the servers within reach, load counts for more than distance: a queue for a core costs a
+/// request more than they differ by, and is what the favourite and the crowded ones were chosen by.
 pub(crate) fn rank(links: &mut [Arc<Link>], purpose: Purpose) {
     let class = |link: &Link| {
         let is_for_validators = link.is_for_validators.load(Relaxed);
@@ -154,19 +163,23 @@ pub(crate) fn rank(links: &mut [Arc<Link>], purpose: Purpose) {
         };
         (link.tier(), is_amiss)
     };
-    let classes: Vec<_> = links.iter().map(|link| (class(link), link.distance())).collect();
-    let best = classes.iter().map(|(class, _)| class).min();
-    let distances = classes.iter().filter(|(class, _)| Some(class) == best).filter_map(|it| it.1);
-    let near = distances.min().map(as_near_as);
+    let best = links.iter().map(|link| class(link)).min();
+    let nearest = |counts: fn(&Link) -> bool| {
+        let candidates = links.iter().filter(|link| Some(class(link)) == best && counts(link));
+        candidates.filter_map(|link| link.distance()).min()
+    };
+    let in_reach = nearest(|_| true).map(reach);
+    let near = nearest(|link| !link.is_crowded()).map(as_near_as);
     links.sort_by_cached_key(|link| {
-        let is_far = near.is_some_and(|near| link.distance().is_none_or(|own| own > near));
+        let is_past = |limit| link.distance().is_none_or(|own| own > limit);
         let forks = match purpose {
             Purpose::Fork => link.forks.load(Relaxed) / FORKS_KEPT_TOGETHER,
             Purpose::Build => link.forks.load(Relaxed),
             Purpose::Call | Purpose::Admin => 0,
         };
         let draw = link.draw.load(Relaxed) / u64::from(link.cores.load(Relaxed).max(1));
-        (class(link), is_far, forks, Reverse(link.favoured.load(Relaxed)), draw)
+        let load = (forks, Reverse(link.favoured.load(Relaxed)), link.is_crowded());
+        (class(link), in_reach.is_some_and(is_past), load, near.is_some_and(is_past), draw)
     });
 }
 
@@ -223,10 +236,20 @@ mod tests {
 
     #[test]
     fn a_crowded_server_is_left_for_one_a_little_further_and_not_for_one_far_away() {
-        for (other_us, first) in [(1300, 1), (50_000, 0)] {
+        for (other_us, first) in [(1300, 1), (3500, 1), (50_000, 0)] {
             let links = links(&[1000, other_us], 0);
             links[0].note_crowded();
             assert_eq!(firsts(&links, Purpose::Fork), [first]);
+        }
+    }
+
+    #[test]
+    fn a_server_that_had_room_is_kept_unless_another_is_much_nearer() {
+        for (own_us, first) in [(3500, 1), (50_000, 0)] {
+            let mut links = links(&[1000, own_us], 0);
+            links[1].favour();
+            rank(&mut links, Purpose::Fork);
+            assert_eq!(links[0].server.id, first);
         }
     }
 }

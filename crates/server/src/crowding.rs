@@ -25,8 +25,9 @@ const PERIOD: Duration = Duration::from_secs(1);
 const PERIODS: usize = 3;
 /// A server whose advert is older is taken to be gone, with its regulars.
 const ADVERT_LIFE: Duration = Duration::from_secs(15);
-/// Of its share by cores. The slack lets clients stay with a server that is near them.
-const ALLOWED_PERCENT: u64 = 120;
+/// Of its share by cores. The fullest server sets the slot's time, and with 120 the other four of
+/// five would hold all of the fifth's clients.
+const ALLOWED_PERCENT: u64 = 105;
 /// So that the clients of one that fails have another to go to at once.
 const LEAST_GATHERING_PER_COPY: usize = 2;
 /// A validator takes about 40 ms of CPU, so these leave the cores half idle while a slot validates.
@@ -188,9 +189,9 @@ mod tests {
 
     #[test]
     fn only_a_lasting_excess_over_the_share_is_asked_to_move_on() {
-        assert_eq!(asked_to_move(4, advert(4, 20), PERIODS), 4);
+        assert_eq!(asked_to_move(4, advert(4, 20), PERIODS), 8);
         assert_eq!(asked_to_move(4, advert(4, 20), PERIODS - 1), 0);
-        assert_eq!(asked_to_move(4, advert(4, 34), PERIODS), 0);
+        assert_eq!(asked_to_move(4, advert(4, 37), PERIODS), 0);
         assert_eq!(asked_to_move(8, advert(4, 20), PERIODS), 0);
         assert_eq!(asked_to_move(4, advert(0, 0), PERIODS), 0);
         assert_eq!(asked_to_move(0, advert(0, 0), PERIODS), 0);
@@ -227,7 +228,7 @@ mod tests {
     fn validators_gather_on_two_servers_of_each_copy() {
         let scattered = spread(400, 1..=45);
         assert_eq!(gathering(&scattered), (4..=9).map(ServerId).collect());
-        assert_eq!([4, 10].map(|id| allowed_regulars(ServerId(id), &scattered)), [72, 0]);
+        assert_eq!([4, 10].map(|id| allowed_regulars(ServerId(id), &scattered)), [63, 0]);
     }
 
     #[test]

@@ -42,6 +42,8 @@ pub struct Report {
     pub operations: BTreeMap<Kind, Operations>,
     /// The mean over the slots.
     pub chains: Chains,
+    /// By server id: the builders and the validators that it took.
+    pub placement: BTreeMap<u64, BTreeMap<Kind, Placed>>,
 
     pub wrong: u64,
     pub wrong_examples: Vec<String>,
@@ -99,6 +101,13 @@ pub struct Operations {
     pub refused: u64,
     pub abandoned: u64,
     pub ms: Percentiles,
+}
+
+/// The executions of one kind on one server.
+#[derive(Clone, Debug, Serialize)]
+pub struct Placed {
+    pub per_slot: f64,
+    pub mean_ms: f64,
 }
 
 impl From<&Ended> for Operations {
@@ -190,6 +199,7 @@ impl Report {
             read_ms: total.percentiles(Kind::ValidatorRead),
             history_read_ms: total.percentiles(Kind::HistoryRead),
             chains: Chains::mean(&times().filter_map(|times| times.chains).collect::<Vec<_>>()),
+            placement: placement(&total, slots),
             late_builders: total.late_builders,
             operations: total.operations.iter().map(|(kind, of)| (*kind, of.into())).collect(),
             missed_slots: times().filter(|times| times.missed).count() as u64,
@@ -333,6 +343,19 @@ fn rows(readings: &[Reading], results: &Results) -> Vec<SlotRow> {
         }
     };
     results.times.range(WARM_UP_SLOTS..).map(row).collect()
+}
+
+fn placement(total: &Tally, slots: f64) -> BTreeMap<u64, BTreeMap<Kind, Placed>> {
+    let mut servers = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for (&(server, kind), hosted) in &total.hosted {
+        let executions = hosted.executions as f64;
+        let placed = Placed {
+            per_slot: rounded(executions / slots),
+            mean_ms: rounded(millis(hosted.time) / executions),
+        };
+        servers.entry(server).or_default().insert(kind, placed);
+    }
+    servers
 }
 
 fn leaves_of(header: &Header) -> u64 {

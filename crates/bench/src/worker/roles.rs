@@ -5,6 +5,7 @@ use super::script::ExecutionOptions;
 use super::shared::Shared;
 use crate::message::{Entry, News, Progress, Proposal, Round};
 use crate::outcome::{Kind, Outcome};
+use crate::tally::Hosted;
 use crate::{WitnessMode, Workload, fork::AnyFork, recipe::Recipe, rng::SeededRng};
 use forkwood_client::{Client, KeyList};
 use forkwood_trees::{Code, Header, Result};
@@ -167,14 +168,19 @@ impl Turn {
     }
 }
 
-async fn measured<T>(
+async fn measured(
     shared: &Shared,
     kind: Kind,
-    execution: impl Future<Output = Option<T>>,
-) -> Option<T> {
-    let operation = shared.meter().begin(kind, Instant::now());
+    execution: impl Future<Output = Option<Executed>>,
+) -> Option<Executed> {
+    let started = Instant::now();
+    let operation = shared.meter().begin(kind, started);
     let executed = execution.await;
     operation.end_as(if executed.is_some() { Outcome::Answered } else { Outcome::Refused });
+    if let Some(server) = executed.as_ref()?.live.fork.server().await {
+        let hosted = Hosted { executions: 1, time: started.elapsed() };
+        shared.meter().tally().add_hosted(server, kind, hosted);
+    }
     executed
 }
 
