@@ -89,6 +89,18 @@ impl File {
         self.disk.sync(&self.path, Change::Sync { inode: self.inode }, || self.file.sync_data())
     }
 
+    /// Sends what was written to the disk now, so that a later sync has little left to do. It makes
+    /// nothing durable, and leaves any error for that sync to report.
+    pub fn start_writeback(&self) {
+        #[cfg(target_os = "linux")]
+        #[expect(unsafe_code)]
+        // SAFETY: the call takes no pointer, and the descriptor is open.
+        unsafe {
+            use std::os::fd::AsRawFd;
+            libc::sync_file_range(self.file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE);
+        }
+    }
+
     /// Maps the file at its present length. Later writes show through.
     pub fn map(&self) -> io::Result<Map> {
         let len = self.len()? as usize;

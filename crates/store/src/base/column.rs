@@ -85,11 +85,6 @@ impl ColumnFile {
         self.map.load()
     }
 
-    /// [`ColumnFile::map`] for a long use.
-    pub fn shared_map(&self) -> Arc<Map> {
-        self.map.load_full()
-    }
-
     /// Shows readers what was written past the old end.
     pub fn remap(&self) -> io::Result<()> {
         self.map.store(Arc::new(map_of(&self.file, self.layout, Some(&self.map()))?));

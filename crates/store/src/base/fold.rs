@@ -3,28 +3,60 @@
 //! The layers are the journal. They are deleted only once the manifests say that they are folded,
 //! and until then a fold may be repeated from the start.
 
-use super::layout::{Layout, STRIPE_LEVEL, STRIPE_TILES};
+use super::layout::{Layout, STRIPE_LEAVES, STRIPE_LEVEL, STRIPE_TILES};
 use super::part::Part;
 use super::part_fold::PartFold;
 use super::records::Changes;
 use super::short::Padding;
-use super::{Base, PartId};
+use super::{Base, PartId, Record};
 use crate::layer::Layer;
-use crate::record::Masked;
+use crate::record::Mask;
 use forkwood_trees::{BlockNumber, Code, Result};
+use std::borrow::Cow;
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 /// Layers folded under one sync. More of them share more of the pages that they write.
-const LAYERS_A_FOLD: usize = 16;
+pub(crate) const MAX_LAYERS_PER_FOLD: usize = 128;
+/// The top's changes, and the new keys, are gathered in memory for this many layers at a time.
+const LAYERS_GATHERED: usize = 16;
+/// So many stripes of a part end at the edge of a page in each of its files.
+const ALIGNED_STRIPES: u64 = 8;
+/// Records gathered before they are written: about a thousand pages, or 20 ms.
+const RECORDS_PER_PIECE: usize = 8192;
 
 type Layers<'a> = &'a [Arc<Layer>];
+/// With each, the last block that the part has already.
+type ChangesByPart<'a> = BTreeMap<PartId, (BlockNumber, Changes<'a>)>;
+
+/// Called between the pieces of a fold, with the share of it that is done. It may sleep, and its
+/// error ends the fold.
+pub(crate) type Throttle<'a> = &'a mut dyn FnMut(f64) -> Result<()>;
+
+/// How far one step has come, in the layers' changed groups.
+struct Progress<'a> {
+    done: usize,
+    total: usize,
+    throttle: Throttle<'a>,
+}
+
+impl Progress<'_> {
+    fn give_way(&mut self) -> Result<()> {
+        (self.throttle)(self.done as f64 / self.total.max(1) as f64)
+    }
+}
 
 impl Base {
     /// Takes one step of folding. `layers` are canonical, oldest first, and include all after
     /// [`Base::folded`] up to the last; from now on every view must descend from the last.
     /// It blocks, is durable on return, and may be repeated.
     pub fn fold(&self, layers: Layers) -> Result<()> {
+        self.fold_throttled(layers, &mut |_| Ok(()))
+    }
+
+    /// [`Base::fold`], which lets other work go first whenever `throttle` says so.
+    pub(crate) fn fold_throttled(&self, layers: Layers, throttle: Throttle) -> Result<()> {
         let Some(last) = layers.last() else { return Ok(()) };
         let mut joining = self.writer.lock();
         self.top.start(last.number())?;
@@ -32,12 +64,13 @@ impl Base {
 
         let parts: Vec<_> =
             self.held().into_iter().skip(1).chain(joining.parts.iter().cloned()).collect();
-        self.fold_parts(&parts, step(layers, least_folded(&parts), self.horizon()))?;
+        let due = between(layers, least_folded(&parts), self.horizon());
+        self.fold_parts(&parts, &due[..due.len().min(MAX_LAYERS_PER_FOLD)], throttle)?;
 
         let elsewhere = self.holders.as_ref().map(|holders| holders.folded_by_majority(self));
         let needed = [least_folded(&parts), joining.fetching_from, elsewhere].into_iter().flatten();
-        let top_step = step(layers, Some(self.folded()), needed.fold(last.number(), Ord::min));
-        self.fold_parts([&self.top], top_step)
+        let due = between(layers, Some(self.folded()), needed.fold(last.number(), Ord::min));
+        self.fold_parts([&self.top], &due[..due.len().min(LAYERS_GATHERED)], &mut |_| Ok(()))
     }
 
     /// How far this server may fold without failing another's reads.
@@ -60,6 +93,7 @@ impl Base {
         &self,
         parts: impl IntoIterator<Item = &'a Arc<Part>>,
         step: Layers,
+        throttle: Throttle,
     ) -> Result<()> {
         let Some(last) = step.last() else { return Ok(()) };
         let behind = |part: &&Part| part.folding().folded < last.number();
@@ -70,10 +104,16 @@ impl Base {
         }
         let folds = parts.iter().map(|part| PartFold::start(part, last.number()));
         let mut folds = folds.collect::<Result<Vec<_>>>()?;
+        let groups =
+            step.iter().flat_map(|layer| layer.trees().map(|tree| layer.group_count(tree)));
+        let mut progress = Progress { done: 0, total: groups.sum(), throttle };
         for layout in self.layouts.iter() {
-            self.write_records(&mut folds, layout, step)?;
+            self.write_records(&mut folds, layout, step, &mut progress)?;
             if parts.iter().any(|part| part.id != PartId::TOP) {
-                self.fold_keys(layout, step)?;
+                for layers in step.chunks(LAYERS_GATHERED) {
+                    self.fold_keys(layout, layers, &mut || progress.give_way())?;
+                }
+                self.index(layout.tree).map_or(Ok(()), |index| index.keys.sync())?;
             }
         }
         parts.iter().try_for_each(|part| part.sync())?;
@@ -81,54 +121,85 @@ impl Base {
         folds.into_iter().try_for_each(|fold| fold.finish(sizes.clone()))
     }
 
-    /// Writes the newest version that `step` has of each of one tree's records.
-    fn write_records(&self, folds: &mut [PartFold], layout: &Layout, step: Layers) -> Result<()> {
-        let only_top = folds.iter().all(|fold| fold.part.id == PartId::TOP);
-        let (tree, lowest) = (layout.tree, if only_top { STRIPE_LEVEL } else { 0 });
+    /// Writes the newest version that `step` has of each of one tree's records, from left to right.
+    fn write_records<'a>(
+        &self,
+        folds: &mut [PartFold<'a>],
+        layout: &'a Layout,
+        step: Layers<'a>,
+        progress: &mut Progress,
+    ) -> Result<()> {
+        let (levels, stretch_leaves) = if folds.iter().all(|fold| fold.part.id == PartId::TOP) {
+            (STRIPE_LEVEL..u8::MAX, u64::MAX)
+        } else {
+            (0..STRIPE_LEVEL, ALIGNED_STRIPES * STRIPE_LEAVES * u64::from(layout.parts))
+        };
+        let (tree, kind) = (layout.tree, layout.kind);
+        let first_leaf = |record: &Record| record.subtree(kind).first_leaf();
         let lacks = |part: &Part, layer: &Layer| part.folding().folded < layer.number();
 
-        let (mut paddings, mut new_short_tiles) = (Vec::new(), Vec::new());
+        // For each layer its records, and those that it leaves out, the leftmost last.
+        let (mut sources, mut new_short_tiles) = (Vec::new(), Vec::new());
         for layer in step {
-            let Padding { short_tiles, records } =
-                Padding::of(layout.kind, layer.added(tree), &layer.positions(tree)?);
+            let Padding { short_tiles, mut records } =
+                Padding::of(kind, layer.added(tree), &layer.positions(tree)?);
             new_short_tiles.push(short_tiles);
-            let records = records.into_iter().filter(|r| r.subtree(layout.kind).level >= lowest);
-            paddings.push(records.map(|r| (r, self.top.padding(layout, r))).collect::<Vec<_>>());
+            records.retain(|record| levels.contains(&record.subtree(kind).level));
+            records.sort_unstable_by_key(|record| Reverse(first_leaf(record)));
+            sources.push((layer.sweep(tree, levels.clone())?, records));
         }
         for fold in folds.iter_mut() {
             let part = fold.part;
             let lacking = step.iter().zip(&new_short_tiles).filter(|(layer, _)| lacks(part, layer));
             let tiles = lacking.flat_map(|(_, tiles)| tiles.iter().copied());
-            fold.shorten(
-                layout,
-                tiles.filter(|tile| layout.part_of(tile / STRIPE_TILES) == part.id),
-            );
+            let is_here = |tile: &u64| layout.part_of(tile / STRIPE_TILES) == part.id;
+            fold.shorten(layout, tiles.filter(is_here));
         }
 
-        let mut changes: Vec<_> =
-            folds.iter().map(|fold| Changes::new(fold.part, layout)).collect();
-        for (layer, padding) in step.iter().zip(&paddings) {
-            let lacking =
-                folds.iter().zip(&mut changes).filter(|(fold, _)| lacks(fold.part, layer));
-            let mut lacking: BTreeMap<_, _> =
-                lacking.map(|(fold, it)| (fold.part.id, it)).collect();
-            let padding =
-                padding.iter().map(|(record, bytes)| Ok((*record, Masked::portable(bytes))));
-            for found in layer.records(tree, lowest).chain(padding) {
-                let (record, bytes) = found?;
-                if let Some(changes) = lacking.get_mut(&layout.locate(record).part) {
-                    changes.add(record, bytes);
+        let of_part = |fold: &PartFold<'a>| {
+            (fold.part.id, (fold.part.folding().folded, Changes::new(fold.part, layout)))
+        };
+        let mut changes: ChangesByPart = folds.iter().map(of_part).collect();
+        let mut gathered = 0;
+        loop {
+            let next = sources
+                .iter()
+                .map(|(own, padding)| [own.next_leaf(), padding.last().map(first_leaf)]);
+            let Some(leaf) = next.flatten().flatten().min() else { break };
+            let end = (leaf + 1).next_multiple_of(stretch_leaves);
+            for (layer, (own, padding)) in step.iter().zip(&mut sources) {
+                let mut add = |record, bytes: Cow<'a, [u8]>, mask| {
+                    gathered += 1;
+                    if let Some((folded, changes)) = changes.get_mut(&layout.locate(record).part)
+                        && *folded < layer.number()
+                    {
+                        changes.add(record, bytes, mask);
+                    }
+                };
+                progress.done +=
+                    own.take_before(end, |record, it| add(record, it.bytes.into(), it.mask))?;
+                while let Some(record) = padding.pop_if(|record| first_leaf(record) < end) {
+                    add(record, self.top.padding(layout, record).into(), Mask::NONE);
                 }
             }
+            if gathered >= RECORDS_PER_PIECE {
+                gathered = 0;
+                self.write_piece(folds, &mut changes)?;
+                progress.give_way()?;
+            }
         }
-        let unreadable = |record| {
-            self.damaged_record(tree, record, Code::Storage.because("the disk cannot read it"));
-        };
-        let mut written = 0;
-        for (fold, changes) in folds.iter_mut().zip(changes) {
-            written += fold.write(changes, &unreadable)?;
+        self.write_piece(folds, &mut changes)
+    }
+
+    fn write_piece(&self, folds: &mut [PartFold], changes: &mut ChangesByPart) -> Result<()> {
+        for fold in folds {
+            let (_, changes) = changes.get_mut(&fold.part.id).expect("each fold has its changes");
+            let tree = changes.layout.tree;
+            let unreadable = |record| {
+                self.damaged_record(tree, record, Code::Storage.because("the disk cannot read it"));
+            };
+            self.written_bytes.fetch_add(fold.write(changes, &unreadable)?, Relaxed);
         }
-        self.written_bytes.fetch_add(written, Relaxed);
         Ok(())
     }
 }
@@ -141,8 +212,4 @@ fn least_folded<'a>(parts: impl IntoIterator<Item = &'a Arc<Part>>) -> Option<Bl
 fn between(layers: Layers<'_>, after: Option<BlockNumber>, to: BlockNumber) -> Layers<'_> {
     let past = |block| layers.partition_point(|layer| layer.number() <= block);
     layers.get(after.map_or(layers.len(), past)..past(to)).unwrap_or_default()
-}
-
-fn step(layers: Layers<'_>, after: Option<BlockNumber>, to: BlockNumber) -> Layers<'_> {
-    between(layers, after, to).chunks(LAYERS_A_FOLD).next().unwrap_or_default()
 }

@@ -5,12 +5,16 @@ use super::layout::Column;
 use super::part::Part;
 use forkwood_disk::PAGE_BYTES;
 use forkwood_trees::{Code, Result};
+use std::time::Duration;
+
+/// A long fold is not waited for, since it ends by writing the manifests anyway.
+const FOLD_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Base {
     /// Writes each damaged manifest and log of ages again, from memory. It blocks.
     pub(crate) fn mend_manifests(&self) {
         for part in self.held() {
-            let _writer = self.writer.lock();
+            let Some(_writer) = self.writer.try_lock_for(FOLD_TIMEOUT) else { return };
             match part.mend_manifest() {
                 Ok(false) => {}
                 Ok(true) => tracing::warn!(part = %part.id, "wrote a damaged manifest again"),
@@ -19,7 +23,7 @@ impl Base {
         }
         for tree in self.layouts.iter().map(|layout| layout.tree) {
             // No other index may take this one's directory meanwhile.
-            let _writer = self.writer.lock();
+            let Some(_writer) = self.writer.try_lock_for(FOLD_TIMEOUT) else { return };
             match self.index(tree).map_or(Ok(false), |index| index.keys.mend_manifest()) {
                 Ok(false) => {}
                 Ok(true) => tracing::warn!(%tree, "wrote a key index's damaged manifest again"),

@@ -170,8 +170,14 @@ impl Base {
         }
     }
 
-    /// Adds the leaves of `step`, whose records are written, to a tree's index, and syncs it.
-    pub(super) fn fold_keys(&self, layout: &Layout, step: &[Arc<Layer>]) -> Result<()> {
+    /// Adds the leaves of `step`, whose records are written, to a tree's index. It does not sync.
+    /// `give_way` is called before each step of merging.
+    pub(super) fn fold_keys(
+        &self,
+        layout: &Layout,
+        step: &[Arc<Layer>],
+        give_way: &mut dyn FnMut() -> Result<()>,
+    ) -> Result<()> {
         let (Some(index), Some(last)) = (self.index(layout.tree), step.last()) else {
             return Ok(());
         };
@@ -195,10 +201,10 @@ impl Base {
             }
         }
         keys.narrow(&index.parts.iter().map(|part| part.0).collect());
-        let added = keys.add(last.number(), &entries, &leaves);
+        let added = keys.add_throttled(last.number(), &entries, &leaves, give_way);
         let merges = added.map_err(|error| self.damaged_keys(tree, error))?;
         self.key_merges.fetch_add(merges, Relaxed);
-        keys.sync()
+        Ok(())
     }
 
     /// Builds each index that lacks a part. One that cannot be built is noted as damaged, so that

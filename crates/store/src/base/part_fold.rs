@@ -31,16 +31,23 @@ impl<'a> PartFold<'a> {
             changed.into_iter().map(|word| (word, short_tiles.words.get(word))).collect();
     }
 
-    /// Writes all that the step changes in one tree, and returns the bytes written. Each page is
-    /// written once, so no page has the step's age without all of the step's changes.
-    pub fn write(&mut self, mut changes: Changes, unreadable: &dyn Fn(Record)) -> Result<u64> {
+    /// Writes all that the step changes in the next stretch of one tree, and returns the bytes
+    /// written. Each page is written once, so none has the step's age without all of its changes.
+    pub fn write(&mut self, changes: &mut Changes, unreadable: &dyn Fn(Record)) -> Result<u64> {
         let (age, mut pages) = (Age::from(self.block), 0);
         for &column in part::record_columns(self.part.id) {
             let tree = changes.layout.tree;
             let written = changes.write(column, |_| age, &self.purpose(unreadable))?;
             pages += written.len();
-            self.written[self.part.file_number(tree, column)] =
-                written.into_iter().map(|page| (page, age)).collect();
+            let all = &mut self.written[self.part.file_number(tree, column)];
+            if let Some(&first) = written.first() {
+                assert!(
+                    all.last().is_none_or(|&(last, _)| last < first),
+                    "page {first} is written twice"
+                );
+                self.part.file(tree, column).file.start_writeback();
+            }
+            all.extend(written.into_iter().map(|page| (page, age)));
         }
         Ok((pages * PAGE_BYTES) as u64)
     }

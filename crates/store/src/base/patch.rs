@@ -4,17 +4,16 @@ use super::ages::{Age, Unsettled};
 use super::column::{ColumnFile, MAX_WRITE_BYTES};
 use super::layout::Record;
 use crate::record::Mask;
-use forkwood_disk::{Map, PAGE_BYTES, Prefetch};
-use std::{io, ops::Range};
+use forkwood_disk::{Gather, PAGE_BYTES};
+use std::{borrow::Cow, io, ops::Range};
 
 /// Writes whose pages are fetched together.
 const WRITES_AT_ONCE: usize = 1024;
 
 /// Bytes for an offset. Their last four are written with `mask` applied.
-#[derive(Clone, Copy)]
 pub struct Patch<'a> {
     pub offset: usize,
-    pub bytes: &'a [u8],
+    pub bytes: Cow<'a, [u8]>,
     pub mask: Mask,
 }
 
@@ -41,22 +40,32 @@ impl ColumnFile {
         let Some(last) = patches.last() else { return Ok(Vec::new()) };
         self.file.retry_unreadable()?;
         self.remap()?;
-        let old = self.shared_map();
-        let file_end = old.len().max(last.place().end);
+        let old_end = self.map().len();
+        let file_end = old_end.max(last.place().end);
         let runs = runs_of_pages(patches);
         let mut buffer = Vec::new();
         for runs in runs.chunks(WRITES_AT_ONCE) {
             // Left to itself, the kernel would read each cold page only when it is written.
-            let mut prefetch = Prefetch::new();
-            runs.iter().for_each(|run| prefetch.want(&old, self.with_first_record(run)));
-            prefetch.wait_blocking()?;
+            let mut old = Gather::default();
+            let held = |window: &Range<usize>| window.start..window.end.min(old_end);
+            let windows: Vec<_> = runs.iter().map(|run| self.with_first_record(run)).collect();
+            for held in windows.iter().map(held).filter(|held| !held.is_empty()) {
+                old.want(&self.file, held);
+            }
+            old.start();
+            old.wait_blocking();
 
-            for run in runs {
+            for (run, window) in runs.iter().zip(&windows) {
                 let run = run.start..run.end.min(file_end);
-                let window = self.with_first_record(&run);
                 buffer.clear();
-                buffer.resize(window.len(), 0);
-                self.read_old(&old, &mut buffer, window.start, purpose)?;
+                buffer.resize(run.end - window.start, 0);
+                if window.start < old_end {
+                    let kept = &mut buffer[..held(window).len()];
+                    match old.get(&self.file, held(window)) {
+                        Some(bytes) => kept.copy_from_slice(bytes),
+                        None => self.read_by_page(kept, window.start, purpose)?,
+                    }
+                }
                 if let Purpose::Fold { age, unsettled, .. } = *purpose {
                     let settled = |page| self.ages.get(page);
                     self.reseal(
@@ -107,24 +116,11 @@ impl ColumnFile {
         }
     }
 
-    /// Fills `buffer`, which is zeros, with what the file has from `start` on.
-    fn read_old(
-        &self,
-        old: &Map,
-        buffer: &mut [u8],
-        start: usize,
-        purpose: &Purpose,
-    ) -> io::Result<()> {
-        let held = &old[start.min(old.len())..old.len().min(start + buffer.len())];
-        let buffer = &mut buffer[..held.len()];
-        buffer.copy_from_slice(held);
-        if !old.has_unreadable_pages() {
-            return Ok(());
-        }
-        // The mapping may have shown zeros, and only a system call tells.
+    /// Fills `buffer` with what the file has from `start` on, where some page could not be read.
+    fn read_by_page(&self, buffer: &mut [u8], start: usize, purpose: &Purpose) -> io::Result<()> {
         let mut offset = start;
         let (head, rest) =
-            buffer.split_at_mut(held.len().min(start.next_multiple_of(PAGE_BYTES) - start));
+            buffer.split_at_mut(buffer.len().min(start.next_multiple_of(PAGE_BYTES) - start));
         for page in [head].into_iter().chain(rest.chunks_mut(PAGE_BYTES)) {
             match (self.file.read_at(page, offset as u64), purpose) {
                 (Ok(()), _) => {}

@@ -7,9 +7,10 @@ use super::part::{self, Part};
 use super::patch::{Patch, Purpose};
 use super::short;
 use crate::pace::{self, Phase};
-use crate::record::{MAX_GROUP_BYTES, Masked};
+use crate::record::{MAX_GROUP_BYTES, Mask};
 use forkwood_disk::{Gather, PAGE_BYTES, Prefetch};
 use forkwood_trees::Result;
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::atomic::{Ordering, fence};
 
@@ -103,7 +104,7 @@ impl Part {
     pub fn write(&self, layout: &Layout, records: &[(Record, &[u8])]) -> Result<u64> {
         let mut changes = Changes::new(self, layout);
         for &(record, bytes) in records {
-            changes.add(record, Masked::portable(bytes));
+            changes.add(record, bytes.into(), Mask::NONE);
         }
         let mut pages = 0;
         for &column in part::record_columns(self.id) {
@@ -205,8 +206,8 @@ impl<'a> Changes<'a> {
         Self { part, layout, patches: Default::default() }
     }
 
-    /// It replaces any earlier version that was added.
-    pub fn add(&mut self, record: Record, Masked { bytes, mask }: Masked<'a>) {
+    /// The checksum in `bytes` has `mask`. It replaces any earlier version that was added.
+    pub fn add(&mut self, record: Record, bytes: Cow<'a, [u8]>, mask: Mask) {
         let spot = self.layout.locate(record);
         if let Found::At(column, place) = self.part.find(self.layout, record, spot) {
             self.patches[column as usize].push(Patch { offset: place.start, bytes, mask });
@@ -231,7 +232,7 @@ impl<'a> Changes<'a> {
         patches.dedup_by(|later, earlier| {
             let is_replaced = later.offset == earlier.offset;
             if is_replaced {
-                *earlier = *later;
+                std::mem::swap(earlier, later);
             }
             is_replaced
         });

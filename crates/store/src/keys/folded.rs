@@ -106,6 +106,18 @@ impl FoldedKeys {
         entries: &[impl Into<Entry> + Copy],
         leaves: &dyn Leaves,
     ) -> Result<u64> {
+        self.add_throttled(block, entries, leaves, &mut || Ok(()))
+    }
+
+    /// [`Self::add`], which calls `give_way` before each step. After its error the keys are added,
+    /// and the next add does the rest of the merging.
+    pub fn add_throttled(
+        &self,
+        block: BlockNumber,
+        entries: &[impl Into<Entry> + Copy],
+        leaves: &dyn Leaves,
+        give_way: &mut dyn FnMut() -> Result<()>,
+    ) -> Result<u64> {
         let mut writer = self.writer.lock();
         let version = self.current.load_full();
         if block <= version.block {
@@ -117,6 +129,7 @@ impl FoldedKeys {
         let mut next = Some(merger.insert(&version.levels, entries)?);
         while let Some(levels) = next {
             self.publish(&mut writer, block, &levels)?;
+            give_way()?;
             next = merger.sink(&levels)?;
             steps += u64::from(next.is_some());
         }

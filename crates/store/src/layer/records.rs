@@ -2,11 +2,73 @@
 
 use super::{Layer, levels};
 use crate::base::Record;
-use crate::record::{Masked, NodeAt, group_level};
+use crate::record::{Masked, NodeAt, group_level, top_level};
 use bytes::Bytes;
 use forkwood_trees::{Result, TreeId};
+use itertools::Itertools;
+use std::ops::Range;
+
+/// One tree's records in a layer, a stretch of leaves at a time.
+pub(crate) struct Sweep<'a> {
+    layer: &'a Layer,
+    tree: TreeId,
+    group_level: u8,
+    /// Of the changed groups.
+    positions: Vec<u64>,
+    /// How many of those are behind it.
+    taken: usize,
+    has_groups: bool,
+    /// Each level, and the ordinal of its next node.
+    rows: Vec<(u8, u32)>,
+}
+
+impl<'a> Sweep<'a> {
+    /// The first leaf of the next changed group.
+    pub fn next_leaf(&self) -> Option<u64> {
+        self.positions.get(self.taken).map(|group| group << self.group_level)
+    }
+
+    /// Visits the checked records that lie before leaf `end`, and returns how many groups it has
+    /// passed. No node of its levels may have leaves on both sides of `end`.
+    pub fn take_before(
+        &mut self,
+        end: u64,
+        mut visit: impl FnMut(Record, Masked<'a>),
+    ) -> Result<usize> {
+        let (layer, tree) = (self.layer, self.tree);
+        let left = &self.positions[self.taken..];
+        let groups =
+            &left[..left.iter().take_while(|&group| group << self.group_level < end).count()];
+        if self.has_groups {
+            for (&position, ordinal) in groups.iter().zip(self.taken as u32..) {
+                layer.group(tree, ordinal, position)?;
+                visit(Record::Group(position), layer.group_record(tree, ordinal));
+            }
+        }
+        for (level, ordinal) in &mut self.rows {
+            for position in ancestors(groups, *level - self.group_level) {
+                let at = NodeAt { level: *level, position };
+                layer.node(tree, *ordinal, at)?;
+                visit(Record::Node(at), layer.node_record(tree, *ordinal));
+                *ordinal += 1;
+            }
+        }
+        self.taken += groups.len();
+        Ok(groups.len())
+    }
+}
+
+/// The positions of the nodes `height` levels above some ascending groups.
+fn ancestors(groups: &[u64], height: u8) -> impl Iterator<Item = u64> {
+    groups.iter().map(move |group| group >> height).dedup()
+}
 
 impl Layer {
+    /// How many groups of the tree the block changed.
+    pub(crate) fn group_count(&self, tree: TreeId) -> usize {
+        self.sections[tree.at()].counts.groups as usize
+    }
+
     /// Each changed group's position and checked record, ascending.
     pub fn groups(&self, tree: TreeId) -> impl Iterator<Item = Result<(u64, Masked<'_>)>> {
         flatten(self.positions(tree)).enumerate().map(move |(ordinal, position)| {
@@ -25,23 +87,27 @@ impl Layer {
         })
     }
 
-    /// The checked records from `lowest_level` up, with the groups if that is level 0.
-    pub(crate) fn records(
-        &self,
-        tree: TreeId,
-        lowest_level: u8,
-    ) -> impl Iterator<Item = Result<(Record, Masked<'_>)>> {
-        let groups = (lowest_level == 0).then(|| self.groups(tree)).into_iter().flatten();
-        let groups = groups.map(|found| found.map(|(at, bytes)| (Record::Group(at), bytes)));
-        let nodes = flatten(self.places(tree)).zip(0..).filter_map(move |(at, ordinal)| match at {
-            Ok(at) if at.level < lowest_level => None,
-            Ok(at) => {
-                let record = (Record::Node(at), self.node_record(tree, ordinal));
-                Some(self.node(tree, ordinal, at).map(|_| record))
+    /// The records of `levels`, with the groups if those start at 0, to be read from left to right.
+    pub(crate) fn sweep(&self, tree: TreeId, levels: Range<u8>) -> Result<Sweep<'_>> {
+        let kind = self.sections[tree.at()].counts.kind;
+        let positions = self.positions(tree)?;
+        let (mut rows, mut ordinal) = (Vec::new(), 0);
+        for level in group_level(kind)..levels.end.min(top_level(self.size(tree)) + 1) {
+            if level >= levels.start {
+                rows.push((level, ordinal));
             }
-            Err(error) => Some(Err(error)),
-        });
-        groups.chain(nodes)
+            ordinal += ancestors(&positions, level - group_level(kind)).count() as u32;
+        }
+        let has_groups = levels.start == 0;
+        Ok(Sweep {
+            layer: self,
+            tree,
+            group_level: group_level(kind),
+            positions,
+            taken: 0,
+            has_groups,
+            rows,
+        })
     }
 
     /// The group or node with this ordinal, portable and unchecked.
