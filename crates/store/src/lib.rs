@@ -3,7 +3,8 @@
 //! ```text
 //! Fork, Snapshot ── view ─► trail    what forks wrote, shared by content; in memory
 //!                     └───► block ─► layer   what each recent block changed; one file each
-//!                             └────► base    everything older; flat files by position
+//!                             ├────► base    everything older; flat files by position
+//!                             └────► archive every past block, in a store that keeps them
 //! Store ─► chain (the rules), and the ledger, pruning and leases around them
 //! ```
 
@@ -11,6 +12,7 @@
 
 // The hidden modules are the on-disk structures, public only for tests and tools.
 mod adopt;
+mod archive;
 #[doc(hidden)]
 pub mod base;
 mod block;
@@ -44,11 +46,13 @@ mod trail;
 mod verify;
 mod view;
 
+pub use archive::ArchiveSummary;
 pub use base::Spread;
 pub use chain::{ChainSummary, DEFAULT_HISTORY_BLOCKS, MAX_HISTORY_BLOCKS};
 pub use command::{Command, LayerSource, NoPeers, Proposal, Setting, Verdict};
 pub use copy::{
-    CopyError, abandon_copy, copy_state, finish_copy, is_being_copied, mend_store, restore_state,
+    CopyError, abandon_copy, copy_archive, copy_state, finish_copy, is_being_copied, lacks_archive,
+    mend_store, restore_state,
 };
 pub use fork::{Fork, ForkWatcher, Owner};
 pub use options::{Options, WINDOW_KEY_BYTES, memory_bytes};

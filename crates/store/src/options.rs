@@ -38,6 +38,9 @@ pub struct Options {
     pub archive_every_events: u64,
     /// This server's place in a spread base, or `None` if it holds a whole one.
     pub spread: Option<Spread>,
+    /// Whether to begin an archive, which keeps every canonical block from then on readable. It needs
+    /// a whole base. A store that has begun one goes on with it, whatever this says.
+    pub archive: bool,
     /// Where blocks that other servers publish are run. By default, on the store's own threads.
     pub scheduler: Option<Scheduler>,
 }
@@ -76,6 +79,7 @@ impl Options {
             scrub_bytes_per_s: 8 << 20,
             archive_every_events: 256,
             spread: None,
+            archive: false,
             scheduler: None,
             hash_cache_bytes: (memory / 16).min(512 << 20),
             // At 64 MiB it reaches as far down as a full window of scattered writes has been.

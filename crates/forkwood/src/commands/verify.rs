@@ -19,11 +19,15 @@ impl Args {
         let verified = verify(&self.data).with_context(|| format!("{dir} does not verify"))?;
         forkwood_replica::verify_log(&self.data)
             .with_context(|| format!("{dir} does not verify"))?;
-        let Verified { tip, base_leaves, layers, parts_held, parts } = verified;
+        let Verified { tip, base_leaves, layers, parts_held, parts, archived } = verified;
         output::line(format_args!(
             "{dir} is sound up to block {tip}: {} leaves in the base, and {layers} layer(s).",
             HumanCount(base_leaves)
         ))?;
+        for blocks in archived {
+            let (first, last) = blocks.into_inner();
+            output::line(format_args!("So is its archive of blocks {first} to {last}."))?;
+        }
         if parts > 1 {
             let held = parts_held.len();
             output::line(format_args!("It holds {held} of {parts} parts; verify the others too."))?;

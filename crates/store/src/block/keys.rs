@@ -40,6 +40,9 @@ impl Block {
         with_paths: bool,
         fetched: &mut Retained,
     ) -> Result<Vec<(u64, Leaf)>> {
+        if let Some(past) = &self.past {
+            return past.low_leaves(self, tree, keys).await;
+        }
         let base = &self.forest.base;
         let mut lows = vec![(0, Leaf::EMPTY); keys.len()];
         let mut open: Few<usize> = (0..keys.len()).collect();
@@ -100,6 +103,9 @@ impl Block {
         values: &[Field],
         from: u64,
     ) -> Result<Vec<Option<u64>>> {
+        if let Some(past) = &self.past {
+            return past.find(self, tree, values, from).await;
+        }
         // The window goes first, since a fold adds to the base before it takes from the window.
         let (window, newest) = (self.forest.window_keys(tree), self.header.number);
         let recent =

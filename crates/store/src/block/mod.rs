@@ -5,12 +5,14 @@ mod keys;
 mod locate;
 mod multiproof;
 mod partial;
+mod past;
 mod shortcuts;
 mod walk;
 
 pub(crate) use keys::low_of;
 pub(crate) use multiproof::{Groups, MultiProof};
 pub(crate) use partial::PartialTree;
+pub(crate) use past::Past;
 pub(crate) use {group_hashes::GroupHashes, shortcuts::Shortcuts};
 
 use crate::chain::Chain;
@@ -35,6 +37,8 @@ pub(crate) struct Block {
     /// This block and its unfolded ancestors, newest first. Only rewinds leave gaps.
     lineage: Vec<RangeInclusive<BlockNumber>>,
     revoked: OnceLock<String>,
+    /// Set if only the archive has the block. It then has no roots and no lineage, and pins nothing.
+    pub past: Option<Past>,
 }
 
 impl Block {
@@ -51,7 +55,13 @@ impl Block {
         assert_eq!(reached, Some(folded), "block {number} does not descend from the base");
         let header = chain.lineage(number).next().expect("a readable block is held").clone();
         let trails = header.trees.iter().map(|_| Trail::new(&forest.fork_bytes)).collect();
-        Self { forest, header, trails, roots, lineage, revoked: OnceLock::new() }
+        Self { forest, header, trails, roots, lineage, revoked: OnceLock::new(), past: None }
+    }
+
+    pub fn past(forest: Arc<Forest>, header: Arc<Header>, past: Past) -> Self {
+        let trails = header.trees.iter().map(|_| Trail::new(&forest.fork_bytes)).collect();
+        let (roots, lineage, revoked) = Default::default();
+        Self { forest, header, trails, roots, lineage, revoked, past: Some(past) }
     }
 
     #[inline]
@@ -103,6 +113,9 @@ impl Block {
     /// Holders that are ahead of this server refuse all its reads, also at blocks in the window.
     #[cold]
     fn explained(&self, error: Error) -> Error {
+        if self.past.is_some() {
+            return error;
+        }
         let base = &self.forest.base;
         let pruned_below = || base.holders.as_ref().map(|holders| holders.pruned_below());
         if error.code == Code::BlockPruned

@@ -73,6 +73,9 @@ impl Block {
         if groups.is_empty() {
             return Ok(());
         }
+        if let Some(past) = &self.past {
+            return Box::pin(past.span.tree_at(&self.header, tree).groups(groups, visit)).await;
+        }
         let shelf = self.forest.shelf.load();
         let at = |&position| NodeAt { level: self.group_level(tree), position };
         let wants: Few<NodeAt> = groups.iter().map(at).collect();
@@ -96,6 +99,9 @@ impl Block {
         let mut hashes = vec![Field::ZERO; wants.len()];
         if wants.is_empty() {
             return Ok(hashes);
+        }
+        if let Some(past) = &self.past {
+            return Box::pin(past.span.tree_at(&self.header, tree).stored_nodes(wants)).await;
         }
         let shelf = self.forest.shelf.load();
         let Located { in_layers, in_base, empty } =

@@ -6,6 +6,7 @@
 //!
 //! A copy is made beside what it replaces, and takes its place only once it is checked.
 
+mod archive;
 mod lend;
 mod part;
 mod room;
@@ -13,6 +14,8 @@ mod staging;
 mod state;
 mod window;
 
+pub(crate) use archive::ArchiveRequest;
+pub use archive::{copy_archive, lacks_archive};
 pub(crate) use lend::Loans;
 pub(crate) use part::{PartCopy, PartProgress, Workers};
 pub use staging::{abandon_copy, finish_copy, is_being_copied};

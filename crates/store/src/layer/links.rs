@@ -44,6 +44,16 @@ impl Layer {
         let section = &self.sections[tree.at()];
         let record =
             self.record(section.links, ordinal.wrapping_sub(section.counts.groups), RECORD_BYTES);
+        self.decode_children(tree, ordinal, record)
+    }
+
+    #[inline]
+    pub(super) fn decode_children(
+        &self,
+        tree: TreeId,
+        ordinal: u32,
+        record: &[u8],
+    ) -> Result<[Place; 2]> {
         let body = record::open(record, salt(self.number, tree, ordinal))
             .ok_or_else(|| self.damaged("a link"))?;
         Ok([0, 8].map(|at| match word(&body[at..]) {

@@ -14,6 +14,7 @@
 pub(crate) mod digest;
 pub(crate) mod files;
 pub(crate) mod links;
+pub(crate) mod outline;
 mod records;
 pub(crate) mod write;
 
@@ -76,6 +77,14 @@ pub struct Layer {
 impl Layer {
     /// Reads the head of a body, with or without links. Records are checked as they are read.
     pub fn parse(bytes: Bytes) -> Result<Self> {
+        let layer = Self::parse_head(bytes)?;
+        if layer.bytes.len() != layer.body_bytes && !layer.has_links() {
+            return Err(damaged(format!("the length of layer {}", layer.number)));
+        }
+        Ok(layer)
+    }
+
+    fn parse_head(bytes: Bytes) -> Result<Self> {
         let bad = || damaged("a layer's head".into());
         let (version, head, mut end) = open_head(&bytes)?;
         if version != VERSION {
@@ -103,9 +112,6 @@ impl Layer {
             section.links = take((inner as usize + 1) * links::RECORD_BYTES);
         }
         let links_bytes = take(0) - body_bytes;
-        if bytes.len() != body_bytes && bytes.len() != body_bytes + links_bytes {
-            return Err(damaged(format!("the length of layer {}", head.number)));
-        }
         let (number, parent) = (head.number, head.parent);
         Ok(Self { number, parent, sections, body_bytes, links_bytes, bytes, map: None })
     }
@@ -120,7 +126,11 @@ impl Layer {
     }
 
     pub fn size(&self, tree: TreeId) -> u64 {
-        self.sections[tree.at()].counts.state.size
+        self.state(tree).size
+    }
+
+    pub(crate) fn state(&self, tree: TreeId) -> TreeState {
+        self.sections[tree.at()].counts.state
     }
 
     /// The positions that the block filled, with leaves or with padding.
@@ -157,7 +167,11 @@ impl Layer {
     /// The changed groups' positions, ascending.
     pub fn positions(&self, tree: TreeId) -> Result<Vec<u64>> {
         let section = &self.sections[tree.at()];
-        let list = section.counts.mask.open(&self.bytes[section.positions..section.groups], 0);
+        self.decode_positions(tree, &self.bytes[section.positions..section.groups])
+    }
+
+    fn decode_positions(&self, tree: TreeId, bytes: &[u8]) -> Result<Vec<u64>> {
+        let list = self.sections[tree.at()].counts.mask.open(bytes, 0);
         let list = list.ok_or_else(|| self.damaged("the list of groups"))?;
         Ok(list.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect())
     }

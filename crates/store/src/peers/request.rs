@@ -2,7 +2,7 @@
 
 use super::Lane;
 use crate::base::damage::Suspect;
-use crate::copy::CopyRequest;
+use crate::copy::{ArchiveRequest, CopyRequest};
 use crate::piece::Piece;
 use crate::publish::Announcement;
 use crate::spread::Report;
@@ -32,6 +32,7 @@ pub(crate) enum Request {
         offset: u64,
     },
     Copy(CopyRequest),
+    Archive(ArchiveRequest),
     /// A block that was published on the sender: `()`.
     Announce(Announcement),
     /// One tree's steps and multiproof of a published block, as they are.
@@ -44,11 +45,14 @@ impl Request {
             Self::Report(_)
             | Self::Read(_)
             | Self::Holdings
+            | Self::Archive(ArchiveRequest::Spans)
             | Self::Suspect(_)
             | Self::Announce(_) => Lane::Reads,
-            Self::Piece { .. } | Self::Layer { .. } | Self::Copy(_) | Self::Payload(..) => {
-                Lane::Bulk
-            }
+            Self::Piece { .. }
+            | Self::Layer { .. }
+            | Self::Copy(_)
+            | Self::Archive(_)
+            | Self::Payload(..) => Lane::Bulk,
         }
     }
 

@@ -18,7 +18,7 @@ use forkwood_trees::{BlockNumber, Code, Header, Result, TreeState};
 use futures::FutureExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// How long a commit waits for its publication, whose origin may have died since.
 const PUBLICATION_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -232,9 +232,7 @@ impl Inner {
             let block = Block::new(self.forest.clone(), &chain, number, roots);
             blocks.readable.insert(number, Arc::new(block));
         }
-        let gone = blocks.readable.extract_if(.., |block, _| !chain.is_readable(*block));
-        let gone: Vec<_> = gone.map(|(_, block)| block).collect();
-        blocks.pruned.extend(gone.iter().map(|block| (Arc::downgrade(block), Instant::now())));
+        let _freed_after_the_locks = self.retire_blocks(&mut blocks, &chain);
         let tip = chain.tip().clone();
         drop((blocks, chain));
 

@@ -1,6 +1,6 @@
 //! The chain's events, and the leaves that each block changed, a page at a time.
 
-use super::Store;
+use super::{Inner, Store};
 use crate::block::Block;
 use crate::pace::{Pace, Share};
 use forkwood_trees::{BlockNumber, ChainEvent, ChangesPage, Code, Error, EventCursor, EventsFrom};
@@ -44,13 +44,23 @@ impl Store {
         from: LeafIndex,
     ) -> Result<ChangesPage> {
         self.genesis().tree(tree)?;
+        self.load(block).await;
         let new = self.inner.view(Some(block))?.block;
-        let pruned = |_: Error| {
-            Code::BlockPruned.because(format!("the parent of block {block} has been pruned"))
+        self.load(new.header.parent).await;
+        let pruned = |error: Error| match error.code {
+            Code::BlockPruned => {
+                error.code.because(format!("the parent of block {block} has been pruned"))
+            }
+            _ => error,
         };
         let old = (block.0 > 0).then(|| self.inner.view(Some(new.header.parent)).map_err(pruned));
         let old = old.transpose()?.map(|view| view.block);
-        share.run(Box::pin(compare(new, old, tree, from.0))).await
+        let inner = self.inner.clone();
+        let page = async move {
+            let candidates = new.if_still_valid(inner.candidates(&new, tree, from.0).await)?;
+            compare(new, old, tree, candidates).await
+        };
+        share.run(Box::pin(page)).await
     }
 }
 
@@ -58,9 +68,8 @@ async fn compare(
     new: Arc<Block>,
     old: Option<Arc<Block>>,
     tree: TreeId,
-    from: u64,
+    mut candidates: Vec<u64>,
 ) -> Result<ChangesPage> {
-    let mut candidates = new.if_still_valid(candidates(&new, tree, from))?;
     let next = candidates.get(CHANGES_PAGE_LEAVES).copied().map(LeafIndex);
     candidates.truncate(CHANGES_PAGE_LEAVES);
     let old_size = old.as_ref().map_or(0, |old| old.size(tree));
@@ -81,16 +90,25 @@ async fn compare(
     Ok(ChangesPage { leaves, next })
 }
 
-/// One more than a page of the positions that lie in groups which the block wrote.
-fn candidates(block: &Block, tree: TreeId, from: u64) -> Result<Vec<u64>> {
-    let (number, size, level) = (block.header.number, block.size(tree), block.group_level(tree));
-    if number.0 == 0 {
-        return Ok((from..size).take(CHANGES_PAGE_LEAVES + 1).collect());
+impl Inner {
+    /// One more than a page of the positions that lie in groups which the block wrote.
+    async fn candidates(&self, block: &Block, tree: TreeId, from: u64) -> Result<Vec<u64>> {
+        let (number, size, level) =
+            (block.header.number, block.size(tree), block.group_level(tree));
+        if number.0 == 0 {
+            return Ok((from..size).take(CHANGES_PAGE_LEAVES + 1).collect());
+        }
+        let layer = self.forest.shelf.load().layers.get(&number).cloned();
+        let span = self.archived.as_ref().and_then(|it| it.archive.span_with_layer(number));
+        let groups = match (layer, span) {
+            (Some(layer), _) => layer.positions(tree)?,
+            (None, Some(span)) => span.positions(number, tree).await?,
+            (None, None) => {
+                return Err(Code::BlockPruned.because(format!("block {number} has been pruned")));
+            }
+        };
+        let groups = &groups[groups.partition_point(|group| *group < from >> level)..];
+        let positions = groups.iter().flat_map(|group| group << level..(group + 1) << level);
+        Ok(positions.filter(|at| (from..size).contains(at)).take(CHANGES_PAGE_LEAVES + 1).collect())
     }
-    let layer = block.forest.shelf.load().layers.get(&number).cloned();
-    let folded = || Code::BlockPruned.because(format!("block {number} has been pruned"));
-    let groups = layer.ok_or_else(folded)?.positions(tree)?;
-    let groups = &groups[groups.partition_point(|group| *group < from >> level)..];
-    let positions = groups.iter().flat_map(|group| group << level..(group + 1) << level);
-    Ok(positions.filter(|at| (from..size).contains(at)).take(CHANGES_PAGE_LEAVES + 1).collect())
 }

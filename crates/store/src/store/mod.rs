@@ -9,6 +9,7 @@ mod embedded;
 mod golden;
 mod ledger;
 mod open;
+mod past;
 mod peering;
 mod pruning;
 mod tending;
@@ -62,6 +63,7 @@ pub(crate) struct Inner {
     /// `None` with a whole base.
     pub remote: Option<Arc<Remote>>,
     pub loans: Loans,
+    pub archived: Option<past::Archived>,
     blocks: RwLock<Blocks>,
     tip: watch::Sender<Arc<Header>>,
     /// Held by the one command that is being applied, with the error that stopped all further ones.
@@ -86,6 +88,7 @@ pub(crate) struct Inner {
 
 #[derive(Default)]
 struct Blocks {
+    /// Those of the window, and with an archive the canonical ones from its last block on.
     readable: BTreeMap<BlockNumber, Arc<Block>>,
     /// Pruned blocks that something may still pin, with when each was pruned. Oldest first.
     pruned: Vec<(Weak<Block>, Instant)>,
@@ -176,7 +179,7 @@ impl Store {
 
     /// `None` above the tip. For a pruned block this reads the disk.
     pub fn canonical_at(&self, height: Height) -> Result<Option<Arc<Header>>> {
-        self.inner.look_up(|chain| chain.canonical_at(height)).read()
+        self.inner.canonical_at(height)
     }
 
     /// The tip, the final block and the window, all as of one moment.
@@ -189,7 +192,8 @@ impl Store {
         self.inner.look_up(|chain| chain.verdict(attempt)).fetch().await
     }
 
-    /// Pins `block` for reading. It fails as `block_pruned` if the block has left the window.
+    /// Pins `block` for reading. It fails as `block_pruned` if the block has left the window, and no
+    /// archive here has it.
     pub fn snapshot(&self, block: BlockNumber) -> Result<Snapshot> {
         self.inner.view(Some(block)).map(Snapshot)
     }
@@ -272,7 +276,7 @@ impl Store {
 }
 
 impl Inner {
-    fn look_up<T>(&self, ask: impl FnOnce(&Chain) -> Lookup<T>) -> Lookup<T> {
+    pub fn look_up<T>(&self, ask: impl FnOnce(&Chain) -> Lookup<T>) -> Lookup<T> {
         ask(&self.chain.read())
     }
 
@@ -282,7 +286,8 @@ impl Inner {
         let number = block.unwrap_or(chain.tip().number);
         let Some(block) = blocks.readable.get(&number) else {
             chain.check_exists(number)?;
-            return Err(Code::BlockPruned.because(format!("block {number} has been pruned")));
+            drop((blocks, chain));
+            return Ok(View::new(self.past_block(number)?, self.chain.clone()));
         };
         Ok(View::new(block.clone(), self.chain.clone()))
     }

@@ -1,8 +1,10 @@
 //! Creating a data directory, and coming back up from one.
 
 use super::ledger::Ledger;
+use super::past::Archived;
 use super::upkeep::Upkeep;
 use super::{Blocks, Inner, Store};
+use crate::archive::{Archive, outside_runtime};
 use crate::base::Base;
 use crate::block::Block;
 use crate::chain::{Chain, Event, check_history};
@@ -184,6 +186,14 @@ impl Store {
             Stopped::with_ledger(&options.disk, &Paths::of(dir), &|_, _, opened| opened)?;
         let remote = options.spread.clone().map(|spread| Arc::new(Remote::new(spread, &options)));
         let base = base.placed(remote.clone().map(|remote| remote as _))?;
+        let archived = (options.archive || Archive::exists(dir)).then(|| {
+            if options.spread.is_some() {
+                return Err(Code::InvalidArgument.because("an archive needs a whole base"));
+            }
+            let state = StoredState { base: &base, chain: &chain, shelf: &shelf };
+            outside_runtime(|| Archived::open(&options.disk, dir, state))
+        });
+        let archived = archived.transpose()?;
         let (chain, layers) = (chain.into_inner(), shelf.layers);
         if let Some(fault) = &base.part_fault {
             tracing::warn!("{}; the part will be fetched again", fault.message);
@@ -205,13 +215,18 @@ impl Store {
             Arc::new(Forest::new(genesis, options, base, layer_files.clone(), &all_layers)?);
 
         let mut blocks = Blocks::default();
-        for number in chain.readable().map(|header| header.number) {
+        let pruned = chain.lineage(chain.oldest().number).skip(1);
+        let is_needed = |block| archived.as_ref().is_some_and(|it| it.needs(&chain, block));
+        let needed = pruned.take_while(|header| is_needed(header.number));
+        for number in chain.readable().chain(needed).map(|header| header.number) {
             let root = |tree| layers.get(&number).map_or(Ok(Place::BASE), |layer| layer.root(tree));
             let roots = forest.trees().map(root).collect::<Result<_>>()?;
             let block = Block::new(forest.clone(), &chain, number, roots);
             blocks.readable.insert(number, Arc::new(block));
         }
+        archived.iter().for_each(|archived| archived.follow(&blocks));
         let inner = Arc::new(Inner {
+            archived,
             loans: Loans::new(shelf.folded),
             link: Default::default(),
             remote,

@@ -42,6 +42,10 @@ impl Store {
         match decode(&request)? {
             Request::Report(report) => match &inner.remote {
                 Some(remote) => remote.hear(report).map(|()| encode(&remote.own_report(base))),
+                // An archive holds nobody back, so it permits whatever the asker does.
+                None if inner.archived.is_some() => {
+                    Ok(encode(&Report::of_no_holder(ServerId(0), report.permits)))
+                }
                 // The asker fills in the id. Its holders then fold no further than this base.
                 None => Ok(encode(&Report::of_no_holder(ServerId(0), base.started()))),
             },
@@ -73,10 +77,20 @@ impl Store {
                 Ok(encode(&()))
             }
             Request::Layer { block, offset } => {
-                let body = inner.layer_for_peers(block)?.body();
+                let archive = inner.archived.as_ref().map(|archived| &archived.archive);
+                let body = match inner.layer_for_peers(block) {
+                    Ok(layer) => layer.body(),
+                    Err(error) => {
+                        let span = archive.and_then(|it| it.span_with_layer(block)).ok_or(error)?;
+                        return Ok(encode(&inner.archived_chunk(span, block, offset).await?));
+                    }
+                };
                 Ok(pace::off_thread(move || encode(&chunk(&body, offset))).await)
             }
             Request::Copy(request) => pace::off_thread(move || inner.lend(request)).await,
+            Request::Archive(request) => {
+                pace::off_thread(move || inner.lend_archive(request)).await
+            }
             Request::Announce(announcement) => {
                 // A server that is catching up has no time for it, and no use.
                 let (mut tips, base) = (inner.tip.subscribe(), announcement.base);
@@ -94,6 +108,7 @@ impl Store {
     pub async fn answer_backup(&self, request: Bytes) -> Result<Bytes> {
         match decode(&request)? {
             Request::Copy(_)
+            | Request::Archive(_)
             | Request::Holdings
             | Request::Piece { .. }
             | Request::Suspect(_)

@@ -1,11 +1,12 @@
 //! Pruning: folding old layers into the base, deleting dropped ones, and ending overdue pins.
 
-use super::Inner;
+use super::{Blocks, Inner};
 use crate::block::Block;
+use crate::chain::Chain;
 use crate::layer::Layer;
 use forkwood_trees::{BlockNumber, Result};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// Commits wait while more layers than this are due to be folded and nothing pins them.
 const MAX_FOLDS_BEHIND: usize = 64;
@@ -34,7 +35,11 @@ impl Inner {
     /// Returns whether another round may do more.
     fn prune_once(&self) -> Result<bool> {
         let _round = self.pruning.lock();
-        let plan = self.plan();
+        let is_archive_behind = self.extend_archive()?;
+        let mut plan = self.plan();
+        if let Some(archived) = &self.archived {
+            plan.fold.retain(|layer| layer.number() <= archived.last());
+        }
         self.assert_unbroken(&plan.fold);
         // What the plan rests on must outlive a crash before anything is destroyed.
         self.ledger.sync()?;
@@ -49,7 +54,20 @@ impl Inner {
             self.forest.shortcuts(tree).note_fold(self.forest.base.size(tree));
         }
         self.remove_layers(&done)?;
-        Ok(!done.is_empty() || self.forest.base.backlog(&plan.fold[done.len()..]) > 0)
+        let is_base_behind = self.forest.base.backlog(&plan.fold[done.len()..]) > 0;
+        Ok(!done.is_empty() || is_base_behind || is_archive_behind)
+    }
+
+    /// Takes the blocks that the store no longer reads by itself out of `blocks`, and returns them.
+    /// From now on, whatever holds one pins it.
+    pub(super) fn retire_blocks(&self, blocks: &mut Blocks, chain: &Chain) -> Vec<Arc<Block>> {
+        let is_needed = |block| self.archived.as_ref().is_some_and(|it| it.needs(chain, block));
+        let is_gone = |block| !chain.is_readable(block) && !is_needed(block);
+        let gone = blocks.readable.extract_if(.., |block, _| is_gone(*block));
+        let gone: Vec<_> = gone.map(|(_, block)| block).collect();
+        blocks.pruned.extend(gone.iter().map(|block| (Arc::downgrade(block), Instant::now())));
+        self.archived.iter().for_each(|archived| archived.follow(blocks));
+        gone
     }
 
     /// A fold over a gap could not be undone.

@@ -124,6 +124,23 @@ impl Inner {
         }
     }
 
+    pub(super) fn repair_archive(&self, open: &AtomicBool) {
+        if self.mend_archive(|| open.load(Relaxed)).is_err() {
+            drop(rest(RETRY_PAUSE, open));
+        }
+    }
+
+    /// Runs until the store closes. A pass is long, so it has a thread of its own.
+    pub(super) fn keep_scrubbing_archive(&self, open: &AtomicBool) {
+        while self.pause_scrub(open).is_ok() {
+            if let Err(error) = self.scrub_archive(&mut |bytes| self.pace_scrub(bytes, open))
+                && open.load(Relaxed)
+            {
+                tracing::warn!(%error, "a scrub of the archive failed");
+            }
+        }
+    }
+
     fn pace_scrub(&self, bytes: u64, open: &AtomicBool) -> Result<()> {
         let bytes_per_s = self.forest.options.scrub_bytes_per_s as f64;
         rest(Duration::from_secs_f64(bytes as f64 / bytes_per_s), open)

@@ -2,6 +2,7 @@
 
 use super::Inner;
 use super::open::DirectoryLock;
+use super::past::Archived;
 use forkwood_trees::Result;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -41,6 +42,12 @@ impl Upkeep {
             upkeep.every_tick("scrub", Inner::scrub)?;
             upkeep.every_tick("audit", Inner::keep_auditing)?;
         }
+        if upkeep.inner.archived.is_some() {
+            upkeep.every_tick("archive-repair", Inner::repair_archive)?;
+            if options.scrub_bytes_per_s > 0 {
+                upkeep.every_tick("archive-scrub", Inner::keep_scrubbing_archive)?;
+            }
+        }
         if options.spread.is_some() {
             upkeep.every_tick("parts", Inner::settle_parts)?;
         }
@@ -76,6 +83,7 @@ impl Drop for Upkeep {
         for block in blocks.readable.values().cloned().chain(pinned) {
             block.revoke("the store was closed".into());
         }
+        self.inner.archived.iter().for_each(Archived::close);
     }
 }
 
@@ -90,7 +98,8 @@ impl Inner {
         forks.retain(|fork| fork.sweep(self.forest.options.lease));
         // Only this thread removes forks, so the first `swept` are still the same ones.
         self.forks.lock().splice(..swept, forks);
-        let blocks: Vec<_> = self.blocks.read().readable.values().cloned().collect();
+        let mut blocks: Vec<_> = self.blocks.read().readable.values().cloned().collect();
+        blocks.extend(self.archived.iter().flat_map(Archived::open_blocks));
         blocks.iter().flat_map(|block| &block.trails).for_each(crate::trail::Trail::sweep);
     }
 }

@@ -4,15 +4,18 @@
 //! Each later layer is then checked against its parent. Of a spread base, what needs a part that
 //! is not here is left out: each holder checks its own.
 
+mod archive;
 mod base;
 mod layer;
 mod list;
 
+use crate::archive::outside_runtime;
 use crate::base::PartId;
 use crate::store::{Stopped, Store, lock_store};
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Result};
 use rayon::prelude::*;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -29,6 +32,8 @@ pub struct Verified {
     pub parts_held: Vec<PartId>,
     /// 1 if the base is whole.
     pub parts: u16,
+    /// The blocks of its archive, if it has one.
+    pub archived: Vec<RangeInclusive<BlockNumber>>,
 }
 
 /// Told each amount of work done, in leaves. Its error ends the check.
@@ -42,10 +47,13 @@ impl Store {
         if let Some(verified) = crate::store::upgrade::verify_format_1(dir, progress)? {
             return Ok(verified);
         }
-        Stopped::open(&Disk::read_only(), dir)?.verify(&|done, total| {
+        let store = Stopped::open(&Disk::read_only(), dir)?;
+        let verified = store.verify(&|done, total| {
             progress(done, total);
             Ok(())
-        })
+        })?;
+        let archived = outside_runtime(|| store.verify_archive(dir, progress))?;
+        Ok(Verified { archived, ..verified })
     }
 }
 
@@ -91,6 +99,7 @@ impl Stopped {
             layers: self.shelf.layers.len() as u64,
             parts_held: self.base.held().iter().skip(1).map(|part| part.id).collect(),
             parts: self.base.layouts[0].parts,
+            archived: Vec::new(),
         })
     }
 }

@@ -171,9 +171,14 @@ impl View {
         let mut pace = Pace::new();
         for indices in indices.chunks(VALUES_PER_STEP) {
             pace.breathe().await;
-            let (block, indices) = (self.block.header.number, indices.iter().map(|index| index.0));
-            let lookup = self.chain.read().leaf_blocks(block, tree.at(), indices);
-            blocks.extend(lookup.fetch().await?);
+            let lookup = {
+                let chain = self.chain.read();
+                // The chain no longer holds a past block, but the oldest one descends from it.
+                let block = self.block.past.as_ref().map_or(&self.block.header, |_| chain.oldest());
+                chain.leaf_blocks(block.number, tree.at(), indices.iter().map(|index| index.0))
+            };
+            let found = lookup.fetch().await?.into_iter().zip(indices);
+            blocks.extend(found.map(|(block, at)| block.filter(|_| at.0 < self.block.size(tree))));
         }
         Ok(blocks)
     }

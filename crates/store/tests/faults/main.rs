@@ -11,6 +11,7 @@ mod archive;
 mod dead_holder;
 mod failing_disk;
 mod padding;
+mod past_blocks;
 mod peer_requests;
 mod power_cuts;
 mod proofs;

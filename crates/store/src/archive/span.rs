@@ -1,0 +1,264 @@
+//! A span: consecutive canonical blocks, as a base that never changes and every layer after it.
+//!
+//! The layers lie end to end on a tape, with links of their own that reach back to that base. A
+//! second tape gives each block's address. Both only grow, and a manifest says how far they hold.
+
+use super::lows::Lows;
+use super::tape::Tape;
+use crate::base::Base;
+use crate::keys::FoldedKeys;
+use crate::layer::outline::Outline;
+use crate::record::{self, CHECKSUM_BYTES};
+use forkwood_disk::Disk;
+use forkwood_trees::{BlockNumber, Code, Error, Genesis, Result, TreeId, TreeSpec};
+use futures::executor::block_on;
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
+use std::ops::{Range, RangeInclusive};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+
+pub(super) const BASE: &str = "base";
+const MANIFEST: &str = "manifest";
+const MAGIC: &[u8; 12] = b"FKWDSPAN\x01\0\0\0";
+/// A layer's address, and the length of its head.
+const ADDRESS_BYTES: usize = 8 + 4 + CHECKSUM_BYTES;
+/// About a kilobyte each.
+const CACHED_LAYERS: usize = 4096;
+/// What is left out is found again later.
+const MAX_DAMAGED_BLOCKS: usize = 4096;
+
+pub(crate) struct Span {
+    pub(super) disk: Disk,
+    pub(super) dir: PathBuf,
+    pub(super) base: Base,
+    pub(super) layers: Tape,
+    pub(super) addresses: Tape,
+    /// By tree, for the indexed ones.
+    pub(super) lows: Vec<Option<Lows>>,
+    /// By tree, all the keys at the last block. Only a span that has ended has them.
+    pub(super) keys: OnceLock<Result<Vec<FoldedKeys>>>,
+    /// Held by whoever writes to the tapes.
+    pub(super) writer: Mutex<()>,
+    /// Blocks with a record that failed its checksum.
+    pub(super) damaged: Mutex<BTreeSet<BlockNumber>>,
+    pub(super) base_damage: Mutex<Option<Error>>,
+    last: AtomicU64,
+    /// Direct-mapped by number.
+    cached: Vec<Mutex<Option<Arc<Located>>>>,
+}
+
+/// A layer on the tape.
+pub(super) struct Located {
+    pub address: u64,
+    pub outline: Outline,
+}
+
+impl Located {
+    pub fn number(&self) -> BlockNumber {
+        self.outline.head().number()
+    }
+
+    /// Where a range of the layer is on the tape.
+    pub fn on_tape(&self, range: Range<u64>) -> Range<u64> {
+        self.address + range.start..self.address + range.end
+    }
+
+    pub fn end(&self) -> u64 {
+        self.address + self.outline.file_bytes()
+    }
+}
+
+impl Span {
+    /// It blocks.
+    pub(super) fn open(disk: &Disk, dir: &Path, genesis: &Genesis) -> Result<Self> {
+        let base = Base::open(&Disk::read_only(), &dir.join(BASE), genesis)?;
+        if !base.is_complete() {
+            return Err(Code::Corrupt.because(format!("{} lacks a part", dir.display())));
+        }
+        let tape = |name: String| Tape::new(disk, dir.into(), name);
+        let lows = |(tree, spec): (TreeId, &TreeSpec)| {
+            spec.kind.is_indexed().then(|| Lows {
+                tape: tape(format!("lows-{tree}")),
+                tree,
+                kind: spec.kind,
+                origin: (base.folded(), base.size(tree)),
+                damaged: Mutex::default(),
+            })
+        };
+        let span = Self {
+            disk: disk.clone(),
+            dir: dir.into(),
+            layers: tape("layers".into()),
+            addresses: tape("addresses".into()),
+            lows: genesis.iter().map(lows).collect(),
+            keys: OnceLock::new(),
+            writer: Mutex::default(),
+            damaged: Mutex::default(),
+            base_damage: Mutex::default(),
+            last: base.folded().0.into(),
+            cached: (0..CACHED_LAYERS).map(|_| Mutex::default()).collect(),
+            base,
+        };
+        let last = match span.read_manifest()? {
+            Some(last) => last,
+            None => span.last_written()?,
+        };
+        span.last.store(last.0, Ordering::Release);
+        Ok(span)
+    }
+
+    /// The block that the base is of. The first layer is its child's.
+    pub fn origin(&self) -> BlockNumber {
+        self.base.folded()
+    }
+
+    /// The newest block that is durable here.
+    pub fn last(&self) -> BlockNumber {
+        BlockNumber(self.last.load(Ordering::Acquire))
+    }
+
+    /// The canonical blocks among these can be read. A base that was frozen in the middle of a fold
+    /// is whole only under that fold's layers.
+    pub fn blocks(&self) -> RangeInclusive<BlockNumber> {
+        self.base.started()..=self.last()
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        let files = self.disk.list(&self.dir).unwrap_or_default().into_iter();
+        let bytes = files.filter_map(|name| {
+            self.disk.open(&self.dir.join(name)).and_then(|file| file.allocated_bytes()).ok()
+        });
+        let keys = self.keys.get().into_iter().flatten().flatten().map(FoldedKeys::disk_bytes);
+        self.base.disk_bytes() + bytes.chain(keys).sum::<u64>()
+    }
+
+    /// Syncs the tapes, which have every layer up to `last`, and then lets those be read. It blocks.
+    pub(super) fn commit(&self, last: BlockNumber) -> Result<()> {
+        let lows = self.lows.iter().flatten().map(|lows| &lows.tape);
+        lows.chain([&self.layers, &self.addresses]).try_for_each(Tape::sync)?;
+        self.disk.sync_dir(&self.dir)?;
+        let body = [&MAGIC[..], &self.origin().0.to_le_bytes(), &last.0.to_le_bytes()].concat();
+        self.disk.write_atomic(&self.dir.join(MANIFEST), &record::sealed(&body))?;
+        self.last.store(last.0, Ordering::Release);
+        Ok(())
+    }
+
+    /// Goes past a manifest that is older than the tapes, if they reach `needed`. The store folds a
+    /// block only once it is durable here, so the manifest's last write was then lost.
+    pub(super) fn recover_up_to(&self, needed: BlockNumber) -> Result<()> {
+        if self.last() < needed && self.last_written()? >= needed {
+            self.last.store(needed.0, Ordering::Release);
+        }
+        Ok(())
+    }
+
+    /// `None` if it is missing or damaged.
+    fn read_manifest(&self) -> Result<Option<BlockNumber>> {
+        let bytes = self.disk.read(&self.dir.join(MANIFEST)).unwrap_or_default();
+        let Some(body) = record::open(&bytes, 0) else { return Ok(None) };
+        let Some(body) = body.strip_prefix(MAGIC) else {
+            return Err(Code::Storage.because(format!("{} has a newer format", self.dir.display())));
+        };
+        let last = body.strip_prefix(&self.origin().0.to_le_bytes()).and_then(<[u8]>::first_chunk);
+        Ok(last.map(|last| BlockNumber(u64::from_le_bytes(*last))))
+    }
+
+    /// The newest block whose address and head are on the tapes. It blocks.
+    fn last_written(&self) -> Result<BlockNumber> {
+        let newest = self.origin().0 + self.addresses.end()? / ADDRESS_BYTES as u64;
+        let mut blocks = (self.origin().0 + 1..=newest).rev().map(BlockNumber);
+        let last = blocks.find(|block| block_on(self.layer(*block)).is_ok());
+        self.damaged.lock().clear();
+        Ok(last.unwrap_or(self.origin()))
+    }
+
+    pub(super) async fn layer(&self, block: BlockNumber) -> Result<Arc<Located>> {
+        Ok(self.layers_of(&[block]).await?.remove(0))
+    }
+
+    /// The layers of canonical blocks after the origin.
+    pub(super) async fn layers_of(&self, blocks: &[BlockNumber]) -> Result<Vec<Arc<Located>>> {
+        let slot = |block: BlockNumber| &self.cached[block.0 as usize % CACHED_LAYERS];
+        let cached = |&block| slot(block).lock().clone().filter(|it| it.number() == block);
+        let found: Vec<_> = blocks.iter().map(cached).collect();
+        let mut missing: Vec<_> =
+            blocks.iter().zip(&found).filter(|(_, it)| it.is_none()).map(|(it, _)| *it).collect();
+        missing.sort_unstable();
+        missing.dedup();
+        let read = if missing.is_empty() { Vec::new() } else { self.read_heads(&missing).await? };
+        read.iter().for_each(|layer| *slot(layer.number()).lock() = Some(layer.clone()));
+        let or_read = |(block, found): (&BlockNumber, Option<_>)| {
+            found.unwrap_or_else(|| read[missing.partition_point(|it| it < block)].clone())
+        };
+        Ok(blocks.iter().zip(found).map(or_read).collect())
+    }
+
+    /// From the disk, whatever is cached.
+    pub(super) async fn read_heads(&self, blocks: &[BlockNumber]) -> Result<Vec<Arc<Located>>> {
+        let entries: Vec<_> = blocks.iter().map(|block| self.address_range(*block)).collect();
+        let entries = self.addresses.read(entries).await?;
+        let head_range = |(block, entry): (&BlockNumber, &[u8])| {
+            let body = record::open(entry, self.address_salt(*block));
+            let range = body.and_then(|body| {
+                let (address, length) = body.split_first_chunk()?;
+                let address = u64::from_le_bytes(*address);
+                Some(address..address + u64::from(u32::from_le_bytes(*length.first_chunk()?)))
+            });
+            range.ok_or_else(|| self.damaged_block(*block, record::damaged("an address".into())))
+        };
+        let ranges = blocks.iter().zip(entries.chunks(ADDRESS_BYTES)).map(head_range);
+        let ranges = ranges.collect::<Result<Vec<_>>>()?;
+        let heads = self.layers.read(ranges.clone()).await?;
+        let mut heads = &heads[..];
+        let parse = |(block, range): (&BlockNumber, Range<u64>)| {
+            let head = heads.split_off(..(range.end - range.start) as usize).unwrap_or_default();
+            match Outline::parse(head.to_vec()).ok().filter(|it| it.head().number() == *block) {
+                Some(outline) => Ok(Arc::new(Located { address: range.start, outline })),
+                None => Err(self.damaged_block(*block, record::damaged("a layer's head".into()))),
+            }
+        };
+        blocks.iter().zip(ranges).map(parse).collect()
+    }
+
+    pub(super) fn write_address(&self, block: BlockNumber, head: Range<u64>) -> Result<()> {
+        let mut entry = [0; ADDRESS_BYTES];
+        entry[..8].copy_from_slice(&head.start.to_le_bytes());
+        entry[8..12].copy_from_slice(&((head.end - head.start) as u32).to_le_bytes());
+        record::seal(&mut entry, self.address_salt(block));
+        self.addresses.write(self.address_range(block).start, &entry)
+    }
+
+    /// A number that no canonical block has leaves a hole.
+    fn address_range(&self, block: BlockNumber) -> Range<u64> {
+        assert!(block > self.origin(), "block {block} has no layer in this span");
+        let end = (block.0 - self.origin().0) * ADDRESS_BYTES as u64;
+        end - ADDRESS_BYTES as u64..end
+    }
+
+    fn address_salt(&self, block: BlockNumber) -> u64 {
+        self.origin().0.rotate_left(32) ^ block.0
+    }
+
+    /// Notes that the block must be written again.
+    #[cold]
+    pub(super) fn damaged_block(&self, block: BlockNumber, error: Error) -> Error {
+        let mut damaged = self.damaged.lock();
+        damaged.insert(block);
+        // A repair needs the blocks before it, so the oldest stay.
+        if damaged.len() > MAX_DAMAGED_BLOCKS {
+            damaged.pop_last();
+        }
+        error.code.because(format!("block {block} of the archive: {}", error.message))
+    }
+
+    #[cold]
+    pub(super) fn damaged_base(&self, error: Error) -> Error {
+        let error = error.code.because(format!("the archive's first state: {}", error.message));
+        if error.code == Code::Corrupt {
+            *self.base_damage.lock() = Some(error.clone());
+        }
+        error
+    }
+}

@@ -1,0 +1,93 @@
+//! Writing a block into a span. What is written follows from the bodies so far, so a block that a
+//! crash cut short, or that was damaged later, is simply written again.
+
+use super::read::TreeAt;
+use super::span::Span;
+use crate::layer::Layer;
+use crate::layer::links::{self, ParentTree, Place};
+use crate::layer::outline::Outline;
+use crate::record::{NodeAt, group_level, top_level};
+use forkwood_trees::{BlockNumber, Code, Header, Result, TreeId};
+use futures::executor::block_on;
+use rustc_hash::FxHashMap;
+
+impl Span {
+    /// Adds those of the consecutive canonical `layers` that are new. `check` is called before they
+    /// count. It blocks, and is durable on return.
+    pub fn append(&self, layers: &[&Layer], check: impl FnOnce() -> Result<()>) -> Result<()> {
+        let _writer = self.writer.lock();
+        let mut last = self.last();
+        for layer in layers.iter().filter(|layer| layer.number() > self.last()) {
+            if layer.parent() != last {
+                let (block, dir) = (layer.number(), self.dir.display());
+                let message = format!("block {block} does not follow block {last} of {dir}");
+                return Err(Code::Corrupt.because(message));
+            }
+            layer.check_body()?;
+            block_on(self.write(layer))?;
+            last = layer.number();
+        }
+        if last > self.last() { check().and_then(|()| self.commit(last)) } else { Ok(()) }
+    }
+
+    /// Writes a damaged block again, from its own body if that is sound, and otherwise from the one
+    /// that `fetch` gives. The blocks before it must be sound. It blocks.
+    pub fn mend(&self, header: &Header, fetch: impl FnOnce() -> Result<Layer>) -> Result<()> {
+        let own = block_on(self.body_after(header.parent));
+        let own = own.and_then(|layer| layer.check_belongs_to(header).map(|()| layer));
+        let layer = own.or_else(|_| fetch())?;
+        layer.check_belongs_to(header)?;
+        let _writer = self.writer.lock();
+        block_on(self.write(&layer))?;
+        self.commit(self.last())?;
+        self.damaged.lock().remove(&header.number);
+        Ok(())
+    }
+
+    /// The body that follows the layer of `parent`. It does without that body's address.
+    async fn body_after(&self, parent: BlockNumber) -> Result<Layer> {
+        let address = self.address_after(parent).await?;
+        let read = async |bytes| self.layers.read_one(address..address + bytes).await;
+        let head_bytes = Outline::head_bytes(&read(Outline::PREAMBLE_BYTES).await?);
+        let body_bytes = Outline::parse(read(head_bytes).await?)?.body_bytes();
+        Layer::parse_checked(read(body_bytes).await?.into())
+    }
+
+    async fn address_after(&self, parent: BlockNumber) -> Result<u64> {
+        if parent == self.origin() { Ok(0) } else { Ok(self.layer(parent).await?.end()) }
+    }
+
+    async fn write(&self, layer: &Layer) -> Result<()> {
+        let (address, body) = (self.address_after(layer.parent()).await?, layer.body());
+        let mut links = Vec::new();
+        for tree in layer.trees() {
+            links.append(&mut self.link(layer, tree).await?);
+        }
+        self.layers.write(address, &body)?;
+        self.layers.write(address + body.len() as u64, &links)?;
+        for lows in self.lows.iter().flatten() {
+            lows.write(layer).await?;
+        }
+        self.write_address(layer.number(), address..address + Outline::head_bytes(&body))
+    }
+
+    async fn link(&self, layer: &Layer, tree: TreeId) -> Result<Vec<u8>> {
+        let (kind, size) = (self.base.layouts[tree.at()].kind, layer.added(tree).start);
+        let parent = TreeAt { span: self, block: layer.parent(), tree, size, root: None };
+        let positions = layer.positions(tree)?;
+
+        // Linking asks for the parent's links one by one, so they are first read in batches.
+        let groups =
+            positions.iter().map(|&position| NodeAt { level: group_level(kind), position });
+        let wants: Vec<_> = groups.filter(|at| at.first_leaf() >> top_level(size) == 0).collect();
+        let mut known = FxHashMap::default();
+        let note = |at: Place, children| _ = known.insert((at.block, at.ordinal), children);
+        parent.locate(&wants, note).await?;
+        let children = |place: Place| match place {
+            Place::BASE | Place::EMPTY => Ok([place; 2]),
+            _ => Ok(known[&(place.block, place.ordinal)]),
+        };
+        let parent = ParentTree { root: parent.root_place().await?, size, children };
+        links::link(layer.number(), tree, kind, layer.size(tree), positions, parent)
+    }
+}

@@ -1,0 +1,261 @@
+//! A store with an archive: starting it, feeding it, reading it, and keeping it sound.
+
+use super::{Blocks, Inner, Store};
+use crate::archive::{Archive, ArchiveSummary, Seed, Span, files_of};
+use crate::block::{Block, Past};
+use crate::chain::Chain;
+use crate::layer::Layer;
+use crate::pace;
+use crate::repair::pull_layer;
+use crate::stored::StoredState;
+use arc_swap::ArcSwapOption;
+use forkwood_disk::Disk;
+use forkwood_trees::{BlockNumber, Code, Error, Header, Height, Result, TreeId};
+use parking_lot::Mutex;
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// So many past blocks are kept open, so that their forks share work.
+const OPEN_BLOCKS: usize = 64;
+/// Layers appended under one sync.
+const LAYERS_PER_APPEND: usize = 64;
+
+pub(crate) struct Archived {
+    pub archive: Archive,
+    present: Arc<ArcSwapOption<Block>>,
+    /// The least recently opened comes first.
+    open: Mutex<VecDeque<Arc<Block>>>,
+    /// Why a damaged block could not be written again.
+    unmended: Mutex<Option<Error>>,
+}
+
+impl Archived {
+    /// Opens the archive in `dir`, and brings it up to where the base can be read. If it cannot get
+    /// there, a new span starts from the base. No fold may run. It blocks.
+    pub(super) fn open(disk: &Disk, dir: &Path, state: StoredState) -> Result<Self> {
+        let (base, genesis) = (state.base, state.chain.read().genesis()?.clone());
+        let mut archive = Archive::open(disk, dir, &genesis)?;
+        let mut begun: Vec<&Layer> = state.shelf.layers.values().map(Arc::as_ref).collect();
+        begun.retain(|it| {
+            it.number() <= base.started() && state.chain.read().is_canonical(it.number())
+        });
+        begun.sort_by_key(|layer| layer.number());
+        let header = |block| {
+            let exists = state.chain.read().check_exists(block).is_ok();
+            exists.then(|| state.header(block)).transpose()
+        };
+
+        let goes_on = archive.reaches(base.folded())?;
+        archive.attach(header)?;
+        if goes_on {
+            archive.growing().append(&begun, || Ok(()))?;
+        } else {
+            let (first, base_dir) = (state.header(base.started())?, dir.join(super::BASE));
+            if let Some(last) = archive.spans.last().map(|span| span.last()) {
+                tracing::error!(
+                    "the archive has a gap: it ends with block {last}, and goes on from block {}",
+                    first.number
+                );
+            }
+            archive.start_span(&Seed {
+                genesis: &genesis,
+                first: &first,
+                files: &files_of(base)?,
+                read: &|file, offset| file.read(&base_dir, offset),
+                layers: &begun,
+            })?;
+            archive.attach(header)?;
+        }
+        let (present, open, unmended) = Default::default();
+        Ok(Self { archive, present, open, unmended })
+    }
+
+    pub(super) fn last(&self) -> BlockNumber {
+        self.archive.growing().last()
+    }
+
+    /// Whether the store must go on reading a pruned block by itself: the archive lacks the next.
+    pub(super) fn needs(&self, chain: &Chain, block: BlockNumber) -> bool {
+        block >= self.last() && chain.is_canonical(block)
+    }
+
+    /// Call it whenever the oldest of `blocks` may have changed, before their lock is released.
+    pub(super) fn follow(&self, blocks: &Blocks) {
+        self.present.store(blocks.readable.values().next().cloned());
+    }
+
+    pub(super) fn open_blocks(&self) -> Vec<Arc<Block>> {
+        self.open.lock().iter().cloned().collect()
+    }
+
+    pub(super) fn close(&self) {
+        self.present.store(None);
+    }
+
+    fn opened(&self, number: BlockNumber) -> Option<Arc<Block>> {
+        self.open.lock().iter().rfind(|block| block.header.number == number).cloned()
+    }
+
+    fn ranges(&self, tip: BlockNumber) -> Vec<RangeInclusive<BlockNumber>> {
+        let mut ranges: Vec<_> = self.archive.spans.iter().map(|span| span.blocks()).collect();
+        let growing = ranges.pop().expect("an open store's archive has a span");
+        ranges.push(*growing.start()..=tip);
+        ranges
+    }
+}
+
+impl Store {
+    /// Whether the store keeps an archive: see [`crate::Options::archive`].
+    pub fn is_archive(&self) -> bool {
+        self.inner.archived.is_some()
+    }
+
+    /// What the store's archive has, if it keeps one.
+    pub fn archive(&self) -> Option<ArchiveSummary> {
+        let archived = self.inner.archived.as_ref()?;
+        let fault = (self.inner.pruning_error.lock().clone())
+            .or_else(|| archived.unmended.lock().clone())
+            .or_else(|| archived.archive.lasting_damage());
+        Some(ArchiveSummary {
+            blocks: archived.ranges(self.tip().number),
+            disk_bytes: archived.archive.spans.iter().map(|span| span.disk_bytes()).sum(),
+            fault,
+        })
+    }
+
+    /// To open a block that only the archive has reads the disk. This does so off the runtime's
+    /// threads, so that a [`Store::snapshot`] or a [`Store::fork`] soon after need not.
+    pub async fn load(&self, block: BlockNumber) {
+        let Some(archived) = &self.inner.archived else { return };
+        if !self.inner.blocks.read().readable.contains_key(&block)
+            && archived.opened(block).is_none()
+        {
+            let inner = self.inner.clone();
+            let _the_caller_meets_any_error =
+                pace::off_thread(move || inner.view(Some(block))).await;
+        }
+    }
+}
+
+impl Inner {
+    /// A block that has left the window. It may block.
+    pub(super) fn past_block(&self, number: BlockNumber) -> Result<Arc<Block>> {
+        let pruned =
+            |why: &str| Code::BlockPruned.because(format!("block {number} has been pruned{why}"));
+        let Some(archived) = &self.archived else { return Err(pruned("")) };
+        if let Some(block) = archived.opened(number) {
+            return Ok(block);
+        }
+        let header = self.look_up(|chain| chain.header(number)).read()?;
+        if self.canonical_at(header.height)?.is_none_or(|it| it.number != number) {
+            return Err(pruned(
+                ": a rewind dropped it, and an archive keeps only the canonical chain",
+            ));
+        }
+        let Some(span) = archived.archive.span_with(number) else {
+            let ranges = archived.ranges(self.chain.read().tip().number);
+            let ranges: Vec<_> =
+                ranges.iter().map(|it| format!("{} to {}", it.start(), it.end())).collect();
+            return Err(pruned(&format!(
+                ", and this archive has only blocks {}",
+                ranges.join(", ")
+            )));
+        };
+        let past = Past { span: span.clone(), present: archived.present.clone() };
+        let block = Arc::new(Block::past(self.forest.clone(), header, past));
+        let mut open = archived.open.lock();
+        open.push_back(block.clone());
+        let _dropped_after_the_lock = (open.len() > OPEN_BLOCKS).then(|| open.pop_front());
+        drop(open);
+        Ok(block)
+    }
+
+    /// Appends blocks that have left the window, and lets the store forget them. Returns whether
+    /// more are due. It blocks.
+    pub(super) fn extend_archive(&self) -> Result<bool> {
+        let Some(archived) = &self.archived else { return Ok(false) };
+        let mut due: Vec<Arc<Layer>> = {
+            let (chain, shelf) = (self.chain.read(), self.forest.shelf.load());
+            let (after, oldest) = (archived.last(), chain.oldest().number);
+            let is_due = |block| after < block && block <= oldest && chain.is_canonical(block);
+            shelf.layers.values().filter(|layer| is_due(layer.number())).cloned().collect()
+        };
+        if due.is_empty() {
+            return Ok(false);
+        }
+        due.sort_unstable_by_key(|layer| layer.number());
+        // After a crash those blocks must be just as final.
+        self.ledger.sync()?;
+        let layers: Vec<&Layer> = due.iter().take(LAYERS_PER_APPEND).map(Arc::as_ref).collect();
+        let appended = archived.archive.growing().append(&layers, || Ok(()));
+        appended.map_err(|error| self.forest.base.noting(error))?;
+        let _freed_after_the_locks =
+            self.retire_blocks(&mut self.blocks.write(), &self.chain.read());
+        Ok(due.len() > LAYERS_PER_APPEND)
+    }
+
+    /// Writes again the archive's blocks that were found damaged. It blocks.
+    pub(super) fn mend_archive(&self, go_on: impl Fn() -> bool) -> Result<()> {
+        let Some(archived) = &self.archived else { return Ok(()) };
+        let filled_by = |tree: TreeId, index| {
+            let filler = |chain: &Chain| {
+                chain.leaf_blocks(chain.tip().number, tree.at(), [index].into_iter())
+            };
+            self.look_up(filler).read().ok()?[0]
+        };
+        let mut outcome = Ok(());
+        for span in &archived.archive.spans {
+            while let Some(block) = span.next_to_mend(filled_by).filter(|_| go_on()) {
+                let mended = self.mend_block(span, block);
+                // It may have met damage in an older block, which then comes first.
+                if mended.is_err() && span.next_to_mend(filled_by) >= Some(block) {
+                    outcome = outcome.and(mended);
+                    break;
+                }
+            }
+        }
+        *archived.unmended.lock() = outcome.clone().err();
+        outcome
+    }
+
+    fn mend_block(&self, span: &Span, block: BlockNumber) -> Result<()> {
+        let header = self.look_up(|chain| chain.header(block)).read()?;
+        let fetch = || {
+            let mut pulled = self.link.get().into_iter().flat_map(|link| {
+                link.peers.ids().into_iter().flat_map(|peer| pull_layer(link, peer, block))
+            });
+            pulled.find(|layer| layer.check_belongs_to(&header).is_ok()).ok_or_else(|| {
+                let why = format!("block {block} of the archive is damaged, and no peer has it");
+                Code::Corrupt.because(why)
+            })
+        };
+        span.mend(&header, fetch)?;
+        tracing::warn!("repaired block {block} of the archive");
+        self.repairs.fetch_add(1, Relaxed);
+        Ok(())
+    }
+
+    /// One pass over the archive's checksums. `pace` is told the bytes read, and its error ends the
+    /// pass. It blocks.
+    pub(super) fn scrub_archive(&self, pace: &mut dyn FnMut(u64) -> Result<()>) -> Result<()> {
+        let header = |block| self.look_up(|chain| chain.header(block)).read();
+        for span in self.archived.iter().flat_map(|archived| &archived.archive.spans) {
+            let (origin, last) = (header(span.origin())?.height.0, header(span.last())?.height.0);
+            // It starts anywhere, so that a server that restarts often still covers all.
+            let start = rand::random_range(origin..=last);
+            for height in (start + 1..=last).chain(origin + 1..=start) {
+                let Some(block) = self.canonical_at(Height(height))? else { continue };
+                pace(span.scrub_block(block.number).map_or(0, |layer| layer.disk_bytes()))?;
+            }
+            span.scrub_first(&*header(*span.blocks().start())?, pace)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn canonical_at(&self, height: Height) -> Result<Option<Arc<Header>>> {
+        self.look_up(|chain| chain.canonical_at(height)).read()
+    }
+}

@@ -1,0 +1,44 @@
+//! Checks a stopped store's archive: each span's first state, and then every block's changes.
+
+use crate::archive::Archive;
+use crate::store::Stopped;
+use forkwood_disk::Disk;
+use forkwood_trees::{BlockNumber, Code, Height, Result};
+use rayon::prelude::*;
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+impl Stopped {
+    /// Returns the blocks that it has checked. `progress` starts again for each span, in blocks.
+    pub(super) fn verify_archive(
+        &self,
+        dir: &Path,
+        progress: &(dyn Fn(u64, u64) + Sync),
+    ) -> Result<Vec<RangeInclusive<BlockNumber>>> {
+        if !Archive::exists(dir) {
+            return Ok(Vec::new());
+        }
+        let archive = Archive::open(&Disk::read_only(), dir, self.chain.read().genesis()?)?;
+        archive.span_fault.clone().map_or(Ok(()), Err)?;
+        archive.reaches(self.base.folded())?;
+        let oldest = self.chain.read().oldest().number;
+        let mut checked = Vec::new();
+        // A copied archive can be ahead of its store, whose chain then cannot vouch for the rest.
+        for span in archive.spans.iter().filter(|span| *span.blocks().start() <= oldest) {
+            let header = |block| self.state().header(block);
+            let (first, last) = (header(*span.blocks().start())?, header(span.last().min(oldest))?);
+            span.verify_first(&first)?;
+            let (origin, done) = (header(span.origin())?.height.0, AtomicU64::new(0));
+            (origin + 1..=last.height.0).into_par_iter().try_for_each(|height| {
+                let lookup = self.chain.read().canonical_at(Height(height));
+                let lacking = || Code::Corrupt.because(format!("the chain lacks height {height}"));
+                let header = lookup.read()?.ok_or_else(lacking)?;
+                progress(done.fetch_add(1, Relaxed), last.height.0 - origin);
+                span.verify_block(header.number)?.check_belongs_to(&header)
+            })?;
+            checked.push(first.number..=last.number);
+        }
+        Ok(checked)
+    }
+}

@@ -1,0 +1,272 @@
+//! An archive reads every canonical block as it was, through restarts, cuts, damage and copies.
+
+use crate::history::{History, KeyShape, applied, ascending, files, flip, options, quick_options};
+use crate::net::{Net, eventually};
+use forkwood_disk::{Disk, Simulator};
+use forkwood_store::{Options, Share, Store, copy_archive, copy_state, lacks_archive};
+use forkwood_trees::{AttemptId, BlockNumber, ChangesPage, Code, Field, Item, Op, Read, Result};
+use forkwood_trees::{ServerId, TreeId, Write};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use std::ops::RangeInclusive;
+use std::path::Path;
+use tempfile::tempdir;
+
+fn archive(options: Options) -> Options {
+    Options { archive: true, ..options }
+}
+
+fn open(dir: &Path) -> Store {
+    Store::open(dir, archive(quick_options(dir))).unwrap()
+}
+
+fn ranges(store: &Store) -> Vec<RangeInclusive<u64>> {
+    store.archive().unwrap().blocks.into_iter().map(|it| it.start().0..=it.end().0).collect()
+}
+
+fn canonical(store: &Store) -> Vec<BlockNumber> {
+    let parent = |block: &BlockNumber| (block.0 > 0).then(|| store.header(*block).unwrap().parent);
+    std::iter::successors(Some(store.tip().number), parent).collect()
+}
+
+/// Exactly the canonical blocks in the archive's ranges can be read, and all read true.
+async fn check(history: &History, store: &Store, stride: usize) {
+    for block in canonical(store) {
+        let expected = ranges(store).iter().any(|range| range.contains(&block.0));
+        let found = store.snapshot(block).map(drop).map_err(|error| error.code);
+        assert_eq!(found, if expected { Ok(()) } else { Err(Code::BlockPruned) }, "block {block}");
+    }
+    history.check(store, stride).await;
+}
+
+/// A store with an archive of all of `history`.
+async fn archived(history: &History, dir: &Path) -> Store {
+    let store = history.create(dir, &archive(quick_options(dir))).unwrap();
+    history.run_to(&store, usize::MAX).await;
+    store
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_read_at_every_block_is_as_it_was_whatever_the_keys_look_like() {
+    let descending: KeyShape = |n| Field::from(1_000_000 - n);
+    let histories = [
+        History::new(1, 400, 60, 12, Field::from_noise).await,
+        History::new(2, 0, 80, 3, Field::from_noise).await,
+        History::new(3, 40, 80, 4, ascending).await,
+        History::new(4, 40, 40, 4, descending).await,
+        History::padded(5, 400, 30, 8).await,
+    ];
+    for history in histories {
+        let dir = tempdir().unwrap();
+        let store = history.create(dir.path(), &archive(quick_options(dir.path()))).unwrap();
+        history.run_to(&store, 20).await;
+        drop(store);
+        // It goes on without being asked to.
+        let store = Store::open(dir.path(), quick_options(dir.path())).unwrap();
+        history.run_to(&store, usize::MAX).await;
+        assert_eq!(ranges(&store), [0..=store.tip().number.0]);
+        assert_eq!(store.stats().folded, store.chain().oldest.number);
+        check(&history, &store, 5).await;
+        drop(store);
+        assert_eq!(Store::verify(dir.path(), &|_, _| ()).unwrap().archived.len(), 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn past_blocks_have_their_changes_and_can_be_forked() {
+    let (history, dir) =
+        (History::new(6, 400, 25, 12, Field::from_noise).await, tempdir().unwrap());
+    let (store, share) = (archived(&history, dir.path()).await, Share::default());
+    for block in canonical(&store) {
+        let mut found = Vec::new();
+        for store in [&store, &history.reference] {
+            let tree = TreeId::PUBLIC_DATA;
+            let changes = ChangesPage::all(|from| store.changes(&share, block, tree, from)).await;
+            let mut fork = store.fork(Some(block)).unwrap();
+            let keys: Vec<_> =
+                (0..9).map(|n| Item::from(Field::from_noise(u64::MAX - n))).collect();
+            let write =
+                Write { trees: vec![(TreeId::NOTES, keys.clone()), (TreeId::NULLIFIERS, keys)] };
+            fork.run_one(Op::Write(write.into())).await.unwrap();
+            let roots = fork.run_one(Read::Roots).await.unwrap();
+            fork.propose(AttemptId(1 << 100), Vec::new()).await.unwrap();
+            found.push((changes.unwrap(), roots));
+        }
+        assert_eq!(found[0], found[1], "block {block}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_block_is_missing_while_it_moves_from_the_window_to_the_archive() {
+    let (history, dir) = (History::new(7, 100, 40, 4, Field::from_noise).await, tempdir().unwrap());
+    let store = history.create(dir.path(), &archive(quick_options(dir.path()))).unwrap();
+    while history.step(&store).await.unwrap() {
+        check(&history, &store, 61).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn power_cuts_at_any_call_leave_no_gap() {
+    async fn run(history: &History, dir: &Path, simulator: &Simulator) -> Result<()> {
+        let store = Store::open(dir, archive(options(simulator.disk())))?;
+        while history.step(&store).await? {
+            if applied(&store).is_multiple_of(3) {
+                store.prune().await?;
+            }
+        }
+        Ok(())
+    }
+    let mut cuts = 0;
+    for seed in 0..5 {
+        let history = History::new(seed, 200, 24, 10, Field::from_noise).await;
+        let (mut dir, mut random) = (tempdir().unwrap(), StdRng::seed_from_u64(seed));
+        drop(history.create(dir.path(), &quick_options(dir.path())).unwrap());
+        loop {
+            let simulator = Simulator::new(dir.path()).unwrap();
+            simulator.cut_power_after(random.random_range(0..400));
+            if run(&history, dir.path(), &simulator).await.is_ok() {
+                break;
+            }
+            let (examined, image_seed) = (tempdir().unwrap(), random.random());
+            simulator.crash_image(examined.path(), image_seed).unwrap();
+            dir = tempdir().unwrap();
+            simulator.crash_image(dir.path(), image_seed).unwrap();
+            Store::verify(examined.path(), &|_, _| ()).unwrap();
+            let store = open(examined.path());
+            assert_eq!(ranges(&store), [0..=store.tip().number.0], "seed {seed}");
+            check(&history, &store, 23).await;
+            cuts += 1;
+        }
+    }
+    assert!(cuts > 20, "only {cuts} cuts");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_flipped_bit_in_any_file_gives_no_wrong_answer_and_fails_verify_or_is_harmless() {
+    let (history, dir) = (History::new(8, 60, 16, 4, Field::from_noise).await, tempdir().unwrap());
+    drop(archived(&history, dir.path()).await);
+    let (mut random, mut refused) = (StdRng::seed_from_u64(8), 0);
+    for path in files(&dir.path().join("archive")) {
+        let is_a_tape = path.parent().unwrap().ends_with("archive/0");
+        for _ in 0..if is_a_tape { 8 } else { 1 } {
+            let offset = random.random_range(0..path.metadata().unwrap().len());
+            flip(&path, offset);
+            let verified = Store::verify(dir.path(), &|_, _| ());
+            if let Ok(store) = Store::open(dir.path(), options(Disk::read_only())) {
+                let refusals = history.refusals(&store, 1).await;
+                assert!(refusals.iter().all(|error| error.code == Code::Corrupt), "{refusals:?}");
+                assert!(refusals.is_empty() || verified.is_err(), "{path:?} at {offset}");
+                refused += usize::from(!refusals.is_empty());
+            }
+            flip(&path, offset);
+        }
+    }
+    assert!(refused > 5, "only {refused} flips were met");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_older_copy_of_any_file_gives_no_wrong_answer_and_an_older_manifest_loses_nothing() {
+    let (history, dir) = (History::new(9, 60, 24, 4, Field::from_noise).await, tempdir().unwrap());
+    let store = history.create(dir.path(), &archive(quick_options(dir.path()))).unwrap();
+    history.run_to(&store, 12).await;
+    let mut paths = files(&dir.path().join("archive/0"));
+    paths.retain(|path| path.parent().unwrap().ends_with("archive/0"));
+    let older: Vec<_> = paths.iter().map(|path| std::fs::read(path).unwrap()).collect();
+    history.run_to(&store, usize::MAX).await;
+    drop(store);
+    for (path, older) in paths.iter().zip(older) {
+        let newer = std::fs::read(path).unwrap();
+        std::fs::write(path, older).unwrap();
+        let store = Store::open(dir.path(), options(Disk::read_only())).unwrap();
+        if path.ends_with("manifest") {
+            check(&history, &store, 3).await;
+        } else {
+            let refusals = history.refusals(&store, 3).await;
+            assert!(refusals.iter().all(|error| error.code == Code::Corrupt), "{refusals:?}");
+            assert!(!refusals.is_empty() || store.snapshot(store.stats().folded).is_ok());
+        }
+        drop(store);
+        std::fs::write(path, newer).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_scrub_finds_damage_and_a_second_archive_supplies_what_cannot_be_worked_out() {
+    let history = History::new(10, 60, 20, 4, Field::from_noise).await;
+    let ([dir, other_dir], net) = ([(); 2].map(|()| tempdir().unwrap()), Net::default());
+    drop(archived(&history, dir.path()).await);
+    let span = dir.path().join("archive/0");
+    let tapes = ["layers.0", "addresses.0", "lows-1.0", "lows-2.0"].map(|name| span.join(name));
+    let sound = tapes.each_ref().map(|path| std::fs::read(path).unwrap());
+    for (path, bytes) in tapes.iter().zip(&sound) {
+        let written = (0..bytes.len()).filter(|at| bytes[*at] != 0);
+        written.step_by(bytes.len() / 20).for_each(|offset| flip(path, offset as u64));
+    }
+
+    let scrubbing = Options { scrub_bytes_per_s: 1 << 30, ..quick_options(dir.path()) };
+    let store = Store::open(dir.path(), scrubbing).unwrap();
+    net.join(ServerId(1), &store);
+    eventually("it reports the damage", async || store.archive().unwrap().fault.is_some()).await;
+    net.join(ServerId(2), &archived(&history, other_dir.path()).await);
+    let is_mended = async || {
+        tapes.each_ref().map(|path| std::fs::read(path).unwrap()) == sound
+            && store.archive().unwrap().fault.is_none()
+    };
+    eventually("the tapes are as they were", is_mended).await;
+    check(&history, &store, 3).await;
+    net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_archive_that_skips_blocks_keeps_both_sides_of_the_gap_and_can_be_copied_or_spared_it() {
+    let history = History::new(11, 200, 45, 6, Field::from_noise).await;
+    let ([plain, gapped, spared, whole, copied], net) =
+        ([(); 5].map(|()| tempdir().unwrap()), Net::default());
+    let (me, donor) = (ServerId(9), ServerId(1));
+    let donor_store = history.create(plain.path(), &quick_options(plain.path())).unwrap();
+    history.run_to(&donor_store, 30).await;
+    net.join(donor, &donor_store);
+    let catch_up = async |dir: &Path| {
+        let options = archive(quick_options(dir));
+        copy_state(dir, &options, net.peers_of(me), donor, |_| ()).await.unwrap();
+        assert!(lacks_archive(dir, &options).unwrap());
+        let has_source = copy_archive(dir, &options, net.peers_of(me), |_| ()).await.unwrap();
+        assert_eq!(lacks_archive(dir, &options).unwrap(), !has_source);
+        let store = open(dir);
+        history.run_to(&store, usize::MAX).await;
+        store
+    };
+    let mut last = 0;
+    for dir in [gapped.path(), spared.path()] {
+        let store = history.create(dir, &archive(quick_options(dir))).unwrap();
+        history.run_to(&store, 15).await;
+        last = store.chain().oldest.number.0;
+    }
+
+    let store = catch_up(gapped.path()).await;
+    let (resumed, tip) = (donor_store.stats().folded.0, store.tip().number.0);
+    assert_eq!(ranges(&store), [0..=last, resumed..=tip]);
+    check(&history, &store, 3).await;
+
+    net.join(ServerId(2), &store);
+    let copy = catch_up(copied.path()).await;
+    assert_eq!(ranges(&copy), ranges(&store));
+    check(&history, &copy, 3).await;
+
+    net.join(ServerId(3), &archived(&history, whole.path()).await);
+    let store = catch_up(spared.path()).await;
+    assert_eq!(ranges(&store), [0..=tip]);
+    check(&history, &store, 3).await;
+    net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_archive_of_another_chain_is_refused() {
+    let [dir, other] = [(); 2].map(|()| tempdir().unwrap());
+    for (seed, dir) in [(12, &dir), (13, &other)] {
+        drop(archived(&History::new(seed, 60, 8, 4, Field::from_noise).await, dir.path()).await);
+    }
+    std::fs::remove_dir_all(dir.path().join("archive")).unwrap();
+    std::fs::rename(other.path().join("archive"), dir.path().join("archive")).unwrap();
+    let refusal = Store::open(dir.path(), quick_options(dir.path())).err().unwrap();
+    assert!(refusal.message.contains("another chain"), "{refusal}");
+}
