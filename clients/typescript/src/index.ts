@@ -5,6 +5,7 @@ export type { ChainEvent, Changes, EventsOptions } from './events.js';
 export type { Fetches, KeyList } from './executor/base.js';
 export { ExecutorView, type ViewOptions } from './executor/executor-view.js';
 export type { ExecutorState } from './executor/state.js';
+export type { ViewTrees } from './executor/trees.js';
 export { type Field, field, MODULUS, toBigInt, toHex } from './field.js';
 export type { Fork } from './fork.js';
 export type { Server, ServerStatus } from './generated/forkwood.js';

@@ -2,7 +2,15 @@
 
 import assert from 'node:assert/strict';
 import { after, test } from 'node:test';
-import { ExecutorView, type Fork, field, type KeyList, type ViewOptions } from '../src/index.js';
+import {
+  ExecutorView,
+  type Fork,
+  field,
+  type Item,
+  type KeyList,
+  type ViewOptions,
+  type ViewTrees,
+} from '../src/index.js';
 import { LocalCluster } from './support/cluster.js';
 import { Network } from './support/proxy.js';
 import { Random } from './support/random.js';
@@ -61,6 +69,30 @@ async function compare(seed: string, view: ExecutorView, plain: Fork, disturb: (
     pop('keep'),
     pop('revert'),
     () => (random.below(4) === 0 ? same(view.roots(), plain.roots()) : undefined),
+    async () => {
+      const tree = random.pick(['nullifiers', 'public_data', 'notes']);
+      await same(
+        view.trees.state(tree),
+        plain.roots().then((roots) => roots[tree]),
+      );
+    },
+    async () => {
+      const [tree, wanted] = [random.pick(['nullifiers', 'public_data']), key()];
+      const low = await plain.lowLeaf(tree, wanted);
+      assert.deepEqual(await view.trees.lowLeaf(tree, wanted), low, seed);
+      await same(view.trees.leaf(tree, low.index), plain.leaf(tree, low.index));
+      await same(view.trees.path(tree, low.index), plain.path(tree, low.index));
+    },
+    () => {
+      const tree = random.pick(['nullifiers', 'public_data']);
+      const items: Item[] = [tree === 'nullifiers' ? key() : [key(), field(random.below(3))]];
+      const change = random.pick<(on: Fork | ViewTrees) => Promise<unknown>>([
+        (on) => on.insertSequential(tree, items),
+        (on) => on.insertBatch(tree, items, 0),
+      ]);
+      const [ours, theirs] = [view.trees, plain].map((on) => change(on).catch(({ code }) => code));
+      return same(ours, theirs as Promise<unknown>);
+    },
     () =>
       view.dryRun([key()], async (state, slot) =>
         state.put('public_data', slot, (await state.get('public_data', key())) ?? slot),
@@ -107,6 +139,17 @@ test('a write that the server refuses fails every later call and the commit', as
   await assert.rejects(view.roots(), refused);
   assert.throws(() => view.checkpoint(), refused);
   assert.deepEqual(await client.tip(), view.base);
+});
+
+test('a commit fails behind a refusal that its caller has not heard, and the view goes on', async () => {
+  await using view = await ExecutorView.open(client);
+  await Promise.all([
+    assert.rejects(view.trees.write('nullifiers', [field(1)]), { code: 'duplicate_key' }),
+    assert.rejects(view.commit(), { code: 'invalid_argument' }),
+  ]);
+  view.append('notes', field(1));
+  const block = await view.commit();
+  assert.equal(block.trees.notes?.size, (view.base.trees.notes?.size ?? 0) + 1);
 });
 
 test('a miss costs one round trip, a dry run spares most, and a key list all but one', async () => {

@@ -1,4 +1,4 @@
-// Aztec's write interface over a Forkwood fork. Calls take effect in the order they are made,
+// Aztec's write interface over an executor's view. Calls take effect in the order they are made,
 // awaited or not.
 
 import type {
@@ -12,9 +12,10 @@ import { MerkleTreeId } from '@aztec/stdlib/trees';
 import type { BlockHeader } from '@aztec/stdlib/tx';
 import { WorldStateRevisionWithHandle } from '@aztec/stdlib/world-state';
 import { ForkwoodError } from '../errors.js';
+import type { ExecutorView } from '../executor/executor-view.js';
+import type { ViewTrees } from '../executor/trees.js';
 import type { Field } from '../field.js';
 import type { Header, Roots } from '../types.js';
-import type { CachedFork } from './cached-fork.js';
 import { CallOrder } from './call-order.js';
 import type { Chain } from './chain.js';
 import * as convert from './convert.js';
@@ -29,13 +30,13 @@ let forksMade = 0;
  * Aztec's C++ simulator asks a fork's revision for a handle. Its processor takes an error there for
  * a bad transaction and goes on, so the fork fails too, which stops the processor at its next call.
  */
-function revisionOf(fork: CachedFork): WorldStateRevisionWithHandle {
+function revisionOf(view: ExecutorView): WorldStateRevisionWithHandle {
   const get = () => {
     const why =
       "Aztec's C++ simulator needs a handle to a world state in its own process, which a fork on " +
       'a cluster cannot give: use its TypeScript simulator, PublicTxSimulator';
     const error = new ForkwoodError('invalid_argument', why);
-    fork.fail(error);
+    view.fail(error);
     throw error;
   };
   const revision = new WorldStateRevisionWithHandle(++forksMade, 0, true, undefined);
@@ -51,18 +52,18 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
   constructor(
     chain: Chain,
     private readonly follower: Follower,
-    private readonly fork: CachedFork,
+    private readonly view: ExecutorView,
     private readonly closeDelayMs = 0,
   ) {
-    super(chain, revisionOf(fork));
+    super(chain, revisionOf(view));
   }
 
-  protected once<T>(request: (fork: CachedFork) => Promise<T>): Promise<T> {
-    return this.#order.submit(() => request(this.fork));
+  protected once<T>(request: (fork: ViewTrees) => Promise<T>): Promise<T> {
+    return this.#order.submit(() => request(this.view.trees));
   }
 
-  protected atomically<T>(requests: (fork: CachedFork) => Promise<T>): Promise<T> {
-    return this.#order.alone(() => requests(this.fork));
+  protected atomically<T>(requests: (fork: ViewTrees) => Promise<T>): Promise<T> {
+    return this.#order.alone(() => requests(this.view.trees));
   }
 
   async appendLeaves<ID extends MerkleTreeId>(treeId: ID, leaves: MerkleTreeLeafType<ID>[]) {
@@ -77,7 +78,7 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
       const written = fork.write(TREES[MerkleTreeId.ARCHIVE], [hash.toBuffer()]);
       const [, archived] = await Promise.all([written, fork.roots()]);
       const blocks = (trees: Roots) => convert.stateOf(trees, MerkleTreeId.ARCHIVE).size;
-      if (blocks(roots) === blocks(fork.base.trees)) {
+      if (blocks(roots) === blocks(this.view.base.trees)) {
         this.#block = { hash: hash.toBuffer(), roots: archived };
       }
     });
@@ -111,15 +112,15 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
   }
 
   createCheckpoint(): Promise<number> {
-    return this.once((fork) => fork.checkpoint());
+    return this.once(async () => this.view.checkpoint());
   }
 
   commitCheckpoint(): Promise<void> {
-    return this.once((fork) => fork.pop('keep'));
+    return this.once(async () => void this.view.keep());
   }
 
   revertCheckpoint(): Promise<void> {
-    return this.once((fork) => fork.pop('revert'));
+    return this.once(async () => void this.view.revert());
   }
 
   commitAllCheckpointsTo(depth: number): Promise<void> {
@@ -131,12 +132,12 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
   }
 
   #popTo(depth: number, how: 'keep' | 'revert'): Promise<void> {
-    return this.once(async (fork) => {
-      if (!(Number.isInteger(depth) && depth >= 0 && depth < fork.depth)) {
-        const message = `cannot go to depth ${depth} with ${fork.depth} checkpoints open`;
+    return this.once(async () => {
+      if (!(Number.isInteger(depth) && depth >= 0 && depth < this.view.depth)) {
+        const message = `cannot go to depth ${depth} with ${this.view.depth} checkpoints open`;
         throw new ForkwoodError('no_checkpoint', message);
       }
-      await Promise.all(Array.from({ length: fork.depth - depth }, () => fork.pop(how)));
+      while (this.view.depth > depth) this.view[how]();
     });
   }
 
@@ -145,12 +146,12 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
    * must hold exactly one block, ended by `updateArchive`, and nothing after it. Its base must still be the tip.
    */
   commit(): Promise<Header> {
-    return this.atomically(async (fork) => {
+    return this.atomically(async () => {
       if (!this.#block) {
         const message = 'the fork holds 0 blocks, and a commit takes exactly one';
         throw new ForkwoodError('invalid_argument', message);
       }
-      const block = await fork.commit(this.#block.hash, this.#block.roots);
+      const block = await this.view.commit(this.#block.hash, this.#block.roots);
       this.follower.committed(block);
       return block;
     });
@@ -158,11 +159,11 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
 
   /** Lets other nodes' forks share the work of this one as it now stands. */
   publish(): Promise<void> {
-    return this.once((fork) => fork.publish());
+    return this.once(async () => void (await this.view.publish()));
   }
 
   close(): Promise<void> {
-    return this.once((fork) => fork.close());
+    return this.once(() => this.view.close());
   }
 
   async [Symbol.asyncDispose](): Promise<void> {

@@ -8,8 +8,8 @@ import type { MerkleTreeReadOperations } from '@aztec/stdlib/interfaces/server';
 import type { BlockHeader } from '@aztec/stdlib/tx';
 import type { MerkleTreeAdminDatabase } from '@aztec/world-state';
 import type { Client } from '../client.js';
+import { ExecutorView } from '../executor/executor-view.js';
 import { invalid } from '../input.js';
-import { CachedFork } from './cached-fork.js';
 import { Chain } from './chain.js';
 import { Follower } from './follower.js';
 import { AztecFork } from './fork.js';
@@ -59,13 +59,11 @@ export class ForkwoodWorldState implements MerkleTreeAdminDatabase {
     const base = await (blockNumber === undefined
       ? this.#follower.latest()
       : this.#follower.at(blockNumber));
-    const fork = await this.chain.client.fork({
+    const view = await ExecutorView.open(this.chain.client, {
       block: base.number,
       keepAliveMs: KEEP_ALIVE_MS,
-      replayable: true,
     });
-    const cached = new CachedFork(fork, this.chain.client.genesis.trees);
-    return new AztecFork(this.chain, this.#follower, cached, options?.closeDelayMs);
+    return new AztecFork(this.chain, this.#follower, view, options?.closeDelayMs);
   }
 
   /**

@@ -3,7 +3,7 @@
 import type { Genesis } from '../genesis.js';
 import type { Base } from './base.js';
 import type { Cache, Value } from './cache.js';
-import { Overlay } from './overlay.js';
+import { Overlay, UNCERTAIN } from './overlay.js';
 import type { Key } from './packed.js';
 import { ExecutorState } from './state.js';
 
@@ -27,7 +27,7 @@ class Scratch extends ExecutorState {
   protected read(key: Key): Value {
     const value = this.overlay.values.get(key) ?? this.cache.get(key);
     if (value === undefined) this.missed.add(key);
-    return value ?? null;
+    return value === UNCERTAIN ? null : (value ?? null);
   }
 
   protected change<T>(change: () => T): T {

@@ -5,16 +5,19 @@
 
 import { setImmediate as nextTurn } from 'node:timers/promises';
 import type { Client, ForkOptions } from '../client.js';
-import { ForkwoodError } from '../errors.js';
+import type { ForkwoodError } from '../errors.js';
 import type { Fork } from '../fork.js';
 import { invalid, options, whole } from '../input.js';
 import type { ExpectedRoots, Header, Roots } from '../types.js';
 import { Base, type Fetches, type KeyList } from './base.js';
 import type { Value } from './cache.js';
 import { dryRun, type Execute } from './dry-run.js';
-import { Overlay } from './overlay.js';
-import type { Key } from './packed.js';
+import { knownOfBase } from './known.js';
+import { Overlay, UNCERTAIN } from './overlay.js';
+import { fieldOf, type Key } from './packed.js';
 import { ExecutorState } from './state.js';
+import { ViewTrees } from './trees.js';
+import { Writer } from './writer.js';
 
 export interface ViewOptions extends Omit<ForkOptions, 'replayable'> {
   /**
@@ -32,12 +35,10 @@ export interface ViewOptions extends Omit<ForkOptions, 'replayable'> {
  * the commit. If the server fails, the view goes on with another.
  */
 export class ExecutorView extends ExecutorState implements AsyncDisposable {
+  /** Roots, indices, paths and witnesses, in few round trips. */
+  readonly trees: ViewTrees;
   readonly #base: Base;
-  /** Why the view takes no more calls. */
-  #failure: ForkwoodError | undefined;
-  /** Settles once every write so far is answered. It never rejects. */
-  #written: Promise<unknown> = Promise.resolve();
-  #isFrozen = false;
+  readonly #writer: Writer;
   /** A run of hits never leaves the event loop's turn, and would keep a write from being sent. */
   #mustYield = false;
 
@@ -47,7 +48,9 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     cachedKeys: number,
     private readonly itemsPerWrite: number,
   ) {
-    super(client.genesis, new Overlay());
+    super(client.genesis, new Overlay(new Map(), knownOfBase(Object.values(fork.base.trees))));
+    this.#writer = new Writer(fork, this.overlay);
+    this.trees = new ViewTrees(client.genesis, this.overlay, this.#writer);
     this.#base = new Base(client.genesis, client.at(fork.base.number), fork, cachedKeys);
   }
 
@@ -76,35 +79,25 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     return { ...this.#base.fetches };
   }
 
-  /** The roots with every write so far, those under open checkpoints too. */
-  async roots(): Promise<Roots> {
-    this.#checkSound();
-    this.#sendSettled();
-    const revertible = this.overlay.revertible();
-    if (revertible) this.#send(this.fork.checkpoint(), this.fork.write(revertible));
-    const roots = this.fork.roots();
-    if (revertible) this.#send(this.fork.revert());
-    const [answer] = await Promise.all([roots, this.#written]);
-    this.#checkSound();
-    return answer;
+  /** The checkpoints that are open. */
+  get depth(): number {
+    return this.overlay.depth;
   }
 
-  /** Keeps all open checkpoints, and publishes the fork as `Fork.publish` does. */
+  /** The roots with every write so far, those under open checkpoints too. */
+  roots(): Promise<Roots> {
+    return this.#writer.ask((fork) => fork.roots());
+  }
+
+  /** Publishes the fork as `Fork.publish` does, and gives its roots. */
   async publish(): Promise<Roots> {
-    this.overlay.keepAll();
-    const [roots] = await Promise.all([this.roots(), this.#failure ?? this.fork.publish()]);
+    const [, roots] = await Promise.all([this.#writer.ask((fork) => fork.publish()), this.roots()]);
     return roots;
   }
 
-  /** Like `Fork.commit`. From this call on the view takes no more changes. */
-  async commit(metadata?: Uint8Array, roots?: ExpectedRoots): Promise<Header> {
-    this.#checkSound();
-    this.#isFrozen = true;
-    this.overlay.keepAll();
-    this.#sendSettled();
-    await this.#written;
-    this.#checkSound();
-    return this.fork.commit(metadata, roots);
+  /** Like `Fork.commit`. From this call on the view takes no changes, unless it is refused. */
+  commit(metadata?: Uint8Array, roots?: ExpectedRoots): Promise<Header> {
+    return this.#writer.commit(metadata, roots);
   }
 
   /**
@@ -116,7 +109,7 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
    * the checkpoints that it leaves open are reverted.
    */
   async dryRun<T>(transactions: readonly T[], execute: Execute<T>): Promise<void> {
-    this.#checkSound();
+    this.#writer.checkSound();
     await dryRun(this.genesis, this.overlay, this.#base, transactions, execute);
   }
 
@@ -133,21 +126,27 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     return this.#base.load(keys);
   }
 
-  async close(): Promise<void> {
-    // A commit that has been called is waiting for this too, and so goes first.
-    await this.#written;
-    this.#failure ??= new ForkwoodError('fork_not_found', 'the view is closed');
-    await this.fork.close();
+  close(): Promise<void> {
+    return this.#writer.close();
   }
 
   [Symbol.asyncDispose](): Promise<void> {
     return this.close();
   }
 
+  /**
+   * Fails every later call.
+   * @internal
+   */
+  fail(why: ForkwoodError): void {
+    this.#writer.fail(why);
+  }
+
   /** @internal */
   protected read(key: Key): Value | Promise<Value> {
-    this.#checkSound();
+    this.#writer.checkSound();
     const value = this.overlay.values.get(key) ?? this.#base.read(key);
+    if (value === UNCERTAIN) return this.#readOnFork(key);
     if (!this.#mustYield || value instanceof Promise) return value;
     this.#mustYield = false;
     return nextTurn(value);
@@ -155,27 +154,18 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
 
   /** @internal */
   protected change<T>(change: () => T): T {
-    this.#checkSound();
-    if (this.#isFrozen) throw invalid("the view's commit has been called");
+    this.#writer.checkMayChange();
     const changed = change();
-    if (this.overlay.settledItems >= this.itemsPerWrite) this.#sendSettled();
+    if (this.overlay.hasSettled(this.itemsPerWrite)) {
+      this.#writer.flush();
+      this.#mustYield = true;
+    }
     return changed;
   }
 
-  #sendSettled(): void {
-    const leaves = this.overlay.takeSettled();
-    if (leaves) this.#send(this.fork.write(leaves));
-  }
-
-  #send(...changes: Promise<unknown>[]): void {
-    const fail = ({ code, reason }: ForkwoodError) => {
-      this.#failure ??= new ForkwoodError(code, `a write failed: ${reason}`);
-    };
-    this.#written = Promise.all([this.#written, Promise.all(changes).catch(fail)]).then(() => {});
-    this.#mustYield = true;
-  }
-
-  #checkSound(): void {
-    if (this.#failure) throw this.#failure;
+  async #readOnFork(key: Key): Promise<Value> {
+    const tree = this.genesis.trees[key.charCodeAt(0)]?.name ?? '';
+    const [value] = await this.#writer.ask((fork) => fork.values(tree, [fieldOf(key)]));
+    return value?.toString('latin1') ?? null;
   }
 }

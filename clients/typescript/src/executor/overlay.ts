@@ -1,7 +1,11 @@
-// What a view has written: by key for its reads, and in order for the server.
+// What a view has changed, and the steps that make its fork follow.
+//
+// An item or a checkpoint starts *fresh*: only the view has it, and a revert removes it without a
+// trace. It is *queued* once the server must see it, and is then undone by a step.
 
 import { ForkwoodError } from '../errors.js';
 import type { Item, Leaves, Tree } from '../types.js';
+import type { KnownTrees } from './known.js';
 import { type Key, type Packed, toField } from './packed.js';
 
 export interface Written {
@@ -10,83 +14,120 @@ export interface Written {
   value: Packed;
 }
 
+/** The value of a key in a call that the server may have refused. Only the fork can tell it. */
+export const UNCERTAIN: Packed = '?';
+
+export type Step = Leaves | 'checkpoint' | 'keep' | 'revert';
+
+interface Checkpoint {
+  /** The lengths of the two lists when it was taken. */
+  fresh: number;
+  undo: number;
+  known: KnownTrees;
+}
+
 export class Overlay {
-  #unsent: Written[] = [];
+  #fresh: Written[] = [];
   /** The earlier value of each key that was written under an open checkpoint. */
   readonly #undo: [Key, Packed | undefined][] = [];
-  /** The lengths of those two lists when each was taken. */
-  readonly #checkpoints: { unsent: number; undo: number }[] = [];
+  readonly #checkpoints: Checkpoint[] = [];
+  /** So many of the outermost checkpoints are queued. Every fresh item comes after them. */
+  #queuedDepth = 0;
+  #queue: Step[] = [];
 
   /** `values` has every key that was written and not reverted. All others are as in the base. */
-  constructor(readonly values = new Map<Key, Packed>()) {}
+  constructor(
+    readonly values = new Map<Key, Packed>(),
+    public known: KnownTrees = [],
+  ) {}
+
+  get depth(): number {
+    return this.#checkpoints.length;
+  }
 
   /** Without a `key`, no read can see the item. */
-  write(item: Written, key: Key | undefined): void {
-    this.#unsent.push(item);
-    if (key === undefined) return;
-    if (this.#checkpoints.length > 0) this.#undo.push([key, this.values.get(key)]);
-    this.values.set(key, item.value);
+  write(tree: number, item: Written, key: Key | undefined): void {
+    this.#fresh.push(item);
+    this.known[tree] = undefined;
+    if (key !== undefined) this.setValue(key, item.value);
+  }
+
+  setValue(key: Key, value: Packed): void {
+    if (this.depth > 0) this.#undo.push([key, this.values.get(key)]);
+    this.values.set(key, value);
   }
 
   checkpoint(): number {
-    return this.#checkpoints.push({ unsent: this.#unsent.length, undo: this.#undo.length });
+    const known = this.known.slice();
+    return this.#checkpoints.push({ fresh: this.#fresh.length, undo: this.#undo.length, known });
   }
 
   revert(): number {
-    const { unsent, undo } = this.#closeCheckpoint();
-    this.#unsent.length = unsent;
+    const { fresh, undo, known } = this.#closeCheckpoint('revert');
+    this.#fresh.length = fresh;
+    this.known = known;
     for (const [key, earlier] of this.#undo.splice(undo).reverse()) {
       if (earlier === undefined) this.values.delete(key);
       else this.values.set(key, earlier);
     }
-    return this.#checkpoints.length;
+    return this.depth;
   }
 
   keep(): number {
-    this.#closeCheckpoint();
-    if (this.#checkpoints.length === 0) this.#undo.length = 0;
-    return this.#checkpoints.length;
+    this.#closeCheckpoint('keep');
+    if (this.depth === 0) this.#undo.length = 0;
+    return this.depth;
   }
 
-  keepAll(): void {
-    while (this.#checkpoints.length > 0) this.keep();
+  /** Whether at least so many items are fresh, and no checkpoint can revert any of them. */
+  hasSettled(items: number): boolean {
+    return this.#fresh.length >= items && this.depth === 0;
   }
 
-  /** The unsent items that no checkpoint can revert. */
-  get settledItems(): number {
-    return this.#checkpoints[0]?.unsent ?? this.#unsent.length;
+  /** The steps that bring the fork to the view's state. */
+  takeSteps(): Step[] {
+    const steps = this.#queue;
+    let queuedItems = 0;
+    const queueItems = (end: number) => {
+      if (end > queuedItems) steps.push(toLeaves(this.#fresh.slice(queuedItems, end)));
+      queuedItems = end;
+    };
+    for (const checkpoint of this.#checkpoints.slice(this.#queuedDepth)) {
+      queueItems(checkpoint.fresh);
+      steps.push('checkpoint');
+      checkpoint.fresh = 0;
+    }
+    queueItems(this.#fresh.length);
+    this.#queuedDepth = this.depth;
+    this.#fresh = [];
+    this.#queue = [];
+    return steps;
   }
 
-  takeSettled(): Leaves | undefined {
-    const count = this.settledItems;
-    for (const checkpoint of this.#checkpoints) checkpoint.unsent -= count;
-    return toLeaves(this.#unsent.splice(0, count));
-  }
-
-  /** The unsent items that a checkpoint can still revert. */
-  revertible(): Leaves | undefined {
-    return toLeaves(this.#unsent.slice(this.settledItems));
-  }
-
-  /** Reverts the open checkpoints and drops what is unsent, between a dry run's transactions. */
+  /** Reverts the open checkpoints and drops what is fresh, between a dry run's transactions. */
   forgetHistory(): void {
-    while (this.#checkpoints.length > 0) this.revert();
-    this.#unsent = [];
+    while (this.depth > 0) this.revert();
+    this.#fresh = [];
   }
 
-  #closeCheckpoint(): { unsent: number; undo: number } {
+  #closeCheckpoint(how: 'keep' | 'revert'): Checkpoint {
     const checkpoint = this.#checkpoints.pop();
     if (!checkpoint) throw new ForkwoodError('no_checkpoint', 'the view has no open checkpoint');
+    if (this.#queuedDepth > this.depth) {
+      this.#queuedDepth -= 1;
+      // It may overtake the fresh items: a keep changes no tree, and a revert drops them.
+      this.#queue.push(how);
+    }
     return checkpoint;
   }
 }
 
 /** A tree's state depends only on the order of its own items, so they are gathered by tree. */
-function toLeaves(items: Written[]): Leaves | undefined {
+function toLeaves(items: Written[]): Leaves {
   const trees = new Map<string, Item[]>();
   for (const { tree, key, value } of items) {
     const item: Item = tree.kind === 'indexed_map' ? [toField(key), toField(value)] : toField(key);
     if (!trees.get(tree.name)?.push(item)) trees.set(tree.name, [item]);
   }
-  return trees.size > 0 ? Object.fromEntries(trees) : undefined;
+  return Object.fromEntries(trees);
 }

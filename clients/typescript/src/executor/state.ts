@@ -54,8 +54,8 @@ export abstract class ExecutorState {
   }
 
   /**
-   * This and the next two give the checkpoints that are open afterwards. Writes stay in the client
-   * for as long as a checkpoint could revert them.
+   * This and the next two give the checkpoints that are open afterwards. Writes that a checkpoint
+   * could revert stay in the client until a call needs them on the server.
    */
   checkpoint(): number {
     return this.change(() => this.overlay.checkpoint());
@@ -74,7 +74,8 @@ export abstract class ExecutorState {
     if (tree.kind !== kind) throw invalid(`"${name}" is ${tree.kind}, and this call needs ${kind}`);
     // An empty item is padding, and leaves the slot of key zero as it is.
     const isReadable = kind !== 'append_only' && (key !== PACKED_ZERO || value !== PACKED_ZERO);
-    const readAs = isReadable ? keyOf(this.genesis.id(name), key) : undefined;
-    this.change(() => this.overlay.write({ tree, key, value }, readAs));
+    const id = this.genesis.id(name);
+    const readAs = isReadable ? keyOf(id, key) : undefined;
+    this.change(() => this.overlay.write(id, { tree, key, value }, readAs));
   }
 }
