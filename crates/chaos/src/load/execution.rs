@@ -19,6 +19,7 @@ pub async fn run(shared: Arc<Shared>) {
     let options = ViewOptions {
         cached_keys: rng.random_range(1..40),
         items_per_write: rng.random_range(1..12),
+        ..ViewOptions::default()
     };
 
     let Ok(mut builder) = shared.probe.as_committer(rng).executor_view(None, options).await else {

@@ -1,14 +1,13 @@
 //! Reading a view's base block: from the cache, or else in batches from any server.
 //!
-//! Misses name the block and not the fork, so they never wait behind the fork's writes. They go to
-//! the fork only once the block has left the window, since the fork still pins it. A key list always
-//! does, since the servers that take validators' forks are the ones that have its answer.
+//! Misses name the block and not the fork, so they never wait behind the fork's writes. A key list
+//! goes to the fork, since the servers that take validators' forks are the ones that have its answer.
 
-use super::{cache::Cache, key::Key, writer::Reader};
+use super::{cache::Cache, index::Key, writer::Writer};
 use crate::Client;
 use crate::servers::{self, Link, Purpose};
 use forkwood_trees::{
-    Answer, Code, Field, Header, KeysDigest, Read, Result, SharedKeys, TreeId, TreeKind, Values,
+    Answer, Code, Field, Header, KeysDigest, Op, Read, Result, SharedKeys, TreeId, TreeKind, Values,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -43,7 +42,6 @@ pub(super) struct Base {
     pub header: Header,
     pub cached_keys: usize,
     client: Client,
-    fork: Reader,
     state: Mutex<State>,
     room_in_flight: Semaphore,
 }
@@ -65,13 +63,19 @@ impl KeyList {
 }
 
 impl Base {
-    pub fn new(client: Client, fork: Reader, header: Header, cached_keys: usize) -> Arc<Self> {
+    pub fn new(client: Client, header: Header, cached_keys: usize) -> Arc<Self> {
         let cache = Cache::new(cached_keys);
         let state = Mutex::new(State { cache, gathering: None, fetches: Fetches::default() });
         let room_in_flight = Semaphore::new(BATCHES_IN_FLIGHT);
-        Arc::new(Self { header, cached_keys, client, fork, state, room_in_flight })
+        Arc::new(Self { header, cached_keys, client, state, room_in_flight })
     }
 
+    #[inline]
+    pub fn kind(&self, tree: TreeId) -> Result<TreeKind> {
+        Ok(self.client.genesis().tree(tree)?.kind)
+    }
+
+    #[inline]
     pub fn check_kind(&self, tree: TreeId, kinds: &[TreeKind]) -> Result<()> {
         let spec = self.client.genesis().tree(tree)?;
         if kinds.contains(&spec.kind) {
@@ -86,19 +90,24 @@ impl Base {
     }
 
     pub fn keys_read(&self) -> KeyList {
-        let by_tree = by_tree(&self.state.lock().cache.read).into_iter();
-        KeyList(by_tree.map(|(tree, keys)| (tree, keys.into())).collect())
+        KeyList(by_tree(self.state.lock().cache.keys_read()))
     }
 
     /// The outer `None` is a miss.
-    pub fn peek(&self, key: Key) -> Option<Option<Field>> {
+    pub fn peek(&self, key: &Key) -> Option<Option<Field>> {
         self.state.lock().cache.peek(key)
+    }
+
+    /// [`Base::peek`] that counts as a read if it hits.
+    #[inline]
+    pub fn read_cached(&self, key: &Key) -> Option<Option<Field>> {
+        self.state.lock().cache.read(key)
     }
 
     pub async fn read(self: &Arc<Self>, key: Key) -> Result<Option<Field>> {
         let (answered, place) = {
             let mut state = self.state.lock();
-            if let Some(value) = state.cache.read(key) {
+            if let Some(value) = state.cache.read(&key) {
                 return Ok(value);
             }
             state.fetches.misses += 1;
@@ -110,7 +119,7 @@ impl Base {
             (answered.clone(), keys.len() - 1)
         };
         let value = answered.wait().await.as_ref().map_err(Clone::clone)?[place];
-        self.state.lock().cache.read(key);
+        self.read_cached(&key);
         Ok(value)
     }
 
@@ -124,23 +133,19 @@ impl Base {
 
     /// Reads the keys in one round trip, and caches them.
     pub async fn fetch(&self, keys: &[Key]) -> Result<Vec<Option<Field>>> {
-        let lists = by_tree(keys);
-        let read =
-            |(tree, keys): &(TreeId, Vec<Field>)| Read::Values { tree: *tree, keys: keys.clone() };
+        let lists = by_tree(keys.iter().map(|key| (key.tree, key.field)));
+        let read = |(tree, keys): &(TreeId, Arc<[Field]>)| Read::Values {
+            tree: *tree,
+            keys: keys.to_vec(),
+        };
         self.count_round_trip(keys.len());
-        let reads = lists.iter().map(read).collect();
-        let mut answers = self.client.read(self.header.number, reads).await;
-        if answers.iter().any(|it| it.as_ref().is_err_and(|e| e.code == Code::BlockPruned)) {
-            // The fork differs from its base only in keys that the view's overlay answers for good.
-            self.count_round_trip(0);
-            answers = self.fork.read(lists.iter().map(read).collect()).await;
-        }
+        let answers = self.client.read(self.header.number, lists.iter().map(read).collect()).await;
         let mut by_tree = vec![Vec::new(); self.header.trees.len()];
         for ((tree, keys), answer) in lists.iter().zip(answers) {
             by_tree[tree.at()].extend_from_slice(&self.remember(*tree, keys, answer?)?);
         }
         let mut by_tree: Vec<_> = by_tree.into_iter().map(Vec::into_iter).collect();
-        Ok(keys.iter().flat_map(|Key(tree, _)| by_tree[tree.at()].next()).collect())
+        Ok(keys.iter().flat_map(|key| by_tree[key.tree.at()].next()).collect())
     }
 
     /// Nobody waits for this, since a server that misses it is sent the list by a validator.
@@ -160,7 +165,7 @@ impl Base {
         }
     }
 
-    pub async fn load(&self, list: &KeyList) {
+    pub async fn load(&self, fork: &Writer, list: &KeyList) {
         let (mut lists, mut room) = (Vec::new(), self.cached_keys);
         for (tree, keys) in list.0.iter().take(MAX_LISTS) {
             let count = keys.len().min(room).min(KEYS_PER_READ);
@@ -174,24 +179,26 @@ impl Base {
             }
         }
         let by_digest = |keys: &Arc<[Field]>| SharedKeys::Named(KeysDigest::of(keys));
-        let unknown = self.load_shared(lists, by_digest).await;
-        self.load_shared(unknown, |keys| SharedKeys::Listed(keys.clone())).await;
+        let unknown = self.load_shared(fork, lists, by_digest).await;
+        self.load_shared(fork, unknown, |keys| SharedKeys::Listed(keys.clone())).await;
     }
 
     /// Gives back the lists that it could not load.
     async fn load_shared(
         &self,
+        fork: &Writer,
         mut lists: Vec<(TreeId, Arc<[Field]>)>,
         form: impl Fn(&Arc<[Field]>) -> SharedKeys,
     ) -> Vec<(TreeId, Arc<[Field]>)> {
         if lists.is_empty() {
             return lists;
         }
-        let read =
-            |(tree, keys): &(TreeId, _)| Read::SharedValues { tree: *tree, keys: form(keys) };
+        let read = |(tree, keys): &(TreeId, _)| {
+            Op::Read(Read::SharedValues { tree: *tree, keys: form(keys) })
+        };
         let reads = lists.iter().map(read).collect();
         self.count_round_trip(0);
-        let mut answers = self.fork.read(reads).await.into_iter();
+        let mut answers = fork.ask(reads, (0..lists.len()).collect()).await.into_iter();
         lists.retain(|(tree, keys)| {
             let answer = answers.next().expect("each read has a result");
             let is_loaded = answer.and_then(|answer| self.remember(*tree, keys, answer)).is_ok();
@@ -201,17 +208,16 @@ impl Base {
         lists
     }
 
-    fn count_round_trip(&self, keys: usize) {
+    pub fn count_round_trip(&self, keys: usize) {
         let fetches = &mut self.state.lock().fetches;
         fetches.round_trips += 1;
         fetches.keys += keys as u64;
     }
 
-    fn remember(&self, tree: TreeId, keys: &[Field], answer: Answer) -> Result<Values> {
+    fn remember(&self, tree: TreeId, keys: &Arc<[Field]>, answer: Answer) -> Result<Values> {
         match answer {
             Answer::Values(values) if values.len() == keys.len() => {
-                let keys = keys.iter().map(|key| Key(tree, *key));
-                self.state.lock().cache.extend(keys.zip(values.iter().copied()));
+                self.state.lock().cache.add(tree, keys, &values);
                 Ok(values)
             }
             _ => Err(Code::Unavailable.because("the server's answer does not fit the keys")),
@@ -220,13 +226,13 @@ impl Base {
 }
 
 /// Each tree's keys in their order, in lists that one read can hold.
-fn by_tree(keys: &[Key]) -> Vec<(TreeId, Vec<Field>)> {
+fn by_tree(keys: impl Iterator<Item = (TreeId, Field)>) -> Vec<(TreeId, Arc<[Field]>)> {
     let mut lists: Vec<(TreeId, Vec<Field>)> = Vec::new();
-    for &Key(tree, key) in keys {
+    for (tree, key) in keys {
         match lists.iter_mut().find(|(id, keys)| *id == tree && keys.len() < KEYS_PER_READ) {
             Some((_, keys)) => keys.push(key),
             None => lists.push((tree, vec![key])),
         }
     }
-    lists
+    lists.into_iter().map(|(tree, keys)| (tree, keys.into())).collect()
 }

@@ -1,73 +1,144 @@
 //! A bounded cache of the base's values, which also notes the keys that were really read.
+//!
+//! It keeps each list of keys and the server's answer to it as they are, behind an [`Index`].
 
-use super::key::{Key, KeyMap};
-use forkwood_trees::Field;
+use super::index::{Index, Key};
+use forkwood_trees::{Field, TreeId, Values};
+use std::sync::Arc;
 
 /// Two generations: when the young one is full, the old one is dropped. A hit in the old one makes
 /// its key young again, so keys in use stay.
 pub(super) struct Cache {
     generation_keys: usize,
-    young: KeyMap<Cached>,
-    old: KeyMap<Cached>,
-    /// In the order of their first reads. A key that was dropped and read again is here twice.
-    pub read: Vec<Key>,
+    young: Generation,
+    old: Generation,
 }
 
-#[derive(Clone, Copy)]
-struct Cached {
-    value: Option<Field>,
-    was_read: bool,
+/// Numbers its keys by their arrival.
+#[derive(Default)]
+struct Generation {
+    index: Index,
+    lists: Vec<List>,
+    /// By position.
+    was_read: Vec<bool>,
+    /// The positions that were read, in the order of their first reads.
+    read: Vec<u32>,
+}
+
+/// Its keys from `skipped` on have the positions from `first` on, up to the next list's.
+struct List {
+    first: u32,
+    skipped: usize,
+    tree: TreeId,
+    keys: Arc<[Field]>,
+    values: Values,
 }
 
 impl Cache {
     pub fn new(generation_keys: usize) -> Self {
-        let (young, old, read) = Default::default();
-        Self { generation_keys, young, old, read }
+        Self { generation_keys, young: Generation::default(), old: Generation::default() }
     }
 
     /// The outer `None` is a miss.
-    pub fn peek(&self, key: Key) -> Option<Option<Field>> {
-        self.young.get(&key).or_else(|| self.old.get(&key)).map(|cached| cached.value)
+    pub fn peek(&self, key: &Key) -> Option<Option<Field>> {
+        self.young.find(key).or_else(|| self.old.find(key)).map(|(_, value)| value)
     }
 
     /// [`Cache::peek`] that counts as a read if it hits.
-    pub fn read(&mut self, key: Key) -> Option<Option<Field>> {
-        let cached = match self.young.get_mut(&key) {
-            Some(young) => std::mem::replace(young, Cached { was_read: true, ..*young }),
-            None => {
-                let old = self.old.swap_remove(&key)?;
-                self.add(key, Cached { was_read: true, ..old });
-                old
+    #[inline]
+    pub fn read(&mut self, key: &Key) -> Option<Option<Field>> {
+        let (position, value) = self.young.find(key).or_else(|| self.make_young(key))?;
+        if !std::mem::replace(&mut self.young.was_read[position as usize], true) {
+            self.young.read.push(position);
+        }
+        Some(value)
+    }
+
+    pub fn add(&mut self, tree: TreeId, keys: &Arc<[Field]>, values: &Values) {
+        assert_eq!(keys.len(), values.len());
+        let mut skipped = 0;
+        while skipped < keys.len() {
+            if self.young.len() == self.generation_keys {
+                self.old = std::mem::take(&mut self.young);
             }
-        };
-        if !cached.was_read && self.read.len() < self.generation_keys {
-            self.read.push(key);
+            let count = (keys.len() - skipped).min(self.generation_keys - self.young.len());
+            let first = self.young.len() as u32;
+            let list = List { first, skipped, tree, keys: keys.clone(), values: values.clone() };
+            self.young.add(list, count);
+            skipped += count;
         }
-        Some(cached.value)
     }
 
-    pub fn extend(&mut self, values: impl ExactSizeIterator<Item = (Key, Option<Field>)>) {
-        self.young.reserve(values.len().min(self.generation_keys - self.young.len()));
-        values.for_each(|(key, value)| self.add(key, Cached { value, was_read: false }));
+    /// The keys that were read and are still here, in the order of their first reads. One that was
+    /// read in both generations comes twice.
+    pub fn keys_read(&self) -> impl Iterator<Item = (TreeId, Field)> {
+        let keys = [&self.old, &self.young].into_iter().flat_map(|generation| {
+            let lists = generation.read.iter().map(|position| locate(&generation.lists, *position));
+            lists.map(|(list, at)| (list.tree, list.keys[at]))
+        });
+        keys.take(self.generation_keys)
     }
 
-    fn add(&mut self, key: Key, cached: Cached) {
-        if self.young.len() == self.generation_keys {
-            self.old = std::mem::take(&mut self.young);
-        }
-        self.young.entry(key).or_insert(cached);
+    fn make_young(&mut self, key: &Key) -> Option<(u32, Option<Field>)> {
+        let (_, value) = self.old.find(key)?;
+        self.add(key.tree, &[key.field].into(), &[value].into());
+        self.young.find(key)
     }
+}
+
+impl Generation {
+    fn len(&self) -> usize {
+        self.was_read.len()
+    }
+
+    #[inline]
+    fn find(&self, key: &Key) -> Option<(u32, Option<Field>)> {
+        let position = self.index.find(key.hash, |position| holds(&self.lists, position, key))?;
+        let (list, at) = locate(&self.lists, position);
+        Some((position, list.values[at]))
+    }
+
+    fn add(&mut self, list: List, count: usize) {
+        self.index.reserve(count);
+        self.was_read.resize(self.len() + count, false);
+        self.lists.push(list);
+        let list = &self.lists[self.lists.len() - 1];
+        for (field, position) in list.keys[list.skipped..][..count].iter().zip(list.first..) {
+            let key = Key::new(list.tree, *field);
+            let is_at = |position| holds(&self.lists, position, &key);
+            if let Some(earlier) = self.index.set(key.hash, is_at, position) {
+                self.was_read[position as usize] = self.was_read[earlier as usize];
+            }
+        }
+    }
+}
+
+/// The list that has a position, and its place there.
+#[inline]
+fn locate(lists: &[List], position: u32) -> (&List, usize) {
+    let list = &lists[lists.partition_point(|list| list.first <= position) - 1];
+    (list, list.skipped + (position - list.first) as usize)
+}
+
+#[inline]
+fn holds(lists: &[List], position: u32, key: &Key) -> bool {
+    let (list, at) = locate(lists, position);
+    list.tree == key.tree && list.keys[at] == key.field
 }
 
 #[test]
 fn it_keeps_the_keys_in_use_and_no_more_than_twice_its_size() {
-    let key = |n: u64| Key(forkwood_trees::TreeId(1), Field::from(n));
+    let key = |n: u64| Key::new(TreeId(1), Field::from(n));
     let mut cache = Cache::new(10);
-    for n in 0..1000 {
-        cache.extend([(key(n), Some(Field::from(n)))].into_iter());
-        assert_eq!(cache.read(key(0)), Some(Some(Field::ZERO)));
+    for first in (0..999).step_by(3) {
+        let keys: Arc<[Field]> = (first..first + 3).map(Field::from).collect();
+        cache.add(TreeId(1), &keys, &keys.iter().copied().map(Some).collect());
+        assert_eq!(cache.read(&key(0)), Some(Some(Field::ZERO)));
         assert!(cache.young.len() + cache.old.len() <= 20);
     }
-    assert_eq!((cache.peek(key(1)), cache.peek(key(992))), (None, Some(Some(Field::from(992)))));
-    assert_eq!(cache.read, [key(0)]);
+    assert_eq!(cache.peek(&key(1)), None);
+    assert!((991..999).all(|n| cache.peek(&key(n)) == Some(Some(Field::from(n)))));
+    assert_eq!(cache.peek(&Key::new(TreeId(2), Field::ZERO)), None);
+    assert_eq!(cache.keys_read().last(), Some((TreeId(1), Field::ZERO)));
+    assert!(cache.keys_read().all(|(_, key)| key.is_zero()));
 }

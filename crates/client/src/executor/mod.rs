@@ -5,8 +5,11 @@
 
 mod base;
 mod cache;
-mod key;
+mod index;
+mod items;
+mod known;
 mod overlay;
+mod submit;
 mod writer;
 
 pub use base::{Fetches, KeyList};
@@ -14,13 +17,15 @@ pub use base::{Fetches, KeyList};
 use crate::{Client, ReplayableFork};
 use base::Base;
 use forkwood_trees::{
-    BlockNumber, Code, ExpectedRoots, Field, Header, Item, Op, Read, Result, TreeId, TreeKind,
-    TreeState,
+    Answer, BlockNumber, Code, ExpectedRoots, Field, Header, Item, Op, Read, Result, TreeId,
+    TreeKind, TreeState,
 };
-use key::{Key, KeyMap};
+use index::{Key, KeySet};
+use items::Written;
 use overlay::Overlay;
-use parking_lot::{Mutex, MutexGuard};
-use std::sync::Arc;
+use parking_lot::Mutex;
+use std::{sync::Arc, time::Duration};
+use submit::misfit;
 use writer::Writer;
 
 /// A dry run that still finds new keys after this many passes leaves the rest to the real run.
@@ -30,16 +35,19 @@ const MAX_DRY_PASSES: usize = 8;
 #[derive(Clone, Copy, Debug)]
 pub struct ViewOptions {
     /// The view keeps at least this many of the keys that it has read from the base, and at most
-    /// twice as many, at about 100 bytes each. It also bounds a [`KeyList`].
+    /// twice as many, at about 80 bytes each. It also bounds a [`KeyList`].
     pub cached_keys: usize,
     /// How many items the view gathers before it sends them. Views that agree on this send equal
     /// writes for equal blocks, which a server then receives only once.
     pub items_per_write: usize,
+    /// For how long the view tries again when no server can run its fork's ops, as during a restart
+    /// or under overload. By default it tries only as a [`ReplayableFork`] does.
+    pub retry_timeout: Duration,
 }
 
 impl Default for ViewOptions {
     fn default() -> Self {
-        Self { cached_keys: 1 << 18, items_per_write: 2048 }
+        Self { cached_keys: 1 << 18, items_per_write: 2048, retry_timeout: Duration::ZERO }
     }
 }
 
@@ -53,8 +61,16 @@ pub struct ExecutorView(Arc<Inner>);
 
 struct Inner {
     base: Arc<Base>,
-    overlay: Mutex<Overlay>,
+    /// Whatever is handed to the writer under this lock keeps the order of the view's calls.
+    local: Mutex<Local>,
     mode: Mode,
+}
+
+struct Local {
+    overlay: Overlay,
+    commits_called: u64,
+    /// Its last commit has won, or still may.
+    is_frozen: bool,
 }
 
 enum Mode {
@@ -63,7 +79,7 @@ enum Mode {
         items_per_write: usize,
     },
     /// A pass of a dry run, with the keys that it lacked.
-    Dry(Mutex<KeyMap<()>>),
+    Dry(Mutex<KeySet>),
 }
 
 impl ExecutorView {
@@ -74,10 +90,16 @@ impl ExecutorView {
 
     /// `fork` must have no writes yet.
     pub fn of(client: &Client, fork: ReplayableFork, options: ViewOptions) -> Self {
-        let (header, writer) = (fork.base().clone(), Writer::spawn(fork.rebuilding_when_lost()));
-        let base = Base::new(client.clone(), writer.reader(), header, options.cached_keys.max(1));
-        let mode = Mode::Real { writer, items_per_write: options.items_per_write.max(1) };
-        Self(Arc::new(Inner { base, overlay: Mutex::default(), mode }))
+        let overlay = Overlay::new(&fork.base().trees);
+        let base = Base::new(client.clone(), fork.base().clone(), options.cached_keys.max(1));
+        let writer = Writer::spawn(fork.rebuilding_when_lost(), options.retry_timeout);
+        let items_per_write = options.items_per_write.max(1);
+        Self::new(base, overlay, Mode::Real { writer, items_per_write })
+    }
+
+    fn new(base: Arc<Base>, overlay: Overlay, mode: Mode) -> Self {
+        let local = Mutex::new(Local { overlay, commits_called: 0, is_frozen: false });
+        Self(Arc::new(Inner { base, local, mode }))
     }
 
     /// The block that the view was forked from.
@@ -88,20 +110,47 @@ impl ExecutorView {
     /// A slot's value, or `None` if the tree lacks the key. A key of a set has the value zero.
     /// Misses that wait at the same time share a request.
     pub async fn get(&self, tree: TreeId, key: Field) -> Result<Option<Field>> {
-        if let Mode::Real { writer, .. } = &self.0.mode {
-            writer.yield_if_starved().await;
+        if let Mode::Real { writer, .. } = &self.0.mode
+            && writer.is_starved()
+        {
+            tokio::task::yield_now().await;
+            writer.note_wait();
         }
         self.check_sound()?;
         self.0.base.check_kind(tree, &[TreeKind::IndexedSet, TreeKind::IndexedMap])?;
-        let key = Key(tree, key);
-        if let Some(written) = self.0.overlay.lock().get(key) {
-            return Ok(Some(written));
+        let key = Key::new(tree, key);
+        let written = self.0.local.lock().overlay.get(&key);
+        match (written, &self.0.mode) {
+            (Some(Written::Value(value)), _) => Ok(Some(value)),
+            (Some(Written::Uncertain), Mode::Real { .. }) => Box::pin(self.get_on_fork(key)).await,
+            (Some(Written::Uncertain), Mode::Dry(_)) => Ok(None),
+            (None, Mode::Real { .. }) => match self.0.base.read_cached(&key) {
+                Some(value) => Ok(value),
+                None => Box::pin(self.get_missed(key)).await,
+            },
+            (None, Mode::Dry(missed)) => Ok(self.0.base.peek(&key).unwrap_or_else(|| {
+                missed.lock().add(key);
+                None
+            })),
         }
-        let Mode::Dry(missed) = &self.0.mode else { return self.0.base.read(key).await };
-        Ok(self.0.base.peek(key).unwrap_or_else(|| {
-            missed.lock().insert(key, ());
-            None
-        }))
+    }
+
+    async fn get_missed(&self, key: Key) -> Result<Option<Field>> {
+        let value = match self.0.base.read(key).await {
+            // The block has left the window, but the fork still pins it.
+            Err(error) if error.code == Code::BlockPruned => self.get_on_fork(key).await,
+            value => value,
+        };
+        self.writer()?.note_wait();
+        value
+    }
+
+    async fn get_on_fork(&self, key: Key) -> Result<Option<Field>> {
+        self.0.base.count_round_trip(1);
+        match self.run(Read::Values { tree: key.tree, keys: vec![key.field] }.into()).await? {
+            Answer::Values(values) if values.len() == 1 => Ok(values[0]),
+            _ => Err(misfit()),
+        }
     }
 
     /// Sets a slot of an indexed map.
@@ -120,8 +169,8 @@ impl ExecutorView {
         self.write(tree, TreeKind::AppendOnly, leaf.into())
     }
 
-    /// Saves the view's state, and gives the number of open checkpoints. Writes stay in the client
-    /// for as long as a checkpoint could revert them.
+    /// Saves the view's state, and gives the number of open checkpoints. Writes that a checkpoint
+    /// could revert stay in the client until a call needs them on the server.
     pub fn checkpoint(&self) -> Result<u32> {
         self.change(|overlay| Ok(overlay.checkpoint()))
     }
@@ -138,33 +187,18 @@ impl ExecutorView {
 
     /// The roots with every write so far, those under open checkpoints too.
     pub async fn roots(&self) -> Result<Vec<TreeState>> {
-        let roots = {
-            let (writer, mut overlay) = self.lock_for_the_server()?;
-            let mut ops = Vec::from_iter(overlay.take_settled().map(Op::from));
-            match overlay.revertible() {
-                None => ops.push(Read::Roots.into()),
-                Some(write) => {
-                    ops.extend([Op::Checkpoint, write.into(), Read::Roots.into(), Op::Revert]);
-                }
-            }
-            writer.roots_after(ops)
-        };
-        roots.await
+        roots_in(self.run(Read::Roots.into()).await?)
     }
 
-    /// Keeps all open checkpoints, and publishes the fork as [`crate::Fork::publish`] does.
+    /// Publishes the fork as [`crate::Fork::publish`] does, and gives its roots.
     pub async fn publish(&self) -> Result<Vec<TreeState>> {
-        let roots = {
-            let (writer, mut overlay) = self.lock_for_the_server()?;
-            overlay.keep_all();
-            let mut ops = Vec::from_iter(overlay.take_settled().map(Op::from));
-            ops.extend([Read::Roots.into(), Op::Publish]);
-            writer.roots_after(ops)
-        };
-        roots.await
+        let mut answers = self.submit(vec![Op::Publish, Read::Roots.into()]).await.into_iter();
+        answers.next().expect("each op has a result")?;
+        roots_in(answers.next().expect("each op has a result")?)
     }
 
-    /// Like [`crate::Fork::commit`]. From this call on the view takes no more changes.
+    /// Like [`crate::Fork::commit`]. From this call on the view takes no changes, unless the commit
+    /// is refused.
     pub async fn commit(&self, metadata: Vec<u8>) -> Result<Header> {
         self.commit_expecting(metadata, ExpectedRoots::default()).await
     }
@@ -175,14 +209,21 @@ impl ExecutorView {
         metadata: Vec<u8>,
         roots: ExpectedRoots,
     ) -> Result<Header> {
-        let verdict = {
-            let (writer, mut overlay) = self.lock_for_the_server()?;
-            overlay.keep_all();
-            overlay.is_frozen = true;
-            overlay.take_settled().into_iter().for_each(|write| writer.write(write));
-            writer.commit(metadata, roots)
+        self.check_sound()?;
+        let writer = self.writer()?;
+        let (verdict, serial) = {
+            let mut local = self.0.local.lock();
+            local.is_frozen = true;
+            local.commits_called += 1;
+            writer.stream(local.overlay.take_queue());
+            (writer.commit(metadata, roots), local.commits_called)
         };
-        verdict.await
+        let verdict = verdict.await;
+        let mut local = self.0.local.lock();
+        if local.commits_called == serial {
+            local.is_frozen = verdict.as_ref().err().is_none_or(|e| e.code == Code::OutcomeUnknown);
+        }
+        verdict
     }
 
     /// Fetches what these transactions will read, in a few round trips however many they are.
@@ -199,21 +240,29 @@ impl ExecutorView {
         let (base, mut room) = (&self.0.base, self.0.base.cached_keys);
         for _ in 0..MAX_DRY_PASSES {
             self.check_sound()?;
-            let overlay = Mutex::new(self.0.overlay.lock().scratch_copy());
-            let mode = Mode::Dry(Mutex::default());
-            let scratch = Self(Arc::new(Inner { base: base.clone(), overlay, mode }));
+            let overlay = self.0.local.lock().overlay.scratch_copy();
+            let scratch = Self::new(base.clone(), overlay, Mode::Dry(Mutex::default()));
             for transaction in transactions {
                 execute(scratch.clone(), transaction).await;
-                scratch.0.overlay.lock().forget_history();
+                scratch.0.local.lock().overlay.revert_all();
             }
             let Mode::Dry(missed) = &scratch.0.mode else { unreachable!("it was made so") };
+            let mut missed = std::mem::take(&mut missed.lock().keys);
+            drop(scratch);
             // More would push out what the first transactions need.
-            let missed: Vec<Key> = missed.lock().keys().take(room).copied().collect();
+            missed.truncate(room);
             if missed.is_empty() {
                 break;
             }
             room -= missed.len();
-            base.fetch(&missed).await?;
+            match base.fetch(&missed).await {
+                // Only the fork can still read the base, and its answers are not cached.
+                Err(error) if error.code == Code::BlockPruned => break,
+                fetched => fetched?,
+            };
+        }
+        if let Ok(writer) = self.writer() {
+            writer.note_wait();
         }
         Ok(())
     }
@@ -237,7 +286,10 @@ impl ExecutorView {
     ///
     /// A list that is wrong, partial or too long, or that cannot be fetched, costs only time.
     pub async fn load(&self, keys: &KeyList) {
-        self.0.base.load(keys).await;
+        if let Ok(writer) = self.writer() {
+            self.0.base.load(writer, keys).await;
+            writer.note_wait();
+        }
     }
 
     /// What the reads have cost so far.
@@ -253,42 +305,69 @@ impl ExecutorView {
         }
     }
 
+    /// Fails if the fork lacks a change that the view has reported as done. So does every other call.
+    #[inline]
+    pub fn check_sound(&self) -> Result<()> {
+        match &self.0.mode {
+            Mode::Real { writer, .. } => writer.check_sound(),
+            Mode::Dry(_) => Ok(()),
+        }
+    }
+
+    async fn run(&self, op: Op) -> Result<Answer> {
+        self.submit(vec![op]).await.pop().expect("each op has a result")
+    }
+
+    #[inline]
     fn write(&self, tree: TreeId, kind: TreeKind, item: Item) -> Result<()> {
         self.0.base.check_kind(tree, &[kind])?;
+        if !kind.is_indexed() && matches!(self.0.mode, Mode::Dry(_)) {
+            // Nothing in a dry run can read it.
+            return Ok(());
+        }
         self.change(|overlay| {
             overlay.write(tree, item, kind.is_indexed());
             Ok(())
         })
     }
 
+    #[inline]
     fn change<T>(&self, change: impl FnOnce(&mut Overlay) -> Result<T>) -> Result<T> {
         self.check_sound()?;
-        let mut overlay = self.0.overlay.lock();
-        if overlay.is_frozen {
-            return Err(Code::InvalidArgument.because("the view's commit has been called"));
-        }
-        let changed = change(&mut overlay)?;
-        if let Mode::Real { writer, items_per_write } = &self.0.mode
-            && overlay.settled_items() >= *items_per_write
-        {
-            overlay.take_settled().into_iter().for_each(|write| writer.write(write));
-        }
+        let mut local = self.0.local.lock();
+        local.check_not_frozen()?;
+        let changed = change(&mut local.overlay)?;
+        self.stream_if_due(&mut local.overlay);
         Ok(changed)
     }
 
-    /// Whatever is handed to the writer under this lock keeps the order of the view's calls.
-    fn lock_for_the_server(&self) -> Result<(&Writer, MutexGuard<'_, Overlay>)> {
-        self.check_sound()?;
-        match &self.0.mode {
-            Mode::Real { writer, .. } => Ok((writer, self.0.overlay.lock())),
-            Mode::Dry(_) => Err(Code::InvalidArgument.because("a dry run has no fork")),
+    #[inline]
+    fn stream_if_due(&self, overlay: &mut Overlay) {
+        if let Mode::Real { writer, items_per_write } = &self.0.mode
+            && overlay.has_settled(*items_per_write)
+        {
+            writer.stream(overlay.take_queue());
         }
     }
 
-    fn check_sound(&self) -> Result<()> {
+    fn writer(&self) -> Result<&Writer> {
         match &self.0.mode {
-            Mode::Real { writer, .. } => writer.check_sound(),
-            Mode::Dry(_) => Ok(()),
+            Mode::Real { writer, .. } => Ok(writer),
+            Mode::Dry(_) => Err(Code::InvalidArgument.because("a dry run has no fork")),
         }
     }
+}
+
+impl Local {
+    #[inline]
+    fn check_not_frozen(&self) -> Result<()> {
+        match self.is_frozen {
+            true => Err(Code::InvalidArgument.because("the view's commit has been called")),
+            false => Ok(()),
+        }
+    }
+}
+
+fn roots_in(answer: Answer) -> Result<Vec<TreeState>> {
+    if let Answer::Roots(trees) = answer { Ok(trees) } else { Err(misfit()) }
 }

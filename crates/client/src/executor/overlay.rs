@@ -1,117 +1,182 @@
-//! What a view has written: by key for its reads, and in order for the server.
+//! What a view has changed, and the ops that make its fork follow.
+//!
+//! An item or a checkpoint starts *fresh*: only the view has it, and a revert removes it without a
+//! trace. It is *queued* once the server must see it, and is then undone by an op.
 
-use super::key::{Key, KeyMap};
-use forkwood_trees::{Code, Field, Item, Result, TreeId, Write};
+use super::index::Key;
+use super::items::{Indexed, Items, Written};
+use super::known::{Known, States};
+use forkwood_trees::{Code, Item, Op, Result, TreeId, TreeState, Write};
+use std::sync::Arc;
 
-#[derive(Default)]
+#[derive(Clone)]
 pub(super) struct Overlay {
-    /// Every key that was written and not reverted. All other keys are as in the base.
-    values: KeyMap<Field>,
-    unsent: Vec<(TreeId, Item)>,
-    /// The earlier value of each key that was written under an open checkpoint.
-    undo: Vec<(Key, Option<Field>)>,
+    trees: Vec<Items>,
+    fresh_items: usize,
+    /// One entry for each item that was written under an open checkpoint.
+    undo: Vec<(TreeId, Option<Indexed>)>,
     checkpoints: Vec<Checkpoint>,
-    /// Its commit has been called.
-    pub is_frozen: bool,
+    /// So many of the outermost checkpoints are queued. Every fresh item comes after them.
+    queued_depth: usize,
+    /// These go to the server with the next request.
+    queue: Vec<Op>,
+    pub known: Known,
 }
 
-/// The lengths of the overlay's lists when it was taken.
+#[derive(Clone)]
 struct Checkpoint {
-    unsent: usize,
     undo: usize,
+    states: States,
 }
 
 impl Overlay {
-    pub fn get(&self, key: Key) -> Option<Field> {
-        self.values.get(&key).copied()
+    pub fn new(base: &[TreeState]) -> Self {
+        Self {
+            trees: vec![Items::default(); base.len()],
+            fresh_items: 0,
+            undo: Vec::new(),
+            checkpoints: Vec::new(),
+            queued_depth: 0,
+            queue: Vec::new(),
+            known: Known::new(base),
+        }
     }
 
+    /// `None` if the key is as in the base.
+    #[inline]
+    pub fn get(&self, key: &Key) -> Option<Written> {
+        self.trees[key.tree.at()].get(key)
+    }
+
+    #[inline]
     pub fn write(&mut self, tree: TreeId, item: Item, is_indexed: bool) {
-        self.unsent.push((tree, item));
         // An empty item is padding, and leaves the slot of key zero as it is.
-        if is_indexed && !item.is_empty() {
-            let earlier = self.values.insert(Key(tree, item.key), item.value);
-            if !self.checkpoints.is_empty() {
-                self.undo.push((Key(tree, item.key), earlier));
+        let key = (is_indexed && !item.is_empty()).then(|| Key::new(tree, item.key));
+        let indexed = self.trees[tree.at()].push(item, key.as_ref());
+        self.fresh_items += 1;
+        self.known.note_write(tree);
+        if !self.checkpoints.is_empty() {
+            self.undo.push((tree, indexed));
+        }
+    }
+
+    /// Notes the items of an op that was just queued, and that the server may refuse.
+    pub fn note_uncertain(&mut self, write: &Arc<Write>) {
+        assert!(self.fresh_items == 0 && self.queued_depth == self.checkpoints.len());
+        for (list, (tree, items)) in write.trees.iter().enumerate() {
+            let Some(own) = self.trees.get_mut(tree.at()) else { continue };
+            self.known.note_write(*tree);
+            let first = own.note_queued(write, list, false);
+            for (item, position) in items.iter().zip(first..).filter(|(it, _)| !it.is_empty()) {
+                let indexed = own.point_to(&Key::new(*tree, item.key), position);
+                if !self.checkpoints.is_empty() {
+                    self.undo.push((*tree, Some(indexed)));
+                }
             }
         }
     }
 
     pub fn checkpoint(&mut self) -> u32 {
-        self.checkpoints.push(Checkpoint { unsent: self.unsent.len(), undo: self.undo.len() });
+        self.checkpoints.push(Checkpoint { undo: self.undo.len(), states: self.known.save() });
         self.depth()
     }
 
     pub fn revert(&mut self) -> Result<u32> {
-        let Checkpoint { unsent, undo } = self.close_checkpoint()?;
-        self.unsent.truncate(unsent);
-        for (key, earlier) in self.undo.drain(undo..).rev() {
-            match earlier {
-                Some(value) => self.values.insert(key, value),
-                None => self.values.swap_remove(&key),
-            };
+        let Checkpoint { undo, states } = self.close_checkpoint(Op::Revert)?;
+        self.fresh_items = self.fresh_items.saturating_sub(self.undo.len() - undo);
+        for (tree, indexed) in self.undo.drain(undo..).rev() {
+            self.trees[tree.at()].undo(indexed);
         }
+        self.known.revert_to(states);
         Ok(self.depth())
     }
 
     pub fn keep(&mut self) -> Result<u32> {
-        self.close_checkpoint()?;
+        self.close_checkpoint(Op::Keep)?;
         if self.checkpoints.is_empty() {
             self.undo.clear();
         }
         Ok(self.depth())
     }
 
-    pub fn keep_all(&mut self) {
-        self.checkpoints.clear();
-        self.undo.clear();
+    /// Whether at least so many items are fresh, and no checkpoint can revert any of them.
+    #[inline]
+    pub fn has_settled(&self, items: usize) -> bool {
+        self.fresh_items >= items && self.checkpoints.is_empty()
     }
 
-    /// The unsent items that no checkpoint can revert.
-    pub fn settled_items(&self) -> usize {
-        self.checkpoints.first().map_or(self.unsent.len(), |outermost| outermost.unsent)
+    /// Queues all that is fresh, and then `op`, whose place in the queue it gives.
+    pub fn queue_behind_all(&mut self, op: Op) -> usize {
+        self.queue_fresh();
+        self.queue.push(op);
+        self.queue.len() - 1
     }
 
-    pub fn take_settled(&mut self) -> Option<Write> {
-        let count = self.settled_items();
-        self.checkpoints.iter_mut().for_each(|checkpoint| checkpoint.unsent -= count);
-        write_of(self.unsent.drain(..count))
+    /// The ops that bring the fork to the view's state.
+    pub fn take_queue(&mut self) -> Vec<Op> {
+        self.queue_fresh();
+        std::mem::take(&mut self.queue)
     }
 
-    /// The unsent items that a checkpoint can still revert.
-    pub fn revertible(&self) -> Option<Write> {
-        write_of(self.unsent[self.settled_items()..].iter().copied())
-    }
-
-    /// The same values, with nothing to send or revert.
+    /// The same values for a dry run, with no checkpoint that it could revert.
     pub fn scratch_copy(&self) -> Self {
-        Self { values: self.values.clone(), ..Self::default() }
+        Self { undo: Vec::new(), checkpoints: Vec::new(), queued_depth: 0, ..self.clone() }
     }
 
-    /// Reverts the open checkpoints and drops what is unsent, between a dry run's transactions.
-    pub fn forget_history(&mut self) {
+    pub fn revert_all(&mut self) {
         while !self.checkpoints.is_empty() && self.revert().is_ok() {}
-        self.unsent.clear();
     }
 
-    fn close_checkpoint(&mut self) -> Result<Checkpoint> {
+    fn queue_fresh(&mut self) {
+        // For each tree, the items that come after the next checkpoint to queue.
+        let mut later = vec![0; self.trees.len()];
+        let mut counted =
+            self.checkpoints.get(self.queued_depth).map_or(self.undo.len(), |it| it.undo);
+        for (tree, _) in &self.undo[counted..] {
+            later[tree.at()] += 1;
+        }
+        self.queue_items(&later);
+        while self.queued_depth < self.checkpoints.len() {
+            self.queue.push(Op::Checkpoint);
+            self.queued_depth += 1;
+            let end = self.checkpoints.get(self.queued_depth).map_or(self.undo.len(), |it| it.undo);
+            for (tree, _) in &self.undo[counted..end] {
+                later[tree.at()] -= 1;
+            }
+            counted = end;
+            self.queue_items(&later);
+        }
+        assert_eq!(self.fresh_items, 0);
+    }
+
+    /// Queues each tree's fresh items but the last `kept`, as one write. A tree's state depends only
+    /// on the order of its own items.
+    fn queue_items(&mut self, kept: &[usize]) {
+        let lists = self.trees.iter_mut().zip(kept).map(|(items, kept)| items.take_fresh(*kept));
+        let trees = (0..).map(TreeId).zip(lists).filter(|(_, items)| !items.is_empty());
+        let write = Arc::new(Write { trees: trees.collect() });
+        if write.trees.is_empty() {
+            return;
+        }
+        for (list, (tree, _)) in write.trees.iter().enumerate() {
+            self.trees[tree.at()].note_queued(&write, list, true);
+        }
+        self.fresh_items -= write.item_count();
+        self.queue.push(Op::Write(write));
+    }
+
+    fn close_checkpoint(&mut self, op: Op) -> Result<Checkpoint> {
         let none = || Code::NoCheckpoint.because("the view has no open checkpoint");
-        self.checkpoints.pop().ok_or_else(none)
+        let checkpoint = self.checkpoints.pop().ok_or_else(none)?;
+        if self.queued_depth > self.checkpoints.len() {
+            self.queued_depth -= 1;
+            // It may overtake the fresh items: a keep changes no tree, and a revert drops them.
+            self.queue.push(op);
+        }
+        Ok(checkpoint)
     }
 
     fn depth(&self) -> u32 {
         self.checkpoints.len() as u32
     }
-}
-
-/// A tree's state depends only on the order of its own items, so they are gathered by tree.
-fn write_of(items: impl Iterator<Item = (TreeId, Item)>) -> Option<Write> {
-    let mut trees: Vec<(TreeId, Vec<Item>)> = Vec::new();
-    for (tree, item) in items {
-        match trees.iter_mut().find(|(id, _)| *id == tree) {
-            Some((_, items)) => items.push(item),
-            None => trees.push((tree, vec![item])),
-        }
-    }
-    (!trees.is_empty()).then_some(Write { trees })
 }

@@ -1,9 +1,8 @@
-//! The task that sends a view's writes to its fork, behind the execution.
+//! The task that sends a view's ops to its fork, behind the execution.
 
 use crate::ReplayableFork;
-use forkwood_trees::{
-    Answer, Code, Error, ExpectedRoots, Header, Op, Read, Result, TreeState, Write,
-};
+use crate::refusals::{Refusals, Report};
+use forkwood_trees::{Answer, Code, Error, ExpectedRoots, Header, Op, Result};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -16,85 +15,98 @@ const MAX_JOBS_PER_REQUEST: usize = 32;
 /// An execution whose reads all hit never waits, and may keep this task from its thread for so long.
 /// Yielding more often would cost a process that runs many views their place in the CPU's caches.
 const STARVATION_TIMEOUT: Duration = Duration::from_millis(20);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Dropping it closes the fork.
 pub(super) struct Writer {
     jobs: mpsc::UnboundedSender<Job>,
     progress: Arc<Progress>,
     runtime: Handle,
-    last_yield: Mutex<Instant>,
+    running_since: Mutex<Instant>,
     is_starved: AtomicBool,
 }
 
 #[derive(Default)]
 struct Progress {
-    /// Why the fork lacks a write that the view has.
+    /// Why the fork lacks a change that the view has.
     failure: OnceLock<Error>,
+    /// Those of the changes that a caller waits for.
+    refusals: Refusals,
     rebuilds: AtomicU64,
 }
 
-/// Reads on the fork, for as long as its [`Writer`] lives.
-pub(super) struct Reader(mpsc::WeakUnboundedSender<Job>);
-
 enum Job {
-    Ops(Vec<Op>, RootsReply),
-    Reads(Vec<Op>, oneshot::Sender<Vec<Result<Answer>>>),
-    Commit(Vec<u8>, ExpectedRoots, Reply<Header>),
+    Ops(Ops),
+    Commit {
+        metadata: Vec<u8>,
+        roots: ExpectedRoots,
+        /// As [`Refusals::first_unheard`] gave it at the call.
+        first_unheard: u64,
+        reply: oneshot::Sender<Report<Result<Header>>>,
+    },
 }
 
-type Reply<T> = oneshot::Sender<Result<T>>;
-/// `None` for a write, which nobody waits for.
-type RootsReply = Option<Reply<Vec<TreeState>>>;
+struct Ops {
+    ops: Vec<Op>,
+    /// The places of the ops whose answers go to `reply`, ascending. The view has reported the
+    /// others as done.
+    awaited: Vec<usize>,
+    reply: Option<oneshot::Sender<Report<Vec<Result<Answer>>>>>,
+}
 
 impl Writer {
-    pub fn spawn(fork: ReplayableFork) -> Self {
+    pub fn spawn(fork: ReplayableFork, retry_timeout: Duration) -> Self {
         let (jobs, queue) = mpsc::unbounded_channel();
         let progress = Arc::<Progress>::default();
-        tokio::spawn(Task { fork, progress: progress.clone() }.run(queue));
+        tokio::spawn(Task { fork, retry_timeout, progress: progress.clone() }.run(queue));
         Self {
             jobs,
             progress,
             runtime: Handle::current(),
-            last_yield: Mutex::new(Instant::now()),
+            running_since: Mutex::new(Instant::now()),
             is_starved: false.into(),
         }
     }
 
-    pub fn reader(&self) -> Reader {
-        Reader(self.jobs.downgrade())
-    }
-
+    #[inline]
     pub fn check_sound(&self) -> Result<()> {
-        self.progress.failure.get().cloned().map_or(Ok(()), Err)
+        self.progress.failure.get().map_or(Ok(()), |failure| Err(failure.clone()))
     }
 
     pub fn rebuilds(&self) -> u64 {
         self.progress.rebuilds.load(Relaxed)
     }
 
-    pub fn write(&self, write: Write) {
-        self.send(Job::Ops(vec![write.into()], None));
+    /// Sends changes that nobody waits for.
+    pub fn stream(&self, ops: Vec<Op>) {
+        self.send(Job::Ops(Ops { ops, awaited: Vec::new(), reply: None }));
         // Tokio keeps the task that was woken last for this thread, where no idle one can take it.
         self.runtime.spawn(async {});
-        self.is_starved.store(self.last_yield.lock().elapsed() > STARVATION_TIMEOUT, Relaxed);
+        self.is_starved.store(self.running_since.lock().elapsed() > STARVATION_TIMEOUT, Relaxed);
     }
 
-    pub async fn yield_if_starved(&self) {
-        if self.is_starved.load(Relaxed) {
-            self.is_starved.store(false, Relaxed);
-            tokio::task::yield_now().await;
-            *self.last_yield.lock() = Instant::now();
-        }
+    #[inline]
+    pub fn is_starved(&self) -> bool {
+        self.is_starved.load(Relaxed)
     }
 
-    /// `ops` must hold one read of the roots.
-    pub fn roots_after(
+    /// The execution has just waited, so this task has had its chance to run.
+    pub fn note_wait(&self) {
+        self.is_starved.store(false, Relaxed);
+        *self.running_since.lock() = Instant::now();
+    }
+
+    /// Sends `ops` at once, and gives the answers of those at the places `awaited`.
+    pub fn ask(
         &self,
         ops: Vec<Op>,
-    ) -> impl Future<Output = Result<Vec<TreeState>>> + use<> {
+        awaited: Vec<usize>,
+    ) -> impl Future<Output = Vec<Result<Answer>>> + use<> {
         let (reply, replied) = oneshot::channel();
-        self.send(Job::Ops(ops, Some(reply)));
-        async { replied.await.unwrap_or_else(|_| Err(stopped(Code::ForkNotFound))) }
+        let count = awaited.len();
+        self.send(Job::Ops(Ops { ops, awaited, reply: Some(reply) }));
+        let lost = move |_| vec![Err(stopped(Code::ForkNotFound)); count];
+        async move { replied.await.map_or_else(lost, Report::deliver) }
     }
 
     pub fn commit(
@@ -103,8 +115,9 @@ impl Writer {
         roots: ExpectedRoots,
     ) -> impl Future<Output = Result<Header>> + use<> {
         let (reply, replied) = oneshot::channel();
-        self.send(Job::Commit(metadata, roots, reply));
-        async { replied.await.unwrap_or_else(|_| Err(stopped(Code::OutcomeUnknown))) }
+        let first_unheard = self.progress.refusals.first_unheard();
+        self.send(Job::Commit { metadata, roots, first_unheard, reply });
+        async { replied.await.map_or_else(|_| Err(stopped(Code::OutcomeUnknown)), Report::deliver) }
     }
 
     fn send(&self, job: Job) {
@@ -113,18 +126,9 @@ impl Writer {
     }
 }
 
-impl Reader {
-    pub async fn read(&self, reads: Vec<Read>) -> Vec<Result<Answer>> {
-        let ((reply, replied), count) = (oneshot::channel(), reads.len());
-        let job = Job::Reads(reads.into_iter().map(Op::Read).collect(), reply);
-        _ = self.0.upgrade().map(|jobs| jobs.send(job));
-        let closed = |_| vec![Err(Code::ForkNotFound.because("the view was dropped")); count];
-        replied.await.unwrap_or_else(closed)
-    }
-}
-
 struct Task {
     fork: ReplayableFork,
+    retry_timeout: Duration,
     progress: Arc<Progress>,
 }
 
@@ -136,17 +140,15 @@ impl Task {
             let mut together = Vec::new();
             for job in jobs.drain(..) {
                 match job {
-                    Job::Ops(ops, reply) => {
-                        together.push((ops, reply));
-                        limit = MAX_JOBS_PER_REQUEST;
+                    Job::Ops(job) => {
+                        if job.ops.iter().any(Op::is_change) {
+                            limit = MAX_JOBS_PER_REQUEST;
+                        }
+                        together.push(job);
                     }
-                    Job::Reads(reads, reply) => _ = reply.send(self.fork.submit(reads).await),
-                    Job::Commit(metadata, roots, reply) => {
+                    Job::Commit { metadata, roots, first_unheard, reply } => {
                         self.submit(std::mem::take(&mut together)).await;
-                        _ = reply.send(match self.progress.failure.get() {
-                            Some(failure) => Err(failure.clone()),
-                            None => self.fork.commit_expecting(metadata, roots).await,
-                        });
+                        _ = reply.send(self.commit(metadata, roots, first_unheard).await);
                     }
                 }
             }
@@ -154,32 +156,82 @@ impl Task {
         }
     }
 
-    async fn submit(&mut self, jobs: Vec<(Vec<Op>, RootsReply)>) {
-        let ops: Vec<Op> = jobs.iter().flat_map(|(ops, _)| ops).cloned().collect();
+    async fn commit(
+        &mut self,
+        metadata: Vec<u8>,
+        roots: ExpectedRoots,
+        first_unheard: u64,
+    ) -> Report<Result<Header>> {
+        if let Some(failure) = self.progress.failure.get() {
+            return Err(failure.clone()).into();
+        }
+        match self.progress.refusals.refuse_commit(first_unheard) {
+            Some(refusal) => refusal,
+            None => self.fork.commit_expecting(metadata, roots).await.into(),
+        }
+    }
+
+    async fn submit(&mut self, jobs: Vec<Ops>) {
+        let ops: Vec<Op> = jobs.iter().flat_map(|job| &job.ops).cloned().collect();
         let must_send = !ops.is_empty() && self.progress.failure.get().is_none();
-        let answers = if must_send { self.fork.submit(ops).await } else { Vec::new() };
+        let answers = if must_send { self.submit_with_retries(ops).await } else { Vec::new() };
         self.progress.rebuilds.store(self.fork.rebuilds(), Relaxed);
         let mut answers = answers.into_iter();
-        for (ops, reply) in jobs {
-            let mut roots = Err(Code::Unavailable.because("the server gave no roots"));
-            for (op, answer) in ops.iter().zip(answers.by_ref()) {
-                match (op, answer) {
-                    (_, Ok(Answer::Roots(trees))) => roots = Ok(trees),
-                    (_, Ok(_)) => {}
-                    (Op::Read(_) | Op::Publish, Err(error)) => roots = Err(error),
-                    (_, Err(Error { code, message })) => {
-                        _ = self
-                            .progress
-                            .failure
-                            .set(code.because(format!("a write failed: {message}")));
+        for Ops { ops, awaited, reply } in jobs {
+            let mut given = Vec::with_capacity(awaited.len());
+            let mut refusal = None;
+            for (place, (op, answer)) in ops.iter().zip(answers.by_ref()).enumerate() {
+                let is_awaited = awaited.get(given.len()) == Some(&place);
+                match &answer {
+                    Err(error) if op.is_change() && is_awaited && error.code.is_about_content() => {
+                        refusal = Some(error.clone());
                     }
+                    Err(Error { code, message }) if op.is_change() => {
+                        let failure = code.because(format!("a write failed: {message}"));
+                        _ = self.progress.failure.set(failure);
+                    }
+                    _ => {}
+                }
+                if is_awaited {
+                    given.push(answer);
                 }
             }
+            if let Some(failure) = self.progress.failure.get() {
+                given = vec![Err(failure.clone()); awaited.len()];
+            }
             if let Some(reply) = reply {
-                _ = reply.send(self.progress.failure.get().cloned().map_or(roots, Err));
+                _ = reply.send(match refusal {
+                    Some(refusal) => self.progress.refusals.report(refusal, given),
+                    None => given.into(),
+                });
             }
         }
     }
+
+    async fn submit_with_retries(&mut self, ops: Vec<Op>) -> Vec<Result<Answer>> {
+        if self.retry_timeout.is_zero() {
+            return self.fork.submit(ops).await;
+        }
+        let started = Instant::now();
+        let mut answers = self.fork.submit(ops.clone()).await;
+        while let Some(first) = first_to_repeat(&ops, &answers)
+            && started.elapsed() < self.retry_timeout
+        {
+            tokio::time::sleep(RETRY_PAUSE).await;
+            // If this fails, so does the next try.
+            _ = self.fork.rebuild().await;
+            answers.truncate(first);
+            answers.extend(self.fork.submit(ops[first..].to_vec()).await);
+        }
+        answers
+    }
+}
+
+/// The first op whose failure may pass, and that no change behind it has overtaken.
+fn first_to_repeat(ops: &[Op], answers: &[Result<Answer>]) -> Option<usize> {
+    let last_change = ops.iter().zip(answers).rposition(|(op, it)| op.is_change() && it.is_ok());
+    let may_pass = |at: &usize| answers[*at].as_ref().is_err_and(|e| !e.code.is_about_content());
+    (last_change.map_or(0, |at| at + 1)..answers.len()).find(may_pass)
 }
 
 fn stopped(code: Code) -> Error {

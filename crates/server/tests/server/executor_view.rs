@@ -46,10 +46,40 @@ impl Twins {
         low.present.then_some(leaf.value)
     }
 
+    /// Some are refused, for a key that the set has or a checkpoint that is not open.
+    fn op(&mut self) -> Op {
+        let (tree, key) = (self.tree(), self.key());
+        let value = Field::from(if tree == MAP { self.random.random_range(0..3) } else { 0 });
+        let items = vec![Item { key, value }, self.key().into()];
+        let index = LeafIndex(self.random.random_range(120..160));
+        match self.random.random_range(0..11) {
+            0 => Op::Insert { tree, items, witness: WitnessKind::Sequential },
+            1 => Op::Insert { tree, items, witness: WitnessKind::Batch { subtree_height: 0 } },
+            2 => Write::default().with(tree, items).with(TreeId::NOTES, [key]).into(),
+            3 => one(TreeId::NOTES, Item { key, value }).into(),
+            4 => Read::LowLeaf { tree, key }.into(),
+            5 => Read::Leaf { tree, index }.into(),
+            6 => Read::Path { tree, index }.into(),
+            7 => Read::Roots.into(),
+            8 => Op::Checkpoint,
+            9 => Op::Revert,
+            _ => Op::Keep,
+        }
+    }
+
+    async fn same(&self, ops: Vec<Op>) -> Vec<Result<Answer, Code>> {
+        let codes = |answers: Vec<Result<Answer>>| {
+            Vec::from_iter(answers.into_iter().map(|answer| answer.map_err(|error| error.code)))
+        };
+        let answers = codes(self.view.submit(ops.clone()).await);
+        assert_eq!(answers, codes(self.plain.submit(ops.clone()).await), "{ops:?}");
+        answers
+    }
+
     async fn step(&mut self) {
         let (key, view) = (self.key(), self.view.clone());
         let code = |depth: Result<u32>| depth.map_err(|error| error.code);
-        match self.random.random_range(0..20) {
+        match self.random.random_range(0..28) {
             0..5 => {
                 let count = self.random.random_range(1..6);
                 let keys: Vec<_> = (0..count).map(|_| (self.tree(), self.key())).collect();
@@ -84,6 +114,24 @@ impl Twins {
                 let tree = TreeId(self.random.random_range(0..7));
                 view.load(&KeyList(vec![(tree, keys)])).await;
             }
+            19 | 20 => {
+                let tree = [SET, MAP, TreeId::NOTES][self.random.random_range(0..3)];
+                let roots = self.plain.roots().await.unwrap();
+                assert_eq!(view.tree_state(tree).await, Ok(roots[tree.at()]));
+            }
+            21 | 22 => {
+                let tree = self.tree();
+                let [Ok(Answer::LowLeaf(low))] =
+                    self.same(vec![Read::LowLeaf { tree, key }.into()]).await[..]
+                else {
+                    panic!("no low leaf")
+                };
+                self.same(vec![Read::Leaf { tree, index: low.index }.into()]).await;
+            }
+            23..27 => {
+                let ops = (0..self.random.random_range(1..5)).map(|_| self.op()).collect();
+                self.same(ops).await;
+            }
             _ => {
                 let scribble = |view: ExecutorView, &key| async move {
                     view.put(MAP, key, view.get(SET, key).await?.unwrap_or(Field::from(9)))?;
@@ -106,6 +154,7 @@ async fn any_sequence_gives_what_a_plain_fork_gives_whatever_fails() {
         let options = ViewOptions {
             cached_keys: [1, 8, 1000][random.random_range(0..3)],
             items_per_write: [1, 7, 1000][random.random_range(0..3)],
+            ..ViewOptions::default()
         };
         // Server 1 is the only voter, and keeps the plain fork. The others fail.
         let mut config = cluster.client_config(&format!("executor-{seed}"), Access::Committer);
@@ -153,6 +202,23 @@ async fn a_refused_write_fails_every_later_call_and_the_commit() {
         assert_eq!(view.roots().await.unwrap_err().code, Code::DuplicateKey);
     }
     assert_eq!(client.tip().await.unwrap().number, BlockNumber(0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commit_fails_behind_a_refusal_that_its_caller_has_not_heard_and_the_view_goes_on() {
+    let cluster = Cluster::of(1).await;
+    let view = ExecutorView::open(&cluster.admin().await, None).await.unwrap();
+    let spend = view.submit(vec![one(SET, Field::from(5)).into()]);
+    let (spent, block) = futures::join!(spend, view.commit(Vec::new()));
+    assert_eq!(spent[0].as_ref().unwrap_err().code, Code::DuplicateKey);
+    assert_eq!(block.unwrap_err().code, Code::InvalidArgument);
+
+    view.append(TreeId::NOTES, Field::from(5)).unwrap();
+    let block = view.commit(Vec::new()).await.unwrap();
+    assert_eq!(
+        block.trees[TreeId::NOTES.at()].size,
+        view.base().trees[TreeId::NOTES.at()].size + 1
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -234,6 +300,11 @@ async fn a_view_reads_on_when_its_base_has_left_the_window() {
     let slots = commit_pointers(&client).await;
     let (view, _) = open(&client, ViewOptions { items_per_write: 1, ..<_>::default() }).await;
     view.put(MAP, slots[0], Field::from(7)).unwrap();
+    // The fork has this write until the view's next request.
+    view.checkpoint().unwrap();
+    view.put(MAP, slots[1], Field::from(8)).unwrap();
+    view.roots().await.unwrap();
+    view.revert().unwrap();
     client.administer(AdminCommand::SetHistoryBlocks(1)).await.unwrap();
     until(async || {
         let fork = client.fork(None).await.unwrap();

@@ -1,0 +1,166 @@
+//! Any op of a fork, on a view: for callers that also need roots, indices, paths and witnesses.
+
+use super::{ExecutorView, Local, overlay::Overlay};
+use forkwood_trees::{
+    Answer, Code, Error, Item, LowLeaf, Op, Read, Result, TreeId, TreeKind, TreeState, Write,
+};
+use std::sync::Arc;
+
+/// Where an op's answer comes from.
+enum Source {
+    View(Result<Answer>),
+    Fork,
+    /// The fork is asked for the low leaf together with its content.
+    EntryIn(TreeId),
+}
+
+impl ExecutorView {
+    /// Gives what [`crate::Fork::submit`] would, in one round trip or none. It waits for the server
+    /// only if an answer is not known here:
+    ///
+    /// - Checkpoints are known, and so are writes that no tree's content can refuse.
+    /// - A key that was found keeps its index, and a low leaf brings its content along.
+    /// - The refusal of an insert with witnesses, or of a write to a set, is only that op's answer.
+    pub async fn submit(&self, ops: Vec<Op>) -> Vec<Result<Answer>> {
+        let mut sources = Vec::with_capacity(ops.len());
+        let ends_with_roots = matches!(ops.last(), Some(Op::Read(Read::Roots)));
+        let (asked, asked_at, wants_roots) = {
+            let mut local = self.0.local.lock();
+            let mut awaited = Vec::new();
+            let mut asked_at = Vec::new();
+            for op in ops {
+                let source = self.route(&mut local, op, &mut awaited);
+                sources.push(source.unwrap_or_else(|refusal| Source::View(Err(refusal))));
+                asked_at.resize(awaited.len(), local.overlay.known.version());
+            }
+            let wants_roots =
+                !awaited.is_empty() && !ends_with_roots && local.overlay.known.wants_roots();
+            if wants_roots {
+                awaited.push(local.overlay.queue_behind_all(Read::Roots.into()));
+                asked_at.push(local.overlay.known.version());
+            }
+            let asked = match self.writer() {
+                Ok(writer) if !awaited.is_empty() => {
+                    Some(writer.ask(local.overlay.take_queue(), awaited))
+                }
+                _ => {
+                    self.stream_if_due(&mut local.overlay);
+                    None
+                }
+            };
+            (asked, asked_at, wants_roots)
+        };
+        let answers = if let Some(asked) = asked { asked.await } else { Vec::new() };
+
+        let known = &mut self.0.local.lock().overlay.known;
+        let mut answers = answers.into_iter().zip(asked_at);
+        let mut answer = |source| {
+            let tree = match source {
+                Source::View(answer) => return answer,
+                Source::Fork => None,
+                Source::EntryIn(tree) => Some(tree),
+            };
+            let (answer, asked_at) = answers.next().expect("each awaited op has a result");
+            match (tree, answer?) {
+                (Some(tree), Answer::Get(entries)) if entries.len() == 1 => {
+                    known.learn_entry(asked_at, tree, &entries[0]);
+                    let (index, present) = (entries[0].index, entries[0].present);
+                    Ok(Answer::LowLeaf(LowLeaf { index, present }))
+                }
+                (Some(_), _) => Err(misfit()),
+                (None, answer) => {
+                    if let Answer::Roots(trees) = &answer {
+                        known.learn_roots(asked_at, trees);
+                    }
+                    Ok(answer)
+                }
+            }
+        };
+        let given = sources.into_iter().map(&mut answer).collect();
+        if wants_roots {
+            // Whoever needs these roots meets the failure again.
+            _ = answer(Source::Fork);
+        }
+        given
+    }
+
+    /// One tree's root and size. It costs a round trip only if the tree has changed since the last
+    /// one, because from the first call on, every request also brings the roots.
+    pub async fn tree_state(&self, tree: TreeId) -> Result<TreeState> {
+        self.check_sound()?;
+        self.0.base.kind(tree)?;
+        let known = self.0.local.lock().overlay.known.state(tree);
+        match known {
+            Some(state) => Ok(state),
+            None => self.roots().await?.get(tree.at()).copied().ok_or_else(misfit),
+        }
+    }
+
+    /// Runs `op` here, or else queues it for the fork and adds its place to `awaited`.
+    fn route(&self, local: &mut Local, op: Op, awaited: &mut Vec<usize>) -> Result<Source> {
+        self.check_sound()?;
+        if op.is_change() {
+            local.check_not_frozen()?;
+        }
+        let overlay = &mut local.overlay;
+        if let Some(answer) = self.run_here(overlay, &op) {
+            return Ok(Source::View(answer));
+        }
+        self.writer()?;
+        let (op, source) = match op {
+            Op::Read(Read::LowLeaf { tree, key }) => {
+                (Read::Get { tree, keys: vec![key], paths: false }.into(), Source::EntryIn(tree))
+            }
+            op => (op, Source::Fork),
+        };
+        let written = match &op {
+            Op::Write(write) => Some(write.clone()),
+            Op::Insert { tree, items, .. } => {
+                Some(Arc::new(Write { trees: vec![(*tree, items.clone())] }))
+            }
+            _ => None,
+        };
+        awaited.push(overlay.queue_behind_all(op));
+        if let Some(written) = written {
+            overlay.note_uncertain(&written);
+        }
+        Ok(source)
+    }
+
+    fn run_here(&self, overlay: &mut Overlay, op: &Op) -> Option<Result<Answer>> {
+        match op {
+            Op::Checkpoint => Some(Ok(Answer::Depth(overlay.checkpoint()))),
+            Op::Revert => Some(overlay.revert().map(Answer::Depth)),
+            Op::Keep => Some(overlay.keep().map(Answer::Depth)),
+            Op::Write(write) if write.trees.iter().all(|(tree, it)| self.will_take(*tree, it)) => {
+                for (tree, items) in &write.trees {
+                    let is_indexed = self.0.base.kind(*tree).is_ok_and(TreeKind::is_indexed);
+                    for item in items {
+                        overlay.write(*tree, *item, is_indexed);
+                    }
+                }
+                Some(Ok(Answer::Written))
+            }
+            Op::Read(Read::Leaf { tree, index }) => {
+                overlay.known.leaf(*tree, *index).map(|leaf| Ok(Answer::Leaf(Some(leaf))))
+            }
+            Op::Read(Read::LowLeaf { tree, key }) => {
+                overlay.known.low_leaf(*tree, *key).map(|low| Ok(Answer::LowLeaf(low)))
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether the server takes these items whatever the tree holds, unless it is full.
+    fn will_take(&self, tree: TreeId, items: &[Item]) -> bool {
+        self.0.base.kind(tree).is_ok_and(|kind| match kind {
+            TreeKind::IndexedMap => true,
+            TreeKind::IndexedSet => items.iter().all(Item::is_empty),
+            TreeKind::AppendOnly => items.iter().all(|item| item.value.is_zero()),
+        })
+    }
+}
+
+pub(super) fn misfit() -> Error {
+    Code::Unavailable.because("the server gave the wrong kind of answer")
+}
