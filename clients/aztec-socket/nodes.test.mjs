@@ -4,9 +4,9 @@ import { once } from 'node:events';
 import fs from 'node:fs';
 import net from 'node:net';
 import { describe, test } from 'node:test';
-import { at, build, field, LATEST, on } from './drivers.mjs';
+import { at, build, field, LATEST, on, random } from './drivers.mjs';
 import { Bed, FORKWOOD, forkwood, REAL, SHAPE } from './servers.mjs';
-import { frame, pack } from './wire.mjs';
+import { frame, pack, unpack } from './wire.mjs';
 
 const stateOf = async ({ call }) =>
   (await call('GetTreeInfo', { treeId: 4, revision: at(LATEST) })).root;
@@ -26,6 +26,20 @@ async function extend(real, first, last, branch) {
     await real.call('SyncBlock', blocks.at(-1));
   }
   return blocks;
+}
+
+const EXTREMES = [
+  ...[0, 255, LATEST, 2n ** 42n, 2n ** 63n, 2n ** 64n - 1n, -1, 0.5, null, true, '', [], {}],
+  ...[field(0), Buffer.alloc(31), Buffer.alloc(32, 0xff)],
+];
+
+/** The value with each of its parts in turn replaced by each extreme. */
+function* variantsOf(value) {
+  if (value === null || typeof value !== 'object' || Buffer.isBuffer(value)) return;
+  for (const [key, part] of Object.entries(value)) {
+    for (const variant of [...EXTREMES, ...variantsOf(part)])
+      yield Array.isArray(value) ? value.with(Number(key), variant) : { ...value, [key]: variant };
+  }
 }
 
 describe('nodes', { concurrency: 4 }, () => {
@@ -144,6 +158,45 @@ describe('nodes', { concurrency: 4 }, () => {
     await server.stop();
     assert.equal(server.log().match(/closed a connection/g).length, frames.length);
   });
+
+  for (const where of ['embedded', 'on a cluster']) {
+    test(`requests with extreme fields are answered or refused, and end no other fork, ${where}`, async (context) => {
+      const bed = Bed.for(context);
+      const cluster = where === 'embedded' ? undefined : await bed.cluster('--voters', 1);
+      const server = await bed.start(FORKWOOD, 'ours', { cluster });
+      const samples = new Map();
+      const call = (name, fields = {}) => {
+        samples.set(name, fields);
+        return server.call(name, fields);
+      };
+      await random(1)({ call });
+      const newFork = async () =>
+        (await server.call('CreateFork', { latest: true, blockNumber: 0 })).forkId;
+      const [target, bystander] = [await newFork(), await newFork()];
+      const tree = () => server.call('GetTreeInfo', { treeId: 0, revision: on(bystander) });
+      const before = await tree();
+
+      // These would rightly end a fork, so they go last.
+      const endsForks = /^(DeleteFork|UnwindBlocks|RemoveHistoricalBlocks)$/;
+      const outcomes = { answered: 0, refused: 0 };
+      const send = async ([name, sample]) => {
+        const fields = { ...sample };
+        if (sample.forkId) fields.forkId = target;
+        if (sample.revision) fields.revision = on(target);
+        for (const variant of variantsOf(fields)) {
+          const [kind] = unpack(await server.raw(pack([[`Wsdb${name}`, variant]])));
+          outcomes[kind === 'WsdbErrorResponse' ? 'refused' : 'answered']++;
+        }
+      };
+      for (const sample of samples) if (!endsForks.test(sample[0])) await send(sample);
+      assert.deepEqual(await tree(), before);
+      await server.call('GetStateReference', { revision: on(target) });
+      for (const sample of samples) if (endsForks.test(sample[0])) await send(sample);
+      await server.call('GetStatus');
+      assert.ok(samples.size >= 30, `${samples.size} kinds of request`);
+      assert.ok(outcomes.answered > 100 && outcomes.refused > 1000, JSON.stringify(outcomes));
+    });
+  }
 
   test('a wrong start says why', async (context) => {
     const bed = Bed.for(context);

@@ -73,7 +73,7 @@ describe('replies', { concurrency: 4 }, () => {
     await bed.compare(random(11), { before, cluster });
   });
 
-  test('a planted stale root makes the comparison fail', async (context) => {
+  test('a stale root in a reply makes the comparison fail', async (context) => {
     let first;
     const tamper = (reply) => {
       const [kind, { treeId }] = unpack(reply);
@@ -84,8 +84,9 @@ describe('replies', { concurrency: 4 }, () => {
     await assert.rejects(Bed.for(context).compare(drivers[0][1], { tamper }), /WsdbGetTreeInfo/);
   });
 
-  test('a key that was found is forgotten when its write is reverted', (context) =>
-    Bed.for(context).compare(async ({ call }) => {
+  test('a key that was found is forgotten when its write is reverted', async (context) => {
+    const bed = Bed.for(context);
+    const drive = async ({ call }) => {
       const { forkId } = await call('CreateFork', { latest: true, blockNumber: 0 });
       const find = () => call('FindLowLeaf', { treeId: 0, revision: on(forkId), key: field(500) });
       for (const keys of [[500], [400, 500]]) {
@@ -98,7 +99,9 @@ describe('replies', { concurrency: 4 }, () => {
         await call('RevertCheckpoint', { forkId });
         await find();
       }
-    }));
+    };
+    await bed.compare(drive, { cluster: await bed.cluster('--voters', 1) });
+  });
 
   test('a genesis with prefilled slots and a timestamp', async (context) => {
     const slots = [1000, 2000].map((slot) => [slot, 7].map((n) => field(n).toString('hex')));
@@ -118,16 +121,9 @@ describe('replies', { concurrency: 4 }, () => {
 
 test('a transfer takes at most 12 round trips', async (context) => {
   const bed = Bed.for(context);
-  const server = await bed.start(FORKWOOD, 'ours', {
-    env: { FORKWOOD_LOG: 'forkwood::aztec_socket=debug' },
-  });
+  const server = await bed.start(FORKWOOD, 'ours', { cluster: await bed.cluster('--voters', 1) });
   const { ran } = await replay(recordings.builder)(server, bed.dir);
-  await server.call('DeleteFork', { forkId: 1 }).catch(() => {});
-  await server.stop();
-  const roundTrips = [...server.log().matchAll(/round_trips\D+?(\d+)/g)].reduce(
-    (sum, [, n]) => sum + Number(n),
-    0,
-  );
+  const roundTrips = await bed.requestsServed();
   context.diagnostic(`${roundTrips} round trips for ${ran} transactions`);
   assert.ok(roundTrips > 0 && roundTrips <= 12 * ran, `${roundTrips} for ${ran}`);
 });

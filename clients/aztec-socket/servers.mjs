@@ -33,12 +33,12 @@ export class Bed {
   }
 
   /** The same name gives the same data directory. */
-  async start(binary, name, { more = [], cluster, env, ids } = {}) {
+  async start(binary, name, { more = [], cluster, ids } = {}) {
     fs.mkdirSync(`${this.dir}/${name}`, { recursive: true });
     const args = ['--data-dir', `${this.dir}/${name}`, ...SHAPE, ...more];
     const server = await start(binary, `${this.dir}/${name}.sock`, args, {
       ids,
-      env: { FORKWOOD_CLUSTER: cluster, ...env },
+      env: { FORKWOOD_CLUSTER: cluster },
     });
     this.#stops.push(server.stop);
     return server;
@@ -47,8 +47,15 @@ export class Bed {
   /** Gives the path of its client config. */
   async cluster(...options) {
     this.#stops.push(() => this.on('cluster', 'down'));
-    await this.on('cluster', 'up', '--profile', 'aztec-5', ...options);
+    const printed = await this.on('cluster', 'up', '--profile', 'aztec-5', ...options);
+    this.statusPage = printed.match(/http\S+/)[0];
     return `${this.dir}/c/client.toml`;
+  }
+
+  /** How many requests with operations the cluster's first server has run on forks. */
+  async requestsServed() {
+    const metrics = await (await fetch(`${this.statusPage}metrics`)).text();
+    return Number(metrics.match(/^forkwood_requests_total (\S+)/m)[1]);
   }
 
   on(...words) {

@@ -1,12 +1,11 @@
 //! Where the state is, under Aztec's ids, and how long a failure that may pass is retried.
 
-use super::{genesis::TREES, requests::Tree};
+use super::{fork::Fork, genesis::TREES, requests::Tree};
 use crate::{arguments::connect, target::Target};
 use anyhow::{Context, bail};
-use forkwood_client::ReplayableFork;
 use forkwood_store::{Options, Store};
 use forkwood_trees::{
-    Answer, BlockNumber, Code, Error, Genesis, Header, Height, Op, Read, Result, TreeId, TreeSpec,
+    Answer, BlockNumber, Code, Error, Genesis, Header, Height, Read, Result, TreeId, TreeSpec,
     TreeState,
 };
 use std::{
@@ -28,11 +27,6 @@ pub struct Backend {
     /// Aztec reads and forks block 0 for good, so a store of just that block stands in once it is pruned.
     block_0: OnceCell<Target>,
     block_0_dir: PathBuf,
-}
-
-pub enum Fork {
-    Embedded(Store, Box<forkwood_store::Fork>),
-    Cluster(Box<ReplayableFork>),
 }
 
 impl Backend {
@@ -114,9 +108,9 @@ impl Backend {
     }
 
     pub async fn fork(&self, block: BlockNumber) -> Result<Fork> {
-        match retrying(|| Fork::open(&self.target, block)).await {
+        match retrying(|| Fork::open(&self.target, block, RETRY_TIMEOUT)).await {
             Err(error) if is_pruned_block_0(&error, block) => {
-                Fork::open(self.block_0().await?, block).await
+                Fork::open(self.block_0().await?, block, RETRY_TIMEOUT).await
             }
             fork => fork,
         }
@@ -126,59 +120,6 @@ impl Backend {
         self.block_0
             .get_or_try_init(async || embedded(&self.block_0_dir, self.target.genesis()))
             .await
-    }
-}
-
-impl Fork {
-    async fn open(target: &Target, block: BlockNumber) -> Result<Self> {
-        Ok(match target {
-            Target::Embedded { store, .. } => {
-                Self::Embedded(store.clone(), Box::new(store.fork(Some(block))?))
-            }
-            Target::Cluster(client) => {
-                let fork = ReplayableFork::open(client, Some(block)).await?;
-                Self::Cluster(Box::new(fork.rebuilding_when_lost()))
-            }
-        })
-    }
-
-    /// Gives each op's answer or its refusal. The outer error is the fork's end. No change may
-    /// follow a read in `ops`, so that whatever follows a failure can run again.
-    pub async fn run(&mut self, ops: Vec<Op>) -> Result<Vec<Result<Answer>>> {
-        let (started, mut answers) = (Instant::now(), Vec::with_capacity(ops.len()));
-        loop {
-            let rest = &ops[answers.len()..];
-            let results = match self {
-                Self::Embedded(_, fork) => fork.run(rest).await,
-                Self::Cluster(fork) => fork.submit(rest.to_vec()).await,
-            };
-            let mut failure = None;
-            answers.extend(results.into_iter().map_while(|result| match result {
-                Err(error) if !error.code.is_about_content() => {
-                    failure = Some(error);
-                    None
-                }
-                result => Some(result),
-            }));
-            let Some(failure) = failure else { return Ok(answers) };
-            match self {
-                Self::Cluster(fork) if started.elapsed() < RETRY_TIMEOUT => {
-                    sleep(RETRY_PAUSE).await;
-                    // If this fails, so does the next try.
-                    let _ = fork.rebuild().await;
-                }
-                _ => return Err(Code::ForkNotFound.because(failure.message)),
-            }
-        }
-    }
-
-    pub async fn commit(&mut self, metadata: Vec<u8>) -> Result<Header> {
-        match self {
-            Self::Embedded(store, fork) => {
-                store.commit(fork, metadata).await.map(Arc::unwrap_or_clone)
-            }
-            Self::Cluster(fork) => fork.commit(metadata).await,
-        }
     }
 }
 

@@ -3,6 +3,7 @@
 use super::{
     backend::Backend,
     chain::{Chain, Synced},
+    changes::Writer,
     fork::Fork,
     reads::Reader,
     replies::{self, Value, map},
@@ -116,7 +117,7 @@ impl Bridge {
             }
             ChainRequest::CreateFork { block } => {
                 let base = chain.block(block)?;
-                let fork = Fork::new(backend.clone(), backend.fork(base.number).await?, base.trees);
+                let fork = backend.fork(base.number).await?;
                 let (queue, jobs) = mpsc::unbounded_channel();
                 *forks_made += 1;
                 forks.lock().insert(*forks_made, (base, queue));
@@ -137,7 +138,7 @@ impl Bridge {
             let (request, reply) = match timeout(KEEP_ALIVE_PERIOD, jobs.recv()).await {
                 Ok(Some(job)) if forks.lock().contains_key(&id) => job,
                 Ok(_) => break None,
-                Err(_) => match fork.exchange(vec![Read::Sizes.into()]).await {
+                Err(_) => match fork.run(Read::Sizes).await {
                     Ok(_) => continue,
                     Err(error) => break Some(error),
                 },
@@ -155,7 +156,9 @@ impl Bridge {
                     drop(reply.send(Ok(map! {})));
                     break None;
                 }
-                Request::Change { change, .. } => fork.change(change).await,
+                Request::Change { change, .. } => {
+                    Writer { backend, fork: &mut fork }.apply(change).await
+                }
                 Request::Chain(_) => unreachable!("it has a queue of its own"),
             };
             match result {
@@ -164,7 +167,6 @@ impl Bridge {
             }
         };
         end.map(|why| self.end_fork(id, &why));
-        tracing::debug!(fork = id, round_trips = fork.round_trips, "closed");
     }
 }
 

@@ -6,6 +6,7 @@
 mod backend;
 mod bridge;
 mod chain;
+mod changes;
 mod connection;
 mod fork;
 mod genesis;

@@ -47,17 +47,11 @@ impl Reader<'_> {
                 map! { "indices": self.find(tree, values, from).await? }
             }
             Question::LowLeaf(tree, key) => {
-                if let Some(index) = self.fork.as_ref().and_then(|it| it.index_if_known(tree, key))
-                {
-                    return Ok(map! { "alreadyPresent": true, "index": index });
-                }
-                let get = Read::Get { tree: self.backend.id(tree), keys: vec![key], paths: false };
-                let [Answer::Get(entries)] = &self.read(vec![get]).await?[..] else {
+                let read = Read::LowLeaf { tree: self.backend.id(tree), key };
+                let [Answer::LowLeaf(low)] = self.read(vec![read]).await?[..] else {
                     return Err(misfit());
                 };
-                let entry = entries.first().ok_or_else(misfit)?;
-                self.fork.iter_mut().for_each(|fork| fork.remember(tree, entry));
-                map! { "alreadyPresent": entry.present, "index": entry.index }
+                map! { "alreadyPresent": low.present, "index": low.index }
             }
             Question::FindPaths(tree, values) => {
                 let found = self.find(tree, values, LeafIndex(0)).await?;
@@ -73,7 +67,7 @@ impl Reader<'_> {
 
     async fn state(&mut self, tree: Tree) -> Result<TreeState> {
         match &mut self.fork {
-            Some(fork) => fork.state(tree).await,
+            Some(fork) => fork.state(self.backend.id(tree)).await,
             None => Ok(self.block.trees[tree as usize]),
         }
     }
@@ -93,10 +87,8 @@ impl Reader<'_> {
     }
 
     async fn leaf(&mut self, tree: Tree, index: LeafIndex) -> Result<Option<Leaf>> {
-        let answer = match &mut self.fork {
-            Some(fork) => Some(fork.leaf(tree, index).await?),
-            None => self.read(vec![Read::Leaf { tree: self.backend.id(tree), index }]).await?.pop(),
-        };
+        let answer =
+            self.read(vec![Read::Leaf { tree: self.backend.id(tree), index }]).await?.pop();
         if let Some(Answer::Leaf(leaf)) = answer { Ok(leaf) } else { Err(misfit()) }
     }
 
@@ -129,7 +121,7 @@ impl Reader<'_> {
     async fn read(&mut self, reads: Vec<Read>) -> Result<Vec<Answer>> {
         match &mut self.fork {
             _ if reads.is_empty() => Ok(Vec::new()),
-            Some(fork) => fork.exchange(reads.into_iter().map(Op::Read).collect()).await,
+            Some(fork) => fork.submit(reads.into_iter().map(Op::Read).collect()).await,
             None => self.backend.read(self.block.number, reads).await,
         }
     }

@@ -6,7 +6,9 @@ use crate::aztec_socket::{
     fork::misfit,
     requests::{Block, Tree, invalid},
 };
-use forkwood_trees::{Answer, BlockNumber, Code, Header, Op, Read, Result, TreeState, Write};
+use forkwood_trees::{
+    Answer, BlockNumber, Code, Error, Header, Op, Read, Result, TreeState, Write,
+};
 use futures::TryStreamExt;
 
 const DIVERGED: &str = "world state has diverged from the canonical chain";
@@ -72,20 +74,19 @@ impl Chain {
         };
         let parent = parent.ok_or_else(dropped)?;
 
-        let lost = |error: forkwood_trees::Error| Code::Unavailable.because(error.message);
+        let lost = |error: Error| match error.code {
+            Code::ForkNotFound | Code::NotCommitted => Code::Unavailable.because(error.message),
+            _ => error,
+        };
         let mut fork = self.backend.fork(parent).await?;
-        let answers = fork.run(vec![write.clone(), Read::Roots.into()]).await.map_err(lost)?;
-        let answers: Vec<_> = answers.into_iter().collect::<Result<_>>()?;
+        let answers = fork.submit(vec![write.clone(), Read::Roots.into()]).await.map_err(lost)?;
         let [_, Answer::Roots(trees)] = &answers[..] else { return Err(misfit()) };
         self.check(trees, block)?;
         // Only a valid block that conflicts with the cluster's chain moves that back.
         if parent != tip.number {
             self.backend.target.rewind(tip.number, parent).await?;
         }
-        fork.commit(block.hash.to_bytes().into()).await.map_err(|error| match error.code {
-            Code::ForkNotFound | Code::NotCommitted => lost(error),
-            _ => error,
-        })
+        fork.commit(block.hash.to_bytes().into()).await.map_err(lost)
     }
 
     async fn is_the_block(&self, header: &Header, base: &Synced, block: &Block) -> Result<bool> {
