@@ -7,7 +7,7 @@ use crate::{
     cork::Corked,
     credentials::{Access, Gate, Identity, Pass},
     intake::{Intake, RESET_STREAM_LIFE, RESET_STREAMS},
-    node::{Caller, Node},
+    node::Caller,
     writes::Audience,
 };
 use bytes::Bytes;
@@ -152,7 +152,7 @@ async fn admit(router: Arc<Router>, tls: Option<Arc<Gate>>, tcp: TcpStream) -> R
     socket.get_mut().0.move_to_this_runtime()?;
     drop(moved);
     let connection = node.admission.account(&identity).trusted_holder();
-    let caller = caller(&node, identity, connection);
+    let caller = caller(identity, connection);
     let conversation = converse(router, caller, pass, Box::new(socket), PEER_STREAM_WINDOW_BYTES);
     node.spawn_on(runtime, conversation);
     Ok(())
@@ -166,7 +166,7 @@ fn admit_client(
 ) -> Result<(), Failure> {
     let node = router.node.clone();
     let seat = node.admission.account(&who).admit(Use::Connection)?;
-    let caller = caller(&node, who, seat.holder().clone());
+    let caller = caller(who, seat.holder().clone());
     node.spawn(async move {
         converse(router, caller, pass, socket, wire::STREAM_WINDOW_BYTES).await;
         drop(seat);
@@ -174,16 +174,10 @@ fn admit_client(
     Ok(())
 }
 
-fn caller(node: &Node, identity: Identity, connection: Arc<Holder>) -> Caller {
+fn caller(identity: Identity, connection: Arc<Holder>) -> Caller {
     let account = connection.account.clone();
     let audience = Audience::of(&identity);
-    Caller {
-        account,
-        connection,
-        audience,
-        identity: Arc::new(identity),
-        cpu: Share::on(&node.scheduler),
-    }
+    Caller { account, connection, audience, identity: Arc::new(identity), cpu: Share::default() }
 }
 
 async fn converse(

@@ -14,7 +14,7 @@ use crate::{
 };
 use forkwood_proto::wire::{Traffic, off_thread_if_large};
 use forkwood_replica::Replica;
-use forkwood_store::{Scheduler, Share};
+use forkwood_store::Share;
 use forkwood_trees::{Code, Result};
 use std::{
     net::SocketAddr,
@@ -33,7 +33,6 @@ pub(crate) struct Node {
     pub runtime: Handle,
     /// That of the [`crate::tasks::ControlThreads`].
     pub control: Handle,
-    pub scheduler: Scheduler,
     pub admission: Arc<Admission>,
     pub forks: Forks,
     pub writes: Arc<RecentWrites>,
@@ -65,7 +64,6 @@ impl Node {
     pub fn new(
         config: ServerConfig,
         replica: Replica,
-        scheduler: Scheduler,
         tasks: Tasks,
         control: Handle,
         monitor_address: SocketAddr,
@@ -77,7 +75,6 @@ impl Node {
             replica,
             runtime: Handle::current(),
             control,
-            scheduler,
             forks: Forks::default(),
             writes: Arc::new(RecentWrites::new(sizes.write_cache_bytes)),
             admission: Admission::new(sizes),

@@ -13,7 +13,6 @@ use crate::{
     upkeep,
 };
 use forkwood_replica::Replica;
-use forkwood_store::Scheduler;
 use forkwood_trees::{Genesis, Result};
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -38,14 +37,10 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     config.validate()?;
     let listener = Listener::bind(&config).await?;
     let monitor = monitor::Listener::bind(&config).await?;
-    let scheduler = Scheduler::new(tokio::runtime::Handle::current());
-    let mut replica_config = config.replica_config()?;
-    replica_config.store.scheduler = Some(scheduler.clone());
-    let replica = Replica::start(replica_config).await?;
+    let replica = Replica::start(config.replica_config()?).await?;
     let control = ControlThreads::start()?;
     let (tasks, owner) = Tasks::new();
-    let node =
-        Node::new(config, replica, scheduler, tasks, control.handle().clone(), monitor.address);
+    let node = Node::new(config, replica, tasks, control.handle().clone(), monitor.address);
     crowding::advertise(&node);
     let (router, health) = Router::new(node.clone());
     health.set_service_status("", tonic_health::ServingStatus::NotServing).await;

@@ -1,14 +1,17 @@
-//! Running bulk work so that it takes turns with short requests, and still always gets on.
+//! Running bulk work on threads of its own, so that it gives way to short requests and still gets on.
 //!
-//! | Work | Runs on | Keeps its thread for |
+//! | Work | Threads that it may have | Gives its core up |
 //! |---|---|---|
-//! | A client's, if its share has a [`super::Scheduler`] | The threads that serve requests | A slice |
-//! | The commit path, work that other forks wait for, and all the rest | The `bulk` threads | 2 ms |
+//! | The commit path, and work that other forks wait for | All | Never |
+//! | A client's other bulk work, which is *background* work | One, and more while cores are idle | After each slice |
+//!
+//! No thread's priority is lowered, and a job gives way only between slices, when it holds no lock.
 
 use super::SLICE;
 use super::pool::Pool;
 use super::work::{Job, Work};
 use async_task::{Builder, Task};
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,40 +21,40 @@ use std::time::{Duration, Instant};
 /// A job keeps a bulk thread, and so its caches, for this long before it queues again.
 const QUANTUM: Duration = Duration::from_millis(2);
 
-static BULK: LazyLock<&Pool> = LazyLock::new(Pool::start);
-
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Role {
-    /// A request or one of its jobs, which yields after each slice.
-    Request,
-    /// It cannot yield, and so must not take a thread from short requests.
-    Unsliced,
-}
+static POOL: LazyLock<&Pool> = LazyLock::new(Pool::start);
 
 /// Starts `job` at once. Dropping the result cancels it.
-pub(super) fn spawn<T: Send + 'static>(work: Arc<Work>, role: Role, job: impl Job<T>) -> Task<T> {
+pub(super) fn spawn<T: Send + 'static>(work: Arc<Work>, job: impl Job<T>) -> Task<T> {
     let job = in_quanta(work.clone(), job);
-    let queue = move |job| match work.scheduler().filter(|_| role == Role::Request) {
-        Some(scheduler) => scheduler.push(work.bulk_clock_ns(), job),
-        None => BULK.push(work.bulk_clock_ns(), job),
-    };
+    let queue = move |job| POOL.push(work.clone(), job);
     let (runnable, task) = Builder::new().propagate_panic(true).spawn(|()| job, queue);
     runnable.schedule();
     task
 }
 
+/// Counts one more request that waits for `work`, whose queued jobs then leave the background.
+pub(super) fn add_follower(work: &Arc<Work>) {
+    if work.followers.fetch_add(1, Relaxed) == 0 && work.is_bulk() {
+        POOL.promote(work);
+    }
+}
+
 async fn in_quanta<T>(work: Arc<Work>, job: impl Job<T>) -> T {
     let mut job = pin!(job);
     poll_fn(|cx| {
-        let quantum = if Pool::serves_this_thread() { QUANTUM } else { SLICE };
         let mut used = Duration::ZERO;
         let polled = loop {
             let started = Instant::now();
             let (polled, ended) = work.slice(|| job.as_mut().poll(cx));
             let took = ended - started;
             used += took;
-            let waits = took < SLICE;
-            if polled.is_ready() || waits || used >= quantum {
+            if polled.is_ready() || took < SLICE {
+                break polled;
+            }
+            if !work.is_awaited() {
+                offer_core(ended);
+            }
+            if used >= QUANTUM {
                 break polled;
             }
         };
@@ -63,7 +66,20 @@ async fn in_quanta<T>(work: Arc<Work>, job: impl Job<T>) -> T {
     .await
 }
 
+/// Lets any other thread have this core, which the kernel would leave with this one for
+/// milliseconds. This thread then keeps it for as long as the others did, up to a quantum.
+fn offer_core(now: Instant) {
+    thread_local! {
+        static NEXT_OFFER: Cell<Option<Instant>> = const { Cell::new(None) };
+    }
+    if NEXT_OFFER.get().is_none_or(|next| now >= next) {
+        std::thread::yield_now();
+        let back = Instant::now();
+        NEXT_OFFER.set(Some(back + (back - now).min(QUANTUM)));
+    }
+}
+
 /// Needs no timer of the caller's runtime, which an embedding program may not have.
 pub(super) fn rest(span: Duration) -> impl Future<Output = ()> {
-    BULK.sleep(span)
+    POOL.sleep(span)
 }

@@ -1,6 +1,6 @@
 //! How full the whole machine is, since other servers and clients may share its cores.
 
-use super::since_epoch_ns;
+use super::{pool, since_epoch_ns};
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
@@ -15,7 +15,8 @@ static CORES: LazyLock<usize> = LazyLock::new(|| {
     System::new_with_specifics(cpus).cpus().len()
 });
 
-/// The cores that had no thread to run a moment ago, or any number if the system does not say.
+/// The cores that had nothing to run a moment ago but this process's background work, or any number
+/// if the system does not say.
 pub(super) fn idle_cores() -> usize {
     static NEXT_SAMPLE_NS: AtomicU64 = AtomicU64::new(0);
     static IDLE: AtomicUsize = AtomicUsize::new(usize::MAX);
@@ -25,7 +26,7 @@ pub(super) fn idle_cores() -> usize {
         && let Ok(loads) = std::fs::read_to_string("/proc/loadavg")
         && let Some(runnable) = runnable_threads(&loads)
     {
-        IDLE.store(CORES.saturating_sub(runnable), Relaxed);
+        IDLE.store((*CORES + pool::background_threads()).saturating_sub(runnable), Relaxed);
     }
     IDLE.load(Relaxed)
 }

@@ -1,31 +1,33 @@
-//! Sharing the cores: all work runs in slices, and bulk work takes turns with the rest.
+//! Sharing the cores: all work runs in slices, and bulk work gives way to the rest.
 //!
 //! A request starts on the runtime's thread that received it, and takes turns there with the other
-//! requests. If it turns out long, it and its parallel jobs go through the fair queue of [`bulk`].
+//! requests. If it turns out long, it and its parallel jobs move to the threads of [`bulk`].
 
 mod bulk;
 mod discard;
+mod fair_queue;
 mod machine;
 mod parallel;
 mod pool;
-mod scheduler;
 mod task;
 mod timeline;
 mod turn;
 mod work;
 
 pub(crate) use discard::{discard, discard_in_pieces};
-pub use scheduler::Scheduler;
 pub(crate) use task::Background;
 pub use timeline::{HolderRounds, TimeSplit, Timeline};
 pub(crate) use timeline::{Phase, enter, wait_for_pages};
 pub use work::Share;
 pub(crate) use {parallel::in_parallel, parallel::on_idle_cores, turn::Turn};
 
-use bulk::Role;
 use std::sync::{LazyLock, OnceLock};
 use std::time::{Duration, Instant};
 use work::{Job, Work};
+
+/// No longer used.
+#[derive(Clone)]
+pub struct Scheduler;
 
 const SLICE: Duration = Duration::from_micros(200);
 
@@ -45,8 +47,8 @@ fn since_epoch_ns(time: Instant) -> u64 {
     time.saturating_duration_since(*EPOCH).as_nanos() as u64
 }
 
-/// The cores that optional work may take just now: those that run no request, if the machine has
-/// that many idle.
+/// The cores that optional work may take just now: those that run no short request, if the machine
+/// has that many idle. Cores on background work count as idle, since that gives way.
 pub(crate) fn idle_cores() -> usize {
     cores().saturating_sub(Work::running()).min(machine::idle_cores())
 }
@@ -85,7 +87,7 @@ pub(crate) async fn timeout<T>(limit: Duration, work: impl Future<Output = T>) -
 
 /// Starts work that the current request does not wait for, at its client's expense.
 pub(crate) fn spawn(job: impl Job<()>) {
-    Work::current_or_own().start(Role::Request, job);
+    Work::current_or_own().start(job);
 }
 
 /// Runs work that blocks, or that cannot be sliced, on a thread of its own. It starts at once.
@@ -104,9 +106,7 @@ pub(crate) async fn sized<T: Send + 'static>(
 ) -> T {
     match items {
         ..=4096 => work(),
-        4097..=65_536 => {
-            bulk::spawn(Work::current_or_own(), Role::Unsliced, async { work() }).await
-        }
+        4097..=65_536 => bulk::spawn(Work::current_or_own(), async { work() }).await,
         _ => off_thread(work).await,
     }
 }

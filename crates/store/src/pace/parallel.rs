@@ -3,7 +3,6 @@
 //! The request works through its jobs itself, and helpers take from the same list when they get a
 //! core. So it never waits for a helper to start, and on a full machine it counts as one.
 
-use super::bulk::Role;
 use super::work::{Job, Work};
 use super::{Pace, cores, idle_cores};
 use futures::FutureExt;
@@ -56,7 +55,7 @@ async fn work_through(jobs: Vec<BoxFuture<'static, ()>>) -> Infallible {
     let helpers = jobs.len().min(2 * cores()) - 1;
     let (work, list) = (Work::current_or_own(), Arc::new(Mutex::new(jobs.into_iter())));
     for _ in 0..helpers {
-        work.start(Role::Request, help(Arc::downgrade(&list)));
+        work.start(help(Arc::downgrade(&list)));
     }
     if !work.is_bulk() {
         // Tokio keeps the newest task for this thread, where no idle one could take it.

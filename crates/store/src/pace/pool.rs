@@ -1,21 +1,28 @@
-//! Threads, one a core, that serve the commit path first and then the client that has had least.
+//! The bulk threads, one a core, and the rule for which job each takes next.
 
-use super::cores;
+use super::fair_queue::FairQueue;
+use super::work::Work;
+use super::{cores, idle_cores};
 use async_task::Runnable;
-use parking_lot::{Condvar, Mutex};
-use std::cell::Cell;
-use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::Sleep;
 
-thread_local! {
-    static IS_IN_POOL: Cell<bool> = const { Cell::new(false) };
+/// On a full machine, background work has one thread for this many cores.
+const CORES_PER_RESERVED_THREAD: usize = 4;
+
+static BACKGROUND_THREADS: AtomicUsize = AtomicUsize::new(0);
+
+/// The threads that run background work just now.
+pub(super) fn background_threads() -> usize {
+    BACKGROUND_THREADS.load(Relaxed)
 }
 
 pub(super) struct Pool {
-    queue: Mutex<Queue<Runnable>>,
+    jobs: Mutex<Jobs<Runnable>>,
     queued: Condvar,
     /// For the jobs' timers and blocking calls.
     runtime: Runtime,
@@ -28,8 +35,9 @@ impl Pool {
         let started = "a thread can be started";
         let mut runtime = Builder::new_multi_thread();
         let runtime = runtime.worker_threads(1).thread_name(name).enable_time().build();
-        let (queue, queued) = Default::default();
-        let pool = &*Box::leak(Box::new(Self { queue, queued, runtime: runtime.expect(started) }));
+        let jobs = Mutex::new(Jobs::new(cores().div_ceil(CORES_PER_RESERVED_THREAD)));
+        let pool = Self { jobs, queued: Condvar::new(), runtime: runtime.expect(started) };
+        let pool = &*Box::leak(Box::new(pool));
         for _ in 0..cores() {
             let thread = std::thread::Builder::new().name(name.into());
             thread.spawn(|| pool.serve()).expect(started);
@@ -37,10 +45,18 @@ impl Pool {
         pool
     }
 
-    /// `clock_ns` is that of the job's client, which the job advances as it runs.
-    pub fn push(&self, clock_ns: Option<&AtomicU64>, job: Runnable) {
-        self.queue.lock().push(clock_ns, job);
-        self.queued.notify_one();
+    pub fn push(&self, work: Arc<Work>, job: Runnable) {
+        let room = room_for_background();
+        let mut jobs = self.jobs.lock();
+        jobs.push(work, job);
+        self.wake_for_next(jobs, room);
+    }
+
+    /// Call it when other requests have begun to wait for `work`.
+    pub fn promote(&self, work: &Arc<Work>) {
+        let mut jobs = self.jobs.lock();
+        jobs.promote(work);
+        self.wake_for_next(jobs, 0);
     }
 
     pub fn sleep(&self, span: Duration) -> Sleep {
@@ -48,87 +64,150 @@ impl Pool {
         tokio::time::sleep(span)
     }
 
-    pub fn serves_this_thread() -> bool {
-        IS_IN_POOL.get()
-    }
-
+    /// While background jobs wait, at least one runs, and its thread looks again after a quantum.
+    /// So no timer is needed to notice that cores have become idle.
     fn serve(&self) {
-        IS_IN_POOL.set(true);
         let _runtime = self.runtime.enter();
+        let mut last_client = None;
         loop {
-            let mut queue = self.queue.lock();
-            match queue.pop() {
-                Some(job) => {
-                    drop(queue);
+            let room = room_for_background();
+            let mut jobs = self.jobs.lock();
+            last_client.take().into_iter().for_each(|client| jobs.finish(client));
+            let next = jobs.pop(room);
+            BACKGROUND_THREADS.store(jobs.running.len(), Relaxed);
+            match next {
+                Some((job, client)) => {
+                    self.wake_for_next(jobs, room);
+                    last_client = client;
                     job.run();
                 }
-                None => self.queued.wait(&mut queue),
+                None => self.queued.wait(&mut jobs),
             }
+        }
+    }
+
+    fn wake_for_next(&self, jobs: MutexGuard<Jobs<Runnable>>, room: usize) {
+        let has_next = jobs.has_next(room);
+        drop(jobs);
+        if has_next {
+            self.queued.notify_one();
         }
     }
 }
 
-/// Start-time fair queueing. Each client has a clock that runs while it is served, and a client
-/// that was away rejoins at the present, so it can save nothing up.
-pub(super) struct Queue<T> {
-    /// By start time, then by arrival.
-    waiting: BTreeMap<(Option<u64>, u64), T>,
-    arrivals: u64,
-    now_ns: u64,
+/// Without short requests to give way to, bulk work competes with other programs on equal terms.
+fn room_for_background() -> usize {
+    if Work::are_short_requests_coming() { idle_cores() } else { cores() }
 }
 
-impl<T> Default for Queue<T> {
-    fn default() -> Self {
-        Self { waiting: BTreeMap::new(), arrivals: 0, now_ns: 0 }
+/// Names a client for as long as one of its jobs is queued or running.
+type ClientId = usize;
+
+/// The jobs that wait for a thread.
+struct Jobs<T> {
+    awaited: FairQueue<T>,
+    background: FairQueue<(Arc<Work>, T)>,
+    /// The client of each background job that is running.
+    running: Vec<ClientId>,
+    /// Up to this many clients have a thread each, however full the machine is.
+    reserved_threads: usize,
+}
+
+impl<T> Jobs<T> {
+    fn new(reserved_threads: usize) -> Self {
+        let (awaited, background, running) = Default::default();
+        Self { awaited, background, running, reserved_threads }
+    }
+
+    fn push(&mut self, work: Arc<Work>, job: T) {
+        if work.is_awaited() {
+            self.awaited.push(work.bulk_clock_ns(), job);
+        } else {
+            self.background.push(work.clone().bulk_clock_ns(), (work, job));
+        }
+    }
+
+    fn promote(&mut self, work: &Arc<Work>) {
+        while let Some((_, job)) = self.background.pop(|(its, _)| Arc::ptr_eq(its, work)) {
+            self.awaited.push(work.bulk_clock_ns(), job);
+        }
+    }
+
+    fn has_next(&self, room: usize) -> bool {
+        let may_start = may_start(&self.running, self.reserved_threads, room);
+        self.awaited.has(|_| true) || may_start.is_some_and(|rule| self.background.has(rule))
+    }
+
+    /// The next job, with its client if it is background work, for which there are `room` cores.
+    fn pop(&mut self, room: usize) -> Option<(T, Option<ClientId>)> {
+        if let Some(job) = self.awaited.pop(|_| true) {
+            return Some((job, None));
+        }
+        let may_start = may_start(&self.running, self.reserved_threads, room)?;
+        let (work, job) = self.background.pop(may_start)?;
+        self.running.push(work.client_id());
+        Some((job, Some(work.client_id())))
+    }
+
+    fn finish(&mut self, client: ClientId) {
+        let place = self.running.iter().position(|running| *running == client);
+        self.running.swap_remove(place.expect("a job finishes once"));
     }
 }
 
-impl<T> Queue<T> {
-    /// A job without a clock goes first.
-    pub fn push(&mut self, clock_ns: Option<&AtomicU64>, job: T) {
-        let start = clock_ns.map(|clock| clock.fetch_max(self.now_ns, Relaxed).max(self.now_ns));
-        self.arrivals += 1;
-        self.waiting.insert((start, self.arrivals), job);
-    }
-
-    pub fn pop(&mut self) -> Option<T> {
-        let ((start_ns, _), job) = self.waiting.pop_first()?;
-        self.now_ns = self.now_ns.max(start_ns.unwrap_or(0));
-        Some(job)
-    }
+/// Which background jobs may start beside the `running` ones, or `None` if none may.
+fn may_start<T>(
+    running: &[ClientId],
+    reserved_threads: usize,
+    room: usize,
+) -> Option<impl Fn(&(Arc<Work>, T)) -> bool> {
+    let has_room = running.len() < room;
+    let rule = move |(work, _): &(Arc<Work>, T)| has_room || !running.contains(&work.client_id());
+    (has_room || running.len() < reserved_threads).then_some(rule)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::pace::Share;
 
-    /// Serves `turns` jobs that each queue again, and counts them by client.
-    fn serve(queue: &mut Queue<usize>, clocks: &[AtomicU64; 2], turns: usize) -> [usize; 2] {
-        let mut served = [0; 2];
-        for _ in 0..turns {
-            let client = queue.pop().unwrap();
-            served[client] += 1;
-            clocks[client].fetch_add(1000, Relaxed);
-            queue.push(Some(&clocks[client]), client);
+    /// Three jobs of each of this many clients, each job named by its client.
+    fn queued(clients: usize, reserved_threads: usize) -> (Jobs<usize>, Vec<Arc<Work>>) {
+        let works: Vec<_> = (0..clients).map(|_| Work::new(Some(Share::default()), true)).collect();
+        let mut jobs = Jobs::new(reserved_threads);
+        for (client, work) in works.iter().enumerate() {
+            (0..3).for_each(|_| jobs.push(work.clone(), client));
         }
-        served
+        (jobs, works)
+    }
+
+    fn started(jobs: &mut Jobs<usize>, room: usize) -> Vec<usize> {
+        let started = std::iter::from_fn(|| jobs.pop(room)).map(|(job, _)| job).collect();
+        assert!(!jobs.has_next(room));
+        started
     }
 
     #[test]
-    fn a_client_gains_nothing_by_more_jobs_or_by_having_been_away() {
-        let (mut queue, clocks) = (Queue::default(), <[AtomicU64; 2]>::default());
-        (0..10).for_each(|_| queue.push(Some(&clocks[0]), 0));
-        assert_eq!(serve(&mut queue, &clocks, 1000), [1000, 0]);
-        queue.push(Some(&clocks[1]), 1);
-        let served = serve(&mut queue, &clocks, 1000);
-        assert!(served[0].abs_diff(served[1]) <= 20, "{served:?}");
+    fn on_a_full_machine_a_few_clients_have_one_thread_each() {
+        assert_eq!(started(&mut queued(1, 2).0, 0), [0]);
+        let (mut jobs, works) = queued(3, 2);
+        assert_eq!(started(&mut jobs, 0), [0, 1]);
+        jobs.finish(works[1].client_id());
+        assert_eq!(started(&mut jobs, 0), [1]);
     }
 
     #[test]
-    fn the_commit_path_goes_before_every_client() {
-        let mut queue = Queue::default();
-        queue.push(Some(&AtomicU64::new(0)), "client");
-        queue.push(None, "commit");
-        assert_eq!([queue.pop(), queue.pop(), queue.pop()], [Some("commit"), Some("client"), None]);
+    fn background_work_takes_the_idle_cores_and_no_more() {
+        let (mut jobs, _) = queued(2, 1);
+        assert_eq!(started(&mut jobs, 4), [0, 0, 0, 1]);
+        assert_eq!(started(&mut jobs, 5), [1]);
+    }
+
+    #[test]
+    fn work_that_others_begin_to_wait_for_needs_no_idle_core() {
+        let (mut jobs, works) = queued(2, 1);
+        assert_eq!(started(&mut jobs, 0), [0]);
+        jobs.promote(&works[1]);
+        assert_eq!(started(&mut jobs, 0), [1, 1, 1]);
     }
 }

@@ -1,12 +1,11 @@
 //! Work that starts now and may be waited for later, by any number of requests.
 
-use super::bulk::{self, Role};
+use super::bulk;
 use super::turn::Loan;
 use super::work::{Job, Share, Work};
 use futures::FutureExt;
 use futures::future::Shared;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 /// A job on the bulk threads. It is cancelled when the last clone is dropped.
 #[derive(Clone)]
@@ -19,12 +18,12 @@ impl<T: Clone + Send + 'static> Background<T> {
     /// Without a `share` the job counts as the commit path's.
     pub fn start(share: Option<Share>, job: impl Job<T>) -> Self {
         let work = Work::new(share, true);
-        Self { outcome: bulk::spawn(work.clone(), Role::Request, job).shared(), work }
+        Self { outcome: bulk::spawn(work.clone(), job).shared(), work }
     }
 
     /// Gives the job, to its end, the priority of work that others wait for.
     pub fn hurry(&self) {
-        self.work.followers.fetch_add(1, Relaxed);
+        bulk::add_follower(&self.work);
     }
 
     /// Meanwhile the job has the priority of work that others wait for.

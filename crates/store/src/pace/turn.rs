@@ -67,7 +67,7 @@ pub(super) struct Loan(Arc<Work>);
 
 impl Loan {
     pub fn to(work: Arc<Work>) -> Self {
-        work.followers.fetch_add(1, Relaxed);
+        super::bulk::add_follower(&work);
         Self(work)
     }
 }

@@ -1,8 +1,8 @@
 //! Accounting: whose work a thread is doing, and when that work has become bulk work.
 
-use super::bulk::{self, Role};
+use super::bulk;
 use super::timeline::{Observed, Timeline};
-use super::{SLICE, Scheduler, since_epoch_ns};
+use super::{SLICE, since_epoch_ns};
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -21,8 +21,11 @@ const AVERAGED_NS: u64 = 50_000_000;
 const MOST_CHARGED: Duration = Duration::from_millis(1);
 /// Work that others wait for runs for as many slices at a time as they are, up to this.
 const MOST_SLICES_AT_ONCE: u32 = 4;
+/// After a short request more are expected for this long, here or at a server on the same cores.
+const SHORT_REQUESTS_SPAN_NS: u64 = 1_000_000_000;
 
 static SHORT_SLICES: AtomicUsize = AtomicUsize::new(0);
+static SHORT_REQUESTS_UNTIL_NS: AtomicU64 = AtomicU64::new(0);
 
 thread_local! {
     /// The work that this thread is polling, and the end of its slice.
@@ -42,16 +45,9 @@ struct Usage {
     paid_until_ns: AtomicU64,
     /// Its place in the queue for bulk threads.
     bulk_clock_ns: AtomicU64,
-    scheduler: Option<Scheduler>,
 }
 
 impl Share {
-    /// A share whose bulk work runs on the scheduler's threads, and not on the store's own.
-    pub fn on(scheduler: &Scheduler) -> Self {
-        let usage = Usage { scheduler: Some(scheduler.clone()), ..Usage::default() };
-        Self { usage: Arc::new(usage), timeline: None }
-    }
-
     /// The same share for one request, which from `started` on is followed by the timeline.
     pub fn timed(&self, started: Instant) -> (Self, Arc<Timeline>) {
         let timeline = Timeline::new(started);
@@ -70,12 +66,12 @@ impl Share {
 
     /// Runs a request in place, and moves it to the bulk threads if it turns out long.
     pub(crate) async fn run<T: Send + 'static>(&self, request: Boxed<T>) -> T {
-        Work::new(Some(self.clone()), false).run(Role::Request, self.observe(request)).await
+        Work::new(Some(self.clone()), false).run(self.observe(request)).await
     }
 
     /// Runs a request that is known to be long.
     pub(crate) async fn run_in_bulk<T: Send + 'static>(&self, request: Boxed<T>) -> T {
-        bulk::spawn(Work::new(Some(self.clone()), true), Role::Request, self.observe(request)).await
+        bulk::spawn(Work::new(Some(self.clone()), true), self.observe(request)).await
     }
 }
 
@@ -119,6 +115,10 @@ impl Work {
         SHORT_SLICES.load(Relaxed)
     }
 
+    pub fn are_short_requests_coming() -> bool {
+        since_epoch_ns(Instant::now()) < SHORT_REQUESTS_UNTIL_NS.load(Relaxed)
+    }
+
     pub fn end_of_slice() -> Option<Instant> {
         RUNNING.with_borrow(|running| running.as_ref().map(|(_, end)| *end))
     }
@@ -136,9 +136,9 @@ impl Work {
         1 + self.followers.load(Relaxed)
     }
 
-    /// Work that others wait for has none, since it must not take turns with them.
-    pub fn scheduler(&self) -> Option<&Scheduler> {
-        self.share.as_ref().filter(|_| !self.is_awaited())?.usage.scheduler.as_ref()
+    /// The same for all work of one client, and 0 for the store's own.
+    pub fn client_id(&self) -> usize {
+        self.share.as_ref().map_or(0, |share| Arc::as_ptr(&share.usage).addr())
     }
 
     pub fn bulk_clock_ns(&self) -> Option<&AtomicU64> {
@@ -146,22 +146,19 @@ impl Work {
     }
 
     /// Starts a job of this work that runs to its end by itself.
-    pub fn start(self: &Arc<Self>, role: Role, job: impl Job<()>) {
+    pub fn start(self: &Arc<Self>, job: impl Job<()>) {
         match self.is_bulk() {
-            true => bulk::spawn(self.clone(), role, job).detach(),
-            false => drop(tokio::spawn(self.clone().run(role, Box::pin(job)))),
+            true => bulk::spawn(self.clone(), job).detach(),
+            false => drop(tokio::spawn(self.clone().run(Box::pin(job)))),
         }
     }
 
-    async fn run<T: Send + 'static>(
-        self: Arc<Self>,
-        role: Role,
-        mut job: impl Job<T> + Unpin,
-    ) -> T {
+    async fn run<T: Send + 'static>(self: Arc<Self>, mut job: impl Job<T> + Unpin) -> T {
         let in_place = poll_fn(|cx| {
             SHORT_SLICES.fetch_add(1, Relaxed);
-            let (polled, _) = self.slice(|| Pin::new(&mut job).poll(cx));
+            let (polled, ended) = self.slice(|| Pin::new(&mut job).poll(cx));
             SHORT_SLICES.fetch_sub(1, Relaxed);
+            note_short_request(since_epoch_ns(ended));
             match polled {
                 Poll::Pending if !self.is_bulk() => Poll::Pending,
                 Poll::Pending => Poll::Ready(None),
@@ -170,7 +167,7 @@ impl Work {
         });
         match in_place.await {
             Some(done) => done,
-            None => bulk::spawn(self, role, job).await,
+            None => bulk::spawn(self, job).await,
         }
     }
 
@@ -202,6 +199,13 @@ impl Work {
         if self.used_ns.fetch_add(used_ns, Relaxed) + used_ns > BULK_AFTER_NS || is_greedy {
             self.is_bulk.store(true, Relaxed);
         }
+    }
+}
+
+fn note_short_request(now_ns: u64) {
+    // Mostly a read, so that the cores do not fight over the cache line.
+    if SHORT_REQUESTS_UNTIL_NS.load(Relaxed) < now_ns + SHORT_REQUESTS_SPAN_NS / 2 {
+        SHORT_REQUESTS_UNTIL_NS.store(now_ns + SHORT_REQUESTS_SPAN_NS, Relaxed);
     }
 }
 

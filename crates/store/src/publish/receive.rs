@@ -58,8 +58,7 @@ impl Forest {
             return Err(Code::Overloaded.because("there is no memory to spare for a publication"));
         }
         let earlier = live.iter().find(|it| it.announcement.publisher == announcement.publisher);
-        let new_share = || self.options.scheduler.as_ref().map(Share::on).unwrap_or_default();
-        let share = earlier.map_or_else(new_share, |earlier| earlier.share.clone());
+        let share = earlier.map_or_else(Share::default, |earlier| earlier.share.clone());
         let relay = source(announcement.origin, *me, link.peers.ids());
         let start = |tree| {
             let fetch = fetch(link.clone(), relay, announcement.clone(), tree);
