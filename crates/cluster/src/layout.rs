@@ -23,11 +23,13 @@ pub const GENESIS_FILE: &str = "genesis.toml";
 /// Beside the genesis of a seeded, spread base: it spares a server hashing the others' parts.
 pub const ROOTS_FILE: &str = "seed-roots";
 
-/// What a server that joins is to hold of a spread base. By default, nothing.
+/// What a server that joins is to hold. By default, nothing of a spread base.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Holding {
     pub copy: Option<u16>,
     pub parts: Vec<u16>,
+    /// A whole base, and every block from now on.
+    pub archive: bool,
 }
 
 /// How a new cluster spreads its base.
@@ -129,8 +131,8 @@ impl Layout {
         Ok(self.server_ids()?.into_iter().try_for_each(write)?)
     }
 
-    /// Writes the directory of one more server, with the newest server's settings. It gets no
-    /// genesis, because it must copy the cluster's state and not found its own.
+    /// Writes the directory of one more server, with the settings of the newest that is no archive.
+    /// It gets no genesis, because it must copy the cluster's state and not found its own.
     pub fn add_server(
         &self,
         address: String,
@@ -139,14 +141,21 @@ impl Layout {
         adjust: impl FnOnce(&mut ServerConfig) -> Result<()>,
     ) -> Result<Member> {
         let newest = self.server_ids()?.pop().expect("the list is never empty");
-        let mut config =
-            read_settings(&self.server_dir(newest).join(SERVER_FILE), ServerConfig::validate)?;
+        let read =
+            |id| read_settings(&self.server_dir(id).join(SERVER_FILE), ServerConfig::validate);
+        let mut configs = self.server_ids()?.into_iter().rev().map(read);
+        let template = configs.find(|config| !config.as_ref().is_ok_and(|config| config.archive));
+        let mut config = template.context("the directory has only archives")??;
         let member = Member { id: ServerId(newest.0 + 1), address, role };
         config.members.retain(|other| other.role == Role::Voter && other.address != member.address);
         config.members.push(member.clone());
         (config.id, config.listen) = (member.id, None);
         config.dial.clear();
         match &mut config.spread {
+            // Its disk is for old blocks, and so is its time.
+            _ if holding.archive => {
+                (config.archive, config.spread, config.takes_clients) = (true, None, false);
+            }
             Some(spread) => {
                 let by_id = Spread::dealt(member.id.0, spread.copies, 1).copy;
                 spread.copy = holding.copy.unwrap_or(by_id);

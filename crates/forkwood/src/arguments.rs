@@ -104,7 +104,7 @@ impl Confirmation {
     }
 }
 
-/// What a server that joins is to hold of a spread base.
+/// What a server that joins is to hold.
 #[derive(clap::Args)]
 pub struct HoldingArgs {
     /// Its failure zone, which is the copy of a spread base that it belongs to, from 1
@@ -113,10 +113,13 @@ pub struct HoldingArgs {
     /// The parts of that copy that it fetches, and takes over from whoever holds them
     #[arg(long, value_name = "PART", value_delimiter = ',', requires = "copy")]
     holds: Vec<u16>,
+    /// Make it an archive, which keeps every block. It copies the history of any other archive
+    #[arg(long, conflicts_with_all = ["copy", "voter"])]
+    archive: bool,
 }
 
 impl From<HoldingArgs> for Holding {
-    fn from(HoldingArgs { copy, holds }: HoldingArgs) -> Self {
-        Self { copy, parts: holds }
+    fn from(HoldingArgs { copy, holds, archive }: HoldingArgs) -> Self {
+        Self { copy, parts: holds, archive }
     }
 }

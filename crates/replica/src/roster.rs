@@ -55,6 +55,12 @@ impl HeardRoster {
         }
     }
 
+    /// The members by a peer's roster, if that is newer than `position`.
+    pub fn ids_ahead_of(&self, position: &Position) -> Vec<ServerId> {
+        let roster = self.newer_than(position);
+        roster.iter().flat_map(|roster| &roster.members).map(|member| member.id).collect()
+    }
+
     fn newer_than(&self, position: &Position) -> Option<Arc<Roster>> {
         self.0.lock().clone().filter(|roster| roster.applied > position.applied())
     }

@@ -5,14 +5,15 @@ use crate::{
     peer::{Lane, Request},
     position::Position,
     relay,
+    roster::Roster,
 };
 use bytes::Bytes;
 use forkwood_store::{
-    OpenError, Store,
+    OpenError, Store, copy_archive, lacks_archive,
     peers::{self, Peers},
 };
 use forkwood_trees::{Code, Result, ServerId};
-use futures::future::{BoxFuture, Either};
+use futures::future::{BoxFuture, Either, join_all};
 use std::{
     collections::BTreeSet,
     sync::{Arc, Weak},
@@ -21,15 +22,55 @@ use std::{
 
 /// The store sets its own, shorter deadlines.
 const TIMEOUT: Duration = Duration::from_secs(600);
+const ROSTER_TIMEOUT: Duration = Duration::from_secs(1);
+const HISTORY_TRIES: u32 = 10;
+const HISTORY_RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
+    if lacks_history(node).await {
+        copy_history(node).await;
+    }
     let config = node.config.clone();
     let opened = blocking(move || Store::open_if_sound(&config.data_dir, config.store.clone()));
     let store = opened.await.map_err(OpenError::Refused)??;
     let position = Position::of(&store, &node.config).map_err(OpenError::Refused)?;
     store.connect(node.me.id, StorePeers::new(node));
     node.applier.install(store, position);
+    node.progress.lock().copying = None;
     Ok(())
+}
+
+/// Whether opening the store would begin its archive, or leave a gap in it.
+pub async fn lacks_history(node: &Node) -> bool {
+    let config = node.config.clone();
+    // A store that cannot be read says so when it is opened.
+    let lacks = blocking(move || lacks_archive(&config.data_dir, &config.store)).await;
+    lacks.flatten().unwrap_or(false)
+}
+
+/// Takes what the other archives have of it. Without them, the archive starts from its own store.
+async fn copy_history(node: &Arc<Node>) {
+    // Only the store knows the followers, and it is not open.
+    let ask = |id| node.links.call::<Roster>(id, Lane::Control, &Request::Roster, ROSTER_TIMEOUT);
+    let rosters = join_all(relay::upstream(node).into_iter().map(ask)).await;
+    rosters.into_iter().flatten().for_each(|roster| node.roster.note(roster));
+    for member in node.roster.members(&node.applier.position(), &node.config) {
+        node.links.learn_address(member.id, &member.address);
+    }
+
+    node.progress.lock().copying = Some("it is copying the history from another archive".into());
+    for tries in 1..=HISTORY_TRIES {
+        let (config, counter) = (&node.config, node.clone());
+        let fetched = move |bytes| counter.progress.lock().copied_bytes += bytes;
+        match copy_archive(&config.data_dir, &config.store, StorePeers::new(node), fetched).await {
+            // After a failure, the source may only be restarting.
+            Ok(has_source) if has_source || tries == 1 => break,
+            Ok(_) => {}
+            Err(error) => tracing::warn!(%error, tries, "the history could not be copied"),
+        }
+        tokio::time::sleep(HISTORY_RETRY_PAUSE).await;
+    }
+    node.progress.lock().copying = Some("it is starting its archive".into());
 }
 
 /// Weak, because the node owns the store that owns this.
@@ -49,6 +90,7 @@ impl Peers for StorePeers {
         let configured = node.config.members.iter().map(|member| member.id);
         let mut rest: BTreeSet<_> = node.applier.position().followers.keys().copied().collect();
         rest.extend(configured);
+        rest.extend(node.roster.ids_ahead_of(&node.applier.position()));
         rest.retain(|id| *id != node.me.id && !ids.contains(id));
         ids.extend(rest);
         ids

@@ -4,7 +4,7 @@ use crate::credentials::Revoked;
 use crate::sizes::Sizes;
 use forkwood_disk::Disk;
 use forkwood_proto::{TlsFiles, read_settings};
-use forkwood_replica::{Member, ReplicaConfig};
+use forkwood_replica::{Member, ReplicaConfig, Role};
 use forkwood_store::{Options, Spread};
 use forkwood_trees::{BadSetting, Code, Result, ServerId};
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,9 @@ pub struct ServerConfig {
     /// If false, clients come here only when no other server answers.
     #[serde(default = "yes", skip_serializing_if = "Clone::clone")]
     pub takes_clients: bool,
+    /// Keeps every canonical block from now on readable. For a follower with a whole base.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub archive: bool,
     /// This server and the voters, at the addresses where peers and clients reach them.
     pub members: Vec<Member>,
     /// Where this server dials a peer, by id, if not at its address.
@@ -120,6 +123,7 @@ impl ServerConfig {
             leader_lease_ms: None,
             log_keep_bytes: None,
             takes_clients: true,
+            archive: false,
             members,
             dial: BTreeMap::new(),
             tls: None,
@@ -179,7 +183,9 @@ impl ServerConfig {
         for Member { id, .. } in &self.members {
             BadSetting::unless(ids.insert(id), "members", format!("has id {id} twice"))?;
         }
-        self.member()?;
+        let may_archive = self.member()?.role == Role::Follower && self.spread.is_none();
+        let why = "is for a follower without `[spread]`";
+        BadSetting::unless(may_archive || !self.archive, "archive", why)?;
         self.spread.as_ref().map_or(Ok(()), Spread::validate)
     }
 
@@ -217,6 +223,7 @@ impl ServerConfig {
             shortcut_bytes: default.shortcut_bytes,
             scrub_bytes_per_s: limits.scrub_bytes_per_s.unwrap_or(default.scrub_bytes_per_s),
             spread: self.spread.clone(),
+            archive: self.archive,
             ..default
         }
     }

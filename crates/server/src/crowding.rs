@@ -146,6 +146,7 @@ pub(crate) fn advertise(node: &Node) {
         cores: if config.takes_clients { node.forks.load.cores as u32 } else { 0 },
         is_ready: node.is_ready(),
         is_voter: node.replica.status().role == forkwood_replica::Role::Voter,
+        is_archive: config.archive || node.replica.store().is_ok_and(|store| store.is_archive()),
         copy: config.spread.as_ref().map(|spread| spread.copy),
         regulars: node.forks.crowding.regulars() as u32,
     });

@@ -65,7 +65,9 @@ impl Node {
 
     /// The store, once it has had `block`. If it has already, its lag does not matter.
     pub async fn with_block(&self, block: BlockNumber, max_lag: MaxLag) -> Result<Store> {
-        self.wait_within(max_lag, self.replica.with_block(block)).await
+        let store = self.wait_within(max_lag, self.replica.with_block(block)).await?;
+        store.load(block).await;
+        Ok(store)
     }
 
     /// Even a fork of a block that is here is better off elsewhere, as it may want to commit.

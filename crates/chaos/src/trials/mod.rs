@@ -104,6 +104,7 @@ fn layout_of(series: u64) -> LocalOptions {
     LocalOptions {
         voters: 3,
         followers: u64::from(is_whole || series % 4 == 1),
+        archives: 0,
         parts,
         genesis: Genesis { seed: Some(Seed { seed: series, leaves }), ..Genesis::default() },
         history_blocks: HISTORY_BLOCKS,

@@ -1,7 +1,7 @@
 //! Creates a local cluster's files: one seeded store, its copies, and the configs.
 
 use super::{LocalCluster, ports};
-use crate::layout::{GENESIS_FILE, Layout, Spreading};
+use crate::layout::{GENESIS_FILE, Holding, Layout, Spreading};
 use anyhow::{Context, Result, ensure};
 use forkwood_client::read_settings;
 use forkwood_server::{Member, Role, ServerConfig};
@@ -17,6 +17,8 @@ pub struct LocalOptions {
     pub voters: u64,
     /// Besides those that hold parts of the base.
     pub followers: u64,
+    /// Further followers, which keep every block.
+    pub archives: u64,
     /// How many servers share one copy of the base.
     pub parts: u64,
     pub genesis: Genesis,
@@ -28,6 +30,7 @@ impl Default for LocalOptions {
         Self {
             voters: 3,
             followers: 0,
+            archives: 0,
             parts: 1,
             genesis: Genesis::default(),
             history_blocks: DEFAULT_HISTORY_BLOCKS,
@@ -43,7 +46,7 @@ impl LocalCluster {
         options: &LocalOptions,
         progress: &(dyn Fn(u64) + Sync),
     ) -> Result<Self> {
-        let LocalOptions { voters, followers, parts, genesis, history_blocks } = options;
+        let LocalOptions { voters, followers, archives, parts, genesis, history_blocks } = options;
         ensure!(*voters > 0, "a cluster needs a voter");
         let spreading = Spreading { parts: *parts };
         spreading.check(*voters, voters * parts.saturating_sub(1) + followers)?;
@@ -92,6 +95,9 @@ impl LocalCluster {
                 &|_| (),
             )?)
         })?;
+        for _ in 0..*archives {
+            cluster.add(Role::Follower, &Holding { archive: true, ..Holding::default() })?;
+        }
         layout.write_admin()?;
         Ok(cluster)
     }
@@ -107,6 +113,7 @@ impl LocalCluster {
             let config = self.config(id)?;
             match config.member()?.role {
                 Role::Voter => options.voters += 1,
+                Role::Follower if config.archive => options.archives += 1,
                 Role::Follower => options.followers += 1,
             }
         }

@@ -160,6 +160,7 @@ impl Args {
         let cluster = LocalOptions {
             voters: local.voters.unwrap_or(drawn.voters),
             followers: local.followers.unwrap_or(drawn.followers),
+            archives: 0,
             parts: local.parts.unwrap_or(drawn.parts),
             history_blocks: local.history_blocks.unwrap_or(drawn.history_blocks),
             genesis: Genesis { seed, ..Genesis::default() },

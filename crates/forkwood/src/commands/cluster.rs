@@ -53,6 +53,9 @@ pub struct Up {
     /// Servers that take forks without voting [default: 0]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..=1000))]
     followers: Option<u64>,
+    /// Further followers, which keep every block [default: 0]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..=9))]
+    archives: Option<u64>,
     /// Servers that share one copy of the base [default: 1]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=256))]
     parts: Option<u64>,
@@ -105,6 +108,7 @@ impl Up {
         Ok(LocalOptions {
             voters: self.voters.unwrap_or(default.voters),
             followers: self.followers.unwrap_or(default.followers),
+            archives: self.archives.unwrap_or(default.archives),
             parts: self.parts.unwrap_or(default.parts),
             history_blocks: self.history_blocks.unwrap_or(default_history_blocks(&genesis)),
             genesis,
@@ -118,6 +122,7 @@ impl Up {
         let settings = [
             ("--voters", self.voters, existing.voters),
             ("--followers", self.followers, existing.followers),
+            ("--archives", self.archives, existing.archives),
             ("--parts", self.parts, existing.parts),
             ("--leaves", self.leaves, existing.genesis.seed.map_or(0, |seed| seed.leaves)),
         ];

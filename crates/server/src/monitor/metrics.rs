@@ -45,6 +45,9 @@ const COUNTED: &[(&str, MetricType, &str, &str)] = &[
     ("layers", Gauge, "layers", "Blocks that are not folded into the base"),
     ("window_keys", Gauge, "window_keys", "Keys of those blocks, which are indexed in memory"),
     ("hash_cache_bytes", Gauge, "hash_cache_bytes", "How much of the hash cache is filled"),
+    ("archive_bytes", Gauge, "archive_bytes", "An archive's history on disk"),
+    ("archive_gaps", Gauge, "archive_gaps", "Stretches of blocks that an archive has missed"),
+    ("archive_faults", Gauge, "archive_faults", "1 if an archive is damaged, or cannot take blocks"),
     ("log_bytes", Gauge, "log_bytes", "The replicated log on disk"),
 ];
 

@@ -5,7 +5,7 @@ mod plan;
 use super::init::{Address, listen_where_reachable};
 use crate::{arguments::connect, output, progress};
 use anyhow::{Context, Result, ensure};
-use forkwood_client::{Client, ServerStatus, read_settings};
+use forkwood_client::{Client, Server, ServerStatus, read_settings};
 use forkwood_cluster::layout::{CLIENT_FILE, Holding, Layout, SERVER_FILE};
 use forkwood_cluster::local::LocalCluster;
 use forkwood_disk::Disk;
@@ -60,17 +60,18 @@ pub async fn grow_local(dir: &Path, holders: u64) -> Result<()> {
 
 async fn grow(dir: &Path, count: u64, hosts: Hosts) -> Result<()> {
     let (layout, client) = (Layout::new(dir)?, connect(&dir.join(CLIENT_FILE)).await?);
+    let members = client.members().await;
     let growth = Growth { layout, client, hosts };
     let unfinished = dir.join(UNFINISHED_FILE);
     if unfinished.exists() {
         output::line("Going on with the growth that was begun earlier.")?;
     } else {
         ensure!(count > 0, "no growth was begun, so give --holders");
-        let new_holders = growth.add_holders(count)?;
+        let new_holders = growth.add_holders(count, &members)?;
         write(&unfinished, &toml::to_string(&Unfinished { new_holders })?)?;
     }
     let Unfinished { new_holders } = read_settings(&unfinished, |_| Ok(()))?;
-    let listed = growth.client.servers().into_iter().map(|server| server.id);
+    let listed = members.iter().map(|server| server.id);
     let ids: BTreeSet<ServerId> = listed.map(ServerId).chain(new_holders.iter().copied()).collect();
     growth.start(&new_holders)?;
     growth.fill(&new_holders).await?;
@@ -89,8 +90,7 @@ struct Growth {
 
 impl Growth {
     /// Writes their directories, and returns their ids.
-    fn add_holders(&self, count: u64) -> Result<Vec<ServerId>> {
-        let servers = self.client.servers();
+    fn add_holders(&self, count: u64, servers: &[Server]) -> Result<Vec<ServerId>> {
         let mut places = self.places(servers.iter().map(|server| ServerId(server.id)))?;
         let new_places = match places.is_empty() {
             true => {
@@ -168,6 +168,8 @@ impl Growth {
         let template = places.get(&new_holders[0]).context("a new holder has no [spread]")?.clone();
         let mut older: Vec<ServerId> =
             ids.iter().copied().filter(|id| !new_holders.contains(id)).collect();
+        // An archive keeps its whole base.
+        older.retain(|id| !self.config(*id).is_ok_and(|config| config.archive));
         let statuses = self.statuses(&[]).await?;
         older.sort_by_key(|id| statuses.get(id).is_some_and(|status| status.role == "leader"));
 
