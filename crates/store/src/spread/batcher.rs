@@ -3,6 +3,9 @@
 //! A message costs both servers far more than the queries in it. So only a few are in flight, and
 //! the rounds that queue meanwhile share the next, which leaves as soon as a reply comes. A lone
 //! round never waits, and no timer is involved.
+//!
+//! A holder is judged by the messages that it has, never by how long a round has queued here. So a
+//! long queue makes nobody ask twice, and overload does not feed itself.
 
 use super::round::Round;
 use crate::base::parts::PartSet;
@@ -20,12 +23,13 @@ const LARGE_ROUND_QUERIES: usize = 256;
 const MESSAGE_QUERIES: usize = 512;
 /// For small rounds, and for large ones, which gain nothing by waiting for each other.
 const MESSAGES_IN_FLIGHT: [usize; 2] = [2, 8];
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(4);
-const MAX_HEDGE_DELAY: Duration = Duration::from_millis(200);
+/// Large rounds come in bursts, whose last message takes many times as long as their first.
+const MIN_HEDGE_DELAYS: [Duration; 2] = [Duration::from_millis(4), Duration::from_millis(100)];
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// A holder whose reply was of no use is asked last for this long.
 const FAILURE_PENALTY: Duration = Duration::from_secs(1);
-/// A holder that has kept a message for this long counts as down.
-const DOWN_AFTER: Duration = Duration::from_millis(250);
+/// A holder counts as down once it has answered nothing for this long after a reply was due.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 
 pub(super) struct Batcher {
     pub holder: ServerId,
@@ -41,11 +45,19 @@ pub(super) enum Health {
     Down,
 }
 
+/// When to stop relying on a holder that has a round, if nothing comes from it meanwhile.
+pub(super) struct Deadlines {
+    /// From then on another copy should be asked too.
+    pub overdue_at: Instant,
+    pub down_at: Instant,
+}
+
 #[derive(Default)]
 struct State {
     /// For small rounds, and for large ones.
     queues: [Queue; 2],
     failed_at: Option<Instant>,
+    replied_at: Option<Instant>,
     /// A moving average over the exchanges of reports, which every holder has whether it is
     /// being read or not.
     distance: Option<Duration>,
@@ -64,12 +76,26 @@ struct Queue {
 /// One message's rounds.
 type Batch = Vec<(Arc<Round>, PartSet, Instant)>;
 
-impl Queue {
-    /// Four round trips: a round may wait for one before it leaves.
-    fn hedge_delay(&self) -> Duration {
-        (self.round_trip * 4).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY)
+fn lane_of(round: &Round) -> usize {
+    usize::from(round.queries.len() >= LARGE_ROUND_QUERIES)
+}
+
+impl State {
+    /// It follows the round trip, so that hedging adds no load when every holder is busy.
+    fn hedge_delay(&self, lane: usize) -> Duration {
+        (self.queues[lane].round_trip * 4).clamp(MIN_HEDGE_DELAYS[lane], MAX_HEDGE_DELAY)
     }
 
+    /// Those of the oldest message in flight, as if it had left no earlier than `since`.
+    fn deadlines(&self, lane: usize, since: Option<Instant>) -> Option<Deadlines> {
+        let sent_at = self.queues[lane].sent_at.iter().min().copied().max(since)?;
+        let (delay, heard_at) = (self.hedge_delay(lane), self.replied_at.unwrap_or(sent_at));
+        let down_at = sent_at.max(heard_at) + delay + SILENCE_TIMEOUT;
+        Some(Deadlines { overdue_at: sent_at + delay, down_at })
+    }
+}
+
+impl Queue {
     /// Takes the next message's rounds, if there are any and it may leave.
     fn next_batch(&mut self, max_in_flight: usize, now: Instant) -> Option<Batch> {
         // Other holders may have finished a round while it waited.
@@ -94,26 +120,31 @@ impl Batcher {
         Self { holder, state: Mutex::default() }
     }
 
-    /// Queues the round, and returns how long to wait before asking another copy too. That
-    /// follows the round trip, so that hedging adds no load when every holder is busy.
+    /// Queues the round, and returns the earliest time at which it can be overdue.
     pub fn ask(
         self: &Arc<Self>,
         link: &Link,
         round: &Arc<Round>,
         parts: PartSet,
         now: Instant,
-    ) -> Duration {
-        let lane = usize::from(round.queries.len() >= LARGE_ROUND_QUERIES);
+    ) -> Instant {
+        let lane = lane_of(round);
         let mut state = self.state.lock();
         let queue = &mut state.queues[lane];
         queue.rounds.push_back((round.clone(), parts, now));
         let batch = queue.next_batch(MESSAGES_IN_FLIGHT[lane], now);
-        let hedge_delay = queue.hedge_delay();
+        let hedge_delay = state.hedge_delay(lane);
         drop(state);
         if let Some(batch) = batch {
             link.runtime.spawn(self.clone().carry(link.clone(), lane, batch, now));
         }
-        hedge_delay
+        now + hedge_delay
+    }
+
+    /// Those of a round that was queued at `asked_at`. They move on with every reply.
+    pub fn deadlines(&self, round: &Round, asked_at: Instant) -> Deadlines {
+        let deadlines = self.state.lock().deadlines(lane_of(round), Some(asked_at));
+        deadlines.expect("they count from `asked_at` at the earliest")
     }
 
     /// Sends `batch`, and then whatever has queued by each reply.
@@ -131,17 +162,21 @@ impl Batcher {
             let (mut first_query, mut is_of_use) = (0, true);
             for (round, parts, queued_at) in &batch {
                 let wait = sent_at.saturating_duration_since(*queued_at);
-                is_of_use &= round.deliver(parts, reply.as_ref(), first_query, wait);
+                is_of_use &=
+                    round.deliver(Some(self.holder), parts, reply.as_ref(), first_query, wait);
                 first_query += round.queries.len() as u32;
             }
 
             let mut state = self.state.lock();
             state.failed_at = (!is_of_use).then_some(now);
-            let queue = &mut state.queues[lane];
             if reply.is_ok() {
-                let round_trip = (now - sent_at).min(MAX_HEDGE_DELAY);
-                queue.round_trip = (queue.round_trip * 15 + round_trip) / 16;
+                // One stall says little about the next message.
+                let round_trip = (now - sent_at).min(2 * state.hedge_delay(lane));
+                let average = &mut state.queues[lane].round_trip;
+                *average = (*average * 7 + round_trip) / 8;
+                state.replied_at = Some(now);
             }
+            let queue = &mut state.queues[lane];
             let at = queue.sent_at.iter().position(|&at| at == sent_at);
             queue.sent_at.swap_remove(at.expect("each message in flight is listed"));
             sent_at = Instant::now();
@@ -154,11 +189,10 @@ impl Batcher {
 
     pub fn health(&self, now: Instant) -> Health {
         let state = self.state.lock();
-        let small = &state.queues[0];
-        let waited = small.sent_at.iter().min().map_or(Duration::ZERO, |&at| now - at);
-        if waited > DOWN_AFTER {
+        let deadlines = [0, 1].map(|lane| state.deadlines(lane, None));
+        if deadlines.iter().flatten().any(|lane| lane.down_at < now) {
             Health::Down
-        } else if waited > small.hedge_delay()
+        } else if deadlines.iter().flatten().any(|lane| lane.overdue_at < now)
             || state.failed_at.is_some_and(|at| now - at < FAILURE_PENALTY)
         {
             Health::Doubtful

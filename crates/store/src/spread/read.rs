@@ -1,14 +1,19 @@
 //! Gets a list of queries answered: in one round if all is well, and from further copies when a
 //! holder fails or is late.
+//!
+//! A prefetch gives up only on holders that are down. If it gave up on slow ones, the request would
+//! ask them for the same again, in smaller rounds.
 
 use super::Remote;
-use super::batcher::Health;
+use super::batcher::{Batcher, Deadlines, Health};
 use super::round::Round;
+use super::routes::Routes;
 use crate::base::fetched::Answers;
 use crate::base::parts::PartSet;
 use crate::base::query::Query;
 use crate::base::{Base, Effort};
 use crate::pace::{self, Phase};
+use crate::peers::Link;
 use forkwood_trees::{Result, ServerId};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,8 +21,6 @@ use std::time::{Duration, Instant};
 
 /// How long a read looks for a usable copy before it fails.
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
-/// After this a request runs without what it foresaw, and each read learns of its own failure only.
-const PREFETCH_TIMEOUT: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// Tells the batchers that a round is no longer wanted, however its asker ends.
@@ -36,8 +39,7 @@ impl Remote {
         queries: &[Query],
         effort: Effort,
     ) -> Result<Answers> {
-        let timeout = if effort == Effort::Insist { READ_TIMEOUT } else { PREFETCH_TIMEOUT };
-        let deadline = Instant::now() + timeout;
+        let deadline = Instant::now() + READ_TIMEOUT;
         let mut failure = None;
         loop {
             let round = Round::new(queries.to_vec(), base.layouts.clone(), base.folding(), effort);
@@ -69,41 +71,98 @@ impl Remote {
         deadline: Instant,
     ) -> Result<()> {
         let (link, routes) = (self.link()?, self.routes.load_full());
-        let worst = if effort == Effort::Insist { Health::Down } else { Health::Doubtful };
-        let mut asked: Vec<ServerId> = Vec::new();
-        // Returns when to ask further holders, if any was asked.
-        let mut ask = |parts: &PartSet| {
-            let (now, mut hedge_at) = (Instant::now(), None);
-            for (batcher, parts) in routes.choose(parts, &asked, worst, now) {
-                asked.push(batcher.holder);
-                round.expect_reply();
-                hedge_at = hedge_at.max(Some(now + batcher.ask(link, round, parts, now)));
-            }
-            hedge_at
-        };
-
+        let mut asking = Asking { link, routes: &routes, round, effort, asked: Vec::new() };
         let own = base.indexed_parts();
         let searches_own = !own.is_empty() && round.has_keys();
         if searches_own {
             round.expect_reply();
         }
-        let mut hedge_at = ask(&round.parts_to_ask(&own));
+        let mut review_at = asking.ask(&round.parts_to_ask(&own));
         if searches_own {
             let reply = base.answer(&round.queries).await;
-            round.deliver(&own, reply.as_ref(), 0, Duration::ZERO);
+            round.deliver(None, &own, reply.as_ref(), 0, Duration::ZERO);
         }
         while round.is_open() {
-            let progress = round.progress();
-            let is_late = hedge_at.take_if(|at| *at <= Instant::now()).is_some();
-            let asked_more = ask(if is_late { &progress.needed } else { &progress.failed });
-            hedge_at = hedge_at.max(asked_more);
-            if (progress.awaited == 0 && asked_more.is_none()) || Instant::now() >= deadline {
+            let (progress, now) = (round.progress(), Instant::now());
+            asking.give_up_on(&progress.failed_holders);
+            let mut to_ask = progress.failed;
+            if review_at.is_some_and(|at| at <= now) {
+                let overdue;
+                (overdue, review_at) = asking.review(&progress.needed, now);
+                to_ask = to_ask.union(&overdue);
+            }
+            let asked_more = asking.ask(&to_ask);
+            review_at = review_at.into_iter().chain(asked_more).min();
+            let is_hopeless = progress.awaited == 0 && asked_more.is_none();
+            let all_are_down = effort == Effort::Prefetch && review_at.is_none();
+            if is_hopeless || all_are_down || now >= deadline {
                 break;
             }
-            let until = hedge_at.map_or(deadline, |at| at.min(deadline));
+            let until = review_at.map_or(deadline, |at| at.min(deadline));
             let _is_checked_above =
                 tokio::time::timeout_at(until.into(), round.changed.notified()).await;
         }
         Ok(())
+    }
+}
+
+/// The holders that one round has gone to.
+struct Asking<'a> {
+    link: &'a Link,
+    routes: &'a Routes,
+    round: &'a Arc<Round>,
+    effort: Effort,
+    asked: Vec<Asked<'a>>,
+}
+
+struct Asked<'a> {
+    batcher: &'a Batcher,
+    /// Those that it may still answer for.
+    parts: PartSet,
+    at: Instant,
+    is_hedged: bool,
+}
+
+impl Asking<'_> {
+    /// Asks the next holder of each of `parts`. If there is any, returns when it can be overdue.
+    fn ask(&mut self, parts: &PartSet) -> Option<Instant> {
+        if parts.is_empty() {
+            return None;
+        }
+        let worst = if self.effort == Effort::Insist { Health::Down } else { Health::Doubtful };
+        let earlier = Vec::from_iter(self.asked.iter().map(|asked| asked.batcher.holder));
+        let (now, mut overdue_at) = (Instant::now(), None);
+        for (batcher, parts) in self.routes.choose(parts, &earlier, worst, now) {
+            self.round.expect_reply();
+            overdue_at = overdue_at.max(Some(batcher.ask(self.link, self.round, parts, now)));
+            self.asked.push(Asked { batcher, parts, at: now, is_hedged: false });
+        }
+        overdue_at
+    }
+
+    fn give_up_on(&mut self, holders: &[ServerId]) {
+        for asked in self.asked.iter_mut().filter(|it| holders.contains(&it.batcher.holder)) {
+            asked.parts = PartSet::default();
+        }
+    }
+
+    /// Those of the `needed` parts whose holder has just become overdue, and when to look again.
+    /// That is `None` if every holder that still matters is down.
+    fn review(&mut self, needed: &PartSet, now: Instant) -> (PartSet, Option<Instant>) {
+        let (mut overdue, mut next) = (PartSet::default(), None);
+        for asked in &mut self.asked {
+            let parts = asked.parts.intersection(needed);
+            if parts.is_empty() {
+                continue;
+            }
+            let Deadlines { overdue_at, down_at } = asked.batcher.deadlines(self.round, asked.at);
+            if !asked.is_hedged && overdue_at <= now {
+                asked.is_hedged = true;
+                overdue = overdue.union(&parts);
+            }
+            let at = if asked.is_hedged { down_at } else { overdue_at };
+            next = next.into_iter().chain((at > now).then_some(at)).min();
+        }
+        (overdue, next)
     }
 }

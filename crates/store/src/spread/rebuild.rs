@@ -7,6 +7,7 @@ use crate::peers::{decode, encode};
 use crate::piece::{Donors, Proved};
 use crate::store::Inner;
 use forkwood_trees::{Result, ServerId};
+use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -24,7 +25,12 @@ impl Inner {
         let Ok(link) = remote.link() else { return Ok(()) };
         let (own, peers) = (remote.own_report(base), link.peers.ids());
         let mut settled = Ok(());
-        for part in (1..=remote.spread.parts).map(PartId) {
+        // Most parts are other servers' business, and this runs ten times a second.
+        let names = disk.list(base.part_dir(PartId::TOP).parent().expect("it is in the base"))?;
+        let stems: HashSet<&str> = names.iter().filter_map(|name| name.split('.').next()).collect();
+        let matters =
+            |part: &PartId| own.holds.contains(part) || stems.contains(&*part.to_string());
+        for part in (1..=remote.spread.parts).map(PartId).filter(matters) {
             let wanted = own.holds.contains(&part);
             let handed_over = base.handed_over_path(part);
             let holders = remote.reports_of(part);

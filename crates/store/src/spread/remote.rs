@@ -101,9 +101,11 @@ impl Remote {
 
     pub async fn trade_reports(&self, peer: ServerId, own: Report) -> Result<()> {
         let asked_at = Instant::now();
-        let report = self.link()?.ask(peer, &Request::Report(own)).await?;
+        let report = self.link()?.ask(peer, &Request::Report(own.clone())).await?;
         self.hear(Report { server: peer, ..report })?;
-        self.known.read().batchers.get(&peer).inspect(|it| it.note_distance(asked_at.elapsed()));
+        let mut known = self.known.write();
+        known.roster.told.insert(peer, own);
+        known.batchers.get(&peer).inspect(|it| it.note_distance(asked_at.elapsed()));
         Ok(())
     }
 

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 /// Servers that one without parts asks at a time, while it knows of no holder for some part.
 const STRANGERS_AT_ONCE: usize = 32;
 
-/// What servers tell each other several times a second.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// What servers tell each other when it changes, and otherwise about once a second.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub server: ServerId,
     pub copy: u16,
@@ -41,14 +41,19 @@ impl Report {
     }
 }
 
-/// How often reports are traded. In a large cluster, a holder gets about 500 a second.
+/// How often reports are traded at most. In a large cluster, a holder gets up to 500 a second.
 pub(crate) fn report_period(peers: usize) -> Duration {
     Duration::from_millis(200.max(2 * peers as u64))
 }
 
+/// How often two holders that have no news trade reports.
+fn heartbeat_period(peers: usize) -> Duration {
+    5 * report_period(peers)
+}
+
 /// The age at which a server's last report is late.
 pub(super) fn late_after(peers: usize) -> Duration {
-    5 * report_period(peers)
+    2 * heartbeat_period(peers)
 }
 
 pub(super) struct Roster {
@@ -59,14 +64,23 @@ pub(super) struct Roster {
     patience: Duration,
     born: Instant,
     pub reports: BTreeMap<ServerId, (Instant, Report)>,
+    /// The last report that each peer is known to have had from this server.
+    pub told: BTreeMap<ServerId, Report>,
     /// This server's permits since the newest one that is older than `patience`.
     own_permits: VecDeque<(Instant, BlockNumber)>,
 }
 
 impl Roster {
     pub fn new(copies: u16, silence: Duration, patience: Duration, now: Instant) -> Self {
-        let (reports, own_permits) = Default::default();
-        Self { copies, silence, patience, born: now, reports, own_permits }
+        Self {
+            copies,
+            silence,
+            patience,
+            born: now,
+            reports: BTreeMap::new(),
+            told: BTreeMap::new(),
+            own_permits: VecDeque::new(),
+        }
     }
 
     /// The reports of the servers that are not silent.
@@ -77,12 +91,17 @@ impl Roster {
 
     /// With which of `peers` to trade reports now. Every server keeps in touch with the holders,
     /// and they seek out the silent, so servers without parts need not know of each other.
+    /// Holders send each other their news, and so have no need to ask for any.
     pub fn due(&self, own: &Report, parts: u16, peers: &[ServerId], now: Instant) -> Vec<ServerId> {
         let served: BTreeSet<_> = self.recent(now).flat_map(|r| r.folded.keys()).collect();
         let mut strangers = if served.len() < parts.into() { STRANGERS_AT_ONCE } else { 0 };
+        let heartbeat_period = heartbeat_period(peers.len()).min(self.silence / 5);
         let mut is_due = |peer| match self.reports.get(peer) {
-            Some((_, report)) if report.is_of_a_holder() => true,
-            Some(&(at, _)) => own.is_of_a_holder() && now - at > late_after(peers.len()),
+            Some((at, report)) if report.is_of_a_holder() => {
+                let has_news = self.told.get(peer) != Some(own);
+                !own.is_of_a_holder() || has_news || now - *at >= heartbeat_period
+            }
+            Some(&(at, _)) => own.is_of_a_holder() && now - at > late_after(peers.len()) / 2,
             None if own.is_of_a_holder() => true,
             None => strangers.checked_sub(1).map(|left| strangers = left).is_some(),
         };
@@ -173,6 +192,19 @@ mod tests {
         assert_eq!(roster.due(&partless(ServerId(1)), 1, &peers, now + 2 * SECOND), [ServerId(50)]);
         assert_eq!(roster.due(&holder(ServerId(1)), 1, &peers, now), peers[1..]);
         assert_eq!(roster.due(&holder(ServerId(1)), 1, &peers, now + 2 * SECOND), peers);
+    }
+
+    #[test]
+    fn holders_trade_only_for_news_or_a_heartbeat() {
+        let (now, peers) = (Instant::now(), [ServerId(2)]);
+        let mut roster = Roster::new(3, 30 * SECOND, 60 * SECOND, now);
+        roster.reports.insert(peers[0], (now, report(peers[0], 1, 5, 5)));
+        let own = report(ServerId(1), 1, 5, 5);
+        assert_eq!(roster.due(&own, 1, &peers, now), peers, "it has not been told yet");
+        roster.told.insert(peers[0], own.clone());
+        assert_eq!(roster.due(&own, 1, &peers, now + SECOND / 2), []);
+        assert_eq!(roster.due(&report(ServerId(1), 1, 6, 5), 1, &peers, now), peers);
+        assert_eq!(roster.due(&own, 1, &peers, now + SECOND), peers);
     }
 
     #[test]

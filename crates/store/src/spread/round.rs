@@ -10,7 +10,7 @@ use crate::base::query::{Query, Reply, Wanted};
 use crate::base::{Effort, Folding};
 use crate::peers::encode;
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Code, Error, Result};
+use forkwood_trees::{BlockNumber, Code, Error, Result, ServerId};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -43,6 +43,8 @@ struct State {
     folded: BlockNumber,
     /// Parts whose holder has replied without settling them.
     failed: PartSet,
+    /// The other servers among those holders.
+    failed_holders: Vec<ServerId>,
     /// Holders that have been asked and have not replied.
     awaited: usize,
     /// The last one, except that `BlockPruned` stays.
@@ -58,6 +60,8 @@ pub(super) struct Progress {
     pub needed: PartSet,
     /// Those of them that a holder has failed since the last call.
     pub failed: PartSet,
+    /// The other servers that have failed since the last call.
+    pub failed_holders: Vec<ServerId>,
     pub awaited: usize,
 }
 
@@ -73,6 +77,7 @@ impl Round {
             found: Vec::with_capacity(queries.len()),
             folded: BlockNumber(u64::MAX),
             failed: PartSet::default(),
+            failed_holders: Vec::new(),
             awaited: 0,
             failure: None,
             times: [Duration::ZERO; 2],
@@ -117,13 +122,16 @@ impl Round {
         let mut state = self.state.lock();
         let needed = self.needed(&state);
         let failed = std::mem::take(&mut state.failed).intersection(&needed);
-        Progress { needed, failed, awaited: state.awaited }
+        let failed_holders = std::mem::take(&mut state.failed_holders);
+        Progress { needed, failed, failed_holders, awaited: state.awaited }
     }
 
-    /// Takes the reply of a holder that was asked for `parts`. This round's queries start at
-    /// `first_query` among those that it answers. Returns false if the holder has failed.
+    /// Takes the reply of a holder that was asked for `parts`, or with `None` this server's own.
+    /// This round's queries start at `first_query` among those that it answers. Returns false if the
+    /// holder has failed.
     pub fn deliver(
         &self,
+        holder: Option<ServerId>,
         parts: &PartSet,
         reply: Result<&Reply, &Error>,
         first_query: u32,
@@ -145,6 +153,7 @@ impl Round {
         let needed = self.needed(&state);
         let failed = needed.intersection(parts);
         state.failed = state.failed.union(&failed);
+        state.failed_holders.extend(holder.filter(|_| !failed.is_empty()));
         let is_stuck = state.awaited == 0;
         drop(state);
         if needed.is_empty() {

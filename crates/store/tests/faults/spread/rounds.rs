@@ -183,3 +183,20 @@ async fn a_request_of_many_long_writes_asks_for_each_key_once_in_full_rounds() {
     assert_eq!(store.stats().holder_rounds - before, 3 * 8000_u64.div_ceil(512));
     cluster.stop_and_verify().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn holders_that_are_overloaded_are_asked_for_nothing_twice() {
+    let history = History::new(65, 30_000, 0, 1, Field::from_noise).await;
+    let mut cluster = Cluster::new(history, PATIENT).await;
+    cluster.check().await;
+    slow_down(&cluster, Duration::from_millis(60));
+    let (store, before) = (&cluster.up[&7], cluster.up[&7].stats().holder_rounds);
+    // 256 rounds go 8 at a time, so the last ones queue for about two seconds.
+    let write = async |n: u64| {
+        let write = nullifiers(4000 * n..4000 * (n + 1));
+        store.fork(None).unwrap().run_one(write).await.unwrap();
+    };
+    join_all((0..32).map(write)).await;
+    assert_eq!(store.stats().holder_rounds - before, 32 * 8);
+    cluster.stop_and_verify().await;
+}
