@@ -227,6 +227,31 @@ fn a_dead_server_is_named_and_not_waited_for() {
 }
 
 #[test]
+fn a_server_that_has_yet_to_copy_the_state_is_named_and_not_waited_for() {
+    let shell = Shell::with_cluster("--leaves 20000 --followers 1");
+    shell.write("w.toml", SMALL);
+    shell.kill("c/node-4/pid");
+    std::fs::rename(shell.path("c/node-4/data"), shell.path("lost")).unwrap();
+    // It dials its peers where nothing listens, so it answers clients and never gets a state.
+    let [nowhere] = support::free_addresses();
+    let mut config: toml::Table = shell.read("c/node-4/server.toml").parse().unwrap();
+    let dial = ["1", "2", "3"].map(|id| (id.into(), nowhere.clone().into()));
+    config.insert("dial".into(), toml::Table::from_iter(dial).into());
+    shell.write("c/node-4/server.toml", config.to_string());
+    let mut joiner = shell.serve("c/node-4");
+    eventually("it says that it is joining", || {
+        let status = shell.output(&format!("status {CLUSTER} --json"), b"").stdout;
+        String::from_utf8_lossy(&status).replace(' ', "").contains(r#""joining":true"#)
+    });
+    let report = shell.json(&format!("bench w.toml {CLUSTER} --json"));
+    assert_clean(&report);
+    assert_eq!(report["unfinished_slots"], 0);
+    assert!(report["notes"].to_string().contains("server 4 was silent, joining"), "{report}");
+    drop(joiner.stdin.take());
+    joiner.wait().unwrap();
+}
+
+#[test]
 fn each_client_has_an_identity_of_its_own() {
     let shell = shell();
     let line = format!("bench w.toml {CLUSTER} --set pace=clock --set abandon_share=1");

@@ -109,7 +109,11 @@ async fn become_current(node: Arc<Host>) {
             listed = enlist(&node).await;
         }
         wait_for_holders(&node).await;
-        node.progress.lock().current = true;
+        {
+            let mut progress = node.progress.lock();
+            progress.current = true;
+            progress.has_joined = true;
+        }
         stores.changed().await.expect("the sender is part of this node");
     }
 }

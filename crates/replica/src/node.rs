@@ -60,6 +60,8 @@ pub struct Progress {
     pub may_vote: bool,
     /// The store has been current once.
     pub current: bool,
+    /// So has any store, since this process started.
+    pub has_joined: bool,
     /// The server is about to shut down, and must not be handed the leadership.
     pub leaving: bool,
     pub relay: Option<ServerId>,
@@ -180,9 +182,9 @@ impl Node {
         let leader = *self.leader.borrow();
         let log = self.log.lock().clone();
         let (phase, reason) = self.phase();
-        let (relay, copied_bytes) = {
+        let (relay, copied_bytes, has_joined) = {
             let progress = self.progress.lock();
-            (progress.relay, progress.copied_bytes)
+            (progress.relay, progress.copied_bytes, progress.has_joined)
         };
         ReplicaStatus {
             id: self.me.id,
@@ -190,6 +192,7 @@ impl Node {
             is_member: !self.roster.leaves_out(self.me.id, &self.applier.position()),
             phase,
             reason,
+            is_joining: !has_joined,
             leader: leader.map(|leader| leader.node_id).filter(|_| self.follows_leader()),
             term: leader.map_or(0, |leader| leader.term),
             applied_entries: self.applier.applied(),

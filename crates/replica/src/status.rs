@@ -39,6 +39,8 @@ pub struct ReplicaStatus {
     pub phase: Phase,
     /// Why the phase is not `Serving`, or what is wrong with the disk. Empty when all is well.
     pub reason: String,
+    /// It has not caught up since it started. One that falls behind later is not joining.
+    pub is_joining: bool,
     pub leader: Option<ServerId>,
     pub term: u64,
     /// Log entries applied to the store. The gap to another server's count is the lag.

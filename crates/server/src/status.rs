@@ -70,6 +70,7 @@ impl Node {
             },
             ready: self.is_ready(),
             waiting_for: replica.reason,
+            joining: replica.is_joining,
             leader: replica.leader.map(|id| id.0),
             term: replica.term,
             applied_entries: replica.applied_entries,

@@ -21,7 +21,8 @@ impl Coordinator {
         forked.into_iter().flatten().max().unwrap_or(acknowledged)
     }
 
-    /// Asks until the server has the block. `None` if it does not answer, or is being drained.
+    /// Asks until the server has the block. `None` if it is not live: it does not answer, is being
+    /// drained, or has yet to enter service. One that has fallen behind in service is waited for.
     async fn forkable_on(&self, server: u64, block: BlockNumber) -> Option<Instant> {
         loop {
             let forked = self.history.fork(&self.client.on(server), Some(block), Plain).await;
@@ -29,7 +30,7 @@ impl Coordinator {
                 return Some(Instant::now());
             }
             let status = self.client.status_of(server).await;
-            if !status.is_ok_and(|status| !status.draining) {
+            if !status.is_ok_and(|status| !status.draining && !status.joining) {
                 self.results.lock().excused.entry(server).or_default().insert(block);
                 return None;
             }

@@ -256,7 +256,7 @@ impl Report {
         }
         for (server, blocks) in results.excused {
             report.notes.push(format!(
-                "server {server} was silent or draining, so {} slots did not wait for it",
+                "server {server} was silent, joining or draining, so {} slots did not wait for it",
                 blocks.len()
             ));
         }
