@@ -114,8 +114,7 @@ impl Recipe {
     pub fn write(&self, origin: &Origin, txs: Range<u64>) -> Write {
         let mut trees = Vec::with_capacity(5);
         for tree in STATE_TREES {
-            let items = self.items_before(tree, txs.start)..self.items_before(tree, txs.end);
-            trees.push((tree, items.map(|nth| self.item(origin, tree, nth)).collect()));
+            trees.push((tree, self.items(origin, tree, txs.clone()).collect()));
         }
         let plain = |tree: TreeId, id, count| {
             let leaf = |nth| Field::from_noise(mix(mix(id, tree.0.into()), nth)).into();
@@ -129,6 +128,17 @@ impl Recipe {
         }
         trees.retain(|(_, items)| !items.is_empty());
         Write { trees }
+    }
+
+    /// The items of these transactions in one of the `STATE_TREES`.
+    pub fn items(
+        &self,
+        origin: &Origin,
+        tree: TreeId,
+        txs: Range<u64>,
+    ) -> impl Iterator<Item = Item> {
+        let items = self.items_before(tree, txs.start)..self.items_before(tree, txs.end);
+        items.map(move |nth| self.item(origin, tree, nth))
     }
 
     /// How many leaves the transactions before this one add to the tree.

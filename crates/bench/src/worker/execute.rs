@@ -9,7 +9,8 @@ use crate::{Execution, outcome::Kind, split::Split};
 use crate::{recipe::Recipe, rng::SeededRng, sample::Sample, targets::Targets};
 use forkwood_client::{Client, KeyList};
 use forkwood_trees::{Answer, BlockNumber, Code, Op, Read, Result, TreeState};
-use futures::{FutureExt, StreamExt, stream::FuturesOrdered};
+use futures::{FutureExt, StreamExt, future::join, stream::FuturesOrdered};
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
 pub struct Executed {
@@ -62,7 +63,8 @@ pub async fn execute(
                 transfers::execute(shared, view, recipe, options, proposed_keys).await?
             } else {
                 let targets = shared.targets(&chain, fork.base(), &recipe);
-                send(shared, fork, Script::new(targets, options, rng)).await?
+                send(shared, fork, Script::new(targets, shared.writes(recipe), options, rng))
+                    .await?
             };
             Ok(Executed { live, recipe, roots, started, opened })
         };
@@ -77,41 +79,73 @@ pub async fn execute(
 /// Sends the whole script, and gives the roots that it ends with.
 async fn send(shared: &Shared, fork: &AnyFork, mut script: Script<'_>) -> Result<Vec<TreeState>> {
     let mut receiver = Receiver { shared, targets: script.targets, roots: None };
-    let mut in_flight = FuturesOrdered::new();
-    loop {
-        let due = Instant::now();
-        let (ops, checks) = script.next_batch();
-        if ops.is_empty() {
-            break;
-        }
-        let reads =
-            ops.iter().map(|op| if let Op::Read(read) = op { Some(read.clone()) } else { None });
-        let asked: Vec<_> = reads.zip(checks).collect();
-        let is_timed =
-            |(_, check): &&_| script.options.timed && matches!(check, Check::Read { .. });
-        let timed_reads = asked.iter().filter(is_timed).count() as u64;
-        let request = shared.meter().begin(Kind::Request, due).with_validator_reads(timed_reads);
-        in_flight.push_back(fork.submit(ops).map(move |answers| {
-            let answers = answers.into_iter().collect::<Result<Vec<_>>>();
-            request.end(answers.as_ref().err());
-            (asked, answers)
-        }));
-        if shared.workload.pipeline == 0 {
-            tokio::task::yield_now().await;
-            while let Some(Some(batch)) = in_flight.next().now_or_never() {
-                receiver.receive(batch)?;
+    if shared.workload.pipeline == 0 {
+        let mut in_flight = FuturesOrdered::new();
+        while let Some(request) = Request::next_of(&mut script) {
+            in_flight.push_back(request.submit(shared, fork));
+            yield_now().await;
+            while let Some(Some(answered)) = in_flight.next().now_or_never() {
+                receiver.receive(answered?);
             }
-        } else if let Some(batch) = in_flight.next().await {
-            receiver.receive(batch)?;
         }
-    }
-    while let Some(batch) = in_flight.next().await {
-        receiver.receive(batch)?;
+        while let Some(answered) = in_flight.next().await {
+            receiver.receive(answered?);
+        }
+    } else {
+        let (mut next, mut unchecked) = (Request::next_of(&mut script), None);
+        while let Some(request) = next {
+            // The generator's own work waits until all clients that have answers have sent again.
+            let meanwhile = async {
+                yield_now().await;
+                unchecked.take().into_iter().for_each(|answered| receiver.receive(answered));
+                Request::next_of(&mut script)
+            };
+            let answered;
+            (answered, next) = join(request.submit(shared, fork), meanwhile).await;
+            unchecked = Some(answered?);
+        }
+        unchecked.into_iter().for_each(|answered| receiver.receive(answered));
     }
     receiver.roots.ok_or_else(|| Code::InvalidArgument.because("the fork gave no roots"))
 }
 
-type Batch = (Vec<(Option<Read>, Check)>, Result<Vec<Answer>>);
+/// Each operation's read, if it is one, and what to do with its answer.
+type Asked = Vec<(Option<Read>, Check)>;
+
+/// Operations that are sent together.
+struct Request {
+    ops: Vec<Op>,
+    asked: Asked,
+    timed_reads: u64,
+}
+
+impl Request {
+    fn next_of(script: &mut Script) -> Option<Self> {
+        let (ops, checks) = script.next_batch();
+        let reads =
+            ops.iter().map(|op| if let Op::Read(read) = op { Some(read.clone()) } else { None });
+        let asked: Asked = reads.zip(checks).collect();
+        let is_timed =
+            |(_, check): &&_| script.options.timed && matches!(check, Check::Read { .. });
+        let timed_reads = asked.iter().filter(is_timed).count() as u64;
+        (!ops.is_empty()).then_some(Self { ops, asked, timed_reads })
+    }
+
+    fn submit(
+        self,
+        shared: &Shared,
+        fork: &AnyFork,
+    ) -> impl Future<Output = Result<(Asked, Vec<Answer>)>> {
+        let Self { ops, asked, timed_reads } = self;
+        let operation = shared.meter().begin(Kind::Request, Instant::now());
+        let operation = operation.with_validator_reads(timed_reads);
+        fork.submit(ops).map(move |answers| {
+            let answers = answers.into_iter().collect::<Result<Vec<_>>>();
+            operation.end(answers.as_ref().err());
+            Ok((asked, answers?))
+        })
+    }
+}
 
 /// What one response adds to the tally.
 #[derive(Default)]
@@ -129,8 +163,7 @@ struct Receiver<'a> {
 }
 
 impl Receiver<'_> {
-    fn receive(&mut self, (asked, answers): Batch) -> Result<()> {
-        let answers = answers?;
+    fn receive(&mut self, (asked, answers): (Asked, Vec<Answer>)) {
         // Checking takes microseconds, for which the other clients should not wait.
         let mut found = Found::default();
         if answers.len() != asked.len() {
@@ -147,7 +180,6 @@ impl Receiver<'_> {
         tally.writes += found.writes;
         tally.samples.append(&mut found.samples);
         found.wrong.into_iter().for_each(|what| tally.found_wrong(what));
-        Ok(())
     }
 
     fn check(&mut self, found: &mut Found, read: Option<Read>, check: Check, answer: Answer) {

@@ -6,6 +6,7 @@ mod roles;
 mod script;
 mod shared;
 mod transfers;
+mod writes;
 
 use crate::assignment::{Identity, Role};
 use crate::message::{Assignment, News, Notice, Round};
@@ -87,6 +88,7 @@ impl Worker {
             tamper: options.tamper.clone(),
             chain: Default::default(),
             proposed_transfers: Default::default(),
+            proposed_writes: Default::default(),
             updates: Default::default(),
             news,
             ending: CancellationToken::new(),
@@ -114,6 +116,7 @@ impl Worker {
                         let transfers = self.shared.transfers(recipe);
                         *self.shared.proposed_transfers.lock() = Some((recipe, transfers));
                     }
+                    *self.shared.proposed_writes.lock() = Some(self.shared.writes(recipe));
                     self.take_turns(round, Role::Validator, |turn| {
                         turn.validate(recipe, keys.clone())
                     });

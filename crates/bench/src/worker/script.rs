@@ -1,11 +1,11 @@
 //! The operations that execute a block: its writes, and the reads between them.
 
+use super::writes::BlockWrites;
 use crate::{
     Execution, WitnessMode, recipe::Recipe, rng::SeededRng, targets::Expected, targets::Targets,
 };
-use forkwood_trees::{Field, Op, Read, TreeId, WitnessKind, Write};
-use rustc_hash::FxHashMap;
-use std::collections::VecDeque;
+use forkwood_trees::{Op, Read, TreeId, WitnessKind, Write};
+use std::{collections::VecDeque, sync::Arc};
 
 /// How one client executes blocks.
 #[derive(Clone, Copy)]
@@ -43,13 +43,17 @@ pub struct Script<'a> {
     txs_written: u64,
     writes: u64,
     sampled_txs: [Option<u64>; 2],
-    /// The public slots written so far.
-    own_values: FxHashMap<Field, Field>,
+    block: Arc<BlockWrites>,
     ready: VecDeque<(Op, Check)>,
 }
 
 impl<'a> Script<'a> {
-    pub fn new(targets: Targets<'a>, options: ExecutionOptions, rng: &'a mut SeededRng) -> Self {
+    pub fn new(
+        targets: Targets<'a>,
+        block: Arc<BlockWrites>,
+        options: ExecutionOptions,
+        rng: &'a mut SeededRng,
+    ) -> Self {
         let Recipe { id, .. } = targets.recipe;
         let sampled_txs = [
             options.sampled.then(|| rng.below(targets.recipe.end())),
@@ -57,7 +61,6 @@ impl<'a> Script<'a> {
         ];
         let common_reverts =
             targets.workload.replay_reverts.then(|| SeededRng::new(*id).named("revert"));
-        let (own_values, ready) = Default::default();
         Self {
             targets,
             options,
@@ -66,15 +69,15 @@ impl<'a> Script<'a> {
             txs_written: 0,
             writes: 0,
             sampled_txs,
-            own_values,
-            ready,
+            block,
+            ready: VecDeque::new(),
         }
     }
 
     /// Operations that may be in flight together: a write waits for the reads before it.
     pub fn next_batch(&mut self) -> (Vec<Op>, Vec<Check>) {
         let limit = self.targets.workload.pipeline;
-        let (mut ops, mut checks) = (Vec::new(), Vec::new());
+        let (mut ops, mut checks) = (Vec::with_capacity(16), Vec::with_capacity(16));
         while limit == 0 || ops.len() < limit {
             if self.ready.is_empty() && (limit > 0 || ops.is_empty()) {
                 self.make_write();
@@ -105,16 +108,13 @@ impl<'a> Script<'a> {
         let reverts = self.common_reverts.as_mut().unwrap_or(self.rng);
         if reverts.chance(self.options.revert_share) {
             let extra = Recipe { id: reverts.word(), ..*recipe };
-            self.push_write(extra.write(self.targets.origin, txs.clone()), None);
+            self.push_write(extra.write(self.targets.origin, txs.clone()).into(), None);
             // These aim only at leaves that the revert leaves alone.
             self.push_reads(txs.start, Reads::UnderAnExtraWrite);
             return self.ready.push_back((Op::Revert, Check::Nothing));
         }
         let sampled = self.sampled_txs.iter().flatten().any(|tx| txs.contains(tx));
-        let write = recipe.write(self.targets.origin, txs.clone());
-        let slots = write.trees.iter().filter(|(tree, _)| *tree == TreeId::PUBLIC_DATA);
-        self.own_values.extend(slots.flat_map(|(_, items)| items).map(|i| (i.key, i.value)));
-        self.push_write(write, sampled.then_some(txs.start));
+        self.push_write(self.block.of(txs.clone()), sampled.then_some(txs.start));
         if checkpointed {
             self.ready.push_back((Op::Keep, Check::Nothing));
         }
@@ -127,11 +127,14 @@ impl<'a> Script<'a> {
         }
     }
 
-    fn push_write(&mut self, Write { mut trees }: Write, sample_at: Option<u64>) {
+    fn push_write(&mut self, write: Arc<Write>, sample_at: Option<u64>) {
         let mode = self.options.witness;
-        let inserted = |(tree, _): &mut (TreeId, _)| {
-            mode != WitnessMode::None && [TreeId::NULLIFIERS, TreeId::PUBLIC_DATA].contains(tree)
-        };
+        if mode == WitnessMode::None {
+            return self.ready.push_back((Op::Write(write), Check::Written));
+        }
+        let Write { mut trees } = Arc::unwrap_or_clone(write);
+        let inserted =
+            |(tree, _): &mut (TreeId, _)| [TreeId::NULLIFIERS, TreeId::PUBLIC_DATA].contains(tree);
         for (tree, items) in trees.extract_if(.., inserted) {
             // A batch insert of public data would pad its updates, which `write` cannot replay.
             let witness = if mode == WitnessMode::Batch && tree == TreeId::NULLIFIERS {
@@ -154,7 +157,7 @@ impl<'a> Script<'a> {
             ) = (&read, &mut expected)
             {
                 let key = self.targets.key_at(TreeId::PUBLIC_DATA, index);
-                *own_value = key.and_then(|key| self.own_values.get(&key).copied());
+                *own_value = key.and_then(|key| self.block.value(&key, txs));
             }
             if reads == Reads::UnderAnExtraWrite {
                 expected = expected.under_an_extra_write();

@@ -1,5 +1,6 @@
 //! What the clients of one process share, and the forks that they open.
 
+use super::writes::BlockWrites;
 use crate::fork::ForkKind;
 use crate::history::{History, RecordedFork};
 use crate::message::News;
@@ -37,6 +38,8 @@ pub struct Shared {
     pub chain: Mutex<Arc<Chain>>,
     /// The transfers of the newest proposal, which a real one would carry.
     pub proposed_transfers: Mutex<Option<(Recipe, Arc<Block>)>>,
+    /// Likewise its writes, if it is executed in batches.
+    pub proposed_writes: Mutex<Option<Arc<BlockWrites>>>,
     pub updates: RwLock<Updates>,
     pub news: mpsc::Sender<News>,
     /// Cancelled when the run ends.
@@ -83,6 +86,11 @@ impl Shared {
         let proposed = self.proposed_transfers.lock().clone().filter(|(its, _)| *its == recipe);
         let derive = || Block::new(self.origin.clone(), recipe, self.workload.revert_share());
         proposed.map_or_else(|| Arc::new(derive()), |(_, block)| block)
+    }
+
+    pub fn writes(&self, recipe: Recipe) -> Arc<BlockWrites> {
+        let proposed = self.proposed_writes.lock().clone().filter(|its| its.recipe == recipe);
+        proposed.unwrap_or_else(|| Arc::new(BlockWrites::new(self.origin.clone(), recipe)))
     }
 
     pub fn targets<'a>(
