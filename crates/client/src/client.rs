@@ -4,11 +4,12 @@ use crate::{
     ClientConfig, RequestTimes, Server,
     connection::{Dialer, Failure},
     pipeline, proto,
+    remembered::Remembered,
     servers::{Link, Purpose},
     turns::{Failed, Round, Turn, first_answer},
     wire::{self, Broken, Response, ResponseBody},
 };
-use forkwood_trees::{Answer, AttemptId, BlockNumber, Code, Genesis, Op, Read, Result};
+use forkwood_trees::{Answer, AttemptId, BlockNumber, Code, Genesis, Op, Parent, Read, Result};
 use parking_lot::{Mutex, RwLock};
 use prost::Message;
 use std::{
@@ -49,6 +50,7 @@ pub(crate) struct Cluster {
     pub request_times: Mutex<Option<RequestTimes>>,
     /// By `from` and `to`, so that asking again learns the outcome and does not rewind again.
     pub rewinds_in_doubt: Mutex<BTreeMap<(BlockNumber, BlockNumber), AttemptId>>,
+    pub proposals: Remembered,
 }
 
 impl Client {
@@ -71,6 +73,7 @@ impl Client {
             may_commit: described.may_commit,
             request_times: Mutex::default(),
             rewinds_in_doubt: Mutex::default(),
+            proposals: <_>::default(),
         };
         cluster.list(described);
         Ok(Self { cluster: Arc::new(cluster), only: None })
@@ -120,12 +123,16 @@ impl Client {
 
     /// Reads at a block, and gives one result a read.
     pub async fn read(&self, block: BlockNumber, reads: Vec<Read>) -> Vec<Result<Answer>> {
+        self.read_at(block.into(), reads).await
+    }
+
+    pub(crate) async fn read_at(&self, at: Parent, reads: Vec<Read>) -> Vec<Result<Answer>> {
         let mut answers = Vec::with_capacity(reads.len());
         for (ops, weight) in pipeline::cut_into_requests(reads.into_iter().map(Op::Read).collect())
         {
             let asked = async {
                 weight.check()?;
-                let request = wire::encode_ops(block.0, 0, &ops, weight.request_bytes, false);
+                let request = wire::encode_reads(at, &ops, weight.request_bytes);
                 let read = |turn| read_on(turn, request.clone(), ops.len());
                 self.on_first(Purpose::Call, read).await.map_err(|failed| failed.error)
             };

@@ -1,14 +1,14 @@
 //! The handle to a fork, and its typed operations.
 
 use crate::{
-    pipeline::{self, Commit, Job},
+    pipeline::{self, Commit, Job, Seal},
     refusals::{Refusals, Report},
     servers::Link,
 };
 use forkwood_trees::{
     Answer, AttemptId, BatchWitness, BlockNumber, Code, Entry, Error, ExpectedRoots, Field, ForkId,
-    Header, Item, Leaf, LeafIndex, LowLeaf, Op, Read, Result, SequentialWitness, TreeId, TreeState,
-    Values, WitnessKind, Write,
+    Header, Item, Leaf, LeafIndex, LowLeaf, Op, Proposal, Read, Result, SequentialWitness, TreeId,
+    TreeState, Values, WitnessKind, Write,
 };
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -24,6 +24,7 @@ use tokio::sync::{mpsc, oneshot};
 pub struct Fork {
     pub(crate) id: ForkId,
     pub(crate) base: Header,
+    pub(crate) proposal: Arc<Mutex<Option<Proposal>>>,
     pub(crate) link: Arc<Link>,
     pub(crate) attempt: Arc<Mutex<AttemptId>>,
     pub(crate) refusals: Refusals,
@@ -53,7 +54,13 @@ impl Fork {
         self.id
     }
 
-    /// The block that the fork was made from.
+    /// The proposal that the fork builds on, as it was when the fork was opened or last sealed.
+    pub fn proposal(&self) -> Option<Proposal> {
+        self.proposal.lock().clone()
+    }
+
+    /// The block that the fork was made from. For a fork of a proposal, the newest committed block
+    /// under that when the fork was opened.
     pub fn base(&self) -> &Header {
         &self.base
     }
@@ -152,6 +159,28 @@ impl Fork {
         fn publish() -> () { Op::Publish, Answer::Written => () }
         /// Renews the lease once, as any operation does.
         fn keep_alive() -> () { Read::Sizes, Answer::Sizes(_) => () }
+    }
+
+    /// Makes the writes since the fork's base a proposal, on which the fork then goes on.
+    ///
+    /// It is refused as `invalid_argument` while a checkpoint is open, on top of 64 uncommitted
+    /// proposals, and like a [`commit`](Self::commit) behind a refusal. The fork stays usable.
+    pub fn seal(&self) -> impl Future<Output = Result<Proposal>> + Send + use<> {
+        self.send_seal(self.refusals.first_unheard())
+    }
+
+    /// Like [`seal`](Self::seal), whether or not the changes before it are refused.
+    pub fn seal_despite_refusals(&self) -> impl Future<Output = Result<Proposal>> + Send + use<> {
+        self.send_seal(u64::MAX)
+    }
+
+    fn send_seal(
+        &self,
+        first_unheard: u64,
+    ) -> impl Future<Output = Result<Proposal>> + Send + use<> {
+        let (reply, replied) = oneshot::channel();
+        self.send(Job::Seal(Seal { first_unheard, reply }));
+        async { replied.await.map_or_else(|_| Err(stopped()), Report::deliver) }
     }
 
     /// Makes the fork the next block, if its base is still the tip.

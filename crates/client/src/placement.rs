@@ -17,8 +17,9 @@ use crate::{
     turns::Turn,
     wire::ResponseBody,
 };
-use forkwood_trees::{BlockNumber, Code, Result};
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use forkwood_trees::{BlockNumber, Code, Parent, Result};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// Servers that are asked, and how often in all. Each time costs a round trip.
 const CANDIDATES: usize = 8;
@@ -37,12 +38,16 @@ enum Offer {
 impl Client {
     /// Forks a block, or the tip. An unwritten fork is also how to pin a snapshot.
     pub async fn fork(&self, block: Option<BlockNumber>) -> Result<Fork> {
+        self.fork_on(block.map(Parent::Block)).await
+    }
+
+    pub(crate) async fn fork_on(&self, parent: Option<Parent>) -> Result<Fork> {
         let builds = self.builds();
         self.measure_distances(if builds { Purpose::Build } else { Purpose::Fork });
-        if builds && let Some(fork) = self.fork_where_there_is_room(block).await {
+        if builds && let Some(fork) = self.fork_where_there_is_room(parent).await {
             return Ok(fork);
         }
-        let open = async |turn: Turn| match self.offer(&turn, block, None).await? {
+        let open = async |turn: Turn| match self.offer(&turn, parent, None).await? {
             Offer::Taken(fork) => Ok(fork),
             Offer::Busy { .. } => Err(Failure::Refused(Code::Overloaded.because("it is busy"))),
         };
@@ -83,7 +88,7 @@ impl Client {
         }
     }
 
-    async fn fork_where_there_is_room(&self, block: Option<BlockNumber>) -> Option<Fork> {
+    async fn fork_where_there_is_room(&self, parent: Option<Parent>) -> Option<Fork> {
         let mut links = self.links();
         servers::rank(&mut links, Purpose::Build);
         let best = links.first()?.tier();
@@ -106,7 +111,7 @@ impl Client {
                 continue;
             }
             let turn = Turn::after_detours(link, 0);
-            match self.offer(&turn, block, Some(too_busy_percent)).await {
+            match self.offer(&turn, parent, Some(too_busy_percent)).await {
                 Ok(Offer::Taken(fork)) => {
                     link.favour();
                     return Some(fork);
@@ -119,7 +124,10 @@ impl Client {
                     }
                 }
                 Err(Failure::Refused(error))
-                    if matches!(error.code, Code::BlockNotFound | Code::BlockPruned) =>
+                    if matches!(
+                        error.code,
+                        Code::BlockNotFound | Code::BlockPruned | Code::ForkNotFound
+                    ) =>
                 {
                     return None;
                 }
@@ -132,37 +140,51 @@ impl Client {
     async fn offer(
         &self,
         turn: &Turn,
-        block: Option<BlockNumber>,
+        parent: Option<Parent>,
         too_busy_percent: Option<u64>,
     ) -> Result<Offer, Failure> {
         let (client, turn, seat) = (self.clone(), turn.clone(), Seat::take(&turn.link));
         // If the caller gives up, the fork is dropped as it opens, which closes it.
-        run_to_end(async move { client.open(&turn, seat, block, too_busy_percent).await }).await
+        run_to_end(async move { client.open(&turn, seat, parent, too_busy_percent).await }).await
     }
 
     async fn open(
         &self,
         turn: &Turn,
         seat: Seat,
-        block: Option<BlockNumber>,
+        parent: Option<Parent>,
         too_busy_percent: Option<u64>,
     ) -> Result<Offer, Failure> {
         let resume_token: u128 = rand::random();
+        let (block, proposal) = match parent {
+            Some(Parent::Block(block)) => (Some(block.0), Vec::new()),
+            Some(Parent::Proposal(id)) => (None, id.0.to_be_bytes().into()),
+            None => (None, Vec::new()),
+        };
         let open = Some(proto::Open {
-            block: block.map(|block| block.0),
+            block,
+            proposal,
             too_busy_percent,
             resume_token: resume_token.to_be_bytes().into(),
             timed: self.cluster.request_times.lock().is_some(),
         });
         let (call, response) = attach(turn, proto::ForkRequest { open, ..<_>::default() }).await?;
         Ok(match response.body {
-            ResponseBody::Opened { fork, base, is_crowded } => {
+            ResponseBody::Opened { fork, base, is_crowded, proposal } => {
                 if is_crowded {
                     self.links().iter().for_each(|link| link.draw_again());
                     turn.link.note_crowded();
                     self.refresh_servers_if_due(SHORT_LIST_LIFE);
                 }
-                Offer::Taken(Pipeline::spawn(self.on_any(), seat, call, fork, resume_token, base))
+                Offer::Taken(Pipeline::spawn(
+                    self.on_any(),
+                    seat,
+                    call,
+                    fork,
+                    resume_token,
+                    base,
+                    proposal,
+                ))
             }
             ResponseBody::Busy { load_percent } => Offer::Busy { load_percent },
             _ => return Err(Failure::Refused(Code::Unavailable.because("the fork did not open"))),

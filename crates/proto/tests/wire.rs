@@ -3,6 +3,7 @@
 
 use forkwood_proto::{proto, wire};
 use forkwood_trees::*;
+use forkwood_trees::{Proposal, ProposalId};
 use prost::Message;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use wire::{Request, RequestBody, Response, ResponseBody, Weight, WireOp};
@@ -134,16 +135,21 @@ impl Draw {
             trees: self.many(|d| TreeState { root: d.field(), size: d.number() }),
             metadata: self.many(|d| d.0.random()),
         };
-        let body = match self.below(12) {
+        let proposal = Proposal::committed(ProposalId(self.0.random()), &header);
+        let child = Proposal { parent: proposal.id.into(), block: None, ..proposal.clone() };
+        let body = match self.below(15) {
             0 => ResponseBody::Opened {
                 fork: ForkId(self.0.random()),
                 base: header,
                 is_crowded: self.0.random(),
+                proposal: self.0.random::<bool>().then_some(proposal),
             },
             1 => ResponseBody::Verdict(Ok(header)),
             2 => ResponseBody::Verdict(Err(Code::StaleBase.because("late"))),
             3 => ResponseBody::Resend,
             4 => ResponseBody::Busy { load_percent: 1 + self.number() },
+            5 => ResponseBody::Sealed(Ok(child)),
+            6 => ResponseBody::Sealed(Err(Code::InvalidArgument.because("too deep"))),
             _ => ResponseBody::Answers {
                 answers: self.many(Self::answer),
                 write_was_known: self.0.random(),

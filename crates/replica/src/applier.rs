@@ -8,7 +8,7 @@ use crate::{
     position::Position,
     recent::Recent,
 };
-use forkwood_store::{LayerSource, Proposal, Store, Verdict};
+use forkwood_store::{Candidate, LayerSource, Store, Verdict};
 use forkwood_trees::{Code, Error, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -151,9 +151,9 @@ impl Applier {
     }
 
     /// Lets the store start on a block's layer while the voters write its entry.
-    pub fn prepare(&self, proposal: Option<&Proposal>) {
-        if let (Some(proposal), Ok(store)) = (proposal, self.store()) {
-            store.prepare(proposal);
+    pub fn prepare(&self, candidate: Option<&Candidate>) {
+        if let (Some(candidate), Ok(store)) = (candidate, self.store()) {
+            store.prepare(candidate);
         }
     }
 

@@ -1,6 +1,6 @@
 //! The types that Raft is built over, and what a log entry holds.
 
-use forkwood_store::{Command, Proposal};
+use forkwood_store::{Candidate, Command};
 use forkwood_trees::{AttemptId, ServerId};
 use openraft::{BasicNode, EntryPayload, alias};
 use serde::{Deserialize, Serialize};
@@ -67,9 +67,9 @@ impl Action {
         }
     }
 
-    pub fn proposal(&self) -> Option<&Proposal> {
+    pub fn candidate(&self) -> Option<&Candidate> {
         match self {
-            Self::Chain(Command::Commit(proposal)) => Some(proposal),
+            Self::Chain(command) => command.candidate(),
             _ => None,
         }
     }
@@ -113,8 +113,8 @@ pub fn advance(applied: &mut alias::SnapshotMetaOf<Types>, entry: &Entry) {
 
 /// Roughly what an entry takes. Small ones count for more, which bounds their number too.
 pub fn weight_bytes(entry: &Entry) -> u64 {
-    let proposal = submission(entry).and_then(|submission| submission.action.proposal());
-    2048 + proposal.map_or(0, |proposal| proposal.steps.len() + proposal.metadata.len()) as u64
+    let candidate = submission(entry).and_then(|submission| submission.action.candidate());
+    2048 + candidate.map_or(0, |candidate| candidate.steps.len() + candidate.metadata.len()) as u64
 }
 
 /// Collects entries until they fill one message. Takes at least one, however large.

@@ -29,7 +29,7 @@ pub async fn submit(node: &Host, action: Action) -> Verdict {
         return verdict.unwrap_or_else(|| Err(for_lack_of_room.because(trouble)));
     }
     attempt.into_iter().for_each(|attempt| node.unsettled.add(attempt));
-    node.applier.prepare(action.proposal());
+    node.applier.prepare(action.candidate());
     let submission = Submission { origin: node.me.id, nonce: rand::random(), action };
     let verdict = node.applier.expect_verdict(submission.nonce);
     let settled = async {
@@ -76,8 +76,8 @@ async fn ask_peers(node: &Host, attempt: AttemptId) -> Option<Verdict> {
 
 /// What to call a refusal. Only a commit is sure not to have been sent by another server.
 fn refusal(node: &Host, action: &Action) -> Code {
-    match action.proposal() {
-        Some(proposal) if !node.unsettled.contains(proposal.attempt) => Code::Storage,
+    match action.candidate() {
+        Some(candidate) if !node.unsettled.contains(candidate.attempt) => Code::Storage,
         _ if action.attempt().is_some() => Code::OutcomeUnknown,
         _ => Code::Storage,
     }

@@ -46,9 +46,10 @@ pub(crate) struct Router {
 /// The role that a call needs. Whatever is not listed needs a peer, so nothing opens by oversight.
 fn role_for(path: &str) -> Access {
     match path.strip_prefix(SERVICE_PATH) {
-        Some("Outcome") => Access::Committer,
+        Some("Outcome" | "PublishProposal" | "CommitProposal") => Access::Committer,
         Some("Describe" | "Fork" | "Read" | "Tip" | "GetHeader" | "CanonicalAt") => Access::Reader,
         Some("WatchTip" | "Events" | "Changes" | "Status") => Access::Reader,
+        Some("GetProposal" | "ReleaseProposal") => Access::Reader,
         Some(_) => Access::Admin,
         None if path.starts_with("/grpc.health.") || path.starts_with("/grpc.reflection.") => {
             Access::Reader
@@ -63,7 +64,7 @@ fn has_a_fixed_cost(path: &str) -> bool {
     matches!(
         method,
         Some("Tip" | "WatchTip" | "GetHeader" | "CanonicalAt" | "Outcome" | "Events" | "Changes")
-    )
+    ) || method.is_some_and(|method| method.ends_with("Proposal"))
 }
 
 impl Router {

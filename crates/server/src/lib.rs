@@ -23,6 +23,7 @@ mod memory;
 mod monitor;
 mod node;
 mod outbox;
+mod proposals;
 mod reads;
 mod serve;
 mod service;

@@ -1,4 +1,4 @@
-//! The `Read` call: reads at a block.
+//! The `Read` call: reads at a block or a proposal.
 
 use crate::{
     admission::Place,
@@ -8,7 +8,7 @@ use crate::{
     stream::{self, Stream, refusal},
 };
 use forkwood_proto::wire::{Request, RequestBody, Response, ResponseBody};
-use forkwood_trees::{BlockNumber, Code, Op, Result};
+use forkwood_trees::{BlockNumber, Code, Op, Parent, Result};
 use std::{
     sync::Arc,
     time::{Duration, Instant},
@@ -43,21 +43,30 @@ async fn answer(
     let memory = place.reserve_request(stream::request_bytes(length)).await?;
     let received = stream.receive(node, caller.audience, place, length, memory).await;
     let (request, request_memory, _) = received.map_err(refusal)?;
-    let Request { seq: block, acked: 0, body: RequestBody::Ops(Some(mut batch)) } = request else {
+    let Request { seq: block, acked: 0, proposal, body: RequestBody::Ops(Some(mut batch)) } =
+        request
+    else {
         return Err(not_reads());
     };
     let as_read = |op| if let Op::Read(read) = op { Ok(read) } else { Err(not_reads()) };
     let reads = batch.ops.drain(..).map(as_read).collect::<Result<Vec<_>>>()?;
 
-    let block = block.or((stream.omission == Omission::IsZero).then_some(0));
-    let block = block
-        .map(BlockNumber)
-        .ok_or_else(|| Code::InvalidArgument.because("`Read` needs a `block`"))?;
+    let at = match (block, proposal) {
+        (Some(block), None) => Parent::Block(BlockNumber(block)),
+        (None, Some(id)) => Parent::Proposal(id),
+        (None, None) if stream.omission == Omission::IsZero => Parent::Block(BlockNumber(0)),
+        _ => return Err(Code::InvalidArgument.because("`Read` needs a `block` or a `proposal`")),
+    };
     let started = Instant::now();
     // A copy of the state starts only when the old store is gone, so no wait may hold on to it.
-    drop(node.with_block(block, max_lag).await?);
+    if let Parent::Block(block) = at {
+        drop(node.with_block(block, max_lag).await?);
+    }
     let memory = place.reserve_work(batch.answers_bytes(), 0, 0).await?;
-    let snapshot = node.replica.store()?.snapshot(block)?;
+    let snapshot = match at {
+        Parent::Block(block) => node.replica.store()?.snapshot(block)?,
+        Parent::Proposal(id) => node.proposal(id, caller, max_lag).await?.snapshot()?,
+    };
     let answers = snapshot.read_as(&caller.cpu, reads).await;
     node.timings.read.observe(started.elapsed());
     node.counters.count_ops(answers.len(), 0);

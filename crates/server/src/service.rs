@@ -4,15 +4,17 @@ use crate::{
     credentials::{Access, Identity},
     crowding, events,
     lag::MaxLag,
-    node::Node,
+    node::{Caller, Node},
 };
 use forkwood_proto::{
     proto::{self, Empty, admin_request, forkwood_server::Forkwood},
     wire::{PROTOCOL_REVISION, id_from_bytes, to_status},
 };
 use forkwood_replica::{AdminCommand, Member, Role};
-use forkwood_store::{Command, Setting};
-use forkwood_trees::{AttemptId, BlockNumber, Code, Height, Result, ServerId, TreeKind};
+use forkwood_store::{Command, ProposalHandle, Setting};
+use forkwood_trees::{
+    AttemptId, BlockNumber, Code, Height, ProposalId, Result, ServerId, TreeKind,
+};
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -31,6 +33,10 @@ fn max_lag<T>(request: &Request<T>) -> MaxLag {
     request.extensions().get().copied().unwrap_or_default()
 }
 
+fn caller<T>(request: &Request<T>) -> &Caller {
+    request.extensions().get().expect("the router names the caller")
+}
+
 async fn from_disk<T: Send + 'static>(
     read: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
@@ -45,6 +51,10 @@ fn attempt_or_new(bytes: &[u8]) -> Result<AttemptId> {
 impl Service {
     async fn submit(&self, command: Command, max_lag: MaxLag) -> Result<proto::Header> {
         Ok((&*self.0.submit(command, max_lag).await?).into())
+    }
+
+    async fn proposal(&self, request: &Request<proto::ProposalId>) -> Result<ProposalHandle> {
+        self.0.proposal(request.get_ref().try_into()?, caller(request), max_lag(request)).await
     }
 
     async fn administer(&self, request: proto::AdminRequest) -> Result<()> {
@@ -146,9 +156,36 @@ impl Forkwood for Service {
     }
 
     async fn changes(&self, request: Request<proto::ChangesRequest>) -> Reply<proto::ChangesPage> {
-        let caller = request.extensions().get().expect("the router names the caller");
-        let page = events::changes(&self.0, caller, max_lag(&request), request.get_ref()).await;
+        let page =
+            events::changes(&self.0, caller(&request), max_lag(&request), request.get_ref()).await;
         page.map_err(to_status)
+    }
+
+    async fn get_proposal(&self, request: Request<proto::ProposalId>) -> Reply<proto::Proposal> {
+        reply(async { Ok((&self.proposal(&request).await?.describe()).into()) }).await
+    }
+
+    async fn publish_proposal(&self, request: Request<proto::ProposalId>) -> Reply<Empty> {
+        let cpu = &caller(&request).cpu;
+        reply(async { self.proposal(&request).await?.publish(cpu).await.map(|()| Empty {}) }).await
+    }
+
+    async fn release_proposal(&self, request: Request<proto::ProposalId>) -> Reply<Empty> {
+        reply(async {
+            let id = ProposalId::try_from(request.get_ref())?;
+            self.0.replica.store()?.release_proposal(id, &caller(&request).owner());
+            Ok(Empty {})
+        })
+        .await
+    }
+
+    async fn commit_proposal(
+        &self,
+        request: Request<proto::CommitProposalRequest>,
+    ) -> Reply<proto::Header> {
+        let (caller, max_lag) = (caller(&request).clone(), max_lag(&request));
+        let commit = self.0.commit_proposal(request.into_inner(), &caller, max_lag);
+        reply(async { Ok((&*commit.await?).into()) }).await
     }
 
     async fn rewind(&self, request: Request<proto::RewindRequest>) -> Reply<proto::Header> {

@@ -1,7 +1,7 @@
 //! What can be asked of the chain. A replicated log carries these.
 
 use bytes::Bytes;
-use forkwood_trees::{AttemptId, BlockNumber, Header, Result, TreeState};
+use forkwood_trees::{AttemptId, BlockNumber, Header, ProposalId, Result, TreeState};
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -13,8 +13,8 @@ pub type Verdict = Result<Arc<Header>>;
 /// verdicts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    /// Makes the proposal the next block, if its base is the tip.
-    Commit(Proposal),
+    /// Makes the candidate the next block, if its base is the tip.
+    Commit(Candidate),
     /// Moves the tip back.
     Rewind {
         /// A repeat under this id gets the first verdict, and does nothing.
@@ -53,6 +53,25 @@ pub enum Command {
         /// What the operator changes.
         setting: Setting,
     },
+    /// Commits a proposal, or a fork of one. A proposal becomes a block at most once.
+    CommitLinked(Candidate, Box<Links>),
+    /// The commit of a proposal that its sender knows to be committed. It makes no block.
+    Recommit {
+        /// A repeat under this id gets the first verdict, and does nothing.
+        attempt: AttemptId,
+        /// The proposal whose block is the verdict.
+        proposal: ProposalId,
+    },
+}
+
+/// How a candidate stands to proposals.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Links {
+    /// The proposal that the candidate is.
+    pub id: Option<ProposalId>,
+    /// The proposal that it builds on. The tip must then be the block that this became, and the
+    /// candidate's `base` does not count.
+    pub parent: Option<ProposalId>,
 }
 
 /// What a [`Command::Administer`] changes.
@@ -67,10 +86,29 @@ pub enum Setting {
 }
 
 impl Command {
+    /// The block that the command offers, if it offers one.
+    pub fn candidate(&self) -> Option<&Candidate> {
+        match self {
+            Self::Commit(candidate) | Self::CommitLinked(candidate, _) => Some(candidate),
+            _ => None,
+        }
+    }
+
+    /// The proposals that the command names.
+    pub fn links(&self) -> Links {
+        match *self {
+            Self::CommitLinked(_, ref links) => **links,
+            Self::Recommit { proposal, .. } => Links { id: Some(proposal), parent: None },
+            _ => Links::default(),
+        }
+    }
+
     /// The id under which the command's verdict is kept, if it has one.
     pub fn attempt(&self) -> Option<AttemptId> {
         match *self {
-            Self::Commit(Proposal { attempt, .. })
+            Self::Commit(Candidate { attempt, .. })
+            | Self::CommitLinked(Candidate { attempt, .. }, _)
+            | Self::Recommit { attempt, .. }
             | Self::Rewind { attempt, .. }
             | Self::Administer { attempt, .. }
             | Self::Fence { attempt } => Some(attempt),
@@ -84,7 +122,7 @@ impl Command {
 
 /// A fork's content, offered as the next block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Proposal {
+pub struct Candidate {
     /// A repeat under this id gets the first verdict, and does nothing.
     pub attempt: AttemptId,
     /// The block that the fork was made from, which must still be the tip.

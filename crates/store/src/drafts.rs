@@ -2,7 +2,7 @@
 
 use crate::adopt::Draft;
 use crate::pace::Background;
-use forkwood_trees::{BlockNumber, Result, TreeState};
+use forkwood_trees::{BlockNumber, Parent, ProposalId, Result, TreeState};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,7 +12,7 @@ const DRAFT_LIFETIME: Duration = Duration::from_secs(12);
 
 /// The making of one block's proved layer.
 pub(crate) struct Drafting {
-    pub base: BlockNumber,
+    pub base: Parent,
     pub trees: Vec<TreeState>,
     pub job: Background<Result<Arc<Draft>>>,
 }
@@ -29,7 +29,7 @@ impl Drafts {
     }
 
     /// One that leads from `base` to `trees` and has not failed. A finished one goes first.
-    pub fn find(&self, base: BlockNumber, trees: &[TreeState]) -> Option<Arc<Drafting>> {
+    pub fn find(&self, base: Parent, trees: &[TreeState]) -> Option<Arc<Drafting>> {
         let drafts = self.0.lock();
         let same =
             drafts.iter().map(|(_, it)| it).filter(|it| it.base == base && it.trees == trees);
@@ -43,9 +43,12 @@ impl Drafts {
         }
     }
 
-    /// Drops those that cannot become the next block.
-    pub fn keep_only(&self, tip: BlockNumber) {
-        self.remove(|_, drafting| drafting.base != tip);
+    /// Drops those that cannot win any more, now that a child of `passed` is in the chain.
+    pub fn keep_only(&self, tip: BlockNumber, passed: Option<ProposalId>) {
+        self.remove(|_, drafting| match drafting.base {
+            Parent::Block(base) => base != tip,
+            Parent::Proposal(base) => Some(base) == passed,
+        });
     }
 
     pub fn sweep(&self) {

@@ -28,10 +28,12 @@ pub mod keys;
 pub mod layer;
 pub mod load;
 mod options;
+mod owner;
 mod pace;
 pub mod peers;
 mod piece;
 mod proof;
+mod proposal;
 mod publish;
 #[doc(hidden)]
 pub mod record;
@@ -49,14 +51,18 @@ mod view;
 pub use archive::ArchiveSummary;
 pub use base::Spread;
 pub use chain::{ChainSummary, DEFAULT_HISTORY_BLOCKS, MAX_HISTORY_BLOCKS};
-pub use command::{Command, LayerSource, NoPeers, Proposal, Setting, Verdict};
+pub use command::{Candidate, Command, LayerSource, Links, NoPeers, Setting, Verdict};
 pub use copy::{
     CopyError, abandon_copy, copy_archive, copy_state, finish_copy, is_being_copied, lacks_archive,
     mend_store, restore_state,
 };
-pub use fork::{Fork, ForkWatcher, Owner};
+pub use fork::{Fork, ForkWatcher};
 pub use options::{Options, WINDOW_KEY_BYTES, memory_bytes};
+pub use owner::Owner;
 pub use pace::{HolderRounds, Pace, Scheduler, Share, TimeSplit, Timeline, use_cores};
-pub use store::{CHANGES_PAGE_LEAVES, ChainCheck, NeedsCopy, OpenError, Stats, Store};
+pub use proposal::ProposalLease;
+pub use store::{
+    CHANGES_PAGE_LEAVES, ChainCheck, NeedsCopy, OpenError, ProposalHandle, Stats, Store,
+};
 pub use verify::Verified;
 pub use view::{Extent, MAX_INSERT_ITEMS, MAX_WRITE_ITEMS, Snapshot};

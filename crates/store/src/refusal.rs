@@ -12,6 +12,8 @@ pub(crate) enum Refusal {
     Fenced,
     BadHistory { blocks: u64 },
     Skipped(BlockNumber),
+    ParentUncommitted { tip: BlockNumber },
+    ProposalDropped(BlockNumber),
 }
 
 // `docs/limits.md` counts on this.
@@ -33,6 +35,11 @@ impl From<Refusal> for Error {
                 .because(format!("block {to} is below the finalized block {finalized}")),
             Refusal::Skipped(block) => Code::BlockPruned.because(format!(
                 "if there was a block {block}, it was lost when an operator skipped a catch-up"
+            )),
+            Refusal::ParentUncommitted { tip } => Code::StaleBase
+                .because(format!("the tip is block {tip}, and the parent is not committed")),
+            Refusal::ProposalDropped(block) => Code::StaleBase.because(format!(
+                "the proposal became block {block}, which a rewind dropped; write it again"
             )),
             Refusal::Fenced => Code::NotCommitted.because("the attempt did not happen"),
             Refusal::BadHistory { blocks } => {

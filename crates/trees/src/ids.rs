@@ -31,6 +31,8 @@ newtypes! {
     ForkId(u128) = "{:032x}";
     /// A random name for one attempt to commit or rewind, which gets one verdict.
     AttemptId(u128) = "{:032x}";
+    /// An unguessable name for a proposal.
+    ProposalId(u128) = "{:032x}";
 }
 
 /// A server's number in its cluster, from 1.

@@ -17,6 +17,7 @@ mod ids;
 mod leaf;
 mod ops;
 mod proof;
+mod proposal;
 pub mod seed;
 mod settings;
 
@@ -31,8 +32,9 @@ pub use forkwood_hash::Kernel as HashKernel;
 pub use genesis::{Genesis, MAX_TREE_SIZE, Seed, TreeKind, TreeSpec};
 pub use get::{Entry, KeysDigest, SharedKeys, Values};
 pub use hasher::TreeHasher;
-pub use ids::{AttemptId, BlockNumber, ForkId, Height, LeafIndex, ServerId, TreeId};
+pub use ids::{AttemptId, BlockNumber, ForkId, Height, LeafIndex, ProposalId, ServerId, TreeId};
 pub use leaf::{Item, Leaf};
 pub use ops::{Answer, BatchWitness, LowLeaf, Op, Read, SequentialWitness, WitnessKind, Write};
 pub use proof::Witness;
+pub use proposal::{MAX_PROPOSAL_DEPTH, Parent, Proposal};
 pub use settings::{BadSetting, parse_settings, without_surplus};

@@ -1,6 +1,9 @@
 //! The task behind a fork, which numbers its requests and matches the responses.
 
 mod recovery;
+mod seal;
+
+pub(crate) use seal::Seal;
 
 use crate::{
     Client, Fork,
@@ -12,8 +15,8 @@ use crate::{
     wire::{self, Response, ResponseBody, Weight},
 };
 use forkwood_trees::{
-    Answer, AttemptId, BlockNumber, Code, Error, ExpectedRoots, Field, ForkId, Header, Op, Result,
-    TreeId,
+    Answer, AttemptId, BlockNumber, Code, Error, ExpectedRoots, ForkId, Header, Op, Proposal,
+    Result,
 };
 use parking_lot::Mutex;
 use smallvec::{SmallVec, smallvec};
@@ -47,6 +50,7 @@ pub(crate) enum Job {
         reply: Reply,
     },
     Commit(Commit),
+    Seal(Seal),
     /// Answered by being dropped.
     Close {
         _done: oneshot::Sender<()>,
@@ -99,6 +103,8 @@ pub(crate) struct Pipeline {
     unanswered_bytes: usize,
     /// No job is started behind a commit until it is answered.
     commit: Option<Commit>,
+    seal: Option<Seal>,
+    proposal: Arc<Mutex<Option<Proposal>>>,
     attempt: Arc<Mutex<AttemptId>>,
     attempt_in_doubt: bool,
     /// Whether the server knew the last write, as it will when this fork re-executes a block.
@@ -142,11 +148,13 @@ impl Pipeline {
         id: ForkId,
         resume_token: u128,
         base: Header,
+        proposal: Option<Proposal>,
     ) -> Fork {
         let link = seat.0.clone();
         let (sender, jobs) = mpsc::unbounded_channel();
         let attempt = Arc::new(Mutex::new(AttemptId(rand::random())));
         let refusals = Refusals::default();
+        let proposal = Arc::new(Mutex::new(proposal));
         let pipeline = Self {
             client,
             seat,
@@ -161,13 +169,15 @@ impl Pipeline {
             unanswered: VecDeque::new(),
             unanswered_bytes: 0,
             commit: None,
+            seal: None,
+            proposal: proposal.clone(),
             attempt: attempt.clone(),
             attempt_in_doubt: false,
             by_digest: false,
             known_lead: 0,
         };
         tokio::spawn(Running(Some(pipeline)).run());
-        Fork { id, base, link, attempt, refusals, jobs: sender }
+        Fork { id, base, proposal, link, attempt, refusals, jobs: sender }
     }
 
     async fn serve(&mut self) -> End {
@@ -189,11 +199,12 @@ impl Pipeline {
 
     /// Starts one job or takes one response.
     async fn step(&mut self) -> Result<Option<End>, Failure> {
-        let waiting = !self.unanswered.is_empty() || self.commit.is_some();
+        let is_barred = self.commit.is_some() || self.seal.is_some();
+        let waiting = !self.unanswered.is_empty() || is_barred;
         // Were a commit to win while the answers before it are lost with the fork, writes that the
         // block holds would have to be reported as failed.
-        let commit_waits = waiting && matches!(self.next_job, Some(Job::Commit(_)));
-        let has_room = self.commit.is_none()
+        let commit_waits = waiting && matches!(self.next_job, Some(Job::Commit(_) | Job::Seal(_)));
+        let has_room = !is_barred
             && !commit_waits
             && self.unanswered.len() < WINDOW_REQUESTS
             && self.unanswered_bytes < WINDOW_BYTES;
@@ -208,7 +219,8 @@ impl Pipeline {
         };
         match job {
             Some(Job::Ops { ops, weight, reply }) => self.start(ops, weight, reply).await,
-            Some(Job::Commit(_)) if waiting => self.next_job = job,
+            Some(Job::Commit(_) | Job::Seal(_)) if waiting => self.next_job = job,
+            Some(Job::Seal(seal)) => self.start_seal(seal),
             Some(Job::Commit(commit)) => self.start_commit(commit),
             Some(Job::Close { .. }) | None => {
                 let closing = self.close().await;
@@ -305,16 +317,11 @@ impl Pipeline {
 
     fn send_commit(&mut self) {
         let Some(Commit { metadata, roots, .. }) = &self.commit else { return };
-        let expected = |(tree, root): &(TreeId, Field)| proto::ExpectedRoot {
-            tree: tree.0.into(),
-            root: root.to_bytes().into(),
-        };
-        let roots = roots.0.iter().map(expected).collect();
-        let attempt = self.attempt.lock().0.to_be_bytes().into();
+        let commit = proto::Commit::new(self.attempt.lock().0, metadata.clone(), roots);
         self.call.send(wire::frame(&proto::ForkRequest {
             seq: self.acked + 1,
             acked: self.acked,
-            commit: Some(proto::Commit { attempt, metadata: metadata.clone(), roots }),
+            commit: Some(commit),
             ..<_>::default()
         }));
     }
@@ -328,6 +335,7 @@ impl Pipeline {
         }
         if first <= self.unanswered.len() {
             self.send_commit();
+            self.send_seal();
         }
     }
 
@@ -372,6 +380,9 @@ impl Pipeline {
                 let Commit { reply, .. } = self.commit.take().ok_or_else(misfit)?;
                 self.acked = seq;
                 return Ok(self.take_verdict(verdict, reply));
+            }
+            ResponseBody::Sealed(sealed) if self.unanswered.is_empty() => {
+                self.take_sealed(sealed)?
             }
             _ => return Err(misfit()),
         }

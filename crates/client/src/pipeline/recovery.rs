@@ -68,7 +68,7 @@ impl Pipeline {
 
     /// Answers what is left, and every later job, without the fork's server.
     pub(super) async fn answer_for_good(self, end: End) {
-        let Self { client, mut jobs, mut next_job, unanswered, commit, attempt, .. } = self;
+        let Self { client, mut jobs, mut next_job, unanswered, commit, seal, attempt, .. } = self;
         drop((self.seat, self.call));
         let (lost, mut won) = match end {
             End::Closed => return,
@@ -80,9 +80,9 @@ impl Pipeline {
         }
         let attempt = *attempt.lock();
         let mut in_doubt = self.attempt_in_doubt || commit.is_some();
-        let mut commit = commit.map(Job::Commit);
+        let mut sent = commit.map(Job::Commit).or(seal.map(Job::Seal));
         loop {
-            let job = match commit.take().or_else(|| next_job.take()) {
+            let job = match sent.take().or_else(|| next_job.take()) {
                 Some(job) => Some(job),
                 None => jobs.recv().await,
             };
@@ -90,6 +90,7 @@ impl Pipeline {
                 Some(Job::Ops { ops, reply, .. }) => {
                     drop(reply.send(vec![Err(lost.clone()); ops.len()].into()))
                 }
+                Some(Job::Seal(seal)) => drop(seal.reply.send(Err(lost.clone()).into())),
                 Some(Job::Commit(Commit { reply, .. })) => {
                     let verdict = match &won {
                         Some(block) => Ok(block.clone()),

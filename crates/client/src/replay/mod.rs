@@ -1,6 +1,7 @@
 //! A fork that keeps a record of its changes, and so can move to another server.
 
 mod record;
+mod seal;
 
 use crate::{Client, Fork, pipeline::became};
 use forkwood_trees::{Answer, AttemptId, BlockNumber, Code, ExpectedRoots, Header, Op, Result};
@@ -19,6 +20,7 @@ const MAX_REBUILDS: usize = 3;
 pub struct ReplayableFork {
     client: Client,
     fork: Fork,
+    base: Header,
     record: Record,
     standing: Standing,
     rebuilds_when_lost: bool,
@@ -41,14 +43,19 @@ enum Standing {
 impl ReplayableFork {
     /// Forks a block, or the tip.
     pub async fn open(client: &Client, block: Option<BlockNumber>) -> Result<Self> {
-        Ok(Self {
+        Ok(Self::of(client, client.fork(block).await?))
+    }
+
+    fn of(client: &Client, fork: Fork) -> Self {
+        Self {
             client: client.clone(),
-            fork: client.fork(block).await?,
-            record: Record::default(),
+            base: fork.base().clone(),
+            record: Record::on(fork.proposal()),
+            fork,
             standing: Standing::InStep,
             rebuilds_when_lost: false,
             rebuilds: 0,
-        })
+        }
     }
 
     /// Has it also rebuild by itself when its server has died or has ended it.
@@ -58,7 +65,7 @@ impl ReplayableFork {
 
     /// The block that the fork was made from, which a rebuild does not change.
     pub fn base(&self) -> &Header {
-        self.fork.base()
+        &self.base
     }
 
     /// The id of the server that holds the fork now.
@@ -80,7 +87,7 @@ impl ReplayableFork {
         if let Err(error) = self.prepare().await {
             return vec![Err(error); ops.len()];
         }
-        let answers = if let Standing::InStep = self.standing {
+        let mut answers = if let Standing::InStep = self.standing {
             self.standing = Standing::Ahead;
             let (answers, rebuilt) = self.first_answers(&ops).await;
             rebuilt.into_iter().for_each(|fork| self.move_to(fork));
@@ -91,6 +98,12 @@ impl ReplayableFork {
             self.fork.submit(ops.clone()).await
         };
         self.record.note(ops, &answers);
+        // A fork of a proposal may have been rebuilt on a later block.
+        for answer in &mut answers {
+            if let Ok(Answer::LeafBlock(blocks)) = answer {
+                blocks.iter_mut().for_each(|it| *it = it.filter(|it| *it <= self.base.number));
+            }
+        }
         answers
     }
 

@@ -1,14 +1,15 @@
 //! A fork's acknowledged changes, from which an equal fork can be made.
 
 use crate::{Client, Fork};
-use forkwood_trees::{Answer, Code, Header, Op, Read, Result};
+use forkwood_trees::{Answer, Code, Header, Op, Proposal, Read, Result};
 use futures::{StreamExt, stream};
 
 /// Bounds the witnesses that a replay has in memory.
 const BATCHES_IN_FLIGHT: usize = 64;
 
-#[derive(Default)]
 pub(super) struct Record {
+    /// The proposal that the changes build on.
+    pub parent: Option<Proposal>,
     /// Batched as they were submitted, so that no request is larger than one that a server took.
     changes: Vec<Vec<Op>>,
     /// The last that were read, and how many batches came before them.
@@ -16,6 +17,10 @@ pub(super) struct Record {
 }
 
 impl Record {
+    pub fn on(parent: Option<Proposal>) -> Self {
+        Self { parent, changes: Vec::new(), roots: None }
+    }
+
     pub fn note(&mut self, ops: Vec<Op>, answers: &[Result<Answer>]) {
         let mut batch = Vec::new();
         for (op, answer) in ops.into_iter().zip(answers) {
@@ -39,16 +44,10 @@ impl Record {
 
     /// Makes a new fork of `base` with the changes, and checks it against the last roots.
     pub async fn replay(&self, client: &Client, base: &Header) -> Result<Fork> {
-        let fork = client.fork(Some(base.number)).await.map_err(|error| match error.code {
-            Code::BlockPruned => {
-                Code::ForkNotFound.because(format!("it cannot be rebuilt: {error}"))
-            }
-            _ => error,
-        })?;
-        if fork.base() != base {
-            let why = format!("block {} is not the one that was forked", base.number);
-            return Err(Code::Corrupt.because(why));
-        }
+        let fork = match &self.parent {
+            Some(parent) => fork_proposal(client, parent, base).await?,
+            None => fork_block(client, base).await?,
+        };
         let checked = self.roots.as_ref().map_or(0, |(batches, _)| *batches);
         apply(&fork, &self.changes[..checked]).await?;
         if let Some((_, seen)) = &self.roots {
@@ -60,6 +59,32 @@ impl Record {
         apply(&fork, &self.changes[checked..]).await?;
         Ok(fork)
     }
+}
+
+async fn fork_block(client: &Client, base: &Header) -> Result<Fork> {
+    let fork = client.fork(Some(base.number)).await.map_err(|error| match error.code {
+        Code::BlockPruned => Code::ForkNotFound.because(format!("it cannot be rebuilt: {error}")),
+        _ => error,
+    })?;
+    if fork.base() != base {
+        let why = format!("block {} is not the one that was forked", base.number);
+        return Err(Code::Corrupt.because(why));
+    }
+    Ok(fork)
+}
+
+async fn fork_proposal(client: &Client, parent: &Proposal, base: &Header) -> Result<Fork> {
+    let fork = client.fork_proposal(parent.id).await?;
+    if fork.proposal().is_none_or(|found| found.trees != parent.trees) {
+        let why = format!("proposal {} is not the one that was forked", parent.id);
+        return Err(Code::Corrupt.because(why));
+    }
+    if fork.base().number < base.number {
+        return Err(
+            Code::Unavailable.because(format!("its new server lacks block {}", base.number))
+        );
+    }
+    Ok(fork)
 }
 
 async fn apply(fork: &Fork, batches: &[Vec<Op>]) -> Result<()> {

@@ -17,6 +17,9 @@ pub enum Reply {
     Forked {
         base: BlockNumber,
     },
+    Sealed {
+        proposal: String,
+    },
     Tip {
         block: BlockNumber,
         height: Height,

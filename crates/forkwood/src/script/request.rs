@@ -1,8 +1,8 @@
 //! Reads one line of a script.
 
 use forkwood_trees::{
-    BlockNumber, Code, Error, ExpectedRoots, Field, Genesis, Item, LeafIndex, Op, Read, Result,
-    TreeId, TreeKind, WitnessKind, Write,
+    BlockNumber, Code, Error, ExpectedRoots, Field, Genesis, Item, LeafIndex, Op, ProposalId, Read,
+    Result, TreeId, TreeKind, WitnessKind, Write,
 };
 use serde::{Deserialize, Deserializer, de};
 use serde_json::value::RawValue;
@@ -25,6 +25,10 @@ pub enum Request {
 pub enum Control {
     Fork { name: String, block: Option<BlockNumber> },
     Commit { fork: String, roots: ExpectedRoots },
+    Seal { fork: String },
+    ForkProposal { name: String, id: ProposalId },
+    PublishProposal { id: ProposalId },
+    CommitProposal { id: ProposalId, roots: ExpectedRoots },
     Tip,
     Changes { block: BlockNumber },
     Rewind { from: BlockNumber, to: BlockNumber },
@@ -90,9 +94,20 @@ impl<'a> Object<'a> {
                 if name.is_empty() {
                     return Err(invalid("name", "must not be empty"));
                 }
-                Control::Fork { name, block: self.optional_block()? }
+                match self.proposal_in_place_of("block")? {
+                    Some(id) => Control::ForkProposal { name, id },
+                    None => Control::Fork { name, block: self.optional_block()? },
+                }
             }
-            "commit" => Control::Commit { fork: self.get("fork")?, roots: self.roots(genesis)? },
+            "commit" => match self.proposal_in_place_of("fork")? {
+                Some(id) => Control::CommitProposal { id, roots: self.roots(genesis)? },
+                None => Control::Commit { fork: self.get("fork")?, roots: self.roots(genesis)? },
+            },
+            "publish" => match self.proposal_in_place_of("fork")? {
+                Some(id) => Control::PublishProposal { id },
+                None => return Ok(None),
+            },
+            "seal" => Control::Seal { fork: self.get("fork")? },
             "tip" => Control::Tip,
             "changes" => Control::Changes { block: self.block("block")? },
             "rewind" => Control::Rewind { from: self.block("from")?, to: self.block("to")? },
@@ -182,6 +197,14 @@ impl<'a> Object<'a> {
 
     fn block(&self, key: &str) -> Result<BlockNumber> {
         self.get(key).map(|Integer(number)| BlockNumber(number))
+    }
+
+    fn proposal_in_place_of(&self, other: &str) -> Result<Option<ProposalId>> {
+        let Some(id) = self.optional::<String>("proposal")? else { return Ok(None) };
+        if self.entries.iter().any(|(key, _)| key == other) {
+            return Err(invalid("proposal", format!("cannot be given with {other:?}")));
+        }
+        id.parse().map(Some).map_err(|error: Error| invalid("proposal", error.message))
     }
 
     fn optional_block(&self) -> Result<Option<BlockNumber>> {

@@ -105,8 +105,11 @@ impl Session {
     }
 
     async fn control(&self, control: Control) -> Result<Reply> {
-        use Control::{Commit, Finalize, Fork, Rewind, Tip};
-        if matches!(control, Commit { .. } | Rewind { .. } | Finalize { .. }) {
+        use Control::{Commit, CommitProposal, Finalize, Fork, Rewind, Tip};
+        if matches!(
+            control,
+            Commit { .. } | CommitProposal { .. } | Rewind { .. } | Finalize { .. }
+        ) {
             self.target.check_chain_may_change()?;
             drop(self.block_reads.acquire_many(BLOCK_READS_AT_ONCE).await);
         }
@@ -122,6 +125,21 @@ impl Session {
                 let block = self.forks.get(&fork)?.commit(roots).await?;
                 self.forks.forget(&fork);
                 Ok(Reply::tip(&block))
+            }
+            Control::Seal { fork } => {
+                let id = self.forks.get(&fork)?.seal().await?.id;
+                Ok(Reply::Sealed { proposal: id.to_string() })
+            }
+            Control::ForkProposal { name, id } => {
+                self.forks.check_free(&name).await?;
+                self.forks.insert(name, self.target.fork_proposal(id).await?);
+                Ok(Reply::Done {})
+            }
+            Control::PublishProposal { id } => {
+                self.target.publish_proposal(id).await.map(|()| Reply::Done {})
+            }
+            CommitProposal { id, roots } => {
+                Ok(Reply::tip(&self.target.commit_proposal(id, roots).await?))
             }
             Control::Changes { block } => {
                 let trees = Changes::new(self.target.changes(block).await?, &self.genesis);

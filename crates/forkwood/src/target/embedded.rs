@@ -1,7 +1,7 @@
 //! A fork of an embedded store, with the queue that a server would give it.
 
 use forkwood_store::{self as store, ForkWatcher, Share, Store};
-use forkwood_trees::{Answer, ExpectedRoots, Header, Op, Result};
+use forkwood_trees::{Answer, ExpectedRoots, Header, Op, Proposal, Result};
 use futures::future::{BoxFuture, FutureExt};
 use std::sync::Arc;
 use tokio::sync::{mpsc, oneshot};
@@ -18,6 +18,7 @@ pub struct Fork {
 
 enum Job {
     Run(Vec<Op>, oneshot::Sender<Vec<Result<Answer>>>),
+    Seal(oneshot::Sender<Result<Proposal>>),
     Commit(ExpectedRoots, oneshot::Sender<Result<Arc<Header>>>),
 }
 
@@ -30,6 +31,7 @@ impl Fork {
                 // A send fails only if nobody wants the answer any more.
                 match job {
                     Job::Run(ops, answers) => drop(answers.send(fork.run(&ops).await)),
+                    Job::Seal(proposal) => drop(proposal.send(fork.seal().await)),
                     Job::Commit(roots, block) => {
                         let commit = async {
                             fork.check_roots(&Share::default(), &roots).await?;
@@ -49,6 +51,10 @@ impl Fork {
 
     pub fn keep_alive(&self) {
         let _ = self.watcher.touch();
+    }
+
+    pub async fn seal(&self) -> Result<Proposal> {
+        self.queue(Job::Seal).await.await
     }
 
     pub async fn commit(&self, roots: ExpectedRoots) -> Result<Header> {

@@ -1,6 +1,7 @@
 //! What a script runs on: an embedded store or a cluster, behind one set of calls.
 
 mod embedded;
+mod proposals;
 
 use forkwood_client::Client;
 use forkwood_disk::Disk;

@@ -8,10 +8,11 @@ use super::{
     ops::{encode_op, small},
     protobuf::{Value, Writer, list, malformed, parse, parse_exactly},
 };
-use crate::proto::{self, verdict::Verdict};
+use crate::proto::{self, sealed::Sealed, verdict::Verdict};
 use bytes::Bytes;
 use forkwood_trees::{
-    Answer, AttemptId, BlockNumber, ExpectedRoots, ForkId, Header, Op, Result, TreeId,
+    Answer, AttemptId, BlockNumber, ExpectedRoots, ForkId, Header, Op, Parent, Proposal,
+    ProposalId, Result, TreeId,
 };
 
 /// About what a `Timing` takes.
@@ -35,8 +36,7 @@ impl Encoder {
     }
 }
 
-/// A `ForkRequest` of about this many bytes behind its gRPC prefix, or with a block number as `seq`
-/// and no `acked`, a `ReadRequest`.
+/// A `ForkRequest` of about this many bytes behind its gRPC prefix.
 pub fn encode_ops(seq: u64, acked: u64, ops: &[Op], bytes: usize, by_digest: bool) -> Bytes {
     let mut encoder = Encoder::new(bytes);
     encoder.0.uint(1, seq);
@@ -44,6 +44,17 @@ pub fn encode_ops(seq: u64, acked: u64, ops: &[Op], bytes: usize, by_digest: boo
         encoder.0.uint(2, acked);
     }
     ops.iter().for_each(|op| encoder.0.nested(5, |w| encode_op(w, op, by_digest)));
+    encoder.finish().into()
+}
+
+/// A `ReadRequest` of about this many bytes behind its gRPC prefix.
+pub fn encode_reads(at: Parent, reads: &[Op], bytes: usize) -> Bytes {
+    let mut encoder = Encoder::new(bytes);
+    match at {
+        Parent::Block(block) => encoder.0.uint(1, block.0),
+        Parent::Proposal(id) => encoder.0.bytes(8, &id.0.to_be_bytes()),
+    }
+    reads.iter().for_each(|read| encoder.0.nested(5, |w| encode_op(w, read, false)));
     encoder.finish().into()
 }
 
@@ -61,6 +72,8 @@ pub struct Request<T> {
     pub seq: Option<u64>,
     /// The last response that the client has, or 0 for none.
     pub acked: u64,
+    /// What a `ReadRequest` reads in place of a block.
+    pub proposal: Option<ProposalId>,
     /// What the client asks for.
     pub body: RequestBody<T>,
 }
@@ -71,7 +84,7 @@ pub enum RequestBody<T> {
     /// Starts a fork, as the first request of a stream.
     Open {
         /// The fork's base, or `None` for the tip.
-        block: Option<BlockNumber>,
+        parent: Option<Parent>,
         /// A server that is at least this busy answers [`ResponseBody::Busy`] and opens nothing.
         too_busy_percent: Option<u64>,
         /// A random id that a `Resume` must repeat, so that no other process can take the fork.
@@ -88,6 +101,8 @@ pub enum RequestBody<T> {
     },
     /// Operations to run in order. With none, the request only renews the lease.
     Ops(T),
+    /// Makes the writes since the fork's base a proposal.
+    Seal,
     /// Offers the fork as the next block.
     Commit {
         /// The id under which the verdict can be asked for again.
@@ -102,14 +117,19 @@ pub enum RequestBody<T> {
 impl<T> Request<T> {
     /// Hands the ops to `decode_ops` still encoded, and only once they are known to be few enough.
     pub fn decode(message: &[u8], decode_ops: impl FnOnce(&[&[u8]]) -> T) -> Result<Self> {
-        let [seq, acked, open, resume, ops, commit] = parse_exactly(message)?;
-        if [open, resume, ops, commit].iter().filter(|value| value.is_present()).count() > 1 {
-            return Err(malformed("a request holds one of open, resume, ops and commit"));
+        let [seq, acked, open, resume, ops, commit, seal, proposal] = parse_exactly(message)?;
+        if [open, resume, ops, commit, seal].iter().filter(|value| value.is_present()).count() > 1 {
+            return Err(malformed("a request holds one of open, resume, ops, commit and seal"));
         }
         let body = if open.is_present() {
-            let [block, too_busy_percent, token, timed] = parse_exactly(open.bytes()?)?;
+            let [block, too_busy_percent, token, timed, proposal] = parse_exactly(open.bytes()?)?;
+            let parent = match (optional_uint(block)?, optional_id(proposal)?) {
+                (Some(_), Some(_)) => return Err(malformed("open takes a block or a proposal")),
+                (Some(block), None) => Some(BlockNumber(block).into()),
+                (None, proposal) => proposal.map(|id| ProposalId(id).into()),
+            };
             RequestBody::Open {
-                block: optional_uint(block)?.map(BlockNumber),
+                parent,
                 too_busy_percent: optional_uint(too_busy_percent)?,
                 resume_token: optional_id(token)?,
                 is_timed: timed.uint()? != 0,
@@ -120,10 +140,13 @@ impl<T> Request<T> {
             RequestBody::Resume { fork, resume_token: optional_id(token)? }
         } else if commit.is_present() {
             decode_commit(commit.bytes()?)?
+        } else if seal.is_present() {
+            parse_exactly::<0>(seal.bytes()?).map(|_| RequestBody::Seal)?
         } else {
             RequestBody::Ops(decode_ops(&list(message, 5, MAX_OPS, Ok)?))
         };
-        Ok(Self { seq: optional_uint(seq)?, acked: acked.uint()?, body })
+        let proposal = optional_id(proposal)?.map(ProposalId);
+        Ok(Self { seq: optional_uint(seq)?, acked: acked.uint()?, proposal, body })
     }
 }
 
@@ -168,6 +191,8 @@ pub enum ResponseBody {
         base: Header,
         /// The server has well over its share of clients, so later forks should go elsewhere.
         is_crowded: bool,
+        /// The proposal that the fork builds on.
+        proposal: Option<Proposal>,
     },
     /// The request's ops have run.
     Answers {
@@ -178,6 +203,8 @@ pub enum ResponseBody {
     },
     /// The new block, or why the commit did not make one.
     Verdict(Result<Header>),
+    /// The new proposal, or why the seal did not make one.
+    Sealed(Result<Proposal>),
     /// The server lacks a write that was named by its digest, so nothing ran. The client sends this
     /// request and all later ones again, with whole writes.
     Resend,
@@ -210,11 +237,17 @@ impl Response {
             w.uint(1, self.seq);
         }
         match &self.body {
-            ResponseBody::Opened { fork, base, is_crowded } => {
+            ResponseBody::Opened { fork, base, is_crowded, proposal } => {
+                let proposal = proposal.as_ref().map(Into::into);
                 let fork = fork.0.to_be_bytes().into();
                 w.message(
                     2,
-                    &proto::Opened { fork, base: Some(base.into()), crowded: *is_crowded },
+                    &proto::Opened {
+                        fork,
+                        base: Some(base.into()),
+                        crowded: *is_crowded,
+                        proposal,
+                    },
                 );
             }
             ResponseBody::Answers { answers, write_was_known } => {
@@ -229,6 +262,13 @@ impl Response {
                     Err(error) => Verdict::Error(error.into()),
                 };
                 w.message(4, &proto::Verdict { verdict: Some(verdict) });
+            }
+            ResponseBody::Sealed(sealed) => {
+                let sealed = match sealed {
+                    Ok(proposal) => Sealed::Proposal(proposal.into()),
+                    Err(error) => Sealed::Error(error.into()),
+                };
+                w.message(9, &proto::Sealed { sealed: Some(sealed) });
             }
             ResponseBody::Resend => w.uint(5, 1),
             ResponseBody::Busy { load_percent } => w.uint(7, *load_percent),
@@ -247,16 +287,28 @@ impl Response {
 
     /// Reads a message without its gRPC prefix. [`Response::decode_timing`] reads its timing.
     pub fn decode(message: &[u8]) -> Result<Self> {
-        let [seq, opened, _, verdict, resend, write_was_known, busy] = parse(message)?;
+        let [seq, opened, _, verdict, resend, write_was_known, busy, _, sealed] = parse(message)?;
         let body = if opened.is_present() {
-            let proto::Opened { fork, base, crowded } = opened.message()?;
+            let proto::Opened { fork, base, crowded, proposal } = opened.message()?;
             let base = base.ok_or_else(|| malformed("a fork needs a base"))?.try_into()?;
-            ResponseBody::Opened { fork: ForkId(id_from_bytes(&fork)?), base, is_crowded: crowded }
+            let proposal = proposal.map(TryInto::try_into).transpose()?;
+            ResponseBody::Opened {
+                fork: ForkId(id_from_bytes(&fork)?),
+                base,
+                is_crowded: crowded,
+                proposal,
+            }
         } else if verdict.is_present() {
             ResponseBody::Verdict(match verdict.message::<proto::Verdict>()?.verdict {
                 Some(Verdict::Block(header)) => Ok(header.try_into()?),
                 Some(Verdict::Error(error)) => Err(error.into()),
                 None => return Err(malformed("empty verdict")),
+            })
+        } else if sealed.is_present() {
+            ResponseBody::Sealed(match sealed.message::<proto::Sealed>()?.sealed {
+                Some(Sealed::Proposal(proposal)) => Ok(proposal.try_into()?),
+                Some(Sealed::Error(error)) => Err(error.into()),
+                None => return Err(malformed("empty answer to a seal")),
             })
         } else if busy.uint()? != 0 {
             ResponseBody::Busy { load_percent: busy.uint()? }

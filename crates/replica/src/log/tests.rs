@@ -3,7 +3,7 @@
 use super::*;
 use crate::consensus::{Action, Leadership, Submission, Voters};
 use forkwood_disk::Simulator;
-use forkwood_store::{Command, Proposal};
+use forkwood_store::{Candidate, Command};
 use forkwood_trees::ServerId;
 use futures::{Stream, TryStreamExt};
 use openraft::{
@@ -85,7 +85,8 @@ async fn passes_the_openraft_suite() {
 pub fn entry(term: u64, index: u64) -> Entry {
     let steps = vec![(term + index) as u8; 100 + 37 * (index as usize % 20)].into();
     let (attempt, base, trees, metadata) = Default::default();
-    let action = Action::Chain(Command::Commit(Proposal { attempt, base, trees, metadata, steps }));
+    let action =
+        Action::Chain(Command::Commit(Candidate { attempt, base, trees, metadata, steps }));
     Entry {
         log_id: LogId::new(Leadership { term, node_id: ServerId(1) }, index),
         payload: EntryPayload::Normal(Submission {

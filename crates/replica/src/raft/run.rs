@@ -231,7 +231,7 @@ impl Run {
             }
         }
         for submission in request.entries.iter().filter_map(consensus::submission) {
-            node.applier.prepare(submission.action.proposal());
+            node.applier.prepare(submission.action.candidate());
         }
         let result = raft.append_entries(request).await.map_err(stopped)?;
         if result.is_ok() && committed <= applied + CLOSE_BEHIND_ENTRIES {
@@ -268,10 +268,10 @@ impl Run {
         let Some(raft) = self.raft.get().filter(|_| node.trouble().is_none()) else {
             return Ok(false);
         };
-        if submission.action.proposal().is_some() {
+        if submission.action.candidate().is_some() {
             self.check_room(node)?;
         }
-        node.applier.prepare(submission.action.proposal());
+        node.applier.prepare(submission.action.candidate());
         let (responder, committed, completed) = ProgressResponder::new();
         raft.write(submission).with_leader(leader).responder(responder).await.map_err(stopped)?;
         // The leader's own apply may wait for a layer from the very server that asks.

@@ -4,6 +4,7 @@
 //! a read at a block, and that belongs to an identity's [`Account`]. [`ledger`] has the rules, and
 //! [`reclaim`] evicts the holders of a client that must give way.
 
+mod leases;
 mod ledger;
 mod place;
 pub(crate) mod reclaim;
@@ -60,13 +61,17 @@ impl Admission {
 
     pub fn account(self: &Arc<Self>, identity: &Identity) -> Arc<Account> {
         let is_reader = identity.roles.iter().all(|role| *role == Access::Reader);
-        let key = (identity.name.clone(), is_reader);
+        self.account_named(&identity.name, is_reader)
+    }
+
+    fn account_named(self: &Arc<Self>, name: &str, is_reader: bool) -> Arc<Account> {
+        let key = (name.to_owned(), is_reader);
         let mut accounts = self.accounts.lock();
         if let Some(account) = accounts.get(&key).and_then(Weak::upgrade) {
             return account;
         }
         let account = Arc::new(Account {
-            name: identity.name.clone(),
+            name: name.into(),
             id: ClientId { number: self.accounts_opened.fetch_add(1, Relaxed), is_reader },
             admission: self.clone(),
             holders: Mutex::default(),

@@ -1,7 +1,8 @@
-//! Counts what each client's forks hold, and takes memory back from the client that must give way.
+//! Counts what each client's forks and proposals hold, and takes memory back from the client that must give way.
 
 use super::{
     Account, Admission, EVICTION_REASON, Holder, Level,
+    leases::{self, Charged},
     ledger::{ClientId, Shortage},
 };
 use crate::{
@@ -24,8 +25,9 @@ const SHORTEST_PERIOD: Duration = Duration::from_millis(10);
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) async fn run(node: Arc<Node>) {
+    let mut _open_accounts;
     loop {
-        node.off_thread(round).await;
+        _open_accounts = node.off_thread(round).await;
         sleep(SHORTEST_PERIOD).await;
         let _ = timeout(PERIOD - SHORTEST_PERIOD, node.admission.pressure.notified()).await;
     }
@@ -34,7 +36,8 @@ pub(crate) async fn run(node: Arc<Node>) {
 /// Each fork with its holdings: their ids, which forks may share, and their bytes.
 type Forks = Vec<(Arc<LiveFork>, Vec<(usize, u64)>)>;
 
-fn round(node: &Node) {
+/// Gives the leases that it charged, whose accounts must stay open until the next round.
+fn round(node: &Node) -> Vec<Charged> {
     node.memory.sample();
     node.admission.ledger.lock().begin_count();
     let store = node.replica.store().ok();
@@ -43,9 +46,10 @@ fn round(node: &Node) {
         (fork, holdings)
     };
     let forks: Forks = node.forks.all().into_iter().map(with_holdings).collect();
-    let mut changes = count(&forks);
+    let leases = store.as_ref().map_or_else(Vec::new, |it| leases::charged(&node.admission, it));
+    let mut changes = count(&forks, &leases);
     changes.insert(Level::Everyone, store.as_ref().map_or(0, |store| store.fork_bytes()));
-    let window_bytes = store.map_or(0, |store| store.window_keys() * WINDOW_KEY_BYTES);
+    let window_bytes = store.as_ref().map_or(0, |store| store.window_keys() * WINDOW_KEY_BYTES);
 
     let mut ledger = node.admission.ledger.lock();
     ledger.set_changes(&changes);
@@ -55,19 +59,30 @@ fn round(node: &Node) {
     }
     let shortages = ledger.review(Instant::now());
     drop(ledger);
-    for shortage in shortages {
-        if let Some(account) = node.admission.find(shortage.client) {
-            evict(&account, shortage, &forks);
+    for mut shortage in shortages {
+        let Some(account) = node.admission.find(shortage.client) else { continue };
+        // Proposals that nothing builds on go before any fork.
+        if let Some(store) = store.as_ref().filter(|_| !shortage.is_of_messages) {
+            let own_forks = forks.iter().filter(|(fork, _)| fork.owner.id == account.id);
+            let kept = own_forks.flat_map(|(_, holdings)| holdings).map(|(id, _)| *id).collect();
+            let covered_bytes = leases::release(store, &leases, &account, shortage.bytes, kept);
+            shortage.bytes = shortage.bytes.saturating_sub(covered_bytes);
         }
+        evict(&account, shortage, &forks);
     }
+    leases
 }
 
 /// The bytes of changes that each client, and all readers, keep alive.
-fn count(forks: &Forks) -> HashMap<Level, u64> {
+fn count(forks: &Forks, leases: &[Charged]) -> HashMap<Level, u64> {
     let mut seen = HashSet::new();
     let mut bytes = HashMap::new();
-    for (fork, holdings) in forks {
-        let client = fork.owner.id;
+    let of_lease = |Charged { account, lease }: &Charged| {
+        (account.id, Vec::from_iter(lease.holdings.iter().map(|it| (it.id, it.bytes))))
+    };
+    let leases: Vec<_> = leases.iter().map(of_lease).collect();
+    let forks = forks.iter().map(|(fork, holdings)| (fork.owner.id, holdings));
+    for (client, holdings) in forks.chain(leases.iter().map(|(id, holdings)| (*id, holdings))) {
         let levels = [Some(Level::Client(client)), client.is_reader.then_some(Level::Readers)];
         for level in levels.into_iter().flatten() {
             let new = holdings.iter().filter(|(id, _)| seen.insert((level, *id)));

@@ -3,7 +3,7 @@
 use super::Session;
 use crate::{blocks::room_for_commit, credentials::Access};
 use forkwood_proto::wire::verdict_or_unknown;
-use forkwood_store::{Command, Verdict};
+use forkwood_store::Verdict;
 use forkwood_trees::{AttemptId, Code, Error, ExpectedRoots, Header, Op, Result};
 
 /// A commit that may or may not be in the log. The fork is frozen, so it can propose the same again.
@@ -14,6 +14,11 @@ pub(super) struct Doubt {
 }
 
 impl Doubt {
+    pub fn refuse_change(&mut self) -> Error {
+        self.refused_a_change = true;
+        Code::Unavailable.because("the fork is frozen until the outcome of its commit is known")
+    }
+
     /// How many of these a frozen fork runs: reads, but none behind a change that it refused.
     pub fn runnable(&mut self, ops: &[Op]) -> usize {
         let may_run = |op: &&Op| !self.refused_a_change && matches!(op, Op::Read(_));
@@ -67,8 +72,8 @@ impl Session {
         verdict.map(|block| Header::clone(&block))
     }
 
-    /// Refuses a commit that was sent before the refusal of an earlier change had arrived.
-    fn check_refusals_arrived(&mut self, acked: u64) -> Result<()> {
+    /// Refuses a commit or a seal that was sent before the refusal of an earlier change had arrived.
+    pub(super) fn check_refusals_arrived(&mut self, acked: u64) -> Result<()> {
         let seq = self.last_refusal;
         if acked >= seq {
             return Ok(());
@@ -78,24 +83,25 @@ impl Session {
             self.last_refusal = 0;
         }
         Err(Code::InvalidArgument.because(format!(
-            "request {seq} had an op refused, and the commit's `acked` is only {acked}"
+            "request {seq} had an op refused, and this one's `acked` is only {acked}"
         )))
     }
 
     async fn submit(&mut self, attempt: AttemptId, metadata: Vec<u8>) -> Verdict {
         let proposed = async {
             let room = room_for_commit(self.place.holder(), self.fork.extent()?).await?;
-            Ok((room, self.fork.propose(attempt, metadata).await?))
+            Ok((room, self.fork.commit_command(attempt, metadata).await?))
         };
-        let (_room, proposal) = proposed.await.map_err(|error: Error| match self.doubt {
+        let (_room, command) = proposed.await.map_err(|error: Error| match self.doubt {
             Some(_) => Code::OutcomeUnknown.because(error.message),
             None => error,
         })?;
-        let content = (proposal.base, proposal.trees.clone(), proposal.metadata.clone());
-        let block = self.node.replica.submit(Command::Commit(proposal)).await?;
+        let offered = command.candidate().expect("a fork's commit offers a block").clone();
+        let is_on_proposal = command.links().parent.is_some();
+        let block = self.node.replica.submit(command).await?;
         let reused = || format!("attempt {attempt} has been used for something else");
-        let is_own =
-            (block.parent, &block.trees, &block.metadata) == (content.0, &content.1, &content.2);
+        let is_own = (is_on_proposal || block.parent == offered.base)
+            && (&block.trees, &block.metadata) == (&offered.trees, &offered.metadata);
         is_own.then_some(block).ok_or_else(|| Code::InvalidArgument.because(reused()))
     }
 }

@@ -4,6 +4,7 @@
 mod commit;
 mod open;
 mod run;
+mod seal;
 mod sent;
 
 pub(crate) use open::serve;
@@ -143,8 +144,8 @@ impl Session {
         let forgotten = || lost(self.fork.revoke("responses that its client missed are forgotten"));
         let missed = self.sent.after(acked, self.last_run).ok_or_else(forgotten)?;
         let base = Header::clone(self.fork.base());
-        let opened =
-            ResponseBody::Opened { fork: self.fork.id(), base, is_crowded: self.is_crowded };
+        let (fork, proposal) = (self.fork.id(), self.fork.proposal().cloned());
+        let opened = ResponseBody::Opened { fork, base, is_crowded: self.is_crowded, proposal };
         self.tell(stream, self.last_run, opened).await?;
         for response in missed {
             self.send(stream, response).await?;
@@ -184,7 +185,7 @@ impl Session {
     async fn serve_request(
         &mut self,
         stream: &mut Stream,
-        Request { seq, acked, body }: Request<Option<Batch>>,
+        Request { seq, acked, proposal, body }: Request<Option<Batch>>,
         request_memory: RequestMemory,
         stages: Stages,
     ) -> Result<(), Stop> {
@@ -192,7 +193,9 @@ impl Session {
         self.sent.acknowledge(acked);
         let is_bare = matches!(&body, RequestBody::Ops(Some(batch)) if batch.is_empty());
         let expected = self.last_run + 1;
-        if seq == 0 && !is_bare {
+        if proposal.is_some() {
+            return Err(Broken::Protocol("only `open` names a fork's proposal".into()).into());
+        } else if seq == 0 && !is_bare {
             return Err(Broken::Protocol("a request after the first needs a `seq`".into()).into());
         } else if seq < expected || (seq > expected && self.awaits_resend) {
             // If the lease has run out already, the next op says so.
@@ -219,6 +222,10 @@ impl Session {
                 self.node.timings.commit.observe(started.elapsed());
                 self.node.counters.refusals.count_among([&verdict]);
                 (ResponseBody::Verdict(verdict), memory, None)
+            }
+            RequestBody::Seal => {
+                let (sealed, memory) = self.serve_seal(acked).await?;
+                (ResponseBody::Sealed(sealed), memory, None)
             }
             RequestBody::Open { .. } | RequestBody::Resume { .. } => {
                 return Err(Broken::Protocol("a stream holds one fork".into()).into());

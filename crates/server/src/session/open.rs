@@ -3,7 +3,6 @@
 use super::{Sent, Session};
 use crate::{
     admission::{Place, Seat},
-    credentials::Access,
     forks::{LiveFork, Signal},
     lag::MaxLag,
     load::Busy,
@@ -12,8 +11,7 @@ use crate::{
     stream::{Stream, refusal},
 };
 use forkwood_proto::wire::{Request, RequestBody, Response, ResponseBody};
-use forkwood_store::Owner;
-use forkwood_trees::{BlockNumber, Code, ForkId, Result};
+use forkwood_trees::{Code, ForkId, Parent, Result};
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
@@ -70,7 +68,8 @@ async fn start(
     let first = timeout(FIRST_REQUEST_PATIENCE, stream.receive_short(FIRST_REQUEST_BYTES)).await;
     match first.unwrap_or(Ok(None)).map_err(refusal)? {
         Some(Request {
-            body: RequestBody::Open { block, too_busy_percent, resume_token, is_timed },
+            body: RequestBody::Open { parent, too_busy_percent, resume_token, is_timed },
+            proposal: None,
             ..
         }) => {
             node.check_takes_forks()?;
@@ -78,7 +77,7 @@ async fn start(
             match node.forks.load.begin(too_busy_percent) {
                 Ok(busy) => {
                     let mut session =
-                        open(node, caller, max_lag, block, resume_token, busy).await?;
+                        open(node, caller, max_lag, parent, resume_token, busy).await?;
                     session.is_timed = is_timed;
                     let (base, minds_load) =
                         (session.fork.base().number, too_busy_percent.is_some());
@@ -100,21 +99,18 @@ async fn open(
     node: &Arc<Node>,
     caller: &Caller,
     max_lag: MaxLag,
-    block: Option<BlockNumber>,
+    parent: Option<Parent>,
     resume_token: Option<u128>,
     busy: Busy,
 ) -> Result<Session> {
     let place = Place::take(&caller.account)?;
     let started = Instant::now();
-    let store = match block {
-        Some(block) => node.with_block(block, max_lag).await?,
-        None => node.current(max_lag).await?,
+    let mut fork = match parent {
+        Some(Parent::Proposal(id)) => node.proposal(id, caller, max_lag).await?.fork()?,
+        Some(Parent::Block(block)) => node.with_block(block, max_lag).await?.fork(Some(block))?,
+        None => node.current(max_lag).await?.fork(None)?,
     };
-    let mut fork = store.fork(block)?;
-    fork.set_owner(match caller.identity.require(Access::Committer) {
-        Ok(()) => Owner::Committer(caller.identity.name.clone()),
-        Err(_) => Owner::Reader,
-    })?;
+    fork.set_owner(caller.owner())?;
     let (sender, signals) = mpsc::channel(1);
     let (watcher, owner) = (fork.watcher(), caller.account.clone());
     let (opened, busy) = (Instant::now(), Arc::new(busy));

@@ -17,6 +17,7 @@ mod misread_input;
 mod neighbours;
 mod own_authority;
 mod placement;
+mod proposals;
 mod proxy;
 mod refused_changes;
 mod replay;

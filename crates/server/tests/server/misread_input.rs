@@ -18,7 +18,7 @@ async fn a_read_needs_its_block() {
     let cluster = Cluster::of(1).await;
     let mut stub = ForkwoodClient::new(cluster.channel("a", Access::Reader).await);
     let ops = vec![proto::Op { op: Some(proto::op::Op::Sizes(proto::Empty {})) }];
-    let read = |block| proto::ReadRequest { block, ops: ops.clone() };
+    let read = |block| proto::ReadRequest { block, ops: ops.clone(), ..Default::default() };
     assert_eq!(code_of(stub.read(read(None)).await), Code::InvalidArgument);
     assert_eq!(stub.read(read(Some(0))).await.unwrap().into_inner().answers.len(), 1);
 }

@@ -17,6 +17,9 @@ enum Source {
 impl Block {
     /// The low leaf of each key, with its index.
     pub async fn low_leaves(&self, tree: TreeId, keys: &[Field]) -> Result<Vec<(u64, Leaf)>> {
+        if let Some(pending) = &self.pending {
+            return pending.low_leaves(tree, keys).await;
+        }
         self.find_low_leaves(tree, keys, false, &mut Retained::default()).await
     }
 
@@ -27,6 +30,9 @@ impl Block {
         tree: TreeId,
         keys: &[Field],
     ) -> Result<(Vec<(u64, Leaf)>, Retained)> {
+        if let Some(pending) = &self.pending {
+            return pending.low_leaves_to_change(tree, keys).await;
+        }
         let mut fetched = Retained::default();
         let lows = self.find_low_leaves(tree, keys, true, &mut fetched).await?;
         let paths = self.forest.base.retain_paths(tree, lows.iter().map(|(index, _)| *index));
@@ -105,6 +111,9 @@ impl Block {
     ) -> Result<Vec<Option<u64>>> {
         if let Some(past) = &self.past {
             return past.find(self, tree, values, from).await;
+        }
+        if let Some(pending) = &self.pending {
+            return pending.find(tree, values, from).await;
         }
         // The window goes first, since a fold adds to the base before it takes from the window.
         let (window, newest) = (self.forest.window_keys(tree), self.header.number);

@@ -6,6 +6,7 @@ mod locate;
 mod multiproof;
 mod partial;
 mod past;
+mod pending;
 mod shortcuts;
 mod walk;
 
@@ -13,6 +14,7 @@ pub(crate) use keys::low_of;
 pub(crate) use multiproof::{Groups, MultiProof};
 pub(crate) use partial::PartialTree;
 pub(crate) use past::Past;
+pub(crate) use pending::{Pending, Reading};
 pub(crate) use {group_hashes::GroupHashes, shortcuts::Shortcuts};
 
 use crate::chain::Chain;
@@ -32,7 +34,9 @@ pub(crate) struct Block {
     pub forest: Arc<Forest>,
     pub header: Arc<Header>,
     /// For each tree, what the forks of this block have written.
-    pub trails: Vec<Trail>,
+    pub trails: Arc<[Trail]>,
+    /// Set if the block stands for a proposal. It then has no `roots` and no `lineage`.
+    pub pending: Option<Arc<dyn Pending>>,
     roots: Vec<Place>,
     /// This block and its unfolded ancestors, newest first. Only rewinds leave gaps.
     lineage: Vec<RangeInclusive<BlockNumber>>,
@@ -55,13 +59,22 @@ impl Block {
         assert_eq!(reached, Some(folded), "block {number} does not descend from the base");
         let header = chain.lineage(number).next().expect("a readable block is held").clone();
         let trails = header.trees.iter().map(|_| Trail::new(&forest.fork_bytes)).collect();
-        Self { forest, header, trails, roots, lineage, revoked: OnceLock::new(), past: None }
+        Self {
+            forest,
+            header,
+            trails,
+            pending: None,
+            roots,
+            lineage,
+            revoked: OnceLock::new(),
+            past: None,
+        }
     }
 
     pub fn past(forest: Arc<Forest>, header: Arc<Header>, past: Past) -> Self {
         let trails = header.trees.iter().map(|_| Trail::new(&forest.fork_bytes)).collect();
         let (roots, lineage, revoked) = Default::default();
-        Self { forest, header, trails, roots, lineage, revoked, past: Some(past) }
+        Self { forest, header, trails, roots, lineage, revoked, pending: None, past: Some(past) }
     }
 
     #[inline]

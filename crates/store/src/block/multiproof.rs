@@ -86,11 +86,15 @@ impl Block {
         Ok(MultiProof { groups: Groups { positions, leaves, hashes }, siblings })
     }
 
-    async fn group_leaves(
+    /// The leaves of the groups at `positions`, which ascend, and their hashes.
+    pub async fn group_leaves(
         &self,
         tree: TreeId,
         positions: &[u64],
     ) -> Result<(Vec<Leaf>, Vec<Field>)> {
+        if let Some(pending) = &self.pending {
+            return pending.group_leaves(tree, positions).await;
+        }
         let width = group_leaves(self.hasher(tree).kind());
         let stored = positions.partition_point(|group| group * (width as u64) < self.size(tree));
         let mut leaves = vec![Leaf::EMPTY; positions.len() * width];

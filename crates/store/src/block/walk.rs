@@ -10,6 +10,9 @@ use forkwood_trees::{Field, Leaf, Result, TreeId};
 impl Block {
     /// Any nodes of the tree, stored or not.
     pub async fn nodes(&self, tree: TreeId, wants: &[NodeAt]) -> Result<Vec<Field>> {
+        if let Some(pending) = &self.pending {
+            return pending.nodes(tree, wants).await;
+        }
         let (size, hasher) = (self.size(tree), self.hasher(tree));
         let (lowest, top) = (self.group_level(tree), top_level(size));
         let mut hashes = vec![Field::ZERO; wants.len()];
@@ -53,6 +56,9 @@ impl Block {
 
     /// Leaves below the size.
     pub async fn leaves(&self, tree: TreeId, indices: &[u64]) -> Result<Vec<Leaf>> {
+        if let Some(pending) = &self.pending {
+            return pending.leaves(tree, indices).await;
+        }
         let mut leaves = vec![Leaf::EMPTY; indices.len()];
         let groups: Few<u64> =
             indices.iter().map(|index| index >> self.group_level(tree)).collect();

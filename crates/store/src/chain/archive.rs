@@ -6,7 +6,7 @@ use crate::command::Verdict;
 use crate::pace;
 use bytes::Bytes;
 use forkwood_disk::Journal;
-use forkwood_trees::{AttemptId, BlockNumber, Code, Error, Header, Height, Result};
+use forkwood_trees::{AttemptId, BlockNumber, Code, Error, Header, Height, ProposalId, Result};
 use itertools::Itertools;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -19,6 +19,8 @@ const BY_NUMBER: u8 = 1;
 const BY_HEIGHT: u8 = 2;
 /// From a tree, its size after a final block and that block's height, to the block's number.
 const BY_SIZE: u8 = 3;
+/// To the offset of the record that made a block of a proposal.
+const BY_PROPOSAL: u8 = 4;
 const SCRUBBED_A_STEP: usize = 1024;
 
 /// An answer that may need the disk. Let go of the chain's lock before you take it.
@@ -66,7 +68,8 @@ pub(crate) struct Archive {
 pub(super) fn entries_of_event(event: &Event, offset: u64) -> impl Iterator<Item = Entry> + use<> {
     let attempt = event.attempt().map(|attempt| (BY_ATTEMPT, attempt.0));
     let block = event.new_block().map(|header| (BY_NUMBER, header.number.0.into()));
-    attempt.into_iter().chain(block).map(move |key| (key, offset))
+    let proposal = event.proposal().map(|proposal| (BY_PROPOSAL, proposal.0));
+    attempt.into_iter().chain(block).chain(proposal).map(move |key| (key, offset))
 }
 
 pub(super) fn entries_of_final(header: &Header) -> impl Iterator<Item = Entry> {
@@ -107,13 +110,21 @@ impl Archive {
     pub(super) fn verdict(&self, attempt: AttemptId) -> Result<Option<Verdict>> {
         Ok(match self.event((BY_ATTEMPT, attempt.0))? {
             None => None,
-            Some(Event::Committed { header, .. }) => Some(Ok(header)),
+            Some(
+                Event::Committed { header, .. }
+                | Event::ProposalCommitted { header, .. }
+                | Event::Recommitted { header, .. },
+            ) => Some(Ok(header)),
             Some(Event::Rewound { to, .. } | Event::Administered { tip: to, .. }) => {
                 Some(Ok(self.header(to)?))
             }
             Some(Event::Refused { refusal, .. }) => Some(Err(refusal.into())),
             Some(_) => return Err(lacks(format!("attempt {attempt}"))),
         })
+    }
+
+    pub(super) fn block_of(&self, proposal: ProposalId) -> Result<Option<Arc<Header>>> {
+        Ok(self.event((BY_PROPOSAL, proposal.0))?.and_then(|event| event.new_block()))
     }
 
     /// The first final block after which the tree's size is past `index`.

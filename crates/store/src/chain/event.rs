@@ -2,7 +2,9 @@
 
 use crate::command::Setting;
 use crate::refusal::Refusal;
-use forkwood_trees::{AttemptId, BlockNumber, Code, Genesis, Header, Result, TreeState};
+use forkwood_trees::{
+    AttemptId, BlockNumber, Code, Genesis, Header, ProposalId, Result, TreeState,
+};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -17,6 +19,8 @@ pub(crate) enum Event {
     Nothing,
     NumbersSkipped { count: u64 },
     Administered { attempt: AttemptId, setting: Setting, tip: BlockNumber },
+    ProposalCommitted { attempt: AttemptId, header: Arc<Header>, proposal: ProposalId },
+    Recommitted { attempt: AttemptId, header: Arc<Header> },
 }
 
 impl Event {
@@ -26,15 +30,24 @@ impl Event {
                 let ((number, height, metadata), trees) = (Default::default(), trees.clone());
                 Some(Arc::new(Header { number, parent: number, height, trees, metadata }))
             }
-            Self::Committed { header, .. } => Some(header.clone()),
+            Self::Committed { header, .. } | Self::ProposalCommitted { header, .. } => {
+                Some(header.clone())
+            }
             _ => None,
         }
+    }
+
+    /// The proposal that the new block was made from.
+    pub fn proposal(&self) -> Option<ProposalId> {
+        if let Self::ProposalCommitted { proposal, .. } = self { Some(*proposal) } else { None }
     }
 
     /// The attempt whose verdict this is.
     pub fn attempt(&self) -> Option<AttemptId> {
         match *self {
             Self::Committed { attempt, .. }
+            | Self::ProposalCommitted { attempt, .. }
+            | Self::Recommitted { attempt, .. }
             | Self::Rewound { attempt, .. }
             | Self::Administered { attempt, .. }
             | Self::Refused { attempt, .. } => Some(attempt),

@@ -19,7 +19,7 @@ pub(crate) use rules::check_history;
 
 use crate::command::Verdict;
 use crate::refusal::Refusal;
-use forkwood_trees::{AttemptId, BlockNumber, Code, Genesis, Header, Height, Result};
+use forkwood_trees::{AttemptId, BlockNumber, Code, Genesis, Header, Height, ProposalId, Result};
 use history::History;
 use numbering::Numbering;
 use serde::{Deserialize, Serialize};
@@ -70,6 +70,9 @@ pub(crate) struct Chain {
     /// Those that the archive lacks, each after the count of events before it.
     #[serde(skip)]
     verdicts: BTreeMap<AttemptId, (u64, Accepted<Arc<Header>>)>,
+    /// The blocks that proposals became, as far as the archive lacks them, and counted alike.
+    #[serde(skip)]
+    proposals: BTreeMap<ProposalId, (u64, Arc<Header>)>,
     #[serde(skip)]
     archive: Arc<Archive>,
 }
@@ -122,6 +125,14 @@ impl Chain {
         match self.verdicts.get(&attempt) {
             Some((_, verdict)) => Lookup::Held(Ok(Some(verdict.clone().map_err(Into::into)))),
             None => self.archive.later(move |archive| archive.verdict(attempt)),
+        }
+    }
+
+    /// The block that a proposal became, canonical or not.
+    pub fn block_of(&self, proposal: ProposalId) -> Lookup<Option<Arc<Header>>> {
+        match self.proposals.get(&proposal) {
+            Some((_, header)) => Lookup::Held(Ok(Some(header.clone()))),
+            None => self.archive.later(move |archive| archive.block_of(proposal)),
         }
     }
 
@@ -248,6 +259,7 @@ impl Chain {
                 || has_layer(*block)
         });
         self.verdicts.retain(|_, (event, _)| *event >= reach.events);
+        self.proposals.retain(|_, (event, _)| *event >= reach.events);
         self.archive = archive;
     }
 

@@ -1,10 +1,13 @@
 //! The rules: what a command does to the chain. Deterministic, so every replica agrees.
 
 use super::{Accepted, Chain, Event, MAX_HISTORY_BLOCKS};
-use crate::command::{Command, Setting, Verdict};
+use crate::command::{Candidate, Command, Links, Setting, Verdict};
 use crate::refusal::Refusal;
-use forkwood_trees::{BlockNumber, EventKind, Header, Height, Result};
+use forkwood_trees::{AttemptId, BlockNumber, EventKind, Header, Height, ProposalId, Result};
 use std::sync::Arc;
+
+/// The event, and the block that the command's sender is told.
+type Decision = Accepted<(Event, Arc<Header>)>;
 
 pub(crate) fn check_history(blocks: u64) -> Accepted<()> {
     (1..=MAX_HISTORY_BLOCKS).contains(&blocks).then_some(()).ok_or(Refusal::BadHistory { blocks })
@@ -24,7 +27,16 @@ impl Chain {
             | Command::Administer { setting: Setting::Finalize(block), .. } => block,
             _ => self.tip().number,
         };
-        Ok(match (self.accept(command, self.if_canonical(named)?), attempt) {
+        let accepted = match *command {
+            Command::CommitLinked(ref candidate, _) => {
+                self.accept_linked(candidate, command.links())?
+            }
+            Command::Recommit { attempt, proposal } => {
+                self.accept_again(attempt, proposal)?.unwrap_or(Err(Refusal::Fenced))
+            }
+            _ => self.accept(command, self.if_canonical(named)?),
+        };
+        Ok(match (accepted, attempt) {
             (Ok((event, tip)), _) => (event, Ok(tip)),
             (Err(refusal), Some(attempt)) => {
                 (Event::Refused { attempt, refusal }, Err(refusal.into()))
@@ -34,23 +46,12 @@ impl Chain {
     }
 
     /// `named` is the block that the command names.
-    fn accept(
-        &self,
-        command: &Command,
-        named: Accepted<Arc<Header>>,
-    ) -> Accepted<(Event, Arc<Header>)> {
+    fn accept(&self, command: &Command, named: Accepted<Arc<Header>>) -> Decision {
         let tip = self.tip().clone();
         match *command {
-            Command::Commit(ref proposal) => {
-                self.check_is_tip(proposal.base)?;
-                let header = Arc::new(Header {
-                    number: self.numbering.next(),
-                    parent: tip.number,
-                    height: Height(tip.height.0 + 1),
-                    trees: proposal.trees.clone(),
-                    metadata: proposal.metadata.clone(),
-                });
-                Ok((Event::Committed { attempt: proposal.attempt, header: header.clone() }, header))
+            Command::Commit(ref candidate) => self.accept_commit(candidate, candidate.base, None),
+            Command::CommitLinked(..) | Command::Recommit { .. } => {
+                unreachable!("commands that name proposals are decided apart")
             }
             Command::Rewind { attempt, from, to } => {
                 self.numbering.check(to)?;
@@ -80,6 +81,53 @@ impl Chain {
         }
     }
 
+    fn accept_commit(
+        &self,
+        candidate: &Candidate,
+        base: BlockNumber,
+        proposal: Option<ProposalId>,
+    ) -> Decision {
+        self.check_is_tip(base)?;
+        let block = Arc::new(Header {
+            number: self.numbering.next(),
+            parent: base,
+            height: Height(self.tip().height.0 + 1),
+            trees: candidate.trees.clone(),
+            metadata: candidate.metadata.clone(),
+        });
+        let (attempt, header) = (candidate.attempt, block.clone());
+        let event = match proposal {
+            Some(proposal) => Event::ProposalCommitted { attempt, header, proposal },
+            None => Event::Committed { attempt, header },
+        };
+        Ok((event, block))
+    }
+
+    /// A child's base is the block that its parent's id became, so a twin of the parent with the
+    /// same roots does not count. It may block.
+    fn accept_linked(&self, candidate: &Candidate, links: Links) -> Result<Decision> {
+        if let Some(id) = links.id
+            && let Some(decision) = self.accept_again(candidate.attempt, id)?
+        {
+            return Ok(decision);
+        }
+        let base = match links.parent {
+            Some(parent) => self.block_of(parent).read()?.map(|block| block.number),
+            None => Some(candidate.base),
+        };
+        let base = base.ok_or(Refusal::ParentUncommitted { tip: self.tip().number });
+        Ok(base.and_then(|base| self.accept_commit(candidate, base, links.id)))
+    }
+
+    /// `None` unless the proposal has been committed before. It may block.
+    fn accept_again(&self, attempt: AttemptId, id: ProposalId) -> Result<Option<Decision>> {
+        let Some(block) = self.block_of(id).read()? else { return Ok(None) };
+        Ok(Some(match self.if_canonical(block.number)? {
+            Ok(header) => Ok((Event::Recommitted { attempt, header }, block)),
+            Err(_) => Err(Refusal::ProposalDropped(block.number)),
+        }))
+    }
+
     fn check_is_tip(&self, base: BlockNumber) -> Accepted<()> {
         let tip = self.tip().number;
         (base == tip).then_some(()).ok_or(Refusal::StaleBase { tip, base })
@@ -98,7 +146,7 @@ impl Chain {
         let mut verdict = None;
         let was_final = self.finalized;
         let moved_tip = match event {
-            Event::Committed { .. } => Some(EventKind::Committed),
+            Event::Committed { .. } | Event::ProposalCommitted { .. } => Some(EventKind::Committed),
             Event::Rewound { .. } => Some(EventKind::Rewound),
             _ => None,
         };
@@ -120,6 +168,10 @@ impl Chain {
                 self.dropped.extend(dropped.map(|block| (block, height)));
             }
             Event::Refused { refusal, .. } => verdict = Some(Err(refusal)),
+            Event::Recommitted { header, .. } => verdict = Some(Ok(header)),
+            Event::ProposalCommitted { header, proposal, .. } => {
+                self.proposals.insert(proposal, (self.events, header));
+            }
             // One that is not held any more was final long ago.
             Event::Finalized { block }
             | Event::Administered { setting: Setting::Finalize(block), .. } => {

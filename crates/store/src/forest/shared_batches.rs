@@ -3,7 +3,7 @@
 //! No other read comes here, so what a builder reads for itself leaves no trace.
 
 use crate::pace::Turn;
-use forkwood_trees::{BlockNumber, KeysDigest, TreeId, Values};
+use forkwood_trees::{KeysDigest, Parent, TreeId, Values};
 use parking_lot::Mutex;
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, OnceLock};
@@ -17,7 +17,7 @@ const BATCH_BYTES: usize = 512;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct BatchId {
-    pub block: BlockNumber,
+    pub block: Parent,
     pub tree: TreeId,
     pub digest: KeysDigest,
 }
@@ -103,7 +103,11 @@ impl Kept {
 async fn the_oldest_batches_give_way_to_the_budget() {
     let (batches, values) = (SharedBatches::new(100_000), Values::from([None; 1000]));
     let digest = KeysDigest::of(&[]);
-    let id = |block| BatchId { block: BlockNumber(block), tree: TreeId(1), digest };
+    let id = |block| BatchId {
+        block: forkwood_trees::BlockNumber(block).into(),
+        tree: TreeId(1),
+        digest,
+    };
     for block in 0..10 {
         batches.fill(id(block), &batches.find_or_add(id(block)).0, values.clone());
     }

@@ -1,20 +1,22 @@
 //! A fork: a view that takes operations in order, with checkpoints, a lease and a budget.
 
 mod memory;
-mod owner;
+mod seal;
 mod state;
 mod watcher;
 
 pub use memory::Cost;
-pub use owner::Owner;
 pub use watcher::ForkWatcher;
 
-use crate::command::Proposal;
+use crate::command::Candidate;
 use crate::forest::Forest;
+use crate::owner::Owner;
 use crate::pace::Share;
+use crate::proposal::{Proposals, Sealed};
 use crate::view::{Extent, View, encode_steps, stretches};
 use forkwood_trees::{
-    Answer, AttemptId, Code, ExpectedRoots, MAX_METADATA_BYTES, Op, Read, Result,
+    Answer, AttemptId, Code, ExpectedRoots, MAX_METADATA_BYTES, Op, Parent, Proposal, ProposalId,
+    Read, Result, TreeState,
 };
 use memory::Estimator;
 use state::State;
@@ -29,16 +31,21 @@ pub struct Fork {
     watcher: ForkWatcher,
     forest: Weak<Forest>,
     estimator: Estimator,
+    proposals: Arc<Proposals>,
+    pub(crate) proposal: Option<Proposal>,
 }
 
 impl Fork {
-    pub(crate) fn new(view: View) -> Self {
+    /// With a `parent`, the view is on that proposal's block.
+    pub(crate) fn new(view: View, parent: Option<Arc<Sealed>>, proposals: Arc<Proposals>) -> Self {
         let forest = Arc::downgrade(&view.block.forest);
         let kinds = view.block.forest.genesis.trees.iter().map(|spec| spec.kind).collect();
         Self {
-            watcher: ForkWatcher::new(State::new(view)),
+            watcher: ForkWatcher::new(State::new(view, parent)),
             forest,
             estimator: Estimator::new(kinds),
+            proposals,
+            proposal: None,
         }
     }
 
@@ -80,6 +87,9 @@ impl Fork {
     /// [`Fork::run`] on a client's share of the CPU.
     pub async fn run_as(&mut self, share: &Share, ops: Vec<Op>) -> Vec<Result<Answer>> {
         let (state, count) = (self.watcher.take(), ops.len());
+        if let Ok(state) = &state {
+            state.renew_lease(&self.proposals);
+        }
         let is_long = ops.iter().map(item_count).sum::<usize>() > LONG_REQUEST_ITEMS;
         let run = async move {
             let mut answers = Vec::with_capacity(count);
@@ -120,11 +130,15 @@ impl Fork {
         if expected.0.is_empty() {
             return Ok(());
         }
+        expected.check(&self.roots(share).await?)
+    }
+
+    async fn roots(&mut self, share: &Share) -> Result<Vec<TreeState>> {
         let mut answers = self.run_as(share, vec![Read::Roots.into()]).await;
         let Answer::Roots(trees) = answers.pop().expect("one answer an operation")? else {
             unreachable!("a read has the answer of its name");
         };
-        expected.check(&trees)
+        Ok(trees)
     }
 
     /// How large a block it would make.
@@ -135,24 +149,36 @@ impl Fork {
         Ok(extent)
     }
 
-    /// The fork's content as a block, once that is proved to follow from its base's roots. If it
-    /// does not, this store's records are damaged and the fork is lost.
-    pub async fn propose(&mut self, attempt: AttemptId, metadata: Vec<u8>) -> Result<Proposal> {
+    /// What [`Fork::commit_command`] offers, for a fork of a block.
+    pub async fn propose(&mut self, attempt: AttemptId, metadata: Vec<u8>) -> Result<Candidate> {
+        match self.candidate(attempt, metadata).await? {
+            (candidate, None) => Ok(candidate),
+            _ => Err(Code::InvalidArgument.because("a fork of a proposal needs `commit_command`")),
+        }
+    }
+
+    /// The fork's proved content, and the proposal that it builds on.
+    async fn candidate(
+        &mut self,
+        attempt: AttemptId,
+        metadata: Vec<u8>,
+    ) -> Result<(Candidate, Option<ProposalId>)> {
         if metadata.len() > MAX_METADATA_BYTES {
             let message = format!("a block's metadata is at most {MAX_METADATA_BYTES} bytes");
             return Err(Code::InvalidArgument.because(message));
         }
         let mut state = self.watcher.take()?;
-        let proposed = async {
+        let proving = async {
             let (trees, digest) = state.prove().await?;
             let View { block, cursors, .. } = &state.view;
             let steps = encode_steps(block, cursors, digest.preamble()).await;
-            Ok(Proposal { attempt, base: self.base().number, trees, metadata, steps })
+            let parent = if let Parent::Proposal(id) = block.name() { Some(id) } else { None };
+            Ok((Candidate { attempt, base: block.header.number, trees, metadata, steps }, parent))
         };
-        let proposal = proposed.await;
+        let proved = proving.await;
         self.watcher.put_back(state);
         self.touch()?;
-        proposal
+        proved
     }
 }
 

@@ -1,25 +1,28 @@
 //! What a fork holds, and how each operation changes it.
 
-use super::Owner;
 use super::memory::{CHECKPOINT_BYTES, LEAF_BYTES};
 use crate::base::fetched::Retained;
 use crate::drafts::Drafting;
 use crate::layer::digest::LayerDigest;
+use crate::owner::Owner;
 use crate::pace::{Background, Pace, Share};
+use crate::proposal::{Proposals, Sealed};
 use crate::trail::{Cursor, Holding};
 use crate::view::{MAX_CHANGES, View};
-use forkwood_trees::{Answer, Code, Op, Read, Result, TreeState, Write};
+use forkwood_trees::{Answer, Code, MAX_PROPOSAL_DEPTH, Op, Read, Result, TreeState, Write};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 pub(super) struct State {
     pub view: View,
+    /// The proposal whose block the view is on.
+    parent: Option<Arc<Sealed>>,
     checkpoints: Vec<Checkpoint>,
     /// Of writes that were reverted or refused, and that the trails keep for as long as this fork.
     undone_bytes: u64,
     owner: Owner,
     /// The proof of the fork as it now stands, if one was started and is still kept.
-    drafting: Weak<Drafting>,
+    pub drafting: Weak<Drafting>,
     /// The ends of the segments that it last published, whose memory it answers for.
     published: Vec<Cursor>,
     is_published: bool,
@@ -60,10 +63,11 @@ impl Drop for Checkpoint {
 }
 
 impl State {
-    pub fn new(mut view: View) -> Self {
+    pub fn new(mut view: View, parent: Option<Arc<Sealed>>) -> Self {
         view.cursors.iter_mut().for_each(|cursor| cursor.is_budgeted = true);
         Self {
             view,
+            parent,
             checkpoints: Vec::new(),
             undone_bytes: 0,
             owner: Owner::default(),
@@ -82,6 +86,40 @@ impl State {
         }
         self.owner = owner;
         Ok(())
+    }
+
+    /// Using a fork is a use of the proposal that it builds on.
+    pub fn renew_lease(&self, proposals: &Proposals) {
+        if let Some(parent) = &self.parent {
+            proposals.renew(parent, &self.owner);
+        }
+    }
+
+    /// Turns the view, which is hashed and has these `trees`, into a proposal, and starts again on
+    /// that.
+    pub fn seal(&mut self, trees: Vec<TreeState>, proposals: &Proposals) -> Result<Arc<Sealed>> {
+        if !self.checkpoints.is_empty() {
+            return Err(
+                Code::InvalidArgument.because("a fork with an open checkpoint cannot be sealed")
+            );
+        }
+        if self.parent.iter().flat_map(Sealed::uncommitted).count() >= MAX_PROPOSAL_DEPTH {
+            let message =
+                format!("at most {MAX_PROPOSAL_DEPTH} proposals in a row can be uncommitted");
+            return Err(Code::InvalidArgument.because(message));
+        }
+        self.view.block.forest.check_room_for_forks()?;
+        let (view, parent, owner) = (self.view.clone(), self.parent.clone(), self.owner.clone());
+        let sealed = Sealed::new(proposals.new_id(), view, parent, trees, Some(owner.clone()));
+        if let Some(drafting) = self.drafting.upgrade().filter(|_| self.is_published) {
+            sealed.keep_layer(drafting, self.published.clone());
+        }
+        let mut start = sealed.start();
+        start.anchor = Some(self.view.base().clone());
+        *self = Self::new(start, Some(sealed.clone()));
+        self.set_owner(owner)?;
+        self.renew_lease(proposals);
+        Ok(sealed)
     }
 
     /// Fetches what `ops` will need from other servers.
@@ -182,7 +220,7 @@ impl State {
         let (view, states) = (self.view.clone(), trees.clone());
         let job = Background::start(None, async move { view.prove(&states).await.map(Arc::new) });
         let (block, states) = (&self.view.block, trees.clone());
-        let drafting = Drafting { base: block.header.number, trees: states, job };
+        let drafting = Drafting { base: block.name(), trees: states, job };
         let drafting = block.forest.drafts.add(drafting);
         self.drafting = Arc::downgrade(&drafting);
         Ok((trees, drafting.job.wait().await?.digest))
@@ -221,6 +259,7 @@ impl State {
             }
         }
         holdings.extend(self.published.iter().flat_map(Cursor::holdings));
+        holdings.extend(self.parent.iter().flat_map(Sealed::holdings));
         holdings.retain(|holding| holding.bytes > 0);
         holdings.sort_unstable();
         holdings.dedup_by_key(|holding| holding.id);

@@ -33,7 +33,7 @@ struct Slot {
 
 impl ForkWatcher {
     pub(super) fn new(state: State) -> Self {
-        let (base, last_use) = (state.view.block.header.clone(), Instant::now());
+        let (base, last_use) = (state.view.base().clone(), Instant::now());
         let slot = Mutex::new(Slot {
             state: Some(state),
             lost: None,
@@ -50,7 +50,8 @@ impl ForkWatcher {
         self.0.id
     }
 
-    /// The block that the fork was made from.
+    /// The block that the fork was made from. For a fork of a proposal, the newest committed block
+    /// under that when the fork was opened.
     pub fn base(&self) -> &Arc<Header> {
         &self.0.base
     }

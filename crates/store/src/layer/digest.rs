@@ -26,17 +26,17 @@ impl LayerDigest {
     }
 }
 
-/// Starts the steps of a proposal that has a digest. Bare steps, as in the logs of format 1, start
+/// Starts the steps of a candidate that has a digest. Bare steps, as in the logs of format 1, start
 /// with a count that is never this large.
 const MARK: [u8; 4] = [0xff; 4];
 
 impl LayerDigest {
-    /// What goes before the steps in a proposal.
+    /// What goes before the steps in a candidate.
     pub fn preamble(self) -> Vec<u8> {
         [&MARK[..], &self.0.to_le_bytes()].concat()
     }
 
-    /// The digest before a proposal's steps, if it has one, and the bare steps.
+    /// The digest before a candidate's steps, if it has one, and the bare steps.
     pub fn split_off(steps: &Bytes) -> (Option<Self>, Bytes) {
         match steps.strip_prefix(&MARK).and_then(<[u8]>::split_first_chunk) {
             Some((digest, rest)) => {

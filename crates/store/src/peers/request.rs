@@ -7,7 +7,7 @@ use crate::piece::Piece;
 use crate::publish::Announcement;
 use crate::spread::Report;
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Code, Result, TreeId};
+use forkwood_trees::{BlockNumber, Code, ProposalId, Result, TreeId};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -37,6 +37,12 @@ pub(crate) enum Request {
     Announce(Announcement),
     /// One tree's steps and multiproof of a published block, as they are.
     Payload(Announcement, TreeId),
+    /// What the receiver knows of a proposal: `Whereabouts`.
+    FindProposal(ProposalId),
+    /// The steps of a published proposal, as they are.
+    ProposalSteps(ProposalId),
+    /// The receiver should hold a published proposal for one lease of this publisher's: `()`.
+    KeepProposal(ProposalId, String),
 }
 
 impl Request {
@@ -47,12 +53,15 @@ impl Request {
             | Self::Holdings
             | Self::Archive(ArchiveRequest::Spans)
             | Self::Suspect(_)
+            | Self::FindProposal(_)
+            | Self::KeepProposal(..)
             | Self::Announce(_) => Lane::Reads,
             Self::Piece { .. }
             | Self::Layer { .. }
             | Self::Copy(_)
             | Self::Archive(_)
-            | Self::Payload(..) => Lane::Bulk,
+            | Self::Payload(..)
+            | Self::ProposalSteps(_) => Lane::Bulk,
         }
     }
 

@@ -50,12 +50,12 @@ impl Block {
     /// Ends the forks of this block, drops all that was worked out from its records, and has the
     /// store look for the damage on the paths of `groups`.
     #[cold]
-    fn disprove(&self, tree: TreeId, groups: Vec<u64>) -> Error {
+    fn disprove(self: &Arc<Self>, tree: TreeId, groups: Vec<u64>) -> Error {
         // A fold under the reads is no damage.
         if let Err(pruned) = self.if_still_valid(Ok(())) {
             return pruned;
         }
-        let (forest, number) = (&self.forest, self.header.number);
+        let (forest, number) = (&self.forest, self.ground().header.number);
         let name = &forest.genesis.trees[tree.at()].name;
         let message = format!("this server's {name} at block {number} do not hash to their root");
         tracing::error!("{message}; the forks of that block are lost");

@@ -19,7 +19,7 @@ use crate::peers::Link;
 use crate::trail::Cursor;
 use crate::view::View;
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Result, ServerId, TreeState};
+use forkwood_trees::{BlockNumber, Parent, Result, ServerId, TreeState};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -37,8 +37,8 @@ pub(crate) struct Announcement {
     /// Random, so that nobody can fetch what was not announced to them.
     id: u128,
     origin: ServerId,
-    publisher: String,
-    pub base: BlockNumber,
+    pub publisher: String,
+    pub base: Parent,
     trees: Vec<TreeState>,
     /// About what it takes of a server's memory, besides its segments.
     bytes: u64,
@@ -49,7 +49,7 @@ pub(crate) struct Publications {
     link: OnceLock<(ServerId, Link)>,
     /// This server's and the others', oldest first.
     live: Mutex<Vec<Arc<Publication>>>,
-    /// The base of the last one that was hurried.
+    /// The tip when the last one was hurried.
     hurried: Mutex<Option<BlockNumber>>,
     /// How many publications of other servers have been proved and run here.
     pub runs: AtomicU64,
@@ -117,8 +117,10 @@ impl Publications {
         share: Share,
         job: impl Future<Output = Result<Arc<Draft>>> + Send + 'static,
     ) -> Background<Result<Arc<Draft>>> {
-        let (job, base) = (Background::start(Some(share), job), view.block.header.number);
-        if view.next_number_if_tip().is_some() && self.hurried.lock().replace(base) != Some(base) {
+        let job = Background::start(Some(share), job);
+        let ground = view.on(view.block.ground());
+        let tip = ground.next_number_if_tip().map(|_| ground.block.header.number);
+        if tip.is_some_and(|tip| self.hurried.lock().replace(tip) != Some(tip)) {
             job.hurry();
         }
         job

@@ -29,7 +29,7 @@ impl View {
         share: Share,
     ) -> Option<(Arc<Drafting>, Vec<Cursor>)> {
         let (block, forest) = (&self.block, &self.block.forest);
-        let (base, extent) = (block.header.number, self.extent());
+        let (base, extent) = (block.name(), self.extent());
         if !forest.has_room_to_publish(extent.proof_bytes) {
             tracing::warn!(publisher, %base, "a block was not published, for want of memory");
             return None;

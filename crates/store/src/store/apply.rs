@@ -4,7 +4,7 @@ use super::{Inner, Store};
 use crate::adopt::Draft;
 use crate::block::Block;
 use crate::chain::Event;
-use crate::command::{Command, LayerSource, Proposal, Verdict};
+use crate::command::{Candidate, Command, LayerSource, Links, Verdict};
 use crate::layer::Layer;
 use crate::layer::files::StagedFile;
 use crate::layer::links;
@@ -14,7 +14,7 @@ use crate::stage::link;
 use crate::view::{Steps, View, decode_steps};
 use bytes::Bytes;
 use forkwood_disk::File;
-use forkwood_trees::{BlockNumber, Code, Header, Result, TreeState};
+use forkwood_trees::{BlockNumber, Code, Header, Parent, Result, TreeState};
 use futures::FutureExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -23,7 +23,7 @@ use std::time::Duration;
 /// How long a commit waits for its publication, whose origin may have died since.
 const PUBLICATION_TIMEOUT: Duration = Duration::from_millis(1500);
 
-/// The layer of the proposal that is likely to win next, adopted from a local fork.
+/// The layer of the candidate that is likely to win next, adopted from a local fork.
 pub(super) struct Prepared {
     base: BlockNumber,
     trees: Vec<TreeState>,
@@ -64,11 +64,13 @@ impl Store {
         self.inner.apply(stamp, command, peers, Durability::InCallersLog).await
     }
 
-    /// Starts to build a proposal's layer before its verdict, if no other proposal came first.
-    pub fn prepare(&self, proposal: &Proposal) {
-        let is_first = self.inner.prepared.lock().as_ref().is_none_or(|p| p.base != proposal.base);
-        if is_first && self.inner.forest.drafts.find(proposal.base, &proposal.trees).is_none() {
-            self.inner.prepared_for(proposal);
+    /// Starts to build a candidate's layer before its verdict, if no other candidate came first.
+    pub fn prepare(&self, candidate: &Candidate) {
+        let is_first = self.inner.prepared.lock().as_ref().is_none_or(|p| p.base != candidate.base);
+        if is_first
+            && self.inner.forest.drafts.find(candidate.base.into(), &candidate.trees).is_none()
+        {
+            self.inner.prepared_for(candidate);
         }
     }
 }
@@ -87,11 +89,13 @@ impl Inner {
         let (inner, asked) = (self.clone(), command.clone());
         let (event, verdict) = pace::off_thread(move || inner.chain.read().decide(&asked)).await?;
         let mut new_layer = None;
-        if let (Event::Committed { header, .. }, Command::Commit(proposal)) = (&event, command) {
+        let links = command.links();
+        if let (Some(header), Some(candidate)) = (&event.new_block(), command.candidate()) {
+            let candidate = &Candidate { base: header.parent, ..candidate.clone() };
             self.wait_for_folding().await?;
             let parent = self.view(Some(header.parent))?;
             let linked = async {
-                let mut incoming = self.incoming(&parent, header, proposal, peers).await?;
+                let mut incoming = self.incoming(&parent, header, candidate, links, peers).await?;
                 if let Content::Pieces(pieces) = &mut incoming.content {
                     let positions = incoming.positions.clone();
                     pieces.extend(
@@ -118,7 +122,7 @@ impl Inner {
                     format!("reopen the store to learn what was saved: {}", error.message);
                 return Err(writer.insert(Code::OutcomeUnknown.because(message)).clone());
             }
-            inner.publish(event, layer);
+            inner.publish(event, layer, links);
             Ok(())
         });
         finish.await.map(|()| verdict)
@@ -130,7 +134,8 @@ impl Inner {
         &self,
         parent: &View,
         header: &Header,
-        proposal: &Proposal,
+        candidate: &Candidate,
+        links: Links,
         peers: &dyn LayerSource,
     ) -> Result<Incoming> {
         let assemble = |draft: &Draft| {
@@ -140,11 +145,11 @@ impl Inner {
             };
             Incoming { content, positions: draft.positions() }
         };
-        if let Some(draft) = self.local_draft(proposal).await {
+        if let Some(draft) = self.local_draft(candidate, links).await {
             self.blocks_adopted.fetch_add(1, Relaxed);
             return Ok(assemble(&draft));
         }
-        let (digest, steps) = LayerDigest::split_off(&proposal.steps);
+        let (digest, steps) = LayerDigest::split_off(&candidate.steps);
         if let Some(digest) = digest
             && let Some(bytes) = peers.pull(header.number).await
         {
@@ -174,14 +179,17 @@ impl Inner {
         Ok(assemble(&draft))
     }
 
-    /// The proposal's layer, if it was proved here or can be adopted from a fork here.
-    async fn local_draft(&self, proposal: &Proposal) -> Option<Arc<Draft>> {
-        if let Some(proved) = self.forest.drafts.find(proposal.base, &proposal.trees)
+    /// The candidate's layer, if it was proved here or can be adopted from a fork here.
+    async fn local_draft(&self, candidate: &Candidate, links: Links) -> Option<Arc<Draft>> {
+        let kept = links.id.and_then(|id| self.proposals.get(id)?.drafting());
+        let mut bases = links.parent.map(Parent::from).into_iter().chain([candidate.base.into()]);
+        let started = || bases.find_map(|base| self.forest.drafts.find(base, &candidate.trees));
+        if let Some(proved) = kept.or_else(started)
             && let Some(Ok(draft)) = pace::timeout(PUBLICATION_TIMEOUT, proved.job.wait()).await
         {
             return Some(draft);
         }
-        let adopted = self.prepared_for(proposal)?.job.wait().await;
+        let adopted = self.prepared_for(candidate)?.job.wait().await;
         if let Err(error) = &adopted {
             tracing::warn!(%error, "a fork here could not be adopted");
             self.prepared.lock().take();
@@ -189,17 +197,17 @@ impl Inner {
         adopted.ok()
     }
 
-    /// `None` unless the proposal is on the tip and local forks have its content.
-    fn prepared_for(&self, proposal: &Proposal) -> Option<Arc<Prepared>> {
+    /// `None` unless the candidate is on the tip and local forks have its content.
+    fn prepared_for(&self, candidate: &Candidate) -> Option<Arc<Prepared>> {
         let mut view = self.view(None).ok()?;
-        let (base, trees) = (view.block.header.number, &proposal.trees);
-        if base != proposal.base {
+        let (base, trees) = (view.block.header.number, &candidate.trees);
+        if base != candidate.base {
             return None;
         }
         let mut prepared = self.prepared.lock();
         if !prepared.as_ref().is_some_and(|p| p.base == base && p.trees == *trees) {
             view.find_content(trees).then_some(())?;
-            let (states, digest) = (trees.clone(), LayerDigest::split_off(&proposal.steps).0);
+            let (states, digest) = (trees.clone(), LayerDigest::split_off(&candidate.steps).0);
             let adopt = async move { view.adopt(&states, digest).await.map(Arc::new) };
             let job = Background::start(None, adopt);
             *prepared = Some(Arc::new(Prepared { base, trees: trees.clone(), job }));
@@ -223,20 +231,28 @@ impl Inner {
     }
 
     /// Makes an event visible, all at once.
-    fn publish(&self, event: Event, layer: Option<NewLayer>) {
+    fn publish(&self, event: Event, layer: Option<NewLayer>, links: Links) {
         let (mut blocks, mut chain) = (self.blocks.write(), self.chain.write());
+        let (proposal, has_block) = (event.proposal(), layer.is_some());
         chain.record(event);
         if let Some((layer, roots)) = layer {
             let number = layer.number();
             self.forest.change_shelf(|shelf| drop(shelf.layers.insert(number, layer.clone())));
-            let block = Block::new(self.forest.clone(), &chain, number, roots);
-            blocks.readable.insert(number, Arc::new(block));
+            let mut block = Block::new(self.forest.clone(), &chain, number, roots);
+            let sealed = proposal.and_then(|id| self.proposals.get(id));
+            if let Some(sealed) = sealed.as_ref().filter(|sealed| sealed.check_alive().is_ok()) {
+                // So the proposal's forks and the block's share their work.
+                block.trails = sealed.block.trails.clone();
+            }
+            let block = Arc::new(block);
+            sealed.inspect(|sealed| sealed.settle(View::new(block.clone(), self.chain.clone())));
+            blocks.readable.insert(number, block);
         }
         let _freed_after_the_locks = self.retire_blocks(&mut blocks, &chain);
         let tip = chain.tip().clone();
         drop((blocks, chain));
 
-        self.forest.drafts.keep_only(tip.number);
+        self.forest.drafts.keep_only(tip.number, links.parent.filter(|_| has_block));
         self.prepared.lock().take_if(|prepared| prepared.base != tip.number);
         self.tip.send_if_modified(|seen| std::mem::replace(seen, tip.clone()).number != tip.number);
     }

@@ -12,8 +12,8 @@ impl Store {
         if !fork.belongs_to(&self.inner.forest) {
             return Err(Code::InvalidArgument.because("the fork is another store's"));
         }
-        let proposal = fork.propose(AttemptId(rand::random()), metadata).await?;
-        let header = self.decide_alone(Command::Commit(proposal)).await?;
+        let command = fork.commit_command(AttemptId(rand::random()), metadata).await?;
+        let header = self.decide_alone(command).await?;
         fork.revoke(&format!("it was committed as block {}", header.number));
         Ok(header)
     }
@@ -33,7 +33,7 @@ impl Store {
         self.decide_alone(Command::SetHistory { blocks }).await.map(drop)
     }
 
-    async fn decide_alone(&self, command: Command) -> Verdict {
+    pub(super) async fn decide_alone(&self, command: Command) -> Verdict {
         if !self.stamp().is_empty() {
             let message = "this store is a replica, so only its cluster can change its chain";
             return Err(Code::PermissionDenied.because(message));

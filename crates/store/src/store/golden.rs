@@ -5,8 +5,8 @@
 
 use crate::chain::{Event, Record};
 use crate::refusal::Refusal;
-use crate::{Command, Proposal, Setting};
-use forkwood_trees::{AttemptId, BlockNumber, Field, Genesis, Header, Height};
+use crate::{Candidate, Command, Links, Setting};
+use forkwood_trees::{AttemptId, BlockNumber, Field, Genesis, Header, Height, ProposalId};
 use forkwood_trees::{Item, Seed, TreeKind, TreeSpec, TreeState};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -32,7 +32,7 @@ fn trees() -> (Vec<TreeState>, String) {
 #[test]
 fn commands() {
     let (trees, stored_trees) = trees();
-    let proposal = Proposal {
+    let proposal = Candidate {
         attempt: ATTEMPT,
         base: BlockNumber(5),
         trees,
@@ -117,4 +117,27 @@ fn a_record_with_its_stamp() {
     let mut stamp = vec![0xa1, 0xa2, 0xa3];
     Record::decode(&golden).unwrap().restamp(&mut stamp);
     assert_eq!(stamp, [0xa9, 0xa2, 0xa3]);
+}
+
+#[test]
+fn what_names_a_proposal() {
+    let (trees, stored_trees) = trees();
+    let (attempt, proposal, base) = (ATTEMPT, ProposalId(0x41), BlockNumber(5));
+    let (metadata, steps) = (vec![0xaa], vec![0xbb].into());
+    let candidate = Candidate { attempt, base, trees: trees.clone(), metadata, steps };
+    let links = Links { id: Some(proposal), parent: Some(ProposalId(0x42)) };
+    let stored = format!("08b42405{stored_trees}01aa01bb01410142");
+    assert_stored_as(Command::CommitLinked(candidate, links.into()), &stored);
+    assert_stored_as(Command::Recommit { attempt, proposal }, "09b42441");
+    assert_stored_as(Refusal::ParentUncommitted { tip: BlockNumber(7) }, "0707");
+    assert_stored_as(Refusal::ProposalDropped(BlockNumber(7)), "0807");
+
+    let (number, height, metadata) = (BlockNumber(7), Height(4), vec![]);
+    let header = std::sync::Arc::new(Header { number, parent: base, height, trees, metadata });
+    let committed = Event::ProposalCommitted { attempt, header: header.clone(), proposal };
+    assert_stored_as(committed, &format!("09b424070504{stored_trees}0041"));
+    assert_stored_as(
+        Event::Recommitted { attempt, header },
+        &format!("0ab424070504{stored_trees}00"),
+    );
 }

@@ -11,6 +11,8 @@ mod ledger;
 mod open;
 mod past;
 mod peering;
+mod proposal_transfer;
+mod proposals;
 mod pruning;
 mod tending;
 pub(crate) mod upgrade;
@@ -21,6 +23,7 @@ pub use changes::CHANGES_PAGE_LEAVES;
 pub(crate) use ledger::Ledger;
 pub use open::OpenError;
 pub(crate) use open::{BASE, CHAIN, CHAIN_INDEX, Paths, Stopped, lock, lock_store};
+pub use proposals::ProposalHandle;
 pub use tending::NeedsCopy;
 
 use crate::block::Block;
@@ -32,6 +35,7 @@ use crate::fork::{Fork, ForkWatcher};
 use crate::layer::files::LayerFiles;
 use crate::pace;
 use crate::peers::Link;
+use crate::proposal::{Proposals, Sealed};
 use crate::spread::Remote;
 use crate::view::{Snapshot, View};
 use bytes::Bytes;
@@ -70,6 +74,8 @@ pub(crate) struct Inner {
     writer: Arc<tokio::sync::Mutex<Option<Error>>>,
     prepared: Mutex<Option<Arc<apply::Prepared>>>,
     forks: Mutex<Vec<ForkWatcher>>,
+    proposals: Arc<Proposals>,
+    proposal_fetches: proposal_transfer::Fetches,
     /// Held for a round of pruning or of repair, outside every other lock.
     pruning: Mutex<()>,
     pruning_error: Mutex<Option<Error>>,
@@ -99,6 +105,8 @@ struct Blocks {
 pub struct Stats {
     /// Live forks.
     pub forks: u64,
+    /// Live proposals that are not committed.
+    pub proposals: u64,
     /// Pruned blocks that forks or snapshots keep.
     pub pins: u64,
     /// The memory of all forks' changes. What several share counts once.
@@ -200,10 +208,12 @@ impl Store {
 
     /// A fork of `block`, or of the tip.
     pub fn fork(&self, block: Option<BlockNumber>) -> Result<Fork> {
-        if !self.inner.forest.has_room_for_forks(ADMISSION_SHARE) {
-            return Err(Code::Overloaded.because("the memory budget for forks is nearly used up"));
-        }
-        let fork = Fork::new(self.inner.view(block)?);
+        self.open_fork(self.inner.view(block)?, None)
+    }
+
+    fn open_fork(&self, view: View, parent: Option<Arc<Sealed>>) -> Result<Fork> {
+        self.inner.check_admits_forks()?;
+        let fork = Fork::new(view, parent, self.inner.proposals.clone());
         self.inner.forks.lock().push(fork.watcher());
         Ok(fork)
     }
@@ -246,6 +256,7 @@ impl Store {
         let pins = inner.blocks.read().pruned.iter().filter(|b| b.0.strong_count() > 0).count();
         Stats {
             forks: self.forks().len() as u64,
+            proposals: inner.proposals.count() as u64,
             pins: pins as u64,
             fork_bytes: forest.fork_bytes.load(Relaxed),
             layers: shelf.layers.len() as u64,
@@ -276,6 +287,11 @@ impl Store {
 }
 
 impl Inner {
+    fn check_admits_forks(&self) -> Result<()> {
+        let full = || Code::Overloaded.because("the memory budget for forks is nearly used up");
+        self.forest.has_room_for_forks(ADMISSION_SHARE).then_some(()).ok_or_else(full)
+    }
+
     pub fn look_up<T>(&self, ask: impl FnOnce(&Chain) -> Lookup<T>) -> Lookup<T> {
         ask(&self.chain.read())
     }

@@ -238,6 +238,8 @@ impl Store {
             chain: Arc::new(RwLock::new(chain)),
             writer: Arc::default(),
             prepared: Default::default(),
+            proposals: Arc::default(),
+            proposal_fetches: <_>::default(),
             forks: Default::default(),
             pruning: Default::default(),
             pruning_error: Default::default(),

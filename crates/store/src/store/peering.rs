@@ -5,13 +5,14 @@ use crate::base::query::Query;
 use crate::copy::chunk;
 use crate::forest::Shelf;
 use crate::layer::Layer;
-use crate::pace;
+use crate::owner::Owner;
+use crate::pace::{self, Share};
 use crate::peers::{Link, Peers, Request, decode, encode};
 use crate::piece::{Holdings, Piece};
 use crate::spread::{Report, report_period};
 use crate::stored::StoredState;
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Code, Result, ServerId};
+use forkwood_trees::{BlockNumber, Code, Parent, Result, ServerId};
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -19,6 +20,8 @@ use tokio::task::JoinHandle;
 
 /// How long a publication waits for this server to apply its base.
 const BASE_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long it waits for a base that is a proposal, which may have to be fetched and run.
+const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(2500);
 const PIECE_READS: usize = 8;
 /// A batcher never puts this many in one request.
 const MAX_REQUEST_QUERIES: usize = 4096;
@@ -28,6 +31,7 @@ impl Store {
     /// once, inside the runtime that is to carry the requests. `me` is this server's id.
     pub fn connect(&self, me: ServerId, peers: Arc<dyn Peers>) {
         let link = self.inner.link.get_or_init(|| Link::new(peers));
+        self.inner.proposals.server.get_or_init(|| me);
         self.inner.forest.publications.connect(me, link);
         if let Some(remote) = &self.inner.remote {
             remote.connect(me, link);
@@ -93,12 +97,27 @@ impl Store {
             }
             Request::Announce(announcement) => {
                 // A server that is catching up has no time for it, and no use.
-                let (mut tips, base) = (inner.tip.subscribe(), announcement.base);
-                let has_base = async { tips.wait_for(|tip| tip.number >= base).await.is_ok() };
-                if tokio::time::timeout(BASE_TIMEOUT, has_base).await.is_ok() {
-                    inner.forest.run_publication(inner.view(Some(base))?, announcement)?;
+                let share = Share::default();
+                let base = inner.published_view(announcement.base, &share);
+                let limit = match announcement.base {
+                    Parent::Block(_) => BASE_TIMEOUT,
+                    Parent::Proposal(_) => PROPOSAL_TIMEOUT,
+                };
+                if let Ok(base) = tokio::time::timeout(limit, base).await {
+                    let (view, proposal) = base?;
+                    if let Some(proposal) = proposal {
+                        let publisher = Owner::Committer(announcement.publisher.clone());
+                        inner.proposals.renew(&proposal, &publisher);
+                    }
+                    inner.forest.run_publication(view, announcement)?;
                 }
                 Ok(encode(&()))
+            }
+            Request::FindProposal(id) => Ok(encode(&inner.whereabouts(id).await)),
+            Request::ProposalSteps(id) => inner.proposal_steps(id).await,
+            Request::KeepProposal(id, publisher) => {
+                let (owner, share) = (Owner::Committer(publisher), Share::default());
+                inner.find_proposal(id, &owner, &share).await.map(|_| encode(&()))
             }
             Request::Payload(announcement, tree) => inner.forest.payload(announcement, tree).await,
         }

@@ -93,6 +93,7 @@ impl Inner {
         self.loans.end_idle();
         self.forest.publications.sweep();
         self.forest.drafts.sweep();
+        self.proposals.sweep(self.forest.options.lease);
         let mut forks = self.forks.lock().clone();
         let swept = forks.len();
         forks.retain(|fork| fork.sweep(self.forest.options.lease));
@@ -100,6 +101,6 @@ impl Inner {
         self.forks.lock().splice(..swept, forks);
         let mut blocks: Vec<_> = self.blocks.read().readable.values().cloned().collect();
         blocks.extend(self.archived.iter().flat_map(Archived::open_blocks));
-        blocks.iter().flat_map(|block| &block.trails).for_each(crate::trail::Trail::sweep);
+        blocks.iter().flat_map(|block| block.trails.iter()).for_each(crate::trail::Trail::sweep);
     }
 }

@@ -17,7 +17,9 @@ use crate::block::Block;
 use crate::chain::Chain;
 use crate::pace::Share;
 use crate::trail::Cursor;
-use forkwood_trees::{Answer, BlockNumber, Code, Read, Result, TreeId, TreeSpec, TreeState};
+use forkwood_trees::{
+    Answer, BlockNumber, Code, Header, Read, Result, TreeId, TreeSpec, TreeState,
+};
 use parking_lot::RwLock;
 use std::sync::Arc;
 use tree::Tree;
@@ -27,6 +29,8 @@ pub(crate) struct View {
     pub block: Arc<Block>,
     pub cursors: Vec<Cursor>,
     chain: Arc<RwLock<Chain>>,
+    /// On a proposal, the committed block that its fork started from.
+    pub anchor: Option<Arc<Header>>,
 }
 
 /// How much a fork has changed, over all trees.
@@ -45,7 +49,18 @@ pub struct Extent {
 impl View {
     pub fn new(block: Arc<Block>, chain: Arc<RwLock<Chain>>) -> Self {
         let cursors = block.forest.trees().map(|tree| Cursor::start(&block, tree)).collect();
-        Self { block, cursors, chain }
+        let anchor = block.pending.as_ref().map(|pending| pending.ground().header.clone());
+        Self { block, cursors, chain, anchor }
+    }
+
+    /// A view of another block of the same store.
+    pub fn on(&self, block: Arc<Block>) -> Self {
+        Self::new(block, self.chain.clone())
+    }
+
+    /// The committed block for which `leaf_block` answers. No later commit changes it.
+    pub fn base(&self) -> &Arc<Header> {
+        self.anchor.as_ref().unwrap_or(&self.block.header)
     }
 
     pub async fn roots(&mut self) -> Result<Vec<TreeState>> {
@@ -56,7 +71,7 @@ impl View {
     /// The number that a commit on this view's block would get just now.
     pub fn next_number_if_tip(&self) -> Option<BlockNumber> {
         let chain = self.chain.read().summary();
-        (chain.tip.number == self.block.header.number).then_some(chain.next_number)
+        (self.block.name() == chain.tip.number.into()).then_some(chain.next_number)
     }
 
     /// Why this view may no longer be read, if that is so.
@@ -87,7 +102,7 @@ impl View {
         extent
     }
 
-    fn tree(&self, tree: TreeId) -> Tree<'_> {
+    pub fn tree(&self, tree: TreeId) -> Tree<'_> {
         Tree { block: &self.block, cursor: &self.cursors[tree.at()] }
     }
 
@@ -109,9 +124,9 @@ impl View {
 pub struct Snapshot(pub(crate) View);
 
 impl Snapshot {
-    /// The block that the snapshot reads.
-    pub fn header(&self) -> &Arc<forkwood_trees::Header> {
-        &self.0.block.header
+    /// The block that the snapshot reads. For a proposal, the newest committed block under it.
+    pub fn header(&self) -> &Arc<Header> {
+        self.0.base()
     }
 
     /// Runs `reads` in batches, and gives one answer for each.

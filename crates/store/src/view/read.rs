@@ -169,17 +169,20 @@ impl View {
     ) -> Result<Vec<Option<BlockNumber>>> {
         let mut blocks = Vec::with_capacity(indices.len());
         let mut pace = Pace::new();
+        // Under a proposal the base may be pruned, but the ground descends from it.
+        let ground = self.block.ground();
         for indices in indices.chunks(VALUES_PER_STEP) {
             pace.breathe().await;
             let lookup = {
                 let chain = self.chain.read();
                 // The chain no longer holds a past block, but the oldest one descends from it.
-                let block = self.block.past.as_ref().map_or(&self.block.header, |_| chain.oldest());
+                let block = ground.past.as_ref().map_or(&ground.header, |_| chain.oldest());
                 chain.leaf_blocks(block.number, tree.at(), indices.iter().map(|index| index.0))
             };
-            let found = lookup.fetch().await?.into_iter().zip(indices);
-            blocks.extend(found.map(|(block, at)| block.filter(|_| at.0 < self.block.size(tree))));
+            let (found, size) =
+                (lookup.fetch().await?.into_iter(), self.base().trees[tree.at()].size);
+            blocks.extend(found.zip(indices).map(|(block, at)| block.filter(|_| at.0 < size)));
         }
-        Ok(blocks)
+        ground.if_still_valid(Ok(blocks))
     }
 }

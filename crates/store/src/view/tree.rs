@@ -1,12 +1,13 @@
 //! Batched reads of one tree of a view: the cursor's changes first, and the block for the rest.
 
+use crate::base::fetched::Retained;
 use crate::block::{Block, Few, low_of};
 use crate::record::NodeAt;
 use crate::trail::Cursor;
 use forkwood_trees::{Field, Leaf, LowLeaf, Result};
 
 #[derive(Clone, Copy)]
-pub(super) struct Tree<'a> {
+pub(crate) struct Tree<'a> {
     pub block: &'a Block,
     pub cursor: &'a Cursor,
 }
@@ -37,14 +38,35 @@ impl Tree<'_> {
         if keys.is_empty() {
             return Ok(Vec::new());
         }
-        let mut lows = self.changed(keys, |logs, &key| logs.low_leaf(key));
+        let lows = self.changed(keys, |logs, &key| logs.low_leaf(key));
         let (places, asked) = select(keys, |at| lows[at].is_none());
         let in_block = self.block.low_leaves(self.cursor.tree, &asked).await?;
+        Ok(self.complete(lows, places, in_block))
+    }
+
+    /// [`Tree::low_leaves`] as [`Block::low_leaves_to_change`] gives them.
+    pub async fn low_leaves_to_change(
+        self,
+        keys: &[Field],
+    ) -> Result<(Vec<(u64, Leaf)>, Retained)> {
+        let lows = self.changed(keys, |logs, &key| logs.low_leaf(key));
+        let (places, asked) = select(keys, |at| lows[at].is_none());
+        let (in_block, paths) = self.block.low_leaves_to_change(self.cursor.tree, &asked).await?;
+        Ok((self.complete(lows, places, in_block), paths))
+    }
+
+    /// Fills the `places` of `lows` with the newest versions of the block's low leaves.
+    fn complete(
+        self,
+        mut lows: Vec<Option<(u64, Leaf)>>,
+        places: Few<usize>,
+        in_block: Vec<(u64, Leaf)>,
+    ) -> Vec<(u64, Leaf)> {
         let logs = self.cursor.logs();
         for (at, (index, leaf)) in places.into_iter().zip(in_block) {
             lows[at] = Some((index, logs.leaf(index).unwrap_or(leaf)));
         }
-        Ok(lows.into_iter().flatten().collect())
+        lows.into_iter().flatten().collect()
     }
 
     /// [`Tree::low_leaves`] without the leaves, so the trail is not asked for newer versions.

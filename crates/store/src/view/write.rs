@@ -1,4 +1,4 @@
-//! Turning writes into steps, and a view's steps into the bytes that a proposal carries.
+//! Turning writes into steps, and a view's steps into the bytes that a candidate carries.
 
 use super::View;
 use crate::block::Block;

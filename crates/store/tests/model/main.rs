@@ -12,6 +12,8 @@ mod world;
 
 mod large_batches;
 mod limits;
+mod proposal_rules;
+mod proposals;
 mod publishing;
 mod random_histories;
 mod replicas;

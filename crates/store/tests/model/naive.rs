@@ -230,6 +230,13 @@ impl State {
         Self { trees, checkpoints: Vec::new() }
     }
 
+    /// The same leaves, in a fork that answers `leaf_block` for `base`.
+    pub fn with_blocks_of(&self, base: &Self) -> Self {
+        let mut trees = self.trees.clone();
+        trees.iter_mut().zip(&base.trees).for_each(|(tree, old)| tree.blocks = old.blocks.clone());
+        Self { trees, checkpoints: Vec::new() }
+    }
+
     pub fn roots(&mut self) -> Vec<TreeState> {
         let state = |tree: &mut Tree| TreeState {
             root: tree.node(tree.spec.height, 0),

@@ -11,6 +11,10 @@ use forkwood_trees::{AttemptId, Field, Genesis, Item, Op, Read, ServerId, TreeId
 const TREES: [TreeId; 3] = [TreeId::NOTES, TreeId::NULLIFIERS, TreeId::PUBLIC_DATA];
 const ITEMS: usize = 600;
 
+fn reader() -> Owner {
+    Owner::Reader("reader".into())
+}
+
 fn committer(name: &str) -> Owner {
     Owner::Committer(name.into())
 }
@@ -47,7 +51,7 @@ async fn forks_that_join_a_published_block_or_leave_it_get_their_own_answers() {
             });
             let mut forks = Vec::new();
             for world in &worlds[..2] {
-                for owner in [Owner::Reader, committer("validator")] {
+                for owner in [reader(), committer("validator")] {
                     let (mut early, start) = (fork_of(world, owner), draw.below(ITEMS / 4));
                     send(&mut early, &mut draw, &block, 0..start).await;
                     forks.push((early, start));
@@ -134,7 +138,7 @@ async fn only_what_a_committer_has_published_is_shared_with_other_identities() {
     let [kept, reverted, later] = [1..100, 100..200, 200..300].map(nullifiers);
     let mut builder = fork_of(&world, committer("builder"));
     builder.run(&[kept.clone(), Op::Checkpoint, reverted.clone(), Op::Revert]).await;
-    let strangers = || [Owner::Reader, committer("rival")];
+    let strangers = || [reader(), committer("rival")];
     assert!(shares(&world, committer("builder"), std::slice::from_ref(&kept)).await);
     for stranger in strangers() {
         assert!(!shares(&world, stranger, std::slice::from_ref(&kept)).await);
@@ -151,10 +155,10 @@ async fn only_what_a_committer_has_published_is_shared_with_other_identities() {
 #[tokio::test]
 async fn readers_share_with_each_other_and_a_committer_leaves_no_trace_in_their_work() {
     let (world, write) = (World::new(&Genesis::default(), 2), [nullifiers(1..100)]);
-    let mut reader = fork_of(&world, Owner::Reader);
-    reader.run(&write).await;
-    reader.run(&[Op::Publish]).await;
-    assert!(shares(&world, Owner::Reader, &write).await);
+    let mut first = fork_of(&world, reader());
+    first.run(&write).await;
+    first.run(&[Op::Publish]).await;
+    assert!(shares(&world, reader(), &write).await);
     assert!(!shares(&world, committer("builder"), &write).await);
 }
 

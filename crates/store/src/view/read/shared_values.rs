@@ -22,7 +22,7 @@ fn look_up_timeout(keys: usize) -> Duration {
 impl View {
     /// As of the block, whatever this view has written.
     pub(super) async fn shared_values(&self, tree: TreeId, keys: &SharedKeys) -> Result<Answer> {
-        let (batches, block) = (&self.block.forest.shared_batches, self.block.header.number);
+        let (batches, block) = (&self.block.forest.shared_batches, self.block.name());
         match keys {
             SharedKeys::Named(digest) => {
                 let (batch, is_new) = batches.find_or_add(BatchId { block, tree, digest: *digest });
@@ -54,7 +54,7 @@ impl View {
             return Ok(values);
         }
         _ = batch.has_keys.set(());
-        let base = Self::new(self.block.clone(), self.chain.clone());
+        let base = self.on(self.block.clone());
         let values = self.block.if_still_valid(base.values(id.tree, keys).await)?;
         batches.fill(id, &batch, values.clone());
         Ok(values)

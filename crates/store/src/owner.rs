@@ -3,31 +3,40 @@
 use crate::trail::Audience;
 
 /// Whose a fork is, which decides which other forks may share its work.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Owner {
     /// The program that embeds the store. It keeps no secrets from itself or from readers.
     #[default]
     Local,
-    /// A client that cannot commit. Readers share their work with each other, so there is nothing
+    /// An identity that cannot commit. Readers share their work with each other, so there is nothing
     /// for them to publish.
-    Reader,
+    Reader(String),
     /// An identity that can commit. No other shares its work until it publishes or commits that.
     Committer(String),
 }
 
 impl Owner {
-    pub(super) fn audience(&self) -> Audience {
+    /// Someone who made none of the proposals, and so sees only those that are published.
+    pub(crate) fn anyone() -> Self {
+        Self::Reader(String::new())
+    }
+
+    pub(crate) fn may_see_work_of(&self, maker: &Self) -> bool {
+        *self == Self::Local || self == maker
+    }
+
+    pub(crate) fn audience(&self) -> Audience {
         match self {
-            Self::Local | Self::Reader => Audience::default(),
+            Self::Local | Self::Reader(_) => Audience::default(),
             Self::Committer(identity) => Audience::of(identity),
         }
     }
 
     /// The name under which all servers account for its publications, if it can make any.
-    pub(super) fn publisher(&self) -> Option<&str> {
+    pub(crate) fn publisher(&self) -> Option<&str> {
         match self {
             Self::Local => Some(""),
-            Self::Reader => None,
+            Self::Reader(_) => None,
             Self::Committer(identity) => Some(identity),
         }
     }

@@ -1,0 +1,34 @@
+//! What a client and its clones remember of proposals.
+
+use forkwood_trees::{AttemptId, ProposalId};
+use parking_lot::Mutex;
+use std::collections::{HashMap, VecDeque};
+
+/// An older one costs a fork a few more round trips to find.
+const REMEMBERED_SECRETS: usize = 1024;
+
+#[derive(Default)]
+pub(crate) struct Remembered {
+    /// Those that it has sealed and not published, oldest first.
+    secrets: Mutex<VecDeque<ProposalId>>,
+    /// The attempts whose outcome is not known, so that asking again learns it.
+    pub in_doubt: Mutex<HashMap<ProposalId, AttemptId>>,
+}
+
+impl Remembered {
+    pub fn note_sealed(&self, id: ProposalId) {
+        let mut secrets = self.secrets.lock();
+        if secrets.len() == REMEMBERED_SECRETS {
+            secrets.pop_front();
+        }
+        secrets.push_back(id);
+    }
+
+    pub fn is_secret(&self, id: ProposalId) -> bool {
+        self.secrets.lock().contains(&id)
+    }
+
+    pub fn forget_secret(&self, id: ProposalId) {
+        self.secrets.lock().retain(|secret| *secret != id);
+    }
+}

@@ -1,0 +1,56 @@
+//! A replayable fork on a proposal. Its record starts again at each seal, so it can be rebuilt for
+//! as long as some server has its proposal.
+
+use super::{Record, ReplayableFork, Standing};
+use crate::{Client, Fork};
+use forkwood_trees::{Code, Proposal, ProposalId, Result};
+use std::future::pending;
+
+impl ReplayableFork {
+    /// Forks a proposal, as [`Client::fork_proposal`] does.
+    pub async fn open_proposal(client: &Client, id: ProposalId) -> Result<Self> {
+        Ok(Self::of(client, client.fork_proposal(id).await?))
+    }
+
+    /// The proposal that the fork builds on, as it was when the fork was opened or last sealed.
+    pub fn proposal(&self) -> Option<&Proposal> {
+        self.record.parent.as_ref()
+    }
+
+    /// Like [`Fork::seal`]. From then on a rebuild needs the new proposal, so
+    /// [publish](Client::publish_proposal) that if the fork is to outlive its server.
+    pub async fn seal(&mut self) -> Result<Proposal> {
+        if let Standing::Committing(..) | Standing::InDoubt = self.standing {
+            return Err(Code::Unavailable.because("commit again first: it may have won"));
+        }
+        self.prepare().await?;
+        self.standing = Standing::Ahead;
+        let elsewhere = async {
+            self.server_falls_silent().await;
+            match self.seal_new_fork().await {
+                Ok(sealed) => sealed,
+                Err(_) => pending().await,
+            }
+        };
+        let mut sealed = tokio::select! {
+            biased;
+            sealed = self.fork.seal() => sealed.map(|proposal| (proposal, None)),
+            sealed = elsewhere => Ok(sealed),
+        };
+        if self.rebuilds_when_lost && sealed.as_ref().is_err_and(|e| e.code == Code::ForkNotFound) {
+            sealed = self.seal_new_fork().await;
+        }
+        self.standing = Standing::InStep;
+        let (proposal, rebuilt) = sealed?;
+        if let Some(fork) = rebuilt {
+            self.move_to(fork);
+        }
+        self.record = Record::on(Some(proposal.clone()));
+        Ok(proposal)
+    }
+
+    async fn seal_new_fork(&self) -> Result<(Proposal, Option<Fork>)> {
+        let fork = self.record.replay(&self.client, self.base()).await?;
+        Ok((fork.seal().await?, Some(fork)))
+    }
+}

@@ -1,0 +1,48 @@
+//! Charging proposals to the clients whose leases keep them alive.
+
+use super::{Account, Admission};
+use forkwood_store::{Owner, ProposalLease, Store};
+use std::{cmp::Reverse, collections::HashSet, sync::Arc};
+
+/// A lease with its client's account, which stays open for as long as this is held. The client
+/// need not be connected: a publisher has leases on servers that it has never called.
+pub(super) struct Charged {
+    pub account: Arc<Account>,
+    pub lease: ProposalLease,
+}
+
+/// The longest unused first.
+pub(super) fn charged(admission: &Arc<Admission>, store: &Store) -> Vec<Charged> {
+    let mut leases = store.proposal_leases();
+    leases.sort_unstable_by_key(|lease| Reverse(lease.idle));
+    let charge = |lease: ProposalLease| {
+        let account = match &lease.owner {
+            Owner::Reader(name) => admission.account_named(name, true),
+            Owner::Committer(name) => admission.account_named(name, false),
+            Owner::Local => return None,
+        };
+        Some(Charged { account, lease })
+    };
+    leases.into_iter().filter_map(charge).collect()
+}
+
+/// Ends leases of `account` until they cover `bytes`, and gives what they cover. `seen` has the
+/// holdings that its forks keep alive all the same.
+pub(super) fn release(
+    store: &Store,
+    leases: &[Charged],
+    account: &Account,
+    bytes: u64,
+    mut seen: HashSet<usize>,
+) -> u64 {
+    let mut covered_bytes = 0;
+    for Charged { lease, .. } in leases.iter().filter(|it| it.account.id == account.id) {
+        let new = lease.holdings.iter().filter(|holding| seen.insert(holding.id));
+        let freed_bytes: u64 = new.map(|holding| holding.bytes).sum();
+        if covered_bytes < bytes && freed_bytes > 0 {
+            store.release_proposal(lease.id, &lease.owner);
+            covered_bytes += freed_bytes;
+        }
+    }
+    covered_bytes
+}

@@ -1,0 +1,68 @@
+//! The calls that name a proposal.
+
+use crate::{
+    blocks::room_for_commit,
+    credentials::Access,
+    lag::MaxLag,
+    node::{Caller, Node},
+};
+use forkwood_proto::{proto, wire::id_from_bytes};
+use forkwood_store::{Owner, ProposalHandle, Verdict};
+use forkwood_trees::{AttemptId, Code, ProposalId, Result};
+use std::time::Instant;
+
+impl Caller {
+    /// Whose its forks and proposals are.
+    pub fn owner(&self) -> Owner {
+        let name = self.identity.name.clone();
+        match self.identity.require(Access::Committer) {
+            Ok(()) => Owner::Committer(name),
+            Err(_) => Owner::Reader(name),
+        }
+    }
+}
+
+impl Node {
+    /// Finds a proposal here or on a peer. One whose commit was acknowledged is never denied.
+    pub async fn proposal(
+        &self,
+        id: ProposalId,
+        caller: &Caller,
+        max_lag: MaxLag,
+    ) -> Result<ProposalHandle> {
+        let found = self.replica.store()?.proposal_for(id, caller.owner(), &caller.cpu).await;
+        if found.as_ref().is_err_and(|error| error.code == Code::ForkNotFound) {
+            let store = self.current(max_lag).await?;
+            if store.block_of(id).await?.is_some() {
+                return store.proposal_for(id, caller.owner(), &caller.cpu).await;
+            }
+        }
+        found
+    }
+
+    pub async fn commit_proposal(
+        &self,
+        request: proto::CommitProposalRequest,
+        caller: &Caller,
+        max_lag: MaxLag,
+    ) -> Verdict {
+        let started = Instant::now();
+        let id = ProposalId(id_from_bytes(&request.proposal)?);
+        let commit = request.commit.unwrap_or_default();
+        let (attempt, roots) =
+            (AttemptId(id_from_bytes(&commit.attempt)?), commit.expected_roots()?);
+        self.check_lag(max_lag)?;
+        let proposal = self.proposal(id, caller, max_lag).await?;
+        let (trees, extent) = (proposal.describe().trees, proposal.extent());
+        roots.check(&trees)?;
+        self.admit_block(extent)?;
+        let _room = room_for_commit(&caller.connection, extent).await?;
+        let command = proposal.commit_command(attempt, commit.metadata).await?;
+        let block = self.replica.submit(command).await;
+        self.timings.commit.observe(started.elapsed());
+        let reused = || format!("attempt {attempt} has been used for something else");
+        Some(block?)
+            .filter(|it| it.trees == trees)
+            .ok_or_else(|| Code::InvalidArgument.because(reused()))
+    }
+}

@@ -1,0 +1,147 @@
+//! Proposals through the protocol: on any server, by any identity, and across failures.
+
+use crate::support::{Cluster, RawFork, note_count, notes, raw_notes, until};
+use forkwood_client::{Client, ReplayableFork};
+use forkwood_proto::proto::{self, sealed::Sealed};
+use forkwood_server::{Limits, credentials::Access};
+use forkwood_trees::{
+    Answer, BlockNumber, Code, ExpectedRoots, Field, Parent, ProposalId, Read, TreeId, Write,
+};
+
+async fn code_of_fork(client: &Client, id: ProposalId) -> Option<Code> {
+    client.fork_proposal(id).await.err().map(|error| error.code)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_published_proposal_is_forked_read_and_committed_on_any_server() {
+    let cluster = Cluster::of(3).await;
+    let builder = cluster.client("builder", Access::Committer).await;
+    let (rival, reader) = (
+        cluster.client("rival", Access::Committer).await,
+        cluster.client("v", Access::Reader).await,
+    );
+    let fork = builder.on(builder.servers()[0].id).fork(None).await.unwrap();
+    let (_, first) = (fork.write(notes(1..4)), fork.seal());
+    let (_, second) = (fork.write(notes(4..6)), fork.seal());
+    let (first, second) = (first.await.unwrap(), second.await.unwrap());
+    assert_eq!((first.parent, second.parent), (Parent::Block(BlockNumber(0)), first.id.into()));
+    fork.write(notes(6..7)).await.unwrap();
+
+    let again = cluster.client("builder", Access::Committer).await;
+    assert_eq!(note_count(&again.fork_proposal(second.id).await.unwrap()).await, 5);
+    for stranger in [&rival, &reader] {
+        assert_eq!(code_of_fork(stranger, first.id).await, Some(Code::ForkNotFound));
+        assert_eq!(stranger.proposal(first.id).await.unwrap_err().code, Code::ForkNotFound);
+    }
+    assert_eq!(rival.publish_proposal(first.id).await.unwrap_err().code, Code::ForkNotFound);
+    assert_eq!(rival.commit_proposal(first.id, vec![]).await.unwrap_err().code, Code::ForkNotFound);
+
+    builder.publish_proposal(second.id).await.unwrap();
+    let mut forks = Vec::new();
+    for server in reader.servers() {
+        let reader = reader.on(server.id);
+        forks.push(reader.fork_proposal(second.id).await.unwrap());
+        let roots = reader.read_proposal(first.id, vec![Read::Roots]).await;
+        assert_eq!(roots, [Ok(Answer::Roots(first.trees.clone()))]);
+    }
+    let denied = reader.commit_proposal(first.id, vec![]).await.unwrap_err();
+    assert_eq!(denied.code, Code::PermissionDenied);
+    let [_, middle, last] = [0, 1, 2].map(|at| rival.on(rival.servers()[at].id));
+    assert_eq!(last.commit_proposal(second.id, vec![]).await.unwrap_err().code, Code::StaleBase);
+    let wrong = ExpectedRoots::of(&second.trees);
+    let refused = middle.commit_proposal_expecting(first.id, vec![], wrong).await.unwrap_err();
+    assert_eq!(refused.code, Code::InvalidArgument);
+
+    let block = middle.commit_proposal(first.id, vec![7]).await.unwrap();
+    assert_eq!((&block.trees, &block.metadata), (&first.trees, &vec![7]));
+    assert_eq!(last.commit_proposal(second.id, vec![]).await.unwrap().trees, second.trees);
+    assert_eq!(builder.commit_proposal(first.id, vec![8]).await, Ok(block));
+    for fork in forks {
+        assert_eq!(fork.roots().await.unwrap(), second.trees);
+    }
+    assert_eq!(fork.commit(vec![]).await.unwrap().trees[0].size, 6);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_seal_behind_a_refusal_fails_and_so_does_the_next() {
+    let cluster = Cluster::of(1).await;
+    let fork = cluster.admin().await.fork(None).await.unwrap();
+    let spent = || Write::default().with(TreeId::NULLIFIERS, [Field::from(1 << 20); 2]);
+    let (_unheard, sealed) = (fork.write(spent()), fork.seal());
+    assert_eq!(sealed.await.unwrap_err().code, Code::InvalidArgument);
+    fork.checkpoint().await.unwrap();
+    let (_unheard, _, next) = (fork.seal(), fork.keep(), fork.seal());
+    assert_eq!(next.await.unwrap_err().code, Code::InvalidArgument);
+    assert_eq!(fork.seal().await.ok(), fork.proposal());
+    assert!(fork.proposal().is_some());
+
+    let (mut raw, _) = RawFork::open(&cluster.channel("raw", Access::Committer).await).await;
+    raw.send(1, [raw_notes(vec![0xff; 32])]);
+    for (seq, acked, is_sealed) in [(2, 0, false), (3, 2, true)] {
+        let seal = Some(proto::Empty {});
+        raw.send_request(proto::ForkRequest { seq, acked, seal, ..Default::default() });
+        let mut response = raw.next().await.unwrap();
+        while response.seq < seq {
+            response = raw.next().await.unwrap();
+        }
+        assert_eq!(matches!(response.sealed.unwrap().sealed, Some(Sealed::Proposal(_))), is_sealed);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replayable_fork_outlives_its_server_if_its_proposal_is_published() {
+    let mut cluster = Cluster::of(3).await;
+    let client = cluster.direct_client().await;
+    let mut fork = ReplayableFork::open(&client, None).await.unwrap().rebuilding_when_lost();
+    fork.submit(vec![notes(1..4).into()]).await;
+    let (first, home) = (fork.seal().await.unwrap(), fork.server());
+    let side = client.fork_proposal(first.id).await.unwrap();
+    let secret = side.seal().await.unwrap();
+    client.publish_proposal(first.id).await.unwrap();
+    for server in client.servers() {
+        client.on(server.id).proposal(first.id).await.unwrap();
+    }
+    fork.submit(vec![notes(4..6).into()]).await;
+    cluster.stop(home).await;
+
+    let second = fork.seal().await.unwrap();
+    assert_eq!((second.parent, second.trees[0].size, fork.rebuilds()), (first.id.into(), 5, 1));
+    assert_eq!(code_of_fork(&client, secret.id).await, Some(Code::ForkNotFound));
+    let lost = client.commit_proposal(secret.id, vec![]).await.unwrap_err();
+    assert_eq!(lost.code, Code::ForkNotFound);
+    for proposal in [first, second] {
+        assert_eq!(
+            client.commit_proposal(proposal.id, vec![]).await.unwrap().trees,
+            proposal.trees
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn proposals_count_against_the_share_of_whoever_keeps_them() {
+    // A share of about 50 MiB, and proposals of about 5 MiB.
+    let limits =
+        Limits { memory_bytes: Some(12 << 30), client_share_percent: Some(1), ..Limits::default() };
+    let cluster = Cluster::with_limits(1, limits).await;
+    let builder = cluster.client("builder", Access::Committer).await;
+    let kept = builder.fork(None).await.unwrap().seal().await.unwrap();
+    let hoarder = cluster.client("hoarder", Access::Reader).await;
+    let mut sealed = Vec::new();
+    for start in (1..).step_by(14_000).take(60) {
+        let hoard = async {
+            let fork = hoarder.fork(None).await?;
+            fork.write(notes(start..start + 14_000)).await?;
+            fork.seal().await
+        };
+        sealed.extend(hoard.await);
+    }
+    let fork_bytes = async || builder.status_of(1).await.unwrap().fork_bytes;
+    until(async || fork_bytes().await < 80 << 20).await;
+    assert!(fork_bytes().await > 10 << 20, "no proposal outlived its fork");
+
+    for proposal in sealed {
+        hoarder.release_proposal(proposal.id).await.unwrap();
+    }
+    until(async || fork_bytes().await < 1 << 20).await;
+    assert_eq!(builder.commit_proposal(kept.id, vec![]).await.unwrap().number, BlockNumber(1));
+}

@@ -1,0 +1,72 @@
+//! Sealing a fork, and committing what builds on a proposal.
+
+use super::Fork;
+use crate::command::{Command, Links};
+use crate::pace::Share;
+use crate::proposal::{Proposals, Sealed};
+use forkwood_trees::{AttemptId, Proposal, ProposalId, Result};
+use std::sync::Arc;
+
+impl Fork {
+    /// A fork that holds the writes of `sealed`, through which those are committed. `None` once
+    /// they have been.
+    pub(crate) fn with_writes_of(sealed: &Sealed, proposals: Arc<Proposals>) -> Option<Self> {
+        let (view, parent) = sealed.writes()?;
+        let fork = Self::new(view, parent, proposals);
+        if let Some(drafting) = sealed.drafting()
+            && let Ok(mut state) = fork.watcher.take()
+        {
+            state.drafting = Arc::downgrade(&drafting);
+            fork.watcher.put_back(state);
+        }
+        Some(fork)
+    }
+
+    /// Makes the writes since the fork's base a proposal, on which the fork then goes on.
+    ///
+    /// It is refused as `invalid_argument` while a checkpoint is open, and on top of
+    /// [`MAX_PROPOSAL_DEPTH`](forkwood_trees::MAX_PROPOSAL_DEPTH) uncommitted proposals.
+    pub async fn seal(&mut self) -> Result<Proposal> {
+        self.seal_as(&Share::default()).await
+    }
+
+    /// [`Fork::seal`] on a client's share of the CPU.
+    pub async fn seal_as(&mut self, share: &Share) -> Result<Proposal> {
+        let trees = self.roots(share).await?;
+        let mut state = self.watcher.take()?;
+        let sealed = state.seal(trees, &self.proposals);
+        self.watcher.put_back(state);
+        let sealed = self.proposals.add(sealed?);
+        self.proposal = Some(sealed.describe());
+        Ok(sealed.describe())
+    }
+
+    /// The proposal that the fork builds on, as it was when the fork was opened or last sealed.
+    pub fn proposal(&self) -> Option<&Proposal> {
+        self.proposal.as_ref()
+    }
+
+    /// The command that commits this fork, once it is proved to follow from its base's roots. If it
+    /// does not, this store's records are damaged and the fork is lost.
+    pub async fn commit_command(
+        &mut self,
+        attempt: AttemptId,
+        metadata: Vec<u8>,
+    ) -> Result<Command> {
+        self.command_as(None, attempt, metadata).await
+    }
+
+    /// With `id`, the fork holds the writes of that proposal.
+    pub(crate) async fn command_as(
+        &mut self,
+        id: Option<ProposalId>,
+        attempt: AttemptId,
+        metadata: Vec<u8>,
+    ) -> Result<Command> {
+        let (candidate, parent) = self.candidate(attempt, metadata).await?;
+        Ok(match (id, parent) {
+            (None, None) => Command::Commit(candidate),
+            _ => Command::CommitLinked(candidate, Links { id, parent }.into()),
+        })
+    }
+}

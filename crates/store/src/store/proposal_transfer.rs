@@ -1,0 +1,242 @@
+//! Getting a published proposal from another server, when a client or a child first needs it.
+//!
+//! Its publication has usually left its content on this server's trails, and then only its
+//! description is fetched. Otherwise its steps are, and they must give its roots here.
+
+use super::Inner;
+use super::proposals::Found;
+use crate::owner::Owner;
+use crate::pace::{self, Background, Share};
+use crate::peers::{Link, Request};
+use crate::proposal::{Sealed, lost};
+use crate::view::{Steps, View, decode_steps, encode_steps};
+use bytes::Bytes;
+use forkwood_trees::{BlockNumber, Code, Error, Parent, Proposal, ProposalId, Result, ServerId};
+use futures::future::{BoxFuture, WeakShared, join_all};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+/// How many peers fetch a published proposal unasked, so that it outlives its first server.
+const SPARE_COPIES: usize = 2;
+/// How long the server that sealed a proposal is asked alone, before all the others are.
+const HOME_TIMEOUT: Duration = Duration::from_millis(50);
+/// How long this server waits to apply a block that a peer has.
+const BLOCK_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long it waits for a publication that is being run here, before it runs the steps itself.
+const PUBLICATION_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A holder can die, or see the proposal committed, between two requests.
+const MAX_FETCHES: usize = 3;
+
+/// What a peer knows of a proposal.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Whereabouts {
+    Unknown,
+    Secret,
+    Published(Proposal),
+    Committed(BlockNumber),
+}
+
+/// The fetches under way, so that all who need a proposal share one.
+#[derive(Default)]
+pub(crate) struct Fetches(Mutex<HashMap<ProposalId, WeakShared<Fetch>>>);
+
+type Fetch = BoxFuture<'static, Result<Found>>;
+
+impl Inner {
+    pub(super) async fn fetch_proposal(
+        self: &Arc<Self>,
+        id: ProposalId,
+        share: &Share,
+    ) -> Result<Found> {
+        match self.join_fetch(id, share) {
+            (fetch, true) => fetch.await,
+            (fetch, false) => match fetch.await {
+                // That fetch may have asked before the proposal was published.
+                Err(error) if error.code == Code::ForkNotFound => {
+                    self.join_fetch(id, share).0.await
+                }
+                fetched => fetched,
+            },
+        }
+    }
+
+    /// Also tells whether the fetch is new.
+    fn join_fetch(self: &Arc<Self>, id: ProposalId, share: &Share) -> (Fetch, bool) {
+        let mut fetches = self.proposal_fetches.0.lock();
+        let known = fetches.get(&id).and_then(WeakShared::upgrade);
+        if let Some(under_way) = known.filter(|fetch| fetch.peek().is_none()) {
+            return (under_way.boxed(), false);
+        }
+        if fetches.len() == fetches.capacity() {
+            fetches.retain(|_, fetch| fetch.upgrade().is_some());
+        }
+        let fetch = self.clone().fetch(id, share.clone()).boxed().shared();
+        fetches.extend(fetch.downgrade().map(|weak| (id, weak)));
+        (fetch.boxed(), true)
+    }
+
+    async fn fetch(self: Arc<Self>, id: ProposalId, share: Share) -> Result<Found> {
+        let mut fetches_left = MAX_FETCHES;
+        loop {
+            // A fetch that has just ended may have brought it, or a commit overtaken it.
+            if let Some(found) = self.proposal_here(id, &Owner::anyone()).await? {
+                return Ok(found);
+            }
+            let link = self.link.get().ok_or_else(|| unknown(id))?;
+            fetches_left -= 1;
+            match locate(link, id).await {
+                Some((holder, Whereabouts::Published(proposal))) => {
+                    match self.copy_from(link, holder, proposal, &share).await {
+                        Err(error) if error.code == Code::Unavailable && fetches_left > 0 => {}
+                        copied => return copied,
+                    }
+                }
+                Some((_, Whereabouts::Committed(block))) if fetches_left > 0 => {
+                    self.wait_for_block(block).await?;
+                }
+                _ => return Err(unknown(id)),
+            }
+        }
+    }
+
+    async fn copy_from(
+        self: &Arc<Self>,
+        link: &Link,
+        holder: ServerId,
+        Proposal { id, parent, trees, .. }: Proposal,
+        share: &Share,
+    ) -> Result<Found> {
+        let as_loss = |error: Error| match error.code {
+            Code::BlockPruned => lost(id, &error.message),
+            _ => error,
+        };
+        let (start, sealed_parent) = self.published_view(parent, share).await.map_err(as_loss)?;
+        self.check_admits_forks()?;
+        let names = [parent, start.block.name()];
+        let drafting = names.into_iter().find_map(|name| self.forest.drafts.find(name, &trees));
+        let mut view = start.clone();
+        if !view.find_content(&trees) {
+            if let Some(drafting) = &drafting {
+                let _ = timeout(PUBLICATION_TIMEOUT, drafting.job.wait()).await;
+            }
+            if !view.find_content(&trees) {
+                let steps = link.ask_raw(holder, &Request::ProposalSteps(id));
+                let steps = link.runtime.spawn(steps).await.map_err(|_| unknown(id))??;
+                let running = Background::start(Some(share.clone()), run_steps(start, steps));
+                view = running.wait().await.map_err(as_loss)?;
+            }
+        }
+        if view.roots().await.map_err(as_loss)? != trees {
+            return Err(Code::Corrupt.because(format!("proposal {id} has other roots here")));
+        }
+        let sealed = Sealed::new(id, view, sealed_parent, trees, None);
+        if let Some(drafting) = drafting {
+            sealed.keep_layer(drafting, Vec::new());
+        }
+        let sealed = self.proposals.add(sealed);
+        // A commit that came before the line above did not find it.
+        if let Some(block) = self.look_up(|chain| chain.block_of(id)).fetch().await? {
+            sealed.settle(self.view(Some(block.number)).map_err(as_loss)?);
+        }
+        Ok(Found::Sealed(sealed))
+    }
+
+    /// A view of a block or a published proposal that a peer has named, and that proposal.
+    pub(super) async fn published_view(
+        self: &Arc<Self>,
+        parent: Parent,
+        share: &Share,
+    ) -> Result<(View, Option<Arc<Sealed>>)> {
+        match parent {
+            Parent::Block(block) => {
+                self.wait_for_block(block).await?;
+                Ok((self.view(Some(block))?, None))
+            }
+            Parent::Proposal(id) => self.view_of(id, &self.fetch_proposal(id, share).await?),
+        }
+    }
+
+    async fn wait_for_block(&self, block: BlockNumber) -> Result<()> {
+        let mut tips = self.tip.subscribe();
+        let applied = async {
+            while self.chain.read().check_exists(block).is_err() && tips.changed().await.is_ok() {}
+        };
+        let behind = |_| Code::Unavailable.because(format!("this server lacks block {block}"));
+        timeout(BLOCK_TIMEOUT, applied).await.map_err(behind)
+    }
+
+    /// Has the next few servers fetch a proposal, by when they will have run its publication.
+    pub(super) fn have_peers_keep(&self, sealed: &Sealed, publisher: String) {
+        let Some((link, me)) = self.link.get().cloned().zip(self.proposals.server.get()) else {
+            return;
+        };
+        let mut peers = link.peers.ids();
+        peers.sort_unstable_by_key(|peer| peer.0.wrapping_sub(me.0));
+        peers.truncate(SPARE_COPIES);
+        let (request, drafting) =
+            (Request::KeepProposal(sealed.id(), publisher), sealed.drafting());
+        link.runtime.clone().spawn(async move {
+            if let Some(drafting) = drafting {
+                let _ = drafting.job.wait().await;
+            }
+            join_all(peers.into_iter().map(|peer| link.ask::<()>(peer, &request))).await
+        });
+    }
+
+    pub(super) async fn whereabouts(&self, id: ProposalId) -> Whereabouts {
+        match self.proposal_here(id, &Owner::Local).await {
+            Ok(Some(Found::Committed(block))) => Whereabouts::Committed(block.number),
+            Ok(Some(Found::Sealed(sealed))) if !sealed.is_published() => Whereabouts::Secret,
+            Ok(Some(Found::Sealed(sealed))) => Whereabouts::Published(sealed.describe()),
+            Ok(None) | Err(_) => Whereabouts::Unknown,
+        }
+    }
+
+    pub(super) async fn proposal_steps(&self, id: ProposalId) -> Result<Bytes> {
+        let published = self.proposals.get(id).filter(|sealed| sealed.is_published());
+        let gone = || Code::Unavailable.because(format!("proposal {id} is no longer here"));
+        let (view, _) = published.and_then(|sealed| sealed.writes()).ok_or_else(gone)?;
+        let encode = async move { encode_steps(&view.block, &view.cursors, Vec::new()).await };
+        Ok(Background::start(None, encode).wait().await)
+    }
+}
+
+/// The first peer that knows of the proposal, and what it knows.
+async fn locate(link: &Link, id: ProposalId) -> Option<(ServerId, Whereabouts)> {
+    let peers = link.peers.ids();
+    let has_home = peers.iter().any(|peer| id.may_be_from(*peer));
+    let ask = async |peer| {
+        if has_home && !id.may_be_from(peer) {
+            sleep(HOME_TIMEOUT).await;
+        }
+        (peer, link.runtime.spawn(link.ask(peer, &Request::FindProposal(id))).await)
+    };
+    let mut replies: FuturesUnordered<_> = peers.into_iter().map(ask).collect();
+    while let Some((peer, reply)) = replies.next().await {
+        match reply {
+            Ok(Ok(Whereabouts::Unknown) | Err(_)) | Err(_) => {}
+            Ok(Ok(whereabouts)) => return Some((peer, whereabouts)),
+        }
+    }
+    None
+}
+
+async fn run_steps(mut view: View, steps: Bytes) -> Result<View> {
+    let forest = view.block.forest.clone();
+    let steps = pace::off_thread(move || decode_steps(&forest.genesis, &steps)).await?;
+    view.cursors.iter_mut().for_each(|cursor| cursor.is_budgeted = true);
+    view.take_steps(steps.into_iter().map(Steps::Own).collect()).await?;
+    view.roots().await.map(|_| view)
+}
+
+fn unknown(id: ProposalId) -> Error {
+    Code::ForkNotFound.because(format!(
+        "proposal {id} is lost, has outlived its lease, or is not published and was not sealed by \
+         this client on this server"
+    ))
+}

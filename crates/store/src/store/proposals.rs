@@ -1,0 +1,181 @@
+//! Using a proposal by its id: forking, publishing and committing it.
+
+use super::{Inner, Store};
+use crate::command::{Command, Verdict};
+use crate::fork::Fork;
+use crate::owner::Owner;
+use crate::pace::Share;
+use crate::proposal::{ProposalLease, Sealed, lost};
+use crate::view::{Extent, Snapshot, View};
+use forkwood_trees::{AttemptId, Code, Header, Proposal, ProposalId, Result};
+use std::sync::Arc;
+
+/// A proposal that its caller may use. Holding this keeps the proposal alive.
+pub struct ProposalHandle {
+    store: Store,
+    owner: Owner,
+    id: ProposalId,
+    found: Found,
+}
+
+#[derive(Clone)]
+pub(super) enum Found {
+    Sealed(Arc<Sealed>),
+    Committed(Arc<Header>),
+}
+
+impl Store {
+    /// The proposal with this id, or `fork_not_found`. Asking renews its lease.
+    pub async fn proposal(&self, id: ProposalId) -> Result<ProposalHandle> {
+        self.proposal_for(id, Owner::Local, &Share::default()).await
+    }
+
+    /// [`Store::proposal`] for a client, who cannot tell another's secret from an unknown id. One
+    /// that is published elsewhere is fetched, on the client's `share`.
+    pub async fn proposal_for(
+        &self,
+        id: ProposalId,
+        owner: Owner,
+        share: &Share,
+    ) -> Result<ProposalHandle> {
+        let found = self.inner.find_proposal(id, &owner, share).await?;
+        Ok(ProposalHandle { store: self.clone(), owner, id, found })
+    }
+
+    /// The block that a proposal became, if this store has applied its commit.
+    pub async fn block_of(&self, id: ProposalId) -> Result<Option<Arc<Header>>> {
+        self.inner.look_up(|chain| chain.block_of(id)).fetch().await
+    }
+
+    /// Ends `owner`'s lease. The proposal goes unless another has one, or something builds on it.
+    pub fn release_proposal(&self, id: ProposalId, owner: &Owner) {
+        self.inner.proposals.release(id, owner);
+    }
+
+    /// Who keeps which proposals alive.
+    pub fn proposal_leases(&self) -> Vec<ProposalLease> {
+        self.inner.proposals.leases()
+    }
+}
+
+impl ProposalHandle {
+    /// Its parent and roots, and the block that it became if it has.
+    pub fn describe(&self) -> Proposal {
+        match &self.found {
+            Found::Sealed(sealed) => sealed.describe(),
+            Found::Committed(block) => Proposal::committed(self.id, block),
+        }
+    }
+
+    /// A fork whose commit wins only while the tip is the block that this proposal became.
+    pub fn fork(&self) -> Result<Fork> {
+        let (view, parent) = self.store.inner.view_of(self.id, &self.found)?;
+        let mut fork = self.store.open_fork(view, parent)?;
+        fork.set_owner(self.owner.clone())?;
+        fork.proposal = Some(self.describe());
+        Ok(fork)
+    }
+
+    /// Its state for reading. A read is `block_pruned` once the proposal is lost.
+    pub fn snapshot(&self) -> Result<Snapshot> {
+        self.store.inner.view_of(self.id, &self.found).map(|(view, _)| Snapshot(view))
+    }
+
+    /// Lets anyone fork and commit it, on this store and its peers, and shares its work as
+    /// [`Fork::publish`] does. Its uncommitted ancestors are published with it.
+    pub async fn publish(&self, share: &Share) -> Result<()> {
+        let Found::Sealed(sealed) = &self.found else { return Ok(()) };
+        let denied = || Code::PermissionDenied.because("only a committer can publish a proposal");
+        let publisher = self.owner.publisher().ok_or_else(denied)?.to_owned();
+        let (inner, sealed) = (self.store.inner.clone(), sealed.clone());
+        let publish = async move {
+            let was_secret = !sealed.is_published();
+            for each in Vec::from_iter(sealed.uncommitted()).iter().rev() {
+                each.publish(&publisher).await;
+            }
+            if was_secret {
+                inner.have_peers_keep(&sealed, publisher);
+            }
+        };
+        share.run(Box::pin(publish)).await;
+        Ok(())
+    }
+
+    /// How large a block it would make. Nothing, if it is committed.
+    pub fn extent(&self) -> Extent {
+        let Found::Sealed(sealed) = &self.found else { return Extent::default() };
+        sealed.writes().map(|(view, _)| view.extent()).unwrap_or_default()
+    }
+
+    /// As [`Fork::commit_command`]. If the proposal is committed, the verdict names its block.
+    pub async fn commit_command(&self, attempt: AttemptId, metadata: Vec<u8>) -> Result<Command> {
+        let fork = match &self.found {
+            Found::Sealed(sealed) => {
+                Fork::with_writes_of(sealed, self.store.inner.proposals.clone())
+            }
+            Found::Committed(_) => None,
+        };
+        let Some(mut fork) = fork else {
+            return Ok(Command::Recommit { attempt, proposal: self.id });
+        };
+        fork.command_as(Some(self.id), attempt, metadata).await
+    }
+
+    /// Makes it the next block of a store that stands alone, if its parent is the tip. If it has
+    /// been committed before, this gives that block, or `stale_base` if a rewind has dropped it.
+    pub async fn commit(&self, metadata: Vec<u8>) -> Verdict {
+        let command = self.commit_command(AttemptId(rand::random()), metadata).await?;
+        self.store.decide_alone(command).await
+    }
+}
+
+impl Inner {
+    /// Finds a proposal here or on a peer, and renews `owner`'s lease on it.
+    pub(super) async fn find_proposal(
+        self: &Arc<Self>,
+        id: ProposalId,
+        owner: &Owner,
+        share: &Share,
+    ) -> Result<Found> {
+        let found = match self.proposal_here(id, owner).await? {
+            Some(found) => found,
+            None => self.fetch_proposal(id, share).await?,
+        };
+        if let Found::Sealed(sealed) = &found {
+            self.proposals.renew(sealed, owner);
+        }
+        Ok(found)
+    }
+
+    pub(super) async fn proposal_here(
+        &self,
+        id: ProposalId,
+        owner: &Owner,
+    ) -> Result<Option<Found>> {
+        let held = self.proposals.get(id).filter(|it| it.is_open_to(owner) && !it.is_committed());
+        if let Some(sealed) = held.clone().filter(|sealed| sealed.check_alive().is_ok()) {
+            return Ok(Some(Found::Sealed(sealed)));
+        }
+        if let Some(block) = self.look_up(|chain| chain.block_of(id)).fetch().await? {
+            return Ok(Some(Found::Committed(block)));
+        }
+        // A peer may have a sound copy of a published proposal that is lost here.
+        let secret = held.filter(|sealed| !sealed.is_published() || self.link.get().is_none());
+        secret.map_or(Ok(()), |sealed| sealed.check_alive()).map(|()| None)
+    }
+
+    /// A view at the start of a proposal's trails, and the proposal unless it is committed.
+    pub(super) fn view_of(
+        &self,
+        id: ProposalId,
+        found: &Found,
+    ) -> Result<(View, Option<Arc<Sealed>>)> {
+        match found {
+            Found::Sealed(sealed) => Ok((sealed.start(), Some(sealed.clone()))),
+            Found::Committed(block) => {
+                let view = self.view(Some(block.number)).map_err(|it| lost(id, &it.message))?;
+                Ok((view, None))
+            }
+        }
+    }
+}
