@@ -3,6 +3,7 @@
 mod memory;
 mod seal;
 mod state;
+mod together;
 mod watcher;
 
 pub use memory::Cost;

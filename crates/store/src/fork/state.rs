@@ -1,6 +1,7 @@
 //! What a fork holds, and how each operation changes it.
 
 use super::memory::{CHECKPOINT_BYTES, LEAF_BYTES};
+use super::together::Span;
 use crate::base::fetched::Retained;
 use crate::drafts::Drafting;
 use crate::layer::digest::LayerDigest;
@@ -8,7 +9,7 @@ use crate::owner::Owner;
 use crate::pace::{Background, Pace, Share};
 use crate::proposal::{Proposals, Sealed};
 use crate::trail::{Cursor, Holding};
-use crate::view::{MAX_CHANGES, View};
+use crate::view::{Deferred, MAX_CHANGES, View};
 use forkwood_trees::{Answer, Code, MAX_PROPOSAL_DEPTH, Op, Read, Result, TreeState, Write};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -19,7 +20,7 @@ pub(super) struct State {
     parent: Option<Arc<Sealed>>,
     checkpoints: Vec<Checkpoint>,
     /// Of writes that were reverted or refused, and that the trails keep for as long as this fork.
-    undone_bytes: u64,
+    pub undone_bytes: u64,
     owner: Owner,
     /// The proof of the fork as it now stands, if one was started and is still kept.
     pub drafting: Weak<Drafting>,
@@ -130,34 +131,64 @@ impl State {
     /// An error ends the fork. The operations that have no answer by then did not run.
     pub async fn run(&mut self, ops: &[Op], answers: &mut Vec<Result<Answer>>) -> Result<()> {
         let mut pace = Pace::new();
+        let mut end_of_span = 0;
         while let Some(op) = ops.get(answers.len()) {
             pace.breathe().await;
             let done = answers.len();
-            let reads: Vec<&Read> = ops[done..].iter().map_while(as_read).collect();
-            if reads.is_empty() {
-                let cursors = self.view.cursors.clone();
-                match self.change(op).await {
-                    Err(error) if !error.code.is_about_content() => return Err(error),
-                    Err(refusal) => {
-                        self.go_back(cursors);
-                        answers.push(Err(refusal));
-                    }
-                    answer => answers.push(answer),
+            if done >= end_of_span {
+                let span = Span::at_start_of(&ops[done..]);
+                end_of_span = done + span.ops;
+                if span.has_many_moments {
+                    Box::pin(self.try_together(&ops[..end_of_span], answers)).await;
+                    continue;
                 }
+            }
+            let reads: Vec<&Read> = ops[done..].iter().map_while(as_read).collect();
+            let mut deferred = Deferred::default();
+            if reads.is_empty() {
+                self.change_or_refuse(op, &mut deferred, answers).await?;
             } else {
                 self.view.read(&reads, answers).await;
             }
-            // The holders of a spread base may have folded past a view that is still valid here.
-            let mut errors = answers[done..].iter().filter_map(|answer| answer.as_ref().err());
-            let pruned = errors.find(|error| error.code == Code::BlockPruned).cloned();
-            let valid = self.view.block.if_still_valid(pruned.map_or(Ok(()), Err));
-            let valid = valid.and_then(|()| self.view.check_not_revoked());
+            let settled = match deferred.is_empty() {
+                true => Ok(()),
+                false => Box::pin(self.view.settle(deferred, answers)).await,
+            };
+            let valid = settled.and_then(|()| self.check_still_valid(&answers[done..]));
             valid.inspect_err(|_| answers.truncate(done))?;
         }
         Ok(())
     }
 
-    async fn change(&mut self, op: &Op) -> Result<Answer> {
+    /// An error ends the fork. The paths of an insert's answer are left to `deferred`.
+    pub async fn change_or_refuse(
+        &mut self,
+        op: &Op,
+        deferred: &mut Deferred,
+        answers: &mut Vec<Result<Answer>>,
+    ) -> Result<()> {
+        let cursors = self.view.cursors.clone();
+        match self.change(op, answers.len(), deferred).await {
+            Err(error) if !error.code.is_about_content() => return Err(error),
+            Err(refusal) => {
+                self.go_back(cursors);
+                answers.push(Err(refusal));
+            }
+            answer => answers.push(answer),
+        }
+        Ok(())
+    }
+
+    /// Fails if the view was revoked while it gave these answers.
+    pub fn check_still_valid(&self, answers: &[Result<Answer>]) -> Result<()> {
+        // The holders of a spread base may have folded past a view that is still valid here.
+        let mut errors = answers.iter().filter_map(|answer| answer.as_ref().err());
+        let pruned = errors.find(|error| error.code == Code::BlockPruned).cloned();
+        self.view.block.if_still_valid(pruned.map_or(Ok(()), Err))?;
+        self.view.check_not_revoked()
+    }
+
+    async fn change(&mut self, op: &Op, place: usize, deferred: &mut Deferred) -> Result<Answer> {
         if matches!(op, Op::Write(_) | Op::Insert { .. } | Op::Revert) {
             self.drafting = Weak::new();
             self.is_published = false;
@@ -170,7 +201,8 @@ impl State {
             }
             Op::Insert { tree, items, witness } => {
                 self.check_budget(items.len())?;
-                let answer = Box::pin(self.view.insert(*tree, items, *witness)).await?;
+                let answer =
+                    Box::pin(self.view.insert(*tree, items, *witness, place, deferred)).await?;
                 self.check_budget(0).map(|()| answer)
             }
             Op::Checkpoint => {
@@ -284,6 +316,6 @@ fn as_write(op: &Op) -> Option<&Write> {
     if let Op::Write(write) = op { Some(write) } else { None }
 }
 
-fn as_read(op: &Op) -> Option<&Read> {
+pub(super) fn as_read(op: &Op) -> Option<&Read> {
     if let Op::Read(read) = op { Some(read) } else { None }
 }

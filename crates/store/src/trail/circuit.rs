@@ -71,12 +71,18 @@ impl Circuit {
     /// Each wire is set once.
     #[inline]
     pub fn set(&mut self, wire: Wire, hash: Field) {
-        self.inputs.as_flattened_mut()[wire.0 as usize] = hash;
+        self.overwrite(wire, hash);
         let missing_inputs = &mut self.wiring[wire.0 as usize / 2].missing_inputs;
         *missing_inputs -= 1;
         if *missing_inputs == 0 {
             self.ready.push(Gate(wire.0 / 2));
         }
+    }
+
+    /// For a circuit whose hashes are known, and that will not run.
+    #[inline]
+    pub fn overwrite(&mut self, wire: Wire, hash: Field) {
+        self.inputs.as_flattened_mut()[wire.0 as usize] = hash;
     }
 
     #[inline]

@@ -16,6 +16,7 @@ mod extend;
 mod keys;
 mod lanes;
 mod log;
+mod moments;
 mod node;
 mod overlay;
 mod plan;
@@ -23,8 +24,10 @@ mod points;
 mod published;
 mod rehash;
 mod segment;
+mod versions;
 
 pub(crate) use log::{Change, Effect, Logs};
+pub(crate) use moments::{Moments, Observed};
 pub(crate) use published::Audience;
 
 use crate::block::Block;
@@ -281,6 +284,11 @@ impl Cursor {
     pub fn holdings(&self) -> impl Iterator<Item = Holding> {
         let segments = std::iter::successors(Some(&self.segment), |at| at.parent.as_ref());
         segments.map(|at| Holding { id: Arc::as_ptr(at).addr(), bytes: at.charged_bytes() })
+    }
+
+    /// Whether other forks are on its way, or may come onto it.
+    pub fn is_shared(&self) -> bool {
+        self.segment.is_followed() || self.segment.is_published
     }
 
     pub fn shares_segment_with(&self, other: &Self) -> bool {

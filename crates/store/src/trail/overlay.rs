@@ -38,6 +38,10 @@ impl Overlay {
         *self.root.get_or_init(|| node)
     }
 
+    pub(super) fn set_root(&self, root: Field) {
+        self.root.get_or_init(|| root);
+    }
+
     pub(super) fn has_root(&self) -> bool {
         self.root.get().is_some()
     }

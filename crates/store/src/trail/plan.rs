@@ -8,6 +8,7 @@ use super::circuit::{Circuit, Gate, Wire};
 use super::lanes::Lanes;
 use super::log::Change;
 use super::node::{HASH_BYTES, Head, NODE_BYTES, Node, fingerprint, meeting_level};
+use super::versions::LastVersions;
 use crate::block::{Block, PartialTree};
 use crate::pace::Pace;
 use crate::record::NodeAt;
@@ -20,16 +21,18 @@ const LEAVES_PER_STEP: usize = 64;
 const SIBLINGS_PER_READ: usize = 1024;
 const NODES_PER_STEP: usize = 512;
 
-/// Where hashing gets the nodes of one tree that a trail has not changed.
+/// Where a plan gets the hashes of one tree that it does not compute.
 #[derive(Clone)]
-pub(super) struct Siblings {
+pub(super) struct Source {
     pub block: Arc<Block>,
     pub tree: TreeId,
-    /// Has them all, on a published segment.
+    /// On a published segment, all the nodes of the block that it needs.
     pub proved: Option<Arc<PartialTree>>,
+    /// Every hash that it would compute, if that has been done already.
+    pub known: Option<Arc<LastVersions>>,
 }
 
-impl Siblings {
+impl Source {
     async fn read(&self, wants: &[NodeAt]) -> Result<Vec<Field>> {
         let Some(proved) = &self.proved else { return self.block.nodes(self.tree, wants).await };
         let hasher = self.block.hasher(self.tree);
@@ -249,14 +252,19 @@ impl Plan {
     }
 
     /// The nodes of the plan's subtrees, and the bytes of all that were made.
-    pub async fn run(mut self, source: &Siblings, lanes: &Lanes<'_>) -> Result<(Vec<Node>, u64)> {
-        self.hash(source, lanes).await?;
+    pub async fn run(mut self, source: &Source, lanes: &Lanes<'_>) -> Result<(Vec<Node>, u64)> {
+        if source.known.is_none() {
+            self.hash(source, lanes).await?;
+        }
         let mut pace = Pace::new();
         let mut hashes = Vec::new();
         let mut bytes = 0;
         while let Some(draft) = self.drafts.pop() {
             if self.drafts.len().is_multiple_of(NODES_PER_STEP) {
                 pace.breathe().await;
+            }
+            if let Some(known) = &source.known {
+                self.copy_known(&draft, known);
             }
             self.finish(draft, &mut hashes);
             bytes += NODE_BYTES + HASH_BYTES * hashes.len() as u64;
@@ -265,7 +273,7 @@ impl Plan {
         Ok((results.iter().map(|target| self.take(target.node)).collect(), bytes))
     }
 
-    async fn hash(&mut self, source: &Siblings, lanes: &Lanes<'_>) -> Result<()> {
+    async fn hash(&mut self, source: &Source, lanes: &Lanes<'_>) -> Result<()> {
         let Self { circuit, siblings, leaves, .. } = self;
         let mut set = |wires: &[Wire], hashes: Vec<Field>| {
             wires.iter().zip(hashes).for_each(|(&wire, hash)| circuit.set(wire, hash));
@@ -285,6 +293,17 @@ impl Plan {
         }
         circuit.run(source.tree, lanes).await;
         Ok(())
+    }
+
+    fn copy_known(&mut self, draft: &Draft, known: &LastVersions) {
+        for level in draft.run.clone() {
+            let (gate, position) = draft.gate(level);
+            let [left, right] = known.pair(NodeAt { level, position });
+            self.circuit.overwrite(gate.input(0), left);
+            self.circuit.overwrite(gate.input(1), right);
+        }
+        let top = NodeAt { level: draft.run.end, position: draft.at.first_leaf() >> draft.run.end };
+        self.circuit.overwrite(draft.target.hash, known.pair(top)[(top.position & 1) as usize]);
     }
 
     /// Makes the draft's node, and leaves its hashes in `hashes`.

@@ -3,16 +3,16 @@
 
 use super::Cursor;
 use super::lanes::Lanes;
-use super::log::CHANGE_BYTES;
+use super::log::{CHANGE_BYTES, Change};
 use super::node::Node;
 use super::overlay::Overlay;
-use super::plan::Siblings;
-use super::plan::Subtree;
+use super::plan::{Source, Subtree};
 use super::rehash::rehash;
+use super::versions::LastVersions;
 use crate::block::Block;
 use crate::pace;
 use crate::record::top_level;
-use forkwood_trees::{Error, Result, TreeState};
+use forkwood_trees::{Error, Field, Result, TreeState};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -136,7 +136,7 @@ impl Cursor {
         }
     }
 
-    async fn hash_in(&mut self, block: &Arc<Block>, lanes: &Lanes<'_>) -> Result<()> {
+    pub(super) async fn hash_in(&mut self, block: &Arc<Block>, lanes: &Lanes<'_>) -> Result<()> {
         if self.is_hashed() {
             return Ok(());
         }
@@ -219,15 +219,56 @@ impl Cursor {
         self.state_in(block, &Lanes::alone(block)).await
     }
 
-    async fn state_in(&mut self, block: &Arc<Block>, lanes: &Lanes<'_>) -> Result<TreeState> {
+    pub(super) async fn state_in(
+        &mut self,
+        block: &Arc<Block>,
+        lanes: &Lanes<'_>,
+    ) -> Result<TreeState> {
         self.hash_in(block, lanes).await?;
-        let (Some(overlay), Some(point)) = (self.overlay(), &self.hashed) else {
+        let Some(overlay) = self.overlay() else {
             return Ok(block.header.trees[self.tree.at()]);
         };
         let root = overlay.root(block.hasher(self.tree), self.tree, lanes).await;
-        let state = TreeState { root, size: self.size };
-        block.trails[self.tree.at()].note_root(self, point, state);
-        Ok(state)
+        self.note_root(root, block);
+        Ok(TreeState { root, size: self.size })
+    }
+
+    /// Keeps the root here, if this point is hashed, so that a commit can find the point by it.
+    pub(super) fn note_root(&self, root: Field, block: &Block) {
+        if let (Some(overlay), Some(point)) = (self.overlay(), &self.hashed) {
+            overlay.set_root(root);
+            let state = TreeState { root, size: self.size };
+            block.trails[self.tree.at()].note_root(self, point, state);
+        }
+    }
+
+    /// Takes the hashed point of a cursor that this one went on from, if that point is nearer.
+    pub fn take_hashes_of(&mut self, earlier: &Self) {
+        assert!(earlier.count <= self.count, "a cursor has no hashes from past itself");
+        let count = |cursor: &Self| cursor.hashed.as_ref().map(|point| point.count);
+        if count(earlier) > count(self) {
+            self.hashed = earlier.hashed.clone();
+        }
+    }
+
+    /// Makes this point without hashing, from the `versions` that `changes` led to since `start`.
+    /// Behind another fork's point it does nothing, since that one has most of the nodes already.
+    pub(super) async fn hash_as(
+        &mut self,
+        versions: LastVersions,
+        start: &Self,
+        changes: Vec<Change>,
+        block: &Arc<Block>,
+    ) -> Result<()> {
+        if self.is_at_front() {
+            let point = self.segment.hashes.lock().point(self.count);
+            let source = Source { known: Some(Arc::new(versions)), ..self.source(block) };
+            let (lanes, before) = (Lanes::alone(block), start.hashed.clone());
+            let made = self.overlay_between(before, None, changes, source, &lanes, &point).boxed();
+            point.overlay.get_or_try_init(|| made).await?;
+            self.hashed = Some(point);
+        }
+        Ok(())
     }
 
     /// Hashes what changed since the nearest hashed point before this one. Subtrees that are the
@@ -243,10 +284,26 @@ impl Cursor {
         let before = self.hashed_before();
         let after = after
             .or_else(|| first_ready(self.segment.hashes.lock().points.range(self.count + 1..)));
-        let from = before.as_ref().map_or(0, |point| point.count);
-        let made_before_bytes = before.as_ref().map_or(0, |point| point.made_bytes.load(Relaxed));
-        let changes = self.net_changes(from).await;
+        let changes = self.net_changes(before.as_ref().map_or(0, |point| point.count)).await;
+        self.overlay_between(before, after, changes, self.source(block), lanes, point).await
+    }
 
+    fn source(&self, block: &Arc<Block>) -> Source {
+        let proved = self.segment.proved.get().cloned();
+        Source { block: block.clone(), tree: self.tree, proved, known: None }
+    }
+
+    /// The overlay of `point`, which is here. `changes` are the net ones since `before`.
+    async fn overlay_between(
+        &mut self,
+        before: Option<Arc<Hashed>>,
+        after: Option<Arc<Hashed>>,
+        changes: Vec<Change>,
+        source: Source,
+        lanes: &Lanes<'_>,
+        point: &Arc<Hashed>,
+    ) -> Result<Overlay> {
+        let made_before_bytes = before.as_ref().map_or(0, |point| point.made_bytes.load(Relaxed));
         let level = top_level(self.size);
         let whole = Subtree {
             level,
@@ -254,11 +311,9 @@ impl Cursor {
             after: after.and_then(|after| Some(after.overlay.get()?.top().clone())),
             changes: 0..changes.len(),
         };
-        let proved = self.segment.proved.get().cloned();
-        let siblings = Siblings { block: block.clone(), tree: self.tree, proved };
-        let (top, made_bytes) = rehash(siblings, lanes, self.count, whole, changes).await?;
+        let (top, made_bytes) = rehash(&source, lanes, self.count, whole, changes).await?;
         point.made_bytes.store(made_before_bytes + made_bytes, Relaxed);
-        if self.segment.is_followed() && block.forest.has_memory_to_spare() {
+        if self.segment.is_followed() && source.block.forest.has_memory_to_spare() {
             self.segment.hashes.lock().kept.push(point.clone());
             self.segment.charge(made_bytes);
         }

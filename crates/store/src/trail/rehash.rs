@@ -3,7 +3,7 @@
 use super::lanes::Lanes;
 use super::log::Change;
 use super::node::Node;
-use super::plan::{Plan, Siblings, Subtree};
+use super::plan::{Plan, Source, Subtree};
 use crate::pace;
 use forkwood_trees::Result;
 use std::sync::Arc;
@@ -19,13 +19,13 @@ const SUBTREES_A_JOB: usize = 4;
 
 /// The node of `whole` after `count` changes and positions of padding, and the bytes of new nodes.
 pub(super) async fn rehash(
-    siblings: Siblings,
+    source: &Source,
     lanes: &Lanes<'_>,
     count: u32,
     whole: Subtree,
     changes: Vec<Change>,
 ) -> Result<(Node, u64)> {
-    let old_size = siblings.block.size(siblings.tree);
+    let old_size = source.block.size(source.tree);
     let weigh = |changes: &[Change]| {
         changes.len() + (OLD_LEAF_WEIGHT - 1) * changes.partition_point(|c| c.index < old_size)
     };
@@ -34,7 +34,7 @@ pub(super) async fn rehash(
     let job_weight = weight.div_ceil(pieces.max(1)).min(JOB_WEIGHT);
     if weight <= job_weight {
         let plan = Plan::new(count, 0, vec![whole], &changes);
-        let (mut nodes, bytes) = plan.run(&siblings, lanes).await?;
+        let (mut nodes, bytes) = plan.run(source, lanes).await?;
         return Ok((nodes.remove(0), bytes));
     }
 
@@ -55,10 +55,10 @@ pub(super) async fn rehash(
         weighed += own;
     }
     let start = |subtrees: Vec<Subtree>| {
-        let (siblings, changes) = (siblings.clone(), changes.clone());
+        let (source, changes) = (source.clone(), changes.clone());
         async move {
             let plan = Plan::new(count, 0, subtrees, &changes);
-            plan.run(&siblings, &Lanes::alone(&siblings.block)).await
+            plan.run(&source, &Lanes::alone(&source.block)).await
         }
     };
     let done = pace::in_parallel(jobs.into_iter().map(start).collect()).await?;
@@ -68,6 +68,6 @@ pub(super) async fn rehash(
     for ((target, level), node) in targets.into_iter().zip(nodes) {
         plan.fill(target, level, node);
     }
-    let (mut nodes, bytes) = plan.run(&siblings, lanes).await?;
+    let (mut nodes, bytes) = plan.run(source, lanes).await?;
     Ok((nodes.remove(0), bytes + bytes_below))
 }

@@ -1,28 +1,30 @@
 //! Inserts: writes to one indexed tree that also return the witnesses of their changes.
 
 use super::View;
+use super::deferred::{Deferred, OpenAnswer};
+use super::tree::Tree;
 use super::write::check_items;
 use crate::pace::{self, Pace};
-use crate::record::top_level;
-use crate::trail::Effect;
+use crate::trail::{Cursor, Effect, Moments};
 use forkwood_trees::{Answer, BatchWitness, Code, Field, Item, Leaf, LeafIndex, Result};
-use forkwood_trees::{SequentialWitness, TreeHasher, TreeId, TreeKind, Witness, WitnessKind};
+use forkwood_trees::{SequentialWitness, TreeId, TreeKind, Witness, WitnessKind};
 use rustc_hash::FxHashMap;
 use std::cmp::Reverse;
 
 /// The answer to this many is already about 180 MB.
 pub const MAX_INSERT_ITEMS: usize = 1 << 16;
-const READS_A_STEP: usize = 32;
-const READS_A_JOB: usize = 512;
-const PAIRS_PER_STEP: usize = 1024;
+const READS_PER_STEP: usize = 128;
 
 impl View {
-    /// After an error the view is part of the way, and must be thrown away.
+    /// The answer, which will be at `place` among the request's, has its paths left to `deferred`.
+    /// After an error the view is part of the way, and must be thrown away. A refusal defers nothing.
     pub async fn insert(
         &mut self,
         tree: TreeId,
         items: &[Item],
         kind: WitnessKind,
+        place: usize,
+        deferred: &mut Deferred,
     ) -> Result<Answer> {
         let spec = self.indexed_spec(tree)?;
         check_items(spec, items)?;
@@ -30,32 +32,43 @@ impl View {
         if items.len() > MAX_INSERT_ITEMS {
             return invalid(format!("an insert holds at most {MAX_INSERT_ITEMS} items"));
         }
-        let answer = match kind {
+        let (answer, subtree_height) = match kind {
             WitnessKind::Sequential => {
-                self.insert_in_turn(tree, items).await.map(Answer::Sequential)
+                (self.insert_in_turn(tree, items, deferred).await.map(Answer::Sequential), 0)
             }
             WitnessKind::Batch { subtree_height } if subtree_height > spec.height => {
                 return invalid(format!("subtree_height is above {}'s {}", spec.name, spec.height));
             }
             WitnessKind::Batch { subtree_height } => {
-                self.insert_batch(tree, items, subtree_height).await.map(Answer::Batch)
+                (self.insert_batch(tree, items, deferred).await.map(Answer::Batch), subtree_height)
             }
         };
-        self.block.if_still_valid(answer)
+        let answer = self.block.if_still_valid(answer)?;
+        deferred.leave_open(OpenAnswer { place, tree, subtree_height });
+        Ok(answer)
     }
 
-    async fn insert_in_turn(&mut self, tree: TreeId, items: &[Item]) -> Result<SequentialWitness> {
-        self.cursors[tree.at()].hash(&self.block).await?;
-        let before = self.clone();
+    async fn insert_in_turn(
+        &mut self,
+        tree: TreeId,
+        items: &[Item],
+        deferred: &mut Deferred,
+    ) -> Result<SequentialWitness> {
+        let before = self.cursors[tree.at()].clone();
         let steps: Vec<Item> = items.iter().filter(|item| !item.is_empty()).copied().collect();
         self.take_steps_in(tree, &steps).await?;
 
-        let changes = self.cursors[tree.at()].changes(before.cursors[tree.at()].count).await;
-        let leaves = changes.iter().map(|change| (change.index, change.leaf)).collect();
+        let after = &self.cursors[tree.at()];
+        let changes = after.changes(before.count).await;
+        let edits: Vec<_> = changes.iter().map(|change| (change.index, change.leaf)).collect();
+        let moments = deferred.at(&before).await;
+        let witnesses = self.witnesses(&before, &edits, moments).await?;
+        moments.skip_to(after);
+
         let (mut low_leaves, mut insertions) = (Vec::new(), Vec::new());
-        for (change, witness) in changes.iter().zip(before.witnesses(tree, leaves).await?) {
+        for (change, witness) in changes.iter().zip(witnesses) {
             if change.effect == Effect::Update {
-                insertions.push(Witness::blank(witness.path.len() as u8));
+                insertions.push(Witness::blank(self.block.hasher(tree).height()));
             }
             if change.effect == Effect::Add { &mut insertions } else { &mut low_leaves }
                 .push(witness);
@@ -67,11 +80,10 @@ impl View {
         &mut self,
         tree: TreeId,
         items: &[Item],
-        subtree: u8,
+        deferred: &mut Deferred,
     ) -> Result<BatchWitness> {
-        self.cursors[tree.at()].hash(&self.block).await?;
-        let before = self.clone();
-        let (spec, size) = (before.spec(tree)?, before.cursors[tree.at()].size);
+        let (block, before) = (self.block.clone(), self.cursors[tree.at()].clone());
+        let (spec, size) = (block.forest.genesis.tree(tree)?, before.size);
         if size + items.len().max(1) as u64 > spec.capacity() {
             return Err(Code::TreeFull.because(format!("{} has no room for the batch", spec.name)));
         }
@@ -91,14 +103,14 @@ impl View {
         }
 
         // Keys descend, so the keys that share a low leaf are adjacent, and it is never a new leaf.
-        let mut changes: Vec<(u64, Leaf)> = Vec::with_capacity(filled.len() + 1);
+        let mut changes: Vec<(u64, Leaf)> = Vec::with_capacity(filled.len());
         let mut is_update = vec![false; items.len()];
         let mut pace = Pace::new();
-        for positions in filled.chunks(4 * READS_A_STEP) {
+        for positions in filled.chunks(READS_PER_STEP) {
             pace.breathe().await;
             let keys: Vec<Field> = positions.iter().map(|&at| items[at].key).collect();
             for (&at, (index, low)) in
-                positions.iter().zip(before.tree(tree).low_leaves(&keys).await?)
+                positions.iter().zip(self.tree(tree).low_leaves(&keys).await?)
             {
                 let low = changes.last().filter(|last| last.0 == index).map_or(low, |last| last.1);
                 let (Item { key, value }, next_index) = (items[at], LeafIndex(size + at as u64));
@@ -112,71 +124,43 @@ impl View {
         let steps: Vec<Item> = items.iter().zip(is_update).flat_map(padded).flatten().collect();
         self.take_steps_in(tree, &steps).await?;
 
-        // A last change that changes nothing has the subtree's path as its witness.
-        changes.push((size, Leaf::EMPTY));
-        let mut low_leaves = before.witnesses(tree, changes).await?;
-        let subtree_path =
-            low_leaves.pop().expect("one witness a change").path.split_off(subtree.into());
+        let moments = deferred.at(&before).await;
+        let mut low_leaves = self.witnesses(&before, &changes, moments).await?;
         low_leaves.resize(items.len(), Witness::blank(spec.height));
+        moments.observe_path(size, block.hasher(tree));
+        let after = &self.cursors[tree.at()];
+        for added in after.changes(before.count).await.iter().filter(|it| it.index >= size) {
+            moments.edit(added.index, added.leaf);
+        }
+        moments.skip_to(after);
         Ok(BatchWitness {
             low_leaves,
             sorted_leaves: order.iter().map(|&at| items[at]).collect(),
             sorted_indices: order.into_iter().map(|at| at as u64).collect(),
-            subtree_path,
+            subtree_path: Vec::new(),
         })
     }
 
-    /// The witness of each change just before it, were they applied in turn to this hashed view.
-    ///
-    /// Each change has its own version of every ancestor, but within a level those versions do not
-    /// depend on each other, so a level is one batch.
-    async fn witnesses(&self, tree: TreeId, changes: Vec<(u64, Leaf)>) -> Result<Vec<Witness>> {
-        let (indices, leaves): (Vec<u64>, Vec<Leaf>) = changes.into_iter().unzip();
-        let job = |indices: &[u64]| self.clone().witnesses_now(tree, indices.to_vec());
-        let now = pace::in_parallel(indices.chunks(READS_A_JOB).map(job).collect()).await?;
-        let mut witnesses: Vec<Witness> = now.into_iter().flatten().collect();
-
+    /// The witness of each edit just before it, were they made in turn at `before`. Their paths are
+    /// left to `moments`.
+    async fn witnesses(
+        &self,
+        before: &Cursor,
+        edits: &[(u64, Leaf)],
+        moments: &mut Moments,
+    ) -> Result<Vec<Witness>> {
+        let tree = Tree { block: &self.block, cursor: before };
+        let mut witnesses = Vec::with_capacity(edits.len());
+        let mut edited = FxHashMap::default();
         let mut pace = Pace::new();
-        let mut latest = FxHashMap::default();
-        for (at, (witness, index)) in witnesses.iter_mut().zip(&indices).enumerate() {
-            witness.leaf =
-                latest.insert(*index, at).map_or(witness.leaf, |earlier| leaves[earlier]);
-        }
-        let top = top_level(indices.iter().max().map_or(0, |last| last + 1));
-        let (_, mut versions) = self.block.hash_row(tree, leaves, TreeHasher::leaves).await;
-        for level in 0..top {
-            latest.clear();
-            let mut pairs = Vec::with_capacity(versions.len());
-            for (at, witness) in witnesses.iter_mut().enumerate() {
-                if at % PAIRS_PER_STEP == 0 {
-                    pace.breathe().await;
-                }
-                let (position, sibling) = (indices[at] >> level, &mut witness.path[level as usize]);
-                *sibling =
-                    latest.get(&(position ^ 1)).map_or(*sibling, |&earlier| versions[earlier]);
-                latest.insert(position, at);
-                let own = versions[at];
-                pairs.push(if position & 1 == 0 { [own, *sibling] } else { [*sibling, own] });
-            }
-            if level + 1 < top {
-                (_, versions) = self.block.hash_row(tree, pairs, TreeHasher::nodes).await;
-            }
-        }
-        Ok(witnesses)
-    }
-
-    async fn witnesses_now(self, tree: TreeId, indices: Vec<u64>) -> Result<Vec<Witness>> {
-        let (tree, mut pace) = (self.tree(tree), Pace::new());
-        let mut witnesses = Vec::with_capacity(indices.len());
-        for indices in indices.chunks(READS_A_STEP) {
+        for edits in edits.chunks(READS_PER_STEP) {
             pace.breathe().await;
-            let (leaves, paths) = futures::try_join!(tree.leaves(indices), tree.paths(indices))?;
-            for ((&index, leaf), path) in indices.iter().zip(leaves).zip(paths) {
-                witnesses.push(Witness {
-                    index: LeafIndex(index),
-                    leaf: leaf.unwrap_or_default(),
-                    path,
-                });
+            let indices: Vec<u64> = edits.iter().map(|(index, _)| *index).collect();
+            for (&(index, leaf), old) in edits.iter().zip(tree.leaves(&indices).await?) {
+                let old = edited.insert(index, leaf).or(old).unwrap_or_default();
+                witnesses.push(Witness { index: LeafIndex(index), leaf: old, path: Vec::new() });
+                moments.observe_path(index, self.block.hasher(before.tree));
+                moments.edit(index, leaf);
             }
         }
         Ok(witnesses)

@@ -1,11 +1,13 @@
 //! A view: a block and, for each tree, a cursor. Forks and reads at a block both use it.
 
+mod deferred;
 mod insert;
 mod prefetch;
 mod read;
 mod tree;
 mod write;
 
+pub(crate) use deferred::Deferred;
 use prefetch::OPS_PER_PREFETCH;
 pub(crate) use prefetch::stretches;
 pub(crate) use write::{

@@ -12,6 +12,7 @@ mod world;
 
 mod large_batches;
 mod limits;
+mod many_moments;
 mod proposal_rules;
 mod proposals;
 mod publishing;
