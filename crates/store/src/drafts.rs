@@ -37,10 +37,8 @@ impl Drafts {
         sound.min_by_key(|it| it.job.finished().is_none()).cloned()
     }
 
-    pub fn forget(&self, drafting: Option<Arc<Drafting>>) {
-        if let Some(drafting) = drafting {
-            self.remove(|_, other| std::ptr::eq(other, &*drafting));
-        }
+    pub fn forget(&self, drafts: &[Arc<Drafting>]) {
+        self.remove(|_, other| drafts.iter().any(|drafting| std::ptr::eq(other, &**drafting)));
     }
 
     /// Drops those that cannot win any more, now that a child of `passed` is in the chain.

@@ -3,7 +3,7 @@
 use super::fetched::Answers;
 use super::query::Query;
 use super::{Base, Spread};
-use forkwood_trees::{BlockNumber, Result};
+use forkwood_trees::{BlockNumber, Result, ServerId};
 use futures::future::BoxFuture;
 
 /// How hard to try for an answer.
@@ -26,6 +26,9 @@ pub(crate) trait Holders: Send + Sync {
         queries: &'a [Query],
         effort: Effort,
     ) -> BoxFuture<'a, Result<Answers>>;
+
+    /// Those of `peers` that have been heard from lately.
+    fn responsive(&self, peers: Vec<ServerId>) -> Vec<ServerId>;
 
     /// How far `base` may fold its parts without failing another server's reads.
     fn horizon(&self, base: &Base) -> BlockNumber;

@@ -1,9 +1,9 @@
 //! Encoding a layer's body.
 
-use super::{Counts, Head, KEY_BYTES, MAGIC, PREAMBLE_BYTES, VERSION, levels};
+use super::{Counts, Head, KEY_BYTES, Layer, MAGIC, PREAMBLE_BYTES, VERSION, levels};
 use crate::record::{self, CHECKSUM_BYTES, Mask, NODE_BYTES, NodeAt};
 use bytes::{Bytes, BytesMut};
-use forkwood_trees::{BlockNumber, Field, Header, LeafIndex, TreeKind, TreeState};
+use forkwood_trees::{BlockNumber, Field, Header, LeafIndex, Result, TreeId, TreeKind, TreeState};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// One tree's part of a body. It does not depend on the block's number, so it can be made early.
@@ -72,6 +72,19 @@ impl TreeBody {
         };
         let pieces = [list.into()].into_iter().chain(groups).chain([nodes.into(), sorted.into()]);
         Self { counts, positions, pieces: pieces.collect() }
+    }
+
+    /// One tree's part of a finished body.
+    pub fn of(layer: &Layer, tree: TreeId) -> Result<Self> {
+        let section = &layer.sections[tree.at()];
+        let end = section.keys + section.counts.keys as usize * KEY_BYTES;
+        let pieces = vec![layer.bytes.slice(section.positions..end)];
+        Ok(Self { counts: section.counts, positions: layer.positions(tree)?, pieces })
+    }
+
+    /// The tree's size before the layer, and its state after.
+    pub fn transition(&self) -> (u64, TreeState) {
+        (self.counts.parent_size, self.counts.state)
     }
 }
 

@@ -4,10 +4,10 @@ use super::Lane;
 use crate::base::damage::Suspect;
 use crate::copy::{ArchiveRequest, CopyRequest};
 use crate::piece::Piece;
-use crate::publish::Announcement;
+use crate::publish::{Announcement, Content, SliceId};
 use crate::spread::Report;
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Code, ProposalId, Result, TreeId};
+use forkwood_trees::{BlockNumber, Code, ProposalId, Result};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -35,8 +35,10 @@ pub(crate) enum Request {
     Archive(ArchiveRequest),
     /// A block that was published on the sender: `()`.
     Announce(Announcement),
-    /// One tree's steps and multiproof of a published block, as they are.
-    Payload(Announcement, TreeId),
+    /// Some content of a block that was published on the receiver, once it is ready: `Offer`.
+    Offer(u128, Content),
+    /// A slice of such content, as it is, from its origin or from a relay.
+    Slice(SliceId),
     /// What the receiver knows of a proposal: `Whereabouts`.
     FindProposal(ProposalId),
     /// The steps of a published proposal, as they are.
@@ -60,7 +62,8 @@ impl Request {
             | Self::Layer { .. }
             | Self::Copy(_)
             | Self::Archive(_)
-            | Self::Payload(..)
+            | Self::Offer(..)
+            | Self::Slice(_)
             | Self::ProposalSteps(_) => Lane::Bulk,
         }
     }

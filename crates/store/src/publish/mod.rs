@@ -3,13 +3,19 @@
 //! The builder's server opens a copy of the fork's trails to every fork, starts their proof, and
 //! announces them. Each other server fetches the steps with a multiproof of all that they need,
 //! checks that against the base's roots, and runs the steps from it. Its validators then only
-//! follow, and it has the block's layer when the commit comes.
+//! follow, and it has the block's layer when the commit comes. On a spread base most servers have no
+//! validators, and those only fetch the layer that the origin has proved.
 //!
 //! All of this runs at the publisher's expense, and a publication that is lost changes no answer.
 
+mod follow;
 mod origin;
 mod payload;
 mod receive;
+mod sketch;
+mod transfer;
+
+pub(crate) use transfer::{Content, Offer, SliceId};
 
 use crate::adopt::Draft;
 use crate::drafts::Drafting;
@@ -19,12 +25,17 @@ use crate::peers::Link;
 use crate::trail::Cursor;
 use crate::view::View;
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Parent, Result, ServerId, TreeState};
+use forkwood_trees::{BlockNumber, Code, Error, Parent, Result, ServerId, TreeState};
+use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use sketch::Sketch;
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
+use tokio::sync::watch;
+use transfer::Transfer;
 
 /// Two slots. A segment that forks are on lives for as long as they do.
 const LIFETIME: Duration = Duration::from_secs(12);
@@ -42,6 +53,9 @@ pub(crate) struct Announcement {
     trees: Vec<TreeState>,
     /// About what it takes of a server's memory, besides its segments.
     bytes: u64,
+    sketch: Sketch,
+    /// The servers that pass its bytes on.
+    relays: Vec<ServerId>,
 }
 
 #[derive(Default)]
@@ -51,6 +65,8 @@ pub(crate) struct Publications {
     live: Mutex<Vec<Arc<Publication>>>,
     /// The tip when the last one was hurried.
     hurried: Mutex<Option<BlockNumber>>,
+    /// How many more publications a server of a spread base runs before any fork here needs them.
+    runs_in_demand: AtomicU32,
     /// How many publications of other servers have been proved and run here.
     pub runs: AtomicU64,
 }
@@ -59,31 +75,34 @@ struct Publication {
     announcement: Announcement,
     since: Instant,
     share: Share,
-    /// For each tree, what other servers fetch. Empty if the block is too large to send.
-    payloads: Vec<Background<Result<Bytes>>>,
+    source: Source,
     /// The ends of its published segments, which keep them alive.
-    ends: Arc<Mutex<Vec<Cursor>>>,
-    /// Set once this server has started on the block's layer.
-    drafting: OnceLock<Weak<Drafting>>,
+    ends: watch::Sender<Vec<Cursor>>,
+    /// Set once this server has started to prove the block, and to make its layer.
+    running: OnceLock<Weak<Drafting>>,
+    /// Set once it has started to fetch the origin's layer.
+    fetching_layer: OnceLock<Weak<Drafting>>,
     /// The store's meter for forks, which it counts against.
     meter: Arc<AtomicU64>,
 }
 
+enum Source {
+    /// What other servers can fetch, which is nothing if the block is too large to send.
+    Here(HashMap<Content, Shared<BoxFuture<'static, Result<Bytes>>>>),
+    Elsewhere(Arc<Transfer>),
+}
+
 impl Publication {
-    fn new(
-        forest: &Forest,
-        announcement: Announcement,
-        share: Share,
-        payloads: Vec<Background<Result<Bytes>>>,
-    ) -> Arc<Self> {
+    fn new(forest: &Forest, announcement: Announcement, share: Share, source: Source) -> Arc<Self> {
         forest.fork_bytes.fetch_add(announcement.bytes, Relaxed);
         Arc::new(Self {
             announcement,
             since: Instant::now(),
             share,
-            payloads,
-            ends: Arc::default(),
-            drafting: OnceLock::new(),
+            source,
+            ends: watch::Sender::default(),
+            running: OnceLock::new(),
+            fetching_layer: OnceLock::new(),
             meter: forest.fork_bytes.clone(),
         })
     }
@@ -126,6 +145,29 @@ impl Publications {
         job
     }
 
+    /// Answers a server that wants some content of a block that was published here.
+    pub async fn offer(&self, id: u128, content: Content) -> Result<Offer> {
+        let publication = self.find(id)?;
+        let Source::Here(contents) = &publication.source else { return Err(gone()) };
+        let bytes = contents.get(&content).ok_or_else(gone)?.clone().await?;
+        Ok(Offer::of(bytes, publication.announcement.relays.len()))
+    }
+
+    /// Answers as the slice's origin, or as its relay.
+    pub async fn slice(&self, slice: SliceId) -> Result<Bytes> {
+        match &self.find(slice.publication)?.source {
+            Source::Here(contents) => {
+                let content = contents.get(&slice.content).ok_or_else(gone)?.clone();
+                Ok(slice.cut_from(&content.await?))
+            }
+            Source::Elsewhere(transfer) => transfer.relay(slice).await,
+        }
+    }
+
+    fn find(&self, id: u128) -> Result<Arc<Publication>> {
+        self.live.lock().iter().find(|it| it.announcement.id == id).cloned().ok_or_else(gone)
+    }
+
     pub fn sweep(&self) {
         let mut live = self.live.lock();
         let old = live.partition_point(|publication| publication.since.elapsed() >= LIFETIME);
@@ -135,13 +177,19 @@ impl Publications {
     }
 }
 
-/// Adds a publication to the `live` ones, and returns the draft of one that had to make room.
-fn admit(live: &mut Vec<Arc<Publication>>, publication: Arc<Publication>) -> Option<Arc<Drafting>> {
+/// Adds a publication to the `live` ones, and returns the drafts of one that had to make room.
+fn admit(live: &mut Vec<Arc<Publication>>, publication: Arc<Publication>) -> Vec<Arc<Drafting>> {
     let publisher = &publication.announcement.publisher;
     let own = (0..live.len()).rev().filter(|&at| live[at].announcement.publisher == *publisher);
     let replaced = own.into_iter().nth(PUBLICATIONS_PER_PUBLISHER - 1).map(|at| live.remove(at));
     live.push(publication);
-    let drafting = replaced.as_ref()?.drafting.get().and_then(Weak::upgrade);
+    let Some(replaced) = replaced else { return Vec::new() };
+    let drafts = [&replaced.running, &replaced.fetching_layer];
+    let drafts = drafts.into_iter().filter_map(|draft| draft.get()?.upgrade()).collect();
     pace::discard(replaced);
-    drafting
+    drafts
+}
+
+fn gone() -> Error {
+    Code::Unavailable.because("that publication is not here")
 }

@@ -1,18 +1,23 @@
 //! Publishing a fork of this server.
 
 use super::payload::Payload;
-use super::{Announcement, Publication, admit};
+use super::sketch::Sketch;
+use super::{Announcement, Content, Publication, Source, admit, gone};
 use crate::adopt::Draft;
 use crate::drafts::Drafting;
-use crate::pace::{Background, Share};
+use crate::layer::write;
+use crate::pace::{self, Background, Share};
 use crate::peers::Request;
 use crate::proof::prove_trail;
 use crate::trail::Cursor;
 use crate::view::View;
 use bytes::Bytes;
-use forkwood_trees::{Error, Result, ServerId, TreeState};
-use futures::future::{join_all, try_join_all};
+use forkwood_trees::{BlockNumber, Error, Result, ServerId, TreeState};
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, join_all, try_join_all};
+use std::collections::HashMap;
 use std::sync::Arc;
+use tokio::sync::oneshot;
 
 /// A larger block is bulk work for other servers, and waits for its commit. Padding counts a
 /// quarter, since it takes memory until it is run.
@@ -40,6 +45,8 @@ impl View {
             Background::start(Some(share.clone()), Payload::gather(block.clone(), cursor.clone()))
         };
         let payloads: Vec<_> = self.cursors.iter().filter(|_| link.is_some()).map(gather).collect();
+        let peers = link.map(|(_, link)| link.peers.ids()).unwrap_or_default();
+        let holders = forest.base.holders.as_ref();
         let announcement = Announcement {
             id: rand::random(),
             origin: link.map_or(ServerId(0), |(me, _)| *me),
@@ -47,16 +54,18 @@ impl View {
             base,
             trees: trees.clone(),
             bytes: extent.proof_bytes,
+            sketch: Sketch::of(self).await,
+            relays: holders.map_or_else(|| peers.clone(), |it| it.responsive(peers.clone())),
         };
-        let publication =
-            Publication::new(forest, announcement.clone(), share.clone(), payloads.clone());
+        let (has_proved, layer) = oneshot::channel();
+        let source = Source::Here(self.contents(&payloads, layer));
+        let publication = Publication::new(forest, announcement.clone(), share.clone(), source);
         let replaced = admit(&mut forest.publications.live.lock(), publication.clone());
-        forest.drafts.forget(replaced);
+        forest.drafts.forget(&replaced);
         if let Some((_, link)) = link {
             let (request, asker) = (Request::Announce(announcement), link.clone());
             link.runtime.spawn(async move {
-                let peers = asker.peers.ids().into_iter();
-                join_all(peers.map(|peer| asker.ask::<()>(peer, &request))).await
+                join_all(peers.into_iter().map(|peer| asker.ask::<()>(peer, &request))).await
             });
         }
 
@@ -64,18 +73,43 @@ impl View {
         for end in ends.iter().filter(|end| end.count > 0) {
             end.open_to_all(block);
         }
-        publication.ends.lock().clone_from(&ends);
+        publication.ends.send_replace(ends.clone());
         let mut copy = self.clone();
         copy.cursors.clone_from(&ends);
         let states = trees.clone();
         let job = forest.publications.start(self, share, async move {
             let draft = copy.prove_published(&states, payloads).await?;
+            // Each server gives the layer a head of its own, so these numbers mean nothing.
+            let body = write::body_of(BlockNumber(0), BlockNumber(0), &draft.bodies);
+            let digest = Bytes::from(draft.digest.preamble());
+            let _none_may_want_it = has_proved.send([digest].into_iter().chain(body).collect());
             copy.stage(&draft, &states).await;
             Ok(Arc::new(draft))
         });
         let drafting = forest.drafts.add(Drafting { base, trees, job });
-        publication.drafting.get_or_init(|| Arc::downgrade(&drafting));
+        publication.running.get_or_init(|| Arc::downgrade(&drafting));
         Some((drafting, ends))
+    }
+
+    /// What other servers can fetch, if there are `payloads`. `layer` gives that in pieces.
+    fn contents(
+        &self,
+        payloads: &[Background<Result<Bytes>>],
+        layer: oneshot::Receiver<Vec<Bytes>>,
+    ) -> HashMap<Content, Shared<BoxFuture<'static, Result<Bytes>>>> {
+        let mut contents = HashMap::new();
+        for (tree, payload) in self.block.forest.trees().zip(payloads.iter().cloned()) {
+            let payload = async move { payload.wait().await };
+            contents.insert(Content::Payload(tree), payload.boxed().shared());
+        }
+        if !payloads.is_empty() {
+            let layer = async {
+                let pieces = layer.await.map_err(|_| gone())?;
+                Ok(pace::off_thread(move || pieces.concat().into()).await)
+            };
+            contents.insert(Content::Layer, layer.boxed().shared());
+        }
+        contents
     }
 
     /// [`View::prove`] with the very multiproofs that other servers get, if they get any.

@@ -1,102 +1,114 @@
-//! Fetching another server's publication, passing it on, and running it.
+//! Hearing of another server's publication, and running it or fetching its layer.
 
 use super::payload::Payload;
-use super::{Announcement, Publication, admit};
+use super::transfer::Transfer;
+use super::{Announcement, Content, Publication, Source, admit, gone};
 use crate::adopt::{Draft, tree_body};
 use crate::block::Block;
 use crate::drafts::Drafting;
 use crate::forest::Forest;
+use crate::layer::Layer;
+use crate::layer::digest::LayerDigest;
 use crate::layer::write::TreeBody;
-use crate::pace::{Background, Share};
-use crate::peers::{Link, Request};
+use crate::pace::Share;
 use crate::trail::Cursor;
 use crate::view::View;
-use bytes::Bytes;
-use forkwood_trees::{Code, Error, Result, ServerId, TreeId, TreeState};
+use forkwood_trees::{Code, Parent, Result, TreeId, TreeState};
 use futures::future::try_join_all;
-use parking_lot::Mutex;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
-
-/// Payloads spread along a tree of servers, so that none sends them more often than this.
-const FAN_OUT: usize = 4;
-/// A server that passes a payload on may be down. After this the origin is asked instead.
-const RELAY_TIMEOUT: Duration = Duration::from_secs(1);
+use std::sync::{Arc, Weak};
+use tokio::sync::watch;
 
 impl Forest {
-    /// Proves and runs a publication whose base `view` is at.
-    pub fn run_publication(&self, view: View, announcement: Announcement) -> Result<()> {
-        let publication = self.fetch_publication(announcement)?;
-        publication.drafting.get_or_init(|| {
-            let Announcement { base, trees, .. } = publication.announcement.clone();
-            let (payloads, ends) = (publication.payloads.clone(), publication.ends.clone());
-            let run = run(view.clone(), trees.clone(), payloads, ends);
-            let job = self.publications.start(&view, publication.share.clone(), run);
-            Arc::downgrade(&self.drafts.add(Drafting { base, trees, job }))
-        });
-        Ok(())
-    }
-
-    /// One tree's payload, for a server further down the tree of servers.
-    pub async fn payload(&self, announcement: Announcement, tree: TreeId) -> Result<Bytes> {
-        let publication = self.fetch_publication(announcement)?;
-        publication.payloads.get(tree.at()).ok_or_else(gone)?.wait().await
-    }
-
-    /// Starts to fetch the publication, unless that has been done.
-    fn fetch_publication(&self, announcement: Announcement) -> Result<Arc<Publication>> {
-        let (me, link) = self.publications.link.get().ok_or_else(gone)?;
-        let mut live = self.publications.live.lock();
-        if let Some(known) = live.iter().find(|known| known.announcement.id == announcement.id) {
-            return Ok(known.clone());
-        }
-        if announcement.origin == *me || announcement.trees.len() != self.genesis.trees.len() {
+    /// From here on this server relays the publication, whether it has its base or not.
+    pub fn hear_publication(&self, announcement: &Announcement) -> Result<()> {
+        let link = self.publications.link.get().ok_or_else(gone)?;
+        if announcement.origin == link.0 || announcement.trees.len() != self.genesis.trees.len() {
             return Err(gone());
         }
         if !self.has_room_to_publish(announcement.bytes) {
             return Err(Code::Overloaded.because("there is no memory to spare for a publication"));
         }
+        let mut live = self.publications.live.lock();
         let earlier = live.iter().find(|it| it.announcement.publisher == announcement.publisher);
         let share = earlier.map_or_else(Share::default, |earlier| earlier.share.clone());
-        let relay = source(announcement.origin, *me, link.peers.ids());
-        let start = |tree| {
-            let fetch = fetch(link.clone(), relay, announcement.clone(), tree);
-            // The link's tasks carry the bytes, and nothing else runs on their threads.
-            let fetching = link.runtime.spawn(fetch);
-            Background::start(Some(share.clone()), async { fetching.await.map_err(|_| gone())? })
-        };
-        let payloads = self.trees().map(start).collect();
-        let publication = Publication::new(self, announcement, share, payloads);
-        let replaced = admit(&mut live, publication.clone());
+        let Announcement { id, origin, relays, .. } = announcement.clone();
+        let source = Source::Elsewhere(Transfer::new(link, id, origin, relays));
+        let replaced =
+            admit(&mut live, Publication::new(self, announcement.clone(), share, source));
         drop(live);
-        self.drafts.forget(replaced);
-        Ok(publication)
+        self.drafts.forget(&replaced);
+        Ok(())
+    }
+
+    /// Gets ready for the commit of a publication that was heard, and whose base `view` is at.
+    ///
+    /// Running it takes several times the work of fetching its layer, and pays only if forks here
+    /// follow it. With a whole base every server has validators. A proposal is forked before it
+    /// commits, for which its layer is of no use.
+    pub fn prepare_publication(&self, view: &View, announcement: &Announcement) -> Result<()> {
+        let publication = self.publications.find(announcement.id)?;
+        let take_one = |runs: u32| runs.checked_sub(1);
+        let demand = self.publications.runs_in_demand.fetch_update(Relaxed, Relaxed, take_one);
+        let is_on_proposal = matches!(announcement.base, Parent::Proposal(_));
+        if demand.is_ok() || is_on_proposal || self.base.holders.is_none() {
+            self.run_publication(view, &publication);
+        } else if let Source::Elsewhere(transfer) = &publication.source {
+            let layer = fetch_layer(view.clone(), announcement.trees.clone(), transfer.clone());
+            publication.fetching_layer.get_or_init(|| self.start_draft(view, &publication, layer));
+        }
+        Ok(())
+    }
+
+    /// Starts to prove and run another server's publication, unless that has been done.
+    pub(super) fn run_publication(&self, view: &View, publication: &Publication) {
+        let Source::Elsewhere(transfer) = &publication.source else { return };
+        publication.running.get_or_init(|| {
+            let (trees, ends) = (publication.announcement.trees.clone(), publication.ends.clone());
+            self.start_draft(view, publication, run(view.clone(), trees, transfer.clone(), ends))
+        });
+    }
+
+    fn start_draft(
+        &self,
+        view: &View,
+        publication: &Publication,
+        job: impl Future<Output = Result<Arc<Draft>>> + Send + 'static,
+    ) -> Weak<Drafting> {
+        let job = self.publications.start(view, publication.share.clone(), job);
+        let Announcement { base, trees, .. } = &publication.announcement;
+        Arc::downgrade(&self.drafts.add(Drafting { base: *base, trees: trees.clone(), job }))
     }
 }
 
-async fn fetch(
-    link: Link,
-    relay: ServerId,
-    announcement: Announcement,
-    tree: TreeId,
-) -> Result<Bytes> {
-    let origin = announcement.origin;
-    let request = Request::Payload(announcement, tree);
-    if relay != origin
-        && let Ok(Ok(bytes)) =
-            tokio::time::timeout(RELAY_TIMEOUT, link.ask_raw(relay, &request)).await
-    {
-        return Ok(bytes);
+/// The layer that the origin has proved to lead from `view`'s block to `trees`.
+async fn fetch_layer(
+    view: View,
+    trees: Vec<TreeState>,
+    transfer: Arc<Transfer>,
+) -> Result<Arc<Draft>> {
+    let (digest, body) = LayerDigest::split_off(&transfer.fetch(Content::Layer).await?);
+    let (layer, block) = (Layer::parse(body)?, &view.block);
+    let another = || Code::Corrupt.because("the publisher's server sent another layer");
+    let bodies = layer.trees().map(|tree| TreeBody::of(&layer, tree));
+    let bodies = bodies.collect::<Result<Vec<_>>>()?;
+    let expected = block.header.trees.iter().map(|old| old.size).zip(trees.iter().copied());
+    if !bodies.iter().map(TreeBody::transition).eq(expected) {
+        return Err(another());
     }
-    link.ask_raw(origin, &request).await
+    let draft = Arc::new(Draft::new(bodies).await);
+    if Some(draft.digest) != digest {
+        return Err(another());
+    }
+    view.stage(&draft, &trees).await;
+    Ok(draft)
 }
 
 async fn run(
     view: View,
     trees: Vec<TreeState>,
-    payloads: Vec<Background<Result<Bytes>>>,
-    ends: Arc<Mutex<Vec<Cursor>>>,
+    transfer: Arc<Transfer>,
+    ends: watch::Sender<Vec<Cursor>>,
 ) -> Result<Arc<Draft>> {
     let block = view.block.clone();
     let body = async |tree: TreeId| {
@@ -104,7 +116,8 @@ async fn run(
         if state == block.header.trees[tree.at()] {
             return Ok(tree_body(&block, Cursor::start(&block, tree), state, Arc::default()).await);
         }
-        let payload = Payload::decode(&block, tree, payloads[tree.at()].wait().await?).await?;
+        let payload = transfer.clone().fetch(Content::Payload(tree)).await?;
+        let payload = Payload::decode(&block, tree, payload).await?;
         run_tree(&block, tree, state, payload, &ends).await
     };
     let bodies = try_join_all(block.forest.trees().map(body)).await.inspect_err(|error| {
@@ -122,7 +135,7 @@ async fn run_tree(
     tree: TreeId,
     state: TreeState,
     Payload { steps, proof }: Payload,
-    ends: &Mutex<Vec<Cursor>>,
+    ends: &watch::Sender<Vec<Cursor>>,
 ) -> Result<TreeBody> {
     let unsound = |what| Code::Corrupt.because(format!("the publisher's server sent {what}"));
     let proved = proof.verify(block, tree).await.map(Arc::new);
@@ -137,30 +150,6 @@ async fn run_tree(
     }
     end.keep_point();
     end.open_to_all(block);
-    ends.lock().push(end.clone());
+    ends.send_modify(|ends| ends.push(end.clone()));
     Ok(tree_body(block, end, state, proved.groups.clone()).await)
-}
-
-/// The server above `me` in a tree that has `origin` at its top.
-fn source(origin: ServerId, me: ServerId, mut others: Vec<ServerId>) -> ServerId {
-    let distance = |id: &ServerId| id.0.wrapping_sub(origin.0);
-    others.sort_unstable_by_key(distance);
-    let place = others.partition_point(|id| distance(id) < distance(&me));
-    if place <= FAN_OUT { origin } else { others[(place - 1) / FAN_OUT] }
-}
-
-fn gone() -> Error {
-    Code::Unavailable.because("that publication is not here")
-}
-
-#[test]
-fn payloads_reach_every_server_and_none_sends_them_often() {
-    let source_of =
-        |me| source(ServerId(17), me, (1..=200).map(ServerId).filter(|&id| id != me).collect());
-    let receivers = || (1..=200).filter(|&id| id != 17).map(ServerId);
-    for server in receivers() {
-        let mut way = std::iter::successors(Some(server), |&at| Some(source_of(at)));
-        assert!(way.position(|at| at == ServerId(17)).unwrap() <= 4);
-        assert!(receivers().filter(|&other| source_of(other) == server).count() <= FAN_OUT);
-    }
 }

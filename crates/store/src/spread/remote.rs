@@ -142,6 +142,13 @@ impl Holders for Remote {
         Box::pin(self.settle(base, queries, effort))
     }
 
+    fn responsive(&self, mut peers: Vec<ServerId>) -> Vec<ServerId> {
+        let (known, late_after) = (self.known.read(), late_after(peers.len()));
+        let reports = &known.roster.reports;
+        peers.retain(|peer| reports.get(peer).is_some_and(|(at, _)| at.elapsed() <= late_after));
+        peers
+    }
+
     fn horizon(&self, base: &Base) -> BlockNumber {
         let Ok(link) = self.link() else { return BlockNumber(0) };
         let (own, peers) = (base.started(), link.peers.ids());

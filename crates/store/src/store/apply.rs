@@ -186,6 +186,9 @@ impl Inner {
         let started = || bases.find_map(|base| self.forest.drafts.find(base, &candidate.trees));
         if let Some(proved) = kept.or_else(started)
             && let Some(Ok(draft)) = pace::timeout(PUBLICATION_TIMEOUT, proved.job.wait()).await
+            && LayerDigest::split_off(&candidate.steps)
+                .0
+                .is_none_or(|logged| logged == draft.digest)
         {
             return Some(draft);
         }

@@ -96,6 +96,7 @@ impl Store {
                 pace::off_thread(move || inner.lend_archive(request)).await
             }
             Request::Announce(announcement) => {
+                inner.forest.hear_publication(&announcement)?;
                 // A server that is catching up has no time for it, and no use.
                 let share = Share::default();
                 let base = inner.published_view(announcement.base, &share);
@@ -109,7 +110,7 @@ impl Store {
                         let publisher = Owner::Committer(announcement.publisher.clone());
                         inner.proposals.renew(&proposal, &publisher);
                     }
-                    inner.forest.run_publication(view, announcement)?;
+                    inner.forest.prepare_publication(&view, &announcement)?;
                 }
                 Ok(encode(&()))
             }
@@ -119,7 +120,10 @@ impl Store {
                 let (owner, share) = (Owner::Committer(publisher), Share::default());
                 inner.find_proposal(id, &owner, &share).await.map(|_| encode(&()))
             }
-            Request::Payload(announcement, tree) => inner.forest.payload(announcement, tree).await,
+            Request::Offer(id, content) => {
+                Ok(encode(&inner.forest.publications.offer(id, content).await?))
+            }
+            Request::Slice(slice) => inner.forest.publications.slice(slice).await,
         }
     }
 

@@ -119,6 +119,13 @@ impl Cursor {
         segments.into_iter().any(|segment| Self { segment, ..self.clone() }.follow(&[step]) == 1)
     }
 
+    /// Whether `steps` start along a published segment, which has all that hashing them needs.
+    pub fn may_follow_published(&self, block: &Block, steps: &[Item]) -> bool {
+        let Some(&first) = steps.first() else { return false };
+        (self.segment.is_published && self.clone().follow(&[first]) == 1)
+            || self.may_join_published(block, first)
+    }
+
     async fn has_the_changes_of(&self, other: &Self) -> bool {
         let mut pace = Pace::new();
         let (mut own, mut others) = (Vec::new(), Vec::new());

@@ -32,12 +32,13 @@ pub(crate) fn stretches(mut ops: &[Op]) -> impl Iterator<Item = &[Op]> {
 
 impl View {
     /// Keeps what it has fetched at hand for as long as the result lives. With a whole base it
-    /// does nothing.
+    /// only waits for a publication that the writes retrace.
     pub async fn prefetch<'a>(
         &self,
         writes: impl Iterator<Item = &'a Write> + Clone,
         reads: impl Iterator<Item = &'a Read>,
     ) -> Retained {
+        self.wait_for_publication(writes.clone()).await;
         let base = &self.block.forest.base;
         if base.searches_alone() {
             return Retained::default();
@@ -50,10 +51,15 @@ impl View {
             |(tree, key)| Query { with_path: true, ..Query::key(tree, Search::Low, key) };
         queries.extend(written.map(to_change).take(MAX_WRITTEN_ITEMS));
         // Hashing new leaves needs the nodes beside the tree's end. Only the base's last stripe has any.
-        let ends = writes.flat_map(|write| &write.trees).filter_map(|&(tree, _)| {
-            base.position_query(tree, self.block.header.trees.get(tree.at())?.size, true)
-        });
-        queries.extend(ends.take(self.cursors.len()));
+        for cursor in &self.cursors {
+            let mut lists = writes.clone().flat_map(|write| &write.trees);
+            if let Some(end) = base.position_query(cursor.tree, self.block.size(cursor.tree), true)
+                && let Some((_, items)) = lists.find(|(tree, _)| *tree == cursor.tree)
+                && !cursor.may_follow_published(&self.block, items)
+            {
+                queries.push(end);
+            }
+        }
         Box::pin(base.prefetch(&queries)).await
     }
 

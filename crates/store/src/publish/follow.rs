@@ -1,0 +1,71 @@
+//! Forks that retrace a block whose publication has not been run on their server yet.
+
+use super::Publication;
+use super::sketch::STEPS_PER_SAMPLE;
+use crate::pace;
+use crate::trail::Cursor;
+use crate::view::View;
+use forkwood_trees::{TreeId, Write};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+/// A request with this many of the block's keys waits for the publication. A shorter one looks its
+/// keys up with its reads, and moves onto the publication later.
+const KEYS_WORTH_WAITING_FOR: usize = 512;
+/// No fork waits longer than this after the announcement, since the origin may have died.
+const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// A server runs this many further publications unasked after a fork here has retraced one.
+const RUNS_PER_DEMAND: u32 = 4;
+
+impl View {
+    /// If `writes` retrace a block that has been announced, has it run here, and waits for that if
+    /// they are long. Validators arrive before the block does, and each that went its own way would
+    /// repeat the look-ups and the hashing that the publication brings.
+    pub async fn wait_for_publication<'a>(&self, writes: impl Iterator<Item = &'a Write> + Clone) {
+        let Some((publication, samples)) = self.retraced(writes) else { return };
+        let forest = &self.block.forest;
+        forest.publications.runs_in_demand.store(RUNS_PER_DEMAND, Relaxed);
+        if self.has_all_trees(&publication, &publication.ends.borrow()) {
+            return;
+        }
+        forest.run_publication(&self.on(self.block.clone()), &publication);
+        let left = PUBLICATION_TIMEOUT.saturating_sub(publication.since.elapsed());
+        let running = publication.running.get().and_then(|running| running.upgrade());
+        let is_long = samples * STEPS_PER_SAMPLE >= KEYS_WORTH_WAITING_FOR;
+        let Some(running) = running.filter(|_| is_long) else { return };
+        let mut ends = publication.ends.subscribe();
+        let opened = async {
+            tokio::select! {
+                _ = ends.wait_for(|ends| self.has_all_trees(&publication, ends)) => {}
+                _has_failed = running.job.wait() => {}
+            }
+        };
+        Box::pin(pace::timeout(left, opened)).await;
+    }
+
+    /// The newest publication that `writes` go on along, and how many of its samples they have.
+    fn retraced<'a>(
+        &self,
+        writes: impl Iterator<Item = &'a Write> + Clone,
+    ) -> Option<(Arc<Publication>, usize)> {
+        writes.clone().next()?;
+        let live = self.block.forest.publications.live.lock();
+        let on_base = live.iter().filter(|it| it.announcement.base == self.block.name());
+        let on_base: Vec<_> = on_base.cloned().collect();
+        drop(live);
+        on_base.into_iter().rev().find_map(|publication| {
+            let samples = publication.announcement.sketch.matches(self, writes.clone());
+            (samples > 0).then_some((publication, samples))
+        })
+    }
+
+    /// Whether `ends` has every tree that the publication changes.
+    fn has_all_trees(&self, publication: &Publication, ends: &[Cursor]) -> bool {
+        let is_there = |tree: TreeId| {
+            publication.announcement.trees[tree.at()] == self.block.header.trees[tree.at()]
+                || ends.iter().any(|end| end.tree == tree)
+        };
+        self.block.forest.trees().all(is_there)
+    }
+}

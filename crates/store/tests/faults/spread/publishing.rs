@@ -1,0 +1,115 @@
+//! A published block spares its validators the holders, and costs the other servers only its layer.
+
+use super::{Cluster, PATIENT};
+use crate::history::History;
+use crate::net::eventually;
+use forkwood_store::peers::Lane;
+use forkwood_store::{Command, Fork, NoPeers, Owner, Store};
+use forkwood_trees::{AttemptId, Code, Field, Item, Op, Read, TreeId, Write};
+use futures::future::{FutureExt, join_all};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+/// Enough for its payloads and its layer to travel in slices.
+const WRITES: u64 = 4;
+
+fn block(number: u64) -> Vec<Op> {
+    let write = |write: u64| {
+        let first = 5_000_000 + 100_000 * number + 2000 * write;
+        let keys = |range: std::ops::Range<u64>| range.map(move |n| Field::from_noise(first + n));
+        let slots = keys(1400..2000).map(|key| Item { key, value: key });
+        let write = Write::default().with(TreeId::NOTES, keys(0..400));
+        Op::from(write.with(TreeId::NULLIFIERS, keys(400..1400)).with(TreeId::PUBLIC_DATA, slots))
+    };
+    (0..WRITES).map(write).chain([Read::Roots.into()]).collect()
+}
+
+fn fork_as(store: &Store, name: &str) -> Fork {
+    let mut fork = store.fork(None).unwrap();
+    fork.set_owner(Owner::Committer(name.into())).unwrap();
+    fork
+}
+
+impl Cluster {
+    /// Every server must have the block's layer without pulling it or hashing its steps again.
+    async fn commit(&self, builder: &mut Fork, number: u64) {
+        let candidate = builder.propose(AttemptId(number.into()), vec![]).await.unwrap();
+        let commit = Command::Commit(candidate);
+        for store in self.up.values() {
+            store.apply(vec![1], &commit, &NoPeers).await.unwrap().unwrap();
+            assert_eq!(store.stats().blocks_adopted, number);
+        }
+        let layer = |store: &Store| store.layer_bytes(store.tip().number).unwrap();
+        assert!(self.up.values().all(|store| layer(store) == layer(&self.up[&1])));
+    }
+
+    async fn until_all_have_staged(&self) {
+        for id in self.up.keys() {
+            let layers = self.disks[id].0.path().join("layers");
+            let is_staged = |name: std::fs::DirEntry| name.path().extension().is_some();
+            let has_staged = async || std::fs::read_dir(&layers).unwrap().flatten().any(is_staged);
+            eventually("it has staged the layer", has_staged).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn validators_that_come_before_the_block_ask_no_holder_and_only_their_server_runs_it() {
+    let history = History::new(70, 60_000, 0, 1, Field::from_noise).await;
+    let mut cluster = Cluster::new(history, PATIENT).await;
+    cluster.check().await;
+    let fetches = Arc::new(AtomicU64::new(0));
+    let counter = fetches.clone();
+    let delay = move |_, lane| {
+        counter.fetch_add((lane != Lane::Reads).into(), Relaxed);
+        let delay = Duration::from_millis(if lane == Lane::Reads { 0 } else { 50 });
+        tokio::time::sleep(delay).map(Ok).boxed()
+    };
+    *cluster.net.hook.lock() = Some(Arc::new(delay));
+    for number in 1..=2 {
+        let (mut builder, ops) = (fork_as(&cluster.up[&1], "builder"), block(number));
+        let built = builder.run(&ops).await;
+        let store = &cluster.up[&7];
+        let rounds = store.stats().holder_rounds;
+        fetches.store(0, Relaxed);
+        builder.publish().await.unwrap();
+        // Six servers ask for the layer, or five do and the one with validators for three trees.
+        let expected = if number == 1 { 6 } else { 8 };
+        eventually("all have heard of it", async || fetches.load(Relaxed) >= expected).await;
+        let validate = async |number: u32| {
+            let mut fork = fork_as(store, &format!("validator {number}"));
+            let mut answers = fork.run(&ops[..1]).await;
+            answers.extend(fork.run(&ops[1..]).await);
+            assert_eq!(answers, built);
+        };
+        join_all((0..8).map(validate)).await;
+        assert_eq!(store.stats().holder_rounds - rounds, 0);
+        cluster.until_all_have_staged().await;
+        eventually("it has been run", async || store.stats().previews == number).await;
+        cluster.commit(&mut builder, number).await;
+    }
+    let runs = Vec::from_iter(cluster.up.values().map(|store| store.stats().previews));
+    assert_eq!(runs, [0, 0, 0, 0, 0, 0, 2]);
+    cluster.stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_layer_reaches_every_server_though_its_relays_hang_or_refuse() {
+    let history = History::new(71, 60_000, 0, 1, Field::from_noise).await;
+    let mut cluster = Cluster::new(history, PATIENT).await;
+    cluster.check().await;
+    *cluster.net.hook.lock() = Some(Arc::new(|to, lane| match (to.0, lane) {
+        (_, Lane::Reads) => async { Ok(()) }.boxed(),
+        (2 | 3, _) => std::future::pending().boxed(),
+        (4..=6, _) => async { Err(Code::Unavailable.because("it refuses")) }.boxed(),
+        _ => async { Ok(()) }.boxed(),
+    }));
+    let mut builder = fork_as(&cluster.up[&1], "builder");
+    builder.run(&block(1)).await;
+    builder.publish().await.unwrap();
+    cluster.until_all_have_staged().await;
+    cluster.commit(&mut builder, 1).await;
+    drop(builder);
+    cluster.stop_and_verify().await;
+}
