@@ -39,9 +39,8 @@ for (let block = 0; block < blocks; block++) {
   const builder = await execute('builder', transfers, (view) =>
     view.dryRun(transfers, ledger.execute),
   );
-  const validator = await execute('validator', transfers, (view) =>
-    view.load(builder.view.keysRead()),
-  );
+  const keys = builder.view.publishKeys();
+  const validator = await execute('validator', transfers, (view) => view.load(keys));
   assert.deepEqual(validator.roots, builder.roots);
   await Promise.all([validator.view.close(), builder.view.commit()]);
 }

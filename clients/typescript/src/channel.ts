@@ -5,16 +5,19 @@ import type * as proto from './generated/forkwood.js';
 import type { PendingOp } from './request.js';
 import type { Link } from './transport/link.js';
 
-/** Runs operations and commits in the order of the calls. */
+/** Runs operations, seals and commits in the order of the calls. */
 export interface Channel {
   readonly id: Buffer;
   readonly base: proto.Header;
+  /** The proposal that the fork was opened on, or has last sealed. */
+  readonly proposal: proto.Proposal | undefined;
   readonly link: Link;
   readonly attempt: Buffer;
   readonly inDoubt: boolean;
   /** Resolves when there is no fork any more. */
   readonly ended: Promise<void>;
   submit(op: PendingOp): void;
+  seal(seal: Seal): void;
   commit(content: CommitContent, trustsIn: Change[]): Promise<proto.Header>;
   close(): Promise<void>;
 }
@@ -33,6 +36,23 @@ export class Commit extends Deferred<proto.Header> {
     readonly trustsIn: Change[],
   ) {
     super();
+  }
+}
+
+/** Like a commit, it is sent alone, and nothing starts behind it until it is answered. */
+export class Seal extends Deferred<proto.Proposal> implements Change {
+  refusal: Error | undefined;
+
+  constructor(
+    /** The changes that its caller could not yet know to be refused. */
+    readonly trustsIn: Change[],
+  ) {
+    super();
+  }
+
+  refuse(refusal: Error): void {
+    this.refusal = refusal;
+    this.reject(refusal);
   }
 }
 

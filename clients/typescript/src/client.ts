@@ -3,24 +3,28 @@
 import { randomBytes } from 'node:crypto';
 import type { Channel } from './channel.js';
 import { type ClientConfig, loadConfig, withDefaults } from './config.js';
-import { ForkwoodError, hasCode } from './errors.js';
+import { hasCode } from './errors.js';
 import { type ChainEvent, type Changes, changes, type EventsOptions, events } from './events.js';
 import { Fork } from './fork.js';
 import * as proto from './generated/forkwood.js';
 import { Genesis } from './genesis.js';
-import { options, whole } from './input.js';
-import { Pipeline } from './pipeline.js';
+import { idBytes, invalid, options, whole } from './input.js';
+import { type Parent, Pipeline } from './pipeline.js';
+import { Proposals } from './proposals.js';
 import { Replayer, type Spares } from './replay/replayer.js';
-import { Snapshot } from './snapshot.js';
+import { NamedView, Snapshot } from './snapshot.js';
 import { watchTip } from './tip-watch.js';
 import { Cluster, type Routing } from './transport/cluster.js';
 import { encode } from './transport/codec.js';
 import type { Link } from './transport/link.js';
-import type { ChainSummary, Header } from './types.js';
+import type { ChainSummary, ExpectedRoots, Header, Proposal } from './types.js';
+import type { View } from './view.js';
 
 export interface ForkOptions {
   /** Default: the tip, linearizably. */
   block?: number;
+  /** In place of `block`: one that this identity has sealed, or that anyone has published. */
+  proposal?: string;
   /** Default: the one where this client has the fewest forks. */
   server?: number;
   /** Renews the lease this often until the fork ends. Default: only its operations do. */
@@ -35,9 +39,10 @@ export interface ForkOptions {
 export class Client implements AsyncDisposable {
   readonly genesis: Genesis;
   readonly #cluster: Cluster;
+  readonly #proposals: Proposals;
   readonly #channels = new Set<Channel>();
   readonly #spares: Spares = {
-    open: (block) => this.#open(block),
+    open: (parent) => this.#open(parent),
     hasOthers: () => this.servers.length > 1,
     outcome: (attempt) => this.#outcome(attempt),
     tip: () => this.#askHeader('Tip', []),
@@ -48,6 +53,7 @@ export class Client implements AsyncDisposable {
   private constructor(cluster: Cluster, genesis: Genesis) {
     this.#cluster = cluster;
     this.genesis = genesis;
+    this.#proposals = new Proposals(cluster, (attempt) => this.#outcome(attempt));
   }
 
   /** Takes settings, or the path of a `client.toml`. */
@@ -67,14 +73,23 @@ export class Client implements AsyncDisposable {
     return this.#cluster.servers;
   }
 
+  /** @internal */
+  get validatorServers(): number[] {
+    return this.#cluster.validatorServers;
+  }
+
   /** An unwritten fork is also how to pin a snapshot. */
   async fork(given: ForkOptions = {}): Promise<Fork> {
-    const known = ['block', 'server', 'keepAliveMs', 'replayable'] as const;
-    const { block, server, keepAliveMs, replayable } = options('`fork`', given, ...known);
+    const known = ['block', 'proposal', 'server', 'keepAliveMs', 'replayable'] as const;
+    const { block, proposal, server, keepAliveMs, replayable } = options('`fork`', given, ...known);
     if (block !== undefined) whole('block', block);
-    const pipeline = await this.#open(block, server);
+    if (block !== undefined && proposal !== undefined) {
+      throw invalid('a fork is of a `block` or of a `proposal`, not both');
+    }
+    const parent = proposal === undefined ? { block } : { proposal: proposalId(proposal) };
+    const pipeline = await this.#open(parent, server);
     const channel = replayable ? new Replayer(pipeline, this.#spares) : pipeline;
-    const fork = new Fork(this.genesis, channel);
+    const fork = new Fork(this.genesis, channel, (id) => this.#proposals.noteSealed(id));
     const renew = () => void fork.sizes().catch(() => {});
     const timer = keepAliveMs ? setInterval(renew, keepAliveMs).unref() : undefined;
     this.#channels.add(channel);
@@ -87,7 +102,47 @@ export class Client implements AsyncDisposable {
 
   /** Reads at a block. Making the view costs nothing, and it need not be closed. */
   at(block: number, { server }: { server?: number } = {}): Snapshot {
-    return new Snapshot(this.#cluster, this.genesis, whole('block', block), server);
+    return new Snapshot(this.genesis, whole('block', block), (call) =>
+      this.#cluster.onFirst(call, { server }),
+    );
+  }
+
+  /** Reads at a proposal that `fork` could open. Once that is lost, they are `fork_not_found`. */
+  atProposal(id: string, { server }: { server?: number } = {}): View {
+    const proposal = proposalId(id);
+    return new NamedView(this.genesis, { proposal }, (call) =>
+      this.#proposals.onReader(proposal, call, { server }),
+    );
+  }
+
+  /** A proposal's parent and roots, and the block that it became. Asking renews the lease on it. */
+  async proposal(id: string): Promise<Proposal> {
+    return this.genesis.proposal(await this.#proposals.get(proposalId(id)));
+  }
+
+  /**
+   * Lets any reader fork a proposal and any committer commit it, on any server, and shares its work
+   * as `Fork.publish` does. Its uncommitted ancestors are published with it.
+   */
+  async publishProposal(id: string): Promise<void> {
+    await this.#proposals.publish(proposalId(id));
+  }
+
+  /** Ends this identity's lease on the server that sealed it. It lives on if something builds on it. */
+  async releaseProposal(id: string): Promise<void> {
+    await this.#proposals.release(proposalId(id));
+  }
+
+  /**
+   * Makes a proposal the next block, if the tip is its parent or the block that its parent became.
+   * Otherwise it is `stale_base`, also if the parent has yet to be committed.
+   *
+   * A proposal commits once. A later call gives the same block, or `stale_base` if a rewind has
+   * dropped that. After `outcome_unknown`, the same call on this client gives the true outcome.
+   */
+  async commitProposal(id: string, metadata?: Uint8Array, roots?: ExpectedRoots): Promise<Header> {
+    const content = this.genesis.commitContent(metadata, roots);
+    return this.genesis.header(await this.#proposals.commit(proposalId(id), content));
   }
 
   /** The tip, linearizably. */
@@ -169,10 +224,7 @@ export class Client implements AsyncDisposable {
    * the log, which it now never will. `outcome_unknown` while there is no majority.
    */
   async outcome(attempt: string): Promise<Header> {
-    if (!/^[0-9a-f]{32}$/i.test(attempt)) {
-      throw new ForkwoodError('invalid_argument', 'an attempt id is 32 hex digits');
-    }
-    return this.genesis.header(await this.#outcome(Buffer.from(attempt, 'hex'), true));
+    return this.genesis.header(await this.#outcome(idBytes('an attempt id', attempt), true));
   }
 
   /** One server's own state. */
@@ -201,13 +253,16 @@ export class Client implements AsyncDisposable {
     return this.close();
   }
 
-  async #open(block: number | undefined, server?: number): Promise<Pipeline> {
+  async #open(parent: Parent, server?: number): Promise<Pipeline> {
     const open = async (link: Link, maxLagMs?: number): Promise<Pipeline> => {
-      const pipeline = await Pipeline.open(link, block, this.#spares, maxLagMs);
+      const pipeline = await Pipeline.open(link, parent, this.#spares, maxLagMs);
       if (pipeline.isCrowded) this.#cluster.chooseFavouriteAnew(link);
       return pipeline;
     };
-    return this.#cluster.onFirst(open, { forFork: true, server });
+    const routing = { forFork: true, server };
+    return parent.proposal
+      ? this.#proposals.onReader(parent.proposal, open, routing)
+      : this.#cluster.onFirst(open, routing);
   }
 
   #outcome(id: Buffer, isQuestion = false): Promise<proto.Header> {
@@ -222,6 +277,10 @@ export class Client implements AsyncDisposable {
       link.unary(method, request, proto.Header, maxLagMs);
     return this.#cluster.onFirst(ask, routing);
   }
+}
+
+function proposalId(id: string): Buffer {
+  return idBytes("a proposal's id", id);
 }
 
 function blockRequest(block: number): Uint8Array[] {

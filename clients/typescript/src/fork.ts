@@ -1,6 +1,6 @@
 // The handle to a fork, and its writes.
 
-import type { Change, Channel } from './channel.js';
+import { type Change, type Channel, Seal } from './channel.js';
 import { type Field, orZero, pack, unpack } from './field.js';
 import type * as proto from './generated/forkwood.js';
 import type { Genesis } from './genesis.js';
@@ -12,6 +12,7 @@ import type {
   Header,
   Item,
   Leaves,
+  Proposal,
   SequentialWitness,
   Witness,
 } from './types.js';
@@ -25,16 +26,27 @@ import { type AnswerOf, leafFromWire, ofKind, View } from './view.js';
  * queued, by awaiting answers. A fork that is not closed lives until its lease ends.
  */
 export class Fork extends View implements AsyncDisposable {
+  /** For a fork of a proposal, the newest block under that which was committed when it opened. */
   readonly base: Header;
   readonly #channel: Channel;
   /** The changes whose promises are not settled yet. */
   readonly #unheard = new Set<Change>();
 
   /** @internal */
-  constructor(genesis: Genesis, channel: Channel) {
+  constructor(
+    genesis: Genesis,
+    channel: Channel,
+    private readonly onSealed: (id: Buffer) => void,
+  ) {
     super(genesis);
     this.#channel = channel;
     this.base = genesis.header(channel.base);
+  }
+
+  /** The proposal that the fork builds on, as it was when the fork was opened or last sealed. */
+  get proposal(): Proposal | undefined {
+    const { proposal } = this.#channel;
+    return proposal && this.genesis.proposal(proposal);
   }
 
   /** The id of the server that holds the fork. This and the next two change when it is rebuilt. */
@@ -123,7 +135,28 @@ export class Fork extends View implements AsyncDisposable {
   }
 
   /**
-   * Makes the fork the next block, if its base is still the tip.
+   * Makes the writes since the fork's base or its last seal a proposal, on which the fork goes on.
+   * It is refused as `invalid_argument` with an open checkpoint, and like a commit behind a refusal.
+   *
+   * A replayable fork can then be rebuilt only from that proposal, so publish it if the fork is to
+   * outlive its server.
+   */
+  async seal(): Promise<Proposal> {
+    this.#channel.link.checkHasProposals();
+    const seal = new Seal([...this.#unheard]);
+    this.#channel.seal(seal);
+    this.#unheard.add(seal);
+    try {
+      const proposal = await seal.promise;
+      this.onSealed(proposal.id);
+      return this.genesis.proposal(proposal);
+    } finally {
+      this.#unheard.delete(seal);
+    }
+  }
+
+  /**
+   * Makes the fork the next block, if the tip is still its base, or the block that its proposal became.
    *
    * It is refused as `invalid_argument` unless the fork has `roots`, and if an earlier change is
    * refused whose promise had not rejected when this was called. The fork stays usable.
@@ -131,13 +164,8 @@ export class Fork extends View implements AsyncDisposable {
    * After `outcome_unknown` the fork is frozen, and calling this again gives the true outcome,
    * even if the fork's server has died. Once it has succeeded it keeps giving that block.
    */
-  async commit(metadata: Uint8Array = Buffer.alloc(0), roots: ExpectedRoots = {}): Promise<Header> {
-    if (!(metadata instanceof Uint8Array)) throw invalid('the metadata must be a buffer');
-    const expected = entries('roots', roots).map(([tree, root]) => ({
-      tree: this.genesis.id(tree),
-      root: pack([root instanceof Uint8Array ? root : root.root]),
-    }));
-    const content = { metadata: Buffer.from(metadata), roots: expected };
+  async commit(metadata?: Uint8Array, roots?: ExpectedRoots): Promise<Header> {
+    const content = this.genesis.commitContent(metadata, roots);
     return this.genesis.header(await this.#channel.commit(content, [...this.#unheard]));
   }
 

@@ -1,10 +1,12 @@
 // A cluster's trees. Callers name them, and the protocol numbers them.
 
 import { parse } from 'smol-toml';
+import type { CommitContent } from './channel.js';
 import { ForkwoodError } from './errors.js';
-import { orZero } from './field.js';
+import { orZero, pack } from './field.js';
 import type * as proto from './generated/forkwood.js';
-import type { Header, Roots, Tree } from './types.js';
+import { entries, invalid } from './input.js';
+import type { ExpectedRoots, Header, Proposal, Roots, Tree } from './types.js';
 
 const KINDS = ['append_only', 'indexed_set', 'indexed_map'] as const;
 
@@ -53,5 +55,29 @@ export class Genesis {
   /** @internal */
   header(header: proto.Header): Header {
     return { ...header, trees: this.roots(header.trees) };
+  }
+
+  /** @internal */
+  proposal({ id, parent, height, trees, block }: proto.Proposal): Proposal {
+    return {
+      id: id.toString('hex'),
+      parent:
+        parent?.$case === 'parentProposal'
+          ? { proposal: parent.value.toString('hex') }
+          : { block: parent?.value ?? 0 },
+      height,
+      trees: this.roots(trees),
+      ...(block !== undefined && { block }),
+    };
+  }
+
+  /** @internal */
+  commitContent(metadata: Uint8Array = Buffer.alloc(0), roots: ExpectedRoots = {}): CommitContent {
+    if (!(metadata instanceof Uint8Array)) throw invalid('the metadata must be a buffer');
+    const expected = entries('roots', roots).map(([tree, root]) => ({
+      tree: this.id(tree),
+      root: pack([root instanceof Uint8Array ? root : root.root]),
+    }));
+    return { metadata: Buffer.from(metadata), roots: expected };
   }
 }

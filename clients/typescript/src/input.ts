@@ -10,6 +10,12 @@ export function whole(what: string, value: number, most = Number.MAX_SAFE_INTEGE
   return value;
 }
 
+export function idBytes(what: string, id: string): Buffer {
+  if (typeof id !== 'string' || !/^[0-9a-f]{32}$/i.test(id))
+    throw invalid(`${what} is 32 hex digits`);
+  return Buffer.from(id, 'hex');
+}
+
 export function list<T>(what: string, value: readonly T[]): readonly T[] {
   if (!Array.isArray(value)) throw invalid(`${what} must be an array`);
   return value;

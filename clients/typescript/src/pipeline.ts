@@ -9,6 +9,7 @@ import {
   Commit,
   type CommitContent,
   type Elsewhere,
+  Seal,
 } from './channel.js';
 import { errorFromWire, ForkwoodError, hasCode } from './errors.js';
 import * as proto from './generated/forkwood.js';
@@ -26,7 +27,12 @@ const WINDOW_BYTES = 4 << 20;
 const LARGE_RESPONSE_BYTES = 256 << 10;
 const RESUME_PAUSE_MS = 60;
 
-interface Attached extends Required<proto.Opened> {
+type Job = Request | Seal | Commit;
+
+/** What a fork opens on. With neither, that is the tip. */
+export type Parent = Partial<Pick<proto.Open, 'block' | 'proposal'>>;
+
+interface Attached extends proto.Opened {
   call: Call;
   base: proto.Header;
   /** The last request that has run. */
@@ -40,16 +46,17 @@ export class Pipeline implements Channel {
   readonly isCrowded: boolean;
   /** Resolves when the server no longer has the fork, or cannot be reached. */
   readonly ended: Promise<void>;
+  proposal: proto.Proposal | undefined;
   attempt = randomBytes(16);
   inDoubt = false;
 
   /** Unset while the stream is broken. */
   #call: Call | undefined;
-  readonly #queue: (Request | Commit | 'close')[] = [];
+  readonly #queue: (Job | 'close')[] = [];
   /** The last request that was answered. `#unanswered` holds those after it. */
   #acked = 0;
-  /** A commit is always the last: no job starts behind it until it is answered. */
-  readonly #unanswered: (Request | Commit)[] = [];
+  /** A seal or a commit is always the last: no job starts behind it until it is answered. */
+  readonly #unanswered: Job[] = [];
   #unansweredBytes = 0;
   #closing = false;
   #fillIsDue = false;
@@ -65,20 +72,22 @@ export class Pipeline implements Channel {
     attached: Attached,
   ) {
     ({ call: this.#call, fork: this.id, base: this.base, crowded: this.isCrowded } = attached);
+    this.proposal = attached.proposal;
     this.ended = this.#run();
   }
 
   static async open(
     link: Link,
-    block: number | undefined,
+    parent: Parent,
     elsewhere: Elsewhere,
     maxLagMs?: number,
   ): Promise<Pipeline> {
+    if (parent.proposal) link.checkHasProposals();
     // Counted before the wait, so that forks that are opened at once spread too.
     link.forks += 1;
     try {
       const resumeToken = randomBytes(16);
-      const attached = await attach(link, { open: { block, resumeToken } }, maxLagMs);
+      const attached = await attach(link, { open: { ...parent, resumeToken } }, maxLagMs);
       return new Pipeline(link, elsewhere, resumeToken, attached);
     } catch (error) {
       link.forks -= 1;
@@ -89,6 +98,12 @@ export class Pipeline implements Channel {
   submit(op: Submission): void {
     if (this.#gone) op.reject(this.#gone);
     else enqueue(this.#queue, op);
+    this.#fillSoon();
+  }
+
+  seal(seal: Seal): void {
+    if (this.#gone) seal.reject(this.#gone);
+    else this.#queue.push(seal);
     this.#fillSoon();
   }
 
@@ -128,6 +143,7 @@ export class Pipeline implements Channel {
       }
       this.#queue.shift();
       if (job instanceof Commit && this.#refuse(job)) continue;
+      if (job instanceof Seal && this.#refuseSeal(job)) continue;
       if (job instanceof Request) this.#unansweredBytes += job.bytes;
       this.#send(job, this.#acked + this.#unanswered.push(job));
     }
@@ -139,14 +155,9 @@ export class Pipeline implements Channel {
   #refuse(commit: Commit): boolean {
     // To refuse an attempt that is in doubt would pass for its verdict.
     if (this.inDoubt) return false;
-    // A change that failed with the fork is no reason: the commit then finds the fork gone.
-    const refusal = commit.trustsIn.find(
-      ({ refusal }) => refusal && !hasCode(refusal, 'fork_not_found'),
-    )?.refusal;
+    const refusal = unheardRefusal('commit', commit.trustsIn);
     if (refusal) {
-      commit.reject(
-        invalid(`the commit was called before an earlier change was refused (${refusal.message})`),
-      );
+      commit.reject(refusal);
       return true;
     }
     if (commit.content.roots.length > 0 && !this.link.cluster.protocolRevision) {
@@ -156,21 +167,29 @@ export class Pipeline implements Channel {
     return false;
   }
 
-  #hasRoomFor(job: Request | Commit | 'close'): boolean {
+  #refuseSeal(seal: Seal): boolean {
+    const refusal = unheardRefusal('seal', seal.trustsIn);
+    if (refusal) seal.refuse(refusal);
+    return refusal !== undefined;
+  }
+
+  #hasRoomFor(job: Job | 'close'): boolean {
     if (job === 'close') return this.#unanswered.length === 0 && !this.#closing;
     // Were a commit to win while the answers before it are lost with the fork, writes that the
     // block holds would have to be reported as failed.
-    if (job instanceof Commit) return this.#unanswered.length === 0;
+    if (!(job instanceof Request)) return this.#unanswered.length === 0;
     return (
-      !(this.#unanswered.at(-1) instanceof Commit) &&
+      (this.#unanswered.at(-1) ?? job) instanceof Request &&
       this.#unanswered.length < WINDOW_REQUESTS &&
       this.#unansweredBytes < WINDOW_BYTES
     );
   }
 
-  #send(job: Request | Commit, seq: number): void {
+  #send(job: Job, seq: number): void {
     const head = { seq, acked: this.#acked };
     if (job instanceof Request) this.#call?.send([encode(proto.ForkRequest, head), ...job.parts]);
+    else if (job instanceof Seal)
+      this.#call?.send([encode(proto.ForkRequest, { ...head, seal: {} })]);
     else
       this.#call?.send([
         encode(proto.ForkRequest, {
@@ -199,7 +218,7 @@ export class Pipeline implements Channel {
     this.#gone = gone;
     this.inDoubt ||= this.#unanswered.at(-1) instanceof Commit;
     for (const job of [...this.#unanswered.splice(0), ...this.#queue.splice(0)]) {
-      if (job instanceof Request) job.reject(gone);
+      if (job instanceof Request || job instanceof Seal) job.reject(gone);
       if (job instanceof Commit) this.#verdictWithoutFork(gone).then(job.resolve, job.reject);
     }
   }
@@ -208,13 +227,25 @@ export class Pipeline implements Channel {
   #take(message: Buffer | undefined): string | undefined {
     if (!message && this.#closing) return 'it was closed';
     if (!message) throw new Unreachable('cut', 'the server ended the stream');
-    const { seq, answers, verdict: { verdict } = {} } = decode(proto.ForkResponse, message);
+    const {
+      seq,
+      answers,
+      verdict: { verdict } = {},
+      sealed: { sealed } = {},
+    } = decode(proto.ForkResponse, message);
     const [job] = this.#unanswered;
     const misfit = () => new ForkwoodError('unavailable', 'a response fits no request');
     if (!job || seq !== this.#acked + 1) throw misfit();
     if (job instanceof Request) {
       if (!job.settle(answers)) throw misfit();
       this.#unansweredBytes -= job.bytes;
+    } else if (job instanceof Seal) {
+      if (!sealed) throw misfit();
+      if (sealed.$case === 'error') job.refuse(errorFromWire(sealed.value));
+      else {
+        this.proposal = sealed.value;
+        job.resolve(sealed.value);
+      }
     } else {
       if (!verdict) throw misfit();
       this.#takeVerdict(job, verdict);
@@ -313,6 +344,17 @@ export class Pipeline implements Channel {
       throw hasCode(error, 'not_committed') ? gone : error;
     }
   }
+}
+
+function unheardRefusal(call: string, trustsIn: Change[]): ForkwoodError | undefined {
+  // A change that failed with the fork is no reason: the call then finds the fork gone.
+  const refusal = trustsIn.find(
+    ({ refusal }) => refusal && !hasCode(refusal, 'fork_not_found'),
+  )?.refusal;
+  return (
+    refusal &&
+    invalid(`the ${call} was called before an earlier change was refused (${refusal.message})`)
+  );
 }
 
 /** Starts a fork's stream. */

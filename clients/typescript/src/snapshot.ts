@@ -1,39 +1,35 @@
-// Reads at a block. They hold nothing on a server, so any server may answer each of them.
+// Reads at a block or a proposal. They hold nothing on a server, so any server may answer each of them.
 
 import { Batcher } from './batcher.js';
 import * as proto from './generated/forkwood.js';
 import type { Genesis } from './genesis.js';
+import type { Parent } from './pipeline.js';
 import { enqueue, type PendingOp, type Request } from './request.js';
-import type { Cluster } from './transport/cluster.js';
+import type { CallOn } from './transport/cluster.js';
 import { encode } from './transport/codec.js';
 import { Unreachable } from './transport/failure.js';
 import { View } from './view.js';
 
-/** Gives the same answers for ever, or `block_pruned`. To keep a block for longer, fork it. */
-export class Snapshot extends View {
-  readonly block: number;
+/** Gets a call to a server that can answer it. */
+type Route = (call: CallOn<void>) => Promise<void>;
+
+/** Reads that name their state in each request. */
+export class NamedView extends View {
   readonly #batcher: Batcher<PendingOp>;
 
   /** @internal */
-  constructor(cluster: Cluster, genesis: Genesis, block: number, server: number | undefined) {
+  constructor(genesis: Genesis, state: Parent, route: Route) {
     super(genesis);
-    this.block = block;
-    const head = encode(proto.ReadRequest, { block });
+    const head = encode(proto.ReadRequest, state);
     const send = (request: Request) =>
-      cluster.onFirst(
-        async (link, maxLagMs) => {
-          const { answers } = await link.unary(
-            'Read',
-            [head, ...request.parts],
-            proto.ReadResponse,
-            maxLagMs,
-          );
-          if (!request.settle(answers)) {
-            throw new Unreachable('cut', 'the response does not fit the reads');
-          }
-        },
-        { server },
-      );
+      route(async (link, maxLagMs) => {
+        if (state.proposal) link.checkHasProposals();
+        const parts = [head, ...request.parts];
+        const { answers } = await link.unary('Read', parts, proto.ReadResponse, maxLagMs);
+        if (!request.settle(answers)) {
+          throw new Unreachable('cut', 'the response does not fit the reads');
+        }
+      });
     this.#batcher = new Batcher((ops) => {
       const requests: Request[] = [];
       for (const op of ops) enqueue(requests, op);
@@ -44,5 +40,16 @@ export class Snapshot extends View {
   /** @internal */
   protected submit(op: PendingOp): void {
     this.#batcher.add(op);
+  }
+}
+
+/** Gives the same answers for ever, or `block_pruned`. To keep a block for longer, fork it. */
+export class Snapshot extends NamedView {
+  readonly block: number;
+
+  /** @internal */
+  constructor(genesis: Genesis, block: number, route: Route) {
+    super(genesis, { block }, route);
+    this.block = block;
   }
 }

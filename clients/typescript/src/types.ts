@@ -35,6 +35,19 @@ export interface Header {
   metadata: Buffer;
 }
 
+/** A fork's sealed writes, on which others can build before they are a block. */
+export interface Proposal {
+  /** 32 hex digits. */
+  id: string;
+  /** Once it is committed, this is its block's parent. */
+  parent: { block: number } | { proposal: string };
+  /** The height that it has or would have as a block. */
+  height: number;
+  trees: Roots;
+  /** The block that it became, which a rewind may have dropped since. */
+  block?: number;
+}
+
 /** The parts that the tree's kind lacks are zero. An append-only leaf is its `key`. */
 export interface Leaf {
   key: Field;

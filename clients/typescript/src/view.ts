@@ -1,5 +1,6 @@
 // The reads that forks and blocks both answer.
 
+import { blake3 } from 'hash-wasm';
 import { ForkwoodError } from './errors.js';
 import { FIELD_BYTES, type Field, orZero, pack, unpack } from './field.js';
 import * as proto from './generated/forkwood.js';
@@ -96,18 +97,29 @@ export abstract class View {
     return this.#values(tree, keys, proto.Get_Form.SHARED_VALUES);
   }
 
+  /**
+   * `sharedValues` that names the keys by their digest, or `undefined` if the server lacks that list.
+   * Unlike every other call, it takes its place in a fork's order only once the digest is made.
+   * @internal
+   */
+  async knownValues(
+    tree: string,
+    keys: readonly Field[],
+  ): Promise<(Field | undefined)[] | undefined> {
+    const knownKeys = { digest: Buffer.from(await blake3(pack(keys)), 'hex'), count: keys.length };
+    const value = { tree: this.genesis.id(tree), form: proto.Get_Form.SHARED_VALUES, knownKeys };
+    const answer = await this.run({ $case: 'get', value }, 'values');
+    return answer.keysUnknown ? undefined : valuesFromWire(answer, knownKeys.count);
+  }
+
   async #values(
     tree: string,
     keys: readonly Field[],
     form: proto.Get_Form,
   ): Promise<(Field | undefined)[]> {
     const value = { tree: this.genesis.id(tree), keys: pack(keys), form };
-    const { present, values } = await this.run({ $case: 'get', value }, 'values');
-    if (present.length * FIELD_BYTES !== value.keys.length) {
-      throw new ForkwoodError('unavailable', "the server's answer does not fit the keys");
-    }
-    const found = unpack(values).values();
-    return Array.from(present, (isPresent) => (isPresent ? orZero(found.next().value) : undefined));
+    const answer = await this.run({ $case: 'get', value }, 'values');
+    return valuesFromWire(answer, value.keys.length / FIELD_BYTES);
   }
 
   /** For each value (in an indexed tree, key) the lowest index at or after `from` that holds it. */
@@ -134,6 +146,14 @@ export function ofKind<Kind extends Answer['$case']>(
     throw new ForkwoodError('unavailable', 'the server gave the wrong kind of answer');
   }
   return answer.value as AnswerOf<Kind>;
+}
+
+function valuesFromWire({ present, values }: proto.Values, keys: number): (Field | undefined)[] {
+  if (present.length !== keys) {
+    throw new ForkwoodError('unavailable', "the server's answer does not fit the keys");
+  }
+  const found = unpack(values).values();
+  return Array.from(present, (isPresent) => (isPresent ? orZero(found.next().value) : undefined));
 }
 
 function found({ numbers }: proto.Found): (number | undefined)[] {

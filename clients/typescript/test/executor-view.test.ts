@@ -11,7 +11,7 @@ import {
   type ViewOptions,
   type ViewTrees,
 } from '../src/index.js';
-import { LocalCluster } from './support/cluster.js';
+import { LocalCluster, until } from './support/cluster.js';
 import { Network } from './support/proxy.js';
 import { Random } from './support/random.js';
 import { Ledger } from './support/transfers.js';
@@ -93,6 +93,12 @@ async function compare(seed: string, view: ExecutorView, plain: Fork, disturb: (
       const [ours, theirs] = [view.trees, plain].map((on) => change(on).catch(({ code }) => code));
       return same(ours, theirs as Promise<unknown>);
     },
+    async () => {
+      if (view.depth > 0 || random.below(4) > 0) return;
+      const [ours, theirs] = await Promise.all([view.seal(), plain.seal()]);
+      assert.deepEqual(ours.trees, theirs.trees, seed);
+      await client.commitProposal(ours.id);
+    },
     () =>
       view.dryRun([key()], async (state, slot) =>
         state.put('public_data', slot, (await state.get('public_data', key())) ?? slot),
@@ -155,7 +161,7 @@ test('a commit fails behind a refusal that its caller has not heard, and the vie
 test('a miss costs one round trip, a dry run spares most, and a key list all but one', async () => {
   const transfers = ledger.draw(300);
   const run = async (prepare: (view: ExecutorView) => unknown) => {
-    await using view = await ExecutorView.open(client);
+    await using view = await ExecutorView.open(client, { server: 1 });
     await prepare(view);
     for (const transfer of transfers) await ledger.execute(view, transfer);
     return { roots: await view.roots(), list: view.keysRead(), ...view.fetches };
@@ -168,8 +174,14 @@ test('a miss costs one round trip, a dry run spares most, and a key list all but
   assert.deepEqual([dry.roots, dry.list], [plain.roots, plain.list]);
   assert.ok(dry.roundTrips <= 8 + dry.misses && dry.misses < 10, JSON.stringify(dry.misses));
 
-  const listed = await run((view) => view.load(plain.list));
-  assert.deepEqual([listed.roots, listed.roundTrips, listed.misses], [plain.roots, 1, 0]);
+  // The builder's reads left nothing on the server, so the first validator has to send the keys.
+  for (const roundTrips of [2, 1]) {
+    const listed = await run((view) => view.load(plain.list));
+    assert.deepEqual(
+      [listed.roots, listed.roundTrips, listed.misses],
+      [plain.roots, roundTrips, 0],
+    );
+  }
 
   const random = new Random('lists');
   const badLists = [
@@ -183,6 +195,18 @@ test('a miss costs one round trip, a dry run spares most, and a key list all but
       (await run((view) => view.load(list as unknown as KeyList))).roots,
       plain.roots,
     );
+  }
+});
+
+test("a proposer's keys reach every server without a validator sending them", async () => {
+  await using view = await ExecutorView.open(client);
+  for (const transfer of ledger.draw(20)) await ledger.execute(view, transfer);
+  const keys = view.publishKeys().public_data ?? [];
+  const expected = await client.at(view.base.number).values('public_data', keys);
+  for (const { id: server } of client.servers) {
+    const known = () => client.at(view.base.number, { server }).knownValues('public_data', keys);
+    await until(async () => (await known()) !== undefined);
+    assert.deepEqual(await known(), expected);
   }
 });
 

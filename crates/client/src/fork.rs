@@ -97,6 +97,12 @@ impl Fork {
         }
     }
 
+    /// Says that the next writes are those of a published block, so that even the first are named by
+    /// their digests. If the server lacks one, that costs a round trip.
+    pub fn expect_known_writes(&self) {
+        self.send(Job::ExpectKnownWrites);
+    }
+
     fn send(&self, job: Job) {
         // The pipeline outlives this handle unless the runtime has stopped. The reply is then
         // dropped with the job, which its future reports.

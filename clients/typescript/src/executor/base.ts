@@ -1,17 +1,23 @@
-// Reading a view's base block: from the cache, or else in batches from any server. These reads
-// name the block and not the fork, so they never wait behind the fork's writes.
+// Reading a view's base, a block or a proposal: from the cache, or else in batches from any server.
+// Misses name the base and not the fork, so they never wait behind the fork's writes. A key list goes
+// to the fork, since the servers that take validators' forks are the ones that have its answer.
 
 import { Batcher, Deferred } from '../batcher.js';
 import { hasCode } from '../errors.js';
 import type { Field } from '../field.js';
 import type { Fork } from '../fork.js';
 import type { Genesis } from '../genesis.js';
-import type { Snapshot } from '../snapshot.js';
-import { Cache, type Value } from './cache.js';
+import type { View } from '../view.js';
+import type { Cache, Value } from './cache.js';
 import { byTree, fieldOf, type Key, keyOf, toPacked } from './packed.js';
 
 /** Well within what a request may hold. */
-const KEYS_PER_READ = 1 << 16;
+export const KEYS_PER_READ = 1 << 16;
+
+/** Whether only a fork that is already on this base can still read it. */
+export function isOutOfReach(error: unknown): boolean {
+  return hasCode(error, 'block_pruned', 'fork_not_found');
+}
 
 /** Keys by the name of their tree, with nothing about their values. */
 export type KeyList = Record<string, Field[]>;
@@ -23,9 +29,9 @@ export interface Fetches {
   misses: number;
 }
 
+type Read = (tree: string, keys: Field[]) => Promise<(Field | undefined)[]>;
+
 export class Base {
-  readonly cache: Cache;
-  readonly fetches: Fetches = { roundTrips: 0, keys: 0, misses: 0 };
   readonly #awaited = new Map<Key, Deferred<Value>>();
   readonly #misses = new Batcher<Key>((keys) => {
     const settle = (how: (read: Deferred<Value>, key: Key) => void) => {
@@ -37,19 +43,21 @@ export class Base {
     };
     // Taken from the answers, since a small cache may have dropped them by then.
     const values = new Map<Key, Value>();
-    this.fetch(keys, 'values', (key, value) => values.set(key, value)).then(
+    this.fetch(keys, (key, value) => values.set(key, value)).then(
       () => settle((read, key) => read.resolve(values.get(key) as Value)),
       (error) => settle((read) => read.reject(error)),
     );
   });
 
+  /** `state` is pending while a seal is, and rejects as `fork_not_found` if that was refused. */
   constructor(
     private readonly genesis: Genesis,
-    private readonly block: Snapshot,
-    private readonly fork: Fork,
-    cachedKeys: number,
+    private readonly state: Promise<View>,
+    readonly cache: Cache,
+    readonly fetches: Fetches,
   ) {
-    this.cache = new Cache(cachedKeys);
+    // Only the reads that need it hear of its failure.
+    state.catch(() => {});
   }
 
   read(key: Key): Value | Promise<Value> {
@@ -67,18 +75,18 @@ export class Base {
   }
 
   /** Reads the keys in one round trip, and caches them. */
-  async fetch(
+  async fetch(keys: Iterable<Key>, onValue?: (key: Key, value: Value) => void): Promise<void> {
+    const state = await this.state;
+    await this.#fetchBy((tree, fields) => state.values(tree, fields), keys, onValue);
+  }
+
+  async #fetchBy(
+    readValues: Read,
     keys: Iterable<Key>,
-    how: 'values' | 'sharedValues',
     onValue?: (key: Key, value: Value) => void,
   ): Promise<void> {
     const read = async (tree: number, part: Key[]) => {
-      const [name, fields] = [this.#name(tree), part.map(fieldOf)];
-      const values = await this.block[how](name, fields).catch((error) => {
-        // Only the fork still holds such a base. It can never commit, so its keys are no secret.
-        if (hasCode(error, 'block_pruned')) return this.fork.sharedValues(name, fields);
-        throw error;
-      });
+      const values = await readValues(this.#name(tree), part.map(fieldOf));
       this.fetches.keys += part.length;
       for (const [at, key] of part.entries()) {
         const value = values[at]?.toString('latin1') ?? null;
@@ -102,7 +110,7 @@ export class Base {
   }
 
   /** Whatever is wrong with the list or its answers only leaves keys unloaded. */
-  async load(list: KeyList): Promise<void> {
+  async load(fork: Fork, list: KeyList): Promise<void> {
     try {
       const keys: Key[] = [];
       for (const [tree, { name, kind }] of this.genesis.trees.entries()) {
@@ -111,7 +119,16 @@ export class Base {
           keys.push(keyOf(tree, toPacked(key)));
         }
       }
-      await this.fetch(keys, 'sharedValues');
+      // After a refused seal, the fork would answer for the base before it.
+      await this.state;
+      let isListed = false;
+      const read: Read = async (tree, fields) => {
+        const known = await fork.knownValues(tree, fields);
+        if (!known && !isListed) this.fetches.roundTrips += 1;
+        isListed ||= !known;
+        return known ?? fork.sharedValues(tree, fields);
+      };
+      await this.#fetchBy(read, keys);
     } catch {}
   }
 

@@ -1,5 +1,6 @@
 // A bounded cache of the base's values, which also notes the keys that were really read.
 
+import { UNCERTAIN } from './overlay.js';
 import type { Key, Packed } from './packed.js';
 
 /** `null` for a key that the base lacks. */
@@ -30,6 +31,19 @@ export class Cache {
     if (this.#young.size >= this.generationKeys)
       [this.#old, this.#young] = [this.#young, new Map()];
     this.#young.set(key, value);
+  }
+
+  /** Moves the values to a new cache for the state that has these writes too. */
+  moveOnto(written: ReadonlyMap<Key, Packed>): Cache {
+    const next = new Cache(this.generationKeys);
+    [next.#young, next.#old] = [this.#young, this.#old];
+    [this.#young, this.#old] = [new Map(), new Map()];
+    for (const [key, value] of written) {
+      next.#old.delete(key);
+      if (value === UNCERTAIN) next.#young.delete(key);
+      else next.set(key, value);
+    }
+    return next;
   }
 
   noteRead(key: Key): void {

@@ -1,7 +1,7 @@
 // Finds the keys that transactions will read, by running them on a scratch copy of a view.
 
 import type { Genesis } from '../genesis.js';
-import type { Base } from './base.js';
+import { type Base, isOutOfReach } from './base.js';
 import type { Cache, Value } from './cache.js';
 import { Overlay, UNCERTAIN } from './overlay.js';
 import type { Key } from './packed.js';
@@ -61,6 +61,12 @@ export async function dryRun<T>(
     const missed = [...scratch.missed].slice(0, room);
     if (missed.length === 0) return;
     room -= missed.length;
-    await base.fetch(missed, 'values');
+    try {
+      await base.fetch(missed);
+    } catch (error) {
+      // Only the fork can still read the base, and its answers are not cached.
+      if (isOutOfReach(error)) return;
+      throw error;
+    }
   }
 }

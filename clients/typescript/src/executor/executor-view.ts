@@ -5,12 +5,13 @@
 
 import { setImmediate as nextTurn } from 'node:timers/promises';
 import type { Client, ForkOptions } from '../client.js';
-import type { ForkwoodError } from '../errors.js';
+import { ForkwoodError } from '../errors.js';
 import type { Fork } from '../fork.js';
 import { invalid, options, whole } from '../input.js';
-import type { ExpectedRoots, Header, Roots } from '../types.js';
-import { Base, type Fetches, type KeyList } from './base.js';
-import type { Value } from './cache.js';
+import type { ExpectedRoots, Header, Proposal, Roots } from '../types.js';
+import type { View } from '../view.js';
+import { Base, type Fetches, isOutOfReach, KEYS_PER_READ, type KeyList } from './base.js';
+import { Cache, type Value } from './cache.js';
 import { dryRun, type Execute } from './dry-run.js';
 import { knownOfBase } from './known.js';
 import { Overlay, UNCERTAIN } from './overlay.js';
@@ -18,6 +19,9 @@ import { fieldOf, type Key } from './packed.js';
 import { ExecutorState } from './state.js';
 import { ViewTrees } from './trees.js';
 import { Writer } from './writer.js';
+
+/** A list is about a megabyte, so the validators on any further servers send it themselves. */
+const MAX_SERVERS_TOLD = 8;
 
 export interface ViewOptions extends Omit<ForkOptions, 'replayable'> {
   /**
@@ -37,26 +41,41 @@ export interface ViewOptions extends Omit<ForkOptions, 'replayable'> {
 export class ExecutorView extends ExecutorState implements AsyncDisposable {
   /** Roots, indices, paths and witnesses, in few round trips. */
   readonly trees: ViewTrees;
-  readonly #base: Base;
+  /** Each seal replaces it, and reads that were called before go on with the old one. */
+  #base: Base;
   readonly #writer: Writer;
   /** A run of hits never leaves the event loop's turn, and would keep a write from being sent. */
   #mustYield = false;
 
   private constructor(
-    client: Client,
+    private readonly client: Client,
     private readonly fork: Fork,
     cachedKeys: number,
     private readonly itemsPerWrite: number,
   ) {
-    super(client.genesis, new Overlay(new Map(), knownOfBase(Object.values(fork.base.trees))));
+    super(
+      client.genesis,
+      new Overlay(new Map(), knownOfBase(Object.values((fork.proposal ?? fork.base).trees))),
+    );
     this.#writer = new Writer(fork, this.overlay);
     this.trees = new ViewTrees(client.genesis, this.overlay, this.#writer);
-    this.#base = new Base(client.genesis, client.at(fork.base.number), fork, cachedKeys);
+    const fetches = { roundTrips: 0, keys: 0, misses: 0 };
+    const state = Promise.resolve(this.#parentOn(undefined));
+    this.#base = new Base(client.genesis, state, new Cache(cachedKeys), fetches);
   }
 
-  /** Forks a block, or the tip. */
+  /** Forks a block, a proposal, or the tip. */
   static async open(client: Client, given: ViewOptions = {}): Promise<ExecutorView> {
-    options('`open`', given, 'block', 'server', 'keepAliveMs', 'cachedKeys', 'itemsPerWrite');
+    options(
+      '`open`',
+      given,
+      'block',
+      'proposal',
+      'server',
+      'keepAliveMs',
+      'cachedKeys',
+      'itemsPerWrite',
+    );
     const { cachedKeys = 1 << 18, itemsPerWrite = 2048, ...forFork } = given;
     if (whole('cachedKeys', cachedKeys) * whole('itemsPerWrite', itemsPerWrite) === 0) {
       throw invalid('`cachedKeys` and `itemsPerWrite` must be above 0');
@@ -67,6 +86,11 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
 
   get base(): Header {
     return this.fork.base;
+  }
+
+  /** The proposal that the view builds on, as it was when the view was opened or last sealed. */
+  get proposal(): Proposal | undefined {
+    return this.fork.proposal;
   }
 
   /** The id of the server that holds its fork at present. */
@@ -95,6 +119,25 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     return roots;
   }
 
+  /**
+   * Like `Fork.seal`. The view goes on with the next block at once: its writes move into its bounded
+   * cache, and `keysRead` starts again.
+   */
+  async seal(): Promise<Proposal> {
+    this.#writer.checkMayChange();
+    if (this.depth > 0) throw invalid('the view has an open checkpoint');
+    const sealed = this.#writer.seal();
+    const state = sealed.then(
+      ({ id }) => this.client.atProposal(id),
+      ({ reason }) =>
+        Promise.reject(new ForkwoodError('fork_not_found', `a seal failed: ${reason}`)),
+    );
+    const cache = this.#base.cache.moveOnto(this.overlay.values);
+    this.#base = new Base(this.genesis, state, cache, this.#base.fetches);
+    this.overlay.values.clear();
+    return sealed;
+  }
+
   /** Like `Fork.commit`. From this call on the view takes no changes, unless it is refused. */
   commit(metadata?: Uint8Array, roots?: ExpectedRoots): Promise<Header> {
     return this.#writer.commit(metadata, roots);
@@ -119,11 +162,30 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
   }
 
   /**
-   * Fetches the keys of a **public** list, such as a proposal's, in one round trip. A list that is
+   * `keysRead` for a proposer, whose keys are no secret any more. It also sends them, in the
+   * background, to the servers that take validators, so that no validator has to.
+   */
+  publishKeys(): KeyList {
+    const list = this.keysRead();
+    for (const server of this.client.validatorServers.slice(0, MAX_SERVERS_TOLD)) {
+      const parent = this.#parentOn(server);
+      for (const [tree, keys] of Object.entries(list)) {
+        for (let at = 0; at < keys.length; at += KEYS_PER_READ) {
+          // A server that misses it is sent the list by a validator.
+          parent.sharedValues(tree, keys.slice(at, at + KEYS_PER_READ)).catch(() => {});
+        }
+      }
+    }
+    return list;
+  }
+
+  /**
+   * Fetches the keys of a **public** list, such as a proposal's, in one round trip. It names the list
+   * by its digest, and takes a second to send it only if the server lacks it. A list that is
    * wrong, partial or too long, or that cannot be fetched, costs only time.
    */
   load(keys: KeyList): Promise<void> {
-    return this.#base.load(keys);
+    return this.#base.load(this.fork, keys);
   }
 
   close(): Promise<void> {
@@ -147,7 +209,8 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     this.#writer.checkSound();
     const value = this.overlay.values.get(key) ?? this.#base.read(key);
     if (value === UNCERTAIN) return this.#readOnFork(key);
-    if (!this.#mustYield || value instanceof Promise) return value;
+    if (value instanceof Promise) return this.#orOnFork(key, value);
+    if (!this.#mustYield) return value;
     this.#mustYield = false;
     return nextTurn(value);
   }
@@ -163,7 +226,27 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     return changed;
   }
 
+  #parentOn(server: number | undefined): View {
+    const { proposal, base } = this.fork;
+    return proposal
+      ? this.client.atProposal(proposal.id, { server })
+      : this.client.at(base.number, { server });
+  }
+
+  async #orOnFork(key: Key, miss: Promise<Value>): Promise<Value> {
+    const base = this.#base;
+    try {
+      return await miss;
+    } catch (error) {
+      // The fork would answer with a write that was called after this read.
+      const isOvertaken = base !== this.#base || this.overlay.values.has(key);
+      if (!isOutOfReach(error) || isOvertaken) throw error;
+      return this.#readOnFork(key);
+    }
+  }
+
   async #readOnFork(key: Key): Promise<Value> {
+    this.#base.fetches.roundTrips += 1;
     const tree = this.genesis.trees[key.charCodeAt(0)]?.name ?? '';
     const [value] = await this.#writer.ask((fork) => fork.values(tree, [fieldOf(key)]));
     return value?.toString('latin1') ?? null;

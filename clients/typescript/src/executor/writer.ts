@@ -3,7 +3,7 @@
 import { ForkwoodError } from '../errors.js';
 import type { Fork } from '../fork.js';
 import { invalid } from '../input.js';
-import type { ExpectedRoots, Header } from '../types.js';
+import type { ExpectedRoots, Header, Proposal } from '../types.js';
 import type { Overlay } from './overlay.js';
 
 export class Writer {
@@ -85,6 +85,11 @@ export class Writer {
     } finally {
       this.#unheard.delete(asked);
     }
+  }
+
+  /** Seals the fork behind every change so far. Its refusal is like that of a change. */
+  seal(): Promise<Proposal> {
+    return this.change((fork) => fork.seal());
   }
 
   async commit(metadata?: Uint8Array, roots?: ExpectedRoots): Promise<Header> {

@@ -18,6 +18,9 @@ export class Record {
   readonly #entries: Entry[] = [];
   #lastRoots: Entry | undefined;
 
+  /** `parent` is the proposal that the changes build on, if any. */
+  constructor(readonly parent: proto.Proposal | undefined) {}
+
   note({ kind, bytes }: PendingOp, { answer }: proto.Answer): void {
     if (!answer || answer.$case === 'error') return;
     if (REPLAYED.includes(kind)) this.#entries.push({ bytes });

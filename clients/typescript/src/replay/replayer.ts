@@ -8,10 +8,11 @@ import {
   Commit,
   type CommitContent,
   type Elsewhere,
+  Seal,
 } from '../channel.js';
 import { errorFromWire, ForkwoodError, hasCode } from '../errors.js';
 import * as proto from '../generated/forkwood.js';
-import type { Pipeline } from '../pipeline.js';
+import type { Parent, Pipeline } from '../pipeline.js';
 import { PendingOp } from '../request.js';
 import type { Link } from '../transport/link.js';
 import { Record } from './record.js';
@@ -20,9 +21,16 @@ import { Record } from './record.js';
 const MAX_REBUILDS = 3;
 
 export interface Spares extends Elsewhere {
-  open(block: number): Promise<Pipeline>;
+  open(parent: Parent): Promise<Pipeline>;
   /** Whether there is another server to turn to while one is silent. */
   hasOthers(): boolean;
+}
+
+interface Spare {
+  pipeline: Pipeline;
+  record: Record;
+  /** The record's length when it was replayed. */
+  replayed: number;
 }
 
 export class Replayer implements Channel {
@@ -32,11 +40,12 @@ export class Replayer implements Channel {
   #current: Pipeline;
   /** Why `#current` is of no more use. Its answers are then ignored. */
   #loss: ForkwoodError | undefined;
-  readonly #record = new Record();
-  /** Operations that `#current` has and has not answered. A set keeps its order. */
-  readonly #forwarded = new Set<PendingOp>();
-  /** A commit or a close, which waits for all before it, and then whatever came after it. */
-  readonly #held: (PendingOp | Commit | 'close')[] = [];
+  /** It starts again at each seal. */
+  #record: Record;
+  /** Operations, or one seal, that `#current` has and has not answered. A set keeps its order. */
+  readonly #forwarded = new Set<PendingOp | Seal>();
+  /** A seal, a commit or a close, which waits for all before it, and then whatever came after it. */
+  readonly #held: (PendingOp | Seal | Commit | 'close')[] = [];
   /** Whether the first of `#held` has started. */
   #isBusy = false;
   /** Set while an attempt to commit waits for its verdict. Asks another server for it. */
@@ -53,11 +62,16 @@ export class Replayer implements Channel {
   ) {
     this.#current = first;
     this.base = first.base;
+    this.#record = new Record(first.proposal);
     first.link.health.onSilence.add(this.#onSilence);
   }
 
   get id(): Buffer {
     return this.#current.id;
+  }
+
+  get proposal(): proto.Proposal | undefined {
+    return this.#record.parent;
   }
 
   get link(): Link {
@@ -77,6 +91,11 @@ export class Replayer implements Channel {
     else this.#forward(op);
   }
 
+  seal(seal: Seal): void {
+    this.#held.push(seal);
+    this.#startHeld();
+  }
+
   commit(content: CommitContent, trustsIn: Change[]): Promise<proto.Header> {
     const commit = new Commit(content, trustsIn);
     this.#held.push(commit);
@@ -90,7 +109,7 @@ export class Replayer implements Channel {
     return this.ended;
   }
 
-  #forward(op: PendingOp): void {
+  #forward(op: PendingOp | Seal): void {
     if (this.#gone) {
       op.reject(this.#gone);
       return;
@@ -101,10 +120,14 @@ export class Replayer implements Channel {
     if (this.link.health.isSilent) this.#onSilence();
   }
 
-  #send(op: PendingOp): void {
+  #send(op: PendingOp | Seal): void {
     const pipeline = this.#current;
     const counts = () => pipeline === this.#current && !this.#loss;
     const reject = (error: unknown) => counts() && this.#lose(error as ForkwoodError);
+    if (op instanceof Seal) {
+      void this.#sendSeal(op, counts, reject);
+      return;
+    }
     const settle = (answer: proto.Answer) => {
       const error = answer.answer?.$case === 'error' ? answer.answer.value : undefined;
       if (error?.code === proto.ErrorCode.FORK_NOT_FOUND) reject(errorFromWire(error));
@@ -112,21 +135,45 @@ export class Replayer implements Channel {
       this.#forwarded.delete(op);
       this.#rebuildsInARow = 0;
       this.#record.note(op, answer);
+      if (answer.answer?.$case === 'leafBlock') {
+        // A fork of a proposal may have been rebuilt on a later block.
+        const found = answer.answer.value;
+        found.numbers = found.numbers.map((block) => (block > this.base.number ? -1 : block));
+      }
       op.settle(answer);
       this.#startHeld();
     };
     pipeline.submit({ bytes: op.bytes, settle, reject });
   }
 
+  /** A proposal that an abandoned fork has sealed is known to nobody, and ends with its lease. */
+  async #sendSeal(seal: Seal, counts: () => boolean, lose: (why: unknown) => void): Promise<void> {
+    const attempt = new Seal(seal.trustsIn);
+    this.#current.seal(attempt);
+    const sealed = await attempt.promise.catch((error: ForkwoodError) => error);
+    if (hasCode(sealed, 'fork_not_found')) lose(sealed);
+    if (!counts()) return;
+    this.#forwarded.delete(seal);
+    this.#rebuildsInARow = 0;
+    if (sealed instanceof Error) seal.refuse(sealed);
+    else {
+      this.#record = new Record(sealed);
+      seal.resolve(sealed);
+    }
+  }
+
+  #run(job: PendingOp | Seal | Commit | 'close'): Promise<unknown> {
+    if (job === 'close') return this.#finish(new ForkwoodError('fork_not_found', 'it was closed'));
+    if (job instanceof Commit) return this.#commit(job).then(job.resolve, job.reject);
+    this.#forward(job);
+    return job.promise.catch(() => {});
+  }
+
   #startHeld(): void {
     const [job] = this.#held;
     if (!job || this.#isBusy || this.#forwarded.size > 0) return;
     this.#isBusy = true;
-    const done =
-      job instanceof Commit
-        ? this.#commit(job).then(job.resolve, job.reject)
-        : this.#finish(new ForkwoodError('fork_not_found', 'it was closed'));
-    void done.then(() => {
+    void this.#run(job).then(() => {
       this.#held.shift();
       const next = this.#held.findIndex((held) => !(held instanceof PendingOp));
       const ops = this.#held.splice(0, next < 0 ? this.#held.length : next);
@@ -203,16 +250,23 @@ export class Replayer implements Channel {
     return this.#rebuilding;
   }
 
-  async #makeSpare(): Promise<{ pipeline: Pipeline; replayed: number }> {
+  async #makeSpare(): Promise<Spare> {
     if (this.#loss && this.#rebuildsInARow++ >= MAX_REBUILDS) throw this.#loss;
-    const pipeline = await this.spares.open(this.base.number);
+    const record = this.#record;
+    const pipeline = await this.spares.open(
+      record.parent ? { proposal: record.parent.id } : { block: this.base.number },
+    );
     try {
-      if (!isDeepStrictEqual(pipeline.base, this.base)) {
-        throw new ForkwoodError('corrupt', 'its base is not the block that was forked');
+      const isSame = record.parent
+        ? isDeepStrictEqual(pipeline.proposal?.trees, record.parent.trees)
+        : isDeepStrictEqual(pipeline.base, this.base);
+      if (!isSame) throw new ForkwoodError('corrupt', 'its base is not the one that was forked');
+      if (pipeline.base.number < this.base.number) {
+        throw new ForkwoodError('unavailable', `its new server lacks block ${this.base.number}`);
       }
-      const replayed = this.#record.length;
-      await this.#record.replay(pipeline);
-      return { pipeline, replayed };
+      const replayed = record.length;
+      await record.replay(pipeline);
+      return { pipeline, record, replayed };
     } catch (error) {
       void pipeline.close();
       throw error;
@@ -220,10 +274,10 @@ export class Replayer implements Channel {
   }
 
   /** Goes on with the spare, unless the old fork has answered first. */
-  #take({ pipeline, replayed }: { pipeline: Pipeline; replayed: number }): void {
+  #take({ pipeline, record, replayed }: Spare): void {
     const isFree = !this.#gone && !this.inDoubt && !this.#askAnother && !this.#won;
     const isNeeded = this.#loss || this.link.health.isSilent;
-    if (!isFree || !isNeeded || replayed < this.#record.length) {
+    if (!isFree || !isNeeded || record !== this.#record || replayed < record.length) {
       void pipeline.close();
       if (isFree && isNeeded) void this.#rebuild();
       return;

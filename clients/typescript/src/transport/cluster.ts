@@ -21,7 +21,7 @@ const MOST_DETOURS = 5;
 const SERVER_TIMEOUT_MS = 5000;
 const MEASURED_SERVERS = 8;
 
-type CallOn<T> = (link: Link, maxLagMs?: number) => Promise<T>;
+export type CallOn<T> = (link: Link, maxLagMs?: number) => Promise<T>;
 
 export interface Routing {
   /** Whether the call opens a fork. */
@@ -52,6 +52,17 @@ export class Cluster {
 
   get servers(): proto.Server[] {
     return this.#links.map((link) => ({ ...link.server }));
+  }
+
+  /** The servers that take validators' forks, and have not lately failed. */
+  get validatorServers(): number[] {
+    const usable = this.#links.filter((link) => link.cores > 0 && !link.health.isShunned);
+    const named = usable.filter((link) => link.isForValidators);
+    return (named.length > 0 ? named : usable).map((link) => link.server.id);
+  }
+
+  isShunned(server: number | undefined): boolean {
+    return this.#links.some((link) => link.server.id === server && link.health.isShunned);
   }
 
   /** Learns the servers from any one of them, or else from the configured addresses. */

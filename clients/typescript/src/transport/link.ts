@@ -3,6 +3,7 @@
 import type { Settings } from '../config.js';
 import type { ForkwoodError } from '../errors.js';
 import type * as proto from '../generated/forkwood.js';
+import { invalid } from '../input.js';
 import type { Call } from './call.js';
 import { decode } from './codec.js';
 import { Connection } from './connection.js';
@@ -42,6 +43,11 @@ export class Link {
    */
   get rank(): number {
     return -Math.log(1 - this.#draw) / Math.max(this.cores, 1);
+  }
+
+  /** Such a server would ignore a proposal's id, and answer for a block. */
+  checkHasProposals(): void {
+    if (!this.cluster.protocolRevision) throw invalid('servers of release 0.1 have no proposals');
   }
 
   drawAgain(): void {

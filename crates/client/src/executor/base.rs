@@ -1,13 +1,14 @@
-//! Reading a view's base block: from the cache, or else in batches from any server.
+//! Reading a view's base, a block or a proposal: from the cache, or else in batches from any server.
 //!
-//! Misses name the block and not the fork, so they never wait behind the fork's writes. A key list
+//! Misses name the base and not the fork, so they never wait behind the fork's writes. A key list
 //! goes to the fork, since the servers that take validators' forks are the ones that have its answer.
 
-use super::{cache::Cache, index::Key, writer::Writer};
+use super::{cache::Cache, index::Key, items::Items, writer::Writer};
 use crate::Client;
 use crate::servers::{self, Link, Purpose};
 use forkwood_trees::{
-    Answer, Code, Field, Header, KeysDigest, Op, Read, Result, SharedKeys, TreeId, TreeKind, Values,
+    Answer, Code, Error, Field, Header, KeysDigest, Op, Parent, Read, Result, SharedKeys, TreeId,
+    TreeKind, Values,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -47,10 +48,30 @@ pub(super) struct Base {
 }
 
 struct State {
+    /// What the cache holds values of. Each seal replaces it.
+    parent: Arc<ParentCell>,
     cache: Cache,
     /// The misses that have yet to be sent.
     gathering: Option<(Vec<Key>, Arc<Answered>)>,
     fetches: Fetches,
+}
+
+/// Unset while its seal is under way, and `None` if that was refused.
+type ParentCell = SetOnce<Option<Parent>>;
+
+/// Tells the reads that wait for a seal what they read. If it is dropped, they turn to the fork.
+pub(super) struct PendingParent(Arc<ParentCell>);
+
+impl PendingParent {
+    pub fn set(self, parent: Parent) {
+        _ = self.0.set(Some(parent));
+    }
+}
+
+impl Drop for PendingParent {
+    fn drop(&mut self) {
+        _ = self.0.set(None);
+    }
 }
 
 type Answered = SetOnce<Result<Vec<Option<Field>>>>;
@@ -63,9 +84,11 @@ impl KeyList {
 }
 
 impl Base {
-    pub fn new(client: Client, header: Header, cached_keys: usize) -> Arc<Self> {
+    pub fn new(client: Client, header: Header, parent: Parent, cached_keys: usize) -> Arc<Self> {
         let cache = Cache::new(cached_keys);
-        let state = Mutex::new(State { cache, gathering: None, fetches: Fetches::default() });
+        let parent = Arc::new(SetOnce::new_with(Some(Some(parent))));
+        let state =
+            Mutex::new(State { parent, cache, gathering: None, fetches: Fetches::default() });
         let room_in_flight = Semaphore::new(BATCHES_IN_FLIGHT);
         Arc::new(Self { header, cached_keys, client, state, room_in_flight })
     }
@@ -85,6 +108,29 @@ impl Base {
         Err(Code::InvalidArgument.because(why))
     }
 
+    /// Goes on with the state that also has these items of each tree.
+    pub fn move_onto(&self, written: Vec<Items>) -> PendingParent {
+        let mut state = self.state.lock();
+        for (tree, items) in (0..).map(TreeId).zip(written) {
+            match items.newest() {
+                Some(items) => {
+                    let keys = items.iter().map(|item| item.key).collect();
+                    state.cache.add(tree, &keys, &items.iter().map(|it| Some(it.value)).collect());
+                }
+                None => state.cache = Cache::new(self.cached_keys),
+            }
+        }
+        state.cache.start_block();
+        state.parent = Arc::default();
+        PendingParent(state.parent.clone())
+    }
+
+    /// Waits for a seal that is under way.
+    async fn parent(&self) -> Result<Parent> {
+        let cell = self.state.lock().parent.clone();
+        cell.wait().await.ok_or_else(|| Code::ForkNotFound.because("the view's last seal failed"))
+    }
+
     pub fn fetches(&self) -> Fetches {
         self.state.lock().fetches
     }
@@ -96,6 +142,11 @@ impl Base {
     /// The outer `None` is a miss.
     pub fn peek(&self, key: &Key) -> Option<Option<Field>> {
         self.state.lock().cache.peek(key)
+    }
+
+    /// The reads that come next start again with the first transaction.
+    pub fn rewind_cache(&self) {
+        self.state.lock().cache.rewind();
     }
 
     /// [`Base::peek`] that counts as a read if it hits.
@@ -138,11 +189,12 @@ impl Base {
             tree: *tree,
             keys: keys.to_vec(),
         };
+        let parent = self.parent().await?;
         self.count_round_trip(keys.len());
-        let answers = self.client.read(self.header.number, lists.iter().map(read).collect()).await;
+        let answers = read_at(&self.client, parent, lists.iter().map(read).collect()).await;
         let mut by_tree = vec![Vec::new(); self.header.trees.len()];
         for ((tree, keys), answer) in lists.iter().zip(answers) {
-            by_tree[tree.at()].extend_from_slice(&self.remember(*tree, keys, answer?)?);
+            by_tree[tree.at()].extend_from_slice(&self.remember(parent, *tree, keys, answer?)?);
         }
         let mut by_tree: Vec<_> = by_tree.into_iter().map(Vec::into_iter).collect();
         Ok(keys.iter().flat_map(|key| by_tree[key.tree.at()].next()).collect())
@@ -154,14 +206,15 @@ impl Base {
             tree: *tree,
             keys: SharedKeys::Listed(keys.clone()),
         };
-        let (reads, block) = (Vec::from_iter(list.0.iter().map(read)), self.header.number);
+        let reads = Vec::from_iter(list.0.iter().map(read));
+        let Some(parent) = self.state.lock().parent.get().copied().flatten() else { return };
         let mut links = self.client.links();
         servers::rank(&mut links, Purpose::Fork);
         let class = |link: &Arc<Link>| (link.tier(), link.is_for_validators.load(Relaxed));
         let best = links.first().map(class);
         for link in links.iter().filter(|link| Some(class(link)) == best).take(MAX_SERVERS_TOLD) {
             let (client, reads) = (self.client.on(link.server.id), reads.clone());
-            tokio::spawn(async move { client.read(block, reads).await });
+            tokio::spawn(async move { read_at(&client, parent, reads).await });
         }
     }
 
@@ -178,15 +231,18 @@ impl Base {
                 ));
             }
         }
+        // After a refused seal, the fork would answer for the base before it.
+        let Ok(parent) = self.parent().await else { return };
         let by_digest = |keys: &Arc<[Field]>| SharedKeys::Named(KeysDigest::of(keys));
-        let unknown = self.load_shared(fork, lists, by_digest).await;
-        self.load_shared(fork, unknown, |keys| SharedKeys::Listed(keys.clone())).await;
+        let unknown = self.load_shared(fork, parent, lists, by_digest).await;
+        self.load_shared(fork, parent, unknown, |keys| SharedKeys::Listed(keys.clone())).await;
     }
 
     /// Gives back the lists that it could not load.
     async fn load_shared(
         &self,
         fork: &Writer,
+        parent: Parent,
         mut lists: Vec<(TreeId, Arc<[Field]>)>,
         form: impl Fn(&Arc<[Field]>) -> SharedKeys,
     ) -> Vec<(TreeId, Arc<[Field]>)> {
@@ -201,7 +257,8 @@ impl Base {
         let mut answers = fork.ask(reads, (0..lists.len()).collect()).await.into_iter();
         lists.retain(|(tree, keys)| {
             let answer = answers.next().expect("each read has a result");
-            let is_loaded = answer.and_then(|answer| self.remember(*tree, keys, answer)).is_ok();
+            let is_loaded =
+                answer.and_then(|answer| self.remember(parent, *tree, keys, answer)).is_ok();
             self.state.lock().fetches.keys += if is_loaded { keys.len() as u64 } else { 0 };
             !is_loaded
         });
@@ -214,15 +271,37 @@ impl Base {
         fetches.keys += keys as u64;
     }
 
-    fn remember(&self, tree: TreeId, keys: &Arc<[Field]>, answer: Answer) -> Result<Values> {
+    /// Caches an answer about `parent`, unless a seal has been called since it was asked for.
+    fn remember(
+        &self,
+        parent: Parent,
+        tree: TreeId,
+        keys: &Arc<[Field]>,
+        answer: Answer,
+    ) -> Result<Values> {
         match answer {
             Answer::Values(values) if values.len() == keys.len() => {
-                self.state.lock().cache.add(tree, keys, &values);
+                let mut state = self.state.lock();
+                if state.parent.get() == Some(&Some(parent)) {
+                    state.cache.add(tree, keys, &values);
+                }
                 Ok(values)
             }
             _ => Err(Code::Unavailable.because("the server's answer does not fit the keys")),
         }
     }
+}
+
+async fn read_at(client: &Client, parent: Parent, reads: Vec<Read>) -> Vec<Result<Answer>> {
+    match parent {
+        Parent::Block(block) => client.read(block, reads).await,
+        Parent::Proposal(proposal) => client.read_proposal(proposal, reads).await,
+    }
+}
+
+/// Whether only a fork that is already on the base can still read it.
+pub(super) fn is_out_of_reach(error: &Error) -> bool {
+    matches!(error.code, Code::BlockPruned | Code::ForkNotFound)
 }
 
 /// Each tree's keys in their order, in lists that one read can hold.

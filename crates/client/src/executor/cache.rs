@@ -1,10 +1,17 @@
 //! A bounded cache of the base's values, which also notes the keys that were really read.
 //!
 //! It keeps each list of keys and the server's answer to it as they are, behind an [`Index`].
+//! An execution mostly reads a list in its order, so the key after the last one read is tried first,
+//! which spares the index's cache miss.
 
 use super::index::{Index, Key};
 use forkwood_trees::{Field, TreeId, Values};
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
+
+/// The newest lists, whose next keys are tried. A dry run makes one for each tree and pass.
+const FOLLOWED_LISTS: usize = 8;
+/// A read further ahead in a list than this is out of order, and says nothing about the next.
+const MAX_SKIPPED_KEYS: usize = 64;
 
 /// Two generations: when the young one is full, the old one is dropped. A hit in the old one makes
 /// its key young again, so keys in use stay.
@@ -23,12 +30,16 @@ struct Generation {
     was_read: Vec<bool>,
     /// The positions that were read, in the order of their first reads.
     read: Vec<u32>,
+    /// The lists before this one are not followed, since a later list may have newer values.
+    first_followed: usize,
 }
 
-/// Its keys from `skipped` on have the positions from `first` on, up to the next list's.
+/// Its keys at the places `own` have the positions from `first` on.
 struct List {
     first: u32,
-    skipped: usize,
+    own: Range<usize>,
+    /// The place of the key that is likely to be read next.
+    next: usize,
     tree: TreeId,
     keys: Arc<[Field]>,
     values: Values,
@@ -40,7 +51,7 @@ impl Cache {
     }
 
     /// The outer `None` is a miss.
-    pub fn peek(&self, key: &Key) -> Option<Option<Field>> {
+    pub fn peek(&mut self, key: &Key) -> Option<Option<Field>> {
         self.young.find(key).or_else(|| self.old.find(key)).map(|(_, value)| value)
     }
 
@@ -54,6 +65,7 @@ impl Cache {
         Some(value)
     }
 
+    /// A key that is here already must come with the same value, unless [`Cache::start_block`] follows.
     pub fn add(&mut self, tree: TreeId, keys: &Arc<[Field]>, values: &Values) {
         assert_eq!(keys.len(), values.len());
         let mut skipped = 0;
@@ -63,8 +75,15 @@ impl Cache {
             }
             let count = (keys.len() - skipped).min(self.generation_keys - self.young.len());
             let first = self.young.len() as u32;
-            let list = List { first, skipped, tree, keys: keys.clone(), values: values.clone() };
-            self.young.add(list, count);
+            let list = List {
+                first,
+                own: skipped..skipped + count,
+                next: skipped,
+                tree,
+                keys: keys.clone(),
+                values: values.clone(),
+            };
+            self.young.add(list);
             skipped += count;
         }
     }
@@ -73,10 +92,26 @@ impl Cache {
     /// read in both generations comes twice.
     pub fn keys_read(&self) -> impl Iterator<Item = (TreeId, Field)> {
         let keys = [&self.old, &self.young].into_iter().flat_map(|generation| {
-            let lists = generation.read.iter().map(|position| locate(&generation.lists, *position));
-            lists.map(|(list, at)| (list.tree, list.keys[at]))
+            let places =
+                generation.read.iter().map(|position| locate(&generation.lists, *position));
+            places.map(|(list, at)| (generation.lists[list].tree, generation.lists[list].keys[at]))
         });
         keys.take(self.generation_keys)
+    }
+
+    pub fn rewind(&mut self) {
+        for list in self.young.followed() {
+            list.next = list.own.start;
+        }
+    }
+
+    /// Call it once the last block's writes are added. Nothing counts as read any more.
+    pub fn start_block(&mut self) {
+        for generation in [&mut self.old, &mut self.young] {
+            generation.was_read.fill(false);
+            generation.read.clear();
+            generation.first_followed = generation.lists.len();
+        }
     }
 
     fn make_young(&mut self, key: &Key) -> Option<(u32, Option<Field>)> {
@@ -92,18 +127,35 @@ impl Generation {
     }
 
     #[inline]
-    fn find(&self, key: &Key) -> Option<(u32, Option<Field>)> {
+    fn followed(&mut self) -> &mut [List] {
+        let first = self.first_followed.max(self.lists.len().saturating_sub(FOLLOWED_LISTS));
+        &mut self.lists[first..]
+    }
+
+    #[inline]
+    fn find(&mut self, key: &Key) -> Option<(u32, Option<Field>)> {
+        for list in self.followed() {
+            let at = list.next;
+            if list.tree == key.tree && at < list.own.end && list.keys[at] == key.field {
+                list.next += 1;
+                return Some((list.first + (at - list.own.start) as u32, list.values[at]));
+            }
+        }
         let position = self.index.find(key.hash, |position| holds(&self.lists, position, key))?;
         let (list, at) = locate(&self.lists, position);
+        let list = &mut self.lists[list];
+        if (list.next..list.next + MAX_SKIPPED_KEYS).contains(&at) {
+            list.next = at + 1;
+        }
         Some((position, list.values[at]))
     }
 
-    fn add(&mut self, list: List, count: usize) {
-        self.index.reserve(count);
-        self.was_read.resize(self.len() + count, false);
+    fn add(&mut self, list: List) {
+        self.index.reserve(list.own.len());
+        self.was_read.resize(self.len() + list.own.len(), false);
         self.lists.push(list);
         let list = &self.lists[self.lists.len() - 1];
-        for (field, position) in list.keys[list.skipped..][..count].iter().zip(list.first..) {
+        for (field, position) in list.keys[list.own.clone()].iter().zip(list.first..) {
             let key = Key::new(list.tree, *field);
             let is_at = |position| holds(&self.lists, position, &key);
             if let Some(earlier) = self.index.set(key.hash, is_at, position) {
@@ -115,15 +167,26 @@ impl Generation {
 
 /// The list that has a position, and its place there.
 #[inline]
-fn locate(lists: &[List], position: u32) -> (&List, usize) {
-    let list = &lists[lists.partition_point(|list| list.first <= position) - 1];
-    (list, list.skipped + (position - list.first) as usize)
+fn locate(lists: &[List], position: u32) -> (usize, usize) {
+    let list = lists.partition_point(|list| list.first <= position) - 1;
+    (list, lists[list].own.start + (position - lists[list].first) as usize)
 }
 
 #[inline]
 fn holds(lists: &[List], position: u32, key: &Key) -> bool {
     let (list, at) = locate(lists, position);
-    list.tree == key.tree && list.keys[at] == key.field
+    lists[list].tree == key.tree && lists[list].keys[at] == key.field
+}
+
+#[test]
+fn a_value_that_a_block_has_replaced_is_never_read_again() {
+    let (mut cache, keys) = (Cache::new(10), Arc::from([1, 2].map(Field::from)));
+    cache.add(TreeId(1), &keys, &[None, None].into());
+    cache.add(TreeId(1), &keys[..1].into(), &[Some(Field::from(7))].into());
+    cache.start_block();
+    cache.rewind();
+    let values = [1, 2].map(|key| cache.read(&Key::new(TreeId(1), Field::from(key))));
+    assert_eq!(values, [Some(Some(Field::from(7))), Some(None)]);
 }
 
 #[test]

@@ -90,6 +90,10 @@ impl Index {
         }
     }
 
+    pub fn positions(&self) -> impl Iterator<Item = u32> {
+        self.0.iter().map(|slot| slot.position)
+    }
+
     pub fn reserve(&mut self, more: usize) {
         self.0.reserve(more, |slot| slot.hash.widened());
     }

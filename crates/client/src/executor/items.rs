@@ -52,6 +52,12 @@ impl Items {
         Some(if is_certain { Written::Value(item.value) } else { Written::Uncertain })
     }
 
+    /// Each written key with its newest value, or `None` if one of them is uncertain.
+    pub fn newest(&self) -> Option<Vec<Item>> {
+        let items = self.index.positions().map(|position| self.log.item(position));
+        items.map(|(item, is_certain)| is_certain.then_some(*item)).collect()
+    }
+
     /// Adds a fresh item, which reads find if it comes with its key.
     #[inline]
     pub fn push(&mut self, item: Item, key: Option<&Key>) -> Option<Indexed> {

@@ -9,13 +9,14 @@ mod index;
 mod items;
 mod known;
 mod overlay;
+mod proposals;
 mod submit;
 mod writer;
 
 pub use base::{Fetches, KeyList};
 
 use crate::{Client, ReplayableFork};
-use base::Base;
+use base::{Base, is_out_of_reach};
 use forkwood_trees::{
     Answer, BlockNumber, Code, ExpectedRoots, Field, Header, Item, Op, Read, Result, TreeId,
     TreeKind, TreeState,
@@ -88,10 +89,14 @@ impl ExecutorView {
         Ok(Self::of(client, ReplayableFork::open(client, block).await?, ViewOptions::default()))
     }
 
-    /// `fork` must have no writes yet.
+    /// `fork` must have no writes since it was opened or last sealed.
     pub fn of(client: &Client, fork: ReplayableFork, options: ViewOptions) -> Self {
-        let overlay = Overlay::new(&fork.base().trees);
-        let base = Base::new(client.clone(), fork.base().clone(), options.cached_keys.max(1));
+        let header = fork.base().clone();
+        let (parent, overlay) = match fork.proposal() {
+            Some(proposal) => (proposal.id.into(), Overlay::new(&proposal.trees)),
+            None => (header.number.into(), Overlay::new(&header.trees)),
+        };
+        let base = Base::new(client.clone(), header, parent, options.cached_keys.max(1));
         let writer = Writer::spawn(fork.rebuilding_when_lost(), options.retry_timeout);
         let items_per_write = options.items_per_write.max(1);
         Self::new(base, overlay, Mode::Real { writer, items_per_write })
@@ -102,7 +107,7 @@ impl ExecutorView {
         Self(Arc::new(Inner { base, local, mode }))
     }
 
-    /// The block that the view was forked from.
+    /// The block that the view was forked from, or the newest committed one under its first proposal.
     pub fn base(&self) -> &Header {
         &self.0.base.header
     }
@@ -137,8 +142,7 @@ impl ExecutorView {
 
     async fn get_missed(&self, key: Key) -> Result<Option<Field>> {
         let value = match self.0.base.read(key).await {
-            // The block has left the window, but the fork still pins it.
-            Err(error) if error.code == Code::BlockPruned => self.get_on_fork(key).await,
+            Err(error) if is_out_of_reach(&error) => self.get_on_fork(key).await,
             value => value,
         };
         self.writer()?.note_wait();
@@ -240,6 +244,7 @@ impl ExecutorView {
         let (base, mut room) = (&self.0.base, self.0.base.cached_keys);
         for _ in 0..MAX_DRY_PASSES {
             self.check_sound()?;
+            base.rewind_cache();
             let overlay = self.0.local.lock().overlay.scratch_copy();
             let scratch = Self::new(base.clone(), overlay, Mode::Dry(Mutex::default()));
             for transaction in transactions {
@@ -257,10 +262,11 @@ impl ExecutorView {
             room -= missed.len();
             match base.fetch(&missed).await {
                 // Only the fork can still read the base, and its answers are not cached.
-                Err(error) if error.code == Code::BlockPruned => break,
+                Err(error) if is_out_of_reach(&error) => break,
                 fetched => fetched?,
             };
         }
+        base.rewind_cache();
         if let Ok(writer) = self.writer() {
             writer.note_wait();
         }
@@ -282,11 +288,13 @@ impl ExecutorView {
     }
 
     /// Fetches the keys of a **public** list, such as a proposal's. A server looks each such list up
-    /// once, and a client takes a second round trip to send it only if the server lacks it.
+    /// once, and a client takes a second round trip to send it only if the server lacks it. The view
+    /// then expects its writes to be the proposer's, and names them by their digests.
     ///
     /// A list that is wrong, partial or too long, or that cannot be fetched, costs only time.
     pub async fn load(&self, keys: &KeyList) {
         if let Ok(writer) = self.writer() {
+            writer.expect_known_writes();
             self.0.base.load(writer, keys).await;
             writer.note_wait();
         }

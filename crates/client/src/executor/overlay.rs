@@ -118,6 +118,12 @@ impl Overlay {
         std::mem::take(&mut self.queue)
     }
 
+    /// Forgets every tree's items, which must all be queued and beyond any revert.
+    pub fn take_written(&mut self) -> Vec<Items> {
+        assert!(self.fresh_items == 0 && self.checkpoints.is_empty());
+        self.trees.iter_mut().map(std::mem::take).collect()
+    }
+
     /// The same values for a dry run, with no checkpoint that it could revert.
     pub fn scratch_copy(&self) -> Self {
         Self { undo: Vec::new(), checkpoints: Vec::new(), queued_depth: 0, ..self.clone() }
@@ -176,7 +182,7 @@ impl Overlay {
         Ok(checkpoint)
     }
 
-    fn depth(&self) -> u32 {
+    pub fn depth(&self) -> u32 {
         self.checkpoints.len() as u32
     }
 }

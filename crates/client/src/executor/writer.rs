@@ -1,8 +1,9 @@
 //! The task that sends a view's ops to its fork, behind the execution.
 
+use super::base::PendingParent;
 use crate::ReplayableFork;
 use crate::refusals::{Refusals, Report};
-use forkwood_trees::{Answer, Code, Error, ExpectedRoots, Header, Op, Result};
+use forkwood_trees::{Answer, Code, Error, ExpectedRoots, Header, Op, Proposal, Result};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -33,10 +34,17 @@ struct Progress {
     /// Those of the changes that a caller waits for.
     refusals: Refusals,
     rebuilds: AtomicU64,
+    proposal: Mutex<Option<Proposal>>,
 }
 
 enum Job {
     Ops(Ops),
+    ExpectKnownWrites,
+    Seal {
+        parent: PendingParent,
+        first_unheard: u64,
+        reply: oneshot::Sender<Report<Result<Proposal>>>,
+    },
     Commit {
         metadata: Vec<u8>,
         roots: ExpectedRoots,
@@ -57,7 +65,8 @@ struct Ops {
 impl Writer {
     pub fn spawn(fork: ReplayableFork, retry_timeout: Duration) -> Self {
         let (jobs, queue) = mpsc::unbounded_channel();
-        let progress = Arc::<Progress>::default();
+        let progress =
+            Arc::new(Progress { proposal: fork.proposal().cloned().into(), ..Progress::default() });
         tokio::spawn(Task { fork, retry_timeout, progress: progress.clone() }.run(queue));
         Self {
             jobs,
@@ -75,6 +84,14 @@ impl Writer {
 
     pub fn rebuilds(&self) -> u64 {
         self.progress.rebuilds.load(Relaxed)
+    }
+
+    pub fn proposal(&self) -> Option<Proposal> {
+        self.progress.proposal.lock().clone()
+    }
+
+    pub fn expect_known_writes(&self) {
+        self.send(Job::ExpectKnownWrites);
     }
 
     /// Sends changes that nobody waits for.
@@ -109,6 +126,13 @@ impl Writer {
         async move { replied.await.map_or_else(lost, Report::deliver) }
     }
 
+    pub fn seal(&self, parent: PendingParent) -> impl Future<Output = Result<Proposal>> + use<> {
+        let (reply, replied) = oneshot::channel();
+        let first_unheard = self.progress.refusals.first_unheard();
+        self.send(Job::Seal { parent, first_unheard, reply });
+        async { replied.await.map_or_else(|_| Err(stopped(Code::ForkNotFound)), Report::deliver) }
+    }
+
     pub fn commit(
         &self,
         metadata: Vec<u8>,
@@ -134,7 +158,7 @@ struct Task {
 
 impl Task {
     async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Job>) {
-        // The first write goes alone. If the server knows it, the others follow as digests.
+        // Unless it is expected to be known, the first write goes alone. If the server knows it, the others follow as digests.
         let (mut jobs, mut limit) = (Vec::new(), 1);
         while queue.recv_many(&mut jobs, limit).await > 0 && !queue.is_closed() {
             let mut together = Vec::new();
@@ -145,6 +169,14 @@ impl Task {
                             limit = MAX_JOBS_PER_REQUEST;
                         }
                         together.push(job);
+                    }
+                    Job::ExpectKnownWrites => {
+                        self.fork.expect_known_writes();
+                        limit = MAX_JOBS_PER_REQUEST;
+                    }
+                    Job::Seal { parent, first_unheard, reply } => {
+                        self.submit(std::mem::take(&mut together)).await;
+                        _ = reply.send(self.seal(parent, first_unheard).await);
                     }
                     Job::Commit { metadata, roots, first_unheard, reply } => {
                         self.submit(std::mem::take(&mut together)).await;
@@ -162,12 +194,37 @@ impl Task {
         roots: ExpectedRoots,
         first_unheard: u64,
     ) -> Report<Result<Header>> {
-        if let Some(failure) = self.progress.failure.get() {
-            return Err(failure.clone()).into();
-        }
-        match self.progress.refusals.refuse_commit(first_unheard) {
+        match self.refuse_block(first_unheard) {
             Some(refusal) => refusal,
             None => self.fork.commit_expecting(metadata, roots).await.into(),
+        }
+    }
+
+    async fn seal(
+        &mut self,
+        parent: PendingParent,
+        first_unheard: u64,
+    ) -> Report<Result<Proposal>> {
+        if let Some(refusal) = self.refuse_block(first_unheard) {
+            return refusal;
+        }
+        let sealed = self.fork.seal().await;
+        self.progress.rebuilds.store(self.fork.rebuilds(), Relaxed);
+        match &sealed {
+            Ok(proposal) => {
+                *self.progress.proposal.lock() = Some(proposal.clone());
+                parent.set(proposal.id.into());
+                sealed.into()
+            }
+            Err(refusal) => self.progress.refusals.report(refusal.clone(), sealed),
+        }
+    }
+
+    /// Why the fork must not be sealed or committed: it lacks a change that the caller believes in.
+    fn refuse_block<T>(&self, first_unheard: u64) -> Option<Report<Result<T>>> {
+        match self.progress.failure.get() {
+            Some(failure) => Some(Err(failure.clone()).into()),
+            None => self.progress.refusals.refuse_commit(first_unheard),
         }
     }
 

@@ -51,6 +51,7 @@ pub(crate) enum Job {
     },
     Commit(Commit),
     Seal(Seal),
+    ExpectKnownWrites,
     /// Answered by being dropped.
     Close {
         _done: oneshot::Sender<()>,
@@ -222,6 +223,9 @@ impl Pipeline {
             Some(Job::Commit(_) | Job::Seal(_)) if waiting => self.next_job = job,
             Some(Job::Seal(seal)) => self.start_seal(seal),
             Some(Job::Commit(commit)) => self.start_commit(commit),
+            Some(Job::ExpectKnownWrites) => {
+                self.by_digest = self.client.cluster.dialer.config.digests
+            }
             Some(Job::Close { .. }) | None => {
                 let closing = self.close().await;
                 self.next_job = job;

@@ -106,6 +106,7 @@ impl Pipeline {
                     in_doubt = verdict.as_ref().is_err_and(|e| e.code == Code::OutcomeUnknown);
                     drop(reply.send(if never { Err(lost.clone()) } else { verdict }.into()));
                 }
+                Some(Job::ExpectKnownWrites) => {}
                 Some(Job::Close { .. }) | None => return,
             }
         }

@@ -78,6 +78,11 @@ impl ReplayableFork {
         self.rebuilds
     }
 
+    /// Like [`Fork::expect_known_writes`].
+    pub fn expect_known_writes(&self) {
+        self.fork.expect_known_writes();
+    }
+
     /// Like [`Fork::submit`]. If the future is dropped, the fork is lost until it is rebuilt.
     pub async fn submit(&mut self, ops: Vec<Op>) -> Vec<Result<Answer>> {
         if let Standing::Committing(..) = self.standing {

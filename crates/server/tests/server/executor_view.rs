@@ -28,6 +28,9 @@ struct Twins {
     view: ExecutorView,
     plain: Fork,
     random: StdRng,
+    /// A proposal that is not published would be lost with its server.
+    may_seal: bool,
+    sealed: Vec<ProposalId>,
 }
 
 impl Twins {
@@ -79,7 +82,7 @@ impl Twins {
     async fn step(&mut self) {
         let (key, view) = (self.key(), self.view.clone());
         let code = |depth: Result<u32>| depth.map_err(|error| error.code);
-        match self.random.random_range(0..28) {
+        match self.random.random_range(0..29) {
             0..5 => {
                 let count = self.random.random_range(1..6);
                 let keys: Vec<_> = (0..count).map(|_| (self.tree(), self.key())).collect();
@@ -132,6 +135,13 @@ impl Twins {
                 let ops = (0..self.random.random_range(1..5)).map(|_| self.op()).collect();
                 self.same(ops).await;
             }
+            27 if self.may_seal => match (view.seal().await, self.plain.seal().await) {
+                (Ok(ours), Ok(theirs)) => {
+                    assert_eq!(ours.trees, theirs.trees);
+                    self.sealed.push(ours.id);
+                }
+                (ours, theirs) => assert_eq!(ours.unwrap_err().code, theirs.unwrap_err().code),
+            },
             _ => {
                 let scribble = |view: ExecutorView, &key| async move {
                     view.put(MAP, key, view.get(SET, key).await?.unwrap_or(Field::from(9)))?;
@@ -148,6 +158,7 @@ impl Twins {
 async fn any_sequence_gives_what_a_plain_fork_gives_whatever_fails() {
     let mut cluster = Cluster::configured(1, 2, |_| {}).await;
     let (client, mut killed) = (cluster.admin().await, 0);
+    let mut seals = 0;
     for seed in 0..24 {
         println!("seed {seed}");
         let mut random = StdRng::seed_from_u64(seed);
@@ -160,9 +171,10 @@ async fn any_sequence_gives_what_a_plain_fork_gives_whatever_fails() {
         let mut config = cluster.client_config(&format!("executor-{seed}"), Access::Committer);
         config.prefer = Some(client.servers()[1 + seed as usize % 2].address.clone());
         config.resume_ms = 300;
-        let (view, server) = open(&Client::connect(&config).await.unwrap(), options).await;
+        let executor = Client::connect(&config).await.unwrap();
+        let (view, server) = open(&executor, options).await;
         let plain = client.on(1).fork(Some(view.base().number)).await.unwrap();
-        let mut twins = Twins { view, plain, random };
+        let mut twins = Twins { view, plain, random, may_seal: seed % 4 != 3, sealed: Vec::new() };
         let kill_at = (seed % 4 == 3 && server != 1).then(|| twins.random.random_range(0..150));
         for step in 0..150 {
             twins.step().await;
@@ -174,6 +186,10 @@ async fn any_sequence_gives_what_a_plain_fork_gives_whatever_fails() {
             }
         }
         let roots = twins.plain.roots().await.unwrap();
+        seals += twins.sealed.len();
+        for id in twins.sealed {
+            executor.commit_proposal(id, Vec::new()).await.unwrap();
+        }
         assert_eq!(twins.view.commit(Vec::new()).await.unwrap().trees, roots);
         if kill_at.is_some() {
             cluster.start(server);
@@ -181,6 +197,7 @@ async fn any_sequence_gives_what_a_plain_fork_gives_whatever_fails() {
         }
     }
     assert!(killed >= 3, "only {killed} views lost their server");
+    assert!(seals >= 10, "only {seals} seals");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -291,6 +308,57 @@ async fn only_misses_cost_round_trips_and_a_dry_run_or_a_list_leaves_none() {
         assert_eq!(execute(&view, &transactions).await, roots);
         assert_eq!(cost(&view), (round_trips, 0));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_goes_on_behind_its_seal_and_a_validator_loads_each_list_on_the_parent() {
+    let cluster = Cluster::of(3).await;
+    let builder = cluster.client("builder", Access::Committer).await;
+    let validator = cluster.client("validator", Access::Reader).await;
+    let slots = commit_pointers(&builder).await;
+    let view = ExecutorView::open(&builder, None).await.unwrap();
+    let mut blocks = Vec::new();
+    for _ in 0..3 {
+        view.dry_run(&slots, follow).await.unwrap();
+        for slot in &slots {
+            follow(view.clone(), slot).await.unwrap();
+        }
+        blocks.push((view.keys_read(), view.seal()));
+    }
+    assert_eq!(view.fetches().misses, 0);
+
+    let mut parent = None;
+    for (keys, sealed) in blocks {
+        let proposal = sealed.await.unwrap();
+        assert_eq!(keys.key_count(), 400);
+        let check = match parent.replace(proposal.id) {
+            Some(id) => ExecutorView::open_proposal(&validator, id).await.unwrap(),
+            None => ExecutorView::open(&validator, None).await.unwrap(),
+        };
+        check.load(&keys).await;
+        assert_eq!((execute(&check, &slots).await, check.fetches().misses), (proposal.trees, 0));
+        builder.publish_proposal(proposal.id).await.unwrap();
+    }
+    assert_eq!(view.proposal().map(|proposal| proposal.id), parent);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_whose_seal_is_refused_keeps_its_writes() {
+    let cluster = Cluster::of(1).await;
+    let options = ViewOptions { cached_keys: 1, ..<_>::default() };
+    let (view, _) = open(&cluster.admin().await, options).await;
+    let slots: Arc<[Field]> = (500..510).map(Field::from).collect();
+    for slot in slots.iter() {
+        view.put(MAP, *slot, *slot).unwrap();
+    }
+    let spend = view.submit(vec![one(SET, Field::from(5)).into()]);
+    let (_, sealed) = futures::join!(spend, async { view.seal().await });
+    assert_eq!(sealed.unwrap_err().code, Code::InvalidArgument);
+    view.load(&KeyList(vec![(MAP, slots.clone())])).await;
+    for slot in slots.iter() {
+        assert_eq!(view.get(MAP, *slot).await, Ok(Some(*slot)));
+    }
+    assert_eq!(view.seal().await.unwrap().trees, view.roots().await.unwrap());
 }
 
 #[tokio::test(flavor = "multi_thread")]
