@@ -312,7 +312,16 @@ removal. The client now takes the members from the server with the most entries,
 **Not covered.** The load uses only the Rust client. Neither privacy nor "forks do not stall each other" is judged from a history: tests and timings hold those. CI checks that the planted patches apply,
 and not that they are caught, since each needs a build. The soak was not run again.
 
-## A run can still fall short of a merge
+## A run fell short of a merge
 
-Seed 13, for 60 s beside two test suites, broke no promise in 2.7 million answers but failed its `coverage`: no key index was merged. How many blocks fold in a minute depends on
-the machine and on the faults, so that is the likely cause, though it was not traced. A run that went on until it had merged would not depend on either. Seed 17 passed beside it.
+Seed 13, for 60 s beside two test suites, broke no promise in 2.7 million answers but failed its `coverage`: no key index was merged. The first guess was that too few blocks had been folded.
+Listing each server's files every 4 s, on one and on two cores, showed otherwise:
+
+| Seen | So |
+|---|---|
+| The first blocks were folded by block 16, but left top levels of 372 and 408 kB, just below the 32,000 entries at which one is merged | The 30,000 keys for each holder counted on the load for the rest |
+| Those levels then grew by about 1 kB a block, or 100 keys, since few of the blocks that win are large | The first merge came near block 30, and a run on one core made only 45 blocks |
+| A holder that builds its index again puts every key in the bottom level | Damage before that moment takes the holder out of the count for good |
+
+The servers were right, and the run left its own demand to chance. It now begins with 65,536 keys for each holder, so their fold must merge. It reads the counters four times a second until it has
+what it needs, since a restart resets them. And a machine too slow to fold those blocks gets more rounds of faults, up to three times the run's length. The check itself is unchanged.

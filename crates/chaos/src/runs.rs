@@ -26,8 +26,9 @@ const SPREAD_LEASE_MS: u64 = 4000;
 /// A run of this length must have reached the code that [`Options::required_counters`] names.
 const LONG_RUN: Duration = Duration::from_secs(60);
 const LARGE_BLOCK_TXS: u64 = 1000;
-/// Nearly what the top level of a holder's key index takes before it is merged into the next.
-const TOP_LEVEL_KEYS: u64 = 30_000;
+/// Two such blocks for each holder overfill the top level of its key index, at any size that the
+/// checker can hold. So their fold must merge, however few keys the load adds.
+const KEYS_PER_FIRST_BLOCK: u64 = 1 << 15;
 
 pub struct Options {
     pub cluster: LocalOptions,
@@ -63,7 +64,7 @@ impl Shape {
 }
 
 impl Options {
-    /// Smaller blocks would not fill a level of the key index within the run.
+    /// Runs with smaller blocks are left their small trees.
     fn must_merge_keys(&self) -> bool {
         self.duration >= LONG_RUN && self.workload.txs_per_block >= LARGE_BLOCK_TXS
     }
@@ -103,15 +104,19 @@ pub async fn run(
     let mut testbed = testbed.await?;
     testbed.required_counters = options.required_counters();
     if options.must_merge_keys() {
-        for holder in 0..cluster.parts {
-            let keys = (1..=TOP_LEVEL_KEYS).map(|key| Field::from_noise(holder << 32 | key));
+        for block in 0..2 * cluster.parts {
+            let keys = (1..=KEYS_PER_FIRST_BLOCK).map(|key| Field::from_noise(block << 32 | key));
             let write = Write::default().with(TreeId::NULLIFIERS, keys);
             eventually(|| testbed.probe.commit(vec![write.clone().into()])).await?;
         }
     }
     let load = testbed.load(workload.clone());
     let nemesis = Nemesis { testbed: &testbed, seed: workload.seed, faults, log };
-    if let Err(error) = nemesis.run(*duration).await {
+    let ran = tokio::select! {
+        ran = nemesis.run(*duration) => ran,
+        never = testbed.watch_coverage() => match never {},
+    };
+    if let Err(error) = ran {
         testbed.probe.stuck(format!("{error:#}"));
     }
     log("auditing every server, and checking the history");

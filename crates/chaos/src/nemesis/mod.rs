@@ -100,9 +100,14 @@ impl Nemesis<'_> {
     /// Fails if the cluster does not recover from a round.
     pub async fn run(&self, duration: Duration) -> Result<()> {
         let deadline = Instant::now() + duration;
+        // A slow machine makes fewer blocks, so it gets up to twice as long again to fold them.
+        let is_over = || {
+            let overtime = if self.testbed.has_required_coverage() { 0 } else { 2 };
+            Instant::now() >= deadline + overtime * duration
+        };
         // A deck, so that even a short run has many kinds.
         let mut deck = Vec::new();
-        for round in (0..).take_while(|_| Instant::now() < deadline) {
+        for round in (0..).take_while(|_| !is_over()) {
             // Each round has its own stream, so its draws do not depend on how others went.
             let rng = &mut StdRng::seed_from_u64(mix(!self.seed, round));
             if deck.is_empty() {

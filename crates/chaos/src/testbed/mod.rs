@@ -26,6 +26,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
+    convert::Infallible,
     fs::File,
     path::{Path, PathBuf},
     sync::{
@@ -41,6 +42,7 @@ pub const HISTORY_FILE: &str = "history.jsonl";
 const IDENTITIES_PER_ROLE: u32 = 2;
 /// A server that ends by itself this often during one wait will not recover.
 const MOST_EXITS: u32 = 3;
+const COVERAGE_PERIOD: Duration = Duration::from_millis(250);
 /// The servers' counters that show which of their code a run has reached.
 const COVERAGE_COUNTERS: [&str; 10] = [
     "blocks_adopted",
@@ -184,6 +186,21 @@ impl Testbed {
             *most = status.counters.get(name).copied().unwrap_or(0).max(*most);
         }
         Ok(status)
+    }
+
+    /// Keeps asking for the counters, since a fault may restart every server that has counted.
+    pub(crate) async fn watch_coverage(&self) -> Infallible {
+        while !self.has_required_coverage() {
+            let ask = |id| tokio::time::timeout(COVERAGE_PERIOD, self.status(id));
+            let asked = futures::future::join_all(self.members().all().into_iter().map(ask));
+            tokio::join!(asked, tokio::time::sleep(COVERAGE_PERIOD));
+        }
+        std::future::pending().await
+    }
+
+    pub(crate) fn has_required_coverage(&self) -> bool {
+        let reached = self.reached.lock();
+        self.required_counters.iter().all(|name| reached.get(name).is_some_and(|&count| count > 0))
     }
 
     /// Waits until the load has made this many more blocks.
