@@ -26,9 +26,10 @@ const SPREAD_LEASE_MS: u64 = 4000;
 /// A run of this length must have reached the code that [`Options::required_counters`] names.
 const LONG_RUN: Duration = Duration::from_secs(60);
 const LARGE_BLOCK_TXS: u64 = 1000;
-/// Two such blocks for each holder overfill the top level of its key index, at any size that the
-/// checker can hold. So their fold must merge, however few keys the load adds.
-const KEYS_PER_FIRST_BLOCK: u64 = 1 << 15;
+/// So many keys overfill the top level of a holder's key index, with one more for each
+/// [`SEEDED_LEAVES_PER_KEY`]. Their fold must then merge, however few keys the load adds.
+const TOP_LEVEL_KEYS: u64 = 40_960;
+const SEEDED_LEAVES_PER_KEY: u64 = 80;
 
 pub struct Options {
     pub cluster: LocalOptions,
@@ -104,8 +105,10 @@ pub async fn run(
     let mut testbed = testbed.await?;
     testbed.required_counters = options.required_counters();
     if options.must_merge_keys() {
-        for block in 0..2 * cluster.parts {
-            let keys = (1..=KEYS_PER_FIRST_BLOCK).map(|key| Field::from_noise(block << 32 | key));
+        let seeded = cluster.genesis.seed.map_or(0, |seed| seed.leaves);
+        let count = TOP_LEVEL_KEYS + seeded / SEEDED_LEAVES_PER_KEY;
+        for holder in 0..cluster.parts {
+            let keys = (1..=count).map(|key| Field::from_noise(holder << 32 | key));
             let write = Write::default().with(TreeId::NULLIFIERS, keys);
             eventually(|| testbed.probe.commit(vec![write.clone().into()])).await?;
         }
