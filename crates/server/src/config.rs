@@ -95,6 +95,8 @@ pub struct Limits {
     pub hash_cache_bytes: Option<u64>,
     /// Memory in which the key index and the upper levels are locked, so that leaves cannot evict them.
     pub resident_bytes: Option<u64>,
+    /// Disk for pruned layers that wait to be folded together. 0 folds each at once.
+    pub fold_batch_bytes: Option<u64>,
     /// How fast the background scrub reads the disk. 0 turns it off.
     pub scrub_bytes_per_s: Option<u64>,
     /// A cap on live forks, with reads at blocks counting as forks while they last.
@@ -221,6 +223,7 @@ impl ServerConfig {
             forks_budget_bytes: limits.forks_budget_bytes.unwrap_or(u64::MAX),
             hash_cache_bytes: self.sizes().hash_cache_bytes,
             shortcut_bytes: default.shortcut_bytes,
+            fold_batch_bytes: limits.fold_batch_bytes,
             scrub_bytes_per_s: limits.scrub_bytes_per_s.unwrap_or(default.scrub_bytes_per_s),
             spread: self.spread.clone(),
             archive: self.archive,

@@ -34,6 +34,11 @@ pub struct Options {
     pub shortcut_bytes: u64,
     /// How fast the background scrub reads the disk. 0 turns it off.
     pub scrub_bytes_per_s: u64,
+    /// On a whole base, pruned layers wait until they take this much, and are then folded together.
+    /// `None` follows the size of the base, up to `max_fold_batch_bytes`.
+    pub fold_batch_bytes: Option<u64>,
+    /// Layers that wait are still read, so they compete for the page cache.
+    pub max_fold_batch_bytes: u64,
     /// Old headers and verdicts leave memory after this many commands.
     pub archive_every_events: u64,
     /// This server's place in a spread base, or `None` if it holds a whole one.
@@ -77,6 +82,8 @@ impl Options {
             forks_budget_bytes: memory / 2,
             forks_spare_bytes: memory / 6,
             scrub_bytes_per_s: 8 << 20,
+            fold_batch_bytes: None,
+            max_fold_batch_bytes: memory / 8,
             archive_every_events: 256,
             spread: None,
             archive: false,

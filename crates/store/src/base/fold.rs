@@ -17,8 +17,6 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-/// Layers folded under one sync. More of them share more of the pages that they write.
-pub(crate) const MAX_LAYERS_PER_FOLD: usize = 128;
 /// The top's changes, and the new keys, are gathered in memory for this many layers at a time.
 const LAYERS_GATHERED: usize = 16;
 /// So many stripes of a part end at the edge of a page in each of its files.
@@ -48,6 +46,9 @@ impl Progress<'_> {
 }
 
 impl Base {
+    /// Layers folded under one sync. More of them share more of the pages that they write.
+    pub(crate) const MAX_LAYERS_PER_FOLD: usize = 128;
+
     /// Takes one step of folding. `layers` are canonical, oldest first, and include all after
     /// [`Base::folded`] up to the last; from now on every view must descend from the last.
     /// It blocks, is durable on return, and may be repeated.
@@ -65,12 +66,17 @@ impl Base {
         let parts: Vec<_> =
             self.held().into_iter().skip(1).chain(joining.parts.iter().cloned()).collect();
         let due = between(layers, least_folded(&parts), self.horizon());
-        self.fold_parts(&parts, &due[..due.len().min(MAX_LAYERS_PER_FOLD)], throttle)?;
+        self.fold_parts(&parts, &due[..due.len().min(Self::MAX_LAYERS_PER_FOLD)], throttle)?;
 
         let elsewhere = self.holders.as_ref().map(|holders| holders.folded_by_majority(self));
         let needed = [least_folded(&parts), joining.fetching_from, elsewhere].into_iter().flatten();
         let due = between(layers, Some(self.folded()), needed.fold(last.number(), Ord::min));
         self.fold_parts([&self.top], &due[..due.len().min(LAYERS_GATHERED)], &mut |_| Ok(()))
+    }
+
+    /// The room that is left on the base's disk.
+    pub(crate) fn free_bytes(&self) -> Result<u64> {
+        Ok(self.disk.free_bytes(&self.dir)?)
     }
 
     /// How far this server may fold without failing another's reads.

@@ -6,6 +6,7 @@
 mod bulk;
 mod discard;
 mod fair_queue;
+mod give_way;
 mod machine;
 mod parallel;
 mod pool;
@@ -15,6 +16,7 @@ mod turn;
 mod work;
 
 pub(crate) use discard::{discard, discard_in_pieces};
+pub(crate) use give_way::give_way;
 pub(crate) use task::Background;
 pub use timeline::{HolderRounds, TimeSplit, Timeline};
 pub(crate) use timeline::{Phase, enter, wait_for_pages};

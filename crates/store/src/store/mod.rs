@@ -77,7 +77,8 @@ pub(crate) struct Inner {
     proposals: Arc<Proposals>,
     proposal_fetches: proposal_transfer::Fetches,
     /// Held for a round of pruning or of repair, outside every other lock.
-    pruning: Mutex<()>,
+    pruning: Mutex<pruning::Waiting>,
+    fold_waiters: pruning::FoldWaiters,
     pruning_error: Mutex<Option<Error>>,
     archiving_error: Mutex<Option<Error>>,
     unrepaired: Mutex<Option<crate::repair::Unrepaired>>,
@@ -245,6 +246,7 @@ impl Store {
     /// Folds, deletes and archives now all that can be, instead of soon and in the background.
     pub async fn prune(&self) -> Result<()> {
         let inner = self.inner.clone();
+        let _waiter = self.inner.fold_waiters.join();
         pace::off_thread(move || inner.prune(|| true).and_then(|()| inner.archive(&|| Ok(()))))
             .await
     }

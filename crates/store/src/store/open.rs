@@ -242,6 +242,7 @@ impl Store {
             proposal_fetches: <_>::default(),
             forks: Default::default(),
             pruning: Default::default(),
+            fold_waiters: Default::default(),
             pruning_error: Default::default(),
             archiving_error: Default::default(),
             unrepaired: Default::default(),

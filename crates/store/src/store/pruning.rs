@@ -1,15 +1,42 @@
 //! Pruning: folding old layers into the base, deleting dropped ones, and ending overdue pins.
 
+mod schedule;
+
 use super::{Blocks, Inner};
 use crate::block::Block;
 use crate::chain::Chain;
 use crate::layer::Layer;
-use forkwood_trees::{BlockNumber, Result};
+use crate::pace;
+use forkwood_trees::{BlockNumber, Code, Result};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-/// Commits wait while more layers than this are due to be folded and nothing pins them.
+/// Commits wait while more layers than this are due to be folded, besides two batches, and nothing
+/// pins them.
 const MAX_FOLDS_BEHIND: usize = 64;
+
+/// The newest layer that was seen waiting for a batch, and since when.
+#[derive(Default)]
+pub(super) struct Waiting(Option<(BlockNumber, Instant)>);
+
+/// Counts those who wait for folding. While there are any, it neither batches nor gives way.
+#[derive(Default)]
+pub(super) struct FoldWaiters(AtomicUsize);
+
+impl FoldWaiters {
+    /// The caller counts until it drops the guard.
+    pub fn join(&self) -> impl Drop {
+        struct Waiter<'a>(&'a AtomicUsize);
+        impl Drop for Waiter<'_> {
+            fn drop(&mut self) {
+                self.0.fetch_sub(1, Relaxed);
+            }
+        }
+        self.0.fetch_add(1, Relaxed);
+        Waiter(&self.0)
+    }
+}
 
 /// What pruning can do at one moment.
 struct Plan {
@@ -26,15 +53,19 @@ impl Inner {
     pub(super) fn prune(&self, go_on: impl Fn() -> bool) -> Result<()> {
         let mut pruned = Ok(true);
         while pruned == Ok(true) && go_on() {
-            pruned = self.prune_once();
+            pruned = self.prune_once(&go_on);
+        }
+        if !go_on() {
+            // A fold that was cut short is repeated at the next start.
+            return Ok(());
         }
         *self.pruning_error.lock() = pruned.as_ref().err().cloned();
         pruned.map(drop)
     }
 
     /// Returns whether another round may do more.
-    fn prune_once(&self) -> Result<bool> {
-        let _round = self.pruning.lock();
+    fn prune_once(&self, go_on: &dyn Fn() -> bool) -> Result<bool> {
+        let mut waiting = self.pruning.lock();
         let is_archive_behind = self.extend_archive()?;
         let mut plan = self.plan();
         if let Some(archived) = &self.archived {
@@ -44,7 +75,9 @@ impl Inner {
         // What the plan rests on must outlive a crash before anything is destroyed.
         self.ledger.sync()?;
         self.remove_layers(&plan.delete)?;
-        self.forest.base.fold(&plan.fold).map_err(|error| self.forest.base.noting(error))?;
+        let batch = self.next_batch(&plan.fold, &mut waiting);
+        plan.fold.truncate(batch);
+        self.fold(&plan.fold, go_on).map_err(|error| self.forest.base.noting(error))?;
         let folded = self.forest.base.folded();
         let done = plan.fold.iter().filter(|layer| layer.number() <= folded);
         done.clone().for_each(|layer| self.loans.keep(layer, self.forest.options.pin_budget_bytes));
@@ -56,6 +89,57 @@ impl Inner {
         self.remove_layers(&done)?;
         let is_base_behind = self.forest.base.backlog(&plan.fold[done.len()..]) > 0;
         Ok(!done.is_empty() || is_base_behind || is_archive_behind)
+    }
+
+    /// How many of the layers that are `due` to fold now.
+    fn next_batch(&self, due: &[Arc<Layer>], waiting: &mut Waiting) -> usize {
+        let Some(newest) = due.last().map(|layer| layer.number()) else { return 0 };
+        let (base, batch_bytes) = (&self.forest.base, self.batch_bytes());
+        if batch_bytes == 0 {
+            return due.len();
+        }
+        let begun = due.partition_point(|layer| layer.number() <= base.started());
+        if begun > 0 {
+            return begun;
+        }
+        waiting.0.take_if(|(block, _)| *block != newest);
+        let (_, since) = waiting.0.get_or_insert((newest, Instant::now()));
+        let is_disk_short = base.free_bytes().is_ok_and(|free| free < batch_bytes / 2);
+        let is_urgent =
+            since.elapsed() > schedule::IDLE_TIMEOUT || is_disk_short || self.is_fold_awaited();
+        let full = schedule::full_batch(due.iter().map(|layer| layer.disk_bytes()), batch_bytes);
+        full.unwrap_or(if is_urgent { due.len() } else { 0 })
+    }
+
+    /// 0 if layers do not wait. Those of a spread base wait for other servers instead.
+    fn batch_bytes(&self) -> u64 {
+        let (base, options) = (&self.forest.base, &self.forest.options);
+        // A state copy is lent a whole batch at once, out of the budget for pins.
+        let most_bytes = options.max_fold_batch_bytes.min(options.pin_budget_bytes / 4 * 3);
+        let default = || schedule::default_batch_bytes(base.disk_bytes(), most_bytes);
+        if base.holders.is_some() { 0 } else { options.fold_batch_bytes.unwrap_or_else(default) }
+    }
+
+    /// A repair waits for a fold to end, and may need what it writes.
+    fn is_fold_awaited(&self) -> bool {
+        self.fold_waiters.0.load(Relaxed) > 0 || !self.forest.base.damage.lock().is_empty()
+    }
+
+    /// Takes one step of folding. A batch gives way to forks while it is ahead of its schedule.
+    fn fold(&self, layers: &[Arc<Layer>], go_on: &dyn Fn() -> bool) -> Result<()> {
+        let tip = || self.chain.read().tip().number.0;
+        let (began, first_tip) = (Instant::now(), tip());
+        // An archive's own work is done between folds.
+        let may_wait = layers.len() > 1 && self.batch_bytes() > 0 && self.archived.is_none();
+        self.forest.base.fold_throttled(layers, &mut |share_done| {
+            pace::give_way(|| {
+                let new_blocks = tip().saturating_sub(first_tip);
+                let share_due = schedule::share_due(layers.len(), began.elapsed(), new_blocks);
+                may_wait && share_done > share_due && !self.is_fold_awaited() && go_on()
+            });
+            let closed = || Code::Unavailable.because("the store was closed");
+            if go_on() { Ok(()) } else { Err(closed()) }
+        })
     }
 
     /// Takes the blocks that the store no longer reads by itself out of `blocks`, and returns them.
@@ -169,7 +253,18 @@ impl Inner {
 
     /// Keeps commits from outrunning the disk, which would let layers pile up without bound.
     pub(super) async fn wait_for_folding(&self) -> Result<()> {
-        while self.forest.base.backlog(&self.plan().fold) > MAX_FOLDS_BEHIND {
+        let is_behind = || {
+            let due = self.plan().fold;
+            let backlog = self.forest.base.backlog(&due);
+            let sizes = due.iter().map(|layer| layer.disk_bytes());
+            let batch = || match self.batch_bytes() {
+                0 => 0,
+                bytes => schedule::full_batch(sizes, bytes).unwrap_or(due.len()),
+            };
+            backlog > MAX_FOLDS_BEHIND && backlog > MAX_FOLDS_BEHIND + 2 * batch()
+        };
+        while is_behind() {
+            let _waiter = self.fold_waiters.join();
             self.pruning_error.lock().clone().map_or(Ok(()), Err)?;
             tokio::time::sleep(Duration::from_millis(5)).await;
         }

@@ -1,6 +1,7 @@
 //! The background work that finds damage and repairs it, and what is left when that fails.
 
 use super::{Inner, Store};
+use crate::pace;
 use crate::piece::Donors;
 use crate::repair::{Repair, Unrepaired};
 use crate::stored::StoredState;
@@ -12,6 +13,9 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const BLOCKS_BEFORE_DUE: u64 = 8;
 /// The pause between two passes of the scrub, as the bytes that it could have read meanwhile.
 const PAUSE_BYTES: u64 = 8 << 20;
+/// How far a scrub may fall behind its rate while forks are busy: at the default rate, most of a slot.
+const MAX_SCRUB_LAG: Duration = Duration::from_secs(5);
+const MAX_SCRUB_LAG_BYTES: u64 = 40 << 20;
 
 /// Why only a copy of a peer's state can help a store. Nothing else may lead to replacing one.
 #[derive(Clone, Debug)]
@@ -99,9 +103,10 @@ impl Inner {
     /// Runs until the store closes.
     pub(super) fn scrub(&self, open: &AtomicBool) {
         let mut checked = BlockNumber(0);
+        let mut lag = Duration::ZERO;
         let mut pace = |bytes| {
             self.scrub_next_to_fold(&mut checked);
-            self.pace_scrub(bytes, open)
+            self.pace_scrub(bytes, &mut lag, open)
         };
         while self.pause_scrub(open).is_ok() {
             let archive = self.chain.read().archive().clone();
@@ -117,8 +122,9 @@ impl Inner {
 
     /// Runs until the store closes.
     pub(super) fn keep_auditing(&self, open: &AtomicBool) {
+        let mut lag = Duration::ZERO;
         while self.pause_scrub(open).is_ok() {
-            if self.audit(&mut |bytes| self.pace_scrub(bytes, open)).is_ok() {
+            if self.audit(&mut |bytes| self.pace_scrub(bytes, &mut lag, open)).is_ok() {
                 self.audits.fetch_add(1, Relaxed);
             }
         }
@@ -132,8 +138,10 @@ impl Inner {
 
     /// Runs until the store closes. A pass is long, so it has a thread of its own.
     pub(super) fn keep_scrubbing_archive(&self, open: &AtomicBool) {
+        let mut lag = Duration::ZERO;
         while self.pause_scrub(open).is_ok() {
-            if let Err(error) = self.scrub_archive(&mut |bytes| self.pace_scrub(bytes, open))
+            if let Err(error) =
+                self.scrub_archive(&mut |bytes| self.pace_scrub(bytes, &mut lag, open))
                 && open.load(Relaxed)
             {
                 tracing::warn!(%error, "a scrub of the archive failed");
@@ -141,15 +149,26 @@ impl Inner {
         }
     }
 
-    fn pace_scrub(&self, bytes: u64, open: &AtomicBool) -> Result<()> {
-        let bytes_per_s = self.forest.options.scrub_bytes_per_s as f64;
-        rest(Duration::from_secs_f64(bytes as f64 / bytes_per_s), open)
+    /// `lag` is the time that the caller has lost by giving way to forks, and makes up when they rest.
+    fn pace_scrub(&self, bytes: u64, lag: &mut Duration, open: &AtomicBool) -> Result<()> {
+        let due_in = self.time_to_scrub(bytes);
+        rest(due_in.saturating_sub(*lag), open)?;
+        *lag = lag.saturating_sub(due_in);
+        let began = Instant::now();
+        let most = MAX_SCRUB_LAG.min(self.time_to_scrub(MAX_SCRUB_LAG_BYTES));
+        pace::give_way(|| *lag + began.elapsed() < most && open.load(Relaxed));
+        *lag += began.elapsed();
+        Ok(())
+    }
+
+    fn time_to_scrub(&self, bytes: u64) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.forest.options.scrub_bytes_per_s as f64)
     }
 
     /// A second at the default rate or below, and less above it.
     fn pause_scrub(&self, open: &AtomicBool) -> Result<()> {
         let bytes_per_s = self.forest.options.scrub_bytes_per_s;
-        self.pace_scrub(PAUSE_BYTES.max(bytes_per_s / 10).min(bytes_per_s), open)
+        rest(self.time_to_scrub(PAUSE_BYTES.max(bytes_per_s / 10).min(bytes_per_s)), open)
     }
 
     /// A layer can be repaired only until the peers fold it, and one pass over a large base

@@ -8,6 +8,7 @@ mod history;
 mod net;
 
 mod archive;
+mod batches;
 mod dead_holder;
 mod failing_disk;
 mod padding;
