@@ -27,6 +27,7 @@ mod read;
 mod records;
 pub(crate) mod short;
 mod short_tiles;
+mod whole;
 
 pub(crate) use holders::{Effort, Holders};
 pub use layout::{PartId, Record};

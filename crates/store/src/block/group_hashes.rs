@@ -1,6 +1,6 @@
 //! The levels that are not stored: recomputing them from a group of leaves, and caching them.
 
-use super::Block;
+use super::{Block, Few};
 use crate::pace::Pace;
 use crate::record::{NodeAt, group_leaves, group_level};
 use forkwood_trees::{Field, Result, TreeId, TreeKind};
@@ -31,7 +31,7 @@ fn place_of(leaves: usize, at: NodeAt) -> usize {
 
 /// The nodes to compute in one group.
 #[derive(Clone, Copy)]
-pub(super) struct Needed {
+pub(crate) struct Needed {
     pub group: u64,
     /// One bit for each place of a [`Below`].
     places: u32,
@@ -107,19 +107,19 @@ impl GroupHashes {
         Some((table, place % slots, name as u16))
     }
 
-    /// Notes that the groups are asked for, and tells for each whether that makes it worth caching.
+    /// Notes that the group is asked for, and tells whether that makes it worth caching.
+    pub fn is_repeat(&self, tree: TreeId, kind: TreeKind, group: u64) -> bool {
+        let Some((table, slot, name)) = self.find(tree, kind, group) else { return false };
+        let is_repeat = table.last_asked[slot].load(Relaxed) == name;
+        if !is_repeat {
+            table.last_asked[slot].store(name, Relaxed);
+        }
+        is_repeat
+    }
+
+    /// [`GroupHashes::is_repeat`] for each of the groups.
     pub(super) fn ask(&self, tree: TreeId, kind: TreeKind, groups: &[Needed]) -> Vec<bool> {
-        let is_repeat = |needed: &Needed| {
-            let Some((table, slot, name)) = self.find(tree, kind, needed.group) else {
-                return false;
-            };
-            let is_repeat = table.last_asked[slot].load(Relaxed) == name;
-            if !is_repeat {
-                table.last_asked[slot].store(name, Relaxed);
-            }
-            is_repeat
-        };
-        groups.iter().map(is_repeat).collect()
+        groups.iter().map(|needed| self.is_repeat(tree, kind, needed.group)).collect()
     }
 
     #[inline]
@@ -137,18 +137,9 @@ impl Block {
         groups: &[Needed],
         mut visit: impl FnMut(usize, Below),
     ) -> Result<()> {
-        let kind = self.hasher(tree).kind();
-        let slot = |needed| self.forest.group_hashes.slot(tree, kind, needed);
         let mut missing = Vec::with_capacity(groups.len());
-        for (want, needed) in groups.iter().enumerate() {
-            match slot(needed).map(|(slot, root)| (slot.lock(), root)) {
-                Some((slot, root)) if slot.0 == tree && slot.1.last() == Some(&root) => {
-                    visit(want, Below(&slot.1));
-                }
-                _ => missing.push(want),
-            }
-        }
-        let (width, mut pace) = (group_leaves(kind), Pace::new());
+        missing.extend(self.visit_cached(tree, groups, &mut visit));
+        let (width, mut pace) = (group_leaves(self.hasher(tree).kind()), Pace::new());
         for missing in missing.chunks(GROUPS_A_READ) {
             let positions: Vec<u64> = missing.iter().map(|&want| groups[want].group).collect();
             let mut leaves = vec![Field::ZERO; missing.len() * width];
@@ -159,26 +150,81 @@ impl Block {
             let steps = missing.chunks(LEAVES_A_STEP / width).zip(leaves.chunks(LEAVES_A_STEP));
             for (wants, leaves) in steps {
                 pace.breathe().await;
-                let needed: Vec<&Needed> = wants.iter().map(|&want| &groups[want]).collect();
-                let mut hashed = self.hash_groups(tree, &needed, leaves);
-                for (&want, below) in wants.iter().zip(hashed.chunks_mut(2 * width - 1)) {
-                    visit(want, Below(below));
-                    if let Some((slot, root)) = slot(&groups[want]) {
-                        below[2 * width - 2] = root;
-                        let mut slot = slot.lock();
-                        if slot.1.is_empty() {
-                            let filled = &self.forest.group_hashes.filled_bytes;
-                            filled.fetch_add(size_of_val(below) as u64, Relaxed);
-                        }
-                        slot.0 = tree;
-                        slot.1.clear();
-                        slot.1.reserve_exact(below.len());
-                        slot.1.extend_from_slice(below);
-                    }
-                }
+                self.visit_hashed(tree, groups, wants, leaves, &mut visit);
             }
         }
         Ok(())
+    }
+
+    /// [`Block::below_groups`] for a few groups, given the hashes of all their leaves in turn.
+    pub fn below_read_groups(
+        &self,
+        tree: TreeId,
+        groups: &[Needed],
+        leaves: &[Field],
+        mut visit: impl FnMut(usize, Below),
+    ) {
+        let width = group_leaves(self.hasher(tree).kind());
+        let missing: Few<usize> = self.visit_cached(tree, groups, &mut visit).collect();
+        if missing.len() < groups.len() {
+            let of_group = |&want: &usize| &leaves[want * width..][..width];
+            let leaves: Vec<Field> = missing.iter().flat_map(of_group).copied().collect();
+            self.visit_hashed(tree, groups, &missing, &leaves, &mut visit);
+        } else {
+            self.visit_hashed(tree, groups, &missing, leaves, &mut visit);
+        }
+    }
+
+    /// Visits the groups that are cached, and gives the places of the others.
+    fn visit_cached(
+        &self,
+        tree: TreeId,
+        groups: &[Needed],
+        visit: &mut impl FnMut(usize, Below),
+    ) -> impl Iterator<Item = usize> {
+        let kind = self.hasher(tree).kind();
+        (0..groups.len()).filter(move |&want| {
+            let slot = self.forest.group_hashes.slot(tree, kind, &groups[want]);
+            match slot.map(|(slot, root)| (slot.lock(), root)) {
+                Some((slot, root)) if slot.0 == tree && slot.1.last() == Some(&root) => {
+                    visit(want, Below(&slot.1));
+                    false
+                }
+                _ => true,
+            }
+        })
+    }
+
+    /// Hashes and visits the `wants` among the groups, and caches those that have a root.
+    fn visit_hashed(
+        &self,
+        tree: TreeId,
+        groups: &[Needed],
+        wants: &[usize],
+        leaves: &[Field],
+        visit: &mut impl FnMut(usize, Below),
+    ) {
+        if wants.is_empty() {
+            return;
+        }
+        let (kind, cache) = (self.hasher(tree).kind(), &self.forest.group_hashes);
+        let size = 2 * group_leaves(kind) - 1;
+        let needed: Few<&Needed> = wants.iter().map(|&want| &groups[want]).collect();
+        let mut hashed = self.hash_groups(tree, &needed, leaves);
+        for (&want, below) in wants.iter().zip(hashed.chunks_mut(size)) {
+            visit(want, Below(below));
+            if let Some((slot, root)) = cache.slot(tree, kind, &groups[want]) {
+                below[size - 1] = root;
+                let mut slot = slot.lock();
+                if slot.1.is_empty() {
+                    cache.filled_bytes.fetch_add(size_of_val(below) as u64, Relaxed);
+                }
+                slot.0 = tree;
+                slot.1.clear();
+                slot.1.reserve_exact(below.len());
+                slot.1.extend_from_slice(below);
+            }
+        }
     }
 
     /// The [`Below`] of each group in turn, with the roots and what is not needed left zero.

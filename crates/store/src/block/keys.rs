@@ -97,9 +97,21 @@ impl Block {
         }
     }
 
-    fn recent_lows(&self, tree: TreeId, key: &Field) -> Result<Candidates> {
+    /// Leaves of the window, among which is the low leaf of `key` if that is not folded.
+    pub fn recent_lows(&self, tree: TreeId, key: &Field) -> Result<Candidates> {
         let window = self.forest.window_keys(tree);
         window.low_candidates(key, |block| self.includes(block), self.header.number)
+    }
+
+    /// Leaves of the window from `from` on, among which is the first that holds `value`.
+    pub fn recent_holders(
+        &self,
+        tree: TreeId,
+        value: &Field,
+        from: LeafIndex,
+    ) -> Result<Candidates> {
+        let window = self.forest.window_keys(tree);
+        window.find_candidates(value, from, |block| self.includes(block), self.header.number)
     }
 
     /// In an append-only tree, the lowest index at or after `from` that holds each value.
@@ -116,9 +128,7 @@ impl Block {
             return pending.find(tree, values, from).await;
         }
         // The window goes first, since a fold adds to the base before it takes from the window.
-        let (window, newest) = (self.forest.window_keys(tree), self.header.number);
-        let recent =
-            |value| window.find_candidates(value, LeafIndex(from), |b| self.includes(b), newest);
+        let recent = |value| self.recent_holders(tree, value, LeafIndex(from));
         let mut candidates = values.iter().map(recent).collect::<Result<Vec<_>>>()?;
         let (folded, _fetched) =
             self.forest.base.search_values(tree, values, LeafIndex(from)).await?;

@@ -1,6 +1,6 @@
 //! Finding the layer, or the base, that has a block's version of a record.
 
-use super::shortcuts::Newest;
+use super::shortcuts::Reader;
 use super::{Block, Few};
 use crate::forest::Shelf;
 use crate::layer::{Layer, links::Place};
@@ -16,6 +16,14 @@ pub(super) struct Located<'a> {
     pub in_layers: Few<(usize, &'a Layer, u32)>,
     pub in_base: Few<usize>,
     pub empty: Vec<usize>,
+}
+
+/// Where the search for a stored node begins.
+pub(super) enum Start {
+    Base,
+    Root,
+    /// At the node, or if the shortcuts do not reach that low, at its lowest ancestor that they do.
+    Shortcut(Place),
 }
 
 /// A node of a layer, on the way down to a span of the wants.
@@ -70,41 +78,58 @@ impl Block {
             search.step_down()?;
         }
     }
+
+    /// `top` is the top stored level of the node's tree.
+    #[inline]
+    pub(super) fn start_for(
+        &self,
+        shortcuts: &Reader,
+        shelf: &Shelf,
+        top: u8,
+        at: NodeAt,
+    ) -> Start {
+        let place = shortcuts.newest(at);
+        // A tree that is lower than the table, after a rewind, has entered nothing in it.
+        if shortcuts.lowest() > top {
+            Start::Root
+        } else if place.block <= shelf.folded {
+            if at.first_leaf() < shortcuts.folded_size { Start::Base } else { Start::Root }
+        } else if self.includes(place.block) {
+            Start::Shortcut(place)
+        } else {
+            Start::Root
+        }
+    }
 }
 
 impl Search<'_, '_> {
     fn take_shortcuts(&mut self, block: &Block) -> Result<()> {
-        let (wants, folded) = (self.wants, self.shelf.folded);
-        let Newest { lowest, folded_size, places } =
-            block.forest.shortcuts(self.tree).look_up(wants);
-        let top = top_level(block.size(self.tree));
-        let mut from_root = Vec::new();
+        let (wants, shortcuts) = (self.wants, block.forest.shortcuts(self.tree).reader());
+        let (lowest, top) = (shortcuts.lowest(), top_level(block.size(self.tree)));
+        wants.iter().for_each(|at| shortcuts.hint(*at));
+        let (mut from_root, mut from_shortcuts) = (Vec::new(), Vec::new());
         self.located.in_base.reserve(wants.len());
         self.located.in_layers.reserve(wants.len());
-        for (want, (at, place)) in wants.iter().zip(&places).enumerate() {
-            // A tree that is lower than the table, after a rewind, has entered nothing in it.
-            if lowest <= top && place.block <= folded && at.first_leaf() < folded_size {
-                self.located.in_base.push(want);
-            } else if place.block <= folded || !block.includes(place.block) || lowest > top {
-                from_root.push(want);
-            } else if at.level < lowest {
-                self.walking.push(want);
-            } else {
-                self.located.in_layers.push((want, self.shelf.layer(place.block)?, place.ordinal));
+        for (want, &at) in wants.iter().enumerate() {
+            match block.start_for(&shortcuts, self.shelf, top, at) {
+                Start::Base => self.located.in_base.push(want),
+                Start::Root => from_root.push(want),
+                Start::Shortcut(place) if at.level < lowest => from_shortcuts.push((want, place)),
+                Start::Shortcut(Place { block, ordinal }) => {
+                    self.located.in_layers.push((want, self.shelf.layer(block)?, ordinal));
+                }
             }
         }
 
         let in_order = |&want: &usize| (wants[want].first_leaf(), Reverse(wants[want].level));
-        self.walking.sort_unstable_by_key(in_order);
-        let mut start = 0;
-        while let Some(&first) = self.walking.get(start) {
-            let subtree = |want: usize| wants[want].first_leaf() >> lowest;
-            let together =
-                self.walking[start..].iter().take_while(|&&w| subtree(w) == subtree(first));
-            let end = start + together.count();
-            self.go_to(places[first], lowest, start..end)?;
-            start = end;
+        from_shortcuts.sort_unstable_by_key(|(want, _)| in_order(want));
+        let subtree = |want: usize| wants[want].first_leaf() >> lowest;
+        for together in from_shortcuts.chunk_by(|a, b| subtree(a.0) == subtree(b.0)) {
+            let start = self.walking.len();
+            self.walking.extend(together.iter().map(|(want, _)| want));
+            self.go_to(together[0].1, lowest, start..self.walking.len())?;
         }
+        let start = self.walking.len();
         from_root.sort_unstable_by_key(in_order);
         self.walking.extend(from_root);
         self.go_to(block.root(self.tree), top, start..self.walking.len())

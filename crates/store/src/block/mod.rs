@@ -7,15 +7,18 @@ mod multiproof;
 mod partial;
 mod past;
 mod pending;
+mod scattered;
 mod shortcuts;
 mod walk;
 
+pub(crate) use group_hashes::{GroupHashes, Needed};
 pub(crate) use keys::low_of;
 pub(crate) use multiproof::{Groups, MultiProof};
 pub(crate) use partial::PartialTree;
 pub(crate) use past::Past;
 pub(crate) use pending::{Pending, Reading};
-pub(crate) use {group_hashes::GroupHashes, shortcuts::Shortcuts};
+pub(crate) use scattered::{Content, Want};
+pub(crate) use shortcuts::Shortcuts;
 
 use crate::chain::Chain;
 use crate::forest::Forest;

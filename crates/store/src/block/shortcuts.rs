@@ -5,10 +5,10 @@
 //! ancestor of the reader, then it has the reader's version. If its number is folded, then so is
 //! every writer before it. In any other case the reader follows links.
 
-use super::Few;
 use crate::layer::{self, links::Place};
 use crate::record::{NodeAt, group_level, top_level};
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, Guard};
+use forkwood_disk::Prefetch;
 use forkwood_trees::{BlockNumber, TreeKind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -34,12 +34,10 @@ struct Table {
     entries: Box<[AtomicU64]>,
 }
 
-/// What [`Shortcuts::look_up`] found.
-pub(super) struct Newest {
-    /// The places of nodes below this level are those of their ancestors at it.
-    pub lowest: u8,
+/// The table at one moment. It serves the stored nodes of blocks that have been added.
+pub(super) struct Reader {
+    table: Guard<Arc<Table>>,
     pub folded_size: u64,
-    pub places: Few<Place>,
 }
 
 impl Shortcuts {
@@ -76,17 +74,36 @@ impl Shortcuts {
         self.folded_size.store(size, Relaxed);
     }
 
-    /// For stored nodes of a block that has been added.
-    pub(super) fn look_up(&self, wants: &[NodeAt]) -> Newest {
-        let table = self.table.load();
-        let place = |want: &NodeAt| {
-            let level = want.level.max(table.lowest);
-            let entry = table.row(level)[(want.first_leaf() >> level) as usize].load(Relaxed);
-            let block = if entry >> 32 == UNKNOWN_BLOCK { u64::MAX } else { entry >> 32 };
-            Place { block: BlockNumber(block), ordinal: entry as u32 }
-        };
-        let places = wants.iter().map(place).collect();
-        Newest { lowest: table.lowest, folded_size: self.folded_size.load(Relaxed), places }
+    #[inline]
+    pub(super) fn reader(&self) -> Reader {
+        Reader { table: self.table.load(), folded_size: self.folded_size.load(Relaxed) }
+    }
+}
+
+impl Reader {
+    /// A node below this level has the entry of its ancestor at it.
+    #[inline]
+    pub fn lowest(&self) -> u8 {
+        self.table.lowest
+    }
+
+    /// Starts the node's entry on its way to the processor's cache.
+    #[inline]
+    pub fn hint(&self, at: NodeAt) {
+        Prefetch::hint(self.entry(at));
+    }
+
+    #[inline]
+    pub fn newest(&self, at: NodeAt) -> Place {
+        let entry = self.entry(at).load(Relaxed);
+        let block = if entry >> 32 == UNKNOWN_BLOCK { u64::MAX } else { entry >> 32 };
+        Place { block: BlockNumber(block), ordinal: entry as u32 }
+    }
+
+    #[inline]
+    fn entry(&self, at: NodeAt) -> &AtomicU64 {
+        let level = at.level.max(self.table.lowest);
+        &self.table.row(level)[(at.first_leaf() >> level) as usize]
     }
 }
 

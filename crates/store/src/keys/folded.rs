@@ -8,7 +8,7 @@ use super::{
     merge::{Levels, Merger, Shape},
     segment::Segment,
 };
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, Guard};
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Code, Error, Field, Result};
 use parking_lot::Mutex;
@@ -24,6 +24,19 @@ pub struct FoldedKeys {
     current: ArcSwap<Version>,
     /// Held by whoever changes `current`.
     writer: Mutex<Writer>,
+}
+
+/// An index at one moment.
+pub struct IndexSnapshot(Guard<Arc<Version>>);
+
+impl IndexSnapshot {
+    /// [`FoldedKeys::candidates`] for keys of several indexes in one pass. An error comes with the
+    /// place of the key that met it.
+    pub async fn candidates(
+        asked: impl Iterator<Item = (&Self, Search, &Field)>,
+    ) -> Result<Vec<Candidates>, (usize, Error)> {
+        lookup::search(asked.map(|(index, search, key)| (&index.0.levels, search, key))).await
+    }
 }
 
 struct Writer {
@@ -45,6 +58,10 @@ impl FoldedKeys {
         let (directory, version) = Directory::open(disk, dir)?;
         let writer = Writer { synced: version.ids(), listed: version.ids(), unsaved: true };
         Ok(Self { directory, shape, current: Arc::new(version).into(), writer: writer.into() })
+    }
+
+    pub fn snapshot(&self) -> IndexSnapshot {
+        IndexSnapshot(self.current.load())
     }
 
     /// The last block whose keys were added.
@@ -91,9 +108,9 @@ impl FoldedKeys {
         indexes: &[Arc<Self>],
         asked: &[(usize, Search, &Field)],
     ) -> Result<Vec<Candidates>, (usize, Error)> {
-        let versions: Vec<_> = indexes.iter().map(|index| index.current.load_full()).collect();
-        let each = asked.iter().map(|&(at, search, key)| (&versions[at].levels, search, key));
-        lookup::search(each).await.map_err(|(place, error)| (asked[place].0, error))
+        let snapshots: Vec<_> = indexes.iter().map(|index| index.snapshot()).collect();
+        let each = asked.iter().map(|&(at, search, key)| (&snapshots[at], search, key));
+        IndexSnapshot::candidates(each).await.map_err(|(place, error)| (asked[place].0, error))
     }
 
     /// Adds the keys of the blocks after [`Self::block`] up to `block`, and does their share of

@@ -19,7 +19,7 @@ mod window;
 pub use builder::KeysBuilder;
 pub use directory::Scope;
 pub use entry::Entry;
-pub use folded::FoldedKeys;
+pub use folded::{FoldedKeys, IndexSnapshot};
 pub use merge::Shape;
 pub use window::{SortedKeys, WindowKeys};
 

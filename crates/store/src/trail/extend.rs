@@ -38,12 +38,13 @@ impl Cursor {
             let taken = match self.follow(steps) {
                 0 if self.segment.is_published && self.join_published(block, step).await => 0,
                 0 if self.enter_branch(step) => 0,
+                // These futures take kilobytes, which a fork that only follows should not move.
                 0 if self.segment.ends_at(self.count) => {
-                    self.continue_segment(block, steps).await?
+                    Box::pin(self.continue_segment(block, steps)).await?
                 }
                 // The segment may have grown by this very step since it was looked at.
                 0 => match self.follow(steps) {
-                    0 => self.start_branch(block, steps).await?,
+                    0 => Box::pin(self.start_branch(block, steps)).await?,
                     followed => followed,
                 },
                 followed => followed,

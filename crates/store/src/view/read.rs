@@ -3,9 +3,13 @@
 mod batch;
 mod get;
 mod shared_values;
+mod staged;
+#[cfg(test)]
+mod tests;
 
 use super::View;
 use crate::pace::{self, Pace};
+use crate::trail::Cursor;
 use batch::{Batch, VALUES_PER_STEP};
 use forkwood_trees::{Answer, BlockNumber, Code, Error, LeafIndex, Read, Result, TreeId};
 use futures::FutureExt;
@@ -19,6 +23,13 @@ const READS_PER_STEP: usize = 32;
 const PATHS_PER_PIECE: usize = 16;
 /// A read that is tried again alone, and takes this long, needs whatever failed its batch.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Stands for the answer to a read that has passed its check and is yet to run.
+const OPEN: Answer = Answer::Written;
+
+fn is_open(answer: &Result<Answer>) -> bool {
+    matches!(answer, Ok(Answer::Written))
+}
 
 impl View {
     /// Appends one answer for each read.
@@ -66,7 +77,7 @@ impl View {
         for reads in reads.chunks(READS_PER_STEP) {
             pace.breathe().await;
             let start = answers.len();
-            answers.extend(reads.iter().map(|read| self.check(read).map(|()| Answer::Written)));
+            answers.extend(reads.iter().map(|read| self.check(read).map(|()| OPEN)));
             let answers = &mut answers[start..];
             let done = self.answer(reads, answers).await;
             if let Err(error) = self.block.if_still_valid(done) {
@@ -79,7 +90,7 @@ impl View {
     async fn answer_singly(&self, reads: &[&Read], answers: &mut [Result<Answer>], error: Error) {
         let is_hopeless = reads.len() == 1 || self.block.revoked().is_some();
         let retry = async |read: &Read| {
-            let (mut view, reads, mut answers) = (self.clone(), [read], [Ok(Answer::Written)]);
+            let (mut view, reads, mut answers) = (self.clone(), [read], [Ok(OPEN)]);
             let done = pace::timeout(RETRY_TIMEOUT, view.answer(&reads, &mut answers)).await?;
             let [answer] = answers;
             Some(self.block.if_still_valid(done).and(answer))
@@ -122,28 +133,57 @@ impl View {
         })
     }
 
-    /// Replaces each `Ok` among `answers`, which marks a read that passed its check.
+    /// Replaces each of `answers` that is [`OPEN`].
     async fn answer(&mut self, reads: &[&Read], answers: &mut [Result<Answer>]) -> Result<()> {
+        for (&read, answer) in reads.iter().zip(answers.iter_mut()) {
+            let is_batched = matches!(
+                read,
+                Read::Leaf { .. } | Read::Path { .. } | Read::LowLeaf { .. } | Read::Find { .. }
+            );
+            if !is_batched && is_open(answer) {
+                *answer = Ok(Box::pin(self.answer_alone(read)).await?);
+            }
+        }
+        self.hash_for_paths(reads, answers).await?;
+        if self.block.is_all_here() {
+            // The batch meets any error again, and notes the damage.
+            _ = staged::answer(self, reads, answers).await;
+        }
+        if answers.iter().any(is_open) {
+            Box::pin(self.answer_in_batch(reads, answers)).await?;
+        }
+        Ok(())
+    }
+
+    async fn hash_for_paths(&mut self, reads: &[&Read], answers: &[Result<Answer>]) -> Result<()> {
+        let has_paths = |cursor: &Cursor| {
+            let is_path =
+                |read: &Read| matches!(read, Read::Path { tree, .. } if *tree == cursor.tree);
+            reads.iter().zip(answers).any(|(read, answer)| is_path(read) && is_open(answer))
+        };
+        let unhashed = self.cursors.iter_mut().filter(|it| !it.is_hashed() && has_paths(it));
+        let hashing: Vec<_> = unhashed.map(|cursor| cursor.hash(&self.block).boxed()).collect();
+        try_join_all(hashing).await.map(drop)
+    }
+
+    async fn answer_alone(&mut self, read: &Read) -> Result<Answer> {
+        Ok(match *read {
+            Read::Roots => Answer::Roots(self.roots().await?),
+            Read::Sizes => Answer::Sizes(self.cursors.iter().map(|cursor| cursor.size).collect()),
+            Read::LeafBlock { tree, ref indices } => {
+                Answer::LeafBlock(self.leaf_blocks(tree, indices).await?)
+            }
+            Read::Get { tree, ref keys, paths } => Answer::Get(self.get(tree, keys, paths).await?),
+            Read::Values { tree, ref keys } => Answer::Values(self.values(tree, keys).await?),
+            Read::SharedValues { tree, ref keys } => self.shared_values(tree, keys).await?,
+            _ => unreachable!("the other reads are batched"),
+        })
+    }
+
+    async fn answer_in_batch(&self, reads: &[&Read], answers: &mut [Result<Answer>]) -> Result<()> {
         let mut batch = Batch::new();
-        for (place, (&read, answer)) in reads.iter().zip(answers.iter_mut()).enumerate() {
-            let Ok(answer) = answer else { continue };
+        for (place, &read) in reads.iter().enumerate().filter(|(at, _)| is_open(&answers[*at])) {
             match *read {
-                Read::Roots => *answer = Answer::Roots(Box::pin(self.roots()).await?),
-                Read::Sizes => {
-                    *answer = Answer::Sizes(self.cursors.iter().map(|c| c.size).collect())
-                }
-                Read::LeafBlock { tree, ref indices } => {
-                    *answer = Answer::LeafBlock(Box::pin(self.leaf_blocks(tree, indices)).await?);
-                }
-                Read::Get { tree, ref keys, paths } => {
-                    *answer = Answer::Get(Box::pin(self.get(tree, keys, paths)).await?);
-                }
-                Read::Values { tree, ref keys } => {
-                    *answer = Answer::Values(Box::pin(self.values(tree, keys)).await?);
-                }
-                Read::SharedValues { tree, ref keys } => {
-                    *answer = Box::pin(self.shared_values(tree, keys)).await?;
-                }
                 Read::Leaf { tree, index } => batch.leaf(place, tree, index),
                 Read::Path { tree, index } => batch.path(place, tree, index),
                 Read::LowLeaf { tree, key } => batch.low_leaf(place, tree, key, None),
@@ -153,12 +193,9 @@ impl View {
                     }
                     _ => batch.find(place, tree, values, from),
                 },
+                _ => unreachable!("the other reads are answered alone"),
             }
         }
-        let unhashed =
-            self.cursors.iter_mut().filter(|it| batch.has_paths_of(it.tree) && !it.is_hashed());
-        let hashing: Vec<_> = unhashed.map(|cursor| cursor.hash(&self.block).boxed()).collect();
-        try_join_all(hashing).await?;
         batch.answer(self, answers).await
     }
 

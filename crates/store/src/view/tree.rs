@@ -3,7 +3,7 @@
 use crate::base::fetched::Retained;
 use crate::block::{Block, Few, low_of};
 use crate::record::NodeAt;
-use crate::trail::Cursor;
+use crate::trail::{Cursor, Logs};
 use forkwood_trees::{Field, Leaf, LowLeaf, Result};
 
 #[derive(Clone, Copy)]
@@ -18,19 +18,23 @@ impl Tree<'_> {
         if indices.is_empty() {
             return Ok(Vec::new());
         }
-        let mut leaves = self.changed(indices, |logs, &index| logs.leaf(index));
-        let old_size = self.block.size(self.cursor.tree);
-        for (leaf, index) in leaves.iter_mut().zip(indices) {
-            if (old_size..self.cursor.size).contains(index) {
-                leaf.get_or_insert(Leaf::EMPTY);
-            }
-        }
-        let (places, asked) = select(indices, |at| leaves[at].is_none() && indices[at] < old_size);
+        let mut leaves = self.changed(indices, |logs, &index| self.own_leaf(logs, index));
+        let (places, asked) = select(indices, |at| leaves[at].is_none());
         for (at, leaf) in places.into_iter().zip(self.block.leaves(self.cursor.tree, &asked).await?)
         {
-            leaves[at] = Some(leaf);
+            leaves[at] = Some(Some(leaf));
         }
-        Ok(leaves)
+        Ok(leaves.into_iter().map(Option::flatten).collect())
+    }
+
+    /// What [`Tree::leaves`] gives for `index`, unless that is the block's to say.
+    #[inline]
+    pub fn own_leaf(self, logs: &Logs, index: u64) -> Option<Option<Leaf>> {
+        match logs.leaf(index) {
+            None if index < self.block.size(self.cursor.tree) => None,
+            None => Some((index < self.cursor.size).then_some(Leaf::EMPTY)),
+            written => Some(written),
+        }
     }
 
     /// Each key's low leaf and its index.
@@ -105,28 +109,15 @@ impl Tree<'_> {
         if indices.is_empty() {
             return Ok(Vec::new());
         }
-        debug_assert!(self.cursor.is_hashed());
-        let (tree, hasher) = (self.cursor.tree, self.block.hasher(self.cursor.tree));
+        let tree = self.cursor.tree;
         let mut paths = Vec::with_capacity(indices.len());
         let mut wants = Vec::with_capacity(indices.len() * 32);
         let mut places = Vec::with_capacity(indices.len() * 32);
         for (at, &index) in indices.iter().enumerate() {
-            let mut path = hasher.empty_path().to_vec();
-            let mut changed = 0_u64;
-            if let Some(overlay) = self.cursor.overlay() {
-                overlay.siblings(index, |level, hash, from| {
-                    path[level as usize] = hasher.lift(hash, from, level);
-                    changed |= 1 << level;
-                });
-            }
-            for level in (0..hasher.height()).filter(|level| changed >> level & 1 == 0) {
-                let sibling = NodeAt { level, position: index >> level ^ 1 };
-                if sibling.first_leaf() < self.block.size(tree) {
-                    wants.push(sibling);
-                    places.push(at);
-                }
-            }
-            paths.push(path);
+            paths.push(self.own_path(index, |sibling| {
+                wants.push(sibling);
+                places.push(at);
+            }));
         }
         let hashes = self.block.nodes(tree, &wants).await?;
         for ((at, sibling), hash) in places.into_iter().zip(wants).zip(hashes) {
@@ -135,10 +126,33 @@ impl Tree<'_> {
         Ok(paths)
     }
 
+    /// The path of `index`, except for the siblings that the block must give, which it names to
+    /// `want`. The cursor must be hashed.
+    pub fn own_path(self, index: u64, mut want: impl FnMut(NodeAt)) -> Vec<Field> {
+        debug_assert!(self.cursor.is_hashed());
+        let (tree, hasher) = (self.cursor.tree, self.block.hasher(self.cursor.tree));
+        let mut path = hasher.empty_path().to_vec();
+        let mut changed = 0_u64;
+        if let Some(overlay) = self.cursor.overlay() {
+            overlay.siblings(index, |level, hash, from| {
+                path[level as usize] = hasher.lift(hash, from, level);
+                changed |= 1 << level;
+            });
+        }
+        let size = self.block.size(tree);
+        for level in (0..hasher.height()).filter(|level| changed >> level & 1 == 0) {
+            let sibling = NodeAt { level, position: index >> level ^ 1 };
+            if sibling.first_leaf() < size {
+                want(sibling);
+            }
+        }
+        path
+    }
+
     fn changed<Q, A>(
         self,
         questions: &[Q],
-        ask: impl Fn(&crate::trail::Logs, &Q) -> Option<A>,
+        ask: impl Fn(&Logs, &Q) -> Option<A>,
     ) -> Vec<Option<A>> {
         let logs = self.cursor.logs();
         questions.iter().map(|question| ask(&logs, question)).collect()

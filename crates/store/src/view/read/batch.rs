@@ -72,10 +72,6 @@ impl<'a> Batch<'a> {
         self.0.push(LookUp { tree, places, questions: Questions::Find(values, from) });
     }
 
-    pub fn has_paths_of(&self, tree: TreeId) -> bool {
-        self.0.iter().any(|its| its.tree == tree && matches!(its.questions, Questions::Paths(_)))
-    }
-
     /// The look-ups run concurrently, so that their waits for a cold or remote base overlap. The
     /// trees with paths must be hashed.
     pub async fn answer(&self, view: &View, answers: &mut [Result<Answer>]) -> Result<()> {
@@ -89,7 +85,7 @@ impl<'a> Batch<'a> {
                 }
                 Found::Paths(all) => places.zip(all).for_each(|(at, it)| put(at, Answer::Path(it))),
                 Found::LowLeaves(all) => {
-                    places.zip(all).for_each(|(at, it)| put(at, at.answer_from(it)))
+                    places.zip(all).for_each(|(at, it)| put(at, answer_from(it, at.find_from)))
                 }
                 Found::Find(all) => put(&look_up.places[0], Answer::Find(all)),
             }
@@ -111,14 +107,11 @@ impl<'a> Batch<'a> {
     }
 }
 
-impl Place {
-    fn answer_from(self, low: LowLeaf) -> Answer {
-        match self.find_from {
-            Some(from) => {
-                Answer::Find(vec![(low.present && low.index >= from).then_some(low.index)])
-            }
-            None => Answer::LowLeaf(low),
-        }
+/// With `find_from`, the read is a `find` of the low leaf's key.
+pub(super) fn answer_from(low: LowLeaf, find_from: Option<LeafIndex>) -> Answer {
+    match find_from {
+        Some(from) => Answer::Find(vec![(low.present && low.index >= from).then_some(low.index)]),
+        None => Answer::LowLeaf(low),
     }
 }
 

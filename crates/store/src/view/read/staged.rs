@@ -1,0 +1,276 @@
+//! Answering a few reads in one pass over all their trees and kinds, on a base that is all here.
+//!
+//! Each stage runs for every read before the next begins, so their cache misses overlap: the trails,
+//! the key indexes, and then the records. The pass answers what the likeliest candidates prove, and
+//! leaves any other read to [`super::batch`].
+
+use crate::base::Record;
+use crate::block::{Block, Content, Needed, Want, low_of};
+use crate::keys::Search;
+use crate::record::{NodeAt, group_leaves, top_level};
+use crate::view::View;
+use forkwood_trees::{Answer, Field, LeafIndex, LowLeaf, Read, Result, TreeId};
+use smallvec::SmallVec;
+
+/// What a record is read for. `key` and `path` are places in the pass's lists.
+#[derive(Clone, Copy)]
+enum Purpose {
+    Leaf { place: usize, index: u64 },
+    Candidate { key: usize, index: u64 },
+    Sibling { path: usize, level: u8 },
+    GroupOfPath { path: usize },
+    RootOfGroup { path: usize },
+}
+
+/// A read by key that the trail could not settle.
+struct KeyRead<'a> {
+    place: usize,
+    tree: TreeId,
+    key: &'a Field,
+    search: Search,
+    /// For a `find` in an indexed tree, its first index.
+    find_from: Option<LeafIndex>,
+    /// The low leaf once one is proved, or the lowest index so far that holds the value.
+    found: Option<LowLeaf>,
+}
+
+struct PathRead {
+    place: usize,
+    tree: TreeId,
+    index: u64,
+    hashes: Vec<Field>,
+    /// One bit for each level whose sibling is inside the block's group, and so is not stored.
+    unstored_levels: u8,
+    needed: Option<Needed>,
+    /// The hashes of that group's leaves.
+    leaves: Vec<Field>,
+}
+
+struct Pass<'a> {
+    view: &'a View,
+    block: &'a Block,
+    answers: &'a mut [Result<Answer>],
+    keys: SmallVec<[KeyRead<'a>; 8]>,
+    paths: SmallVec<[PathRead; 2]>,
+    wants: Vec<Want<Purpose>>,
+}
+
+/// Replaces some of the `answers` that are still [`super::OPEN`]. The trees with paths must be
+/// hashed. After an error those that it has replaced still hold.
+pub(super) async fn answer(
+    view: &View,
+    reads: &[&Read],
+    answers: &mut [Result<Answer>],
+) -> Result<()> {
+    let (keys, paths) = Default::default();
+    let wants = Vec::with_capacity(48);
+    let mut pass = Pass { view, block: &view.block, answers, keys, paths, wants };
+    for (place, read) in reads.iter().enumerate() {
+        if super::is_open(&pass.answers[place]) {
+            pass.ask_trail(place, read);
+        }
+    }
+    pass.search_indexes().await?;
+    pass.read_records().await?;
+    // Most keys are old, so the window is asked only for the low leaves that the base lacked.
+    pass.search_window()?;
+    pass.read_records().await?;
+    pass.finish_keys();
+    pass.finish_paths()
+}
+
+impl<'a> Pass<'a> {
+    fn ask_trail(&mut self, place: usize, read: &'a Read) {
+        match *read {
+            Read::Leaf { tree, index: LeafIndex(index) } => {
+                match self.view.tree(tree).own_leaf(&self.view.cursors[tree.at()].logs(), index) {
+                    Some(leaf) => self.answers[place] = Ok(Answer::Leaf(leaf)),
+                    None => self.want_leaf(tree, index, Purpose::Leaf { place, index }),
+                }
+            }
+            Read::Path { tree, index } => self.start_path(place, tree, index.0),
+            Read::LowLeaf { tree, ref key } => self.start_key(place, tree, key, None),
+            Read::Find { tree, ref values, from } if values.len() == 1 && !values[0].is_zero() => {
+                self.start_key(place, tree, &values[0], Some(from));
+            }
+            _ => {}
+        }
+    }
+
+    fn start_key(&mut self, place: usize, tree: TreeId, key: &'a Field, from: Option<LeafIndex>) {
+        let logs = self.view.cursors[tree.at()].logs();
+        let mut read =
+            KeyRead { place, tree, key, search: Search::Low, find_from: from, found: None };
+        if let Some(from) = from.filter(|_| !self.block.hasher(tree).kind().is_indexed()) {
+            read.search = Search::Find { from };
+            read.found = logs.find(*key, from.0).map(present_at);
+        } else if let Some((index, leaf)) = logs.low_leaf(*key) {
+            read.found = Some(low_of(key, index, &leaf));
+            return read.finish(self.answers);
+        }
+        self.keys.push(read);
+    }
+
+    fn start_path(&mut self, place: usize, tree: TreeId, index: u64) {
+        let (block, path) = (self.block, self.paths.len());
+        // Past its top the block has only siblings that must be lifted.
+        if index >> top_level(block.size(tree)) != 0 {
+            return;
+        }
+        let (lowest, mut unstored_levels) = (block.group_level(tree), 0);
+        let hashes = self.view.tree(tree).own_path(index, |at| {
+            if at.level < lowest {
+                unstored_levels |= 1 << at.level;
+            } else {
+                let purpose = Purpose::Sibling { path, level: at.level };
+                self.wants.push(Want { tree, record: Record::Node(at), purpose });
+            }
+        });
+        let mut read =
+            PathRead { place, tree, index, hashes, unstored_levels, needed: None, leaves: vec![] };
+        if unstored_levels != 0 {
+            let (kind, group) = (block.hasher(tree).kind(), index >> lowest);
+            let needed = Needed::new(kind, group, read.unstored());
+            self.want_leaf(tree, index, Purpose::GroupOfPath { path });
+            if block.forest.group_hashes.is_repeat(tree, kind, group) {
+                let record = Record::Node(NodeAt { level: lowest, position: group });
+                self.wants.push(Want { tree, record, purpose: Purpose::RootOfGroup { path } });
+            }
+            (read.needed, read.leaves) = (Some(needed), vec![Field::ZERO; group_leaves(kind)]);
+        }
+        self.paths.push(read);
+    }
+
+    async fn search_indexes(&mut self) -> Result<()> {
+        if self.keys.is_empty() {
+            return Ok(());
+        }
+        // The window goes first, since a fold adds to the base before it takes from the window.
+        for key in 0..self.keys.len() {
+            if let KeyRead { tree, key: value, search: Search::Find { from }, .. } = self.keys[key]
+            {
+                let recent = self.block.recent_holders(tree, value, from)?;
+                recent.into_iter().for_each(|index| self.want_candidate(key, index));
+            }
+        }
+        let asked = self.keys.iter().map(|read| (read.tree, read.search, read.key));
+        let found = self.block.forest.base.search_trees(asked).await?;
+        for (key, candidates) in found.iter().enumerate() {
+            // Any candidate may be the first to hold a value, but only one is a key's low leaf.
+            let count = if self.keys[key].search == Search::Low { 1 } else { usize::MAX };
+            candidates.iter().take(count).for_each(|index| self.want_candidate(key, *index));
+        }
+        Ok(())
+    }
+
+    fn search_window(&mut self) -> Result<()> {
+        for at in 0..self.keys.len() {
+            if let KeyRead { tree, key, search: Search::Low, found: None, .. } = self.keys[at] {
+                let recent = self.block.recent_lows(tree, key)?;
+                recent.into_iter().for_each(|index| self.want_candidate(at, index));
+            }
+        }
+        Ok(())
+    }
+
+    fn want_candidate(&mut self, key: usize, LeafIndex(index): LeafIndex) {
+        let tree = self.keys[key].tree;
+        if index < self.block.size(tree) {
+            self.want_leaf(tree, index, Purpose::Candidate { key, index });
+        }
+    }
+
+    fn want_leaf(&mut self, tree: TreeId, index: u64, purpose: Purpose) {
+        let record = Record::Group(index >> self.block.group_level(tree));
+        self.wants.push(Want { tree, record, purpose });
+    }
+
+    async fn read_records(&mut self) -> Result<()> {
+        let Self { block, answers, keys, paths, wants, .. } = self;
+        if wants.is_empty() {
+            return Ok(());
+        }
+        let visit = |want: &Want<Purpose>, content: Content| match (want.purpose, content) {
+            (Purpose::Leaf { place, index }, Content::Group(group)) => {
+                answers[place] = Ok(Answer::Leaf(Some(group.leaf(index))));
+            }
+            (Purpose::Candidate { key, index }, Content::Group(group)) => {
+                keys[key].consider(index, &group.leaf(index));
+            }
+            (Purpose::Sibling { path, level }, Content::Node(hash)) => {
+                paths[path].hashes[usize::from(level)] = hash;
+            }
+            (Purpose::GroupOfPath { path }, Content::Group(group)) => {
+                group.copy_hashes_to(&mut paths[path].leaves, 0);
+            }
+            (Purpose::RootOfGroup { path }, Content::Node(root)) => {
+                paths[path].needed.iter_mut().for_each(|needed| needed.root = Some(root));
+            }
+            _ => unreachable!("each purpose wants one kind of record"),
+        };
+        block.read_scattered(wants, visit).await?;
+        wants.clear();
+        Ok(())
+    }
+
+    fn finish_keys(&mut self) {
+        self.keys.iter().for_each(|read| read.finish(self.answers));
+    }
+
+    /// Hashes the levels inside groups. The paths of one tree share the vector lanes.
+    fn finish_paths(&mut self) -> Result<()> {
+        // Other blocks use the cache too, so nothing doubtful may enter it.
+        self.block.if_still_valid(Ok(()))?;
+        self.paths.sort_unstable_by_key(|path| (path.tree, path.needed.is_none()));
+        for paths in self.paths.chunk_by_mut(|a, b| a.tree == b.tree) {
+            let needed: SmallVec<[_; 2]> = paths.iter().map_while(|path| path.needed).collect();
+            let mut leaves = std::mem::take(&mut paths[0].leaves);
+            paths[1..].iter().for_each(|path| leaves.extend_from_slice(&path.leaves));
+            self.block.below_read_groups(paths[0].tree, &needed, &leaves, |at, below| {
+                for sibling in paths[at].unstored() {
+                    paths[at].hashes[usize::from(sibling.level)] = below.get(sibling);
+                }
+            });
+        }
+        for path in self.paths.drain(..) {
+            self.answers[path.place] = Ok(Answer::Path(path.hashes));
+        }
+        Ok(())
+    }
+}
+
+impl KeyRead<'_> {
+    fn consider(&mut self, index: u64, leaf: &forkwood_trees::Leaf) {
+        match self.search {
+            Search::Low if leaf.is_low_leaf_of(self.key) => {
+                self.found = Some(low_of(self.key, index, leaf));
+            }
+            Search::Find { from } if leaf.key == *self.key && index >= from.0 => {
+                let first = self.found.map_or(index, |other| other.index.0.min(index));
+                self.found = Some(present_at(first));
+            }
+            _ => {}
+        }
+    }
+
+    /// Leaves the answer open if it needs a low leaf, and none is proved.
+    fn finish(&self, answers: &mut [Result<Answer>]) {
+        answers[self.place] = Ok(match (self.found, self.search) {
+            (Some(low), _) => super::batch::answer_from(low, self.find_from),
+            (None, Search::Find { .. }) => Answer::Find(vec![None]),
+            (None, Search::Low) => return,
+        });
+    }
+}
+
+impl PathRead {
+    fn unstored(&self) -> impl Iterator<Item = NodeAt> + use<> {
+        let (levels, index) = (self.unstored_levels, self.index);
+        let sibling = move |level| NodeAt { level, position: index >> level ^ 1 };
+        (0..8).filter(move |level| levels >> level & 1 == 1).map(sibling)
+    }
+}
+
+fn present_at(index: u64) -> LowLeaf {
+    LowLeaf { index: LeafIndex(index), present: true }
+}
