@@ -1,7 +1,6 @@
 //! One store's own settings. The history window is not among them: it belongs to the chain.
 
 use crate::base::Spread;
-use crate::pace::Scheduler;
 use forkwood_disk::Disk;
 use std::time::Duration;
 use sysinfo::{Process, ProcessRefreshKind, ProcessesToUpdate};
@@ -46,8 +45,6 @@ pub struct Options {
     /// Whether to begin an archive, which keeps every canonical block from then on readable. It needs
     /// a whole base. A store that has begun one goes on with it, whatever this says.
     pub archive: bool,
-    /// Where blocks that other servers publish are run. By default, on the store's own threads.
-    pub scheduler: Option<Scheduler>,
 }
 
 /// The memory of the machine or the container, from which default budgets are cut.
@@ -87,7 +84,6 @@ impl Options {
             archive_every_events: 256,
             spread: None,
             archive: false,
-            scheduler: None,
             hash_cache_bytes: (memory / 16).min(512 << 20),
             // At 64 MiB it reaches as far down as a full window of scattered writes has been.
             shortcut_bytes: (memory / 128).min(64 << 20),
