@@ -18,7 +18,10 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
+use tokio::sync::mpsc;
 
+/// Whose writes wait to be made known by their digests.
+const PUBLISHED_BLOCKS_QUEUED: usize = 2;
 const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(6);
 
 /// Creates the data of one of a new cluster's servers. Without this, a server only ever joins.
@@ -37,7 +40,10 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     config.validate()?;
     let listener = Listener::bind(&config).await?;
     let monitor = monitor::Listener::bind(&config).await?;
-    let replica = Replica::start(config.replica_config()?).await?;
+    let (sender, published_writes) = mpsc::channel(PUBLISHED_BLOCKS_QUEUED);
+    let mut replica_config = config.replica_config()?;
+    replica_config.store.published_writes = Some(sender);
+    let replica = Replica::start(replica_config).await?;
     let control = ControlThreads::start()?;
     let (tasks, owner) = Tasks::new();
     let node = Node::new(config, replica, tasks, control.handle().clone(), monitor.address);
@@ -47,6 +53,7 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     node.spawn(upkeep::run(node.clone(), health));
     node.spawn(admission::reclaim::run(node.clone()));
     node.spawn(crowding::run(node.clone()));
+    node.spawn(node.writes.clone().take_published(published_writes));
     node.spawn(lag::run(node.clone()));
     node.spawn(listener.run(router));
     node.spawn_on(&node.control, monitor.run(node.clone()));

@@ -2,8 +2,11 @@
 
 use crate::base::Spread;
 use forkwood_disk::Disk;
+use forkwood_trees::Write;
+use std::sync::Arc;
 use std::time::Duration;
 use sysinfo::{Process, ProcessRefreshKind, ProcessesToUpdate};
+use tokio::sync::mpsc;
 
 /// What a key takes in the window's index.
 pub const WINDOW_KEY_BYTES: u64 = 18;
@@ -42,6 +45,9 @@ pub struct Options {
     pub archive_every_events: u64,
     /// This server's place in a spread base, or `None` if it holds a whole one.
     pub spread: Option<Spread>,
+    /// Gets the writes of each block that is published here or run here, cut as its builder cut
+    /// them. Only those are sent that someone still held, and only if the channel has room.
+    pub published_writes: Option<mpsc::Sender<Vec<Arc<Write>>>>,
     /// Whether to begin an archive, which keeps every canonical block from then on readable. It needs
     /// a whole base. A store that has begun one goes on with it, whatever this says.
     pub archive: bool,
@@ -83,6 +89,7 @@ impl Options {
             max_fold_batch_bytes: memory / 8,
             archive_every_events: 256,
             spread: None,
+            published_writes: None,
             archive: false,
             hash_cache_bytes: (memory / 16).min(512 << 20),
             // At 64 MiB it reaches as far down as a full window of scattered writes has been.

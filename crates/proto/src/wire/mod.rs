@@ -19,7 +19,9 @@ pub use convert::{
 };
 pub use framing::{Broken, Inbox, Source};
 pub use messages::{Request, RequestBody, Response, ResponseBody, encode_ops, encode_reads, frame};
-pub use ops::{WireOp, WriteDigest, decode_op, decode_write, is_worth_a_digest, require_values};
+pub use ops::{
+    WireOp, WriteDigest, decode_op, decode_write, encode_write, is_worth_a_digest, require_values,
+};
 pub use socket::{Counted, Socket, Traffic, tune};
 
 use forkwood_trees::{Code, Op, Read, Result, SharedKeys};

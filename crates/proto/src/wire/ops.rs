@@ -137,6 +137,19 @@ pub(super) fn encode_items(w: &mut Writer, tree: TreeId, items: &[Item]) {
     }
 }
 
+/// The `Write` message as clients send it, and as [`decode_write`] reads it.
+pub fn encode_write(write: &Write) -> Vec<u8> {
+    let mut w = Writer(Vec::new());
+    encode_lists(&mut w, write);
+    w.0
+}
+
+fn encode_lists(w: &mut Writer, write: &Write) {
+    for (tree, items) in &write.trees {
+        w.nested(1, |w| encode_items(w, *tree, items));
+    }
+}
+
 pub(super) fn encode_op(w: &mut Writer, op: &Op, by_digest: bool) {
     match op {
         Op::Read(read) => encode_read(w, read),
@@ -144,9 +157,7 @@ pub(super) fn encode_op(w: &mut Writer, op: &Op, by_digest: bool) {
             let (start, mut body) = (w.0.len(), 0..0);
             w.nested(8, |w| {
                 body.start = w.0.len();
-                for (tree, items) in &write.trees {
-                    w.nested(1, |w| encode_items(w, *tree, items));
-                }
+                encode_lists(w, write);
                 body.end = w.0.len();
             });
             // `nested` moves only bodies that are too short for a digest.
