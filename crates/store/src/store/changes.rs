@@ -4,13 +4,14 @@ use super::{Inner, Store};
 use crate::block::Block;
 use crate::pace::{Pace, Share};
 use forkwood_trees::{BlockNumber, ChainEvent, ChangesPage, Code, Error, EventCursor, EventsFrom};
-use forkwood_trees::{EventsPage, Header, Leaf, LeafIndex, Result, TreeId};
-use std::sync::Arc;
+use forkwood_trees::{EventsPage, Header, Leaf, LeafIndex, Result, TreeChanges, TreeId, TreeKind};
 
-/// The positions that one page covers, whether or not they changed.
+/// The most leaves on one page.
 pub const CHANGES_PAGE_LEAVES: usize = 16_384;
 const EVENTS_PER_PAGE: usize = 64;
 const LEAVES_PER_STEP: usize = 512;
+/// Bounds the work of a page whose groups have few changes each.
+const STEPS_PER_PAGE: usize = 128;
 
 impl Store {
     /// The cursor after the newest event.
@@ -57,58 +58,81 @@ impl Store {
         let old = old.transpose()?.map(|view| view.block);
         let inner = self.inner.clone();
         let page = async move {
-            let candidates = new.if_still_valid(inner.candidates(&new, tree, from.0).await)?;
-            compare(new, old, tree, candidates).await
+            let groups = new.if_still_valid(inner.groups_written(&new, tree, from.0).await)?;
+            page_of((&new, old.as_deref()), tree, &groups, from.0).await
         };
         share.run(Box::pin(page)).await
     }
 }
 
-async fn compare(
-    new: Arc<Block>,
-    old: Option<Arc<Block>>,
+/// `groups` are those that `new` wrote, from the one with index `from` on.
+async fn page_of(
+    (new, old): (&Block, Option<&Block>),
     tree: TreeId,
-    mut candidates: Vec<u64>,
+    groups: &[u64],
+    from: u64,
 ) -> Result<ChangesPage> {
-    let next = candidates.get(CHANGES_PAGE_LEAVES).copied().map(LeafIndex);
-    candidates.truncate(CHANGES_PAGE_LEAVES);
-    let old_size = old.as_ref().map_or(0, |old| old.size(tree));
+    let level = new.group_level(tree);
     let (mut leaves, mut pace) = (Vec::new(), Pace::new());
-    for indices in candidates.chunks(LEAVES_PER_STEP) {
-        let after = new.if_still_valid(new.leaves(tree, indices).await)?;
-        let existing = &indices[..indices.partition_point(|index| *index < old_size)];
-        let before = match &old {
-            Some(old) => old.if_still_valid(old.leaves(tree, existing).await)?,
-            None => Vec::new(),
-        };
-        let before = before.into_iter().chain(std::iter::repeat(Leaf::EMPTY));
-        let pairs = indices.iter().zip(after).zip(before);
-        let changed = pairs.filter(|((_, after), before)| after != before);
-        leaves.extend(changed.map(|((index, after), _)| (LeafIndex(*index), after)));
+    for (step, groups) in groups.chunks(LEAVES_PER_STEP >> level).enumerate() {
+        if leaves.len() + LEAVES_PER_STEP > CHANGES_PAGE_LEAVES || step == STEPS_PER_PAGE {
+            return Ok(ChangesPage { leaves, next: Some(LeafIndex(groups[0] << level)) });
+        }
+        let changed = changed_in((new, old), tree, groups).await?;
+        leaves.extend(changed.into_iter().filter(|(index, _)| index.0 >= from));
         pace.breathe().await;
     }
-    Ok(ChangesPage { leaves, next })
+    Ok(ChangesPage { leaves, next: None })
+}
+
+async fn changed_in(
+    (new, old): (&Block, Option<&Block>),
+    tree: TreeId,
+    groups: &[u64],
+) -> Result<TreeChanges> {
+    let (level, old_size) = (new.group_level(tree), old.map_or(0, |old| old.size(tree)));
+    // Only a map's old leaves change in any other way than by being linked to a new one.
+    let before = match old.filter(|_| new.hasher(tree).kind() == TreeKind::IndexedMap) {
+        Some(old) => {
+            let existing = groups.partition_point(|group| group << level < old_size);
+            leaves_of(old, tree, &groups[..existing]).await?
+        }
+        None => Vec::new(),
+    };
+    let indices = groups.iter().flat_map(|group| group << level..(group + 1) << level);
+    let after = indices.zip(leaves_of(new, tree, groups).await?).enumerate();
+    let changed = after.filter(|(at, (index, leaf))| match before.get(*at) {
+        _ if *index >= old_size => *leaf != Leaf::EMPTY,
+        Some(before) => leaf != before,
+        None => leaf.next_index.0 >= old_size,
+    });
+    Ok(changed.map(|(_, (index, leaf))| (LeafIndex(index), leaf)).collect())
+}
+
+async fn leaves_of(block: &Block, tree: TreeId, groups: &[u64]) -> Result<Vec<Leaf>> {
+    let mut leaves = vec![Leaf::EMPTY; groups.len() << block.group_level(tree)];
+    let read = block.groups(tree, groups, |at, group| group.copy_to(&mut leaves, at)).await;
+    block.if_still_valid(read).map(|()| leaves)
 }
 
 impl Inner {
-    /// One more than a page of the positions that lie in groups which the block wrote.
-    async fn candidates(&self, block: &Block, tree: TreeId, from: u64) -> Result<Vec<u64>> {
-        let (number, size, level) =
-            (block.header.number, block.size(tree), block.group_level(tree));
+    /// More than a page of the groups that the block wrote, from the one with index `from` on.
+    async fn groups_written(&self, block: &Block, tree: TreeId, from: u64) -> Result<Vec<u64>> {
+        let (number, level) = (block.header.number, block.group_level(tree));
         if number.0 == 0 {
-            return Ok((from..size).take(CHANGES_PAGE_LEAVES + 1).collect());
+            let all = from >> level..block.size(tree).div_ceil(1 << level);
+            return Ok(all.take((STEPS_PER_PAGE + 1) * (LEAVES_PER_STEP >> level)).collect());
         }
         let layer = self.forest.shelf.load().layers.get(&number).cloned();
         let span = self.archived.as_ref().and_then(|it| it.archive.span_with_layer(number));
-        let groups = match (layer, span) {
+        let mut groups = match (layer, span) {
             (Some(layer), _) => layer.positions(tree)?,
             (None, Some(span)) => span.positions(number, tree).await?,
             (None, None) => {
                 return Err(Code::BlockPruned.because(format!("block {number} has been pruned")));
             }
         };
-        let groups = &groups[groups.partition_point(|group| *group < from >> level)..];
-        let positions = groups.iter().flat_map(|group| group << level..(group + 1) << level);
-        Ok(positions.filter(|at| (from..size).contains(at)).take(CHANGES_PAGE_LEAVES + 1).collect())
+        groups.drain(..groups.partition_point(|group| *group < from >> level));
+        Ok(groups)
     }
 }
