@@ -5,13 +5,17 @@ import { dirname, resolve } from 'node:path';
 import { parse } from 'smol-toml';
 import { ForkwoodError } from './errors.js';
 import { entries, options } from './input.js';
+import { followed } from './tls-files.js';
 
 export interface ClientConfig {
   /** `host:port` of one or more servers. The client learns the others from them. */
   servers: string[];
   /** The address of a server that takes everything while it answers, such as one on this host. */
   prefer?: string;
-  /** PEM contents. Without them, only loopback servers can be reached. */
+  /**
+   * PEM contents, which are looked at for each new connection. Without them, only loopback servers
+   * can be reached.
+   */
   tls?: { ca: Buffer | string; cert: Buffer | string; key: Buffer | string };
   /** A server that is silent for this long, pings included, is passed over. Default 900. */
   livenessMs?: number;
@@ -86,7 +90,7 @@ interface File {
   tls?: { ca: string; cert: string; key: string };
 }
 
-/** Reads the same file as the Rust client. Paths in it are relative to it. */
+/** Reads the same file as the Rust client. Paths in it are relative to it, and `tls` follows its files. */
 export async function loadConfig(path: string): Promise<ClientConfig> {
   try {
     const table = parse((await readFile(path, 'utf8')).replace(/^\ufeff/, ''));
@@ -97,12 +101,9 @@ export async function loadConfig(path: string): Promise<ClientConfig> {
     }
     const { servers, prefer, liveness_ms, retry_ms, resume_ms, via, tls } =
       table as unknown as File;
-    const read = (file: string) => readFile(resolve(dirname(path), file));
-    const pem = tls && {
-      ca: await read(tls.ca),
-      cert: await read(tls.cert),
-      key: await read(tls.key),
-    };
+    const beside = (file: string) => resolve(dirname(path), file);
+    const pem =
+      tls && followed({ ca: beside(tls.ca), cert: beside(tls.cert), key: beside(tls.key) });
     return {
       servers,
       prefer,

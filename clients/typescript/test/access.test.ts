@@ -1,11 +1,16 @@
 // Both ends check certificates, and settings with a mistake are refused.
 
 import assert from 'node:assert/strict';
-import { readFile, writeFile } from 'node:fs/promises';
+import { execFile } from 'node:child_process';
+import { once } from 'node:events';
+import { copyFile, readFile, writeFile } from 'node:fs/promises';
+import { type AddressInfo, createServer } from 'node:net';
 import { join } from 'node:path';
 import { after, test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { promisify } from 'node:util';
 import { Client, loadConfig } from '../src/index.js';
-import { forkwood, LocalCluster } from './support/cluster.js';
+import { FORKWOOD, forkwood, LocalCluster } from './support/cluster.js';
 import { Network } from './support/proxy.js';
 
 const cluster = await LocalCluster.start('--voters', '1');
@@ -80,4 +85,41 @@ test('a mistake in the settings is reported with its file and key', async () => 
     await assert.rejects(Client.connect(path), { code: 'invalid_argument', message });
   }
   await assert.rejects(Client.connect({ servers: ['127.0.0.1'] }), { message: /host:port/ });
+});
+
+test('a new connection has the certificate that the files have by then, if it is whole', async () => {
+  const issue = (name: string, role: string) =>
+    forkwood('issue', 'client', name, '--role', role, '--dir', cluster.dir);
+  await Promise.all([issue('old', 'reader'), issue('new', 'admin')]);
+  const file = (name: string, end: string) => join(cluster.dir, 'clients', name, `${name}.${end}`);
+  await using client = await Client.connect(join(cluster.dir, 'clients/old/client.toml'));
+  const replaceAndReconnect = async (end: string) => {
+    await copyFile(file('new', end), file('old', end));
+    await cluster.down();
+    await Promise.all([cluster.up(), sleep(1100)]);
+  };
+  await replaceAndReconnect('pem');
+  await assert.rejects(client.finalize(0), { ...DENIED, message: /old/ });
+  await replaceAndReconnect('key');
+  await client.finalize(0);
+});
+
+test('a server is reached at an IPv6 address', async () => {
+  const free = createServer().listen(0, '::1');
+  await once(free, 'listening');
+  const address = `[::1]:${(free.address() as AddressInfo).port}`;
+  await promisify(free.close.bind(free))();
+  const dir = join(cluster.dir, 'ipv6');
+  const config = join(dir, 'node-1/server.toml');
+  await forkwood('init', '--dir', dir, '--voters', address);
+  await forkwood('found', '--config', config);
+  const server = execFile(FORKWOOD, ['serve', '--config', config, '--stop-with-stdin']);
+  try {
+    await using client = await Client.connect(join(dir, 'client.toml'));
+    assert.deepEqual(client.servers, [{ id: 1, address, voter: true }]);
+    assert.equal((await (await client.fork()).commit()).number, 1);
+  } finally {
+    server.stdin?.end();
+    await once(server, 'exit');
+  }
 });
