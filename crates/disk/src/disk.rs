@@ -92,7 +92,9 @@ impl Disk {
     }
 
     pub fn read(&self, path: &Path) -> io::Result<Vec<u8>> {
-        at(path, fs::read(path).map_err(crate::unreadable_is_damage))
+        let mut simulators = self.simulator.iter();
+        let readable = simulators.try_for_each(|it| it.check_readable(it.inode(path), 0..u64::MAX));
+        at(path, readable.and_then(|()| fs::read(path)).map_err(crate::unreadable_is_damage))
     }
 
     /// The names in a directory, sorted.

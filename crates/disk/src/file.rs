@@ -51,7 +51,11 @@ impl File {
 
     /// Fills all of `bytes`.
     pub fn read_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
-        at(&self.path, self.file.read_exact_at(bytes, offset).map_err(crate::unreadable_is_damage))
+        let mut simulators = self.disk.simulator.iter();
+        let range = offset..offset + bytes.len() as u64;
+        let read = simulators.try_for_each(|it| it.check_readable(self.inode, range.clone()));
+        let read = read.and_then(|()| self.file.read_exact_at(bytes, offset));
+        at(&self.path, read.map_err(crate::unreadable_is_damage))
     }
 
     /// Whether scattered reads should go through a [`crate::Gather`], and not the mapping.

@@ -58,3 +58,20 @@ fn a_voter_that_cannot_be_sure_waits_for_the_override() {
     eventually("both serve", || status()[0]["ready"] == true && status()[1]["ready"] == true);
     assert_eq!(shell.json(&format!("tip {CLUSTER} --json"))["block"], 1);
 }
+
+#[test]
+fn a_cluster_on_ipv6_addresses_commits_takes_a_voter_and_is_backed_up() {
+    let shell = Shell::new();
+    let [a, b, c, d] = free_addresses().map(|address| address.replace("127.0.0.1", "[::1]"));
+    shell.ok(&format!("init --dir c --voters {a},{b},{c}"));
+    let _servers = shell.found_and_serve("c");
+    shell.commit_blocks(CLUSTER, 1..=2);
+
+    shell.ok(&format!("issue server {d} --voter --dir c"));
+    let _joined = shell.serve("c/node-4");
+    shell.ok(&format!("admin add-voter 4 {d} {CLUSTER}"));
+    let joined = || shell.json(&format!("status {CLUSTER} --json"))["servers"][3].clone();
+    eventually("the new voter serves", || joined()["ready"] == true);
+    assert_eq!((&joined()["address"], &joined()["tip"]), (&json!(d), &json!(2)));
+    assert!(shell.ok(&format!("backup {CLUSTER} --to b --server 4")).contains("up to block 2"));
+}

@@ -18,6 +18,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::{
     collections::BTreeMap,
     fmt, fs, io,
+    ops::Range,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -49,11 +50,14 @@ struct State {
     power_cut_at: u64,
     failing_call: Option<u64>,
     failing_sync: bool,
-    full: bool,
+    /// Nothing under this path can grow.
+    full_under: Option<PathBuf>,
     capacity_bytes: Option<u64>,
     /// The writes to let through first, and what happens to the next.
     write_fault: Option<(u64, WriteFault)>,
     cache: Cache,
+    /// Each as a file and an offset in it.
+    bad_sectors: Vec<(usize, u64)>,
     /// The bytes written a second, and the time that a sync takes.
     speed: Option<(u64, Duration)>,
 }
@@ -70,10 +74,11 @@ impl Simulator {
             power_cut_at: u64::MAX,
             failing_call: None,
             failing_sync: false,
-            full: false,
+            full_under: None,
             capacity_bytes: None,
             write_fault: None,
             cache: Cache::default(),
+            bad_sectors: Vec::new(),
             speed: None,
         }))))
     }
@@ -122,9 +127,22 @@ impl Simulator {
         Ok(pages.len())
     }
 
+    /// Makes every read of this byte by a system call fail, as at a bad sector, until it is written
+    /// again. Mappings still show it.
+    pub fn make_unreadable(&self, path: &Path, offset: u64) {
+        let mut state = self.0.lock();
+        let inode = state.resolve(path).expect("the file is a watched one");
+        state.bad_sectors.push((inode, offset));
+    }
+
     /// While the disk is full, no file or directory can be made and no file can grow.
     pub fn set_full(&self, full: bool) {
-        self.0.lock().full = full;
+        self.set_full_under(full.then_some(Path::new("")));
+    }
+
+    /// [`Simulator::set_full`] for one directory, as if it were a volume of its own.
+    pub fn set_full_under(&self, dir: Option<&Path>) {
+        self.0.lock().full_under = dir.map(Into::into);
     }
 
     /// Makes [`Disk::free_bytes`] report a disk of this size. Writes past it still succeed.
@@ -166,6 +184,14 @@ impl Simulator {
         self.0.lock().resolve(path)
     }
 
+    pub(crate) fn check_readable(&self, inode: Option<usize>, bytes: Range<u64>) -> io::Result<()> {
+        let is_hit = |(file, offset): &(usize, u64)| Some(*file) == inode && bytes.contains(offset);
+        match self.0.lock().bad_sectors.iter().any(is_hit) {
+            true => Err(io::Error::from_raw_os_error(libc::EIO)),
+            false => Ok(()),
+        }
+    }
+
     pub(crate) fn record<T>(
         &self,
         path: &Path,
@@ -174,9 +200,11 @@ impl Simulator {
     ) -> io::Result<T> {
         // Held over the real call, so that the account has the same order as the files.
         let mut state = self.0.lock();
-        state.admit(change)?;
+        state.admit(path, change)?;
         std::thread::sleep(state.time_for(change));
         if let Change::Write { inode: Some(inode), offset, bytes } = change {
+            let written = offset..offset + bytes.len() as u64;
+            state.bad_sectors.retain(|(file, at)| *file != inode || !written.contains(at));
             let fault = state.next_write_fault(path, inode);
             state.cache.note_write((inode, path), offset as usize, bytes, fault)?;
         }
@@ -207,7 +235,7 @@ impl State {
         due.map(|(_, fault)| fault)
     }
 
-    fn admit(&mut self, change: Change) -> io::Result<()> {
+    fn admit(&mut self, path: &Path, change: Change) -> io::Result<()> {
         let call = self.calls;
         self.calls += 1;
         if call >= self.power_cut_at {
@@ -229,7 +257,8 @@ impl State {
             }
             _ => false,
         };
-        match (fails, grows && self.full) {
+        let is_full = self.full_under.as_ref().is_some_and(|dir| path.starts_with(dir));
+        match (fails, grows && is_full) {
             (true, _) => Err(io::Error::other("simulated disk failure")),
             (_, true) => Err(io::ErrorKind::StorageFull.into()),
             _ => Ok(()),

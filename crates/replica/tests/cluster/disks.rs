@@ -205,3 +205,62 @@ async fn a_server_that_cannot_apply_a_commit_learns_its_verdict_from_a_peer() {
     assert_ne!(cluster.replica(others[0]).store().unwrap().tip(), header);
     assert_eq!(cluster.replica(others[0]).submit(command).await.unwrap(), header);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stores_that_meet_a_full_disk_before_their_logs_do_refuse_commits_until_there_is_room() {
+    let (cluster, disks) = simulated().await;
+    let (leader, _) = cluster.leader().await;
+    let before = cluster.commit(leader).await;
+    let [(_a, logged), (_b, refused)] =
+        [cluster.propose(leader, 5).await, cluster.propose(leader, 5).await];
+    for (disk, id) in disks.iter().zip(1..) {
+        cluster.current(ServerId(id)).await;
+        disk.set_full_under(Some(&cluster.data_dir(ServerId(id)).join("layers")));
+    }
+    let meanwhile = async {
+        for id in 1..=3 {
+            cluster.until_says(ServerId(id), "no storage space").await;
+            assert_eq!(cluster.replica(ServerId(id)).store().unwrap().tip(), before);
+        }
+        // The first commit is in the log, so its block must come whatever is said of the second.
+        let refusal = cluster.replica(leader).submit(refused.clone()).await.unwrap_err();
+        assert!(matches!(refusal.code, Code::Storage | Code::OutcomeUnknown), "{refusal}");
+        disks.iter().for_each(|disk| disk.set_full_under(None));
+    };
+    let (verdict, ()) = tokio::join!(cluster.settle(leader, logged), meanwhile);
+    let header = verdict.unwrap();
+    assert_eq!(header.parent, before.number);
+    assert_eq!(cluster.settle(leader, refused).await.unwrap_err().code, Code::StaleBase);
+    cluster.assert_all_at(&header).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_with_an_unreadable_sector_is_replaced_at_a_start_and_purged_while_running() {
+    let (cluster, disks) = simulated().await;
+    let (_, others) = cluster.leader().await;
+    for _ in 0..8 {
+        cluster.commit_leaves(others[0], 50).await;
+    }
+    let [restarted, running] = [others[0], others[1]];
+    let spoil = |id: ServerId| {
+        let (bytes, segment) = files_in(&cluster.data_dir(id).join("raft/log")).remove(0);
+        disks[id.0 as usize - 1].make_unreadable(&segment, bytes / 2);
+        segment
+    };
+
+    cluster.shut_down(restarted).await;
+    spoil(restarted);
+    cluster.start_all([restarted]).await;
+    assert!(cluster.data_dir(restarted).join("raft/damaged-log").exists());
+    let header = cluster.commit(restarted).await;
+    cluster.assert_all_at(&header).await;
+
+    let segment = spoil(running);
+    cluster.until("the scrub has got rid of the segment", || !segment.exists()).await;
+    let header = cluster.commit(running).await;
+    for id in 1..=3 {
+        cluster.kill(ServerId(id)).await;
+    }
+    cluster.start_all(1..=3).await;
+    cluster.assert_all_at(&header).await;
+}
