@@ -16,7 +16,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -46,6 +46,8 @@ pub(crate) struct Cluster {
     /// What the caller has said of that, which stands.
     pub said_it_builds: Mutex<Option<bool>>,
     pub may_commit: bool,
+    /// The number after that of the newest block which has had to be read from an archive.
+    pub archived_below: AtomicU64,
     /// `None` until the caller first asks for them.
     pub request_times: Mutex<Option<RequestTimes>>,
     /// By `from` and `to`, so that asking again learns the outcome and does not rewind again.
@@ -71,6 +73,7 @@ impl Client {
             builds: AtomicBool::new(true),
             said_it_builds: Mutex::default(),
             may_commit: described.may_commit,
+            archived_below: AtomicU64::default(),
             request_times: Mutex::default(),
             rewinds_in_doubt: Mutex::default(),
             proposals: <_>::default(),
@@ -117,6 +120,10 @@ impl Client {
         self.only.ok_or_else(|| Code::InvalidArgument.because("this call must name its server"))
     }
 
+    pub(crate) fn names_its_server(&self) -> bool {
+        self.only.is_some()
+    }
+
     pub(crate) fn on_any(&self) -> Self {
         Self { cluster: self.cluster.clone(), only: None }
     }
@@ -134,7 +141,7 @@ impl Client {
                 weight.check()?;
                 let request = wire::encode_reads(at, &ops, weight.request_bytes);
                 let read = |turn| read_on(turn, request.clone(), ops.len());
-                self.on_first(Purpose::Call, read).await.map_err(|failed| failed.error)
+                self.on_first_with(Some(at), Purpose::Call, read).await
             };
             answers.extend(asked.await.unwrap_or_else(|error| vec![Err(error); ops.len()]));
         }
@@ -142,12 +149,26 @@ impl Client {
     }
 
     pub(crate) fn refresh_servers_if_due(&self, life: Duration) {
-        let mut age = self.cluster.list_age.lock();
-        if age.0.elapsed() > age.1.min(life) {
-            *age = (Instant::now(), SERVER_LIST_LIFE);
+        if self.claim_refresh(life) {
             let client = self.on_any();
             tokio::spawn(async move { client.refresh_servers_within(Duration::ZERO).await });
         }
+    }
+
+    pub(crate) async fn refresh_servers_unless_fresh(&self) {
+        if self.claim_refresh(SHORT_LIST_LIFE) {
+            let _keeps_the_old_list = self.refresh_servers_within(Duration::ZERO).await;
+        }
+    }
+
+    /// Whether the list is older than `life`. It then counts as new, so that one caller fetches it.
+    fn claim_refresh(&self, life: Duration) -> bool {
+        let mut age = self.cluster.list_age.lock();
+        let is_due = age.0.elapsed() > age.1.min(life);
+        if is_due {
+            *age = (Instant::now(), SERVER_LIST_LIFE);
+        }
+        is_due
     }
 
     /// A call that changes nothing.
@@ -209,6 +230,7 @@ impl Cluster {
             offered_cores,
             protocol_revision,
             validator_servers,
+            archives,
             ..
         } = described;
         self.protocol_revision.store(protocol_revision, Relaxed);
@@ -222,6 +244,7 @@ impl Cluster {
         for link in links.iter() {
             link.is_for_validators.store(validator_servers.contains(&link.server.id), Relaxed);
             if let Some(cores) = offered_cores.get(&link.server.id) {
+                link.is_archive.store(archives.contains(&link.server.id), Relaxed);
                 link.cores.store(*cores, Relaxed);
             }
         }

@@ -1,6 +1,6 @@
 //! Following the chain's events, and asking what a block changed.
 
-use crate::{Client, proto};
+use crate::{Client, client::unary, proto, servers::Purpose};
 use forkwood_trees::{
     BlockNumber, ChainEvent, ChangesPage, EventCursor, EventsFrom, EventsPage, LeafIndex, Result,
     TreeChanges, TreeId,
@@ -17,7 +17,7 @@ impl Client {
     }
 
     /// For each tree in genesis order, the leaves that `block` added or altered. `block_pruned`
-    /// once its parent is.
+    /// once its parent is, unless an archive has both.
     pub async fn changes(&self, block: BlockNumber) -> Result<Vec<TreeChanges>> {
         let of_tree = |tree| ChangesPage::all(move |from| self.changes_page(block, tree, from));
         try_join_all((0..self.genesis().trees.len() as u8).map(TreeId).map(of_tree)).await
@@ -32,7 +32,8 @@ impl Client {
     ) -> Result<ChangesPage> {
         let request =
             proto::ChangesRequest { block: Some(block.0), tree: tree.0.into(), from: from.0 };
-        self.ask::<proto::ChangesPage>("Changes", &request).await?.try_into()
+        let ask = |turn| unary::<proto::ChangesPage>(turn, "Changes", &request);
+        self.on_first_with(Some(block.into()), Purpose::Call, ask).await?.try_into()
     }
 
     async fn events_page(&self, from: EventsFrom) -> Result<EventsPage> {

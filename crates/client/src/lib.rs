@@ -19,6 +19,7 @@
 #![warn(missing_docs)]
 
 mod admin;
+mod archives;
 mod chain;
 mod client;
 mod config;

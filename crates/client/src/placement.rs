@@ -44,14 +44,17 @@ impl Client {
     pub(crate) async fn fork_on(&self, parent: Option<Parent>) -> Result<Fork> {
         let builds = self.builds();
         self.measure_distances(if builds { Purpose::Build } else { Purpose::Fork });
-        if builds && let Some(fork) = self.fork_where_there_is_room(parent).await {
+        if builds
+            && !self.is_archived(parent)
+            && let Some(fork) = self.fork_where_there_is_room(parent).await
+        {
             return Ok(fork);
         }
         let open = async |turn: Turn| match self.offer(&turn, parent, None).await? {
             Offer::Taken(fork) => Ok(fork),
             Offer::Busy { .. } => Err(Failure::Refused(Code::Overloaded.because("it is busy"))),
         };
-        self.on_first(Purpose::Fork, open).await.map_err(|failed| failed.error)
+        self.on_first_with(parent, Purpose::Fork, open).await
     }
 
     /// Says that this client validates or reads, whatever its writes look like. Its forks then go

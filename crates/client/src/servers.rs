@@ -45,6 +45,7 @@ pub(crate) struct Link {
     favoured: AtomicU64,
     /// The cluster gathers its validators on some servers, and this is one.
     pub is_for_validators: AtomicBool,
+    pub is_archive: AtomicBool,
     nearness: Mutex<Nearness>,
 }
 
@@ -60,6 +61,7 @@ impl Link {
             draw: draw().into(),
             favoured: 0.into(),
             is_for_validators: false.into(),
+            is_archive: false.into(),
             nearness: Mutex::default(),
         })
     }

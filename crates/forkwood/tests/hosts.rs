@@ -68,10 +68,11 @@ fn a_cluster_on_ipv6_addresses_commits_takes_a_voter_and_is_backed_up() {
     shell.commit_blocks(CLUSTER, 1..=2);
 
     shell.ok(&format!("issue server {d} --voter --dir c"));
-    let _joined = shell.serve("c/node-4");
+    let mut fourth = shell.serve("c/node-4");
     shell.ok(&format!("admin add-voter 4 {d} {CLUSTER}"));
     let joined = || shell.json(&format!("status {CLUSTER} --json"))["servers"][3].clone();
     eventually("the new voter serves", || joined()["ready"] == true);
     assert_eq!((&joined()["address"], &joined()["tip"]), (&json!(d), &json!(2)));
     assert!(shell.ok(&format!("backup {CLUSTER} --to b --server 4")).contains("up to block 2"));
+    assert!(fourth.wait().unwrap().success());
 }

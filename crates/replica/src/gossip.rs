@@ -29,7 +29,7 @@ pub async fn run(node: Arc<Node>) {
             && let Ok(roster) =
                 node.links.call(peer, Lane::Control, &Request::Roster, TIMEOUT).await
         {
-            node.roster.note(roster);
+            node.roster.note(roster, &node.links);
         }
     };
     let mut pause = FIRST_PAUSE;

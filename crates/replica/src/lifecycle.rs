@@ -8,7 +8,7 @@ use crate::{
     position::Position,
     raft::Host,
     relay, reserve, scrub,
-    store_peers::{StorePeers, open_store},
+    store_peers::{StorePeers, lacks_history, open_store},
     submit::submit,
     voter,
 };
@@ -30,7 +30,8 @@ pub async fn start(node: Arc<Host>) -> Result<()> {
     if Store::is_to_be_spread(&node.config.data_dir, &node.config.store) {
         give_up_whole_base(&node.shared).await?;
     }
-    if Store::exists(&node.config.data_dir) {
+    // To copy a history takes long, so that is left to the task that copies states.
+    if Store::exists(&node.config.data_dir) && !lacks_history(&node).await {
         match open_store(&node.shared).await {
             Err(OpenError::Damaged(error)) if node.config.members.len() > 1 => {
                 tracing::error!(%error, "the store is damaged; mending or copying it from a peer");

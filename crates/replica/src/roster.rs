@@ -2,7 +2,7 @@
 //!
 //! The leader sends a removed voter no more entries, so that voter's position lists it for ever.
 
-use crate::{Member, ReplicaConfig, position::Position};
+use crate::{Member, ReplicaConfig, peer::Links, position::Position};
 use forkwood_trees::ServerId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -30,9 +30,11 @@ impl Roster {
 pub struct HeardRoster(Mutex<Option<Arc<Roster>>>);
 
 impl HeardRoster {
-    pub fn note(&self, roster: Roster) {
+    /// `links` learns the addresses, since a server without a state knows no follower's.
+    pub fn note(&self, roster: Roster, links: &Links) {
         let mut known = self.0.lock();
         if known.as_ref().is_none_or(|known| known.applied < roster.applied) {
+            roster.members.iter().for_each(|it| links.learn_address(it.id, &it.address));
             *known = Some(Arc::new(roster));
         }
     }

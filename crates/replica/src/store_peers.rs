@@ -53,10 +53,7 @@ async fn copy_history(node: &Arc<Node>) {
     // Only the store knows the followers, and it is not open.
     let ask = |id| node.links.call::<Roster>(id, Lane::Control, &Request::Roster, ROSTER_TIMEOUT);
     let rosters = join_all(relay::upstream(node).into_iter().map(ask)).await;
-    rosters.into_iter().flatten().for_each(|roster| node.roster.note(roster));
-    for member in node.roster.members(&node.applier.position(), &node.config) {
-        node.links.learn_address(member.id, &member.address);
-    }
+    rosters.into_iter().flatten().for_each(|roster| node.roster.note(roster, &node.links));
 
     node.progress.lock().copying = Some("it is copying the history from another archive".into());
     for tries in 1..=HISTORY_TRIES {

@@ -108,14 +108,16 @@ impl Forkwood for Service {
             height: tree.height.into(),
         };
         let caller = request.extensions().get::<Arc<Identity>>();
-        let adverts = self.0.replica.adverts(Duration::MAX).into_iter();
+        let adverts = self.0.replica.adverts(Duration::MAX);
+        let archives = adverts.iter().filter(|(_, advert)| advert.is_archive);
         Ok(Response::new(proto::Description {
             cluster_id: self.0.config.cluster.clone(),
             server_id: self.0.config.id.0,
             servers: self.0.replica.members().into_iter().map(server).collect(),
             trees: store.genesis().trees.iter().map(tree).collect(),
             genesis_toml: store.genesis().to_toml(),
-            offered_cores: adverts.map(|(id, advert)| (id.0, advert.cores)).collect(),
+            archives: archives.map(|(id, _)| id.0).collect(),
+            offered_cores: adverts.iter().map(|(id, advert)| (id.0, advert.cores)).collect(),
             validator_servers: crowding::validator_servers(&self.0).iter().map(|id| id.0).collect(),
             may_commit: caller.is_some_and(|caller| caller.require(Access::Committer).is_ok()),
             protocol_revision: PROTOCOL_REVISION,

@@ -4,11 +4,14 @@ use crate::{
     monitor::{Refusals, Throttle},
     node::Node,
 };
-use forkwood_proto::proto::ServerStatus;
+use forkwood_proto::proto::{BlockRange, ServerStatus};
 use forkwood_replica::Phase;
+use forkwood_store::ArchiveSummary;
+use forkwood_trees::BlockNumber;
 use rustix::time::{ClockId, clock_gettime};
 use std::{
     collections::HashSet,
+    ops::RangeInclusive,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -107,6 +110,14 @@ impl Node {
             if status.waiting_for.is_empty() && !status.missing_parts.is_empty() {
                 status.waiting_for = format!("it is fetching parts {:?}", status.missing_parts);
             }
+            if let Some(archive) = store.archive() {
+                counters.extend([
+                    ("archive_bytes", archive.disk_bytes),
+                    ("archive_gaps", archive.blocks.len() as u64 - 1),
+                    ("archive_faults", archive.fault.is_some().into()),
+                ]);
+                add_archive(&mut status, archive);
+            }
             counters.extend([
                 ("layers", stats.layers),
                 ("window_keys", stats.window_keys),
@@ -131,5 +142,21 @@ impl Node {
         }
         status.counters = counters.into_iter().map(|(name, count)| (name.into(), count)).collect();
         status
+    }
+}
+
+fn add_archive(status: &mut ServerStatus, archive: ArchiveSummary) {
+    let range =
+        |it: RangeInclusive<BlockNumber>| BlockRange { first: it.start().0, last: it.end().0 };
+    status.archived = archive.blocks.into_iter().map(range).collect();
+    status.disk_bytes += archive.disk_bytes;
+    let gap = status.archived.last_chunk().map(|[before, after]| {
+        let (last, first) = (before.last, after.first);
+        format!(
+            "it fell too far behind, and its archive lacks the blocks between {last} and {first}"
+        )
+    });
+    if status.waiting_for.is_empty() {
+        status.waiting_for = archive.fault.map(|fault| fault.message).or(gap).unwrap_or_default();
     }
 }

@@ -10,10 +10,12 @@ use forkwood_disk::{Disk, Scratch};
 use forkwood_server::ServerConfig;
 use forkwood_store::peers::{Lane, Peers};
 use forkwood_store::{
-    ChainSummary, CopyError, Options, Store, copy_state, is_being_copied, restore_state,
+    ChainSummary, CopyError, Options, Store, copy_archive, copy_state, is_being_copied,
+    restore_state,
 };
 use forkwood_trees::ServerId;
 use futures::future::{BoxFuture, FutureExt};
+use indicatif::ProgressBar;
 use std::fs::DirEntry;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -30,7 +32,7 @@ pub struct Args {
     /// A new directory, or that of a backup that was cut short
     #[arg(long, value_name = "DIR")]
     to: PathBuf,
-    /// The server to copy from [default: a ready one that does not lead, if there is one]
+    /// The server to copy from; an archive's history is copied too [default: a ready one that is no archive and does not lead]
     #[arg(long, value_name = "ID")]
     server: Option<u64>,
 }
@@ -40,7 +42,7 @@ pub struct RestoreArgs {
     /// What `forkwood backup` wrote
     #[arg(long, value_name = "DIR")]
     from: PathBuf,
-    /// The `data_dir` of a server that is yet to be founded. It gets the whole state
+    /// The `data_dir` of a server that is yet to be founded. It gets all that the backup has
     #[arg(long, value_name = "DIR", required_unless_present = "config")]
     data: Option<PathBuf>,
     /// The config of a server that is yet to be founded. A holder gets only its share
@@ -49,11 +51,14 @@ pub struct RestoreArgs {
 }
 
 /// The servers as stores to copy from, reached with an admin's credentials.
-struct Donors(Client);
+struct Donors {
+    client: Client,
+    ids: Vec<ServerId>,
+}
 
 impl Peers for Donors {
     fn ids(&self) -> Vec<ServerId> {
-        self.0.servers().iter().map(|server| ServerId(server.id)).collect()
+        self.ids.clone()
     }
 
     fn ask(
@@ -62,7 +67,7 @@ impl Peers for Donors {
         _: Lane,
         request: Bytes,
     ) -> BoxFuture<'static, forkwood_trees::Result<Bytes>> {
-        let client = self.0.clone();
+        let client = self.client.clone();
         async move { client.back_up_from(peer.0, request).await }.boxed()
     }
 }
@@ -82,8 +87,10 @@ impl Args {
         };
         // Once a server has told the tip, it has every block that was acknowledged before.
         let acknowledged = client.on(donor).tip().await?.number;
-        let bar = progress::bytes("Copying", client.status_of(donor).await?.disk_bytes);
-        let donors = Arc::new(Donors(client));
+        let status = client.status_of(donor).await?;
+        let bar = progress::bytes("Copying", status.disk_bytes);
+        let ids = client.servers().iter().map(|server| ServerId(server.id)).collect();
+        let donors = Arc::new(Donors { client: client.clone(), ids });
         let copy = async || {
             let (bar, options) = (bar.clone(), Options::default());
             let copied = copy_state(to, &options, donors.clone(), ServerId(donor), move |bytes| {
@@ -104,21 +111,49 @@ impl Args {
         let copied = signals::until_stopped(async {
             let copied = copy().await?;
             // One that was cut short long ago may have had to end with the blocks of that time.
-            if copied.next_number <= acknowledged { copy().await } else { Ok(copied) }
+            let copied = if copied.next_number <= acknowledged { copy().await? } else { copied };
+            if !status.archived.is_empty() {
+                let archive = Donors { client: client.clone(), ids: vec![ServerId(donor)] };
+                copy_history(to, archive, bar.clone()).await.with_context(|| {
+                    format!("the backup in {name} is not complete; the same command resumes it")
+                })?;
+            }
+            Ok(copied)
         });
         let tip = copied.await?.tip.number;
         disk.remove(&marker)?;
         disk.sync_dir(to)?;
+        let since =
+            status.archived.first().map(|it| format!(", and its history from block {}", it.first));
         output::line(format_args!(
-            "{name} holds server {donor}'s state up to block {tip}, verified."
+            "{name} holds server {donor}'s state up to block {tip}{}, verified.",
+            since.unwrap_or_default()
         ))
     }
 }
 
+/// After the state, so that the history reaches it.
+async fn copy_history(to: &Path, archive: Donors, bar: ProgressBar) -> Result<()> {
+    let (options, fetched) = (Options::default(), move |bytes| bar.inc(bytes));
+    let has_history = copy_archive(to, &options, Arc::new(archive), fetched).await?;
+    ensure!(has_history, "the server no longer has an archive");
+    // Opening joins the two, which a backup that is write-protected later could not do.
+    Ok(Store::open(to, options).map(drop)?)
+}
+
 async fn least_busy(client: &Client) -> Result<u64> {
     let ready = client.status().await.into_iter().filter_map(|(_, s)| s.ok().filter(|s| s.ready));
-    let least_busy = ready.min_by_key(|status| (status.role == "leader", status.forks));
-    Ok(least_busy.context("no server is ready; `forkwood status` says why")?.id)
+    let mut ready: Vec<_> = ready.collect();
+    ready
+        .sort_by_key(|status| (!status.archived.is_empty(), status.role == "leader", status.forks));
+    let least_busy = ready.first().context("no server is ready; `forkwood status` says why")?;
+    if let Some(archive) = ready[1..].iter().find(|status| !status.archived.is_empty()) {
+        eprintln!(
+            "Old blocks are left out. To keep an archive's too, add --server {}.",
+            archive.id
+        );
+    }
+    Ok(least_busy.id)
 }
 
 fn is_a_servers(dir: &Path) -> bool {
@@ -130,7 +165,7 @@ fn is_unused(dir: &Path) -> bool {
     let is_furniture = |entry: DirEntry| {
         let (name, path) = (entry.file_name(), entry.path());
         name == "lost+found"
-            || (["base", "layers"].iter().any(|it| name == *it)
+            || (["base", "layers", "archive"].iter().any(|it| name == *it)
                 && path.is_dir()
                 && is_unused(&path))
     };
@@ -145,7 +180,10 @@ impl RestoreArgs {
                 let config = ServerConfig::load(config)?;
                 (config.data_dir.clone(), config.store_options())
             }
-            (None, data) => (data.context("one of the options is required")?, Options::default()),
+            (None, data) => {
+                let options = Options { archive: true, ..Options::default() };
+                (data.context("one of the options is required")?, options)
+            }
         };
         let (from, name) = (self.from.display(), data.display());
         ensure!(Store::exists(&self.from), "{from} holds no complete backup");
@@ -177,7 +215,8 @@ async fn restore(from: &Path, data: &Path, options: &Options) -> Result<ChainSum
     let backup = Store::open(&from, Options { disk: Disk::read_only(), ..Options::default() })?;
     let stats = backup.stats();
     let (held, parts) = options.spread.as_ref().map_or((1, 1), |it| (it.holds.len(), it.parts));
-    let bytes = stats.layer_bytes + stats.base_bytes * held as u64 / u64::from(parts);
+    let history = backup.archive().filter(|_| options.archive).map_or(0, |it| it.disk_bytes);
+    let bytes = history + stats.layer_bytes + stats.base_bytes * held as u64 / u64::from(parts);
     let bar = progress::bytes("Restoring", bytes);
     Ok(restore_state(data, options, backup, move |bytes| bar.inc(bytes)).await?)
 }

@@ -77,9 +77,10 @@ impl Row {
                 cells.extend(counts.map(|count| count.to_string()));
                 let sizes = [status.memory_bytes, status.disk_bytes];
                 cells.extend(sizes.map(|bytes| HumanBytes(bytes).to_string()));
-                let ready = match status.takes_clients {
-                    Some(false) => "ready (takes no clients)",
-                    _ => "ready",
+                let ready = match (status.archived.first(), status.takes_clients) {
+                    (Some(blocks), _) => &format!("ready (an archive from block {})", blocks.first),
+                    (None, Some(false)) => "ready (takes no clients)",
+                    (None, _) => "ready",
                 };
                 cells.push(match (status.draining, status.ready, status.waiting_for) {
                     (true, ..) => "draining".into(),

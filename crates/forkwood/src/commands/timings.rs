@@ -1,9 +1,11 @@
 //! `forkwood timings`.
 
-use crate::timings::{Figure, Setup, aztec, lifecycle, neighbours, operations, three_digits};
+use crate::timings::{
+    Figure, Setup, archive, aztec, lifecycle, neighbours, operations, three_digits,
+};
 use crate::{arguments::history_blocks, output, signals::until_stopped};
 use anyhow::Result;
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -48,6 +50,18 @@ enum Suite {
         #[arg(long, default_value_t = 8192, value_parser = clap::value_parser!(u32).range(512..))]
         memory_mib: u32,
     },
+    /// Proofs and changes at old blocks and at the tip, an archive's size, and its restart
+    Archive {
+        /// How long a chain to make
+        #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(8..))]
+        blocks: u64,
+        /// In place of --txs, which has no room for small blocks
+        #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(1..=200_000))]
+        txs_per_block: u64,
+        /// Commit the blocks on this seeded test cluster with an archive, and time no restart
+        #[arg(long, value_name = "CLIENT.TOML")]
+        cluster: Option<PathBuf>,
+    },
     /// Seeding, restarts, catching up and `verify`
     Lifecycle {
         /// The history window, which is filled first
@@ -74,6 +88,11 @@ impl Args {
                     memory_bytes: u64::from(memory_mib) << 20,
                 };
                 self.print_figures(until_stopped(neighbours::run(&setup, dir, &conditions)).await?)
+            }
+            Suite::Archive { blocks, txs_per_block, ref cluster } => {
+                let setup = Setup { txs: txs_per_block, ..setup };
+                let timed = archive::run(&setup, dir, blocks, cluster.as_deref());
+                self.print_figures(until_stopped(timed).await?)
             }
             Suite::Operations => {
                 self.print_rows(until_stopped(operations::run(&setup, dir)).await?)

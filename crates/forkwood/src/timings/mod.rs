@@ -1,6 +1,7 @@
 //! Timings of single operations, on states that they create and remove themselves.
 
 mod access_path;
+pub mod archive;
 pub mod aztec;
 pub mod lifecycle;
 pub mod neighbours;

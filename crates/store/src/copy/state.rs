@@ -98,7 +98,8 @@ pub async fn copy_state(
 }
 
 /// [`copy_state`] from an open store, such as a backup. With [`Options::spread`] it makes only that
-/// server's share. After an error it leaves nothing of the copy behind.
+/// server's share, and with [`Options::archive`] it copies any archive too. After an error in the
+/// state it leaves nothing of the copy behind.
 pub async fn restore_state(
     dir: &Path,
     options: &Options,
@@ -117,13 +118,20 @@ pub async fn restore_state(
         }
     }
     let (dir, options) = (dir.to_owned(), options.clone());
-    with_link(Arc::new(OneStore(from)), move |link| {
-        let copied = copy(&dir, &options, link, ServerId(0), &fetched, Purpose::Restore);
+    let (from, fetched) = (Arc::new(OneStore(from)), Arc::new(fetched));
+    let (state_dir, state_options, counter) = (dir.clone(), options.clone(), fetched.clone());
+    let restored = with_link(from.clone(), move |link| {
+        let (dir, options) = (state_dir, state_options);
+        let copied = copy(&dir, &options, link, ServerId(0), &*counter, Purpose::Restore);
         copied
             .map_err(CopyError::into_error)
             .inspect_err(|_| drop(Staging::new(&options.disk, &dir).discard()))
-    })
-    .await
+    });
+    let summary = restored.await?;
+    if options.archive {
+        super::copy_archive(&dir, &options, from, move |bytes| fetched(bytes)).await?;
+    }
+    Ok(summary)
 }
 
 /// Fetches the layers without which the store in `dir` does not open, and checks them against its

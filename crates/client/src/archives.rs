@@ -1,0 +1,89 @@
+//! Taking a call about a block to an archive, when the other servers have pruned that block.
+
+use crate::{
+    Client,
+    connection::Failure,
+    servers::{Link, Purpose},
+    turns::{Turn, first_answer},
+};
+use forkwood_trees::{BlockNumber, Code, Error, Parent, Result};
+use parking_lot::Mutex;
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+impl Client {
+    /// [`Client::on_first`] for a call that changes nothing, and reads `at` or else the tip.
+    pub(crate) async fn on_first_with<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        at: Option<Parent>,
+        purpose: Purpose,
+        call: impl Fn(Turn) -> F,
+    ) -> Result<T> {
+        // Going there at once saves the round trip of a refusal.
+        if self.is_archived(at)
+            && let Some(Ok(answer)) = self.on_archives(Duration::ZERO, &call).await
+        {
+            return Ok(answer);
+        }
+        let outcome = self.on_first(purpose, &call).await.map_err(|failed| failed.error);
+        let (block, pruned) = match (self.block_for_archives(at), outcome) {
+            (Some(block), Err(error)) if error.code == Code::BlockPruned => (block, error),
+            (_, outcome) => return outcome,
+        };
+        if self.archives().is_empty() {
+            self.refresh_servers_unless_fresh().await;
+        }
+        let timeout = Duration::from_millis(self.cluster.dialer.config.retry_ms);
+        let answer = self.on_archives(timeout, &call).await.unwrap_or(Err(pruned))?;
+        self.cluster.archived_below.fetch_max(block.0.saturating_add(1), Relaxed);
+        Ok(answer)
+    }
+
+    /// Whether this block, or a later one, has had to be read from an archive.
+    pub(crate) fn is_archived(&self, at: Option<Parent>) -> bool {
+        let below = BlockNumber(self.cluster.archived_below.load(Relaxed));
+        self.block_for_archives(at).is_some_and(|block| block < below)
+    }
+
+    fn block_for_archives(&self, at: Option<Parent>) -> Option<BlockNumber> {
+        match at {
+            Some(Parent::Block(block)) if !self.names_its_server() => Some(block),
+            _ => None,
+        }
+    }
+
+    fn archives(&self) -> Vec<Arc<Link>> {
+        self.links().into_iter().filter(|link| link.is_archive.load(Relaxed)).collect()
+    }
+
+    /// `None` if the cluster has none. Archives start at different blocks, so each is asked.
+    async fn on_archives<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        timeout: Duration,
+        call: &impl Fn(Turn) -> F,
+    ) -> Option<Result<T>> {
+        let (mut archives, mut outcome) = (self.archives(), None);
+        while !archives.is_empty() {
+            let asked_last = Mutex::new(0);
+            let noting = |turn: Turn| {
+                *asked_last.lock() = turn.link.server.id;
+                call(turn)
+            };
+            match first_answer(|_| archives.clone(), Purpose::Call, timeout, noting).await {
+                Ok(answer) => return Some(Ok(answer)),
+                Err(failed) if failed.error.code == Code::BlockPruned => {
+                    archives.retain(|link| link.server.id != *asked_last.lock());
+                    outcome = Some(Err(failed.error));
+                }
+                Err(failed) => return Some(Err(of_an_archive(failed.error))),
+            }
+        }
+        outcome
+    }
+}
+
+fn of_an_archive(error: Error) -> Error {
+    error.code.because(format!("only an archive can have that block: {}", error.message))
+}

@@ -1,0 +1,117 @@
+//! An archive follower answers at blocks that the others have pruned, and clients find it unasked.
+
+mod support;
+
+use serde_json::{Value, json};
+use support::{CLUSTER, Shell, eventually};
+
+/// Reads of every kind at each of the blocks, a fork of each, and its changes.
+fn answers(shell: &Shell, options: &str, blocks: std::ops::RangeInclusive<u64>) -> Vec<Value> {
+    let lines = blocks.flat_map(|block| {
+        [
+            json!({"op": "roots", "block": block}),
+            json!({"op": "path", "block": block, "tree": "nullifiers", "index": 1}),
+            json!({"op": "low_leaf", "block": block, "tree": "nullifiers", "key": "0x3800"}),
+            json!({"op": "find", "block": block, "tree": "notes", "values": ["0x2001", "0x2009"]}),
+            json!({"op": "changes", "block": block}),
+            json!({"op": "fork", "name": format!("f{block}"), "block": block}),
+            json!({"op": "write", "fork": format!("f{block}"), "leaves": {"nullifiers": ["0x3800"]}}),
+            json!({"op": "roots", "fork": format!("f{block}")}),
+        ]
+    });
+    shell.script(options, &lines.collect::<Vec<_>>())
+}
+
+/// What a store that prunes nothing answers.
+fn expected(shell: &Shell, blocks: std::ops::RangeInclusive<u64>) -> Vec<Value> {
+    let options = format!("--data plain-{}-{}", blocks.start(), blocks.end());
+    shell.commit_blocks(&options, 1..=*blocks.end());
+    let expected = answers(shell, &options, blocks);
+    assert!(expected.iter().all(|answer| answer.get("error").is_none()), "{expected:?}");
+    expected
+}
+
+fn status_of(shell: &Shell, id: u64) -> Value {
+    let servers = shell.json(&format!("status {CLUSTER} --json"))["servers"].clone();
+    servers.as_array().unwrap().iter().find(|server| server["id"] == id).unwrap().clone()
+}
+
+fn until_folded(shell: &Shell, id: u64, block: u64) {
+    eventually("it has folded", || status_of(shell, id)["folded"] == block);
+}
+
+#[test]
+fn old_blocks_are_read_from_an_archive_its_copy_and_its_backup() {
+    let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=12);
+    let expected = expected(&shell, 0..=12);
+    until_folded(&shell, 2, 11);
+    assert_eq!(answers(&shell, CLUSTER, 0..=12), expected);
+    assert!(shell.ok(&format!("status {CLUSTER}")).contains("an archive from block 0"));
+    shell.write(
+        "proof",
+        shell.ok(&format!("proof get {CLUSTER} nullifiers --key 0x1009 --block 3")),
+    );
+    shell.ok(&format!("proof check proof {CLUSTER}"));
+
+    assert!(!shell.ok(&format!("backup {CLUSTER} --to state")).contains("history"));
+    assert!(shell.ok(&format!("backup {CLUSTER} --to all --server 2")).contains("from block 0"));
+    assert!(shell.ok("verify --data all").contains("archive of blocks 0 to 11"));
+    shell.ok("restore --from all --data restored");
+    assert_eq!(answers(&shell, "--data restored", 0..=12), expected);
+
+    shell.ok("cluster add --dir c --archive");
+    assert_eq!(status_of(&shell, 3)["archived"], json!([{"first": 0, "last": 12}]));
+    shell.kill("c/node-2/pid");
+    assert_eq!(answers(&shell, CLUSTER, 0..=12), expected);
+
+    shell.kill("c/node-3/pid");
+    let roots = [json!({"op": "roots", "block": 3})];
+    assert_eq!(shell.script(CLUSTER, &roots)[0]["error"], "unavailable");
+    for id in [2, 3] {
+        shell.ok(&format!("admin remove {id} {CLUSTER}"));
+    }
+    assert_eq!(shell.script(CLUSTER, &roots)[0]["error"], "block_pruned");
+}
+
+#[test]
+fn a_stopped_archive_holds_nobody_back_and_says_which_blocks_it_has_missed() {
+    let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=5);
+    until_folded(&shell, 2, 4);
+    shell.ok("cluster down --dir c");
+    let config = shell.read("c/node-1/server.toml");
+    shell.write("c/node-1/server.toml", format!("log_keep_bytes = 1\n{config}"));
+    let mut voter = shell.serve("c/node-1");
+    shell.commit_blocks(CLUSTER, 6..=20);
+    until_folded(&shell, 1, 19);
+    eventually("the log is purged", || status_of(&shell, 1)["counters"]["log_bytes"] == 0);
+    assert!(voter.wait().unwrap().success());
+
+    shell.ok("cluster up --dir c");
+    let ranges = json!([{"first": 0, "last": 4}, {"first": 19, "last": 20}]);
+    assert_eq!(status_of(&shell, 2)["archived"], ranges);
+    assert!(shell.ok(&format!("status {CLUSTER}")).contains("lacks the blocks between 4 and 19"));
+    assert_eq!(answers(&shell, CLUSTER, 0..=4), expected(&shell, 0..=4));
+    shell.fails(
+        &format!("proof get {CLUSTER} notes 0 --block 9"),
+        &["block_pruned", "0 to 4, 19 to 20"],
+    );
+}
+
+#[test]
+fn an_archive_keeps_a_whole_base_beside_a_spread_one_and_through_a_growth() {
+    let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=4);
+    shell.ok("cluster grow --dir c --holders 2");
+    shell.commit_blocks(CLUSTER, 5..=8);
+    shell.ok("cluster add --dir c --archive");
+    shell.kill("c/node-2/pid");
+    shell.commit_blocks(CLUSTER, 9..=12);
+    until_folded(&shell, 5, 11);
+    assert_eq!(answers(&shell, CLUSTER, 0..=12), expected(&shell, 0..=12));
+
+    shell.fails("cluster add --dir c --archive --voter", &["--voter"]);
+    shell.write("voter.toml", format!("archive = true\n{}", shell.read("c/node-1/server.toml")));
+    shell.fails("serve --config voter.toml", &["`archive`", "follower"]);
+}
