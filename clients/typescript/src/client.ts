@@ -103,7 +103,7 @@ export class Client implements AsyncDisposable {
   /** Reads at a block. Making the view costs nothing, and it need not be closed. */
   at(block: number, { server }: { server?: number } = {}): Snapshot {
     return new Snapshot(this.genesis, whole('block', block), (call) =>
-      this.#cluster.onFirst(call, { server }),
+      this.#cluster.onFirst(call, { server, block }),
     );
   }
 
@@ -186,7 +186,7 @@ export class Client implements AsyncDisposable {
     return events(this.#cluster, this.genesis, from);
   }
 
-  /** The leaves that a block added or altered, or `block_pruned` once its parent is pruned. */
+  /** The leaves that a block added or altered, or `block_pruned` once no server has its parent. */
   async changes(block: number): Promise<Changes> {
     return changes(this.#cluster, this.genesis, whole('block', block));
   }
@@ -259,7 +259,7 @@ export class Client implements AsyncDisposable {
       if (pipeline.isCrowded) this.#cluster.chooseFavouriteAnew(link);
       return pipeline;
     };
-    const routing = { forFork: true, server };
+    const routing = { forFork: true, server, block: parent.block };
     return parent.proposal
       ? this.#proposals.onReader(parent.proposal, open, routing)
       : this.#cluster.onFirst(open, routing);

@@ -1,7 +1,7 @@
 // Follows the chain's events, and asks what a block changed.
 
 import { ForkwoodError } from './errors.js';
-import { FIELD_BYTES, orZero } from './field.js';
+import { FIELD_BYTES } from './field.js';
 import * as proto from './generated/forkwood.js';
 import type { Genesis } from './genesis.js';
 import { options, whole } from './input.js';
@@ -71,16 +71,22 @@ export async function changes(cluster: Cluster, genesis: Genesis, block: number)
     const leaves: Changes[string] = [];
     for (let from: number | undefined = 0; from !== undefined; ) {
       const request = [encode(proto.ChangesRequest, { block, tree, from })];
-      const page: proto.ChangesPage = await cluster.onFirst((link, maxLagMs) =>
-        link.unary('Changes', request, proto.ChangesPage, maxLagMs),
+      const page: proto.ChangesPage = await cluster.onFirst(
+        (link, maxLagMs) => link.unary('Changes', request, proto.ChangesPage, maxLagMs),
+        { block },
       );
+      // The protocol leaves out a list that is all zero.
+      const orZeros = (packed: Buffer) =>
+        packed.length > 0 ? packed : Buffer.alloc(page.indices.length * FIELD_BYTES);
+      const keys = orZeros(page.keys);
+      const values = orZeros(page.values);
+      const nextKeys = orZeros(page.nextKeys);
       for (const [at, index] of page.indices.entries()) {
-        const part = (packed: Buffer) =>
-          orZero(packed.subarray(at * FIELD_BYTES, (at + 1) * FIELD_BYTES));
+        const part = (packed: Buffer) => packed.subarray(at * FIELD_BYTES, (at + 1) * FIELD_BYTES);
         const leaf = {
-          key: part(page.keys),
-          value: part(page.values),
-          nextKey: part(page.nextKeys),
+          key: part(keys),
+          value: part(values),
+          nextKey: part(nextKeys),
           nextIndex: page.nextIndices[at] ?? 0,
         };
         leaves.push({ index, leaf });

@@ -2,6 +2,7 @@
 
 use crate::{
     Client,
+    client::SHORT_LIST_LIFE,
     connection::Failure,
     servers::{Link, Purpose},
     turns::{Turn, first_answer},
@@ -10,7 +11,7 @@ use forkwood_trees::{BlockNumber, Code, Error, Parent, Result};
 use parking_lot::Mutex;
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 impl Client {
@@ -33,7 +34,7 @@ impl Client {
             (_, outcome) => return outcome,
         };
         if self.archives().is_empty() {
-            self.refresh_servers_unless_fresh().await;
+            self.seek_archives().await;
         }
         let timeout = Duration::from_millis(self.cluster.dialer.config.retry_ms);
         let answer = self.on_archives(timeout, &call).await.unwrap_or(Err(pruned))?;
@@ -51,6 +52,15 @@ impl Client {
         match at {
             Some(Parent::Block(block)) if !self.names_its_server() => Some(block),
             _ => None,
+        }
+    }
+
+    /// One may have joined since the list was fetched.
+    async fn seek_archives(&self) {
+        let mut sought = self.cluster.sought_archives.lock().await;
+        if sought.is_none_or(|at| at.elapsed() > SHORT_LIST_LIFE) {
+            let _keeps_the_old_list = self.refresh_servers_within(Duration::ZERO).await;
+            *sought = Some(Instant::now());
         }
     }
 

@@ -48,6 +48,8 @@ pub(crate) struct Cluster {
     pub may_commit: bool,
     /// The number after that of the newest block which has had to be read from an archive.
     pub archived_below: AtomicU64,
+    /// When the list was last fetched in search of an archive. Held meanwhile, so that others wait.
+    pub sought_archives: tokio::sync::Mutex<Option<Instant>>,
     /// `None` until the caller first asks for them.
     pub request_times: Mutex<Option<RequestTimes>>,
     /// By `from` and `to`, so that asking again learns the outcome and does not rewind again.
@@ -74,6 +76,7 @@ impl Client {
             said_it_builds: Mutex::default(),
             may_commit: described.may_commit,
             archived_below: AtomicU64::default(),
+            sought_archives: <_>::default(),
             request_times: Mutex::default(),
             rewinds_in_doubt: Mutex::default(),
             proposals: <_>::default(),
@@ -98,7 +101,7 @@ impl Client {
             .await
     }
 
-    async fn refresh_servers_within(&self, timeout: Duration) -> Result<Vec<Server>> {
+    pub(crate) async fn refresh_servers_within(&self, timeout: Duration) -> Result<Vec<Server>> {
         let described = match describe(self.known_links(), Duration::ZERO).await {
             // Every server may have been replaced, and a configured name lead to a new one.
             Err(_) if self.only.is_none() => {
@@ -149,26 +152,12 @@ impl Client {
     }
 
     pub(crate) fn refresh_servers_if_due(&self, life: Duration) {
-        if self.claim_refresh(life) {
+        let mut age = self.cluster.list_age.lock();
+        if age.0.elapsed() > age.1.min(life) {
+            *age = (Instant::now(), SERVER_LIST_LIFE);
             let client = self.on_any();
             tokio::spawn(async move { client.refresh_servers_within(Duration::ZERO).await });
         }
-    }
-
-    pub(crate) async fn refresh_servers_unless_fresh(&self) {
-        if self.claim_refresh(SHORT_LIST_LIFE) {
-            let _keeps_the_old_list = self.refresh_servers_within(Duration::ZERO).await;
-        }
-    }
-
-    /// Whether the list is older than `life`. It then counts as new, so that one caller fetches it.
-    fn claim_refresh(&self, life: Duration) -> bool {
-        let mut age = self.cluster.list_age.lock();
-        let is_due = age.0.elapsed() > age.1.min(life);
-        if is_due {
-            *age = (Instant::now(), SERVER_LIST_LIFE);
-        }
-        is_due
     }
 
     /// A call that changes nothing.

@@ -4,6 +4,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import type { Settings } from '../config.js';
 import { ForkwoodError } from '../errors.js';
 import * as proto from '../generated/forkwood.js';
+import { Archives, type CallOn } from './archives.js';
 import { kindOf, ruleFor, verdictOrUnknown } from './failure.js';
 import { type ClusterFacts, Link } from './link.js';
 import { rank } from './ranking.js';
@@ -21,11 +22,13 @@ const MOST_DETOURS = 5;
 const SERVER_TIMEOUT_MS = 5000;
 const MEASURED_SERVERS = 8;
 
-export type CallOn<T> = (link: Link, maxLagMs?: number) => Promise<T>;
+export type { CallOn };
 
 export interface Routing {
   /** Whether the call opens a fork. */
   forFork?: boolean;
+  /** The block that the call reads, which an archive may have if the others have pruned it. */
+  block?: number;
   /** Tries only this server, and once. */
   server?: number;
   /** Whether the call changes the chain, and if so whether an earlier one may have done it. */
@@ -48,7 +51,19 @@ export class Cluster {
   /** The ways to the configured addresses, while they are being asked. */
   readonly #seeds = new Set<Link>();
 
-  constructor(private readonly settings: Settings) {}
+  readonly #archives: Archives;
+
+  constructor(private readonly settings: Settings) {
+    this.#archives = new Archives(
+      {
+        links: () => this.#links,
+        refresh: () => this.describe(0),
+        goRound: (links, call, timeoutMs) =>
+          this.#goRound(() => this.#ranked(links, {}), call, timeoutMs),
+      },
+      settings.retryMs,
+    );
+  }
 
   get servers(): proto.Server[] {
     return this.#links.map((link) => ({ ...link.server }));
@@ -92,7 +107,8 @@ export class Cluster {
     return described;
   }
 
-  #takeList({ servers, offeredCores, validatorServers, mayCommit }: proto.Description): void {
+  #takeList(described: proto.Description): void {
+    const { servers, offeredCores, validatorServers, archives, mayCommit } = described;
     this.#mayCommit = mayCommit;
     const known = [...this.#links, ...this.#retired];
     const same = (a: proto.Server, b: proto.Server) => a.id === b.id && a.address === b.address;
@@ -104,6 +120,7 @@ export class Cluster {
       );
     for (const link of this.#links) {
       link.cores = offeredCores[link.server.id] ?? link.cores;
+      if (link.server.id in offeredCores) link.isArchive = archives.includes(link.server.id);
       link.isForValidators = validatorServers.includes(link.server.id);
     }
     const left = known.filter((link) => !this.#links.includes(link));
@@ -121,12 +138,10 @@ export class Cluster {
       if (performance.now() - this.#list.askedMs > lifeMs) this.describe(0).catch(() => {});
       return this.#ranked(this.#links, routing);
     };
-    return this.#goRound(
-      links,
-      call,
-      routing.server === undefined ? this.settings.retryMs : 0,
-      routing,
-    );
+    const { server, block } = routing;
+    if (server !== undefined) return this.#goRound(links, call, 0, routing);
+    const usual = () => this.#goRound(links, call, this.settings.retryMs, routing);
+    return block === undefined ? usual() : this.#archives.route(block, call, usual);
   }
 
   /**

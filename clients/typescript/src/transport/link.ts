@@ -25,6 +25,7 @@ export class Link {
   cores = 1;
   /** The cluster gathers its validators on some servers, and this is one. */
   isForValidators = false;
+  isArchive = false;
   readonly distance = new Distance();
   readonly health = new Health();
   #draw = Math.random();
