@@ -7,11 +7,12 @@
 //! replica, lifecycle, service, founding     the way in, and the answers to peers
 //! admin, voter, submit, confirm, feed       what needs Raft
 //! raft                                      one run of Raft, and the survey before it
-//! copy, scrub, agreement, reserve, gossip, store_peers, layers, relay
+//! abridge, copy, scrub, agreement, reserve, gossip, store_peers, layers, relay
 //! node                                      the state that all tasks share
 //! peer, applier, log, read_index, roster, position, consensus, and the plain types
 //! ```
 
+mod abridge;
 mod admin;
 mod adverts;
 mod agreement;

@@ -8,7 +8,7 @@ use crate::peer::{
     },
 };
 use crate::{
-    codec, confirm,
+    abridge, codec, confirm,
     era::{self, Eras},
     feed, gossip, layers,
     node::blocking,
@@ -148,6 +148,10 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
         Request::Submit { leader, submission } => {
             encode(&node.run()?.propose(node, leader, submission).await?)
         }
+        Request::Abridged(abridged) => match abridge::restore(node, abridged) {
+            Some(whole) => encode(&Some(Box::pin(answer(node, from, whole)).await?)),
+            None => encode(&None::<Bytes>),
+        },
         Request::ReadIndex { leader_only } => encode(&confirm::answer(node, leader_only).await?),
         Request::Admin(order) => encode(&voter::administer(node, order).await?),
         Request::Entries { from } => encode(&feed::answer(node, from).await?),

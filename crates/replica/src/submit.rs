@@ -1,6 +1,7 @@
 //! Gets an action into the log from any server, and waits until it is applied here.
 
 use crate::{
+    abridge,
     consensus::{Action, Leadership, Submission},
     peer::{Lane, Request},
     raft::Host,
@@ -112,7 +113,7 @@ async fn offer(node: &Host, leader: Leadership, submission: &Submission) -> Opti
         async { node.run()?.propose(node, leader, submission.clone()).await }.await
     } else {
         let request = Request::Submit { leader, submission: submission.clone() };
-        node.links.call(leader.node_id, Lane::Log, &request, TIMEOUT).await
+        abridge::call(node, leader.node_id, request, TIMEOUT).await
     };
     // An attempt gets one verdict however often it is logged, and the roster is a set.
     let harmless_twice = !matches!(&submission.action, Action::Chain(c) if c.attempt().is_none());

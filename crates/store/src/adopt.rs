@@ -1,6 +1,7 @@
 //! Turning a hashed view into the body of a layer, without hashing anything.
 
 use crate::block::{Block, Groups};
+use crate::keys::PreparedKeys;
 use crate::layer::digest::LayerDigest;
 use crate::layer::files::StagedFile;
 use crate::layer::write::TreeBody;
@@ -21,7 +22,16 @@ const GROUPS_PER_JOB: usize = 1024;
 pub(crate) struct Draft {
     pub bodies: Vec<TreeBody>,
     pub digest: LayerDigest,
-    pub staged: Mutex<Option<StagedFile>>,
+    /// If not, it rests on this server's disk, and counts only if a proved one has its digest.
+    pub is_proved: bool,
+    pub staged: Mutex<Option<Staged>>,
+}
+
+/// All the work that a draft needs to become the block with the file's number.
+pub(crate) struct Staged {
+    pub file: StagedFile,
+    /// For each tree.
+    pub keys: Vec<PreparedKeys>,
 }
 
 impl Draft {
@@ -29,7 +39,7 @@ impl Draft {
         let groups = bodies.iter().map(|body| body.positions.len()).sum();
         let finish = || {
             let digest = LayerDigest::of_bodies(&bodies);
-            Self { bodies, digest, staged: Mutex::default() }
+            Self { bodies, digest, is_proved: false, staged: Mutex::default() }
         };
         pace::sized(groups, finish).await
     }
@@ -58,7 +68,7 @@ impl View {
         let block = &self.block;
         let body = async |(cursor, state): (Cursor, &TreeState)| {
             let old = block.read_groups(cursor.tree, cursor.touched_groups(block).await).await?;
-            Ok::<_, Error>(tree_body(block, cursor, *state, Arc::new(old)).await)
+            Ok::<_, Error>(tree_body(block, cursor, *state, old).await)
         };
         let bodies = try_join_all(self.cursors.iter().cloned().zip(states).map(body)).await;
         let draft = Draft::new(bodies?).await;

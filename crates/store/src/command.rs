@@ -94,6 +94,14 @@ impl Command {
         }
     }
 
+    /// [`Command::candidate`], to change it.
+    pub fn candidate_mut(&mut self) -> Option<&mut Candidate> {
+        match self {
+            Self::Commit(candidate) | Self::CommitLinked(candidate, _) => Some(candidate),
+            _ => None,
+        }
+    }
+
     /// The proposals that the command names.
     pub fn links(&self) -> Links {
         match *self {

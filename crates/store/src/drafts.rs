@@ -1,4 +1,4 @@
-//! The proved layers of blocks that have no verdict yet, finished or still being made.
+//! The layers of blocks that have no verdict yet, finished or still being made.
 
 use crate::adopt::Draft;
 use crate::pace::Background;
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 /// Two slots. A commit that comes later is proved again.
 const DRAFT_LIFETIME: Duration = Duration::from_secs(12);
 
-/// The making of one block's proved layer.
+/// The making of one block's layer.
 pub(crate) struct Drafting {
     pub base: Parent,
     pub trees: Vec<TreeState>,

@@ -5,7 +5,7 @@ pub(crate) mod shared_batches;
 use crate::base::Base;
 use crate::block::{GroupHashes, Shortcuts};
 use crate::drafts::Drafts;
-use crate::keys::WindowKeys;
+use crate::keys::{PreparedKeys, WindowKeys};
 use crate::layer::{Layer, files::LayerFiles, links::Place};
 use crate::options::Options;
 use crate::publish::Publications;
@@ -113,6 +113,15 @@ impl Forest {
             let blocks: Vec<_> = layers.iter().map(|layer| layer.number()).collect();
             self.window_keys.iter().for_each(|keys| keys.remove_all(&blocks));
         })
+    }
+
+    /// [`Forest::index_keys`] for one layer, of which `prepared` may have the work done.
+    pub fn index_prepared(&self, layer: &Arc<Layer>, prepared: Vec<PreparedKeys>) -> Result<()> {
+        let installed = self.window_keys.iter().zip(prepared).map(|(keys, it)| keys.install(it));
+        if installed.filter(|is_installed| *is_installed).count() == self.window_keys.len() {
+            return Ok(());
+        }
+        self.index_keys(std::slice::from_ref(layer))
     }
 
     #[inline]

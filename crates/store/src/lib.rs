@@ -61,6 +61,7 @@ pub use options::{Options, WINDOW_KEY_BYTES, memory_bytes};
 pub use owner::Owner;
 pub use pace::{HolderRounds, Pace, Scheduler, Share, TimeSplit, Timeline, use_cores};
 pub use proposal::ProposalLease;
+pub use publish::PublicationId;
 pub use store::{
     CHANGES_PAGE_LEAVES, ChainCheck, NeedsCopy, OpenError, ProposalHandle, Stats, Store,
 };

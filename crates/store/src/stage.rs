@@ -1,9 +1,8 @@
-//! Staging: linking and writing a published block's layer before its commit, which then only
-//! renames the file. The block's number is a guess, and a wrong one only wastes the file.
+//! Staging: linking, writing and indexing a published block's layer before its commit, which then
+//! only renames the file and swaps the window's index. The block's number is a guess, and a wrong one only wastes the file.
 
-use crate::adopt::Draft;
+use crate::adopt::{Draft, Staged};
 use crate::block::Block;
-use crate::layer::files::StagedFile;
 use crate::layer::links::{self, ParentTree};
 use crate::layer::write;
 use crate::pace;
@@ -18,7 +17,7 @@ impl View {
     pub async fn stage(&self, draft: &Draft, trees: &[TreeState]) {
         let Some(number) = self.next_number_if_tip() else { return };
         match stage(&self.block, number, draft, trees).await {
-            Ok(file) => *draft.staged.lock() = Some(file),
+            Ok(staged) => *draft.staged.lock() = Some(staged),
             // The commit will meet the same error, or do without the file.
             Err(error) => tracing::debug!(%error, "a published block's layer was not staged"),
         }
@@ -30,11 +29,17 @@ async fn stage(
     number: BlockNumber,
     draft: &Draft,
     trees: &[TreeState],
-) -> Result<StagedFile> {
+) -> Result<Staged> {
     let mut pieces = write::body_of(number, parent.header.number, &draft.bodies);
     pieces.extend(parent.if_still_valid(link(parent, number, trees, draft.positions()).await)?);
     let files = parent.forest.layer_files.clone();
-    pace::off_thread(move || files.stage(number, &pieces)).await
+    let file = pace::off_thread(move || files.stage(number, &pieces)).await?;
+    let index_tree = |tree: TreeId| {
+        let (forest, layer) = (parent.forest.clone(), file.layer().clone());
+        pace::sized(layer.key_count(tree), move || forest.window_keys(tree).prepare(&layer))
+    };
+    let keys = try_join_all(parent.forest.trees().map(index_tree)).await?;
+    Ok(Staged { file, keys })
 }
 
 /// The links of a new layer that changes the groups at `positions`, one piece for each tree.

@@ -157,3 +157,24 @@ fn a_reader_keeps_its_answers_while_other_blocks_come_and_go() {
         done.store(true, Relaxed);
     });
 }
+
+#[test]
+fn prepared_keys_are_installed_only_on_the_index_that_they_were_made_from() {
+    let child = |parent: &Block, number: u64| {
+        Arc::new(parent.child(number, (100 * number..100 * (number + 1)).map(Field::from_noise)))
+    };
+    let first = child(&Block::default(), 1);
+    let (second, rival) = (child(&first, 2), child(&first, 3));
+    let index = WindowKeys::new(TreeId::NULLIFIERS);
+    let has = |block: &Block| {
+        let (key, at) = block.keys[0];
+        let found = index.find_candidates(&key, at, |it| it == block.number, block.number);
+        found.unwrap().contains(&at)
+    };
+    index.add(&first).unwrap();
+    let [prepared, overtaken] = [&second, &rival].map(|block| index.prepare(block).unwrap());
+    assert!(!has(&second));
+    assert!(index.install(prepared));
+    assert!(!index.install(overtaken));
+    assert_eq!([has(&first), has(&second), has(&rival)], [true, true, false]);
+}

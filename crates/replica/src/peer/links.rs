@@ -124,7 +124,7 @@ impl Links {
         first.body = pieces.next().unwrap_or_default();
         let more = pieces.map(|body| Envelope { body, ..Envelope::default() });
         let mut call = tonic::Request::new(futures::stream::iter([first].into_iter().chain(more)));
-        if let Request::Submit { .. } = request {
+        if let Some(bytes) = request.entry_bytes(bytes) {
             call.metadata_mut().insert(ENTRY_BYTES_HEADER, bytes.into());
         }
         let reply = within(to, timeout, &cut, client.call(call)).await;

@@ -5,6 +5,7 @@ use crate::{
     consensus::{Entry, Leadership, Submission, Types, Vote},
     status::Order,
 };
+use forkwood_store::PublicationId;
 use forkwood_trees::{AttemptId, BlockNumber};
 use openraft::{
     alias::SnapshotMetaOf,
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 /// A voter keeps its log for this long after a [`Request::HoldLog`].
 pub const LOG_HOLD: std::time::Duration = std::time::Duration::from_secs(10);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Request {
     /// Raft's append or heartbeat: `StreamAppendResult`.
     Append(AppendEntriesRequest<Types>),
@@ -57,6 +58,30 @@ pub enum Request {
     ChainRecords { from: u64 },
     /// The members by the receiver's own log: `Roster`.
     Roster,
+    /// `Option<Bytes>`: the whole request's reply, or `None` if the receiver lacks some steps.
+    Abridged(Abridged),
+}
+
+/// A [`Request::Submit`] or [`Request::Append`] whose published blocks lack their steps.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Abridged {
+    pub request: Box<Request>,
+    /// For each of its commits in turn, the publication that has the steps, if they were left out.
+    pub publications: Vec<Option<PublicationId>>,
+    pub omitted_bytes: usize,
+}
+
+impl Request {
+    /// The size of the entry that it asks the leader to log, given its own encoded size.
+    pub(super) fn entry_bytes(&self, encoded_bytes: usize) -> Option<usize> {
+        match self {
+            Self::Submit { .. } => Some(encoded_bytes),
+            Self::Abridged(abridged) => {
+                abridged.request.entry_bytes(encoded_bytes + abridged.omitted_bytes)
+            }
+            _ => None,
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -8,7 +8,7 @@ mod message;
 pub use conversation::{CONVERSATION_MARK, answer_questions};
 pub use dial::Socket;
 pub use links::{Incoming, Lane, Links};
-pub use message::{Ballot, Feed, Health, LOG_HOLD, Request};
+pub use message::{Abridged, Ballot, Feed, Health, LOG_HOLD, Request};
 
 #[allow(clippy::all)]
 pub mod proto {

@@ -5,6 +5,7 @@
 
 use super::{Run, run::SKIP_TIMEOUT};
 use crate::{
+    abridge,
     consensus::{Types, Vote},
     node::Node,
     peer::{Ballot, Lane, Request},
@@ -90,7 +91,7 @@ impl RaftNetworkV2<Types> for Network {
             self.control(Request::Append(request)).await?
         } else {
             let request = Request::Append(request);
-            let sent = self.node.links.call(self.target, Lane::Log, &request, APPEND_TIMEOUT);
+            let sent = abridge::call(&self.node, self.target, request, APPEND_TIMEOUT);
             sent.await.map_err(unreachable)?
         };
         Ok(result.map_err(Into::into))

@@ -2,7 +2,7 @@
 
 use crate::harness::Cluster;
 use forkwood_store::Command;
-use forkwood_trees::{BlockNumber, Code, ServerId};
+use forkwood_trees::{AttemptId, BlockNumber, Code, Field, ServerId, TreeId, Write};
 use futures::future::join_all;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -79,4 +79,37 @@ async fn a_block_is_denied_only_by_a_server_that_is_current() {
     assert_eq!(cut_off.with_block(header.number).await.err().unwrap().code, Code::Unavailable);
     cluster.wire.heal();
     cluster.assert_all_at(&header).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_published_block_s_steps_are_sent_again_only_to_a_voter_that_lacks_them() {
+    const LEAVES: u64 = 5000;
+    const STEPS_BYTES: u64 = 32 * LEAVES;
+    let cluster = Cluster::of(3).await;
+    let (leader, others) = cluster.leader().await;
+    let [origin, third] = others[..] else { unreachable!("two do not lead") };
+    let sent = || [origin, leader].map(|id| cluster.status(id).peer_bytes_sent).iter().sum::<u64>();
+    for (round, third_forgets) in [(1, false), (2, true)] {
+        let mut fork = cluster.current(origin).await.fork(None).unwrap();
+        let values = (round << 32..(round << 32) + LEAVES).map(Field::from_noise);
+        fork.run_one(Write::default().with(TreeId::NULLIFIERS, values)).await.unwrap();
+        fork.publish().await.unwrap();
+        let has_run = |id| cluster.replica(id).store().unwrap().stats().previews == round;
+        cluster.until("it has been run", || has_run(leader) && has_run(third)).await;
+        if third_forgets {
+            cluster.kill(third).await;
+            cluster.start_all([third]).await;
+        }
+        let before = sent();
+        let candidate = fork.propose(AttemptId(round.into()), Vec::new()).await.unwrap();
+        let header = cluster.settle(origin, Command::Commit(candidate)).await.unwrap();
+        cluster.assert_all_at(&header).await;
+        assert_eq!(sent() - before >= STEPS_BYTES, third_forgets);
+        // Every log has the steps, whichever way they came.
+        for id in cluster.ids() {
+            cluster
+                .until("it is logged", || cluster.status(id).log_bytes > round * STEPS_BYTES)
+                .await;
+        }
+    }
 }

@@ -11,21 +11,22 @@ use std::sync::Arc;
 const GROUPS_PER_JOB: usize = 256;
 
 /// Groups of leaves as they are in a block. The last may be the empty one just past its size.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Groups {
     /// Ascending.
     pub positions: Vec<u64>,
     /// Those of each group in turn.
     pub leaves: Vec<Leaf>,
-    /// Those of the leaves: as stored if they were read, and computed once they are proved.
+    /// Those of the leaves: as stored if they were read. A peer sends none, and the proof fills them in.
     pub hashes: Vec<Field>,
 }
 
 /// What a disk or a peer says about a block. [`MultiProof::verify`] decides whether it is true.
+#[derive(Clone)]
 pub(crate) struct MultiProof {
-    pub groups: Groups,
+    pub groups: Arc<Groups>,
     /// In the order of [`Block::siblings_of`].
-    pub siblings: Vec<Field>,
+    pub siblings: Arc<Vec<Field>>,
 }
 
 impl Groups {
@@ -42,7 +43,7 @@ impl Block {
         self: &Arc<Self>,
         tree: TreeId,
         positions: Vec<u64>,
-    ) -> Result<Groups> {
+    ) -> Result<Arc<Groups>> {
         Ok(self.read_with_siblings(tree, positions, false).await?.groups)
     }
 
@@ -83,7 +84,8 @@ impl Block {
         };
         let (leaves, hashes, siblings) = pace::sized(positions.len(), join).await;
         let positions = Arc::unwrap_or_clone(positions);
-        Ok(MultiProof { groups: Groups { positions, leaves, hashes }, siblings })
+        let groups = Arc::new(Groups { positions, leaves, hashes });
+        Ok(MultiProof { groups, siblings: siblings.into() })
     }
 
     /// The leaves of the groups at `positions`, which ascend, and their hashes.

@@ -12,13 +12,15 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 const HASHES_PER_STEP: usize = 64;
-const HASHES_PER_JOB: usize = 1024;
+const MAX_HASHES_PER_JOB: usize = 1024;
+/// A row is cut into at least this many jobs, since the next row waits for the last of them.
+const JOBS_PER_ROW: usize = 32;
 
 pub(crate) struct PartialTree {
     pub groups: Arc<Groups>,
     size: u64,
     /// By level, from the leaves up.
-    rows: Vec<Row>,
+    rows: Vec<Arc<Row>>,
 }
 
 /// The nodes of one level that are on or beside the groups' paths.
@@ -30,11 +32,13 @@ struct Row {
 }
 
 impl MultiProof {
-    /// `None` unless this hashes to the block's root. Leaves are hashed from their contents.
+    /// `None` unless this hashes to the block's root. Leaves are hashed from their contents, and
+    /// must have the hashes that came with them.
     pub async fn verify(self, block: &Arc<Block>, tree: TreeId) -> Option<PartialTree> {
         let (hasher, size) = (block.hasher(tree), block.size(tree));
         let (lowest, top) = (block.group_level(tree), block.multiproof_top(tree));
-        let Self { groups: Groups { positions, leaves, .. }, siblings } = self;
+        let Self { mut groups, siblings } = self;
+        let Groups { positions, leaves, .. } = &*groups;
         let is_well_formed = positions.is_sorted_by(|a, b| a < b)
             && positions.last().is_some_and(|&last| last <= size >> lowest)
             && positions.last().is_some_and(|&last| last >> (top - lowest) == 0)
@@ -42,29 +46,32 @@ impl MultiProof {
         if !is_well_formed {
             return None;
         }
-        let owner = block.clone();
-        let (positions, siblings) = pace::sized(4 * positions.len(), move || {
-            let siblings = by_level(&owner, tree, &positions, siblings);
-            (positions, siblings)
-        })
-        .await;
-
-        let (leaves, mut hashes) = block.hash_row(tree, leaves, TreeHasher::leaves).await;
-        let leaf_hashes = hashes.clone();
         let indices = positions.iter().flat_map(|group| group << lowest..(group + 1) << lowest);
         let mut below: Vec<u64> = indices.collect();
+        let siblings = pace::sized(4 * positions.len(), {
+            let (block, groups) = (block.clone(), groups.clone());
+            move || by_level(&block, tree, &groups.positions, &siblings)
+        });
+        let hashes = block.hash_row_of(tree, groups.clone(), |it| &it.leaves, TreeHasher::leaves);
+        let (siblings, mut hashes) = futures::join!(siblings, hashes);
+        if groups.hashes.is_empty() {
+            Arc::make_mut(&mut groups).hashes.clone_from(&hashes);
+        } else if groups.hashes != hashes {
+            return None;
+        }
         let mut rows = Vec::with_capacity(top.into());
         for (siblings, level) in siblings?.into_iter().zip(0..) {
             let empty = hasher.zero(level);
-            let pair_up = move || pair_up(&below, &hashes, siblings, empty);
-            let Row { parents, pairs } = pace::sized(leaves.len() / 32, pair_up).await;
-            let (pairs, above) = block.hash_row(tree, pairs, TreeHasher::nodes).await;
-            (below, hashes) = (parents.clone(), above);
-            rows.push(Row { parents, pairs });
+            let items = below.len() / 32;
+            let pair_up = move || Arc::new(pair_up(&below, &hashes, siblings, empty));
+            let row = pace::sized(items, pair_up).await;
+            hashes =
+                block.hash_row_of(tree, row.clone(), |row| &row.pairs, TreeHasher::nodes).await;
+            below = row.parents.clone();
+            rows.push(row);
         }
         assert_eq!(below, [0], "the paths of a multiproof meet at its top");
         let root = hasher.lift(hashes[0], top, hasher.height());
-        let groups = Arc::new(Groups { positions, leaves, hashes: leaf_hashes });
         (root == block.header.trees[tree.at()].root).then_some(PartialTree { groups, size, rows })
     }
 }
@@ -74,7 +81,7 @@ fn by_level(
     block: &Block,
     tree: TreeId,
     positions: &[u64],
-    siblings: Vec<Field>,
+    siblings: &[Field],
 ) -> Option<Vec<Vec<Field>>> {
     let mut levels = vec![Vec::new(); block.multiproof_top(tree).into()];
     let mut needed = 0;
@@ -153,10 +160,25 @@ impl Block {
         hash: fn(&TreeHasher, &[T]) -> Vec<Field>,
     ) -> (Vec<T>, Vec<Field>) {
         let row = Arc::new(row);
+        let hashes = self.hash_row_of(tree, row.clone(), Vec::as_slice, hash).await;
+        (Arc::unwrap_or_clone(row), hashes)
+    }
+
+    /// [`Block::hash_row`] for a row that `owner` keeps.
+    async fn hash_row_of<Owner: Send + Sync + 'static, T: Sync + 'static>(
+        self: &Arc<Self>,
+        tree: TreeId,
+        owner: Arc<Owner>,
+        row: fn(&Owner) -> &[T],
+        hash: fn(&TreeHasher, &[T]) -> Vec<Field>,
+    ) -> Vec<Field> {
+        let count = row(&owner).len();
+        let steps_per_job = count.div_ceil(JOBS_PER_ROW * HASHES_PER_STEP).max(2);
+        let per_job = MAX_HASHES_PER_JOB.min(steps_per_job * HASHES_PER_STEP);
         let job = |start: usize| {
-            let (block, row) = (self.clone(), row.clone());
+            let (block, owner) = (self.clone(), owner.clone());
             async move {
-                let inputs = &row[start..row.len().min(start + HASHES_PER_JOB)];
+                let inputs = &row(&owner)[start..count.min(start + per_job)];
                 let (mut hashes, mut pace) = (Vec::with_capacity(inputs.len()), Pace::new());
                 for inputs in inputs.chunks(HASHES_PER_STEP) {
                     pace.breathe().await;
@@ -165,8 +187,7 @@ impl Block {
                 Ok::<_, Infallible>(hashes)
             }
         };
-        let jobs = (0..row.len()).step_by(HASHES_PER_JOB).map(job).collect();
-        let Ok(hashes) = pace::in_parallel(jobs).await;
-        (Arc::unwrap_or_clone(row), hashes.concat())
+        let Ok(hashes) = pace::in_parallel((0..count).step_by(per_job).map(job).collect()).await;
+        hashes.concat()
     }
 }

@@ -245,6 +245,7 @@ impl State {
         // A proof that could not read a record may be able to now.
         if let Some(started) = self.drafting.upgrade()
             && let Ok(draft) = started.job.wait().await
+            && draft.is_proved
         {
             return Ok((trees, draft.digest));
         }

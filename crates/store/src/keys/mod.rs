@@ -21,7 +21,7 @@ pub use directory::Scope;
 pub use entry::Entry;
 pub use folded::{FoldedKeys, IndexSnapshot};
 pub use merge::Shape;
-pub use window::{SortedKeys, WindowKeys};
+pub use window::{PreparedKeys, SortedKeys, WindowKeys};
 
 use forkwood_trees::{Field, LeafIndex, Result};
 use serde::{Deserialize, Serialize};

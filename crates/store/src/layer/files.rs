@@ -22,7 +22,13 @@ pub(crate) struct StagedFile {
     disk: Disk,
     path: PathBuf,
     /// Taken when it is installed.
-    opened: Option<(Layer, File)>,
+    opened: Option<(Arc<Layer>, File)>,
+}
+
+impl StagedFile {
+    pub fn layer(&self) -> &Arc<Layer> {
+        &self.opened.as_ref().expect("installing a file consumes it").0
+    }
 }
 
 impl Drop for StagedFile {
@@ -79,17 +85,16 @@ impl LayerFiles {
     /// Writes a layer that may become that of block `number`.
     pub fn stage(&self, number: BlockNumber, pieces: &[Bytes]) -> Result<StagedFile> {
         let path = self.dir.join(format!("{number}.staged-{:x}", rand::random::<u64>()));
-        let opened = Some(self.write_at(&path, pieces)?);
+        let (layer, file) = self.write_at(&path, pieces)?;
+        let opened = Some((Arc::new(layer), file));
         Ok(StagedFile { number, disk: self.disk.clone(), path, opened })
     }
 
     /// [`LayerFiles::write`] for a layer that is written already.
     pub fn install(&self, header: &Header, mut staged: StagedFile) -> Result<(Arc<Layer>, File)> {
-        let (layer, _) = staged.opened.as_ref().expect("a file is installed once");
-        layer.check_belongs_to(header)?;
+        staged.layer().check_belongs_to(header)?;
         self.disk.rename(&staged.path, &self.path(header.number))?;
-        let (layer, file) = staged.opened.take().expect("it was there just now");
-        Ok((Arc::new(layer), file))
+        Ok(staged.opened.take().expect("it was there just now"))
     }
 
     fn write_at(&self, path: &Path, pieces: &[Bytes]) -> Result<(Layer, File)> {

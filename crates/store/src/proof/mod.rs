@@ -5,27 +5,50 @@
 //! is then built from them, and the log carries its digest for the servers that build or pull it.
 
 use crate::adopt::{Draft, tree_body};
-use crate::block::{Block, MultiProof, PartialTree};
+use crate::block::{Block, MultiProof};
+use crate::pace;
 use crate::trail::Cursor;
 use crate::view::View;
 use forkwood_trees::{Code, Error, Result, TreeId, TreeState};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 impl View {
-    /// The layer of a view that is hashed and has these `states`, made of proved bytes only.
+    /// The layer of a view that is hashed and has these `states`, made of proved bytes only. It is
+    /// staged if the view's block is the tip.
     pub async fn prove(self, states: &[TreeState]) -> Result<Draft> {
+        let read = self.cursors.iter().map(|cursor| cursor.read_multiproof(&self.block));
+        self.prove_with(states, try_join_all(read).await?).await
+    }
+
+    /// [`View::prove`], given each cursor's multiproof. The layer is made while they are checked,
+    /// since much of that work cannot use more than a core for each tree.
+    pub async fn prove_with(&self, states: &[TreeState], proofs: Vec<MultiProof>) -> Result<Draft> {
         let block = &self.block;
-        let body = async |cursor: Cursor| {
-            let tree = cursor.tree;
-            let proof = block.read_multiproof(tree, cursor.touched_groups(block).await).await?;
-            let proved = prove_trail(block, &cursor, proof).await?;
-            let old = proved.map(|proved| proved.groups.clone()).unwrap_or_default();
-            Ok::<_, Error>(tree_body(block, cursor, states[tree.at()], old).await)
+        let trees = || self.cursors.iter().zip(&proofs);
+        let check = |(cursor, proof): (&Cursor, &MultiProof)| {
+            let (block, cursor, proof) = (block.clone(), cursor.clone(), proof.clone());
+            async move { prove_trail(&block, &cursor, proof).await }
         };
-        let bodies = try_join_all(self.cursors.iter().cloned().map(body)).await?;
-        Ok(Draft::new(bodies).await)
+        let body = |(cursor, proof): (&Cursor, &MultiProof)| {
+            tree_body(block, cursor.clone(), states[cursor.tree.at()], proof.groups.clone())
+        };
+        let drafting = async {
+            let draft = Draft::new(join_all(trees().map(body)).await).await;
+            self.stage(&draft, states).await;
+            Ok(draft)
+        };
+        let checking = pace::in_parallel(trees().map(check).collect());
+        let (draft, _) = futures::try_join!(drafting, checking)?;
+        Ok(Draft { is_proved: true, ..draft })
+    }
+}
+
+impl Cursor {
+    /// What this server has of the groups that the trail touched, and of their siblings.
+    pub async fn read_multiproof(&self, block: &Arc<Block>) -> Result<MultiProof> {
+        block.read_multiproof(self.tree, self.touched_groups(block).await).await
     }
 }
 
@@ -35,14 +58,17 @@ pub(crate) async fn prove_trail(
     block: &Arc<Block>,
     cursor: &Cursor,
     proof: MultiProof,
-) -> Result<Option<Arc<PartialTree>>> {
+) -> Result<()> {
     if cursor.count == 0 {
-        return Ok(None);
+        return Ok(());
     }
-    let touched = proof.groups.positions.clone();
+    let touched = proof.groups.clone();
     match proof.verify(block, cursor.tree).await.map(Arc::new) {
-        Some(proved) if cursor.follows_from(block, &proved).await => Ok(Some(proved)),
-        _ => Err(block.disprove(cursor.tree, touched)),
+        Some(proved) if cursor.follows_from(block, &proved).await => {
+            cursor.attach_if_published(&proved);
+            Ok(())
+        }
+        _ => Err(block.disprove(cursor.tree, touched.positions.clone())),
     }
 }
 

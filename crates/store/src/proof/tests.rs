@@ -70,13 +70,17 @@ async fn a_multiproof_with_any_field_changed_added_or_missing_is_refused() {
     assert!(sound.verify(&block, TREE).await.is_some());
     for change in 0..2 * leaves + siblings + 3 {
         let mut proof = read().await;
+        let groups = std::sync::Arc::make_mut(&mut proof.groups);
+        let beside = std::sync::Arc::make_mut(&mut proof.siblings);
+        // As from a peer, so that the leaves are judged by the root alone.
+        groups.hashes.clear();
         match change.checked_sub(2 * leaves) {
-            None if change % 2 == 0 => proof.groups.leaves[change / 2].value = wrong,
-            None => proof.groups.leaves[change / 2].next_key = wrong,
-            Some(0) => proof.siblings.push(wrong),
-            Some(1) => proof.siblings.truncate(siblings - 1),
-            Some(2) => proof.groups.positions[0] = 2,
-            Some(sibling) => proof.siblings[sibling - 3] = wrong,
+            None if change % 2 == 0 => groups.leaves[change / 2].value = wrong,
+            None => groups.leaves[change / 2].next_key = wrong,
+            Some(0) => beside.push(wrong),
+            Some(1) => beside.truncate(siblings - 1),
+            Some(2) => groups.positions[0] = 2,
+            Some(sibling) => beside[sibling - 3] = wrong,
         }
         assert!(proof.verify(&block, TREE).await.is_none(), "change {change}");
     }

@@ -1,20 +1,23 @@
 //! Publishing: a builder makes its block known before the commit, so that all servers are ready.
 //!
 //! The builder's server opens a copy of the fork's trails to every fork, starts their proof, and
-//! announces them. Each other server fetches the steps with a multiproof of all that they need,
-//! checks that against the base's roots, and runs the steps from it. Its validators then only
-//! follow, and it has the block's layer when the commit comes. On a spread base most servers have no
-//! validators, and those only fetch the layer that the origin has proved.
+//! announces them. Each other server fetches the steps and runs them: on its own base if that is
+//! whole, and otherwise from a multiproof of all that they need, which it checks against the base's
+//! roots. Its validators then only follow, and it has the block's layer when the commit comes. On a
+//! spread base most servers have no validators, and those fetch the origin's layer instead.
 //!
 //! All of this runs at the publisher's expense, and a publication that is lost changes no answer.
 
+mod abridge;
 mod follow;
 mod origin;
 mod payload;
 mod receive;
+mod run;
 mod sketch;
 mod transfer;
 
+pub use abridge::PublicationId;
 pub(crate) use transfer::{Content, Offer, SliceId};
 
 use crate::adopt::Draft;
@@ -67,7 +70,7 @@ pub(crate) struct Publications {
     hurried: Mutex<Option<BlockNumber>>,
     /// How many more publications a server of a spread base runs before any fork here needs them.
     runs_in_demand: AtomicU32,
-    /// How many publications of other servers have been proved and run here.
+    /// How many publications of other servers have been run here.
     pub runs: AtomicU64,
 }
 
@@ -76,9 +79,11 @@ struct Publication {
     since: Instant,
     share: Share,
     source: Source,
+    /// Those of every tree, as a log entry has them. `None` if the block is too large to send.
+    steps: Option<Background<Result<Bytes>>>,
     /// The ends of its published segments, which keep them alive.
     ends: watch::Sender<Vec<Cursor>>,
-    /// Set once this server has started to prove the block, and to make its layer.
+    /// Set once this server has started to prove or run the block, and to make its layer.
     running: OnceLock<Weak<Drafting>>,
     /// Set once it has started to fetch the origin's layer.
     fetching_layer: OnceLock<Weak<Drafting>>,
@@ -93,13 +98,20 @@ enum Source {
 }
 
 impl Publication {
-    fn new(forest: &Forest, announcement: Announcement, share: Share, source: Source) -> Arc<Self> {
+    fn new(
+        forest: &Forest,
+        announcement: Announcement,
+        share: Share,
+        source: Source,
+        steps: Option<Background<Result<Bytes>>>,
+    ) -> Arc<Self> {
         forest.fork_bytes.fetch_add(announcement.bytes, Relaxed);
         Arc::new(Self {
             announcement,
             since: Instant::now(),
             share,
             source,
+            steps,
             ends: watch::Sender::default(),
             running: OnceLock::new(),
             fetching_layer: OnceLock::new(),

@@ -1,18 +1,17 @@
 //! Publishing a fork of this server.
 
-use super::payload::Payload;
+use super::payload::encode_proof;
 use super::sketch::Sketch;
 use super::{Announcement, Content, Publication, Source, admit, gone};
-use crate::adopt::Draft;
+use crate::block::MultiProof;
 use crate::drafts::Drafting;
 use crate::layer::write;
 use crate::pace::{self, Background, Share};
 use crate::peers::Request;
-use crate::proof::prove_trail;
 use crate::trail::Cursor;
-use crate::view::View;
+use crate::view::{View, encode_steps};
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Error, Result, ServerId, TreeState};
+use forkwood_trees::{BlockNumber, Result, ServerId, TreeState};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join_all, try_join_all};
 use std::collections::HashMap;
@@ -41,10 +40,20 @@ impl View {
         }
         let link = forest.publications.link.get();
         let link = link.filter(|_| extent.changes + extent.padding / 4 <= MAX_SENT_CHANGES);
-        let gather = |cursor: &Cursor| {
-            Background::start(Some(share.clone()), Payload::gather(block.clone(), cursor.clone()))
+        let steps = link.map(|_| {
+            let view = self.clone();
+            let encode =
+                async move { Ok(encode_steps(&view.block, &view.cursors, Vec::new()).await) };
+            Background::start(Some(share.clone()), encode)
+        });
+        let read = |cursor: &Cursor| {
+            let (block, cursor) = (block.clone(), cursor.clone());
+            Background::start(
+                Some(share.clone()),
+                async move { cursor.read_multiproof(&block).await },
+            )
         };
-        let payloads: Vec<_> = self.cursors.iter().filter(|_| link.is_some()).map(gather).collect();
+        let proofs: Vec<_> = self.cursors.iter().map(read).collect();
         let peers = link.map(|(_, link)| link.peers.ids()).unwrap_or_default();
         let holders = forest.base.holders.as_ref();
         let announcement = Announcement {
@@ -58,8 +67,10 @@ impl View {
             relays: holders.map_or_else(|| peers.clone(), |it| it.responsive(peers.clone())),
         };
         let (has_proved, layer) = oneshot::channel();
-        let source = Source::Here(self.contents(&payloads, layer));
-        let publication = Publication::new(forest, announcement.clone(), share.clone(), source);
+        let contents = steps.clone().map(|steps| self.contents(steps, &proofs, layer));
+        let source = Source::Here(contents.unwrap_or_default());
+        let publication =
+            Publication::new(forest, announcement.clone(), share.clone(), source, steps);
         let replaced = admit(&mut forest.publications.live.lock(), publication.clone());
         forest.drafts.forget(&replaced);
         if let Some((_, link)) = link {
@@ -78,12 +89,12 @@ impl View {
         copy.cursors.clone_from(&ends);
         let states = trees.clone();
         let job = forest.publications.start(self, share, async move {
-            let draft = copy.prove_published(&states, payloads).await?;
+            let proofs = try_join_all(proofs.iter().map(Background::wait)).await?;
+            let draft = copy.prove_with(&states, proofs).await?;
             // Each server gives the layer a head of its own, so these numbers mean nothing.
             let body = write::body_of(BlockNumber(0), BlockNumber(0), &draft.bodies);
             let digest = Bytes::from(draft.digest.preamble());
             let _none_may_want_it = has_proved.send([digest].into_iter().chain(body).collect());
-            copy.stage(&draft, &states).await;
             Ok(Arc::new(draft))
         });
         let drafting = forest.drafts.add(Drafting { base, trees, job });
@@ -91,48 +102,25 @@ impl View {
         Some((drafting, ends))
     }
 
-    /// What other servers can fetch, if there are `payloads`. `layer` gives that in pieces.
+    /// What other servers can fetch. `layer` gives that in pieces. Each is encoded when it is first
+    /// asked for, and with a whole base only the steps usually are.
     fn contents(
         &self,
-        payloads: &[Background<Result<Bytes>>],
+        steps: Background<Result<Bytes>>,
+        proofs: &[Background<Result<MultiProof>>],
         layer: oneshot::Receiver<Vec<Bytes>>,
     ) -> HashMap<Content, Shared<BoxFuture<'static, Result<Bytes>>>> {
-        let mut contents = HashMap::new();
-        for (tree, payload) in self.block.forest.trees().zip(payloads.iter().cloned()) {
-            let payload = async move { payload.wait().await };
-            contents.insert(Content::Payload(tree), payload.boxed().shared());
-        }
-        if !payloads.is_empty() {
-            let layer = async {
-                let pieces = layer.await.map_err(|_| gone())?;
-                Ok(pace::off_thread(move || pieces.concat().into()).await)
-            };
-            contents.insert(Content::Layer, layer.boxed().shared());
-        }
-        contents
-    }
-
-    /// [`View::prove`] with the very multiproofs that other servers get, if they get any.
-    async fn prove_published(
-        &self,
-        trees: &[TreeState],
-        payloads: Vec<Background<Result<Bytes>>>,
-    ) -> Result<Draft> {
-        if payloads.is_empty() {
-            return self.clone().prove(trees).await;
-        }
-        let block = &self.block;
-        let body = async |cursor: Cursor| {
-            let tree = cursor.tree;
-            let payload = Payload::decode(block, tree, payloads[tree.at()].wait().await?).await?;
-            let proved = prove_trail(block, &cursor, payload.proof).await?;
-            if let Some(proved) = &proved {
-                cursor.attach(proved);
-            }
-            let old = proved.map(|proved| proved.groups.clone()).unwrap_or_default();
-            Ok::<_, Error>(crate::adopt::tree_body(block, cursor, trees[tree.at()], old).await)
+        let steps = async move { steps.wait().await };
+        let layer = async {
+            let pieces = layer.await.map_err(|_| gone())?;
+            Ok(pace::off_thread(move || pieces.concat().into()).await)
         };
-        let bodies = try_join_all(self.cursors.iter().cloned().map(body)).await?;
-        Ok(Draft::new(bodies).await)
+        let mut contents = vec![(Content::Steps, steps.boxed()), (Content::Layer, layer.boxed())];
+        for (tree, proof) in self.block.forest.trees().zip(proofs.iter().cloned()) {
+            let kind = self.block.hasher(tree).kind();
+            let proof = async move { Ok(encode_proof(kind, proof.wait().await?).await) };
+            contents.push((Content::Proof(tree), proof.boxed()));
+        }
+        contents.into_iter().map(|(content, bytes)| (content, bytes.shared())).collect()
     }
 }

@@ -1,42 +1,23 @@
-//! What is sent of one tree: its steps, then the multiproof of the groups that they touch.
+//! A multiproof as it is sent, to a server that cannot run a block's steps from its own disk.
 
-use crate::block::{Block, Groups, MultiProof};
+use crate::block::{Groups, MultiProof};
 use crate::pace;
 use crate::record::group_leaves;
-use crate::trail::Cursor;
-use crate::view::{decode_tree_steps, encode_steps, take_field};
+use crate::view::take_field;
 use bytes::{Buf, BufMut, Bytes};
-use forkwood_trees::{Code, Item, Leaf, LeafIndex, Result, TreeId, TreeKind};
-use std::sync::Arc;
+use forkwood_trees::{Code, Leaf, LeafIndex, Result, TreeKind};
 
-pub(super) struct Payload {
-    pub steps: Vec<Item>,
-    pub proof: MultiProof,
+pub(super) async fn encode_proof(kind: TreeKind, proof: MultiProof) -> Bytes {
+    pace::off_thread(move || {
+        let mut bytes = Vec::new();
+        put_proof(&mut bytes, kind, &proof);
+        bytes.into()
+    })
+    .await
 }
 
-impl Payload {
-    /// Reads the multiproof for `cursor`, and encodes it with the steps.
-    pub async fn gather(block: Arc<Block>, cursor: Cursor) -> Result<Bytes> {
-        let kind = block.hasher(cursor.tree).kind();
-        let proof = block.read_multiproof(cursor.tree, cursor.touched_groups(&block).await).await?;
-        let mut bytes = Vec::from(encode_steps(&block, &[cursor], Vec::new()).await);
-        let items = proof.groups.leaves.len() / 2;
-        let encode = move || {
-            put_proof(&mut bytes, kind, &proof);
-            bytes.into()
-        };
-        Ok(pace::sized(items, encode).await)
-    }
-
-    pub async fn decode(block: &Block, tree: TreeId, bytes: Bytes) -> Result<Self> {
-        let kind = block.hasher(tree).kind();
-        pace::sized(bytes.len() / 256, move || {
-            let mut bytes = &bytes[..];
-            let steps = decode_tree_steps(kind, &mut bytes)?;
-            Ok(Self { steps, proof: take_proof(&mut bytes, kind)? })
-        })
-        .await
-    }
+pub(super) async fn decode_proof(kind: TreeKind, bytes: Bytes) -> Result<MultiProof> {
+    pace::sized(bytes.len() / 256, move || take_proof(&mut &bytes[..], kind)).await
 }
 
 /// A count of groups, each one's position and leaves, and then siblings to the end.
@@ -57,7 +38,7 @@ fn put_proof(bytes: &mut Vec<u8>, kind: TreeKind, MultiProof { groups, siblings 
             }
         }
     }
-    for sibling in siblings {
+    for sibling in siblings.iter() {
         bytes.put_slice(sibling.as_bytes());
     }
 }
@@ -83,5 +64,5 @@ fn take_proof(bytes: &mut &[u8], kind: TreeKind) -> Result<MultiProof> {
     while !bytes.is_empty() {
         siblings.push(take_field(bytes)?);
     }
-    Ok(MultiProof { groups, siblings })
+    Ok(MultiProof { groups: groups.into(), siblings: siblings.into() })
 }

@@ -1,23 +1,19 @@
 //! Hearing of another server's publication, and running it or fetching its layer.
 
-use super::payload::Payload;
+use super::run::run;
 use super::transfer::Transfer;
 use super::{Announcement, Content, Publication, Source, admit, gone};
-use crate::adopt::{Draft, tree_body};
-use crate::block::Block;
+use crate::adopt::Draft;
 use crate::drafts::Drafting;
 use crate::forest::Forest;
 use crate::layer::Layer;
 use crate::layer::digest::LayerDigest;
 use crate::layer::write::TreeBody;
-use crate::pace::Share;
-use crate::trail::Cursor;
+use crate::pace::{Background, Share};
 use crate::view::View;
-use forkwood_trees::{Code, Parent, Result, TreeId, TreeState};
-use futures::future::try_join_all;
+use forkwood_trees::{Code, Parent, Result, TreeState};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
-use tokio::sync::watch;
 
 impl Forest {
     /// From here on this server relays the publication, whether it has its base or not.
@@ -33,9 +29,11 @@ impl Forest {
         let earlier = live.iter().find(|it| it.announcement.publisher == announcement.publisher);
         let share = earlier.map_or_else(Share::default, |earlier| earlier.share.clone());
         let Announcement { id, origin, relays, .. } = announcement.clone();
-        let source = Source::Elsewhere(Transfer::new(link, id, origin, relays));
-        let replaced =
-            admit(&mut live, Publication::new(self, announcement.clone(), share, source));
+        let transfer = Transfer::new(link, id, origin, relays);
+        let steps = Background::start(Some(share.clone()), transfer.clone().fetch(Content::Steps));
+        let source = Source::Elsewhere(transfer);
+        let publication = Publication::new(self, announcement.clone(), share, source, Some(steps));
+        let replaced = admit(&mut live, publication);
         drop(live);
         self.drafts.forget(&replaced);
         Ok(())
@@ -60,12 +58,12 @@ impl Forest {
         Ok(())
     }
 
-    /// Starts to prove and run another server's publication, unless that has been done.
-    pub(super) fn run_publication(&self, view: &View, publication: &Publication) {
+    /// Starts to run another server's publication, unless that has been done.
+    pub(super) fn run_publication(&self, view: &View, publication: &Arc<Publication>) {
         let Source::Elsewhere(transfer) = &publication.source else { return };
         publication.running.get_or_init(|| {
-            let (trees, ends) = (publication.announcement.trees.clone(), publication.ends.clone());
-            self.start_draft(view, publication, run(view.clone(), trees, transfer.clone(), ends))
+            let run = run(view.clone(), publication.clone(), transfer.clone());
+            self.start_draft(view, publication, run)
         });
     }
 
@@ -102,54 +100,4 @@ async fn fetch_layer(
     }
     view.stage(&draft, &trees).await;
     Ok(draft)
-}
-
-async fn run(
-    view: View,
-    trees: Vec<TreeState>,
-    transfer: Arc<Transfer>,
-    ends: watch::Sender<Vec<Cursor>>,
-) -> Result<Arc<Draft>> {
-    let block = view.block.clone();
-    let body = async |tree: TreeId| {
-        let state = trees[tree.at()];
-        if state == block.header.trees[tree.at()] {
-            return Ok(tree_body(&block, Cursor::start(&block, tree), state, Arc::default()).await);
-        }
-        let payload = transfer.clone().fetch(Content::Payload(tree)).await?;
-        let payload = Payload::decode(&block, tree, payload).await?;
-        run_tree(&block, tree, state, payload, &ends).await
-    };
-    let bodies = try_join_all(block.forest.trees().map(body)).await.inspect_err(|error| {
-        tracing::warn!(%error, base = %block.header.number, "a published block was not run");
-    })?;
-    let draft = Arc::new(Draft::new(bodies).await);
-    view.stage(&draft, &trees).await;
-    block.forest.publications.runs.fetch_add(1, Relaxed);
-    Ok(draft)
-}
-
-/// No fork here can follow the steps before they have led from the base's root to `state`.
-async fn run_tree(
-    block: &Arc<Block>,
-    tree: TreeId,
-    state: TreeState,
-    Payload { steps, proof }: Payload,
-    ends: &watch::Sender<Vec<Cursor>>,
-) -> Result<TreeBody> {
-    let unsound = |what| Code::Corrupt.because(format!("the publisher's server sent {what}"));
-    let proved = proof.verify(block, tree).await.map(Arc::new);
-    let proved = proved.ok_or_else(|| unsound("records that do not hash to the base's root"))?;
-    let end = Cursor::run_to_publish(block, tree, &steps, &proved).await?;
-    let mut end = end.ok_or_else(|| unsound("too few leaves"))?;
-    if end.touched_groups(block).await != proved.groups.positions {
-        return Err(unsound("other groups than its steps touch"));
-    }
-    if end.state(block).await? != state {
-        return Err(unsound("steps that do not give its root"));
-    }
-    end.keep_point();
-    end.open_to_all(block);
-    ends.send_modify(|ends| ends.push(end.clone()));
-    Ok(tree_body(block, end, state, proved.groups.clone()).await)
 }

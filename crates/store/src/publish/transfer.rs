@@ -27,8 +27,10 @@ const RELAY_TIMEOUT: Duration = Duration::from_millis(750);
 /// What there is to fetch of a publication.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Content {
-    /// All that it takes to run one tree's steps.
-    Payload(TreeId),
+    /// Those of every tree, as a log entry has them.
+    Steps,
+    /// The multiproof of the groups that one tree's steps touch.
+    Proof(TreeId),
     /// The body of the block's layer.
     Layer,
 }

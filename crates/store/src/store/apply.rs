@@ -1,12 +1,11 @@
 //! Applying a command: deciding it, getting a new block's layer, and publishing the result.
 
 use super::{Inner, Store};
-use crate::adopt::Draft;
+use crate::adopt::{Draft, Staged};
 use crate::block::Block;
 use crate::chain::Event;
 use crate::command::{Candidate, Command, LayerSource, Links, Verdict};
 use crate::layer::Layer;
-use crate::layer::files::StagedFile;
 use crate::layer::links;
 use crate::layer::{digest::LayerDigest, write};
 use crate::pace::{self, Background};
@@ -40,7 +39,7 @@ struct Incoming {
 enum Content {
     /// The body, to which the links are then added.
     Pieces(Vec<Bytes>),
-    Staged(Box<StagedFile>),
+    Staged(Box<Staged>),
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -139,8 +138,8 @@ impl Inner {
         peers: &dyn LayerSource,
     ) -> Result<Incoming> {
         let assemble = |draft: &Draft| {
-            let content = match draft.staged.lock().take_if(|file| file.number == header.number) {
-                Some(file) => Content::Staged(Box::new(file)),
+            let content = match draft.staged.lock().take_if(|it| it.file.number == header.number) {
+                Some(staged) => Content::Staged(Box::new(staged)),
                 None => Content::Pieces(write::body(header, &draft.bodies)),
             };
             Incoming { content, positions: draft.positions() }
@@ -179,16 +178,14 @@ impl Inner {
         Ok(assemble(&draft))
     }
 
-    /// The candidate's layer, if it was proved here or can be adopted from a fork here.
+    /// The candidate's layer, if it was made here and is proved, or can be adopted from a fork here.
     async fn local_draft(&self, candidate: &Candidate, links: Links) -> Option<Arc<Draft>> {
         let kept = links.id.and_then(|id| self.proposals.get(id)?.drafting());
         let mut bases = links.parent.map(Parent::from).into_iter().chain([candidate.base.into()]);
         let started = || bases.find_map(|base| self.forest.drafts.find(base, &candidate.trees));
-        if let Some(proved) = kept.or_else(started)
-            && let Some(Ok(draft)) = pace::timeout(PUBLICATION_TIMEOUT, proved.job.wait()).await
-            && LayerDigest::split_off(&candidate.steps)
-                .0
-                .is_none_or(|logged| logged == draft.digest)
+        if let Some(started) = kept.or_else(started)
+            && let Some(Ok(draft)) = pace::timeout(PUBLICATION_TIMEOUT, started.job.wait()).await
+            && (draft.is_proved || Some(draft.digest) == LayerDigest::split_off(&candidate.steps).0)
         {
             return Some(draft);
         }
@@ -220,12 +217,12 @@ impl Inner {
 
     fn write_layer(&self, header: &Header, incoming: Incoming) -> Result<(NewLayer, File)> {
         let Incoming { content, positions } = incoming;
-        let (layer, file) = match content {
-            Content::Pieces(pieces) => self.layer_files.write(header, &pieces)?,
-            Content::Staged(file) => self.layer_files.install(header, *file)?,
+        let ((layer, file), keys) = match content {
+            Content::Pieces(pieces) => (self.layer_files.write(header, &pieces)?, Vec::new()),
+            Content::Staged(it) => (self.layer_files.install(header, it.file)?, it.keys),
         };
         let roots = layer.trees().map(|tree| layer.root(tree)).collect::<Result<_>>()?;
-        self.forest.index_keys(std::slice::from_ref(&layer))?;
+        self.forest.index_prepared(&layer, keys)?;
         // This cannot be undone, so it comes after all that can fail and leave the number unused.
         for (tree, positions) in layer.trees().zip(positions) {
             self.forest.shortcuts(tree).add(header.number, layer.size(tree), positions);

@@ -2,6 +2,7 @@
 
 use super::{Inner, Store};
 use crate::base::query::Query;
+use crate::command::Candidate;
 use crate::copy::chunk;
 use crate::forest::Shelf;
 use crate::layer::Layer;
@@ -9,6 +10,7 @@ use crate::owner::Owner;
 use crate::pace::{self, Share};
 use crate::peers::{Link, Peers, Request, decode, encode};
 use crate::piece::{Holdings, Piece};
+use crate::publish::PublicationId;
 use crate::spread::{Report, report_period};
 use crate::stored::StoredState;
 use bytes::Bytes;
@@ -125,6 +127,17 @@ impl Store {
             }
             Request::Slice(slice) => inner.forest.publications.slice(slice).await,
         }
+    }
+
+    /// Cuts the steps off `candidate` if they are those of a publication here, and names that. Only
+    /// [`Store::restore_steps`] makes it a candidate again.
+    pub fn abridge(&self, candidate: &mut Candidate) -> Option<PublicationId> {
+        self.inner.forest.publications.abridge(candidate)
+    }
+
+    /// Undoes a peer's [`Store::abridge`]. `None` if the publication's steps are not here.
+    pub fn restore_steps(&self, candidate: &mut Candidate, id: PublicationId) -> Option<()> {
+        self.inner.forest.publications.restore_steps(candidate, id)
     }
 
     /// [`Store::answer`] for one who may copy this store, but is no server and has no say in it.

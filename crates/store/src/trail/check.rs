@@ -10,7 +10,11 @@ use crate::block::{Block, PartialTree};
 use crate::pace;
 use crate::record::{NodeAt, group_level};
 use forkwood_trees::{Leaf, TreeHasher, TreeKind};
+use std::collections::VecDeque;
 use std::sync::Arc;
+
+/// With their siblings, about half a millisecond of checking.
+const ITEMS_PER_JOB: usize = 1024;
 
 impl Cursor {
     /// The groups that a proof of this trail needs: the block's that it changed, and that of the
@@ -39,11 +43,15 @@ impl Cursor {
             let proved = proved.clone();
             move || leaves_follow(&changes, kind, old_size, &proved)
         });
-        let hashes = pace::sized(items, {
+        let (above, subtrees) = cut(top, (items / ITEMS_PER_JOB).max(1));
+        let check = |subtree: Node| {
             let (block, proved) = (block.clone(), proved.clone());
-            move || hashes_follow(&top, block.hasher(tree), &proved)
-        });
-        futures::join!(leaves, hashes) == (true, true)
+            async move { hashes_follow(&subtree, block.hasher(tree), &proved).then_some(()).ok_or(()) }
+        };
+        let below = pace::in_parallel(subtrees.into_iter().map(check).collect());
+        let (leaves, below) = futures::join!(leaves, below);
+        let follows = |node| run_follows(node, block.hasher(tree), proved);
+        leaves && below.is_ok() && above.iter().all(follows)
     }
 }
 
@@ -73,11 +81,34 @@ fn leaves_follow(changes: &[Change], kind: TreeKind, old_size: u64, proved: &Par
 
 /// Whether every sibling that went into the hashes of `node`, or of a node below, is in `proved`.
 fn hashes_follow(node: &Node, hasher: &TreeHasher, proved: &PartialTree) -> bool {
+    run_follows(node, hasher, proved)
+        && node.children.iter().flatten().all(|child| hashes_follow(child, hasher, proved))
+}
+
+/// The nodes near `top`, and the `count` or fewer subtrees below them.
+fn cut(top: Node, count: usize) -> (Vec<Node>, Vec<Node>) {
+    let (mut above, mut leaves, mut open) = (Vec::new(), Vec::new(), VecDeque::from([top]));
+    while leaves.len() + open.len() < count
+        && let Some(node) = open.pop_front()
+    {
+        match node.children.clone() {
+            Some(children) => {
+                open.extend(children);
+                above.push(node);
+            }
+            None => leaves.push(node),
+        }
+    }
+    leaves.extend(open);
+    (above, leaves)
+}
+
+/// Whether every sibling that went into the hashes of `node` itself is in `proved`.
+fn run_follows(node: &Node, hasher: &TreeHasher, proved: &PartialTree) -> bool {
     let levels = node.level..node.level + node.hashes().len() as u8 - 1;
     let siblings = levels.into_iter().try_fold(0, |sum, level| {
         let sibling = NodeAt { level, position: node.first_leaf >> level ^ 1 };
         Some(fingerprint(sum, &proved.node(hasher, sibling)?))
     });
     siblings == Some(node.siblings)
-        && node.children.iter().flatten().all(|child| hashes_follow(child, hasher, proved))
 }

@@ -186,7 +186,7 @@ impl Cursor {
         Ok(taken)
     }
 
-    async fn resolve(&mut self, block: &Arc<Block>, steps: &[Item]) -> Result<usize> {
+    pub(super) async fn resolve(&mut self, block: &Arc<Block>, steps: &[Item]) -> Result<usize> {
         let spec = &block.forest.genesis.trees[self.tree.at()];
         let block_lows = self.look_up(block, spec, steps).await?;
         self.append(block, steps, block_lows.into_iter().flatten()).await

@@ -43,17 +43,30 @@ impl Cursor {
         copy
     }
 
-    /// Takes `steps` from the start of the trail, and reads nothing but `proved` for it. `None` if
+    fn start_to_publish(block: &Block, tree: TreeId) -> Self {
+        let mut cursor = Self::start(block, tree);
+        cursor.is_budgeted = true;
+        cursor.segment = Arc::new(cursor.segment.published_child());
+        cursor
+    }
+
+    /// Takes `steps` from the start of the trail as a fork would, on a segment of their own.
+    pub async fn run_on_block(block: &Arc<Block>, tree: TreeId, steps: &[Item]) -> Result<Self> {
+        let mut cursor = Self::start_to_publish(block, tree);
+        let taken = cursor.resolve(block, steps).await?;
+        assert_eq!(taken, steps.len(), "nobody else knows the segment yet");
+        Ok(cursor)
+    }
+
+    /// [`Cursor::run_on_block`], but it reads nothing but `proved`. `None` if
     /// that lacks a leaf that they need.
-    pub async fn run_to_publish(
+    pub async fn run_on_proof(
         block: &Arc<Block>,
         tree: TreeId,
         steps: &[Item],
         proved: &Arc<PartialTree>,
     ) -> Result<Option<Self>> {
-        let mut cursor = Self::start(block, tree);
-        cursor.is_budgeted = true;
-        cursor.segment = Arc::new(cursor.segment.published_child());
+        let mut cursor = Self::start_to_publish(block, tree);
         cursor.attach(proved);
         let keys = steps.iter().filter(|step| !step.is_empty()).map(|step| step.key);
         let lows = match block.hasher(tree).kind().is_indexed() {
@@ -66,9 +79,15 @@ impl Cursor {
         Ok(Some(cursor))
     }
 
-    /// Has the forks on this published segment take their siblings from `proved`.
-    pub fn attach(&self, proved: &Arc<PartialTree>) {
-        assert!(self.segment.is_published, "only a published segment never outgrows its proof");
+    /// Has the forks on a published segment take their siblings from `proved`, this cursor's proof,
+    /// if it is at the segment's end. Any other segment could outgrow the proof.
+    pub fn attach_if_published(&self, proved: &Arc<PartialTree>) {
+        if self.segment.is_published && self.segment.ends_at(self.count) {
+            self.attach(proved);
+        }
+    }
+
+    fn attach(&self, proved: &Arc<PartialTree>) {
         if self.segment.proved.set(proved.clone()).is_ok() {
             self.segment.charge(proved.bytes());
         }

@@ -10,9 +10,7 @@ mod write;
 pub(crate) use deferred::Deferred;
 use prefetch::OPS_PER_PREFETCH;
 pub(crate) use prefetch::stretches;
-pub(crate) use write::{
-    MAX_CHANGES, Steps, decode_steps, decode_tree_steps, encode_steps, take_field,
-};
+pub(crate) use write::{MAX_CHANGES, Steps, decode_steps, encode_steps, take_field};
 pub use {insert::MAX_INSERT_ITEMS, write::MAX_WRITE_ITEMS};
 
 use crate::block::Block;

@@ -159,7 +159,7 @@ pub(crate) fn decode_steps(genesis: &Genesis, mut bytes: &[u8]) -> Result<Vec<Ve
 }
 
 /// Takes one tree's steps off the front of `bytes`.
-pub(crate) fn decode_tree_steps(kind: TreeKind, bytes: &mut &[u8]) -> Result<Vec<Item>> {
+fn decode_tree_steps(kind: TreeKind, bytes: &mut &[u8]) -> Result<Vec<Item>> {
     let mut steps = Vec::new();
     for _ in 0..bytes.try_get_u32_le().map_err(cut_short)? {
         for _ in 0..bytes.try_get_u32_le().map_err(cut_short)? {

@@ -227,3 +227,25 @@ async fn what_a_damaged_server_publishes_is_followed_nowhere() {
     assert_eq!((twins.sound.stats().previews, twins.sound.stats().proofs_failed), (0, 0));
     assert_eq!(damaged.stats().proofs_failed, 1);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_publication_that_was_run_on_stale_records_gives_the_proved_layer_or_none() {
+    let records = Twins::new().await.records();
+    for start in records.clone().step_by(records.len() / 24) {
+        let (twins, net) = (Twins::new().await, Net::default());
+        let (damaged, _dir) = twins.damaged(start..records.end.min(start + 1500)).await;
+        net.join(ServerId(1), &twins.sound);
+        net.join(ServerId(2), &damaged);
+        // This is the twin's value, so a stale group gives the right root and looks unchanged.
+        let mut builder = written(&twins.sound, set([20], 100)).await;
+        builder.publish().await.unwrap();
+        eventually("it has been run", async || damaged.stats().previews == 1).await;
+
+        let command = Command::Commit(builder.propose(AttemptId(2), vec![]).await.unwrap());
+        twins.sound.apply(vec![2], &command, &NoPeers).await.unwrap().unwrap();
+        let layer = twins.sound.layer_bytes(SECOND).unwrap();
+        damaged.apply(vec![2], &command, &Offer(layer.clone())).await.unwrap().unwrap();
+        assert!(damaged.layer_bytes(SECOND) == Some(layer), "stale from byte {start}");
+        net.dissolve().await;
+    }
+}

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rayon::slice::ParallelSliceMut;
 use run::Slot;
 use shelf::{Shelf, Sight};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use table::{Span, Table};
 
 /// A span of more blocks than this is searched without asking about each of them first.
@@ -49,6 +49,12 @@ pub struct WindowKeys<L = Layer> {
     writer: Mutex<()>,
 }
 
+/// The index as it would be with one more layer. It holds only while the index does not change.
+pub struct PreparedKeys<L = Layer> {
+    from: Weak<Version<L>>,
+    next: Arc<Version<L>>,
+}
+
 struct Version<L> {
     table: Table<L>,
     shelves: Vec<Shelf>,
@@ -67,12 +73,34 @@ impl<L: SortedKeys> WindowKeys<L> {
     /// Skips blocks that are there already. After an error nothing has changed.
     pub fn add_all(&self, layers: &[Arc<L>]) -> Result<()> {
         let _writer = self.writer.lock();
+        self.current.store(Self::with_layers(self.current.load_full(), layers)?);
+        Ok(())
+    }
+
+    /// Does the work of adding `layer`, and changes nothing yet.
+    pub fn prepare(&self, layer: &Arc<L>) -> Result<PreparedKeys<L>> {
         let old = self.current.load_full();
+        let from = Arc::downgrade(&old);
+        Ok(PreparedKeys { from, next: Self::with_layers(old, std::slice::from_ref(layer))? })
+    }
+
+    /// Adds the prepared layer and returns true, unless the index has changed since.
+    pub fn install(&self, prepared: PreparedKeys<L>) -> bool {
+        let _writer = self.writer.lock();
+        let old = self.current.load_full();
+        let is_unchanged = prepared.from.as_ptr() == Arc::as_ptr(&old);
+        if is_unchanged {
+            self.current.store(prepared.next);
+        }
+        is_unchanged
+    }
+
+    fn with_layers(old: Arc<Version<L>>, layers: &[Arc<L>]) -> Result<Arc<Version<L>>> {
         let mut table = old.table.clone();
         let mut arrivals = Vec::with_capacity(layers.iter().map(|l| table.key_count(l)).sum());
         layers.iter().try_for_each(|layer| table.admit(layer, &mut arrivals))?;
         if arrivals.is_empty() {
-            return Ok(());
+            return Ok(old);
         }
         if layers.len() > 1 {
             arrivals.par_sort_unstable_by(|a, b| a.0.cmp(&b.0));
@@ -90,8 +118,7 @@ impl<L: SortedKeys> WindowKeys<L> {
         }
         // Something is left only if there was no shelf.
         Shelf::build(rest, &table, &mut shelves);
-        self.current.store(Version::new(table, shelves));
-        Ok(())
+        Ok(Version::new(table, shelves))
     }
 
     /// No answer names these blocks' leaves afterwards, and their layers are let go.

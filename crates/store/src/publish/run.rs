@@ -1,0 +1,128 @@
+//! Running another server's publication, so that forks here can follow it and its layer is ready.
+
+use super::payload::decode_proof;
+use super::transfer::Transfer;
+use super::{Content, Publication, gone};
+use crate::adopt::{Draft, tree_body};
+use crate::block::{Block, Groups};
+use crate::layer::write::TreeBody;
+use crate::pace;
+use crate::proof::prove_trail;
+use crate::trail::Cursor;
+use crate::view::{View, decode_steps};
+use forkwood_trees::{Code, Error, Item, Result, TreeId, TreeState};
+use futures::{FutureExt, future::BoxFuture, future::Shared};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+type StepsByTree = Arc<Vec<Vec<Item>>>;
+
+pub(super) async fn run(
+    view: View,
+    publication: Arc<Publication>,
+    transfer: Arc<Transfer>,
+) -> Result<Arc<Draft>> {
+    let (block, trees) = (&view.block, &publication.announcement.trees);
+    let forest = block.forest.clone();
+    let encoded = publication.steps.clone().ok_or_else(gone)?;
+    let steps = async move {
+        let bytes = encoded.wait().await?;
+        let decode = pace::sized(bytes.len() / 256, move || decode_steps(&forest.genesis, &bytes));
+        decode.await.map(Arc::new)
+    };
+    let steps = steps.boxed().shared();
+    let run_tree = |tree: TreeId| {
+        let run = TreeRun {
+            block: block.clone(),
+            tree,
+            state: trees[tree.at()],
+            steps: steps.clone(),
+            publication: publication.clone(),
+            transfer: transfer.clone(),
+        };
+        run.body()
+    };
+    let bodies = pace::in_parallel(block.forest.trees().map(run_tree).collect()).await;
+    let bodies = bodies.inspect_err(|error| {
+        tracing::warn!(%error, base = %block.header.number, "a published block was not run");
+    })?;
+    let is_proved = !block.forest.base.searches_alone();
+    let draft = Arc::new(Draft { is_proved, ..Draft::new(bodies).await });
+    view.stage(&draft, trees).await;
+    block.forest.publications.runs.fetch_add(1, Relaxed);
+    Ok(draft)
+}
+
+struct TreeRun {
+    block: Arc<Block>,
+    tree: TreeId,
+    /// What the steps must lead to.
+    state: TreeState,
+    steps: Shared<BoxFuture<'static, Result<StepsByTree>>>,
+    publication: Arc<Publication>,
+    transfer: Arc<Transfer>,
+}
+
+impl TreeRun {
+    async fn body(self) -> Result<TreeBody> {
+        let Self { ref block, tree, state, .. } = self;
+        let (end, old) = if state == block.header.trees[tree.at()] {
+            (Cursor::start(block, tree), Arc::default())
+        } else if block.forest.base.searches_alone()
+            && let Ok(run) = self.on_own_base().await
+        {
+            run
+        } else {
+            self.on_proof().await?
+        };
+        Ok(tree_body(block, end, state, old).await)
+    }
+
+    /// Gives the end of the steps, and the groups that they touch as the block has them.
+    ///
+    /// It takes nothing but the steps from the origin, so forks that follow get what they would have
+    /// worked out themselves. If the root differs, a proof tells whether this disk is to blame.
+    async fn on_own_base(&self) -> Result<(Cursor, Arc<Groups>)> {
+        let (block, steps) = (&self.block, self.steps.clone().await?);
+        let mut end = Cursor::run_on_block(block, self.tree, &steps[self.tree.at()]).await?;
+        if end.state(block).await? != self.state {
+            prove_trail(block, &end, end.read_multiproof(block).await?).await?;
+            return Err(unsound("steps that do not give its root"));
+        }
+        self.open(&end);
+        let old = block.read_groups(self.tree, end.touched_groups(block).await).await?;
+        Ok((end, old))
+    }
+
+    /// The same without reading the base. No fork here can follow the steps before they have led
+    /// from the base's root to the announced one.
+    async fn on_proof(&self) -> Result<(Cursor, Arc<Groups>)> {
+        let Self { ref block, tree, .. } = *self;
+        let bytes = self.transfer.clone().fetch(Content::Proof(tree)).await?;
+        let proof = decode_proof(block.hasher(tree).kind(), bytes).await?;
+        let proved = proof.verify(block, tree).await.map(Arc::new);
+        let proved =
+            proved.ok_or_else(|| unsound("records that do not hash to the base's root"))?;
+        let steps = self.steps.clone().await?;
+        let end = Cursor::run_on_proof(block, tree, &steps[tree.at()], &proved).await?;
+        let mut end = end.ok_or_else(|| unsound("too few leaves"))?;
+        if end.touched_groups(block).await != proved.groups.positions {
+            return Err(unsound("other groups than its steps touch"));
+        }
+        if end.state(block).await? != self.state {
+            return Err(unsound("steps that do not give its root"));
+        }
+        self.open(&end);
+        Ok((end, proved.groups.clone()))
+    }
+
+    fn open(&self, end: &Cursor) {
+        end.keep_point();
+        end.open_to_all(&self.block);
+        self.publication.ends.send_modify(|ends| ends.push(end.clone()));
+    }
+}
+
+fn unsound(what: &str) -> Error {
+    Code::Corrupt.because(format!("the publisher's server sent {what}"))
+}
