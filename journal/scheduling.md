@@ -106,3 +106,37 @@ Measured afterwards, on a quiet 32-core machine without IFMA, as 0.1.0 against `
 
 So the worst insert got better and the typical read beside bulk work got worse. The kernel's idle class also made one server's bulk work give way to *other processes*, which no
 scheduler inside a server can do. That matters where servers share a machine. The trade was made on the probe alone, and should be weighed again with these four rows.
+
+## Bulk work on idle cores, without idle priority
+
+**The cause.** With bulk work on the runtime, every worker thread always had a runnable task. So a read waited for a slice, and for any step that overran one, on whichever thread had
+polled its socket, and no other thread was free to steal it. Between processes the kernel saw up to a thread a core of ordinary load from each server.
+
+| Option | |
+|---|---|
+| Bring `SCHED_IDLE` back | Only reasoned. A thread that starves while it holds a lock or a job still stalls others, and an unprivileged process cannot raise it again |
+| Rest in proportion to the time that other threads took from this core | Only reasoned. It needs no `/proc`, but leaves cores idle when the work that interrupts is light, as a network tunnel's is |
+| **Ordinary threads that start a quantum only while the machine has an idle core, and yield after each slice** | Chosen. A job gives way only between slices, with no lock held |
+
+Threads that only yield had lost before, at 1.62, because they all stayed runnable. Counting idle cores is what makes them absent. So that nothing starves, each connection keeps one thread on a full
+machine, up to a quarter of the cores, and a thread that has given its core away keeps it for as long afterwards. Jobs that are queued when another fork begins to wait for them move to the front.
+
+Three servers and the generator on one 8-core Zen 5, with 8 builders and 100 validators. Medians of three flat slots, one run each:
+
+| | Slot alone, s | With `bulk_forks=2` | Times | Validation, times | Bulk writes done |
+|---|---|---|---|---|---|
+| 0.1.0, with idle priority | 2.59 | 3.28 | 1.26 | 1.34 | 29 |
+| On the runtime (`e5ed015`) | 2.67 | 4.83 | 1.81 | 1.50 | 97 |
+| **On idle cores** (`bc8feca`) | 2.95 | 3.22 | 1.09 | 1.15 | 30 |
+
+The last row's slot alone was the slowest of the three, which flatters its ratio. Against the other two it is 1.2. `timings aztec --leaves 1000000` on a 4-core machine, where the three servers
+and the writers' clients share all the cores, one run each:
+
+| A path read beside four bulk writers, ms | p50 | p99 | One core: p50 | p99 |
+|---|---|---|---|---|
+| 0.1.0 | 0.24 | 4.7 | 0.38 | 3.9 |
+| On the runtime | 0.38 | 7.4 | 0.83 | 16.7 |
+| **On idle cores** | 0.20 | 2.6 | 0.43 | 4.2 |
+
+**Known limit.** The kernel gives one count of runnable threads for the whole machine. A server that is confined to a few busy cores of an idle machine sees idle cores, and only its own count of
+running requests and its yields then hold bulk work back.
