@@ -59,7 +59,7 @@ pub use copy::{
 pub use fork::{Fork, ForkWatcher};
 pub use options::{Options, WINDOW_KEY_BYTES, memory_bytes};
 pub use owner::Owner;
-pub use pace::{HolderRounds, Pace, Scheduler, Share, TimeSplit, Timeline, use_cores};
+pub use pace::{HolderRounds, Pace, Share, TimeSplit, Timeline, use_cores};
 pub use proposal::ProposalLease;
 pub use publish::PublicationId;
 pub use store::{

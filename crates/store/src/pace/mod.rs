@@ -27,10 +27,6 @@ use std::sync::{LazyLock, OnceLock};
 use std::time::{Duration, Instant};
 use work::{Job, Work};
 
-/// No longer used.
-#[derive(Clone)]
-pub struct Scheduler;
-
 const SLICE: Duration = Duration::from_micros(200);
 
 static CORES: OnceLock<usize> = OnceLock::new();
