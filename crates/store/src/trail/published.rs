@@ -82,7 +82,7 @@ impl Cursor {
     /// Has the forks on a published segment take their siblings from `proved`, this cursor's proof,
     /// if it is at the segment's end. Any other segment could outgrow the proof.
     pub fn attach_if_published(&self, proved: &Arc<PartialTree>) {
-        if self.segment.is_published && self.segment.ends_at(self.count) {
+        if self.segment.is_published && self.segment.log.read().end() == self.count {
             self.attach(proved);
         }
     }

@@ -74,8 +74,8 @@ async fn validators_that_come_before_the_block_ask_no_holder_and_only_their_serv
         let rounds = store.stats().holder_rounds;
         fetches.store(0, Relaxed);
         builder.publish().await.unwrap();
-        // Six servers ask for the layer, or five do and the one with validators for three trees.
-        let expected = if number == 1 { 6 } else { 8 };
+        // Six servers ask for the steps and the layer, but one with validators for three proofs.
+        let expected = if number == 1 { 12 } else { 14 };
         eventually("all have heard of it", async || fetches.load(Relaxed) >= expected).await;
         let validate = async |number: u32| {
             let mut fork = fork_as(store, &format!("validator {number}"));
@@ -91,6 +91,25 @@ async fn validators_that_come_before_the_block_ask_no_holder_and_only_their_serv
     }
     let runs = Vec::from_iter(cluster.up.values().map(|store| store.stats().previews));
     assert_eq!(runs, [0, 0, 0, 0, 0, 0, 2]);
+    cluster.stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn validators_on_the_publisher_s_server_ask_no_holder_once_it_has_its_proof() {
+    let history = History::new(72, 60_000, 0, 1, Field::from_noise).await;
+    let mut cluster = Cluster::new(history, PATIENT).await;
+    cluster.check().await;
+    let (store, ops) = (&cluster.up[&1], block(1));
+    let mut builder = fork_as(store, "builder");
+    builder.run(&ops).await;
+    builder.publish().await.unwrap();
+    builder.propose(AttemptId(1), vec![]).await.unwrap();
+    let mut validator = fork_as(store, "validator");
+    let rounds = store.stats().holder_rounds;
+    let answers = validator.run(&[ops[0].clone(), Read::Roots.into()]).await;
+    assert!(answers.iter().all(Result::is_ok));
+    assert_eq!(store.stats().holder_rounds, rounds);
+    drop((builder, validator));
     cluster.stop_and_verify().await;
 }
 
