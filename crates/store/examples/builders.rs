@@ -1,15 +1,20 @@
 //! The CPU that building a block takes in the embedded store, also in units of the bare hash kernel.
 //!
-//!     cargo run --release --example builders -- DIR JOB [FORKS] [LEAVES]
+//!     cargo run --release --example builders -- DIR JOB [FORKS] [GAP_US] [LEAVES]
 //!
-//! It fills DIR on first use. The forks take turns on one core, a request at a time, and the kernel
-//! is timed between their requests. JOB is one of the names in [`requests`].
+//! It fills DIR on first use. JOB is one of the names in [`requests`]. Without a gap, the forks take
+//! turns on one core, a request at a time, and the kernel is timed between their requests. With one,
+//! they run on all cores and each rests that long between requests, as over a network.
 
-use forkwood_store::{Options, Store};
+use forkwood_store::{Fork, Options, Store};
 use forkwood_trees::seed::{SeededTree, below, mix};
 use forkwood_trees::{Field, Genesis, Item, LeafIndex, Op, Read, Seed, TreeId, WitnessKind, Write};
 use rustix::time::{ClockId, clock_gettime};
-use std::{error::Error, path::PathBuf};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+type Outcome<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
+type Requests = Vec<Vec<Op>>;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -91,15 +96,13 @@ impl Draw<'_> {
 }
 
 /// The requests of one fork.
-fn requests(job: &str, draw: &mut Draw, notes_size: u64) -> Result<Vec<Vec<Op>>, String> {
+fn requests(job: &str, draw: &mut Draw, notes_size: u64, block: u64) -> Outcome<Requests> {
     let writes = 0..TXS_PER_BLOCK / TXS_PER_WRITE;
     let roots = || Op::Read(Read::Roots);
-    let mut requests: Vec<Vec<Op>> = match job {
-        "block" | "replay" => {
-            let request = |_| {
-                let write = draw.write(TXS_PER_WRITE);
-                draw.then_reads([write])
-            };
+    let mut requests: Requests = match job {
+        "block" | "validators" => {
+            let mut content = Draw { stream: block, drawn: 0, ..*draw };
+            let request = |_| draw.then_reads([content.write(TXS_PER_WRITE)]);
             writes.map(request).collect()
         }
         "batch" => vec![vec![draw.write(TXS_PER_BLOCK)]],
@@ -121,7 +124,7 @@ fn requests(job: &str, draw: &mut Draw, notes_size: u64) -> Result<Vec<Vec<Op>>,
             let tried = |_| vec![Op::Checkpoint, draw.write(5), roots(), Op::Revert];
             [prefix].into_iter().chain((0..500).map(tried)).collect()
         }
-        _ => return Err(format!("there is no job {job}")),
+        _ => return Err(format!("there is no job {job}").into()),
     };
     requests.push(vec![roots()]);
     Ok(requests)
@@ -148,23 +151,68 @@ impl KernelTimer {
     }
 }
 
-#[tokio::main(flavor = "current_thread")]
-async fn main() -> Result<(), Box<dyn Error>> {
+/// Runs every fork's next request in turn.
+async fn run_in_turn(work: &mut [(Fork, Requests)], kernel: &mut KernelTimer) -> Outcome<()> {
+    for request in 0..work[0].1.len() {
+        for (fork, requests) in &mut *work {
+            for answer in fork.run(&requests[request]).await {
+                answer?;
+            }
+        }
+        kernel.sample();
+    }
+    Ok(())
+}
+
+/// Returns the fork, and how long it waited for its answers.
+async fn run_with_gaps(mut work: (Fork, Requests), gap: Duration) -> Outcome<(Fork, Duration)> {
+    let mut waited = Duration::ZERO;
+    for request in &work.1 {
+        let asked = Instant::now();
+        for answer in work.0.run(request).await {
+            answer?;
+        }
+        waited += asked.elapsed();
+        tokio::time::sleep(gap).await;
+    }
+    Ok((work.0, waited))
+}
+
+struct Settings {
+    dir: PathBuf,
+    job: String,
+    forks: u32,
+    gap: Duration,
+    leaves: u64,
+}
+
+fn main() -> Outcome<()> {
     let args: Vec<String> = std::env::args().skip(1).collect();
     let [dir, job, numbers @ ..] = &args[..] else {
-        return Err("usage: builders DIR JOB [FORKS] [LEAVES]".into());
+        return Err("usage: builders DIR JOB [FORKS] [GAP_US] [LEAVES]".into());
     };
     let number = |at: usize, default: u64| numbers.get(at).map_or(Ok(default), |it| it.parse());
-    let (dir, forks) = (PathBuf::from(dir), number(0, 4)?);
-    let seed = Seed { seed: 1, leaves: number(1, 12_000_000)? };
-    let genesis = Genesis { seed: Some(seed), ..Genesis::default() };
+    let settings = Settings {
+        dir: dir.into(),
+        job: job.clone(),
+        forks: number(0, 4)?.try_into()?,
+        gap: Duration::from_micros(number(1, 0)?),
+        leaves: number(2, 12_000_000)?,
+    };
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    if settings.gap.is_zero() && Store::exists(&settings.dir) {
+        forkwood_store::use_cores(1);
+        runtime = tokio::runtime::Builder::new_current_thread();
+    }
+    runtime.enable_all().build()?.block_on(measure(settings))
+}
+
+async fn measure(Settings { dir, job, forks, gap, leaves }: Settings) -> Outcome<()> {
+    let genesis = Genesis { seed: Some(Seed { seed: 1, leaves }), ..Genesis::default() };
     let seeded = TREES.map(|tree| SeededTree::new(&genesis, tree).expect("the genesis is valid"));
     let draw = |stream| Draw { seeded: &seeded, stream, drawn: 0 };
-
     let options = Options { scrub_bytes_per_s: 0, ..Options::default() };
-    if Store::exists(&dir) {
-        forkwood_store::use_cores(1);
-    } else {
+    if !Store::exists(&dir) {
         Store::create(&dir, &genesis, WINDOW_BLOCKS, &options, &|_| ())?;
     }
     let store = Store::open(&dir, options)?;
@@ -176,31 +224,46 @@ async fn main() -> Result<(), Box<dyn Error>> {
 
     // The first round maps the state's pages and grows the heap.
     for round in 0..3 {
-        let stream = rand::random();
-        let mut work = Vec::new();
-        for _ in 0..forks {
-            let mut draw = draw(if job == "replay" { stream } else { rand::random() });
-            let requests = requests(job, &mut draw, store.tip().trees[0].size)?;
-            work.push((store.fork(None)?, requests));
+        let (notes_size, proposed) = (store.tip().trees[0].size, rand::random());
+        let new_work = || {
+            let block = if job == "validators" { proposed } else { rand::random() };
+            let requests = requests(&job, &mut draw(rand::random()), notes_size, block)?;
+            Outcome::Ok((store.fork(None)?, requests))
+        };
+        let (mut proposer, requests) = new_work()?;
+        if job == "validators" {
+            let writes: Vec<Op> = requests.concat().into_iter().filter(Op::is_change).collect();
+            proposer.run(&writes).await;
+            proposer.publish().await?;
+            // So that its proof is not counted.
+            tokio::time::sleep(Duration::from_secs(1)).await;
         }
-        let (started, mut kernel) = (cpu_s(ClockId::ProcessCPUTime), KernelTimer::default());
-        for request in 0..work[0].1.len() {
-            for (fork, requests) in &mut work {
-                for answer in fork.run(&requests[request]).await {
-                    answer?;
-                }
+        let mut work = (0..forks).map(|_| new_work()).collect::<Outcome<Vec<_>>>()?;
+
+        let (started_s, mut kernel) = (cpu_s(ClockId::ProcessCPUTime), KernelTimer::default());
+        let mut waited = Duration::ZERO;
+        if gap.is_zero() {
+            run_in_turn(&mut work, &mut kernel).await?;
+        } else {
+            let tasks = work.drain(..).map(|work| tokio::spawn(run_with_gaps(work, gap)));
+            for task in tasks.collect::<Vec<_>>() {
+                let (fork, own_wait) = task.await??;
+                work.push((fork, Vec::new()));
+                waited += own_wait;
+                kernel.sample();
             }
-            kernel.sample();
         }
-        let fork_mb = store.stats().fork_bytes as f64 / 1e6 / forks as f64;
+        let fork_mb = store.stats().fork_bytes as f64 / 1e6 / f64::from(forks);
         let _requests: Vec<_> = work.into_iter().map(|(_closed, requests)| requests).collect();
         // Forks are freed on another thread.
-        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
-        let each_s = (cpu_s(ClockId::ProcessCPUTime) - started - kernel.cpu_s) / forks as f64;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        let each_s = (cpu_s(ClockId::ProcessCPUTime) - started_s - kernel.cpu_s) / f64::from(forks);
         let hash_s = kernel.cpu_s / kernel.hashes as f64;
         println!(
-            "round {round}: a fork takes {:.0} ms and {fork_mb:.0} MB; at {:.0} ns a hash that is {:.0} thousand hashes",
+            "round {round}: a fork takes {:.0} ms of CPU and {fork_mb:.0} MB, and waits {} ms; \
+             at {:.0} ns a hash that is {:.0} thousand hashes",
             each_s * 1e3,
+            (waited / forks).as_millis(),
             hash_s * 1e9,
             each_s / hash_s / 1e3,
         );

@@ -1,75 +1,105 @@
-//! Hashing on an idle core before a fork asks, while its client is a round trip away.
+//! Hashing the lower part of new changes on an idle core, while their client is a round trip away.
+//!
+//! A changed leaf has the first levels of its path to itself. Those hashes, which need nearly all
+//! the reads of the block, are the same at any later point, so doing them early repeats nothing.
+//! The levels that leaves share wait until the fork asks.
 
+use super::Cursor;
 use super::lanes::Lanes;
-use super::points::{Hashed, NEAR};
-use super::{Cursor, Effect};
+use super::log::Change;
+use super::node::{Node, meeting_level};
+use super::overlay::Overlay;
+use super::plan::{Plan, Subtree};
+use super::points::NEAR;
 use crate::block::Block;
 use crate::pace;
+use forkwood_trees::Result;
+use rustc_hash::FxHashMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 /// Enough changes to fill the vector lanes.
-const WORTH_HASHING_EARLY: u32 = 96;
+const WORTH_HASHING_EARLY: u32 = 32;
 
-/// How many steps a fork's last two writes took in one tree, the newer first.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Strides([usize; 2]);
+/// Leaves of one segment that were hashed ahead of any point.
+#[derive(Default)]
+pub(super) struct EarlyLeaves {
+    /// The changes before this have been seen to.
+    count: u32,
+    /// By the number of their change.
+    nodes: FxHashMap<u32, Node>,
+    pub bytes: u64,
+}
 
-impl Strides {
-    pub fn note(&mut self, steps: usize) {
-        self.0 = [steps, self.0[0]];
-    }
-
-    fn steady(self) -> Option<usize> {
-        Some(self.0[0]).filter(|&steps| steps > 0 && steps == self.0[1])
+impl EarlyLeaves {
+    #[inline]
+    pub fn get(&self, change: &Change) -> Option<&Node> {
+        self.nodes.get(&change.number).filter(|node| node.first_leaf == change.index)
     }
 }
 
 impl Cursor {
-    /// A fork that has asked for hashes before will likely ask again. If it follows others in
-    /// writes of one size, this hashes where its next will end. Otherwise it hashes up to here.
+    /// Starts on the hashes that a fork is likely to ask for, if it has asked for some before.
     pub fn hash_early(&self, block: &Arc<Block>) {
         let Some(last) = &self.hashed else { return };
-        let is_behind = |point: &Arc<Hashed>| self.count - point.count >= WORTH_HASHING_EARLY;
-        if let Some(mut next) = self.next_stop() {
-            let block = block.clone();
-            // A followed segment keeps the point. The fork meets any error again when it asks.
-            pace::spawn(async move { drop(next.hash(&block).await) });
-        } else if is_behind(last)
-            && self.segment.advancing.is_free()
-            && self.is_at_front()
-            && self.hashed_before().as_ref().is_some_and(is_behind)
-            && pace::idle_cores() > 0
-        {
-            let (mut cursor, block) = (self.clone(), block.clone());
-            pace::spawn(async move {
-                if let Ok(Some(ahead)) = cursor.hash_ahead(&block, &Lanes::alone(&block)).await {
-                    let _freed_unlocked =
-                        std::mem::replace(&mut cursor.segment.hashes.lock().early, ahead.hashed);
-                }
-            });
+        if self.segment.is_published {
+            return self.foresee_points(block);
         }
-    }
-
-    /// Where another write like the last would end, for the first fork to come this far.
-    fn next_stop(&self) -> Option<Self> {
-        let (segment, mut steps) = (&self.segment, self.strides.steady()?);
-        if !segment.is_followed()
-            || segment.foreseen_from.load(Relaxed) >= self.count
-            || segment.foreseen_from.fetch_max(self.count, Relaxed) >= self.count
+        if self.count - last.count < WORTH_HASHING_EARLY
+            || !block.hasher(self.tree).kind().is_indexed()
+            || !self.has_leaves_to_hash_early(last.count)
             || pace::idle_cores() == 0
         {
-            return None;
+            return;
         }
-        let (log, mut next) = (segment.log.read(), self.clone());
-        let mut ahead = log.changes[log.place(self.count)..].iter().peekable();
-        while steps > 0 && next.count < log.end().min(self.count + 16 * NEAR) {
-            let effect = ahead.next_if(|change| change.number == next.count).map(|c| c.effect);
-            next.count += 1;
-            next.padding += u32::from(effect.is_none());
-            next.size += u64::from(matches!(effect, None | Some(Effect::Add)));
-            steps -= usize::from(effect != Some(Effect::Link));
+        // A point that waits in a queue could not be updated in place.
+        let last = Arc::downgrade(last);
+        let (cursor, block) = (Self { hashed: None, ..self.clone() }, block.clone());
+        pace::spawn(async move {
+            let Ok(_turn) = cursor.segment.advancing.take(cursor.count) else { return };
+            if let Some(last) = last.upgrade()
+                && let Some(overlay) = last.overlay()
+                && cursor.has_leaves_to_hash_early(last.count)
+            {
+                // The fork meets any error again when it asks.
+                drop(cursor.hash_leaves(last.count, overlay, &block).await);
+            }
+        });
+    }
+
+    fn has_leaves_to_hash_early(&self, hashed_count: u32) -> bool {
+        let from = hashed_count.max(self.segment.hashes.lock().early.count);
+        (WORTH_HASHING_EARLY..=NEAR).contains(&self.count.saturating_sub(from))
+            && self.is_at_front()
+    }
+
+    async fn hash_leaves(
+        &self,
+        hashed_count: u32,
+        overlay: &Overlay,
+        block: &Arc<Block>,
+    ) -> Result<()> {
+        let from = hashed_count.max(self.segment.hashes.lock().early.count);
+        let mut changes = self.net_changes(from).await;
+        changes.retain(|change| !change.leaf.is_empty());
+        let old = changes.partition_point(|change| change.index < block.size(self.tree));
+        // A new leaf is soon to have a neighbour.
+        let mut tops = overlay.free_levels(changes[..old].iter().map(|change| change.index));
+        tops.resize(changes.len(), 0);
+        for (at, pair) in changes.windows(2).enumerate() {
+            let apart = meeting_level(pair[0].index, pair[1].index) - 1;
+            tops[at] = tops[at].min(apart);
+            tops[at + 1] = tops[at + 1].min(apart);
         }
-        (steps == 0).then_some(next)
+        let alone = |(at, level)| Subtree { level, before: None, after: None, changes: at..at + 1 };
+        let subtrees = tops.into_iter().enumerate().map(alone).collect();
+        let source = self.source(block);
+        let plan = Plan::new(self.count, 0, subtrees, &changes, &source.early);
+        let (nodes, bytes) = plan.run(&source, &Lanes::alone(block)).await?;
+
+        let early = &mut self.segment.hashes.lock().early;
+        early.count = self.count;
+        early.bytes += bytes;
+        early.nodes.extend(nodes.into_iter().map(|node| (node.last_change, node)));
+        Ok(())
     }
 }

@@ -68,6 +68,26 @@ impl Overlay {
         }
     }
 
+    /// For each index, the level of its highest ancestor that has no other changed leaf. All go down
+    /// in step, so that their cache misses overlap.
+    pub(super) fn free_levels(&self, indices: impl Iterator<Item = u64>) -> Vec<u8> {
+        let mut paths: Vec<_> =
+            indices.enumerate().map(|(at, index)| (at, index, self.top())).collect();
+        let mut levels = vec![self.level; paths.len()];
+        while !paths.is_empty() {
+            paths.retain_mut(|(at, index, node)| {
+                if let Some(level) = node.meets(*index).checked_sub(1) {
+                    levels[*at] = level;
+                }
+                let Some([toward, _]) = node.children_toward(*index) else { return false };
+                toward.prefetch();
+                *node = toward;
+                true
+            });
+        }
+        levels
+    }
+
     /// The hash of the leaf of each of `changes`, which are the last to their leaves and ascend.
     pub fn leaf_hashes(&self, changes: &[Change]) -> Vec<Field> {
         let mut hashes = Vec::with_capacity(changes.len());

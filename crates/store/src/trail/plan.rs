@@ -5,6 +5,7 @@
 //! that nothing else holds are updated in place, and the others are copied.
 
 use super::circuit::{Circuit, Gate, Wire};
+use super::early::EarlyLeaves;
 use super::lanes::Lanes;
 use super::log::Change;
 use super::node::{HASH_BYTES, Head, NODE_BYTES, Node, fingerprint, meeting_level};
@@ -30,6 +31,7 @@ pub(super) struct Source {
     pub proved: Option<Arc<PartialTree>>,
     /// Every hash that it would compute, if that has been done already.
     pub known: Option<Arc<LastVersions>>,
+    pub early: Arc<EarlyLeaves>,
 }
 
 impl Source {
@@ -117,7 +119,13 @@ pub(super) struct Plan {
 
 impl Plan {
     /// `changes` are by index. The descent is breadth first, so that its cache misses overlap.
-    pub fn new(count: u32, cut: usize, mut subtrees: Vec<Subtree>, changes: &[Change]) -> Self {
+    pub fn new(
+        count: u32,
+        cut: usize,
+        mut subtrees: Vec<Subtree>,
+        changes: &[Change],
+        early: &EarlyLeaves,
+    ) -> Self {
         let mut plan = Self { count, cut, ..Self::default() };
         if cut == 0 {
             plan.reserve(&subtrees, changes);
@@ -135,7 +143,7 @@ impl Plan {
             });
         }
         while let Some(visit) = visits.pop_front() {
-            plan.visit(visit, changes, &mut visits);
+            plan.visit(visit, changes, early, &mut visits);
         }
         plan
     }
@@ -163,7 +171,13 @@ impl Plan {
     }
 
     #[inline]
-    fn visit<'a>(&mut self, visit: Visit<'a>, all: &[Change], visits: &mut VecDeque<Visit<'a>>) {
+    fn visit<'a>(
+        &mut self,
+        visit: Visit<'a>,
+        all: &[Change],
+        early: &EarlyLeaves,
+        visits: &mut VecDeque<Visit<'a>>,
+    ) {
         let Visit { target, top, mut before, after, changes: span } = visit;
         let changes = &all[span.clone()];
         let (Some(first), Some(last)) = (changes.first(), changes.last()) else {
@@ -181,6 +195,9 @@ impl Plan {
             return self.left_out.push((target, subtree));
         }
         if level == 0 {
+            if let Some(leaf) = early.get(first) {
+                return self.reuse(target, top, leaf.clone());
+            }
             let wire = self.draft(target, at, 0..top, Below::Leaf { change: first.number }, before);
             self.leaves.0.push(first.leaf);
             return self.leaves.1.push(wire);

@@ -2,6 +2,7 @@
 //! all the forks there.
 
 use super::Cursor;
+use super::early::EarlyLeaves;
 use super::lanes::Lanes;
 use super::log::{CHANGE_BYTES, Change};
 use super::node::Node;
@@ -43,6 +44,10 @@ impl Hashed {
     fn new(count: u32) -> Self {
         Self { count, overlay: OnceCell::new(), made_bytes: 0.into(), failure: Mutex::default() }
     }
+
+    pub fn overlay(&self) -> Option<&Overlay> {
+        self.overlay.get()
+    }
 }
 
 /// The hashed points of one segment.
@@ -51,8 +56,8 @@ pub(super) struct Hashes {
     points: BTreeMap<u32, Weak<Hashed>>,
     /// Points are kept for forks further back, but only on a segment that is being followed.
     kept: Vec<Arc<Hashed>>,
-    /// The last point that was hashed before any fork asked for it.
-    pub early: Option<Arc<Hashed>>,
+    /// For the next point at the front.
+    pub early: EarlyLeaves,
 }
 
 impl Hashes {
@@ -166,11 +171,7 @@ impl Cursor {
 
     /// Forks that each hashed their own way past the last hashed point would hash the same leaves,
     /// in narrow batches. So one at a time does it, as far as the segment goes if that is near.
-    pub(super) async fn hash_ahead(
-        &mut self,
-        block: &Arc<Block>,
-        lanes: &Lanes<'_>,
-    ) -> Result<Option<Self>> {
+    async fn hash_ahead(&mut self, block: &Arc<Block>, lanes: &Lanes<'_>) -> Result<Option<Self>> {
         let asked = Instant::now();
         while self.is_at_front() {
             let mut ahead = self.clone();
@@ -262,6 +263,7 @@ impl Cursor {
     ) -> Result<()> {
         if self.is_at_front() {
             let point = self.segment.hashes.lock().point(self.count);
+            self.segment.hashes.lock().early = EarlyLeaves::default();
             let source = Source { known: Some(Arc::new(versions)), ..self.source(block) };
             let (lanes, before) = (Lanes::alone(block), start.hashed.clone());
             let made = self.overlay_between(before, None, changes, source, &lanes, &point).boxed();
@@ -285,12 +287,14 @@ impl Cursor {
         let after = after
             .or_else(|| first_ready(self.segment.hashes.lock().points.range(self.count + 1..)));
         let changes = self.net_changes(before.as_ref().map_or(0, |point| point.count)).await;
-        self.overlay_between(before, after, changes, self.source(block), lanes, point).await
+        let early = Arc::new(std::mem::take(&mut self.segment.hashes.lock().early));
+        let source = Source { early, ..self.source(block) };
+        self.overlay_between(before, after, changes, source, lanes, point).await
     }
 
-    fn source(&self, block: &Arc<Block>) -> Source {
+    pub(super) fn source(&self, block: &Arc<Block>) -> Source {
         let proved = self.segment.proved.get().cloned();
-        Source { block: block.clone(), tree: self.tree, proved, known: None }
+        Source { block: block.clone(), tree: self.tree, proved, known: None, early: Arc::default() }
     }
 
     /// The overlay of `point`, which is here. `changes` are the net ones since `before`.
@@ -312,6 +316,7 @@ impl Cursor {
             changes: 0..changes.len(),
         };
         let (top, made_bytes) = rehash(&source, lanes, self.count, whole, changes).await?;
+        let made_bytes = made_bytes + source.early.bytes;
         point.made_bytes.store(made_before_bytes + made_bytes, Relaxed);
         if self.segment.is_followed() && source.block.forest.has_memory_to_spare() {
             self.segment.hashes.lock().kept.push(point.clone());

@@ -33,15 +33,16 @@ pub(super) async fn rehash(
     let pieces = (weight / PIECE_WEIGHT).min(1 + pace::idle_cores());
     let job_weight = weight.div_ceil(pieces.max(1)).min(JOB_WEIGHT);
     if weight <= job_weight {
-        let plan = Plan::new(count, 0, vec![whole], &changes);
+        let plan = Plan::new(count, 0, vec![whole], &changes, &source.early);
         let (mut nodes, bytes) = plan.run(source, lanes).await?;
         return Ok((nodes.remove(0), bytes));
     }
 
     let changes = Arc::new(changes);
     let (cut, all) = (job_weight / OLD_LEAF_WEIGHT / SUBTREES_A_JOB, changes.clone());
+    let early = source.early.clone();
     let mut plan =
-        pace::sized(all.len() / 16, move || Plan::new(count, cut, vec![whole], &all)).await;
+        pace::sized(all.len() / 16, move || Plan::new(count, cut, vec![whole], &all, &early)).await;
     let mut targets = Vec::new();
     let mut jobs: Vec<Vec<Subtree>> = Vec::new();
     let mut weighed = 0;
@@ -57,7 +58,7 @@ pub(super) async fn rehash(
     let start = |subtrees: Vec<Subtree>| {
         let (source, changes) = (source.clone(), changes.clone());
         async move {
-            let plan = Plan::new(count, 0, subtrees, &changes);
+            let plan = Plan::new(count, 0, subtrees, &changes, &source.early);
             plan.run(&source, &Lanes::alone(&source.block)).await
         }
     };

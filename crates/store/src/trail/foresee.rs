@@ -1,0 +1,67 @@
+//! Hashing the points of a published segment before its followers reach them.
+//!
+//! Validators that cut a block alike all ask for paths at the same points, and would all wait for
+//! the first of them to hash each one.
+
+use super::points::NEAR;
+use super::{Cursor, Effect};
+use crate::block::Block;
+use crate::pace;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// Enough to stay ahead through a few slow turns on a full machine.
+const POINTS_AHEAD: usize = 4;
+
+/// How many steps a fork's last two writes took in one tree, the newer first.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Strides([usize; 2]);
+
+impl Strides {
+    pub fn note(&mut self, steps: usize) {
+        self.0 = [steps, self.0[0]];
+    }
+
+    fn steady(self) -> Option<usize> {
+        Some(self.0[0]).filter(|&steps| steps > 0 && steps == self.0[1])
+    }
+}
+
+impl Cursor {
+    /// If this is the first fork to come this far, and its writes are of one size, starts hashing
+    /// where its next few will end.
+    pub(super) fn foresee_points(&self, block: &Arc<Block>) {
+        let Some(steps) = self.strides.steady() else { return };
+        let foreseen_from = &self.segment.foreseen_from;
+        if foreseen_from.load(Relaxed) >= self.count
+            || foreseen_from.fetch_max(self.count, Relaxed) >= self.count
+            || !block.forest.has_memory_to_spare()
+        {
+            return;
+        }
+        let (mut cursor, block) = (self.clone(), block.clone());
+        pace::spawn(async move {
+            for _ in 0..POINTS_AHEAD {
+                // The segment keeps the point. A fork meets any error again when it asks.
+                if !cursor.skip_steps(steps) || cursor.hash(&block).await.is_err() {
+                    break;
+                }
+            }
+        });
+    }
+
+    /// Returns false, somewhere on the way, unless the segment has that many more within reach.
+    fn skip_steps(&mut self, mut steps: usize) -> bool {
+        let log = self.segment.log.read();
+        let end = log.end().min(self.count + 16 * NEAR);
+        let mut ahead = log.changes[log.place(self.count)..].iter().peekable();
+        while steps > 0 && self.count < end {
+            let effect = ahead.next_if(|change| change.number == self.count).map(|it| it.effect);
+            self.count += 1;
+            self.padding += u32::from(effect.is_none());
+            self.size += u64::from(matches!(effect, None | Some(Effect::Add)));
+            steps -= usize::from(effect != Some(Effect::Link));
+        }
+        steps == 0
+    }
+}
