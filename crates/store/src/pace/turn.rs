@@ -29,10 +29,6 @@ impl<Aim: Clone> Turn<Aim> {
         Self(Mutex::new(None))
     }
 
-    pub fn is_free(&self) -> bool {
-        self.0.lock().is_none()
-    }
-
     pub fn take(&self, aim: Aim) -> Result<Held<'_, Aim>, Taken<Aim>> {
         let mut taken = self.0.lock();
         if let Some(taken) = &*taken {
@@ -96,7 +92,7 @@ mod tests {
             drop(second);
             assert_eq!(work.weight(), 2);
             drop(held);
-            assert!(poll!(&mut first).is_ready() && turn.is_free());
+            assert!(poll!(&mut first).is_ready() && turn.take(0).is_ok());
             assert_eq!(work.weight(), 1);
         };
         Share::default().run(Box::pin(holder)).await;
