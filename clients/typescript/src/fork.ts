@@ -1,7 +1,7 @@
 // The handle to a fork, and its writes.
 
 import { type Change, type Channel, Seal } from './channel.js';
-import { type Field, orZero, pack, unpack } from './field.js';
+import { FIELD_BYTES, type Field, orZero, pack, unpack } from './field.js';
 import type * as proto from './generated/forkwood.js';
 import type { Genesis } from './genesis.js';
 import { entries, invalid, list, whole } from './input.js';
@@ -17,6 +17,9 @@ import type {
   Witness,
 } from './types.js';
 import { type AnswerOf, leafFromWire, ofKind, View } from './view.js';
+
+/** As long as the path of the highest tree. */
+const ZERO_PATH = Buffer.alloc(64 * FIELD_BYTES);
 
 /**
  * A private copy of a block's state on one server.
@@ -92,7 +95,7 @@ export class Fork extends View implements AsyncDisposable {
     }));
   }
 
-  /** Writes to an indexed tree as one subtree, with witnesses. */
+  /** Writes to an indexed tree as one subtree, with witnesses. The blank ones are one object. */
   insertBatch(tree: string, items: readonly Item[], subtreeHeight: number): Promise<BatchWitness> {
     const op = (): Op => {
       whole('subtree height', subtreeHeight, this.genesis.tree(tree).height);
@@ -103,7 +106,7 @@ export class Fork extends View implements AsyncDisposable {
       const values = unpack(batch.sortedLeaves?.values ?? Buffer.alloc(0));
       const isMap = this.genesis.tree(tree).kind === 'indexed_map';
       return {
-        lowLeaves: batch.lowLeaves.map(witness),
+        lowLeaves: batchWitnesses(batch.lowLeaves),
         sortedLeaves: isMap ? keys.map((key, at) => [key, orZero(values[at])]) : keys,
         sortedIndices: batch.sortedIndices,
         subtreePath: unpack(batch.subtreePath),
@@ -216,6 +219,27 @@ export class Fork extends View implements AsyncDisposable {
       zeroValues: false,
     };
   }
+}
+
+/** A padded batch has mostly blank witnesses, and to unpack each would take longer than the rest. */
+function batchWitnesses(all: proto.Witness[]): Witness[] {
+  let blank: Witness | undefined;
+  return all.map((one) => {
+    if (!isBlank(one)) return witness(one);
+    blank ??= witness(one);
+    return blank;
+  });
+}
+
+/** The protocol leaves out a leaf's fields that are zero. */
+function isBlank({ index, leaf, path }: proto.Witness): boolean {
+  const hasContent = leaf?.key.length || leaf?.value.length || leaf?.nextKey.length;
+  return (
+    index === 0 &&
+    !hasContent &&
+    !leaf?.nextIndex &&
+    path.equals(ZERO_PATH.subarray(0, path.length))
+  );
 }
 
 function witness({ index, leaf, path }: proto.Witness): Witness {

@@ -102,9 +102,15 @@ export function toWitnessData<N extends number>(
   treeId: IndexedTreeId,
   witnesses: Witness[],
 ): LeafUpdateWitnessData<N>[] {
-  return witnesses.map(({ index, leaf, path }) => ({
-    index: BigInt(index),
-    leafPreimage: toPreimage(treeId, leaf),
-    siblingPath: toSiblingPath<N>(path),
-  }));
+  // A batch's blank witnesses are one object, and stay so.
+  const converted = new Map<Witness, LeafUpdateWitnessData<N>>();
+  return witnesses.map((witness) => {
+    const data = converted.get(witness) ?? {
+      index: BigInt(witness.index),
+      leafPreimage: toPreimage(treeId, witness.leaf),
+      siblingPath: toSiblingPath<N>(witness.path),
+    };
+    converted.set(witness, data);
+    return data;
+  });
 }
