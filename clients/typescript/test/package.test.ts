@@ -10,7 +10,7 @@ import { LocalCluster, REPOSITORY } from './support/cluster.js';
 
 const PACKAGE = join(REPOSITORY, 'clients/typescript');
 
-test('the example compiles and runs on the installed package, without Aztec', async () => {
+test('the examples compile and run on the installed package, without Aztec', async () => {
   await using cluster = await LocalCluster.start('--voters', '1');
   const cwd = join(cluster.dir, 'user');
   const run = async (program: string, ...args: string[]) =>
@@ -19,10 +19,18 @@ test('the example compiles and runs on the installed package, without Aztec', as
   // Other tests are running from the build that the `prepack` script would replace.
   const packed = await run('npm', 'pack', '--silent', '--ignore-scripts', PACKAGE);
   await run('npm', 'install', '--prefix', cwd, '--no-audit', `./${packed}`);
-  await copyFile(join(PACKAGE, 'examples/builder.ts'), join(cwd, 'builder.mts'));
+  for (const name of ['builder', 'pipeline']) {
+    await copyFile(join(PACKAGE, `examples/${name}.ts`), join(cwd, `${name}.mts`));
+  }
   const types = ['--types', 'node', '--typeRoots', join(PACKAGE, 'node_modules/@types')];
   const options = ['--strict', '--module', 'nodenext', '--target', 'es2022', '--lib', 'esnext'];
-  await run(join(PACKAGE, 'node_modules/.bin/tsc'), ...types, ...options, 'builder.mts');
+  await run(
+    join(PACKAGE, 'node_modules/.bin/tsc'),
+    ...types,
+    ...options,
+    'builder.mts',
+    'pipeline.mts',
+  );
   assert.match(await run('node', 'builder.mjs', cluster.configPath), /committed block 1$/);
 
   const forgetful = `import { Client } from 'forkwood';
@@ -30,4 +38,5 @@ test('the example compiles and runs on the installed package, without Aztec', as
     console.log((await client.fork({ keepAliveMs: 100 })).base.number);`;
   // It never closes anything, and still it exits.
   assert.equal(await run('node', '--input-type=module', '-e', forgetful, cluster.configPath), '1');
+  assert.match(await run('node', 'pipeline.mjs', cluster.configPath), /block 6 counts 5$/);
 });
