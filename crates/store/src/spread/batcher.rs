@@ -26,6 +26,8 @@ const MESSAGES_IN_FLIGHT: [usize; 2] = [2, 8];
 /// Large rounds come in bursts, whose last message takes many times as long as their first.
 const MIN_HEDGE_DELAYS: [Duration; 2] = [Duration::from_millis(4), Duration::from_millis(100)];
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// Fewer replies than this in a report period say little about a holder's distance.
+const MIN_SAMPLES: u32 = 4;
 /// A holder whose reply was of no use is asked last for this long.
 const FAILURE_PENALTY: Duration = Duration::from_secs(1);
 /// A holder counts as down once it has answered nothing for this long after a reply was due.
@@ -59,8 +61,10 @@ struct State {
     failed_at: Option<Instant>,
     replied_at: Option<Instant>,
     /// A moving average over the exchanges of reports, which every holder has whether it is
-    /// being read or not.
+    /// being read or not, and over what [`note_reads`] makes of its reads.
     distance: Option<Duration>,
+    /// The sum and the count of small messages' round trips since [`note_reads`] last took them.
+    recent: (Duration, u32),
 }
 
 #[derive(Default)]
@@ -175,6 +179,9 @@ impl Batcher {
                 let average = &mut state.queues[lane].round_trip;
                 *average = (*average * 7 + round_trip) / 8;
                 state.replied_at = Some(now);
+                if lane == 0 {
+                    state.recent = (state.recent.0 + round_trip, state.recent.1 + 1);
+                }
             }
             let queue = &mut state.queues[lane];
             let at = queue.sent_at.iter().position(|&at| at == sent_at);
@@ -211,4 +218,41 @@ impl Batcher {
     pub fn distance(&self) -> Option<Duration> {
         self.state.lock().distance
     }
+}
+
+/// Makes each holder that is being read seem as much further as its replies are later than the
+/// others'. A round waits for its slowest holder, and a report a second says little about one whose
+/// machine is busy. What delays all replies alike, such as this server's own load, is left out.
+pub(super) fn note_reads<'a>(batchers: impl Iterator<Item = &'a Batcher>) {
+    let mut in_use = Vec::new();
+    for batcher in batchers {
+        let mut state = batcher.state.lock();
+        let (sum, count) = std::mem::take(&mut state.recent);
+        if let Some(distance) = state.distance.filter(|_| count >= MIN_SAMPLES) {
+            in_use.push((batcher, sum / count, (sum / count).saturating_sub(distance)));
+        }
+    }
+    in_use.sort_unstable_by_key(|&(.., excess)| excess);
+    let Some(&(.., common)) = in_use.get(in_use.len().saturating_sub(1) / 2) else { return };
+    for (batcher, round_trip, _) in in_use {
+        batcher.note_distance(round_trip.saturating_sub(common).max(round_trip / 4));
+    }
+}
+
+#[test]
+fn a_holder_whose_replies_are_late_recedes_and_a_busy_asker_moves_none() {
+    let ms = Duration::from_millis;
+    let distances_after = |round_trips: [u64; 3]| {
+        let batchers = [1, 2, 3].map(|id| Batcher::new(ServerId(id)));
+        batchers.iter().for_each(|batcher| batcher.note_distance(ms(2)));
+        for _ in 0..100 {
+            for (batcher, round_trip) in batchers.iter().zip(round_trips) {
+                batcher.state.lock().recent = (ms(round_trip) * MIN_SAMPLES, MIN_SAMPLES);
+            }
+            note_reads(batchers.iter());
+        }
+        batchers.map(|batcher| batcher.distance().unwrap().as_secs_f64().mul_add(1e3, 0.5) as u64)
+    };
+    assert_eq!(distances_after([6, 6, 6]), [2, 2, 2]);
+    assert_eq!(distances_after([6, 6, 9]), [2, 2, 5]);
 }

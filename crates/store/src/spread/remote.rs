@@ -2,7 +2,7 @@
 
 use super::roster::{Roster, late_after};
 use super::routes::{Holder, Routes};
-use super::{Report, Spread, batcher::Batcher};
+use super::{Report, Spread, batcher::Batcher, batcher::note_reads};
 use crate::Options;
 use crate::base::{Base, Effort, Holders, PartId, fetched::Answers, query::Query};
 use crate::peers::{Link, Request};
@@ -95,6 +95,7 @@ impl Remote {
     pub fn due_for_reports(&self, own: &Report, peers: &[ServerId]) -> Vec<ServerId> {
         self.peer_count.store(peers.len(), Relaxed);
         let known = self.known.write();
+        note_reads(known.batchers.values().map(Arc::as_ref));
         self.rank_holders(&known);
         known.roster.due(own, self.spread.parts, peers, Instant::now())
     }
