@@ -60,3 +60,36 @@ async fn nobody_else_learns_what_a_committer_has_written() {
     assert!(was_known("another-validator", Access::Reader).await);
     assert!(was_known("another-builder", Access::Committer).await);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn publishing_makes_a_block_s_writes_known_everywhere_and_no_others() {
+    let cluster = Cluster::of(3).await;
+    // A committer's question leaves no trace for the next one's.
+    let mut askers = 0;
+    let mut is_known = async |server, number| {
+        askers += 1;
+        let client = cluster.client(&format!("asker-{askers}"), Access::Committer).await.on(server);
+        let admin = cluster.admin().await;
+        let missed = counter(&admin, server, "digests_missed").await;
+        let fork = client.fork(None).await.unwrap();
+        fork.expect_known_writes();
+        fork.write(write(number)).await.unwrap();
+        counter(&admin, server, "digests_missed").await == missed
+    };
+    let write = |number| Op::from(write(number));
+    let builder = cluster.client("builder", Access::Committer).await.on(1);
+    let fork = builder.fork(None).await.unwrap();
+    let ops = vec![write(1), Op::Checkpoint, write(2), Op::Revert, write(3)];
+    assert!(fork.submit(ops).await.iter().all(Result::is_ok));
+    assert!(!is_known(1, 1).await && !is_known(2, 3).await);
+
+    assert!(fork.submit(vec![Op::Publish, write(4)]).await.iter().all(Result::is_ok));
+    for server in 1..=3 {
+        until(async || is_known(server, 3).await).await;
+        let mut known = Vec::new();
+        for number in 1..=4 {
+            known.push(is_known(server, number).await);
+        }
+        assert_eq!(known, [true, false, true, false], "on server {server}");
+    }
+}

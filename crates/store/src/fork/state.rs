@@ -8,6 +8,7 @@ use crate::layer::digest::LayerDigest;
 use crate::owner::Owner;
 use crate::pace::{Background, Pace, Share};
 use crate::proposal::{Proposals, Sealed};
+use crate::publish::WriteLog;
 use crate::trail::{Cursor, Holding};
 use crate::view::{Deferred, MAX_CHANGES, View};
 use forkwood_trees::{Answer, Code, MAX_PROPOSAL_DEPTH, Op, Read, Result, TreeState, Write};
@@ -19,6 +20,8 @@ pub(super) struct State {
     /// The proposal whose block the view is on.
     parent: Option<Arc<Sealed>>,
     checkpoints: Vec<Checkpoint>,
+    /// Empty unless the owner can publish.
+    writes: WriteLog,
     /// Of writes that were reverted or refused, and that the trails keep for as long as this fork.
     pub undone_bytes: u64,
     owner: Owner,
@@ -32,6 +35,8 @@ pub(super) struct State {
 /// Counts against the budget for all forks for as long as it is open.
 struct Checkpoint {
     cursors: Vec<Cursor>,
+    /// The length of the fork's [`WriteLog`].
+    writes: usize,
     meter: Arc<AtomicU64>,
     bytes: u64,
     /// With those of the checkpoints before it.
@@ -40,7 +45,7 @@ struct Checkpoint {
 
 impl Checkpoint {
     /// It answers for the old hashes that the checkpoint before it keeps alive.
-    fn of(view: &View, previous: Option<&Self>) -> Result<Self> {
+    fn of(view: &View, writes: usize, previous: Option<&Self>) -> Result<Self> {
         let forest = &view.block.forest;
         forest.check_room_for_forks()?;
         let pairs = view.cursors.iter().zip(previous.iter().flat_map(|it| &it.cursors));
@@ -50,6 +55,7 @@ impl Checkpoint {
         forest.fork_bytes.fetch_add(bytes, Relaxed);
         Ok(Self {
             cursors: view.cursors.clone(),
+            writes,
             meter: forest.fork_bytes.clone(),
             bytes,
             stack_bytes: bytes + previous.map_or(0, |it| it.stack_bytes),
@@ -70,6 +76,7 @@ impl State {
             view,
             parent,
             checkpoints: Vec::new(),
+            writes: WriteLog::default(),
             undone_bytes: 0,
             owner: Owner::default(),
             drafting: Weak::new(),
@@ -197,6 +204,9 @@ impl State {
             Op::Write(write) => {
                 self.check_budget(write.item_count())?;
                 self.view.write(write).await?;
+                if self.owner.publisher().is_some() {
+                    self.writes.push(write);
+                }
                 self.check_budget(0).map(|()| Answer::Written)
             }
             Op::Insert { tree, items, witness } => {
@@ -206,7 +216,8 @@ impl State {
                 self.check_budget(0).map(|()| answer)
             }
             Op::Checkpoint => {
-                self.checkpoints.push(Checkpoint::of(&self.view, self.checkpoints.last())?);
+                let (writes, previous) = (self.writes.len(), self.checkpoints.last());
+                self.checkpoints.push(Checkpoint::of(&self.view, writes, previous)?);
                 self.check_budget(0).map(|()| self.depth())
             }
             Op::Revert | Op::Keep => {
@@ -217,6 +228,7 @@ impl State {
                         Box::pin(saved.hash_back_from(tried, &self.view.block)).await;
                         tried.leave_for_others(saved, &self.view.block);
                     }
+                    self.writes.truncate(saved.writes);
                     self.go_back(std::mem::take(&mut saved.cursors));
                 }
                 Ok(self.depth())
@@ -230,8 +242,8 @@ impl State {
         let is_done = self.is_published && self.drafting.strong_count() > 0;
         let Some(publisher) = self.owner.publisher().filter(|_| !is_done) else { return Ok(()) };
         let trees = self.view.roots().await?;
-        if let Some((drafting, ends)) = self.view.publish(trees, publisher, Share::current()).await
-        {
+        let published = self.view.publish(trees, self.writes.writes(), publisher, Share::current());
+        if let Some((drafting, ends)) = published.await {
             self.drafting = Arc::downgrade(&drafting);
             self.published = ends;
             self.is_published = true;

@@ -178,7 +178,9 @@ impl Sealed {
             && let Some((view, _)) = self.writes()
         {
             let trees = self.block.header.trees.clone();
-            if let Some((drafting, ends)) = view.publish(trees, publisher, Share::current()).await {
+            if let Some((drafting, ends)) =
+                view.publish(trees, Vec::new(), publisher, Share::current()).await
+            {
                 self.keep_layer(drafting, ends);
             }
         }

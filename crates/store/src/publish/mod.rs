@@ -16,9 +16,11 @@ mod receive;
 mod run;
 mod sketch;
 mod transfer;
+mod writes;
 
 pub use abridge::PublicationId;
 pub(crate) use transfer::{Content, Offer, SliceId};
+pub(crate) use writes::WriteLog;
 
 use crate::adopt::Draft;
 use crate::drafts::Drafting;

@@ -2,7 +2,7 @@
 
 use super::payload::encode_proof;
 use super::sketch::Sketch;
-use super::{Announcement, Content, Publication, Source, admit, gone};
+use super::{Announcement, Content, Publication, Source, admit, gone, writes};
 use crate::block::MultiProof;
 use crate::drafts::Drafting;
 use crate::layer::write;
@@ -11,7 +11,7 @@ use crate::peers::Request;
 use crate::trail::Cursor;
 use crate::view::{View, encode_steps};
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Result, ServerId, TreeState};
+use forkwood_trees::{BlockNumber, Result, ServerId, TreeState, Write};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join_all, try_join_all};
 use std::collections::HashMap;
@@ -25,10 +25,11 @@ const MAX_SENT_CHANGES: u64 = 1 << 18;
 impl View {
     /// Publishes a view that is hashed and has these `trees`. On return every fork of this server
     /// can follow it. Gives the making of its layer, and the ends of the published segments, or
-    /// `None` if there is no memory for that.
+    /// `None` if there is no memory for that. `writes` are any of those that made the view.
     pub async fn publish(
         &self,
         trees: Vec<TreeState>,
+        writes: Vec<Arc<Write>>,
         publisher: &str,
         share: Share,
     ) -> Option<(Arc<Drafting>, Vec<Cursor>)> {
@@ -67,7 +68,9 @@ impl View {
             relays: holders.map_or_else(|| peers.clone(), |it| it.responsive(peers.clone())),
         };
         let (has_proved, layer) = oneshot::channel();
-        let contents = steps.clone().map(|steps| self.contents(steps, &proofs, layer));
+        let contents =
+            steps.clone().map(|steps| self.contents(steps, &proofs, writes.clone(), layer));
+        forest.share_writes(writes);
         let source = Source::Here(contents.unwrap_or_default());
         let publication =
             Publication::new(forest, announcement.clone(), share.clone(), source, steps);
@@ -108,6 +111,7 @@ impl View {
         &self,
         steps: Background<Result<Bytes>>,
         proofs: &[Background<Result<MultiProof>>],
+        writes: Vec<Arc<Write>>,
         layer: oneshot::Receiver<Vec<Bytes>>,
     ) -> HashMap<Content, Shared<BoxFuture<'static, Result<Bytes>>>> {
         let steps = async move { steps.wait().await };
@@ -115,7 +119,12 @@ impl View {
             let pieces = layer.await.map_err(|_| gone())?;
             Ok(pace::off_thread(move || pieces.concat().into()).await)
         };
-        let mut contents = vec![(Content::Steps, steps.boxed()), (Content::Layer, layer.boxed())];
+        let writes = async { Ok(pace::off_thread(move || writes::encode(&writes)).await) };
+        let mut contents = vec![
+            (Content::Steps, steps.boxed()),
+            (Content::Writes, writes.boxed()),
+            (Content::Layer, layer.boxed()),
+        ];
         for (tree, proof) in self.block.forest.trees().zip(proofs.iter().cloned()) {
             let kind = self.block.hasher(tree).kind();
             let proof = async move { Ok(encode_proof(kind, proof.wait().await?).await) };

@@ -62,6 +62,7 @@ impl Forest {
     pub(super) fn run_publication(&self, view: &View, publication: &Arc<Publication>) {
         let Source::Elsewhere(transfer) = &publication.source else { return };
         publication.running.get_or_init(|| {
+            self.fetch_writes(transfer.clone());
             let run = run(view.clone(), publication.clone(), transfer.clone());
             self.start_draft(view, publication, run)
         });

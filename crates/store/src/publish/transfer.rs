@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::runtime::Handle;
 
 const SLICE_BYTES: usize = 512 << 10;
 /// More would only queue in the receiver's network, in front of its clients' requests.
@@ -31,6 +32,8 @@ pub(crate) enum Content {
     Steps,
     /// The multiproof of the groups that one tree's steps touch.
     Proof(TreeId),
+    /// The same items as the builder's writes had them.
+    Writes,
     /// The body of the block's layer.
     Layer,
 }
@@ -97,6 +100,10 @@ impl Transfer {
     ) -> Arc<Self> {
         let relayed = Mutex::default();
         Arc::new(Self { link: link.clone(), me: *me, publication, origin, relays, relayed })
+    }
+
+    pub fn runtime(&self) -> &Handle {
+        &self.link.runtime
     }
 
     /// Waits until the origin has `content`, and fetches it.
