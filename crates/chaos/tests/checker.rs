@@ -7,7 +7,7 @@ use forkwood_chaos::{
 };
 use forkwood_trees::{
     Answer, BlockNumber, Code, EventCursor, EventKind, Field, Genesis, Header, Height, LeafIndex,
-    Op, Read, Result, ServerId, TreeId, Write,
+    Op, Proposal, ProposalId, Read, Result, ServerId, TreeId, Write,
 };
 use std::time::Duration;
 
@@ -374,5 +374,79 @@ fn changes_that_a_block_did_not_make_are_caught() {
         let got = Ok(vec![notes, vec![], vec![], vec![], vec![]]);
         let changes = Call::Changes { block: BlockNumber(1), got };
         assert_eq!(Story::new().commit(0).then(changes).broken(), broken);
+    }
+}
+
+impl Story {
+    /// Seals an unwritten fork, whose proposal is to have `height`.
+    fn seal(&mut self, fork: u64, turn: u32, height: u64) -> Proposal {
+        let id = ProposalId(self.events.len() as u128);
+        let header = Header { height: Height(height), ..self.headers[0].clone() };
+        let proposal = Proposal { block: None, ..Proposal::committed(id, &header) };
+        self.then(Call::Seal { fork, turn, got: Ok(proposal.clone()) });
+        proposal
+    }
+
+    fn commit_proposal(&mut self, proposal: &Proposal, base: u64) -> &mut Self {
+        let attempt = self.events.len() as u64;
+        let got = Ok(self.next_block(base, attempt));
+        self.then(Call::CommitProposal { attempt, proposal: proposal.id, got })
+    }
+
+    fn commit_again(&mut self, proposal: &Proposal, got: Result<usize>) -> &mut Self {
+        let (attempt, got) = (self.events.len() as u64, got.map(|at| self.headers[at].clone()));
+        self.then(Call::CommitProposal { attempt, proposal: proposal.id, got })
+    }
+}
+
+#[test]
+fn a_child_that_commits_on_its_parent_s_twin_is_caught() {
+    for (is_twin_first, broken) in [(false, vec![]), (true, vec![Promise::BaseIsTip])] {
+        let mut story = Story::new();
+        let (fork, other) = (story.fork(0), story.fork(0));
+        let [parent, child, twin] =
+            [(fork, 1), (fork, 2), (other, 1)].map(|(fork, at)| story.seal(fork, at, at.into()));
+        story.commit_proposal(if is_twin_first { &twin } else { &parent }, 0);
+        assert_eq!(story.commit_proposal(&child, 1).broken(), broken);
+    }
+}
+
+#[test]
+fn a_proposal_becomes_one_block_which_later_committers_are_told() {
+    let broken = |then: &dyn Fn(&mut Story, &Proposal)| {
+        let mut story = Story::new();
+        let fork = story.fork(0);
+        let proposal = story.seal(fork, 1, 1);
+        then(story.commit_proposal(&proposal, 0), &proposal);
+        story.broken()
+    };
+    let stale = || refused(Code::StaleBase);
+    assert_eq!(broken(&|story, it| _ = story.commit_again(it, Ok(1))), []);
+    assert_eq!(broken(&|story, it| _ = story.rewind(1, 0).commit_again(it, stale())), []);
+    assert_eq!(broken(&|story, it| _ = story.commit_again(it, stale())), [Promise::NoStaleAnswers]);
+    let dropped = broken(&|story, it| _ = story.rewind(1, 0).commit_again(it, Ok(1)));
+    assert_eq!(dropped, [Promise::NoStaleAnswers]);
+    let twice = broken(&|story, it| _ = story.rewind(1, 0).commit_proposal(it, 0));
+    assert!(twice.contains(&Promise::OneVerdict));
+}
+
+#[test]
+fn a_stranger_gets_a_proposal_only_and_always_once_it_is_published() {
+    for (is_published, is_forked, broken) in [
+        (false, false, vec![]),
+        (false, true, vec![Promise::Secrecy]),
+        (true, false, vec![Promise::NoNeedlessErrors]),
+        (true, true, vec![]),
+    ] {
+        let mut story = Story::new();
+        let fork = story.calm().wait(5).fork(0);
+        let (parent, child) = (story.seal(fork, 1, 1), story.seal(fork, 2, 2));
+        if is_published {
+            story.then(Call::Publish { proposal: child.id, got: Ok(()) });
+        }
+        let opened = ("id".into(), story.headers[0].clone(), parent.clone());
+        let got = if is_forked { Ok(opened) } else { refused(Code::ForkNotFound) };
+        story.then(Call::ForkProposal { fork: 99, proposal: parent.id, by_stranger: true, got });
+        assert_eq!(story.broken(), broken);
     }
 }

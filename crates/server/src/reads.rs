@@ -67,7 +67,12 @@ async fn answer(
         Parent::Block(block) => node.replica.store()?.snapshot(block)?,
         Parent::Proposal(id) => node.proposal(id, caller, max_lag).await?.snapshot()?,
     };
-    let answers = snapshot.read_as(&caller.cpu, reads).await;
+    let mut answers = snapshot.read_as(&caller.cpu, reads).await;
+    for error in answers.iter_mut().filter_map(|answer| answer.as_mut().err()) {
+        if proposal.is_some() && error.code == Code::BlockPruned {
+            error.code = Code::ForkNotFound;
+        }
+    }
     node.timings.read.observe(started.elapsed());
     node.counters.count_ops(answers.len(), 0);
 

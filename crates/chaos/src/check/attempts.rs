@@ -18,6 +18,7 @@ pub fn gather<'a>(events: &'a [Event], violations: &mut Vec<Violation>) -> Attem
     let mut attempts = Attempts::new();
     for event in events {
         let (Call::Commit { attempt: label, got, .. }
+        | Call::CommitProposal { attempt: label, got, .. }
         | Call::Rewind { attempt: label, got, .. }
         | Call::Outcome { attempt: label, got }) = &event.call
         else {
@@ -69,6 +70,8 @@ pub fn check_commits(
         let Some((event, Ok(header))) = attempt.verdict else { continue };
         let is_own = match attempt.sent.call {
             Call::Rewind { to, .. } => header.number == to,
+            // A second committer is told the first one's block, which its proposal is held against.
+            Call::CommitProposal { .. } => true,
             _ => attempt_of(header) == Some(label),
         };
         if !is_own {

@@ -3,11 +3,12 @@
 use super::{
     Promise, Violation,
     disturbances::Disturbances,
-    views::{ForkHistory, Forks, has_a_failed_write},
+    forks::{ForkHistory, Forks},
+    views::has_a_failed_write,
     window::Window,
 };
 use crate::history::{Call, Event, Label};
-use forkwood_trees::Code;
+use forkwood_trees::{Code, Parent, ProposalId};
 use std::collections::HashSet;
 
 pub struct Errors<'a> {
@@ -46,18 +47,32 @@ impl<'a> Errors<'a> {
     fn is_explained(&self, event: &Event, code: Code) -> bool {
         let fork = self.fork_of(event);
         // A fault that strikes an idle fork shows at its next use.
-        let from_us = fork.map_or(event.sent_us, |fork| fork.opened.sent_us);
+        let named = event.call.named_proposal();
+        let begun = match (fork, named) {
+            (Some(fork), _) => Some(self.begun(fork)),
+            (None, Some(id)) if code == Code::ForkNotFound => {
+                self.window.order.proposals.begun(id.into())
+            }
+            _ => None,
+        };
+        let from_us = begun.unwrap_or(event).sent_us;
         let under_fault = || self.disturbances.any(from_us, event);
         match code {
             Code::Unavailable | Code::Overloaded => under_fault(),
             Code::OutcomeUnknown => {
-                let changes = matches!(event.call, Call::Rewind { .. } | Call::Finalize { .. });
+                let changes = matches!(
+                    event.call,
+                    Call::Rewind { .. } | Call::Finalize { .. } | Call::CommitProposal { .. }
+                );
                 let asks = matches!(event.call, Call::Outcome { .. });
                 (changes || asks || fork.is_some()) && under_fault()
             }
             Code::Corrupt => self.disturbances.own_disk(from_us, event),
             // The leader's full disk refuses a commit through any server.
             Code::Storage => self.disturbances.any_disk(from_us, event),
+            Code::ForkNotFound if named.is_some() => {
+                under_fault() || named.is_some_and(|id| self.may_be_hidden_or_gone(id, event))
+            }
             Code::ForkNotFound => {
                 let is_a_rebuild = matches!(event.call, Call::Rebuild { .. });
                 fork.is_some_and(|fork| {
@@ -67,7 +82,9 @@ impl<'a> Errors<'a> {
                 })
             }
             Code::NotCommitted => match event.call {
-                Call::Commit { attempt, .. } | Call::Rewind { attempt, .. } => {
+                Call::Commit { attempt, .. }
+                | Call::CommitProposal { attempt, .. }
+                | Call::Rewind { attempt, .. } => {
                     self.questioned.contains(&attempt) || under_fault()
                 }
                 Call::Outcome { .. } => true,
@@ -97,6 +114,10 @@ impl<'a> Errors<'a> {
             Call::Read { .. } => names_a_block || code.is_about_content(),
             // The replay of the fork reports one that denies its base.
             Call::Ops { .. } => names_a_block || code.is_about_content(),
+            Call::ReadProposal { .. } => code.is_about_content(),
+            // The replay of the fork decides whether it had a checkpoint open.
+            Call::Seal { .. } => code == Code::InvalidArgument,
+            Call::CommitProposal { .. } => code == Code::StaleBase,
             Call::Commit { .. } => {
                 code == Code::StaleBase
                     || code == Code::InvalidArgument
@@ -133,15 +154,36 @@ impl<'a> Errors<'a> {
             }
             last_use = call;
         }
-        elapsed_ms(fork.opened, event) >= calm.pin_ms
+        elapsed_ms(self.begun(fork), event) >= calm.pin_ms
             && self.window.may_be_pruned_by(fork.base, event)
+    }
+
+    /// Whether the caller had no right to the proposal, or it had outlived its lease or its base.
+    fn may_be_hidden_or_gone(&self, id: ProposalId, event: &Event) -> bool {
+        let proposals = self.window.order.proposals;
+        let Some(sealed) = proposals.get(id) else { return true };
+        let Some(calm) = self.disturbances.calm_before(sealed.seal.sent_us) else { return true };
+        let is_shut_out = matches!(event.call, Call::ForkProposal { by_stranger: true, .. })
+            || event.server.is_some_and(|server| Some(server) != sealed.seal.server);
+        let stood_on =
+            proposals.lineage(id.into()).flat_map(|it| [it.proposal.id.into(), it.parent]);
+        let mut blocks = stood_on.filter_map(|parent: Parent| proposals.block_of(parent));
+        is_shut_out && !sealed.was_published_before(event)
+            || event.got_us.saturating_sub(sealed.seal.sent_us) / 1000 >= calm.lease_ms
+            || blocks.any(|block| self.window.may_be_pruned_by(block, event))
+    }
+
+    /// A fork of a proposal shares the fate of the forks that made that.
+    fn begun(&self, fork: &ForkHistory<'a>) -> &'a Event {
+        self.window.order.proposals.begun(fork.start).unwrap_or(fork.opened)
     }
 
     fn fork_of(&self, event: &Event) -> Option<&'a ForkHistory<'a>> {
         match event.call {
-            Call::Ops { fork, .. } | Call::Rebuild { fork, .. } | Call::Commit { fork, .. } => {
-                self.forks.get(&fork)
-            }
+            Call::Ops { fork, .. }
+            | Call::Rebuild { fork, .. }
+            | Call::Seal { fork, .. }
+            | Call::Commit { fork, .. } => self.forks.get(&fork),
             _ => None,
         }
     }

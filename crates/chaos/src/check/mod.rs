@@ -5,7 +5,9 @@ mod blocks;
 mod disturbances;
 mod errors;
 mod events;
+mod forks;
 mod order;
+mod proposals;
 mod report;
 mod timeline;
 mod views;
@@ -42,10 +44,12 @@ pub fn check(events: &[Event], clock_error: Duration) -> anyhow::Result<Report> 
     let attempts = &attempts::gather(events, violations);
     attempts::check_commits(attempts, blocks, start.number, violations);
     let states = &timeline::rebuild(start, blocks, attempts, violations);
-    let forks = views::gather_forks(events, violations);
-    let bases = &forks.iter().map(|(&label, fork)| (label, fork.base)).collect();
+    let forks = forks::gather_forks(events, violations);
+    let proposals = &proposals::Proposals::gather(events, &forks, blocks, attempts, violations);
     let clock_error_us = clock_error.as_micros() as u64;
-    let order = &order::Order { states, blocks, attempts, bases, clock_error_us };
+    proposals.check(events, blocks, attempts, clock_error_us, violations);
+    let order =
+        &order::Order { states, blocks, attempts, forks: &forks, proposals, clock_error_us };
     order.check(events, violations);
     self::events::check(order, events, violations);
     let window = &window::Window { order, history_blocks };
@@ -55,13 +59,14 @@ pub fn check(events: &[Event], clock_error: Duration) -> anyhow::Result<Report> 
     report.calm_calls = disturbances.calm_calls(events);
 
     report.forks = forks.len() as u64;
+    (report.proposals, report.pipelined_blocks) = proposals.counts();
     report.blocks = blocks.after(start.number).count() as u64;
     report.rewinds = states.len() as u64 - 1 - report.blocks;
     if report.blocks == 0 {
         violations.push(Promise::Coverage.broken(started, "no block was committed"));
     }
     if let Some(view) = view {
-        let views = views::Views::new(blocks, attempts, start.number, view);
+        let views = views::Views::new(blocks, attempts, proposals, start.number, view);
         report.answers = views.check(start.number, forks, events, violations);
     }
     violations.sort_by_key(|violation| violation.sent_us);

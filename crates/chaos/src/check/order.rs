@@ -3,8 +3,11 @@
 //! Each call gets the earliest state that fits its answer and is not before the state of any call
 //! that had ended when it was sent. Earliest is always best, since it constrains later calls least.
 
-use super::{Promise, Violation, attempts::Attempts, blocks::Blocks, timeline::State};
-use crate::history::{Call, Event, Label};
+use super::{
+    Promise, Violation, attempts::Attempts, blocks::Blocks, forks::Forks, proposals::Proposals,
+    timeline::State,
+};
+use crate::history::{Call, Event};
 use forkwood_trees::{BlockNumber, Code, Height};
 use std::{
     cmp::Reverse,
@@ -18,6 +21,12 @@ enum Claim {
     Caused(usize),
     TipIs(BlockNumber),
     TipIsNot(BlockNumber),
+    /// A proposal could not win: its parent's block was not the tip, or its own had been dropped.
+    Lost {
+        parent: Option<BlockNumber>,
+        own: Option<BlockNumber>,
+    },
+    IsCanonical(BlockNumber),
     Exists(BlockNumber),
     DoesNotExist(BlockNumber),
     CanonicalAt(Height, Option<BlockNumber>),
@@ -52,7 +61,8 @@ pub struct Order<'a> {
     pub states: &'a [State<'a>],
     pub blocks: &'a Blocks<'a>,
     pub attempts: &'a Attempts<'a>,
-    pub bases: &'a HashMap<Label, BlockNumber>,
+    pub forks: &'a Forks<'a>,
+    pub proposals: &'a Proposals<'a>,
     pub clock_error_us: u64,
 }
 
@@ -102,9 +112,18 @@ impl Order<'_> {
         won.chain(self.attempts.values().filter_map(|attempt| {
             let (answered, verdict) = attempt.verdict?;
             let claim = match (&attempt.sent.call, verdict) {
-                (Call::Commit { fork, .. }, Err(Code::StaleBase)) => {
-                    Claim::TipIsNot(*self.bases.get(fork)?)
+                (Call::Commit { fork, turn, .. }, Err(Code::StaleBase)) => {
+                    let parent = self.forks.get(fork)?.parent_at(*turn);
+                    Claim::TipIsNot(self.proposals.block_of(parent)?)
                 }
+                (&Call::CommitProposal { proposal, .. }, Err(Code::StaleBase)) => {
+                    let sealed = self.proposals.get(proposal)?;
+                    Claim::Lost {
+                        parent: self.proposals.block_of(sealed.parent),
+                        own: sealed.block,
+                    }
+                }
+                (Call::CommitProposal { .. }, Ok(block)) => Claim::IsCanonical(block.number),
                 (&Call::Rewind { from, .. }, Err(Code::StaleBase)) => Claim::TipIsNot(from),
                 (&Call::Rewind { from, to, .. }, Ok(_)) if from == to => Claim::TipIs(from),
                 _ => return None,
@@ -118,6 +137,11 @@ impl Order<'_> {
             Claim::Caused(_) => false,
             Claim::TipIs(block) => state.tip == block,
             Claim::TipIsNot(block) => state.tip != block,
+            Claim::Lost { parent, own } => match own.filter(|own| *own <= state.newest) {
+                Some(own) => !self.blocks.descends(state.tip, own),
+                None => Some(state.tip) != parent,
+            },
+            Claim::IsCanonical(block) => self.blocks.descends(state.tip, block),
             Claim::Exists(block) => block <= state.newest,
             Claim::DoesNotExist(block) => block > state.newest,
             Claim::CanonicalAt(height, block) => {

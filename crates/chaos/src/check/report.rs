@@ -18,6 +18,7 @@ pub enum Promise {
     BaseIsTip,
     ForkOrder,
     ForkIsolation,
+    Secrecy,
     NoStaleAnswers,
     OneVerdict,
     Finality,
@@ -58,6 +59,9 @@ pub struct Report {
     pub blocks: u64,
     pub rewinds: u64,
     pub forks: u64,
+    pub proposals: u64,
+    /// Proposals that became blocks on a parent that was a proposal too.
+    pub pipelined_blocks: u64,
     /// Answers that were compared with the model's.
     pub answers: u64,
     pub faults: BTreeMap<String, u64>,
@@ -108,6 +112,8 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self { calls, blocks, rewinds, forks, answers, .. } = self;
         writeln!(f, "history  {calls} calls, {blocks} blocks, {rewinds} rewinds, {forks} forks")?;
+        let Self { proposals, pipelined_blocks, .. } = self;
+        writeln!(f, "sealed   {proposals} proposals, {pipelined_blocks} committed on another")?;
         let Self { answered, refused, abandoned, calm_calls, .. } = self;
         writeln!(f, "calls    answered {answered}, refused {refused}, abandoned {abandoned}")?;
         writeln!(f, "calm     {calm_calls} calls met no fault")?;

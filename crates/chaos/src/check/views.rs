@@ -1,62 +1,50 @@
 //! Replays every fork and every read at a block on the model, and compares the answers.
 
-use super::{Promise, Violation, attempts::Attempts, blocks::Blocks};
+use super::{
+    Promise, Violation,
+    attempts::Attempts,
+    blocks::Blocks,
+    forks::{ForkHistory, Forks},
+    proposals::Proposals,
+};
 use crate::{
-    history::{Call, Event, Got, Label, attempt_of},
+    history::{Call, Event, Got, attempt_of},
     model::View,
 };
-use forkwood_trees::{Answer, BlockNumber, Code, LeafIndex, Op, Read, Result, TreeId};
+use forkwood_trees::{
+    Answer, BlockNumber, Code, Header, LeafIndex, Op, Parent, Proposal, ProposalId, Read, Result,
+    TreeId,
+};
 use rayon::prelude::*;
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashMap,
     ops::Range,
     sync::atomic::{AtomicU64, Ordering},
 };
 
-/// One fork's calls, in submission order.
-pub struct ForkHistory<'a> {
-    pub base: BlockNumber,
-    pub opened: &'a Event,
-    pub calls: Vec<(u32, &'a Event)>,
-}
-
-pub type Forks<'a> = HashMap<Label, ForkHistory<'a>>;
-
-pub fn gather_forks<'a>(events: &'a [Event], violations: &mut Vec<Violation>) -> Forks<'a> {
-    let (mut forks, mut ids) = (Forks::new(), HashSet::new());
-    for event in events {
-        match &event.call {
-            Call::Fork { fork, got: Ok((id, base)), .. } => {
-                let history = ForkHistory { base: base.number, opened: event, calls: Vec::new() };
-                forks.insert(*fork, history);
-                if !ids.insert(id) {
-                    let what = format!("fork id {id} was given out twice");
-                    violations.push(Promise::ForkIsolation.broken(event, what));
-                }
-            }
-            Call::Ops { fork, turn, .. }
-            | Call::CommitRanAhead { fork, turn }
-            | Call::Rebuild { fork, turn, .. }
-            | Call::Commit { fork, turn, .. } => {
-                forks.entry(*fork).and_modify(|fork| fork.calls.push((*turn, event)));
-            }
-            _ => {}
-        }
-    }
-    forks.values_mut().for_each(|fork| fork.calls.sort_by_key(|&(turn, _)| turn));
-    forks
-}
-
 pub struct Views<'a> {
     blocks: &'a Blocks<'a>,
     attempts: &'a Attempts<'a>,
-    states: HashMap<BlockNumber, View>,
+    proposals: &'a Proposals<'a>,
+    states: HashMap<Parent, View>,
     compared: AtomicU64,
 }
 
 impl<'a> Views<'a> {
-    pub fn new(blocks: &'a Blocks, attempts: &'a Attempts, start: BlockNumber, view: View) -> Self {
-        Self { blocks, attempts, states: HashMap::from([(start, view)]), compared: 0.into() }
+    pub fn new(
+        blocks: &'a Blocks,
+        attempts: &'a Attempts,
+        proposals: &'a Proposals,
+        start: BlockNumber,
+        view: View,
+    ) -> Self {
+        Self {
+            blocks,
+            attempts,
+            proposals,
+            states: HashMap::from([(start.into(), view)]),
+            compared: 0.into(),
+        }
     }
 
     /// Returns how many answers were compared.
@@ -67,23 +55,23 @@ impl<'a> Views<'a> {
         events: &[Event],
         violations: &mut Vec<Violation>,
     ) -> u64 {
-        // The winners go first and in order, since each makes the state that later forks start on.
-        for (header, seen) in self.blocks.after(start) {
-            let attempt = attempt_of(header).and_then(|label| self.attempts.get(&label));
-            let Some(Call::Commit { fork, .. }) = attempt.map(|attempt| &attempt.sent.call) else {
-                continue;
-            };
-            let Some(fork) = forks.remove(fork) else { continue };
-            let Some(view) = self.replay(&fork, violations) else { continue };
-            let block = header.number;
-            if fork.base != header.parent {
-                let what = format!("a fork of {} became {block}, on {}", fork.base, header.parent);
-                violations.push(Promise::BaseIsTip.broken(seen, what));
-            } else if view.roots() != header.trees {
-                let what = format!("block {block} does not hold exactly its fork's writes");
-                violations.push(Promise::TrueBlocks.broken(seen, what));
-            }
-            self.states.insert(block, view.into_block());
+        let winner = |(header, seen): (&'a Header, &'a Event)| {
+            let attempt = self.attempts.get(&attempt_of(header)?)?;
+            let Call::Commit { fork, .. } = attempt.sent.call else { return None };
+            Some((fork, (header, seen)))
+        };
+        let won: HashMap<_, _> = self.blocks.after(start).filter_map(winner).collect();
+        let has_sealed = |fork: &ForkHistory| fork.parent_at(u32::MAX) != fork.start;
+        // The forks that won or sealed go first, since they make the states that others start on.
+        let mut makers = Vec::from_iter(
+            forks.extract_if(|label, fork| won.contains_key(label) || has_sealed(fork)),
+        );
+        makers.sort_by_key(|(_, fork)| fork.opened.got_us);
+        // Only the clocks of two hosts can make a second pass necessary.
+        let mut left = usize::MAX;
+        while makers.len() < left {
+            left = makers.len();
+            makers.retain(|(label, fork)| !self.add_states(fork, won.get(label), violations));
         }
         violations.par_extend(forks.par_iter().flat_map_iter(|(_, fork)| {
             let mut found = Vec::new();
@@ -94,38 +82,73 @@ impl<'a> Views<'a> {
         self.compared.into_inner()
     }
 
-    /// The fork's last state, unless its base is unknown. Reports only the first violation.
-    fn replay(&self, fork: &ForkHistory, violations: &mut Vec<Violation>) -> Option<View> {
-        let view = self.states.get(&fork.base)?.clone();
+    /// Notes the states of the fork's proposals, and of the block that it `won`. Returns false if
+    /// its own start is not known yet.
+    fn add_states(
+        &mut self,
+        fork: &ForkHistory,
+        won: Option<&(&Header, &Event)>,
+        violations: &mut Vec<Violation>,
+    ) -> bool {
+        let Some(Replay { view, sealed, .. }) = self.replay(fork, violations) else { return false };
+        for (id, view) in sealed {
+            self.states
+                .extend(self.proposals.block_of(id.into()).map(|it| (it.into(), view.clone())));
+            self.states.insert(id.into(), view);
+        }
+        let Some(&(header, seen)) = won else { return true };
+        let (block, parent) = (header.number, fork.parent_at(u32::MAX));
+        if self.proposals.block_of(parent) != Some(header.parent) {
+            let what = format!("a fork of {parent} became {block}, on {}", header.parent);
+            violations.push(Promise::BaseIsTip.broken(seen, what));
+        } else if view.roots() != header.trees {
+            let what = format!("block {block} does not hold exactly its fork's writes");
+            violations.push(Promise::TrueBlocks.broken(seen, what));
+        }
+        self.states.insert(block.into(), view.into_block());
+        true
+    }
+
+    /// The fork at its end, unless its start is unknown. Reports only the first violation.
+    fn replay(&self, fork: &ForkHistory, violations: &mut Vec<Violation>) -> Option<Replay<'_>> {
+        let view = self.states.get(&fork.start)?.clone();
         let mut replay = Replay {
             views: self,
             base: fork.base,
             view,
             written: false,
+            sealed: Vec::new(),
             last_was_refused: false,
             ran_ahead_of_refusal: false,
             ended: None,
         };
         let results = fork.calls.iter().map(|&(turn, event)| {
             replay.call(&event.call).map_err(|(promise, what)| {
-                promise.broken(event, format!("fork of block {}, turn {turn}: {what}", fork.base))
+                promise.broken(event, format!("fork of {}, turn {turn}: {what}", fork.start))
             })
         });
         violations.extend(results.filter_map(Result::err).reduce(|first, _| first));
-        Some(replay.view)
+        Some(replay)
     }
 
     fn check_block_read(&self, event: &Event) -> Option<Violation> {
         if let Call::Changes { block, got: Ok(changes) } = &event.call {
-            let parent = self.states.get(&self.blocks.header(*block)?.parent)?;
+            let parent = self.states.get(&self.blocks.header(*block)?.parent.into())?;
             self.compared
                 .fetch_add(changes.iter().map(|c| c.len() as u64).sum(), Ordering::Relaxed);
-            let is_right = self.states.get(block)?.differs_by(parent, changes);
+            let is_right = self.states.get(&(*block).into())?.differs_by(parent, changes);
             let what = || format!("these are not the changes of block {block}: {changes:?}");
             return (!is_right).then(|| Promise::Events.broken(event, what()));
         }
+        if let Call::ReadProposal { proposal, reads, got } = &event.call {
+            let view = self.states.get(&(*proposal).into())?;
+            let mut answers = reads.iter().zip(got);
+            let what =
+                answers.find_map(|(read, got)| self.read(view, BlockNumber(0), read, got).err())?;
+            return Some(Promise::ForkIsolation.broken(event, format!("at {proposal}: {what}")));
+        }
         let block = event.call.named_block()?;
-        let view = self.states.get(&block)?;
+        let view = self.states.get(&block.into())?;
         let what = match &event.call {
             Call::Read { reads, got, .. } if reads.len() != got.len() => {
                 "answers are missing".into()
@@ -172,6 +195,7 @@ struct Replay<'a> {
     views: &'a Views<'a>,
     base: BlockNumber,
     view: View,
+    sealed: Vec<(ProposalId, View)>,
     written: bool,
     /// Whether a write of the last batch was refused.
     last_was_refused: bool,
@@ -196,6 +220,7 @@ impl Replay<'_> {
                     ops.iter().zip(got).map(|(op, got)| self.op(op, got)).collect();
                 results.into_iter().collect()
             }
+            Call::Seal { got, .. } => self.seal(got),
             Call::CommitRanAhead { .. } => {
                 self.ran_ahead_of_refusal = self.last_was_refused;
                 Ok(())
@@ -220,6 +245,23 @@ impl Replay<'_> {
                 Ok(())
             }
             _ => Ok(()),
+        }
+    }
+
+    fn seal(&mut self, got: &Result<Proposal>) -> Result<(), Broken> {
+        let has_checkpoint = self.view.clone().change(&Op::Keep).is_ok();
+        match got {
+            Ok(proposal) => {
+                self.sealed.push((proposal.id, self.view.clone()));
+                self.must_be_open("a seal")?;
+                let is_right = !has_checkpoint && proposal.trees == self.view.roots();
+                let what = || format!("a seal gave {proposal:?}, with a checkpoint or other roots");
+                is_right.then_some(()).ok_or_else(|| (Promise::ForkOrder, what()))
+            }
+            Err(error) if error.code == Code::InvalidArgument && !has_checkpoint => {
+                Err((Promise::NoNeedlessErrors, format!("a seal got {error}")))
+            }
+            Err(_) => Ok(()),
         }
     }
 

@@ -8,7 +8,7 @@ pub use pending::Pending;
 
 use forkwood_trees::{
     Answer, BlockNumber, Code, Error, EventCursor, EventKind, Genesis, Header, Height, Leaf,
-    LeafIndex, Op, Read, Result, ServerId, TreeChanges, TreeId,
+    LeafIndex, Op, Proposal, ProposalId, Read, Result, ServerId, TreeChanges, TreeId,
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::Range};
@@ -102,6 +102,34 @@ pub enum Call {
         fork: Label,
         block: Option<BlockNumber>,
         got: Result<(String, Header)>,
+    },
+    /// Gives the fork's id, its base, and what its server said of the proposal.
+    ForkProposal {
+        fork: Label,
+        proposal: ProposalId,
+        /// The caller is known not to be the identity that sealed it.
+        by_stranger: bool,
+        got: Result<(String, Header, Proposal)>,
+    },
+    Seal {
+        fork: Label,
+        turn: u32,
+        got: Result<Proposal>,
+    },
+    Publish {
+        proposal: ProposalId,
+        got: Result<()>,
+    },
+    ReadProposal {
+        proposal: ProposalId,
+        reads: Vec<Read>,
+        got: Vec<Result<Got>>,
+    },
+    /// The block's metadata names the attempt that made it, which may be another.
+    CommitProposal {
+        attempt: Label,
+        proposal: ProposalId,
+        got: Result<Header>,
     },
     Ops {
         fork: Label,
@@ -249,11 +277,13 @@ impl Call {
     pub fn header(&self) -> Option<&Header> {
         match self {
             Self::Start { header, .. } | Self::Fork { got: Ok((_, header)), .. } => Some(header),
+            Self::ForkProposal { got: Ok((_, header, _)), .. } => Some(header),
             Self::ChainEvent { got: Ok((_, _, header)), .. } => Some(header),
             Self::CanonicalAt { got: Ok(header), .. } => header.as_ref(),
             Self::Tip { got }
             | Self::Header { got, .. }
             | Self::Commit { got, .. }
+            | Self::CommitProposal { got, .. }
             | Self::Rewind { got, .. }
             | Self::Outcome { got, .. } => got.as_ref().ok(),
             _ => None,
@@ -271,6 +301,17 @@ impl Call {
         }
     }
 
+    /// The proposal that the call asked for by id.
+    pub fn named_proposal(&self) -> Option<ProposalId> {
+        match *self {
+            Self::ForkProposal { proposal, .. }
+            | Self::Publish { proposal, .. }
+            | Self::ReadProposal { proposal, .. }
+            | Self::CommitProposal { proposal, .. } => Some(proposal),
+            _ => None,
+        }
+    }
+
     /// The call's error; of a batch, the first.
     pub fn error(&self) -> Option<&Error> {
         self.errors().next()
@@ -281,6 +322,7 @@ impl Call {
             Self::Tip { got }
             | Self::Header { got, .. }
             | Self::Commit { got, .. }
+            | Self::CommitProposal { got, .. }
             | Self::Rewind { got, .. }
             | Self::Outcome { got, .. } => (got.as_ref().err(), &[]),
             Self::CanonicalAt { got, .. } => (got.as_ref().err(), &[]),
@@ -288,8 +330,14 @@ impl Call {
             Self::ChainEvent { got, .. } => (got.as_ref().err(), &[]),
             Self::Scan { got, .. } => (got.as_ref().err(), &[]),
             Self::Fork { got, .. } => (got.as_ref().err(), &[]),
-            Self::Finalize { got, .. } | Self::Rebuild { got, .. } => (got.as_ref().err(), &[]),
-            Self::Read { got, .. } | Self::Ops { got, .. } => (None, got),
+            Self::ForkProposal { got, .. } => (got.as_ref().err(), &[]),
+            Self::Seal { got, .. } => (got.as_ref().err(), &[]),
+            Self::Finalize { got, .. } | Self::Rebuild { got, .. } | Self::Publish { got, .. } => {
+                (got.as_ref().err(), &[])
+            }
+            Self::Read { got, .. } | Self::Ops { got, .. } | Self::ReadProposal { got, .. } => {
+                (None, got)
+            }
             _ => (None, &[]),
         };
         single.into_iter().chain(batch.iter().filter_map(|got| got.as_ref().err()))

@@ -2,6 +2,7 @@
 
 mod actors;
 mod execution;
+mod pipeline;
 mod slot;
 
 pub use crate::traffic::Traffic;
@@ -19,7 +20,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tokio::{sync::watch, task::JoinSet, time::MissedTickBehavior};
 
@@ -76,6 +77,7 @@ struct Shared {
     history_blocks: u64,
     plans: AtomicU64,
     lost_reorgs: AtomicU64,
+    slots_wait_until: Mutex<Instant>,
     held: Mutex<VecDeque<RecordedFork>>,
     abandoned: Mutex<VecDeque<RecordedFork>>,
 }
@@ -98,12 +100,13 @@ impl Load {
             history_blocks: start.history_blocks,
             plans: 0.into(),
             lost_reorgs: 0.into(),
+            slots_wait_until: Instant::now().into(),
             held: Mutex::default(),
             abandoned: Mutex::default(),
         });
         let mut load = Self { shared, stopping: watch::Sender::new(false), actors: JoinSet::new() };
         load.every(period, async |shared| {
-            if !shared.rewinds_starve() {
+            if !shared.rewinds_starve() && Instant::now() >= *shared.slots_wait_until.lock() {
                 slot::run(shared).await;
             }
         });
@@ -111,6 +114,7 @@ impl Load {
         load.every(period / (1 + held_forks / 200), actors::use_held_fork);
         load.every(period * 4, actors::build_through_losses);
         load.every(period * 3, execution::run);
+        load.every(period * 6 + period / 3, pipeline::run);
         load.every(period, actors::ask_for_tips);
         if let Some(slots) = reorgs {
             // Off the slots' beat, so that rewinds land at every moment of a slot.

@@ -4,7 +4,7 @@ use super::{Probe, RETRY_PAUSE, digests, each, is_unknown, lives};
 use crate::history::{Call, Got, Label, Pending, metadata_of};
 use crate::traffic::Traffic;
 use forkwood_client::Fork;
-use forkwood_trees::{AttemptId, BlockNumber, Header, Op, Result, ServerId};
+use forkwood_trees::{AttemptId, BlockNumber, Header, Op, Proposal, Result, ServerId, TreeState};
 use futures::future::maybe_done;
 use std::{pin::pin, time::Duration};
 
@@ -17,13 +17,23 @@ pub struct RecordedFork {
 
 impl Probe {
     pub async fn fork(&self, block: Option<BlockNumber>) -> Result<RecordedFork> {
-        let label = self.recorder().label();
-        let describe = |got: Result<&Fork>| {
+        let describe = |fork, got: Result<&Fork>| {
             let got = got.map(|fork| (fork.id().to_string(), fork.base().clone()));
-            Call::Fork { fork: label, block, got }
+            Call::Fork { fork, block, got }
         };
+        self.open(self.client.fork(block), describe).await
+    }
+
+    /// `opening` must not be sent before it is first polled.
+    pub(super) async fn open(
+        &self,
+        opening: impl Future<Output = Result<Fork>>,
+        describe: impl Fn(Label, Result<&Fork>) -> Call,
+    ) -> Result<RecordedFork> {
+        let label = self.recorder().label();
+        let describe = |got: Result<&Fork>| describe(label, got);
         let mut pending = Pending::begin(self.recorder().clone(), self.server, describe);
-        let fork = self.client.fork(block).await;
+        let fork = opening.await;
         if let Ok(fork) = &fork {
             pending.taken_by(fork.server());
         }
@@ -40,6 +50,18 @@ impl Probe {
 impl RecordedFork {
     pub fn base(&self) -> &Header {
         self.fork.base()
+    }
+
+    /// The trees that its unsealed writes start from.
+    pub fn trees(&self) -> Vec<TreeState> {
+        self.fork.proposal().map_or_else(|| self.base().trees.clone(), |proposal| proposal.trees)
+    }
+
+    /// Call it once every earlier answer has arrived.
+    pub async fn seal(&mut self) -> Result<Proposal> {
+        let (fork, turn) = (self.label, self.turn());
+        let asked = async { self.fork.seal().await };
+        self.probe.track(asked, |got| Call::Seal { fork, turn, got }).await
     }
 
     /// Submits at the call. The future records the answers, and says whether the fork still lives.
@@ -62,7 +84,7 @@ impl RecordedFork {
     }
 
     pub async fn read_some(&mut self, traffic: &mut Traffic) -> bool {
-        let reads = traffic.reads(6, &self.base().trees);
+        let reads = traffic.reads(6, &self.trees());
         self.submit(reads.into_iter().map(Op::Read).collect()).await
     }
 

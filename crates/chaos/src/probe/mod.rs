@@ -2,6 +2,7 @@
 
 mod executor;
 mod fork;
+mod proposals;
 mod replayable;
 
 pub use executor::RecordedView;

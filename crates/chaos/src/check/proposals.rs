@@ -1,0 +1,169 @@
+//! Every proposal that was sealed: its parent, who may see it, and the one block that it became.
+
+use super::{
+    Promise, Violation,
+    attempts::Attempts,
+    blocks::Blocks,
+    forks::{ForkHistory, Forks},
+};
+use crate::history::{Call, Event, attempt_of};
+use forkwood_trees::{BlockNumber, Parent, Proposal, ProposalId};
+use std::collections::HashMap;
+
+pub struct Sealed<'a> {
+    pub seal: &'a Event,
+    /// As the seal gave it.
+    pub proposal: &'a Proposal,
+    pub parent: Parent,
+    /// The opening of the fork that it was sealed on.
+    opened: &'a Event,
+    pub block: Option<BlockNumber>,
+    /// The calls that publish it or one of its descendants.
+    publishes: Vec<&'a Event>,
+}
+
+pub struct Proposals<'a>(HashMap<ProposalId, Sealed<'a>>);
+
+impl<'a> Proposals<'a> {
+    pub fn gather(
+        events: &'a [Event],
+        forks: &Forks<'a>,
+        blocks: &Blocks,
+        attempts: &Attempts,
+        violations: &mut Vec<Violation>,
+    ) -> Self {
+        let mut proposals = Self(HashMap::new());
+        for fork in forks.values() {
+            proposals.add_seals_of(fork, violations);
+        }
+        for event in events {
+            if let Call::Publish { proposal, .. } = event.call {
+                for id in
+                    Vec::from_iter(proposals.lineage(proposal.into()).map(|it| it.proposal.id))
+                {
+                    proposals.0.entry(id).and_modify(|sealed| sealed.publishes.push(event));
+                }
+            }
+        }
+        for (header, seen) in blocks.after(BlockNumber(0)) {
+            let sent = attempt_of(header).and_then(|label| Some(&attempts.get(&label)?.sent.call));
+            if let Some(Call::CommitProposal { proposal, .. }) = sent
+                && let Some(sealed) = proposals.0.get_mut(proposal)
+                && let Some(first) = sealed.block.replace(header.number)
+            {
+                let what = format!("{proposal} became both block {first} and {}", header.number);
+                violations.push(Promise::OneVerdict.broken(seen, what));
+            }
+        }
+        proposals
+    }
+
+    fn add_seals_of(&mut self, fork: &ForkHistory<'a>, violations: &mut Vec<Violation>) {
+        for &(turn, seal) in &fork.calls {
+            let Call::Seal { got: Ok(proposal), .. } = &seal.call else { continue };
+            let (parent, opened) = (fork.parent_at(turn), fork.opened);
+            let sealed = Sealed { seal, proposal, parent, opened, block: None, publishes: vec![] };
+            if self.0.insert(proposal.id, sealed).is_some() {
+                let what = format!("proposal id {} was given out twice", proposal.id);
+                violations.push(Promise::ForkIsolation.broken(seal, what));
+            }
+        }
+    }
+
+    pub fn get(&self, id: ProposalId) -> Option<&Sealed<'a>> {
+        self.0.get(&id)
+    }
+
+    /// The block that `parent` is, or ever became.
+    pub fn block_of(&self, parent: Parent) -> Option<BlockNumber> {
+        match parent {
+            Parent::Block(block) => Some(block),
+            Parent::Proposal(id) => self.get(id)?.block,
+        }
+    }
+
+    /// The proposals among `parent` and its ancestors, newest first.
+    pub fn lineage(&self, parent: Parent) -> impl Iterator<Item = &Sealed<'a>> {
+        let sealed = |parent| if let Parent::Proposal(id) = parent { self.get(id) } else { None };
+        std::iter::successors(sealed(parent), move |child| sealed(child.parent)).take(self.0.len())
+    }
+
+    /// The opening of the first fork whose writes `parent` holds, if it is a proposal.
+    pub fn begun(&self, parent: Parent) -> Option<&'a Event> {
+        self.lineage(parent).last().map(|first| first.opened)
+    }
+
+    /// Holds what was said of each proposal against its seal, its publishing and its block.
+    pub fn check(
+        &self,
+        events: &[Event],
+        blocks: &Blocks,
+        attempts: &Attempts,
+        clock_error_us: u64,
+        violations: &mut Vec<Violation>,
+    ) {
+        for sealed in self.0.values() {
+            let Some(header) = sealed.block.and_then(|block| blocks.header(block)) else {
+                continue;
+            };
+            let (id, block) = (sealed.proposal.id, header.number);
+            if self.block_of(sealed.parent) != Some(header.parent) {
+                let what =
+                    format!("a child of {} became {block}, on {}", sealed.parent, header.parent);
+                violations.push(Promise::BaseIsTip.broken(sealed.seal, what));
+            } else if (&header.trees, header.height)
+                != (&sealed.proposal.trees, sealed.proposal.height)
+            {
+                let what = format!("block {block} is not what was sealed as {id}");
+                violations.push(Promise::TrueBlocks.broken(sealed.seal, what));
+            }
+        }
+        for attempt in attempts.values() {
+            if let Call::CommitProposal { proposal, .. } = attempt.sent.call
+                && let Some((event, Ok(header))) = attempt.verdict
+                && self.block_of(proposal.into()) != Some(header.number)
+            {
+                let what =
+                    format!("proposal {proposal} was given another's block {}", header.number);
+                violations.push(Promise::OneVerdict.broken(event, what));
+            }
+        }
+        for event in events {
+            let Call::ForkProposal { proposal, by_stranger, got: Ok((_, _, told)), .. } =
+                &event.call
+            else {
+                continue;
+            };
+            let Some(sealed) = self.get(*proposal) else { continue };
+            let is_sealed = (told.id, &told.trees) == (*proposal, &sealed.proposal.trees);
+            if !is_sealed || told.block.is_some_and(|block| sealed.block != Some(block)) {
+                let what =
+                    format!("{proposal} was sealed as {:?}, and is {told:?}", sealed.proposal);
+                violations.push(Promise::ForkIsolation.broken(event, what));
+            }
+            let came_before = |publish: &&Event| publish.sent_us <= event.got_us + clock_error_us;
+            if *by_stranger && told.block.is_none() && !sealed.publishes.iter().any(came_before) {
+                let what = format!("another identity forked {proposal} before it was published");
+                violations.push(Promise::Secrecy.broken(event, what));
+            }
+        }
+    }
+
+    /// How many were sealed, and how many became blocks on a parent that was a proposal.
+    pub fn counts(&self) -> (u64, u64) {
+        let is_child =
+            |it: &&Sealed| it.block.is_some() && matches!(it.parent, Parent::Proposal(_));
+        (self.0.len() as u64, self.0.values().filter(is_child).count() as u64)
+    }
+}
+
+impl Sealed<'_> {
+    /// Whether a publish of it had been acknowledged when `event` was sent.
+    pub fn was_published_before(&self, event: &Event) -> bool {
+        self.publishes.iter().any(|publish| {
+            matches!(publish.call, Call::Publish { got: Ok(()), .. })
+                && publish.host == event.host
+                && publish.got_us < event.sent_us
+        })
+    }
+}

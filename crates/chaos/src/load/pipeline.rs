@@ -1,0 +1,119 @@
+//! A sequencer that works ahead of its commits, with a twin, validators and other committers.
+
+use super::{Shared, Traffic, slot};
+use crate::probe::{Probe, RecordedFork};
+use forkwood_trees::{Op, Proposal, ProposalId};
+use futures::future::{OptionFuture, join_all};
+use rand::Rng;
+use std::{sync::Arc, time::Instant};
+
+/// A proposal with the changes that led to it.
+struct Built {
+    proposal: Proposal,
+    changes: Vec<Op>,
+}
+
+pub async fn run(shared: Arc<Shared>) {
+    let mut traffic = shared.traffic();
+    if traffic.rng.random_ratio(2, 3) {
+        // Otherwise a slot nearly always takes the tip before the pipeline's last commit.
+        *shared.slots_wait_until.lock() = Instant::now() + 2 * shared.workload.slot_period;
+    }
+    let builder = shared.probe.as_committer(&mut traffic.rng);
+    let Ok(mut fork) = builder.anywhere(&mut traffic.rng).fork(None).await else { return };
+    let txs = shared.workload.txs_per_block.div_ceil(3);
+    let blocks: Vec<_> = (0..traffic.rng.random_range(1..=4)).map(|_| traffic.block(txs)).collect();
+    let chain = build(&mut fork, &mut traffic, &blocks).await;
+    let Some(last) = chain.last() else { return };
+
+    // The same first block under another id, whose commit must not let `chain` go on.
+    let mut twins = Vec::new();
+    if traffic.rng.random_ratio(1, 3)
+        && let Ok(mut twin) =
+            builder.anywhere(&mut traffic.rng).fork(Some(fork.base().number)).await
+    {
+        twins = build(&mut twin, &mut traffic, &blocks[..blocks.len().min(2)]).await;
+    }
+    if traffic.rng.random_ratio(1, 3) {
+        validate(&shared, last.proposal.id, Vec::new()).await;
+    }
+    let is_published =
+        traffic.rng.random_ratio(3, 4) && builder.publish_proposal(last.proposal.id).await.is_ok();
+
+    let validators = chain.windows(2).filter(|_| is_published).map(|pair| {
+        let changes = shared.traffic().recut(&pair[1].changes);
+        validate(&shared, pair[0].proposal.id, changes)
+    });
+    let reader = match is_published {
+        true => shared.probe.as_reader(&mut traffic.rng).anywhere(&mut traffic.rng),
+        false => builder.clone(),
+    };
+    let reads = reader.read_proposal(last.proposal.id, traffic.reads(8, &last.proposal.trees));
+    let commits = async {
+        if let Some(twin) = twins.first().filter(|_| traffic.rng.random()) {
+            drop(builder.commit_proposal(twin.proposal.id).await);
+        }
+        let maker = (!is_published).then_some(&builder);
+        commit_in_turn(&shared, &mut traffic, maker, &chain).await;
+        OptionFuture::from(twins.last().map(|twin| builder.commit_proposal(twin.proposal.id)))
+            .await;
+        slot::race(&shared, &mut traffic, fork).await;
+    };
+    tokio::join!(join_all(validators), reads, commits);
+}
+
+/// Seals one proposal for each block, for as long as the fork lives.
+async fn build(fork: &mut RecordedFork, traffic: &mut Traffic, blocks: &[Vec<Op>]) -> Vec<Built> {
+    let mut chain = Vec::new();
+    for changes in blocks {
+        fork.submit(traffic.with_reads(changes, &fork.trees())).await;
+        let mut sealed = fork.seal().await;
+        if sealed.is_err() {
+            let checkpoints = changes.iter().filter(|op| **op == Op::Checkpoint);
+            fork.submit(checkpoints.map(|_| Op::Keep).collect()).await;
+            sealed = fork.seal().await;
+        }
+        let Ok(proposal) = sealed else { break };
+        chain.push(Built { proposal, changes: changes.clone() });
+    }
+    chain
+}
+
+/// A reader forks `parent`, which must fail unless that is published, and makes the changes.
+async fn validate(shared: &Shared, parent: ProposalId, changes: Vec<Op>) {
+    let mut traffic = shared.traffic();
+    let reader = shared.probe.as_reader(&mut traffic.rng).anywhere(&mut traffic.rng);
+    let Ok(mut fork) = reader.fork_proposal(parent, reader.has_readers()).await else { return };
+    if fork.submit(traffic.with_reads(&changes, &fork.trees())).await {
+        shared.hold(&mut traffic, fork);
+    }
+}
+
+/// Mostly in order. Without a `maker`, which alone can commit a secret, any committer on any server.
+async fn commit_in_turn(
+    shared: &Shared,
+    traffic: &mut Traffic,
+    maker: Option<&Probe>,
+    chain: &[Built],
+) {
+    let mut commit = |built: &Built| {
+        let rng = &mut shared.traffic().rng;
+        let committer =
+            maker.cloned().unwrap_or_else(|| shared.probe.as_committer(rng).anywhere(rng));
+        let id = built.proposal.id;
+        async move { committer.commit_proposal(id).await }
+    };
+    for (at, built) in chain.iter().enumerate() {
+        // A second committer of the same proposal, or one of its child that may come too early.
+        let rival = chain.get(at + traffic.rng.random_range(0..2));
+        let rival = rival.filter(|_| traffic.rng.random_ratio(1, 3)).map(&mut commit);
+        let (verdict, _) = tokio::join!(commit(built), OptionFuture::from(rival));
+        if let Ok(block) = verdict
+            && shared.workload.slots_per_reorg.is_some()
+            && traffic.rng.random_ratio(1, 10)
+        {
+            drop(shared.probe.rewind(block.number, block.parent).await);
+            drop(commit(built).await);
+        }
+    }
+}
