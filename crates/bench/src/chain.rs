@@ -1,7 +1,7 @@
 //! The newest canonical blocks, as far as the generator knows them.
 
 use crate::recipe::{Recipe, STATE_TREES};
-use forkwood_trees::{BlockNumber, Header, LeafIndex, TreeId};
+use forkwood_trees::{BlockNumber, Header, LeafIndex, ProposalId, TreeId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,6 +25,13 @@ impl From<&Header> for Link {
     }
 }
 
+/// A proposal, with the header that it is to have as a block.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pending {
+    pub id: ProposalId,
+    pub header: Header,
+}
+
 /// How the chain changed: these links, oldest first, replace whatever followed their parent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Advance {
@@ -37,9 +44,26 @@ pub struct Advance {
 pub struct Chain {
     pub links: Vec<Link>,
     pub finalized: BlockNumber,
+    /// The last links are these proposals, in a run that works ahead.
+    pub pending: Vec<Pending>,
 }
 
 impl Chain {
+    /// Gives what is left of an advance once the proposals that it commits are taken out.
+    pub fn confirm(&mut self, mut advance: Advance) -> Advance {
+        if let (Some(tip), Some(newest)) = (advance.links.last(), self.pending.last()) {
+            let (tip, newest) = (tip.number, newest.header.number);
+            self.pending.retain(|proposal| proposal.header.number > tip);
+            advance.links.retain(|link| link.number > newest);
+        }
+        advance
+    }
+
+    /// The proposal that is to become this block, or else the newest.
+    pub fn pending_as(&self, block: Option<BlockNumber>) -> Option<&Pending> {
+        self.pending.iter().rfind(|it| block.is_none_or(|block| block == it.header.number))
+    }
+
     pub fn advance(&mut self, advance: &Advance, most_links: usize) {
         if let Some(first) = advance.links.first() {
             let kept = self.up_to(first.parent).len();
@@ -58,7 +82,12 @@ impl Chain {
 
     /// The tip and up to `depth` blocks behind it.
     pub fn newest(&self, depth: usize) -> &[Link] {
-        &self.links[self.links.len().saturating_sub(depth + 1)..]
+        let links = self.committed();
+        &links[links.len().saturating_sub(depth + 1)..]
+    }
+
+    fn committed(&self) -> &[Link] {
+        &self.links[..self.links.len() - self.pending.len()]
     }
 
     /// How many of the newest blocks in a row each added at least this many leaves.
@@ -69,7 +98,8 @@ impl Chain {
     }
 
     pub fn unfinalized(&self) -> &[Link] {
-        &self.links[self.links.partition_point(|link| link.number <= self.finalized)..]
+        let links = self.committed();
+        &links[links.partition_point(|link| link.number <= self.finalized)..]
     }
 }
 

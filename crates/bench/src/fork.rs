@@ -1,7 +1,7 @@
 //! The three kinds of fork that the generator's clients use, behind one set of calls.
 
 use forkwood_client::{Client, ExecutorView, Fork, ReplayableFork, ViewOptions};
-use forkwood_trees::{Answer, BlockNumber, Header, Op, Read, Result, TreeState};
+use forkwood_trees::{Answer, Header, Op, Parent, Proposal, Read, Result, TreeState};
 use futures::FutureExt;
 use tokio::sync::Mutex;
 
@@ -22,11 +22,17 @@ pub enum AnyFork {
 }
 
 impl AnyFork {
-    pub async fn open(client: &Client, block: Option<BlockNumber>, kind: ForkKind) -> Result<Self> {
-        if kind == ForkKind::Plain {
-            return Ok(Self::Plain(client.fork(block).await?));
-        }
-        let fork = ReplayableFork::open(client, block).await?.rebuilding_when_lost();
+    pub async fn open(client: &Client, on: Option<Parent>, kind: ForkKind) -> Result<Self> {
+        let block = if let Some(Parent::Block(block)) = on { Some(block) } else { None };
+        let fork = match (on, kind) {
+            (Some(Parent::Proposal(id)), ForkKind::Plain) => {
+                return client.fork_proposal(id).await.map(Self::Plain);
+            }
+            (_, ForkKind::Plain) => return client.fork(block).await.map(Self::Plain),
+            (Some(Parent::Proposal(id)), _) => ReplayableFork::open_proposal(client, id).await?,
+            _ => ReplayableFork::open(client, block).await?,
+        };
+        let fork = fork.rebuilding_when_lost();
         let base = fork.base().clone();
         Ok(match kind {
             ForkKind::View => Self::View(ExecutorView::of(client, fork, ViewOptions::default())),
@@ -39,6 +45,15 @@ impl AnyFork {
             Self::Plain(fork) => fork.base(),
             Self::Replayable(_, base) => base,
             Self::View(view) => view.base(),
+        }
+    }
+
+    /// What its server said of the proposal that it builds on.
+    pub fn proposal(&self) -> Option<Proposal> {
+        match self {
+            Self::Plain(fork) => fork.proposal(),
+            Self::Replayable(fork, _) => fork.try_lock().ok()?.proposal().cloned(),
+            Self::View(view) => view.proposal(),
         }
     }
 
@@ -75,6 +90,14 @@ impl AnyFork {
         match self {
             Self::View(view) => view.publish().await.map(drop),
             _ => self.run(Op::Publish).await.map(drop),
+        }
+    }
+
+    pub async fn seal(&self) -> Result<Proposal> {
+        match self {
+            Self::Plain(fork) => fork.seal().await,
+            Self::Replayable(fork, _) => fork.lock().await.seal().await,
+            Self::View(view) => view.seal().await,
         }
     }
 

@@ -3,10 +3,10 @@
 //! Operations on forks are left out: the checker's model could not hold the state that they read.
 
 use crate::fork::{AnyFork, ForkKind};
-use crate::{meter::Meter, outcome::Kind};
+use crate::{chain::Pending, meter::Meter, outcome::Kind};
 use forkwood_chaos::history::{Call, Label, Recorder, metadata_of};
 use forkwood_client::Client;
-use forkwood_trees::{BlockNumber, Code, Header, Result};
+use forkwood_trees::{BlockNumber, Code, Header, Height, Proposal, Result};
 use std::{ops::Deref, sync::Arc, time::Duration};
 
 /// The pause before a client tries again what was refused.
@@ -20,6 +20,8 @@ pub struct History {
 
 pub struct RecordedFork {
     fork: AnyFork,
+    /// For a fork of a proposal, the header that this is to have.
+    base: Header,
     label: Label,
     history: Arc<History>,
 }
@@ -57,21 +59,42 @@ impl History {
     ) -> Result<RecordedFork> {
         let label = self.recorder.label();
         let call = |got: Result<&AnyFork>| {
-            let id = |fork: &AnyFork| match fork {
-                AnyFork::Plain(fork) => fork.id().to_string(),
-                _ => format!("replayable {label}"),
-            };
-            let got = got.map(|fork| (id(fork), fork.base().clone()));
+            let got = got.map(|fork| (name_of(fork, label), fork.base().clone()));
             Call::Fork { fork: label, block, got }
         };
-        let fork = self
-            .meter
-            .measure(
-                Kind::Fork,
-                self.recorder.track(None, AnyFork::open(client, block, kind), call),
-            )
-            .await?;
-        Ok(RecordedFork { fork, label, history: self.clone() })
+        let open = AnyFork::open(client, block.map(Into::into), kind);
+        let fork = self.meter.measure(Kind::Fork, self.recorder.track(None, open, call)).await?;
+        Ok(RecordedFork { base: fork.base().clone(), fork, label, history: self.clone() })
+    }
+
+    pub async fn fork_proposal(
+        self: &Arc<Self>,
+        client: &Client,
+        Pending { id, header }: &Pending,
+        kind: ForkKind,
+    ) -> Result<RecordedFork> {
+        let label = self.recorder.label();
+        let call = |got: Result<&AnyFork>| {
+            let told = |fork: &AnyFork| fork.proposal().expect("it was opened on one");
+            let got = got.map(|fork| (name_of(fork, label), fork.base().clone(), told(fork)));
+            Call::ForkProposal { fork: label, proposal: *id, by_stranger: false, got }
+        };
+        let open = AnyFork::open(client, Some((*id).into()), kind);
+        let fork = self.meter.measure(Kind::Fork, self.recorder.track(None, open, call)).await?;
+        Ok(RecordedFork { base: header.clone(), fork, label, history: self.clone() })
+    }
+
+    /// Commits to a verdict, and checks that the block is the one that was foreseen.
+    pub async fn commit_proposal(&self, client: &Client, proposal: &Pending) -> Result<Header> {
+        let Pending { id, header: foreseen } = proposal;
+        let metadata = |attempt| [&foreseen.metadata[..], &metadata_of(attempt)].concat();
+        let commit = |attempt| client.commit_proposal(*id, metadata(attempt));
+        let call = |attempt, got| Call::CommitProposal { attempt, proposal: *id, got };
+        let header = self.meter.measure(Kind::Commit, self.to_verdict(commit, call)).await?;
+        if header != (Header { metadata: header.metadata.clone(), ..foreseen.clone() }) {
+            self.meter.tally().found_wrong(format!("{id} became {header:?}, not {foreseen:?}"));
+        }
+        Ok(header)
     }
 
     pub async fn rewind_to_verdict(
@@ -106,7 +129,34 @@ impl History {
     }
 }
 
+fn name_of(fork: &AnyFork, label: Label) -> String {
+    match fork {
+        AnyFork::Plain(fork) => fork.id().to_string(),
+        _ => format!("replayable {label}"),
+    }
+}
+
 impl RecordedFork {
+    pub fn base(&self) -> &Header {
+        &self.base
+    }
+
+    /// Seals the fork's writes and publishes the proposal.
+    pub async fn propose(&self, client: &Client, metadata: Vec<u8>) -> Result<Pending> {
+        let History { recorder, meter } = &*self.history;
+        let call =
+            |got: Result<&Proposal>| Call::Seal { fork: self.label, turn: 0, got: got.cloned() };
+        let sealed = meter.measure(Kind::Seal, recorder.track(None, self.seal(), call)).await?;
+        let Proposal { id, trees, .. } = sealed;
+        let call = |got: Result<&()>| Call::Publish { proposal: id, got: got.cloned() };
+        meter
+            .measure(Kind::Publish, recorder.track(None, client.publish_proposal(id), call))
+            .await?;
+        let (parent, height) = (self.base.number, Height(self.base.height.0 + 1));
+        let header = Header { number: BlockNumber(parent.0 + 1), parent, height, trees, metadata };
+        Ok(Pending { id, header })
+    }
+
     pub async fn commit_to_verdict(&self, metadata: Vec<u8>) -> Result<Header> {
         let commit = |attempt| self.commit([&metadata[..], &metadata_of(attempt)].concat());
         let call = |attempt, got| Call::Commit { fork: self.label, turn: 0, attempt, got };

@@ -2,7 +2,8 @@
 //!
 //! Only a history carries points in time, so the report does not need the hosts' clocks to agree.
 
-use crate::{assignment::Actor, chain::Advance, recipe::Recipe, split::Split, tally::Tally};
+use crate::chain::{Advance, Pending};
+use crate::{assignment::Actor, recipe::Recipe, split::Split, tally::Tally};
 use forkwood_client::KeyList;
 use forkwood_trees::{BlockNumber, Code, TreeState};
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,8 @@ pub struct Proposal {
     pub roots: Vec<TreeState>,
     /// Those that its builder read, if it executed transfers.
     pub keys: KeyList,
+    /// In a run that works ahead.
+    pub sealed: Option<Box<Pending>>,
     pub split: Box<Split>,
 }
 
@@ -38,6 +41,8 @@ pub struct Assignment {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Notice {
     Chain(Advance),
+    /// This proposal is agreed on, and the next block builds on it.
+    Ahead(Pending),
     /// This slot's time has come, and the last one's tally is due.
     Slot(u32),
     Build(Round),

@@ -19,6 +19,7 @@ pub enum Kind {
     HistoryRead,
     /// The last read of a fork that was held.
     HeldRead,
+    Seal,
     Publish,
     /// This and the next run until their verdict.
     Commit,

@@ -1,7 +1,7 @@
 //! The workload file: what load to generate. `docs/workload.md` explains each setting.
 
 use anyhow::{Context, Result};
-use forkwood_trees::BadSetting;
+use forkwood_trees::{BadSetting, MAX_PROPOSAL_DEPTH};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -62,6 +62,7 @@ pub struct Workload {
     pub reorg_every: f64,
     pub reorg_depth: Span<u64>,
     pub racers: u32,
+    pub ahead: u32,
 }
 
 /// A number, or `[min, max]` to draw from afresh each time.
@@ -154,6 +155,7 @@ impl Default for Workload {
             reorg_every: 0.0,
             reorg_depth: Span::Exactly(1),
             racers: 1,
+            ahead: 0,
         }
     }
 }
@@ -236,6 +238,13 @@ impl Workload {
             BadSetting::unless(self.replayers == 0, "replayers", rule)?;
             BadSetting::unless(self.witness == WitnessMode::None, "witness", rule)?;
             BadSetting::unless(self.failover, "failover", "cannot be turned off with transfers")?;
+        }
+        within("ahead", [self.ahead.into(); 2], 0.0, (MAX_PROPOSAL_DEPTH - 1) as f64)?;
+        if self.ahead > 0 {
+            let rule = "cannot be changed in a run that works ahead";
+            BadSetting::unless(self.reorg_every == 0.0, "reorg_every", rule)?;
+            BadSetting::unless(self.racers == 1, "racers", rule)?;
+            BadSetting::unless(self.publish, "publish", rule)?;
         }
         let rule = "must be below 1, or no block would end";
         BadSetting::unless(self.revert_share() < 1.0, "revert_share", rule)?;

@@ -49,13 +49,9 @@ async fn main() -> Result<(), Box<dyn Error>> {
 
 /// The second transfer can be paid only after the first, and the third is a double spend.
 fn mempool() -> Vec<Transfer> {
-    let transfer = |[nullifier, from, to, amount]: [u64; 4]| Transfer {
-        nullifier: nullifier.into(),
-        from: from.into(),
-        to: to.into(),
-        amount,
-    };
-    let transfers =
-        [[0x1001, 0xa11, 0xb0b, 60], [0x1002, 0xb0b, 0xca1, 150], [0x1001, 0xa11, 0xca1, 5]];
-    transfers.map(transfer).into()
+    vec![
+        Transfer::new(0x1001, 0xa11, 0xb0b, 60),
+        Transfer::new(0x1002, 0xb0b, 0xca1, 150),
+        Transfer::new(0x1001, 0xa11, 0xca1, 5),
+    ]
 }

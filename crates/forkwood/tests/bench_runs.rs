@@ -91,6 +91,13 @@ fn every_setting_runs_without_a_wrong_answer_on_one_growing_chain() {
     let raced = run("reorg_every=1 reorg_depth=[1,2] racers=3 finalize_lag=4");
     assert!(raced["rewinds"].as_u64().unwrap() > 0, "{raced}");
     assert!(raced["refusals"]["stale_base"].as_u64().unwrap() >= 2 * 4, "{raced}");
+    for more in
+        ["replayers=1 history_readers=2 history_depth=3", "pipeline=0", "execution=transfers"]
+    {
+        let ahead = run(&format!("ahead=2 finalize_lag=4 {more}"));
+        assert_eq!(ahead["blocks_committed"], 4, "{ahead}");
+        assert_eq!(ahead["operations"]["seal"]["answered"], 4, "{ahead}");
+    }
 }
 
 #[test]
@@ -341,6 +348,9 @@ fn a_recorded_run_passes_the_checker_unless_it_hides_a_commit() {
     for key in ["blocks", "rewinds", "forks"] {
         assert!(checked[key].as_u64().unwrap() >= 7, "{key} in {checked}");
     }
+
+    shell.ok("bench w.toml --cluster c/client.toml --set ahead=2 --record ahead.jsonl");
+    assert_eq!(shell.json("chaos --check ahead.jsonl --json")["pipelined_blocks"], 8);
 
     let history = shell.read("h.jsonl");
     let kept: Vec<_> = history.lines().filter(|line| !line.contains(r#"{"commit":"#)).collect();

@@ -34,7 +34,7 @@ fn a_refusal_names_the_file_the_line_and_the_key() {
     let mistakes: [(&[u8], &str); 12] = [
         (
             br#"{"op":"fork","name":"b","base":0}"#,
-            r#""base": fork takes only ["op", "name", "block"]"#,
+            r#""base": fork takes only ["op", "name", "proposal", "block"]"#,
         ),
         (br#"{"op":"find","block":0,"tree":"notes","values":[],"From":1}"#, "\"From\""),
         (br#"{"op":"commit","fork":"a","root":{}}"#, "\"root\""),
@@ -76,6 +76,46 @@ fn each_answer_comes_before_the_next_line_is_complete() {
         assert_eq!(answers.next().unwrap().unwrap(), answer);
     }
     assert!(run.wait().unwrap().success());
+}
+
+#[test]
+fn proposals_chain_and_commit_by_id() {
+    let shell = Shell::with_cluster("");
+    for target in ["run", "run --cluster c/client.toml"] {
+        let mut run = shell.command(target).spawn().unwrap();
+        let (mut input, output) = (run.stdin.take().unwrap(), run.stdout.take().unwrap());
+        let mut answers = BufReader::new(output).lines();
+        let mut ask = |line: Value| -> Value {
+            writeln!(input, "{line}").unwrap();
+            serde_json::from_str(&answers.next().unwrap().unwrap()).unwrap()
+        };
+        let mut seal = |fork: &str, is_new: bool, note: &str| {
+            if is_new {
+                ask(json!({"op": "fork", "name": fork}));
+            }
+            ask(json!({"op": "write", "fork": fork, "leaves": {"notes": [note]}}));
+            ask(json!({"op": "seal", "fork": fork}))["proposal"].clone()
+        };
+        let (parent, child) = (seal("a", true, "0x1"), seal("a", false, "0x2"));
+        let (twin, twins_child) = (seal("b", true, "0x1"), seal("b", false, "0x2"));
+        let commit = |proposal: &Value| json!({"op": "commit", "proposal": proposal});
+        let block = |number: u64| json!({"block": number, "height": number});
+
+        assert_eq!(ask(json!({"op": "publish", "proposal": child})), json!({}));
+        assert_eq!(ask(json!({"op": "fork", "name": "c", "proposal": child})), json!({}));
+        assert_eq!(ask(commit(&child))["error"], "stale_base");
+        assert_eq!([ask(commit(&parent)), ask(commit(&parent))], [block(1), block(1)]);
+        assert_eq!(ask(commit(&twin))["error"], "stale_base");
+        assert_eq!(ask(commit(&twins_child))["error"], "stale_base");
+        assert_eq!(ask(commit(&child)), block(2));
+        let find = json!({"op": "find", "fork": "c", "tree": "notes", "values": ["0x1", "0x2"]});
+        assert_eq!(ask(find), json!({"indices": [0, 1]}));
+        assert_eq!(ask(json!({"op": "commit", "fork": "c"})), block(3));
+        assert_eq!(ask(commit(&json!("0".repeat(32))))["error"], "fork_not_found");
+        assert_eq!(ask(commit(&json!("0x1")))["error"], "invalid_argument");
+        drop(input);
+        assert!(run.wait().unwrap().success());
+    }
 }
 
 #[test]

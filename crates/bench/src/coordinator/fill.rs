@@ -2,6 +2,7 @@
 
 use super::Coordinator;
 use crate::{Execution, fork::ForkKind, recipe::Recipe, rng::SeededRng};
+use crate::{chain::Pending, history::RecordedFork};
 use anyhow::Result;
 use tokio::time::Instant;
 
@@ -19,9 +20,7 @@ impl Coordinator {
         let missing = (window + FOLDED_BLOCKS).saturating_sub(self.full_blocks().await);
         let (mut rng, started) = (SeededRng::new(self.workload.seed).named("fill"), Instant::now());
         for filled in 1..=missing {
-            let fork = self.history.fork(&self.client, None, ForkKind::Plain).await?;
-            let recipe = Recipe::new(&self.workload, fork.base().number, &mut rng);
-            fork.run(recipe.write(&self.origin, 0..recipe.end()).into()).await?;
+            let (fork, recipe) = self.write_block(None, &mut rng).await?;
             let committed = fork.commit_to_verdict(recipe.to_metadata(Execution::Batches));
             tokio::time::timeout(self.workload.slot_timeout(), committed).await??;
             if filled % 16 == 0 || filled == missing {
@@ -33,5 +32,22 @@ impl Coordinator {
         }
         self.results.lock().filled_blocks = missing;
         Ok(())
+    }
+
+    /// A fork of the proposal or else of the tip, with a whole block written to it.
+    pub(super) async fn write_block(
+        &self,
+        parent: Option<&Pending>,
+        rng: &mut SeededRng,
+    ) -> Result<(RecordedFork, Recipe)> {
+        let fork = match parent {
+            Some(parent) => {
+                self.history.fork_proposal(&self.client, parent, ForkKind::Plain).await?
+            }
+            None => self.history.fork(&self.client, None, ForkKind::Plain).await?,
+        };
+        let recipe = Recipe::new(&self.workload, fork.base().number, rng);
+        fork.run(recipe.write(&self.origin, 0..recipe.end()).into()).await?;
+        Ok((fork, recipe))
     }
 }

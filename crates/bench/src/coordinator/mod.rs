@@ -1,5 +1,6 @@
 //! The one process that keeps the clock: it starts slots, counts votes and gathers the results.
 
+mod ahead;
 mod fill;
 mod reorg;
 mod settle;
@@ -44,7 +45,9 @@ pub struct Coordinator {
     record: Option<File>,
     pub workers: Workers,
     chain: tokio::sync::Mutex<Chain>,
+    /// What the next block builds on: the tip, or the newest proposal's number to be.
     tip: watch::Sender<BlockNumber>,
+    ahead: Mutex<ahead::Ahead>,
     /// Odd while a rewind is under way.
     rewind_epoch: AtomicU64,
     /// Where each open round takes its news, stamped on arrival.
@@ -75,6 +78,7 @@ impl Coordinator {
             workers: Workers::default(),
             chain: Default::default(),
             tip: Default::default(),
+            ahead: Default::default(),
             rewind_epoch: Default::default(),
             rounds: Default::default(),
             results: Default::default(),
@@ -135,10 +139,16 @@ impl Coordinator {
         if self.options.fill_window {
             self.fill_window(history_blocks).await.context("filling the history window")?;
         }
+        if self.workload.ahead > 0 {
+            self.get_ahead().await.context("sealing the first proposals")?;
+        }
         let first_tip = self.follow_tip().await.context("reading the chain")?;
         let window_full = self.full_blocks().await + u64::from(WARM_UP_SLOTS) >= history_blocks;
 
         let (readings, measured) = self.run_slots().await?;
+        if self.workload.ahead > 0 {
+            self.commit_the_rest().await?;
+        }
         self.spot_checks.close();
         self.spot_checks.wait().await;
         self.announce(Notice::End);
@@ -179,6 +189,9 @@ impl Coordinator {
         let mut due = Instant::now();
         let (mut measured_from, mut expected_length) = (due, Duration::ZERO);
         for slot in 0..WARM_UP_SLOTS + workload.slots {
+            if workload.ahead > 0 {
+                self.check_proposals().await?;
+            }
             self.announce(Notice::Slot(slot));
             if slot >= WARM_UP_SLOTS {
                 readings.push_back(read_status());

@@ -121,7 +121,11 @@ impl Coordinator {
         }
         if let Some((_, Proposal { recipe, .. })) = &state.proposal {
             let outcomes: Vec<_> = state.entries.iter().map(|entry| entry.outcome).collect();
-            self.judge_race(recipe.base, &outcomes, epoch).await;
+            match (self.workload.ahead, &outcomes[..]) {
+                (0, _) => self.judge_race(recipe.base, &outcomes, epoch).await,
+                (_, [Err(code)]) => self.proposal_was_refused(*code),
+                _ => {}
+            }
             if state.committed.is_some() {
                 self.results.lock().committed.insert(recipe.id);
             }
@@ -161,9 +165,10 @@ impl Coordinator {
     }
 
     fn agree_if_due(&self, round: Round, state: &mut RoundState) {
-        if state.proposal.is_some()
+        if let Some((_, proposal)) = &state.proposal
             && state.racers.is_none()
             && state.matching.len() >= state.quorum
+            && proposal.sealed.as_ref().is_none_or(|sealed| self.extend_with(sealed))
         {
             let others = state.matching.iter().take(self.workload.racers as usize - 1);
             let others: Vec<u32> = others.copied().collect();

@@ -31,7 +31,9 @@ impl Coordinator {
         let advance = Advance { links, finalized };
         chain.advance(&advance, most_links);
         self.announce(Notice::Chain(advance));
-        self.tip.send_replace(tip.number);
+        if self.workload.ahead == 0 || tip.number > *self.tip.borrow() {
+            self.tip.send_replace(tip.number);
+        }
         Ok(tip)
     }
 

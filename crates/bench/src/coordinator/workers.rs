@@ -82,7 +82,7 @@ impl Process {
         let races = |racer: &u32| self.actors.contains(&(Role::Validator, *racer));
         match notice {
             // A `Build` follows each `Slot` at once, and the chain is needed no sooner.
-            Notice::Chain(_) | Notice::Slot(_) => Urgency::WithTheNext,
+            Notice::Chain(_) | Notice::Ahead(_) | Notice::Slot(_) => Urgency::WithTheNext,
             Notice::Build(_) | Notice::Dropped(_) | Notice::End => Urgency::Now,
             Notice::Proposed(..) if plays(Role::Validator) => Urgency::Now,
             Notice::Agreed(round, racers) if proposes(round) || racers.iter().any(races) => {

@@ -58,11 +58,11 @@ pub async fn execute(
             let live = shared.fork(client, base, kind).await?;
             let opened = Instant::now();
             let (fork, chain) = (&*live.fork, shared.chain());
-            let recipe = recipe_on(fork.base().number);
+            let recipe = recipe_on(live.fork.base().number);
             let roots = if let AnyFork::View(view) = fork {
                 transfers::execute(shared, view, recipe, options, proposed_keys).await?
             } else {
-                let targets = shared.targets(&chain, fork.base(), &recipe);
+                let targets = shared.targets(&chain, live.fork.base(), &recipe);
                 send(shared, fork, Script::new(targets, shared.writes(recipe), options, rng))
                     .await?
             };

@@ -1,5 +1,6 @@
 //! One process's share of the clients, which act on the coordinator's notices.
 
+mod ahead;
 mod execute;
 mod neighbours;
 mod roles;
@@ -108,7 +109,8 @@ impl Worker {
         let mut notices = pin!(notices);
         loop {
             match notices.next().await.context("the coordinator left before the run ended")?? {
-                Notice::Chain(advance) => self.shared.advance(&advance),
+                Notice::Chain(advance) => self.shared.advance(advance),
+                Notice::Ahead(proposal) => self.shared.extend(proposal),
                 Notice::Slot(slot) => self.start_slot(slot).await,
                 Notice::Build(round) => self.open(round),
                 Notice::Proposed(round, recipe, keys) => {

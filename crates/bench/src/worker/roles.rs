@@ -1,5 +1,6 @@
 //! The clients that act once a round: builders, validators and replayers.
 
+use super::ahead;
 use super::execute::{Executed, execute};
 use super::script::ExecutionOptions;
 use super::shared::Shared;
@@ -49,34 +50,56 @@ impl Turn {
             AnyFork::View(view) if workload.prefetch => view.publish_keys(),
             _ => KeyList::default(),
         };
-        if workload.publish {
+        let (recipe, roots) = (built.recipe, built.roots.clone());
+        let mut sealed = None;
+        while workload.ahead > 0 && sealed.is_none() {
+            match ahead::propose(shared, &self.client, &built).await {
+                Ok(proposal) => sealed = Some(Box::new(proposal)),
+                Err(_) if self.rebuild(&mut built, options, &mut rng).await => {}
+                Err(_) => return,
+            }
+        }
+        if workload.publish && sealed.is_none() {
             // Without it the validators still get their answers, and a lost fork is rebuilt below.
             _ = shared.meter().measure(Kind::Publish, built.live.fork.publish()).await;
         }
-        let (recipe, roots) = (built.recipe, built.roots.clone());
         let split = built.split(&self.client);
-        self.tell(Progress::Proposed(Proposal { recipe, roots: roots.clone(), keys, split })).await;
+        let proposal = Proposal { recipe, roots, keys, split, sealed: sealed.clone() };
+        self.tell(Progress::Proposed(proposal)).await;
         self.agreed_racers().await;
         let due = Instant::now();
+        if let Some(sealed) = sealed {
+            return self.raced(ahead::commit_due(shared, &self.client, &sealed).await, due).await;
+        }
         let outcome = loop {
             match commit(shared, &built).await {
                 Err(error) if matches!(error.code, Code::ForkNotFound | Code::NotCommitted) => {
-                    let base = Some(recipe.base);
-                    match execute(shared, &self.client, base, |_| recipe, options, None, &mut rng)
-                        .await
-                    {
-                        Some(again) => built = again,
-                        None => break Err(error),
-                    }
-                    if built.roots != roots {
-                        let what = format!("a block on {} got new roots when rebuilt", recipe.base);
-                        shared.found_wrong(what);
+                    if !self.rebuild(&mut built, options, &mut rng).await {
+                        break Err(error);
                     }
                 }
                 outcome => break outcome,
             }
         };
         self.raced(outcome, due).await;
+    }
+
+    /// Executes the block of a lost fork again. False if that cannot be done.
+    async fn rebuild(
+        &self,
+        built: &mut Executed,
+        options: ExecutionOptions,
+        rng: &mut SeededRng,
+    ) -> bool {
+        let (shared, recipe) = (&self.shared, built.recipe);
+        let again =
+            execute(shared, &self.client, Some(recipe.base), |_| recipe, options, None, rng);
+        let Some(again) = again.await else { return false };
+        if again.roots != built.roots {
+            shared.found_wrong(format!("a block on {} got new roots when rebuilt", recipe.base));
+        }
+        *built = again;
+        true
     }
 
     pub async fn validate(mut self, proposed: Recipe, keys: KeyList) {

@@ -8,7 +8,7 @@ use crate::tally::{Tally, process_cpu};
 use crate::transfers::Block;
 use crate::{Tamper, Workload, rng::SeededRng};
 use crate::{
-    chain::{Advance, Chain},
+    chain::{Advance, Chain, Pending},
     recipe::{Origin, Recipe},
 };
 use crate::{meter::Meter, outcome::Kind};
@@ -75,11 +75,24 @@ impl Shared {
         &self.history.meter
     }
 
-    pub fn advance(&self, advance: &Advance) {
+    pub fn advance(&self, advance: Advance) {
+        let advance = Arc::make_mut(&mut self.chain.lock()).confirm(advance);
+        self.add_links(&advance, None);
+    }
+
+    pub fn extend(&self, proposal: Pending) {
+        let links = vec![(&proposal.header).into()];
+        self.add_links(&Advance { links, finalized: BlockNumber(0) }, Some(proposal));
+    }
+
+    fn add_links(&self, advance: &Advance, proposal: Option<Pending>) {
         let chain = self.chain();
         self.updates.write().advance(&self.origin, &chain, advance);
         drop(chain);
-        Arc::make_mut(&mut self.chain.lock()).advance(advance, self.workload.chain_links());
+        let mut chain = self.chain.lock();
+        let chain = Arc::make_mut(&mut chain);
+        chain.advance(advance, self.workload.chain_links());
+        chain.pending.extend(proposal);
     }
 
     pub fn transfers(&self, recipe: Recipe) -> Arc<Block> {
@@ -141,7 +154,11 @@ impl Shared {
         block: Option<BlockNumber>,
         kind: ForkKind,
     ) -> Result<LiveFork> {
-        let fork = self.history.fork(client, block, kind).await?;
+        let proposal = self.chain().pending_as(block).cloned();
+        let fork = match proposal {
+            Some(proposal) => self.history.fork_proposal(client, &proposal, kind).await?,
+            None => self.history.fork(client, block, kind).await?,
+        };
         let live = self.live_forks.fetch_add(1, Relaxed) + 1;
         let peak = &mut self.meter().tally().peak_live_forks;
         *peak = live.max(*peak);

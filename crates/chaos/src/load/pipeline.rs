@@ -13,16 +13,35 @@ struct Built {
     changes: Vec<Op>,
 }
 
+/// In slot periods: the longest that the slots wait for a pipeline, and their least time between.
+const LONGEST_PAUSE: u32 = 10;
+const BETWEEN_PAUSES: u32 = 12;
+
+/// The slots wait for some pipelines, or they would nearly always take the tip first.
 pub async fn run(shared: Arc<Shared>) {
-    let mut traffic = shared.traffic();
-    if traffic.rng.random_ratio(2, 3) {
-        // Otherwise a slot nearly always takes the tip before the pipeline's last commit.
-        *shared.slots_wait_until.lock() = Instant::now() + 2 * shared.workload.slot_period;
+    let period = shared.workload.slot_period;
+    let slots_wait = {
+        let mut until = shared.slots_wait_until.lock();
+        let is_due = until.elapsed() >= BETWEEN_PAUSES * period;
+        *until = if is_due { Instant::now() + LONGEST_PAUSE * period } else { *until };
+        is_due
+    };
+    if slots_wait {
+        tokio::time::sleep(2 * period).await;
     }
+    work_ahead(shared.clone()).await;
+    if slots_wait {
+        let mut until = shared.slots_wait_until.lock();
+        *until = Instant::now().min(*until);
+    }
+}
+
+async fn work_ahead(shared: Arc<Shared>) {
+    let mut traffic = shared.traffic();
     let builder = shared.probe.as_committer(&mut traffic.rng);
     let Ok(mut fork) = builder.anywhere(&mut traffic.rng).fork(None).await else { return };
     let txs = shared.workload.txs_per_block.div_ceil(3);
-    let blocks: Vec<_> = (0..traffic.rng.random_range(1..=4)).map(|_| traffic.block(txs)).collect();
+    let blocks: Vec<_> = (0..traffic.rng.random_range(2..=4)).map(|_| traffic.block(txs)).collect();
     let chain = build(&mut fork, &mut traffic, &blocks).await;
     let Some(last) = chain.last() else { return };
 

@@ -1,5 +1,7 @@
 //! The rules of a tiny rollup, which its builder and its validators share.
 
+#![allow(dead_code, reason = "each example uses a part of it")]
+
 use forkwood_client::{ExecutorView, KeyList};
 use forkwood_trees::{BlockNumber, Field, Result, TreeId, TreeState};
 use serde::{Deserialize, Serialize};
@@ -13,6 +15,12 @@ pub struct Transfer {
     pub from: Field,
     pub to: Field,
     pub amount: u64,
+}
+
+impl Transfer {
+    pub fn new(nullifier: u64, from: u64, to: u64, amount: u64) -> Self {
+        Self { nullifier: nullifier.into(), from: from.into(), to: to.into(), amount }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -32,6 +32,11 @@ impl<T: Clone + Send + 'static> Background<T> {
         self.outcome.clone().await
     }
 
+    /// Waits without changing the job's priority.
+    pub async fn until_done(&self) -> T {
+        self.outcome.clone().await
+    }
+
     pub fn finished(&self) -> Option<T> {
         self.outcome.clone().now_or_never()
     }

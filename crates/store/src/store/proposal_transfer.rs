@@ -182,7 +182,7 @@ impl Inner {
             (Request::KeepProposal(sealed.id(), publisher), sealed.drafting());
         link.runtime.clone().spawn(async move {
             if let Some(drafting) = drafting {
-                let _ = drafting.job.wait().await;
+                let _ = drafting.job.until_done().await;
             }
             join_all(peers.into_iter().map(|peer| link.ask::<()>(peer, &request))).await
         });
