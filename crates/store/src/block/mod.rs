@@ -16,7 +16,7 @@ pub(crate) use keys::low_of;
 pub(crate) use multiproof::{Groups, MultiProof};
 pub(crate) use partial::PartialTree;
 pub(crate) use past::Past;
-pub(crate) use pending::{Pending, Reading};
+pub(crate) use pending::{Beneath, Pending, Reading};
 pub(crate) use scattered::{Content, Want};
 pub(crate) use shortcuts::Shortcuts;
 

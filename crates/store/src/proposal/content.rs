@@ -2,16 +2,13 @@
 
 use super::Sealed;
 use crate::base::fetched::Retained;
-use crate::block::{Block, Pending, Reading};
+use crate::block::{Beneath, Block, Pending, Reading};
 use crate::record::NodeAt;
 use crate::trail::Cursor;
 use crate::view::View;
 use arc_swap::ArcSwap;
 use forkwood_trees::{Field, Leaf, ProposalId, Result, TreeId};
 use std::sync::Arc;
-
-/// More than any tree has.
-const LEVELS: usize = 64;
 
 pub(super) struct Content {
     pub id: ProposalId,
@@ -34,6 +31,20 @@ impl Source {
     }
 }
 
+impl Beneath for Source {
+    fn block(&self) -> &Block {
+        &self.view().block
+    }
+
+    fn cursor(&self, tree: TreeId) -> &Cursor {
+        &self.view().cursors[tree.at()]
+    }
+
+    fn check_not_revoked(&self) -> Result<()> {
+        self.view().check_not_revoked()
+    }
+}
+
 impl Content {
     /// The read is checked against the very view that it used, which a commit may have replaced.
     async fn read<T>(&self, read: impl AsyncFnOnce(&View) -> Result<T>) -> Result<T> {
@@ -51,6 +62,10 @@ impl Pending for Content {
 
     fn ground(&self) -> Arc<Block> {
         self.source.load().view().block.ground()
+    }
+
+    fn beneath(&self) -> Arc<dyn Beneath> {
+        self.source.load_full()
     }
 
     fn nodes<'a>(&'a self, tree: TreeId, wants: &'a [NodeAt]) -> Reading<'a, Vec<Field>> {
@@ -101,35 +116,12 @@ async fn nodes(view: &View, tree: TreeId, wants: &[NodeAt]) -> Result<Vec<Field>
     if cursor.count == 0 {
         return view.block.nodes(tree, wants).await;
     }
-    let changed = changed_nodes(&view.block, cursor, wants);
+    let overlay = cursor.overlay().expect("a proposal is hashed");
+    let changed = overlay.changed_nodes(view.block.hasher(tree), wants);
     let unchanged = wants.iter().zip(&changed).filter(|(_, hash)| hash.is_none());
     let unchanged: Vec<NodeAt> = unchanged.map(|(at, _)| *at).collect();
     let mut older = view.block.nodes(tree, &unchanged).await?.into_iter();
     Ok(changed.into_iter().filter_map(|hash| hash.or_else(|| older.next())).collect())
-}
-
-/// Nodes are wanted in runs that are the siblings of one leaf, from the bottom up. So the overlay
-/// is walked once for each run.
-fn changed_nodes(block: &Block, cursor: &Cursor, wants: &[NodeAt]) -> Vec<Option<Field>> {
-    let overlay = cursor.overlay().expect("a proposal is hashed");
-    let hasher = block.hasher(cursor.tree);
-    // By level, each with the level from which it is yet to be lifted.
-    let mut siblings = [(Field::ZERO, 0); LEVELS];
-    let mut changed_levels = 0_u64;
-    let mut walked_leaf = None;
-    let changed_node = |at: &NodeAt| {
-        if walked_leaf.is_none_or(|leaf: u64| leaf >> at.level ^ 1 != at.position) {
-            let leaf = *walked_leaf.insert((at.position ^ 1) << at.level);
-            changed_levels = 0;
-            overlay.siblings(leaf, |level, hash, from| {
-                siblings[usize::from(level)] = (hash, from);
-                changed_levels |= 1 << level;
-            });
-        }
-        let (hash, from) = siblings[usize::from(at.level)];
-        (changed_levels >> at.level & 1 == 1).then(|| hasher.lift(hash, from, at.level))
-    };
-    wants.iter().map(changed_node).collect()
 }
 
 async fn group_leaves(

@@ -3,6 +3,8 @@
 //! A scattered leaf has a dozen levels to itself, so this makes one allocation of them, and a
 //! search never waits for memory on the way through.
 
+mod wanted;
+
 use crate::record::NodeAt;
 use forkwood_disk::Prefetch;
 use forkwood_trees::Field;

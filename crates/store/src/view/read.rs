@@ -145,9 +145,11 @@ impl View {
             }
         }
         self.hash_for_paths(reads, answers).await?;
-        if self.block.is_all_here() {
+        let proposals = self.block.proposals_beneath();
+        if proposals.last().map_or(&*self.block, |lowest| lowest.block()).is_all_here() {
             // The batch meets any error again, and notes the damage.
-            _ = staged::answer(self, reads, answers).await;
+            _ = staged::answer(self, &proposals, reads, answers).await;
+            proposals.iter().try_for_each(|proposal| proposal.check_not_revoked())?;
         }
         if answers.iter().any(is_open) {
             Box::pin(self.answer_in_batch(reads, answers)).await?;

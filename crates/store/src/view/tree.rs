@@ -128,18 +128,33 @@ impl Tree<'_> {
 
     /// The path of `index`, except for the siblings that the block must give, which it names to
     /// `want`. The cursor must be hashed.
-    pub fn own_path(self, index: u64, mut want: impl FnMut(NodeAt)) -> Vec<Field> {
-        debug_assert!(self.cursor.is_hashed());
-        let (tree, hasher) = (self.cursor.tree, self.block.hasher(self.cursor.tree));
+    pub fn own_path(self, index: u64, want: impl FnMut(NodeAt)) -> Vec<Field> {
+        Self::path_through(std::iter::once(self), self.block, index, want)
+    }
+
+    /// [`Tree::own_path`] of one or more trees that lie on each other, newest first, and on `block`.
+    pub fn path_through(
+        trees: impl Iterator<Item = Self>,
+        block: &Block,
+        index: u64,
+        mut want: impl FnMut(NodeAt),
+    ) -> Vec<Field> {
+        let mut trees = trees.peekable();
+        let tree = trees.peek().expect("there is at least one").cursor.tree;
+        let hasher = block.hasher(tree);
         let mut path = hasher.empty_path().to_vec();
         let mut changed = 0_u64;
-        if let Some(overlay) = self.cursor.overlay() {
+        for Self { cursor, .. } in trees {
+            debug_assert!(cursor.is_hashed());
+            let (Some(overlay), newer) = (cursor.overlay(), changed) else { continue };
             overlay.siblings(index, |level, hash, from| {
-                path[level as usize] = hasher.lift(hash, from, level);
-                changed |= 1 << level;
+                if newer >> level & 1 == 0 {
+                    path[level as usize] = hasher.lift(hash, from, level);
+                    changed |= 1 << level;
+                }
             });
         }
-        let size = self.block.size(tree);
+        let size = block.size(tree);
         for level in (0..hasher.height()).filter(|level| changed >> level & 1 == 0) {
             let sibling = NodeAt { level, position: index >> level ^ 1 };
             if sibling.first_leaf() < size {

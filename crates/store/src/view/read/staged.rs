@@ -5,12 +5,14 @@
 //! leaves any other read to [`super::batch`].
 
 use crate::base::Record;
-use crate::block::{Block, Content, Needed, Want, low_of};
+use crate::block::{Beneath, Block, Content, Needed, Want, low_of};
 use crate::keys::Search;
 use crate::record::{NodeAt, group_leaves, top_level};
 use crate::view::View;
+use crate::view::tree::Tree;
 use forkwood_trees::{Answer, Field, LeafIndex, LowLeaf, Read, Result, TreeId};
 use smallvec::SmallVec;
+use std::sync::Arc;
 
 /// What a record is read for. `key` and `path` are places in the pass's lists.
 #[derive(Clone, Copy)]
@@ -48,6 +50,8 @@ struct PathRead {
 
 struct Pass<'a> {
     view: &'a View,
+    proposals: &'a [Arc<dyn Beneath>],
+    /// The committed block under the view and its `proposals`.
     block: &'a Block,
     answers: &'a mut [Result<Answer>],
     keys: SmallVec<[KeyRead<'a>; 8]>,
@@ -59,12 +63,14 @@ struct Pass<'a> {
 /// hashed. After an error those that it has replaced still hold.
 pub(super) async fn answer(
     view: &View,
+    proposals: &[Arc<dyn Beneath>],
     reads: &[&Read],
     answers: &mut [Result<Answer>],
 ) -> Result<()> {
     let (keys, paths) = Default::default();
     let wants = Vec::with_capacity(48);
-    let mut pass = Pass { view, block: &view.block, answers, keys, paths, wants };
+    let block = proposals.last().map_or(&*view.block, |lowest| lowest.block());
+    let mut pass = Pass { view, proposals, block, answers, keys, paths, wants };
     for (place, read) in reads.iter().enumerate() {
         if super::is_open(&pass.answers[place]) {
             pass.ask_trail(place, read);
@@ -80,10 +86,17 @@ pub(super) async fn answer(
 }
 
 impl<'a> Pass<'a> {
+    /// The view's changes to a tree, and then those of each proposal under it.
+    fn trees(&self, tree: TreeId) -> impl Iterator<Item = Tree<'a>> + use<'a> {
+        let proposals = self.proposals.iter();
+        let older = proposals.map(move |it| Tree { block: it.block(), cursor: it.cursor(tree) });
+        std::iter::once(self.view.tree(tree)).chain(older)
+    }
+
     fn ask_trail(&mut self, place: usize, read: &'a Read) {
         match *read {
             Read::Leaf { tree, index: LeafIndex(index) } => {
-                match self.view.tree(tree).own_leaf(&self.view.cursors[tree.at()].logs(), index) {
+                match self.trees(tree).find_map(|it| it.own_leaf(&it.cursor.logs(), index)) {
                     Some(leaf) => self.answers[place] = Ok(Answer::Leaf(leaf)),
                     None => self.want_leaf(tree, index, Purpose::Leaf { place, index }),
                 }
@@ -98,13 +111,13 @@ impl<'a> Pass<'a> {
     }
 
     fn start_key(&mut self, place: usize, tree: TreeId, key: &'a Field, from: Option<LeafIndex>) {
-        let logs = self.view.cursors[tree.at()].logs();
+        let mut logs = self.trees(tree).map(|it| it.cursor.logs());
         let mut read =
             KeyRead { place, tree, key, search: Search::Low, find_from: from, found: None };
         if let Some(from) = from.filter(|_| !self.block.hasher(tree).kind().is_indexed()) {
             read.search = Search::Find { from };
-            read.found = logs.find(*key, from.0).map(present_at);
-        } else if let Some((index, leaf)) = logs.low_leaf(*key) {
+            read.found = logs.filter_map(|logs| logs.find(*key, from.0)).min().map(present_at);
+        } else if let Some((index, leaf)) = logs.find_map(|logs| logs.low_leaf(*key)) {
             read.found = Some(low_of(key, index, &leaf));
             return read.finish(self.answers);
         }
@@ -118,7 +131,7 @@ impl<'a> Pass<'a> {
             return;
         }
         let (lowest, mut unstored_levels) = (block.group_level(tree), 0);
-        let hashes = self.view.tree(tree).own_path(index, |at| {
+        let hashes = Tree::path_through(self.trees(tree), block, index, |at| {
             if at.level < lowest {
                 unstored_levels |= 1 << at.level;
             } else {

@@ -12,7 +12,7 @@ fn write_of(block: u64) -> Write {
     Write::default().with(TREES[0], keys()).with(TREES[1], keys()).with(TREES[2], slots)
 }
 
-/// Leaves of the base, of layers and of the fork, and keys that are present and absent in each.
+/// Leaves of the base, of layers, of proposals and of the fork, and keys that are present and absent in each.
 fn reads_of(tree: TreeId, size: u64, nth: u64) -> Vec<Read> {
     let (index, key) = (LeafIndex(size + 5 - nth), Field::from_noise(nth));
     let scattered = LeafIndex(nth * 7919 % size);
@@ -26,18 +26,24 @@ fn reads_of(tree: TreeId, size: u64, nth: u64) -> Vec<Read> {
 
 #[tokio::test]
 async fn the_staged_pass_answers_nearly_every_read_and_as_the_batch_does() {
-    for shortcut_bytes in [32, 1 << 20] {
+    for (shortcut_bytes, committed) in [(32, 3), (1 << 20, 3), (1 << 20, 1)] {
         let dir = tempfile::tempdir().unwrap();
         let options = Options { shortcut_bytes, ..Options::default() };
         let genesis = Genesis { seed: Some(Seed { seed: 1, leaves: 3000 }), ..Genesis::default() };
         Store::create(dir.path(), &genesis, 16, &options, &|_| ()).unwrap();
         let store = Store::open(dir.path(), options).unwrap();
+        let (mut fork, mut sealed) = (store.fork(None).unwrap(), Vec::new());
         for block in 0..3 {
-            let mut fork = store.fork(None).unwrap();
             fork.run_one(write_of(block)).await.unwrap();
-            store.commit(&mut fork, vec![]).await.unwrap();
+            sealed.push(store.proposal(fork.seal().await.unwrap().id).await.unwrap());
         }
-        let mut view = store.snapshot(store.tip().number).unwrap().0;
+        for proposal in &sealed[..committed] {
+            proposal.commit(vec![]).await.unwrap();
+        }
+        let mut view = match committed {
+            3 => store.snapshot(store.tip().number).unwrap().0,
+            _ => sealed[2].snapshot().unwrap().0,
+        };
         view.write(&write_of(3).into()).await.unwrap();
         let states = view.roots().await.unwrap();
 
@@ -46,7 +52,9 @@ async fn the_staged_pass_answers_nearly_every_read_and_as_the_batch_does() {
             let reads = TREES.map(|tree| reads_of(tree, states[tree.at()].size, nth)).concat();
             let reads = Vec::from_iter(&reads);
             let [mut answers, mut expected] = [(); 2].map(|()| vec![Ok(OPEN); reads.len()]);
-            staged::answer(&view, &reads, &mut answers).await.unwrap();
+            staged::answer(&view, &view.block.proposals_beneath(), &reads, &mut answers)
+                .await
+                .unwrap();
             view.answer_in_batch(&reads, &mut expected).await.unwrap();
             for ((answer, expected), read) in answers.iter().zip(&expected).zip(reads) {
                 assert!(is_open(answer) || answer == expected, "{read:?} gave {answer:?}");
