@@ -11,6 +11,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | Forks | [trails](trails.md) | How validators share one execution |
 | | [batched-reads](batched-reads.md) | What a validator's ten reads cost, and why |
 | | [previews](previews.md), [publishing](publishing.md) | How a server runs a block before its validators do, and nobody learns of it sooner |
+| | [proposals](proposals.md) | How a chain builds on blocks that are not committed |
 | | [proving-commits](proving-commits.md) | How one server's bad disk is kept out of the chain |
 | | [scheduling](scheduling.md) | How bulk work gives way to reads |
 | | [memory-budgets](memory-budgets.md), [one-account](one-account.md) | How no client can run a server out of memory, or hold up another |
