@@ -54,6 +54,11 @@ fn run(line: CommandLine) -> anyhow::Result<()> {
         runtime.worker_threads(most);
         forkwood_store::use_cores(most);
     }
+    if matches!(line.command, commands::Command::Msgpack(_)) {
+        // Its requests come one at a time, and each further worker would be woken for nothing. The
+        // store has threads of its own for large ones.
+        runtime.worker_threads(1);
+    }
     let runtime = runtime.enable_all().build()?;
     let result = runtime.block_on(async {
         signals::handle_if_process_one()?;

@@ -1,6 +1,6 @@
 //! One connection: its frames, and the order of their replies.
 
-use super::{bridge::Bridge, replies, requests};
+use super::{bridge::Bridge, busy_poll::BusyPoll, replies, requests};
 use bytes::Bytes;
 use futures::{FutureExt, SinkExt, StreamExt, TryStreamExt, future::ready, stream};
 use std::io;
@@ -8,16 +8,18 @@ use tokio::net::UnixStream;
 use tokio_util::codec::LengthDelimitedCodec;
 
 const MAX_FRAME_BYTES: usize = 256 << 20;
+/// A longer frame, such as a block's, is decoded while another thread serves the other connections.
+const LARGE_FRAME_BYTES: usize = 256 << 10;
 const REQUESTS_IN_FLIGHT: usize = 1024;
 const ID_BYTES: usize = 8;
 
-pub async fn serve(bridge: Bridge, socket: UnixStream) {
-    if let Err(error) = converse(bridge, socket).await {
+pub async fn serve(bridge: Bridge, busy_poll: BusyPoll, socket: UnixStream) {
+    if let Err(error) = converse(bridge, busy_poll, socket).await {
         tracing::warn!("closed a connection: {error}");
     }
 }
 
-async fn converse(bridge: Bridge, socket: UnixStream) -> io::Result<()> {
+async fn converse(bridge: Bridge, busy_poll: BusyPoll, socket: UnixStream) -> io::Result<()> {
     let mut framing = LengthDelimitedCodec::builder();
     let framed = framing.little_endian().max_frame_length(MAX_FRAME_BYTES).new_framed(socket);
     let (mut out, mut frames) = framed.split::<Bytes>();
@@ -30,7 +32,12 @@ async fn converse(bridge: Bridge, socket: UnixStream) -> io::Result<()> {
     let replies = stream::once(ready(Ok(first))).chain(frames).and_then(|frame| {
         let (id, request) = frame.split_at(id_bytes.min(frame.len()));
         let mut reply = id.to_vec();
-        ready(requests::decode(request).map_err(io::Error::other).map(|(name, request)| {
+        let decoded = match request.len() > LARGE_FRAME_BYTES {
+            true => tokio::task::block_in_place(|| requests::decode(request)),
+            false => requests::decode(request),
+        };
+        busy_poll.extend();
+        ready(decoded.map_err(io::Error::other).map(|(name, request)| {
             // The request takes its place in its fork's order here, and not when it is awaited.
             bridge.submit(request).map(move |fields| {
                 replies::encode(&name, fields, &mut reply);
@@ -38,9 +45,9 @@ async fn converse(bridge: Bridge, socket: UnixStream) -> io::Result<()> {
             })
         }))
     });
-    let mut replies = match is_bare {
+    let replies = match is_bare {
         true => replies.try_buffered(REQUESTS_IN_FLIGHT).boxed(),
         false => replies.try_buffer_unordered(REQUESTS_IN_FLIGHT).boxed(),
     };
-    out.send_all(&mut replies).await
+    out.send_all(&mut replies.inspect(|_| busy_poll.extend())).await
 }

@@ -5,6 +5,7 @@
 
 mod backend;
 mod bridge;
+mod busy_poll;
 mod chain;
 mod changes;
 mod connection;
@@ -17,6 +18,7 @@ mod requests;
 use anyhow::{Context, Result, ensure};
 use backend::Backend;
 use bridge::Bridge;
+use busy_poll::BusyPoll;
 use rustix::{fs::Mode, process};
 use std::{
     os::unix::fs::FileTypeExt,
@@ -73,8 +75,10 @@ impl Command {
         let serve = async {
             let backend = Backend::open(args.cluster.as_deref(), &args.data_dir, &genesis).await?;
             let bridge = Bridge::start(backend, &args.data_dir).await?;
+            let busy_poll = BusyPoll::start();
             loop {
-                tokio::spawn(connection::serve(bridge.clone(), listener.accept().await?.0));
+                let (socket, _) = listener.accept().await?;
+                tokio::spawn(connection::serve(bridge.clone(), busy_poll.clone(), socket));
             }
         };
         let orphaned = async {
