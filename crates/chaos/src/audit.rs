@@ -6,8 +6,10 @@ use crate::{
     traffic::Traffic,
 };
 use anyhow::{Context, ensure};
+use forkwood_trees::ServerId;
 use forkwood_trees::{Answer, BlockNumber, Code, Header, Leaf, LeafIndex, Read, Result, TreeId};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use std::ops::RangeInclusive;
 
 /// The history holds all the leaves that it starts from, and the model holds them in memory.
 const MAX_START_LEAVES: u64 = 2_000_000;
@@ -16,6 +18,7 @@ const SCANNED_AT_ONCE: u64 = 2048;
 pub struct Start {
     pub block: BlockNumber,
     pub history_blocks: u64,
+    pub archives: Vec<ServerId>,
 }
 
 /// Finalizes the tip and records its leaves.
@@ -46,7 +49,7 @@ pub async fn start(probe: &Probe) -> anyhow::Result<Start> {
     };
     let (block, history_blocks) = (header.number, eventually(status).await?.history_blocks);
     probe.recorder().note(Call::Start { genesis, history_blocks, header, leaves: Some(leaves) });
-    Ok(Start { block, history_blocks })
+    Ok(Start { block, history_blocks, archives: probe.archives().await })
 }
 
 async fn final_state(probe: &Probe) -> Result<(Header, Vec<Vec<Leaf>>)> {
@@ -97,7 +100,25 @@ async fn audit(probe: &Probe, start: &Start) -> Result<()> {
             next += SCANNED_AT_ONCE;
         }
     }
-    check_pruned(probe, start).await
+    match eventually(|| probe.archived_blocks()).await? {
+        ranges if ranges.is_empty() => check_pruned(probe, start).await,
+        ranges => read_archive(probe, start, ranges).await,
+    }
+}
+
+/// Reads every block that the archive has. The checker knows which of them were dropped.
+async fn read_archive(
+    probe: &Probe,
+    start: &Start,
+    ranges: Vec<RangeInclusive<BlockNumber>>,
+) -> Result<()> {
+    let blocks = ranges.into_iter().flat_map(|it| it.start().max(&start.block).0..=it.end().0);
+    let read = |block| {
+        eventually(move || async move {
+            probe.read_old_block(BlockNumber(block), &mut Traffic::new(1, block)).await
+        })
+    };
+    stream::iter(Vec::from_iter(blocks)).map(read).buffer_unordered(16).try_collect().await
 }
 
 /// The canonical block just behind the window must be gone.

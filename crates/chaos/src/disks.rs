@@ -2,6 +2,7 @@
 
 use crate::{
     damage::{Damage, Target},
+    history::Call,
     testbed::Testbed,
 };
 use anyhow::{Result, ensure};
@@ -24,6 +25,8 @@ impl Testbed {
     /// Kills the server and empties its disk.
     pub async fn empty_disk(&self, id: ServerId) -> Result<()> {
         self.cluster.kill(id).await?;
+        let recorder = self.probe.recorder();
+        recorder.record(recorder.now_us(), Some(id), Call::Emptied {});
         Ok(remove_tree(&self.cluster.data_dir(id))?)
     }
 

@@ -47,6 +47,7 @@ pub struct Shape {
     pub voters: u64,
     pub followers: u64,
     pub parts: u64,
+    pub archives: u64,
 }
 
 impl Shape {
@@ -60,6 +61,7 @@ impl Shape {
             history_blocks: one_of(&[3, 8, 8, 40]),
             followers: one_of(&[0, 1, 2]),
             parts: if voters == 3 { one_of(&[1, 2, 2, 3]) } else { one_of(&[1, 1, 1, 2]) },
+            archives: one_of(&[0, 0, 1, 2]),
         }
     }
 }

@@ -7,7 +7,7 @@ use crate::{
 use forkwood_proto::proto::{BlockRange, ServerStatus};
 use forkwood_replica::Phase;
 use forkwood_store::ArchiveSummary;
-use forkwood_trees::BlockNumber;
+use forkwood_trees::{BlockNumber, Code, Error};
 use rustix::time::{ClockId, clock_gettime};
 use std::{
     collections::HashSet,
@@ -157,6 +157,17 @@ fn add_archive(status: &mut ServerStatus, archive: ArchiveSummary) {
         )
     });
     if status.waiting_for.is_empty() {
-        status.waiting_for = archive.fault.map(|fault| fault.message).or(gap).unwrap_or_default();
+        status.waiting_for = archive.fault.map(with_cure).or(gap).unwrap_or_default();
+    }
+}
+
+fn with_cure(fault: Error) -> String {
+    match fault.code {
+        Code::Corrupt => format!(
+            "{}; if that lasts, restore a backup, or empty its data directory so that it copies \
+             another archive",
+            fault.message
+        ),
+        _ => fault.message,
     }
 }

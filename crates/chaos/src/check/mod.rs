@@ -1,5 +1,6 @@
 //! Holds a recorded history against the guarantees. It needs no server and no clock.
 
+mod archives;
 mod attempts;
 mod blocks;
 mod disturbances;
@@ -56,6 +57,7 @@ pub fn check(events: &[Event], clock_error: Duration) -> anyhow::Result<Report> 
     window.check(events, violations);
     let disturbances = &disturbances::Disturbances::gather(events);
     errors::Errors::new(events, window, &forks, disturbances).check(events, violations);
+    report.archive_answers = archives::check(order, disturbances, events, violations);
     report.calm_calls = disturbances.calm_calls(events);
 
     report.forks = forks.len() as u64;

@@ -24,6 +24,7 @@ pub enum Promise {
     Finality,
     Window,
     Events,
+    Archive,
     Recovery,
     NoCrash,
     NoNeedlessErrors,
@@ -56,6 +57,8 @@ pub struct Report {
     pub abandoned: Tally,
     /// Calls that no fault overlapped, and that may therefore fail only for their content.
     pub calm_calls: u64,
+    /// Reads, forks and changes that were answered at a block which an archive had put away.
+    pub archive_answers: u64,
     pub blocks: u64,
     pub rewinds: u64,
     pub forks: u64,
@@ -119,6 +122,9 @@ impl fmt::Display for Report {
         writeln!(f, "calm     {calm_calls} calls met no fault")?;
         writeln!(f, "faults   {}", counts(&self.faults))?;
         writeln!(f, "errors   {}", counts(&self.errors))?;
+        if self.archive_answers > 0 {
+            writeln!(f, "archives {} calls were answered at old blocks", self.archive_answers)?;
+        }
         if !self.reached.is_empty() {
             writeln!(f, "reached  {}", listed(&self.reached))?;
         }

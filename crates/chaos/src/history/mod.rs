@@ -11,7 +11,10 @@ use forkwood_trees::{
     LeafIndex, Op, Proposal, ProposalId, Read, Result, ServerId, TreeChanges, TreeId,
 };
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::BTreeMap,
+    ops::{Range, RangeInclusive},
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Event {
@@ -169,6 +172,12 @@ pub enum Call {
         block: BlockNumber,
         got: Result<()>,
     },
+    /// The event's server is an archive, and has the canonical ones among these for good.
+    Archived {
+        blocks: Vec<RangeInclusive<BlockNumber>>,
+    },
+    /// The event's server has lost its disk, and may come back with an older one.
+    Emptied {},
     /// For the reader of a failed history; the checker only counts these.
     Fault {
         kind: String,
@@ -263,6 +272,8 @@ impl Call {
             self,
             Self::Start { .. }
                 | Self::CommitRanAhead { .. }
+                | Self::Archived { .. }
+                | Self::Emptied {}
                 | Self::Fault { .. }
                 | Self::Calm(_)
                 | Self::Disturbed { .. }

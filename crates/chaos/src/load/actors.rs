@@ -2,7 +2,7 @@
 
 use super::{Shared, slot};
 use crate::probe::Probe;
-use forkwood_trees::{BlockNumber, Code, Header, Height, Read, Result};
+use forkwood_trees::{BlockNumber, Code, Header, Height, Read, Result, ServerId};
 use futures::future::join_all;
 use rand::Rng;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
@@ -59,6 +59,22 @@ pub async fn read_history(shared: Arc<Shared>) {
     let Ok(header) = probe.header(block).await else { return };
     drop(probe.read(block, traffic.reads(12, &header.trees)).await);
     if traffic.rng.random_ratio(1, 3)
+        && let Ok(pin) = probe.fork(Some(block)).await
+    {
+        shared.keep(&mut traffic, pin);
+    }
+}
+
+/// Reads any block of the run, on the archive or wherever the client takes it, and may fork it.
+pub async fn read_archive(shared: Arc<Shared>, archive: ServerId) {
+    let mut traffic = shared.traffic();
+    let reader = shared.probe.as_reader(&mut traffic.rng);
+    drop(reader.on(archive).archived_blocks().await);
+    let probe = if traffic.rng.random() { reader.on(archive) } else { reader };
+    let newest = shared.probe.newest_seen().max(shared.start);
+    let block = BlockNumber(traffic.rng.random_range(shared.start.0..=newest.0));
+    if probe.read_old_block(block, &mut traffic).await.is_ok()
+        && traffic.rng.random_ratio(1, 3)
         && let Ok(pin) = probe.fork(Some(block)).await
     {
         shared.keep(&mut traffic, pin);

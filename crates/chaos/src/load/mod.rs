@@ -116,6 +116,9 @@ impl Load {
         load.every(period * 3, execution::run);
         load.every(period * 6 + period / 3, pipeline::run);
         load.every(period, actors::ask_for_tips);
+        for &archive in &start.archives {
+            load.every(period, move |shared| actors::read_archive(shared, archive));
+        }
         if let Some(slots) = reorgs {
             // Off the slots' beat, so that rewinds land at every moment of a slot.
             load.every(period * slots + period / 7, actors::reorg);

@@ -1,5 +1,6 @@
 //! The public client, with every call written to the history.
 
+mod archives;
 mod executor;
 mod fork;
 mod proposals;

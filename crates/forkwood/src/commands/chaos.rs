@@ -56,6 +56,8 @@ struct Local {
     voters: Option<u64>,
     #[arg(long)]
     followers: Option<u64>,
+    #[arg(long)]
+    archives: Option<u64>,
     /// How many servers share one copy of the base
     #[arg(long)]
     parts: Option<u64>,
@@ -74,7 +76,7 @@ struct Local {
 struct Disks {
     /// Run this many short trials, with seeds from --seed on. Each damages one server's disk
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..), conflicts_with_all = [
-        "cluster", "check", "seconds", "slot_ms", "txs_per_block", "voters", "followers", "parts",
+        "cluster", "check", "seconds", "slot_ms", "txs_per_block", "voters", "followers", "parts", "archives",
         "history_blocks", "leaves", "faults",
     ])]
     trials: Option<u64>,
@@ -160,15 +162,15 @@ impl Args {
         let cluster = LocalOptions {
             voters: local.voters.unwrap_or(drawn.voters),
             followers: local.followers.unwrap_or(drawn.followers),
-            archives: 0,
+            archives: local.archives.unwrap_or(drawn.archives),
             parts: local.parts.unwrap_or(drawn.parts),
             history_blocks: local.history_blocks.unwrap_or(drawn.history_blocks),
             genesis: Genesis { seed, ..Genesis::default() },
         };
-        let LocalOptions { voters, followers, parts, history_blocks, .. } = cluster;
+        let LocalOptions { voters, followers, archives, parts, history_blocks, .. } = cluster;
         ensure!(voters >= 3, "faults need at least three voters");
         eprintln!(
-            "--voters {voters} --followers {followers} --parts {parts} \
+            "--voters {voters} --followers {followers} --archives {archives} --parts {parts} \
              --history-blocks {history_blocks} --txs-per-block {}",
             workload.txs_per_block
         );

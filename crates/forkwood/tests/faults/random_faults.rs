@@ -121,3 +121,13 @@ async fn histories_of_several_hosts_pass_together_and_fail_apart() -> Result<()>
     rig.discard();
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_archives_break_no_promise() -> Result<()> {
+    let rig = Rig::new(LocalOptions { archives: 2, history_blocks: 3, ..seeded(2000) }).await?;
+    let load = rig.usual_load();
+    rig.inflict(Fault::ALL, 15).await?;
+    let answers = rig.finish(load).await?.archive_answers;
+    anyhow::ensure!(answers > 20, "only {answers} answers came from the archives");
+    Ok(())
+}

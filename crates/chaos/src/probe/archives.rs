@@ -1,0 +1,41 @@
+//! Asking the archives which blocks they have, and reading at those.
+
+use super::Probe;
+use crate::{history::Call, traffic::Traffic};
+use forkwood_trees::{BlockNumber, Code, Result, ServerId};
+use std::ops::RangeInclusive;
+
+impl Probe {
+    /// The servers that are archives, among those that answer.
+    pub async fn archives(&self) -> Vec<ServerId> {
+        let statuses = self.client.status().await.into_iter().flat_map(|(_, status)| status);
+        statuses.filter(|it| !it.archived.is_empty()).map(|it| ServerId(it.id)).collect()
+    }
+
+    /// Records the blocks that this probe's server has for good. There are none unless it is an
+    /// archive.
+    pub async fn archived_blocks(&self) -> Result<Vec<RangeInclusive<BlockNumber>>> {
+        let server =
+            self.server.ok_or_else(|| Code::InvalidArgument.because("it needs a server"))?;
+        let sent_us = self.recorder().now_us();
+        let status = self.client.status_of(server.0).await?;
+        // Those that are still in its window would go if it had to copy a state.
+        let ranges = status.archived.iter().map(|it| (it.first, it.last.min(status.folded)));
+        let blocks =
+            Vec::from_iter(ranges.map(|(first, last)| BlockNumber(first)..=BlockNumber(last)));
+        if !blocks.is_empty() {
+            self.recorder().record(sent_us, self.server, Call::Archived { blocks: blocks.clone() });
+        }
+        Ok(blocks)
+    }
+
+    /// Reads of every kind at a block, and its changes. That it is pruned is left to the checker.
+    pub async fn read_old_block(&self, block: BlockNumber, traffic: &mut Traffic) -> Result<()> {
+        let header = self.header(block).await?;
+        let read = self.read(block, traffic.reads(12, &header.trees)).await;
+        let errors = [read.err(), self.changes(block).await.err()].into_iter().flatten();
+        let mut errors =
+            errors.filter(|it| it.code != Code::BlockPruned && !it.code.is_about_content());
+        errors.next().map_or(Ok(()), Err)
+    }
+}

@@ -1,0 +1,49 @@
+# Keeping every block
+
+## Problem
+
+Proofs ended with the window, at 8,192 blocks at most. Three things grow with a window: a mapping for each layer, 18 bytes of memory for each key, and a start that reads every
+layer's keys. At 14,400 default blocks a day, none of them lasts a week. So a longer window could not be the answer.
+
+## Reading by position
+
+These were reasoned, and only the kept one was built.
+
+| Design | Verdict |
+|---|---|
+| Never fold: one frozen base, and the tip read through all layers | One base, but the tip, commits, copies and repair would each need a second path, on the one server that is seldom tested |
+| Undo records at each fold, over the live base | No second base. But an immutable file cannot link to a later one, so each node needs an entry in an index of versions: about 200,000 a default block |
+| A first state that is filled as folds overwrite it | Saves the second base, but a hole and a lost write look alike, and the read would then serve a newer record |
+| **An ordinary follower, and beside it a frozen base under all the layers** | Kept. The second base is less than a day of history even at 2 billion leaves. Four functions of `Block` turn to it, so forks and `changes` came free |
+
+The layers keep their format and are linked by the same function. They lie end to end in files of 64 GiB, and are read with system calls through `Gather`, a level of the tree at a time
+for a whole batch. Mapping them was ruled out by the page tables and by the two bytes of residency that a mapping keeps for each 32 KiB.
+
+## Reading by key
+
+A low leaf at an old block is the greatest key, not above the one asked for, among the leaves below that block's size.
+
+| Design | Verdict |
+|---|---|
+| Walk today's index backwards until a leaf is old enough | The walk is as long as the tree has grown by, and with ascending keys it is the whole history |
+| Sorted runs of keys by age, with the least index of each stretch | Merges rewrite the history, and need room for it twice |
+| A search tree that is copied on write | About 11 nodes a key, a third more disk |
+| **Each leaf points to the low leaf that its key had before its block** | Kept. 16 bytes a leaf of an indexed tree, written once, and it follows from the layer alone |
+
+The way starts at today's low leaf, which the store's own index gives. With random keys it has about the logarithm of the tree's growth in steps. With ascending keys it passes every block, so
+each leaf also has a skew-binary jump pointer. The leaf at the end is checked against the key, so a wrong pointer gives an error and never an answer.
+
+The price shows after a gap: today's index then has leaves without pointers. A span that has ended therefore builds a key index of its own, once, with the base's builder.
+
+## Other choices
+
+- **Dropped blocks are not kept.** Their leaves are not in today's index, and their layers can be deleted before their ancestors are final. Neither is impossible, but nobody can prove anything on the chain with them.
+- **A copy sends bodies, and links them again.** Copying the tapes as files would be quicker. But one mechanism now makes a backup, starts a second archive, closes a gap and repairs a block, and all of them hash what they take.
+- **Clients choose the archive,** and servers do not forward. A forwarded read would hold memory on two servers under the wrong identity. A client remembers the newest block that needed an archive, which saves the refusal's round trip.
+- **It goes on without its setting.** Otherwise one start with an old config would fold blocks away for good.
+
+## What went wrong
+
+- `changes` failed at exactly one block, the oldest in the window. It is readable and so not in the past, but its layer is folded. The test that walks every block found it.
+- A new archive could not join a spread cluster. A server without a state knew only the voters, and the holders are followers. It now asks a peer for the members.
+- Blocking on the archive's reads from a thread of the runtime would have hung on a cold page, since those reads yield to that runtime. Reading the code found it, as warm tests never would.
