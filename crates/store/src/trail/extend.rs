@@ -214,6 +214,7 @@ impl Cursor {
             if end.log.end() != self.count {
                 break;
             }
+            end.log.prefetch(steps);
             let taken = steps.iter().try_for_each(|step| end.take(spec, *step, &mut block_lows));
             (self.count, self.padding, self.size) = (end.count, end.padding, end.size);
             segment.charge(self.bytes(base_size).saturating_sub(bytes_before));

@@ -4,9 +4,11 @@
 //! nearly every comparison, in a few cache lines that load side by side.
 
 use super::log::Change;
+use forkwood_disk::Prefetch;
 use forkwood_trees::Field;
 
 const CHUNK_ENTRIES: usize = 64;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// A key and its index, which is the order of the entries.
 type Name = (Field, u64);
@@ -51,6 +53,17 @@ impl Keys {
             self.chunks.insert(at + 1, Chunk::new(tops.1, places.1));
             self.fences.insert(at, name_of(changes, places.1[0]));
             self.fence_tops.insert(at, tops.1[0]);
+        }
+    }
+
+    /// Starts loading the chunk where `key` is likely to go.
+    #[inline]
+    pub fn prefetch(&self, key: &Field) {
+        let at = self.fence_tops.partition_point(|&other| other < top(key));
+        let Some(chunk) = self.chunks.get(at) else { return };
+        let start = std::ptr::from_ref::<Chunk>(chunk).cast::<u8>();
+        for offset in (0..size_of::<Chunk>()).step_by(CACHE_LINE_BYTES) {
+            Prefetch::hint(start.wrapping_add(offset));
         }
     }
 

@@ -1,10 +1,10 @@
 //! The leaf changes that steps resolve to, and looking leaves and keys up in them.
 
 use super::keys::Keys;
+use super::places::Places;
 use super::segment::Segment;
 use forkwood_trees::{Field, Item, Leaf};
 use parking_lot::RwLockReadGuard;
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use std::ops::Range;
 
@@ -51,8 +51,7 @@ pub(super) fn added(changes: &[Change]) -> u64 {
 pub(super) struct Log {
     numbers: Range<u32>,
     pub changes: Vec<Change>,
-    /// For each leaf, the places in `changes` that wrote it.
-    versions: FxHashMap<u64, SmallVec<[u32; 4]>>,
+    places: Places,
     keys: Keys,
 }
 
@@ -70,10 +69,13 @@ impl Log {
     }
 
     pub fn push(&mut self, change: Change) {
-        self.versions.entry(change.index).or_default().push(self.changes.len() as u32);
+        let place = self.changes.len() as u32;
         self.changes.push(change);
         if change.effect == Effect::Add {
+            self.places.note_add(change.index, place);
             self.keys.add(&self.changes);
+        } else {
+            self.places.note_rewrite(change.index, place);
         }
         self.numbers.end = change.number + 1;
     }
@@ -91,10 +93,13 @@ impl Log {
     }
 
     pub fn leaf(&self, index: u64, count: u32) -> Option<Leaf> {
-        let versions = self.versions.get(&index)?;
-        let seen = self.place(count) as u32;
-        let last = versions[..versions.partition_point(|&at| at < seen)].last()?;
-        Some(self.changes[*last as usize].leaf)
+        let last = self.places.last(index, self.place(count) as u32)?;
+        Some(self.changes[last as usize].leaf)
+    }
+
+    /// Starts loading what these steps will touch, so that their cache misses overlap.
+    pub fn prefetch(&self, steps: &[Item]) {
+        steps.iter().filter(|step| !step.is_empty()).for_each(|step| self.keys.prefetch(&step.key));
     }
 
     /// The change that added the largest key at most `key`.

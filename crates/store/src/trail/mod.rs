@@ -20,6 +20,7 @@ mod log;
 mod moments;
 mod node;
 mod overlay;
+mod places;
 mod plan;
 mod points;
 mod published;
