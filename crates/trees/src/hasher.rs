@@ -3,8 +3,8 @@
 use crate::{Field, Leaf, TreeKind, TreeSpec};
 use forkwood_hash::{Bytes, Kernel};
 
-/// Hashes staged on the stack at a time: a whole number of the widest kernel's batches.
-const STAGED: usize = 64;
+/// Hashes staged on the stack at a time: the widest kernel's batch. Every call clears that room.
+const STAGED: usize = 16;
 
 /// The hashing rules of one tree: its kind, its separators and its empty subtrees.
 #[derive(Clone, Debug)]
