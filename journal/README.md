@@ -25,6 +25,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [catching-up](catching-up.md) | When a restarted voter may vote |
 | | [operators-commands](operators-commands.md) | How an operator's command takes effect once |
 | | [replica-self-checks](replica-self-checks.md) | How a replica finds that it has diverged, is damaged, is full or cannot be called |
+| | [archive](archive.md) | How every old block stays readable, at no cost in memory |
 | | [following-the-chain](following-the-chain.md) | How an indexer learns what happened, and what each block changed |
 | | [state-copy](state-copy.md) | How to copy a state from a peer that keeps folding |
 | | [proved-pieces](proved-pieces.md) | How repairs and copies trust no donor and destroy nothing, and how a state grows |
