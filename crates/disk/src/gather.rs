@@ -2,8 +2,11 @@
 //!
 //! Mapping a page that is read once costs a fault, and evicting it then interrupts every core. So
 //! while more than one read in twenty misses the cache, a file is read with system calls.
+//!
+//! Even queueing a read blocks once the disk's queue is full. So the caller's thread only copies
+//! what is cached, and a batch with anything else goes to a thread that may block.
 
-use crate::{File, PAGE_BYTES, map::note_cold_page};
+use crate::{File, Map, PAGE_BYTES, map::note_cold_page};
 use std::{
     fs, io,
     ops::Range,
@@ -16,11 +19,8 @@ use std::{
 const MISS_WEIGHT: u32 = 20;
 /// A file goes back to its mapping after at most this many hits.
 const MAX_PRESSURE: u32 = 4096;
-/// Bytes further apart than this are not worth copying in one piece.
+/// Ranges that share a page are read in one piece, up to this length.
 const MAX_SPAN_BYTES: usize = 2 * PAGE_BYTES;
-/// On a busy core a read has mostly arrived after a few turns of other work. Handing it to a
-/// thread that may block costs two switches, which is several times the read itself.
-const YIELDS_BEFORE_BLOCKING: usize = 8;
 
 /// Whether a file's scattered reads have lately missed the cache.
 #[derive(Debug, Default)]
@@ -42,44 +42,48 @@ impl Pressure {
     }
 }
 
-/// Name every range with [`Gather::want`], wait once, then [`Gather::get`] them in the same order.
+/// Name every range with [`Gather::want`], wait once, then [`Gather::get`] them.
 #[derive(Default)]
 pub struct Gather {
+    sources: Vec<Source>,
+    /// From the wait on, by source and offset.
     spans: Vec<Span>,
     bytes: Vec<u8>,
-    /// The span that was last read from.
-    cursor: usize,
+}
+
+struct Source {
+    file: Arc<fs::File>,
+    pressure: Arc<Pressure>,
+    /// Only to ask the kernel what is cached.
+    map: Option<Map>,
 }
 
 struct Span {
-    file: Arc<fs::File>,
-    pressure: Arc<Pressure>,
+    source: usize,
     in_file: Range<usize>,
     /// Where it starts in `bytes`.
     start: usize,
-    state: State,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum State {
-    Waiting,
-    Read,
-    Failed,
+    is_read: bool,
 }
 
 impl Gather {
-    /// Ranges that are named one after the other, and lie close together, share a read.
     pub fn want(&mut self, file: &File, bytes: Range<usize>) {
-        if let Some(last) = self.spans.last_mut().filter(|last| Arc::ptr_eq(&last.file, &file.file))
-        {
-            let both = last.in_file.start.min(bytes.start)..last.in_file.end.max(bytes.end);
-            if both.len() <= MAX_SPAN_BYTES {
-                last.in_file = both;
-                return;
-            }
-        }
-        let (file, pressure) = (file.file.clone(), file.pressure.clone());
-        self.spans.push(Span { file, pressure, in_file: bytes, start: 0, state: State::Waiting });
+        self.add(file, None, bytes);
+    }
+
+    /// [`Gather::want`] with a mapping of the file. Without one, the only way to learn that bytes are
+    /// cold is to queue their read, so a wait queues its first cold read on the caller's thread.
+    pub fn want_mapped(&mut self, file: &File, map: &Map, bytes: Range<usize>) {
+        self.add(file, Some(map), bytes);
+    }
+
+    fn add(&mut self, file: &File, map: Option<&Map>, bytes: Range<usize>) {
+        let source = self.source_of(file).unwrap_or_else(|| {
+            let (file, pressure) = (file.file.clone(), file.pressure.clone());
+            self.sources.push(Source { file, pressure, map: map.cloned() });
+            self.sources.len() - 1
+        });
+        self.spans.push(Span { source, in_file: bytes, start: 0, is_read: false });
     }
 
     #[inline]
@@ -87,98 +91,120 @@ impl Gather {
         self.spans.is_empty()
     }
 
-    /// Copies what is cached, and queues reads of all the rest without waiting.
-    pub fn start(&mut self) {
+    /// Reads all that is wanted, without blocking a thread of the runtime.
+    pub async fn wait(&mut self) -> io::Result<()> {
+        let Ok(runtime) = tokio::runtime::Handle::try_current() else {
+            self.wait_blocking();
+            return Ok(());
+        };
+        if self.copy_while_cached() {
+            return Ok(());
+        }
+        let mut gather = std::mem::take(self);
+        let read = move || {
+            gather.read_rest();
+            gather
+        };
+        *self = runtime.spawn_blocking(read).await?;
+        Ok(())
+    }
+
+    pub fn wait_blocking(&mut self) {
+        self.copy_while_cached();
+        self.read_rest();
+    }
+
+    /// Has the disk start on all that is wanted, for a later gather. Nothing waits for it.
+    pub fn read_ahead(mut self) {
+        if let Ok(runtime) = tokio::runtime::Handle::try_current()
+            && !self.is_empty()
+        {
+            runtime.spawn_blocking(move || {
+                self.plan();
+                for span in &self.spans {
+                    request(&self.sources[span.source].file, &span.in_file);
+                }
+            });
+        }
+    }
+
+    /// `None` if the bytes could not be read, or were not wanted.
+    pub fn get(&self, file: &File, bytes: Range<usize>) -> Option<&[u8]> {
+        let source = self.source_of(file)?;
+        let before = |span: &Span| (span.source, span.in_file.end) < (source, bytes.end);
+        let span = self.spans.get(self.spans.partition_point(before))?;
+        let is_there = span.is_read && span.source == source && span.in_file.start <= bytes.start;
+        is_there
+            .then(|| &self.bytes[span.start + bytes.start - span.in_file.start..][..bytes.len()])
+    }
+
+    fn source_of(&self, file: &File) -> Option<usize> {
+        self.sources.iter().position(|source| Arc::ptr_eq(&source.file, &file.file))
+    }
+
+    /// Joins the spans that share a page, and makes room for all. Their ends ascend afterwards.
+    fn plan(&mut self) {
+        self.spans.sort_unstable_by_key(|span| (span.source, span.in_file.start));
+        self.spans.dedup_by(|next, kept| {
+            let both = kept.in_file.start..kept.in_file.end.max(next.in_file.end);
+            let shares_a_page = next.in_file.start < kept.in_file.end.next_multiple_of(PAGE_BYTES);
+            let is_joined = next.source == kept.source
+                && shares_a_page
+                && both.len() <= MAX_SPAN_BYTES.max(kept.in_file.len());
+            if is_joined {
+                kept.in_file = both;
+            }
+            is_joined
+        });
         let mut end = 0;
         for span in &mut self.spans {
             span.start = end;
             end += span.in_file.len();
         }
         self.bytes.resize(end, 0);
-        for span in &mut self.spans {
-            let is_miss = span.try_read(&mut self.bytes);
-            span.pressure.note(is_miss);
-            if span.state == State::Waiting {
-                note_cold_page();
-                request(&span.file, &span.in_file);
-            }
-        }
     }
 
-    /// Waits for what [`Gather::start`] has queued, without blocking a thread of the runtime.
-    pub async fn wait(&mut self) -> io::Result<()> {
-        let Ok(runtime) = tokio::runtime::Handle::try_current() else {
-            self.wait_blocking();
-            return Ok(());
-        };
-        if self.spans.iter().all(|span| span.state != State::Waiting) {
-            return Ok(());
-        }
-        for _ in 0..YIELDS_BEFORE_BLOCKING {
-            tokio::task::yield_now().await;
-            if self.poll() {
-                return Ok(());
-            }
-        }
-        let mut gather = std::mem::take(self);
-        let wait = move || {
-            gather.wait_blocking();
-            gather
-        };
-        *self = runtime.spawn_blocking(wait).await?;
-        Ok(())
-    }
-
-    /// Returns whether all has arrived. It stops at the first read that has not.
-    fn poll(&mut self) -> bool {
-        let mut waiting = self.spans.iter_mut().filter(|span| span.state == State::Waiting);
-        waiting.all(|span| {
-            span.try_read(&mut self.bytes);
-            span.state != State::Waiting
+    /// Stops at the first span that is cold, and returns whether there was none. The spans up to
+    /// there are a fair sample of how often each file misses the cache.
+    fn copy_while_cached(&mut self) -> bool {
+        self.plan();
+        self.spans.iter_mut().all(|span| {
+            let source = &self.sources[span.source];
+            let is_cold = source.map.as_ref().is_some_and(|map| !map.is_cached(&span.in_file));
+            source.pressure.note(is_cold || span.try_read(&source.file, &mut self.bytes));
+            span.is_read
         })
     }
 
-    pub fn wait_blocking(&mut self) {
-        // The last was queued last, so the others have mostly arrived by the time that it has.
-        for span in self.spans.iter_mut().rev().filter(|span| span.state == State::Waiting) {
-            let bytes = &mut self.bytes[span.start..][..span.in_file.len()];
-            let read = span.file.read_exact_at(bytes, span.in_file.start as u64);
-            span.state = if read.is_ok() { State::Read } else { State::Failed };
+    /// Queues every read before it waits for any.
+    fn read_rest(&mut self) {
+        for span in self.spans.iter().filter(|span| !span.is_read) {
+            note_cold_page();
+            request(&self.sources[span.source].file, &span.in_file);
         }
-    }
-
-    /// `None` if the bytes could not be read, or were not wanted after those last asked for.
-    pub fn get(&mut self, file: &File, bytes: Range<usize>) -> Option<&[u8]> {
-        self.cursor += self.spans[self.cursor..].iter().position(|span| {
-            Arc::ptr_eq(&span.file, &file.file)
-                && span.in_file.start <= bytes.start
-                && bytes.end <= span.in_file.end
-        })?;
-        let span = &self.spans[self.cursor];
-        let start = span.start + bytes.start - span.in_file.start;
-        (span.state == State::Read).then(|| &self.bytes[start..start + bytes.len()])
+        // The last was queued last, so the others have mostly arrived by the time that it has.
+        for span in self.spans.iter_mut().rev().filter(|span| !span.is_read) {
+            let bytes = &mut self.bytes[span.start..][..span.in_file.len()];
+            let file = &self.sources[span.source].file;
+            span.is_read = file.read_exact_at(bytes, span.in_file.start as u64).is_ok();
+        }
     }
 }
 
 impl Span {
     /// Reads the span if it is cached. Returns whether the kernel said that it is not.
     #[cfg(target_os = "linux")]
-    fn try_read(&mut self, all_bytes: &mut [u8]) -> bool {
+    fn try_read(&mut self, file: &fs::File, all_bytes: &mut [u8]) -> bool {
         use rustix::io::{Errno, ReadWriteFlags, preadv2};
         let bytes = &mut [io::IoSliceMut::new(&mut all_bytes[self.start..][..self.in_file.len()])];
-        match preadv2(&self.file, bytes, self.in_file.start as u64, ReadWriteFlags::NOWAIT) {
-            Ok(len) if len == self.in_file.len() => {
-                self.state = State::Read;
-                false
-            }
-            Ok(_) | Err(Errno::AGAIN) => true,
-            // The file system cannot tell, so the mapping stays in use for what is in memory.
-            Err(_) => false,
-        }
+        let read = preadv2(file, bytes, self.in_file.start as u64, ReadWriteFlags::NOWAIT);
+        self.is_read = read == Ok(self.in_file.len());
+        // After another error the file system cannot tell, so the mapping stays in use.
+        !self.is_read && matches!(read, Ok(_) | Err(Errno::AGAIN))
     }
 
     #[cfg(not(target_os = "linux"))]
-    fn try_read(&mut self, _: &mut [u8]) -> bool {
+    fn try_read(&mut self, _: &fs::File, _: &mut [u8]) -> bool {
         false
     }
 }

@@ -21,7 +21,7 @@ pub use disk::Disk;
 pub use file::File;
 pub use gather::Gather;
 pub use journal::Journal;
-pub use map::{Map, PAGE_BYTES, read_ahead};
+pub use map::{Map, PAGE_BYTES, is_churning, read_ahead};
 pub use prefetch::Prefetch;
 pub use scratch::Scratch;
 pub use sim::{Harm, Moment, Simulator, WriteFault};

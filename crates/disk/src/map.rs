@@ -12,7 +12,7 @@ use std::{
     ops::{Deref, Range},
     sync::{
         Arc,
-        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -21,13 +21,23 @@ pub const PAGE_BYTES: usize = 4096;
 /// Pages asked about in one system call and remembered in one word.
 const SPAN_PAGES: usize = 32;
 const SPAN_BYTES: usize = SPAN_PAGES * PAGE_BYTES;
+const LOADED_PAGES_AT_ONCE: usize = 512;
 /// How long the kernel's word that a page is in memory is believed. It holds for less time
 /// while the process is meeting cold pages, since pages are then being evicted too.
 const CALM_TRUST_S: u32 = 64;
 const PRESSED_TRUST_S: u32 = 2;
 const PRESSED_FOR_S: u32 = 10;
+/// From this many cold pages a second on, one that nobody uses may be evicted within any time of
+/// trust. The kernel's word is then kept only for the page that is about to be used.
+const CHURNING_PAGES_PER_S: u32 = 4096;
 
 static PRESSED_UNTIL_S: AtomicU32 = AtomicU32::new(0);
+static CHURNING_UNTIL_S: AtomicU32 = AtomicU32::new(0);
+/// On a cache line of its own, since every read of a mapping loads the other two.
+static COLD_PAGES_THIS_S: CachePadded = CachePadded(AtomicU32::new(0));
+
+#[repr(align(128))]
+struct CachePadded(AtomicU32);
 
 /// Clones share the mapping. Touching a cold page blocks: see [`crate::Prefetch`]. A page that
 /// cannot be read shows as zeros, so all that is read must be behind a checksum.
@@ -44,6 +54,8 @@ struct Mapping {
     guard: Guard,
     bytes: Mmap,
     locked: Locked,
+    /// The pages below this are locked and loaded, so the kernel need not be asked about them.
+    resident_pages: AtomicUsize,
     /// For each span: the second at which it was checked, then one bit a resident page.
     spans: Box<[AtomicU64]>,
 }
@@ -56,7 +68,13 @@ impl Map {
         let bytes = unsafe { MmapOptions::new().len(capacity).map(file) }?;
         let spans = (0..bytes.len().div_ceil(SPAN_BYTES)).map(|_| AtomicU64::new(0)).collect();
         let guard = Guard::new(file, &bytes)?;
-        let mapping = Arc::new(Mapping { guard, bytes, locked: Locked::default(), spans });
+        let mapping = Arc::new(Mapping {
+            guard,
+            bytes,
+            locked: Locked::default(),
+            resident_pages: AtomicUsize::new(0),
+            spans,
+        });
         Ok(Self { mapping, len })
     }
 
@@ -67,6 +85,21 @@ impl Map {
 
     pub(crate) fn keep_resident(&self, budget: &ResidentBudget) {
         self.mapping.locked.extend(self, budget);
+    }
+
+    /// Loads the next few of the pages that [`crate::File::keep_resident`] has locked, and returns
+    /// whether there were any. It blocks.
+    pub fn load_resident(&self) -> bool {
+        let first = self.mapping.resident_pages.load(Relaxed);
+        let locked_pages = self.mapping.locked.bytes().min(self.len).div_ceil(PAGE_BYTES);
+        let pages = first..locked_pages.min(first + LOADED_PAGES_AT_ONCE);
+        if pages.is_empty() {
+            return false;
+        }
+        read_ahead(&self[self.bytes_of(&pages)]);
+        self.load(&pages);
+        self.mapping.resident_pages.fetch_max(pages.end, Relaxed);
+        true
     }
 
     /// Whether some pages show zeros because they could not be read.
@@ -90,6 +123,9 @@ impl Map {
     /// Whether the page was in memory a moment ago. Mostly one load and no system call.
     #[inline]
     pub(crate) fn is_warm(&self, page: usize, now_s: u32) -> bool {
+        if page < self.mapping.resident_pages.load(Relaxed) {
+            return true;
+        }
         let word = self.mapping.spans[page / SPAN_PAGES].load(Relaxed);
         let pressed = now_s < PRESSED_UNTIL_S.load(Relaxed);
         let trust_s = if pressed { PRESSED_TRUST_S } else { CALM_TRUST_S };
@@ -99,23 +135,42 @@ impl Map {
 
     #[cold]
     fn ask_kernel(&self, page: usize, now_s: u32) -> bool {
-        let span = page / SPAN_PAGES;
-        let bytes = &self[span * SPAN_BYTES..self.len().min((span + 1) * SPAN_BYTES)];
-        let mut resident = [0_u8; SPAN_PAGES];
-        // SAFETY: the range lies inside the mapping, and no system has pages below 4 KiB, so
-        // `resident` has room for the answer. On failure it stays zero, which means cold.
-        let system_page_bytes = unsafe {
-            libc::mincore(bytes.as_ptr() as _, bytes.len(), resident.as_mut_ptr().cast());
-            libc::sysconf(libc::_SC_PAGESIZE) as usize
+        let (first, bit) = (page - page % SPAN_PAGES, 1 << (page % SPAN_PAGES));
+        let word = &self.mapping.spans[page / SPAN_PAGES];
+        let (old, stamp) = (word.load(Relaxed), u64::from(now_s) << 32);
+        let new = if now_s < CHURNING_UNTIL_S.load(Relaxed) {
+            let is_fresh = now_s.saturating_sub((old >> 32) as u32) < PRESSED_TRUST_S;
+            (if is_fresh { old } else { stamp }) | (self.cached_pages(page..page + 1) * bit)
+        } else {
+            stamp | self.cached_pages(first..first + SPAN_PAGES)
         };
-        let bit = |page| u64::from(resident[page * PAGE_BYTES / system_page_bytes] & 1) << page;
-        let bits: u64 = (0..SPAN_PAGES).map(bit).sum();
-        self.mapping.spans[span].store(u64::from(now_s) << 32 | bits, Relaxed);
-        let warm = bits >> (page % SPAN_PAGES) & 1 == 1;
-        if !warm {
+        word.store(new, Relaxed);
+        if new & bit == 0 {
             note_cold_page();
         }
-        warm
+        new & bit != 0
+    }
+
+    /// Whether the kernel has all of `bytes` just now. False for a long range.
+    pub(crate) fn is_cached(&self, bytes: &Range<usize>) -> bool {
+        let pages = bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES);
+        pages.len() <= SPAN_PAGES
+            && bytes.start < self.len
+            && self.cached_pages(pages.clone()).count_ones() as usize == pages.len()
+    }
+
+    /// One bit for each of up to a span of pages, from the lowest. The first must be mapped.
+    fn cached_pages(&self, pages: Range<usize>) -> u64 {
+        assert!(pages.len() <= SPAN_PAGES);
+        let (wanted, system_page_bytes) = (self.bytes_of(&pages), system_page_bytes());
+        let start = wanted.start - wanted.start % system_page_bytes;
+        let bytes = &self[start..wanted.end];
+        let mut cached = [0_u8; SPAN_PAGES + 1];
+        // SAFETY: the range lies inside the mapping, and no system has pages below 4 KiB, so
+        // `cached` has room for the answer. On failure it stays zero, which means cold.
+        unsafe { libc::mincore(bytes.as_ptr() as _, bytes.len(), cached.as_mut_ptr().cast()) };
+        let is_cached = |page: usize| cached[(page * PAGE_BYTES - start) / system_page_bytes] & 1;
+        pages.zip(0..).map(|(page, bit)| u64::from(is_cached(page)) << bit).sum()
     }
 
     /// Queues a read of the pages without waiting for it.
@@ -145,7 +200,23 @@ pub(crate) fn note_cold_page() {
     // Every read of a mapping loads it, so it is written only once a second.
     if PRESSED_UNTIL_S.load(Relaxed) != until_s {
         PRESSED_UNTIL_S.store(until_s, Relaxed);
+        COLD_PAGES_THIS_S.0.store(0, Relaxed);
     }
+    if COLD_PAGES_THIS_S.0.fetch_add(1, Relaxed) == CHURNING_PAGES_PER_S {
+        CHURNING_UNTIL_S.store(until_s, Relaxed);
+    }
+}
+
+/// Whether this process has lately met thousands of cold pages a second.
+#[inline]
+pub fn is_churning() -> bool {
+    let until_s = CHURNING_UNTIL_S.load(Relaxed);
+    until_s > 0 && now_s() < until_s
+}
+
+fn system_page_bytes() -> usize {
+    // SAFETY: it only reads a constant.
+    unsafe { libc::sysconf(libc::_SC_PAGESIZE) as usize }
 }
 
 /// Starts the way of any address from memory to the processor's cache. Never faults.
@@ -163,8 +234,7 @@ pub(crate) fn hint<T>(address: *const T) {
 
 /// Queues reads of whichever of `bytes` are mapped and cold. A copy would wait for each page in turn.
 pub fn read_ahead(bytes: &[u8]) {
-    // SAFETY: it only reads a constant.
-    let system_page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) as usize };
+    let system_page_bytes = system_page_bytes();
     for run in bytes.chunks(MAX_READ_PAGES * PAGE_BYTES) {
         let into_page = run.as_ptr().addr() % system_page_bytes;
         let page = run.as_ptr().wrapping_sub(into_page).cast_mut().cast();

@@ -25,6 +25,10 @@ impl ResidentBudget {
 pub(crate) struct Locked(Mutex<(usize, ResidentBudget)>);
 
 impl Locked {
+    pub fn bytes(&self) -> usize {
+        self.0.lock().0
+    }
+
     /// Locks as much more of `mapped` as the budget allows. Each page stays from its first use on.
     pub fn extend(&self, mapped: &[u8], budget: &ResidentBudget) {
         let (bytes, charged_to) = &mut *self.0.lock();

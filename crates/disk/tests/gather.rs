@@ -17,12 +17,14 @@ async fn cached_and_cold_ranges_are_read_in_any_mixture() {
     let ranges: Vec<Range<usize>> = (1..100).flat_map(|n| near(n * 11_939)).collect();
     let past_the_end = content.len() - 10..content.len() + 10;
     for _cold_then_cached in 0..2 {
-        let mut gather = Gather::default();
-        ranges.iter().chain([&past_the_end]).for_each(|range| gather.want(&file, range.clone()));
-        gather.start();
+        let (mut gather, map) = (Gather::default(), file.map().unwrap());
+        ranges
+            .iter()
+            .chain([&past_the_end])
+            .for_each(|range| gather.want_mapped(&file, &map, range.clone()));
         gather.wait().await.unwrap();
         assert_eq!(gather.get(&file, 0..4), None);
-        for range in &ranges {
+        for range in ranges.iter().rev() {
             assert_eq!(gather.get(&file, range.clone()), Some(&content[range.clone()]));
         }
         assert_eq!(gather.get(&file, past_the_end.clone()), None);

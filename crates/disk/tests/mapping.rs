@@ -46,3 +46,19 @@ fn resident_mappings_stay_within_their_budget_and_give_it_back() {
     drop((map, grown));
     assert_eq!(disk.resident_bytes_left(), 30_000);
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn the_locked_pages_are_loaded_once_and_then_need_no_wait() {
+    let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let disk = Disk::default().with_resident_bytes(3 << 20);
+    let file = disk.create(&dir.path().join("index")).unwrap();
+    file.write_at(&vec![7; 4 << 20], 0).and_then(|()| file.sync()).unwrap();
+    file.drop_cached_pages();
+    let map = file.map().unwrap().scattered();
+    assert!(!map.load_resident(), "nothing is locked yet");
+    file.keep_resident(&map);
+    assert_eq!([(); 3].map(|()| map.load_resident()), [true, true, false]);
+    file.drop_cached_pages();
+    assert!(forkwood_disk::Prefetch::new().want_if_warm(&map, 0..3 << 20));
+}

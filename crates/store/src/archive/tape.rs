@@ -45,7 +45,6 @@ impl Tape {
             file.iter().for_each(|file| gather.want(file, in_file.clone()));
             wanted.push((file, in_file));
         }
-        gather.start();
         gather.wait().await?;
         let mut bytes = Vec::with_capacity(wanted.iter().map(|(_, range)| range.len()).sum());
         for (file, in_file) in wanted {

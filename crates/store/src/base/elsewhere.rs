@@ -85,7 +85,8 @@ impl Base {
         let index = (index < size || is_beside).then(|| index.min(size))?;
         let group = Record::Group(index >> group_level(layout.kind));
         let is_here = self.with_part(layout.locate(group).part, |_| ()).is_some();
-        (!is_here).then(|| Query { with_path, ..Query::record(tree, group) })
+        (!is_here || self.searches_alone())
+            .then(|| Query { with_path, ..Query::record(tree, group) })
     }
 
     /// Keeps the fetched paths of these leaves at hand.

@@ -152,6 +152,19 @@ impl Base {
         Some(Code::Corrupt.because(message))
     }
 
+    /// Loads what is locked in memory, in a few large reads, so that forks need not fetch it page by
+    /// page after a start. It blocks, for as long as `go_on` says.
+    pub(crate) fn load_resident(&self, go_on: &dyn Fn() -> bool) {
+        for part in self.held() {
+            for file in part.files() {
+                while go_on() && file.map().load_resident() {}
+            }
+        }
+        for index in self.layouts.iter().filter_map(|layout| self.index(layout.tree)) {
+            index.keys.load_resident(go_on);
+        }
+    }
+
     /// The trees whose index lacks a part that is here.
     pub(crate) fn unindexed_trees(&self) -> Vec<TreeId> {
         let held = self.held_parts();

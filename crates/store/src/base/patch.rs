@@ -52,7 +52,6 @@ impl ColumnFile {
             for held in windows.iter().map(held).filter(|held| !held.is_empty()) {
                 old.want(&self.file, held);
             }
-            old.start();
             old.wait_blocking();
 
             for (run, window) in runs.iter().zip(&windows) {

@@ -128,8 +128,37 @@ impl Base {
         let here = || parts.iter().flatten().filter(|part| part.id != PartId::TOP);
         let folded = here().map(|part| part.folding().folded).min().unwrap_or_default();
         let mut reply = Reply { held: here().map(|part| part.id).collect(), ..Reply::default() };
-        let mut suggested = self.search_own(queries, &mut reply).await.into_iter();
+        let suggested = self.search_own(queries, &mut reply).await;
+        let located = self.locate_all(&parts, queries, suggested);
+        let mut batch = wanting(&located);
+        batch.wait().await?;
+        located.iter().for_each(|located| self.copy_hit(located, &mut batch, &mut reply));
 
+        // The samples of `started` must not be taken ahead of the reads above.
+        fence(Ordering::Acquire);
+        let indexed = self.layouts.iter().filter_map(|layout| self.index(layout.tree));
+        let started = here().map(|part| part.folding().started);
+        let started = started.chain(indexed.map(|index| index.keys.block())).max();
+        reply.folding = Folding { folded, started: started.unwrap_or(BlockNumber(0)) };
+        reply.took = began.elapsed();
+        Ok(reply)
+    }
+
+    /// Sends the disk the reads that valid `queries` will need, and does not wait for them.
+    pub(crate) async fn read_ahead(&self, queries: &[Query]) {
+        let parts = self.parts.load_full();
+        let suggested = self.search_own(queries, &mut Reply::default()).await;
+        wanting(&self.locate_all(&parts, queries, suggested)).read_ahead();
+    }
+
+    /// `suggested` has the candidates of each query by key.
+    fn locate_all<'a>(
+        &'a self,
+        parts: &'a [Option<Arc<Part>>],
+        queries: &'a [Query],
+        suggested: Vec<Candidates>,
+    ) -> Vec<Located<'a>> {
+        let mut suggested = suggested.into_iter();
         let mut located = Vec::new();
         for (place, query) in queries.iter().enumerate() {
             let layout = &self.layouts[query.tree.at()];
@@ -145,17 +174,7 @@ impl Base {
                 }
             }
         }
-        let mut batch = warm(&located).await?;
-        located.iter().for_each(|located| self.copy_hit(located, &mut batch, &mut reply));
-
-        // The samples of `started` must not be taken ahead of the reads above.
-        fence(Ordering::Acquire);
-        let indexed = self.layouts.iter().filter_map(|layout| self.index(layout.tree));
-        let started = here().map(|part| part.folding().started);
-        let started = started.chain(indexed.map(|index| index.keys.block())).max();
-        reply.folding = Folding { folded, started: started.unwrap_or(BlockNumber(0)) };
-        reply.took = began.elapsed();
-        Ok(reply)
+        located
     }
 
     /// The candidates of each query by key, or none at all if an index is missing or damaged.
@@ -224,12 +243,12 @@ impl Base {
     }
 }
 
-async fn warm<'a>(located: &[Located<'a>]) -> Result<RecordBatch<'a>> {
+fn wanting<'a>(located: &[Located<'a>]) -> RecordBatch<'a> {
     let mut batch = RecordBatch::default();
     for it in located {
         for record in it.records() {
             batch.want(it.part, it.layout, record, it.layout.locate(record));
         }
     }
-    batch.wait().await.map(|()| batch)
+    batch
 }

@@ -115,7 +115,7 @@ impl Part {
     }
 }
 
-/// Reads of records that wait for the disk together: want each, wait, and read them in that order.
+/// Reads of records that wait for the disk together: want each, wait, and then read them.
 #[derive(Default)]
 pub struct RecordBatch<'a> {
     maps: Maps<'a>,
@@ -136,7 +136,7 @@ impl<'a> RecordBatch<'a> {
         if column == Column::Nodes {
             mapped.want(map, bytes);
         } else if file.file.is_cold() || !mapped.want_if_warm(map, bytes.clone()) {
-            self.copied.want(&file.file, bytes);
+            self.copied.want_mapped(&file.file, map, bytes);
         }
     }
 
@@ -148,11 +148,15 @@ impl<'a> RecordBatch<'a> {
         }
         Box::pin(async {
             let _waiting = pace::enter(Phase::Disk);
-            self.copied.start();
-            mapped.unwrap_or_default().wait().await?;
-            Ok(self.copied.wait().await?)
+            futures::try_join!(self.copied.wait(), mapped.unwrap_or_default().wait())?;
+            Ok(())
         })
         .await
+    }
+
+    /// Instead of waiting: has the disk start on the leaves, which a later batch will want.
+    pub fn read_ahead(self) {
+        self.copied.read_ahead();
     }
 
     /// See [`Part::with_record`].

@@ -187,6 +187,13 @@ impl FoldedKeys {
         self.sync().map(|()| true)
     }
 
+    /// Loads the pages that are locked in memory, for as long as `go_on` says. It blocks.
+    pub fn load_resident(&self, go_on: &dyn Fn() -> bool) {
+        for segment in self.current.load_full().segments() {
+            while go_on() && segment.map.load_resident() {}
+        }
+    }
+
     /// The file name and the length of each segment.
     pub fn segments(&self) -> Vec<(String, usize)> {
         let version = self.current.load();

@@ -35,6 +35,9 @@ impl Upkeep {
                 tracing::error!(%error, "pruning failed, and will be tried again");
             }
         })?;
+        upkeep.every_tick("resident", |inner, open| {
+            inner.forest.base.load_resident(&|| open.load(Relaxed));
+        })?;
         upkeep.every_tick("archiving", Inner::keep_archiving)?;
         upkeep.every_tick("repair", Inner::repair)?;
         let options = upkeep.inner.forest.options.clone();

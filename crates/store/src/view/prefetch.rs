@@ -1,4 +1,5 @@
-//! Foreseeing what a request needs of a spread base, so that it waits for the holders once.
+//! Foreseeing what a request needs of a spread base, so that it waits for the holders once, and
+//! of a cold one, so that all its reads go to the disk at once.
 //!
 //! What a read or a write needs from the base does not depend on the writes before it. So all of it
 //! is fetched before the request runs.
@@ -7,12 +8,14 @@ use super::View;
 use crate::base::fetched::Retained;
 use crate::base::query::Query;
 use crate::keys::Search;
-use forkwood_trees::{Field, Op, Read, TreeId, Write};
+use forkwood_trees::{Field, Op, Read, TreeId, TreeKind, Write};
 
 /// Bounds what a request's reads keep at hand, to about 4 MB. The rest is fetched as it is needed.
 const MAX_QUERIES: usize = 4096;
 /// The same for its writes, whose paths their trail goes on to keep.
 const MAX_WRITTEN_ITEMS: usize = 8192;
+/// What one request sends to the disk ahead of time. Its own batches of reads are no larger.
+const MAX_READ_AHEAD: usize = 512;
 /// The operations that are foreseen together.
 pub(super) const OPS_PER_PREFETCH: usize = 2048;
 
@@ -32,7 +35,7 @@ pub(crate) fn stretches(mut ops: &[Op]) -> impl Iterator<Item = &[Op]> {
 
 impl View {
     /// Keeps what it has fetched at hand for as long as the result lives. With a whole base it
-    /// only waits for a publication that the writes retrace.
+    /// only waits for a publication that the writes retrace, and starts the reads of cold leaves.
     pub async fn prefetch<'a>(
         &self,
         writes: impl Iterator<Item = &'a Write> + Clone,
@@ -41,6 +44,9 @@ impl View {
         self.wait_for_publication(writes.clone()).await;
         let base = &self.block.forest.base;
         if base.searches_alone() {
+            if forkwood_disk::is_churning() {
+                Box::pin(self.read_ahead(writes, reads)).await;
+            }
             return Retained::default();
         }
         let mut queries = Vec::new();
@@ -61,6 +67,29 @@ impl View {
             }
         }
         Box::pin(base.prefetch(&queries)).await
+    }
+
+    /// Starts what would otherwise reach the disk only after the first write's own wait: the reads,
+    /// later writes, and the rest of a map's paths, which may lie in the page after their leaf.
+    async fn read_ahead<'a>(
+        &self,
+        writes: impl Iterator<Item = &'a Write> + Clone,
+        reads: impl Iterator<Item = &'a Read>,
+    ) {
+        let has_one_write = writes.clone().nth(1).is_none();
+        let written: Vec<_> = self.keys_to_look_up(writes).take(MAX_READ_AHEAD).collect();
+        if written.is_empty() {
+            return;
+        }
+        let mut queries = Vec::new();
+        reads.take(MAX_READ_AHEAD).for_each(|read| self.foresee(read, &mut queries));
+        for (tree, key) in written {
+            if !has_one_write || self.block.hasher(tree).kind() == TreeKind::IndexedMap {
+                queries.push(Query { with_path: true, ..Query::key(tree, Search::Low, key) });
+            }
+        }
+        queries.truncate(MAX_READ_AHEAD);
+        self.block.forest.base.read_ahead(&queries).await;
     }
 
     /// Adds nothing for a read that is invalid.
