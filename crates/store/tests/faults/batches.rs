@@ -67,9 +67,10 @@ async fn a_batch_that_a_power_cut_interrupts_is_folded_again() {
     let mut cuts = 0;
     loop {
         let simulator = Simulator::new(dir.path()).unwrap();
+        // A store goes on with a fold that has begun as soon as it opens.
+        simulator.cut_power_after(100 << cuts);
         let store = Store::open(dir.path(), batching(options(simulator.disk()))).unwrap();
         history.check(&store, 997).await;
-        simulator.cut_power_after(100 << cuts);
         let pruned = store.prune().await;
         drop(store);
         let image = tempdir().unwrap();
