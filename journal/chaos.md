@@ -326,4 +326,4 @@ Listing each server's files every 4 s, on one and on two cores, showed otherwise
 The servers were right, and the run left its own demand to chance. It now begins with 40,960 keys or more for each holder, so their fold must merge. It reads the counters four times a second until it has
 what it needs, since a restart resets them. And a machine too slow to fold those blocks gets more rounds of faults, up to three times the run's length. The check itself is unchanged.
 
-A first form with 65,536 keys merged too, but on one core of a machine at a load of 45, a voter that had to copy the larger state did not recover in time. That was not traced further.
+A first form with 65,536 keys merged too, but on one core of a machine at a load of 45, a voter took 46 s to copy the larger state, and caught up 4 s after the run had given up on it.
