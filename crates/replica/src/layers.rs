@@ -3,14 +3,13 @@
 use crate::{
     Role,
     consensus::{self, Entry},
-    node::{Node, blocking},
+    node::Node,
     peer::{Incoming, Lane, Request},
     relay,
 };
 use bytes::Bytes;
-use forkwood_disk::PAGE_BYTES;
-use forkwood_store::LayerSource;
-use forkwood_trees::{BlockNumber, Code, Result, ServerId};
+use forkwood_store::{LayerSource, peers::layer_request};
+use forkwood_trees::{BlockNumber, Result, ServerId};
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use itertools::Itertools;
 use std::time::Duration;
@@ -54,7 +53,7 @@ impl<'a> Peers<'a> {
 
     async fn ask(&self, peer: ServerId, block: BlockNumber) -> Result<Incoming> {
         let wait = if self.sources.contains(&peer) { self.wait } else { BRIEF_WAIT };
-        let request = Request::Layer { block, wait_ms: wait.as_millis() as u64 };
+        let request = Request::Store(layer_request(block, wait));
         self.node.links.fetch(peer, Lane::Layers, &request, wait + SLACK).await
     }
 
@@ -90,18 +89,4 @@ impl LayerSource for Peers<'_> {
     fn pull(&self, block: BlockNumber) -> BoxFuture<'_, Option<Bytes>> {
         Box::pin(self.download(block))
     }
-}
-
-pub async fn answer(node: &Node, block: BlockNumber, wait: Duration) -> Result<Bytes> {
-    let store = node.applier.store()?;
-    let _ = tokio::time::timeout(wait, node.applier.until(|_| store.check_has_had(block).is_ok()))
-        .await;
-    let lacks = || format!("server {} has no layer of block {block}", node.me.id);
-    let layer = store.layer_bytes(block).ok_or_else(|| Code::Unavailable.because(lacks()))?;
-    // The bytes are mapped, and a cold page must not stall a thread that sends heartbeats.
-    blocking(move || {
-        std::hint::black_box(layer.iter().step_by(PAGE_BYTES).max());
-        layer
-    })
-    .await
 }

@@ -10,7 +10,7 @@ use crate::peer::{
 use crate::{
     abridge, codec, confirm,
     era::{self, Eras},
-    feed, gossip, layers,
+    feed, gossip,
     node::blocking,
     raft::Host,
     roster::Roster,
@@ -19,10 +19,7 @@ use crate::{
 use bytes::Bytes;
 use forkwood_trees::{Code, Result, ServerId};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use std::{
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::sync::{Arc, atomic::Ordering};
 use tonic::{Response, Status, Streaming, service::Routes};
 
 pub fn routes(node: Arc<Host>) -> Routes {
@@ -155,9 +152,6 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
         Request::ReadIndex { leader_only } => encode(&confirm::answer(node, leader_only).await?),
         Request::Admin(order) => encode(&voter::administer(node, order).await?),
         Request::Entries { from } => encode(&feed::answer(node, from).await?),
-        Request::Layer { block, wait_ms } => {
-            return layers::answer(node, block, Duration::from_millis(wait_ms)).await;
-        }
     };
     Ok(reply.into())
 }

@@ -6,7 +6,7 @@ use crate::{
     status::Order,
 };
 use forkwood_store::PublicationId;
-use forkwood_trees::{AttemptId, BlockNumber};
+use forkwood_trees::AttemptId;
 use openraft::{
     alias::SnapshotMetaOf,
     raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse},
@@ -46,8 +46,6 @@ pub enum Request {
     Admin(Order),
     /// Committed entries, waiting briefly for the first: [`Feed`].
     Entries { from: u64 },
-    /// The layer as it is, waiting that long for the block.
-    Layer { block: BlockNumber, wait_ms: u64 },
     /// All the adverts that the sender knows: those that the receiver does, as a [`Board`].
     Adverts(Board),
     /// The receiver's newest digest for at most that many entries: `Option<Digest>`.

@@ -3,7 +3,7 @@
 //! Everything is hashed to its roots before it counts, and a copy goes on from what is here. So the
 //! same steps make a backup, start a second archive, and spare an archive that fell behind a gap.
 
-use super::{CHUNK_BYTES, with_link};
+use super::with_link;
 use crate::Options;
 use crate::archive::{Archive, BaseFile, Seed, Span};
 use crate::layer::Layer;
@@ -171,19 +171,19 @@ impl ArchiveCopy<'_> {
 }
 
 impl Inner {
-    /// A chunk of the body of a block that is within `span`, which is empty past the end.
-    pub(crate) async fn archived_chunk(
+    /// What the body of a block within `span` has of `bytes`.
+    pub(crate) async fn archived_bytes(
         &self,
         span: &Span,
         block: BlockNumber,
-        offset: u64,
+        bytes: std::ops::Range<u64>,
     ) -> Result<Bytes> {
         let height = self.look_up(|chain| chain.header(block)).fetch().await?.height;
         let canonical = self.look_up(|chain| chain.canonical_at(height)).fetch().await?;
         if canonical.is_none_or(|header| header.number != block) {
             return Err(Code::BlockPruned.because(format!("a rewind dropped block {block}")));
         }
-        span.read_body(block, offset..offset.saturating_add(CHUNK_BYTES as u64)).await
+        span.read_body(block, bytes).await
     }
 
     /// It blocks.

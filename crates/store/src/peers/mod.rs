@@ -4,6 +4,7 @@ mod link;
 mod request;
 
 pub(crate) use link::Link;
+pub use request::layer_request;
 pub(crate) use request::{Request, decode, encode};
 
 use bytes::Bytes;

@@ -9,6 +9,7 @@ use crate::spread::Report;
 use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Code, ProposalId, Result};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 use std::time::Duration;
 
 #[derive(Serialize, Deserialize)]
@@ -26,10 +27,11 @@ pub(crate) enum Request {
     },
     /// The receiver sent this piece damaged, or with `None` a layer, and should check its own: `()`.
     Suspect(Option<Suspect>),
-    /// A chunk of a layer's body, empty at its end: `Bytes`.
+    /// What a layer's body has of these bytes, as they are, waiting that long for the block.
     Layer {
         block: BlockNumber,
-        offset: u64,
+        bytes: Range<u64>,
+        wait: Duration,
     },
     Copy(CopyRequest),
     Archive(ArchiveRequest),
@@ -71,6 +73,12 @@ impl Request {
     pub(super) fn deadline(&self) -> Duration {
         Duration::from_secs(if self.lane() == Lane::Reads { 3 } else { 60 })
     }
+}
+
+/// The request for a block's whole layer, which a [`crate::LayerSource`] gives to a peer's
+/// `Store::answer`. The peer waits this long for the block, and replies with the layer as it is.
+pub fn layer_request(block: BlockNumber, wait: Duration) -> Bytes {
+    encode(&Request::Layer { block, bytes: 0..u64::MAX, wait })
 }
 
 pub(crate) fn encode(message: &impl Serialize) -> Bytes {

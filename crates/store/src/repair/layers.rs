@@ -6,9 +6,11 @@ use crate::layer::Layer;
 use crate::layer::files::LayerFiles;
 use crate::peers::{Link, Request};
 use crate::stored::StoredState;
-use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Code, Header, Result, ServerId};
 use std::sync::Arc;
+use std::time::Duration;
+
+const CHUNK_BYTES: u64 = 1 << 20;
 
 impl Repair<'_> {
     /// Repairs what fails its checksums. The mapping shows the new bytes at once.
@@ -89,8 +91,11 @@ pub(crate) fn fetch_missing_layer(
 pub(crate) fn pull_layer(link: &Link, peer: ServerId, block: BlockNumber) -> Result<Layer> {
     let mut body = Vec::new();
     loop {
-        let request = Request::Layer { block, offset: body.len() as u64 };
-        match link.ask_blocking::<Bytes>(peer, &request)? {
+        // In chunks, since a backup's connection carries only small messages.
+        let bytes = body.len() as u64..body.len() as u64 + CHUNK_BYTES;
+        match link
+            .wait(link.ask_raw(peer, &Request::Layer { block, bytes, wait: Duration::ZERO }))?
+        {
             chunk if chunk.is_empty() => break,
             chunk => body.extend_from_slice(&chunk),
         }

@@ -3,7 +3,6 @@
 use super::{Inner, Store};
 use crate::base::query::Query;
 use crate::command::Candidate;
-use crate::copy::chunk;
 use crate::forest::Shelf;
 use crate::layer::Layer;
 use crate::owner::Owner;
@@ -14,8 +13,10 @@ use crate::publish::PublicationId;
 use crate::spread::{Report, report_period};
 use crate::stored::StoredState;
 use bytes::Bytes;
+use forkwood_disk::PAGE_BYTES;
 use forkwood_trees::{BlockNumber, Code, Parent, Result, ServerId};
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio::task::JoinHandle;
@@ -82,17 +83,7 @@ impl Store {
                 base.suspect(suspect);
                 Ok(encode(&()))
             }
-            Request::Layer { block, offset } => {
-                let archive = inner.archived.as_ref().map(|archived| &archived.archive);
-                let body = match inner.layer_for_peers(block) {
-                    Ok(layer) => layer.body(),
-                    Err(error) => {
-                        let span = archive.and_then(|it| it.span_with_layer(block)).ok_or(error)?;
-                        return Ok(encode(&inner.archived_chunk(span, block, offset).await?));
-                    }
-                };
-                Ok(pace::off_thread(move || encode(&chunk(&body, offset))).await)
-            }
+            Request::Layer { block, bytes, wait } => inner.lend_layer(block, bytes, wait).await,
             Request::Copy(request) => pace::off_thread(move || inner.lend(request)).await,
             Request::Archive(request) => {
                 pace::off_thread(move || inner.lend_archive(request)).await
@@ -180,6 +171,37 @@ impl Inner {
         let _no_command = self.writer.blocking_lock();
         let oldest = self.chain.read().oldest().number;
         Ok((self.ledger.snapshot()?, oldest, self.forest.shelf.load_full()))
+    }
+
+    /// What a layer's body has of `bytes`, from the window or from an archive.
+    async fn lend_layer(
+        &self,
+        block: BlockNumber,
+        bytes: Range<u64>,
+        wait: Duration,
+    ) -> Result<Bytes> {
+        let mut tips = self.tip.subscribe();
+        let applied = async {
+            while self.chain.read().check_exists(block).is_err() && tips.changed().await.is_ok() {}
+        };
+        let _the_next_line_tells = tokio::time::timeout(wait, applied).await;
+        let body = match self.layer_for_peers(block) {
+            Ok(layer) => layer.body(),
+            Err(error) => {
+                let archive = self.archived.as_ref().map(|archived| &archived.archive);
+                let span = archive.and_then(|it| it.span_with_layer(block)).ok_or(error)?;
+                return self.archived_bytes(span, block, bytes).await;
+            }
+        };
+        let end = bytes.end.min(body.len() as u64);
+        let bytes = body.slice(bytes.start.min(end) as usize..end as usize);
+        // The bytes are mapped, and a cold page must not stall a thread that sends heartbeats.
+        let warm = move || {
+            forkwood_disk::read_ahead(&bytes);
+            std::hint::black_box(bytes.iter().step_by(PAGE_BYTES).max());
+            bytes
+        };
+        Ok(pace::off_thread(warm).await)
     }
 
     /// `BlockPruned` only if this store will never have the layer again.
