@@ -21,6 +21,8 @@ use std::sync::Arc;
 const LEAVES_PER_STEP: usize = 64;
 const SIBLINGS_PER_READ: usize = 1024;
 const NODES_PER_STEP: usize = 512;
+/// Hashing has pushed the old nodes out of the cache, so each is fetched this many drafts early.
+const PREFETCH_DISTANCE: usize = 16;
 
 /// Where a plan gets the hashes of one tree that it does not compute.
 #[derive(Clone)]
@@ -110,7 +112,8 @@ pub(super) struct Plan {
     /// Of the subtrees that the plan was made for.
     results: Vec<Target>,
     circuit: Circuit,
-    nodes: Vec<Option<Node>>,
+    /// Each with its last change, so that its parent need not load it again.
+    nodes: Vec<Option<(Node, u32)>>,
     /// Parents come before their children.
     drafts: Vec<Draft>,
     leaves: (Vec<Leaf>, Vec<Wire>),
@@ -265,7 +268,8 @@ impl Plan {
     #[inline]
     pub fn fill(&mut self, target: Target, level: u8, node: Node) {
         self.circuit.set(target.hash, node.hash_at(level));
-        self.nodes[target.node as usize] = Some(node);
+        let last_change = node.last_change;
+        self.nodes[target.node as usize] = Some((node, last_change));
     }
 
     /// The nodes of the plan's subtrees, and the bytes of all that were made.
@@ -280,6 +284,10 @@ impl Plan {
             if self.drafts.len().is_multiple_of(NODES_PER_STEP) {
                 pace.breathe().await;
             }
+            let coming = self.drafts.get(self.drafts.len().wrapping_sub(PREFETCH_DISTANCE));
+            if let Some(old) = coming.and_then(|draft| draft.old.as_ref()) {
+                old.prefetch();
+            }
             if let Some(known) = &source.known {
                 self.copy_known(&draft, known);
             }
@@ -287,7 +295,7 @@ impl Plan {
             bytes += NODE_BYTES + HASH_BYTES * hashes.len() as u64;
         }
         let results = std::mem::take(&mut self.results);
-        Ok((results.iter().map(|target| self.take(target.node)).collect(), bytes))
+        Ok((results.iter().map(|target| self.take(target.node).0).collect(), bytes))
     }
 
     async fn hash(&mut self, source: &Source, lanes: &Lanes<'_>) -> Result<()> {
@@ -331,8 +339,9 @@ impl Plan {
         let (last_change, children) = match draft.below {
             Below::Leaf { change } => (change, None),
             Below::Children(left) => {
-                let (left, right) = (self.take(left), self.take(left + 1));
-                (left.last_change.max(right.last_change), Some([left, right]))
+                let (right, last_on_right) = self.take(left + 1);
+                let (left, last_on_left) = self.take(left);
+                (last_on_left.max(last_on_right), Some([left, right]))
             }
             Below::Same => {
                 let same = draft.old.as_ref().expect("the draft extends a node");
@@ -349,11 +358,12 @@ impl Plan {
         hashes.push(*self.circuit.get(draft.target.hash));
         let (first_leaf, level) = (draft.at.first_leaf(), draft.at.level);
         let head = Head { first_leaf, level, last_change, siblings, children };
-        self.nodes[draft.target.node as usize] = Some(Node::in_place_of(draft.old, head, hashes));
+        let node = Node::in_place_of(draft.old, head, hashes);
+        self.nodes[draft.target.node as usize] = Some((node, last_change));
     }
 
     #[inline]
-    fn take(&mut self, node: u32) -> Node {
+    fn take(&mut self, node: u32) -> (Node, u32) {
         self.nodes[node as usize].take().expect("a node is made before its one parent")
     }
 }
