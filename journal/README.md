@@ -6,6 +6,8 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | Area | File | Question |
 |---|---|---|
 | Hashing | [hash-kernel](hash-kernel.md) | How to make 440,000 Poseidon2 hashes a block cheap |
+| | [builders](builders.md) | What a builder's hashing must cost, and what is done while its client is away |
+| | [many-moments](many-moments.md) | How a prover's witnesses fill the vector lanes |
 | | [stored-levels](stored-levels.md) | Which levels to store, and which to recompute |
 | | [padding](padding.md) | How to make Aztec's empty leaves nearly free |
 | Forks | [trails](trails.md) | How validators share one execution |

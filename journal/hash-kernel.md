@@ -132,3 +132,12 @@ of numbers, and asserts at every step that nothing can be rounded. What remains 
 The first draft passed every reference test, yet its fourth column could just overflow when eight limbs were all at their
 extremes. The check fails if that fix is taken out. The kernel also matched the reference once on two million random
 states, and on two million built from extreme limbs and from multiples of `p / 2`.
+
+## Scalar hashes beside the doubles
+
+The kernel in doubles leaves the integer multiplier idle. So the scalar permutation was made a coroutine that pauses after each product, and stepped between the vector kernel's
+products, for one to eight more states a call. On paper that gains up to a quarter. On a busy Zen 5 nothing overlapped: 16 states took 3,390 ns each, 20 took 4,650 and 24 took
+5,480, so each added state cost more than it does alone. The cause was not traced, and it was not tried on a quiet Zen 3. It was not committed.
+
+Nothing was found on paper for the IFMA kernel either. A partial round has four independent constants, so no change of basis leaves fewer than four products. The direct form
+of the recurrence saves 10 IFMA of 490 a round, and loses them in converting to it and back.

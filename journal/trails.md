@@ -152,3 +152,4 @@ After stored leaf hashes, the kernel was 55% of the profile of 16 builders on 8 
 model with flat tables reached 1.1 on a quiet one. Making, walking and freeing overlay nodes is about 14%, reading records 9% and page faults 3%, and
 nothing else reaches 3%. Neither arenas nor flat tables were built. A prototype of arenas gained 5 to 9%, with `unsafe` and every old version kept
 until the fork ends. Tables that change in place need an undo log for checkpoints, and a conversion once a trail is followed.
+[builders.md](builders.md) has what was built next.
