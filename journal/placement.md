@@ -86,6 +86,20 @@ they never left: 8 servers that came late had still not relieved the fullest aft
 The first version counted a client for 60 s after its last fork. Each slot the first validator on a server is taken for a builder and may
 move, so the servers counted 528 of 400, and the shares were a third too large. A client now counts until it misses a slot.
 
+## Near against even
+
+On five servers and six machines of clients, one server had 1 of the 400 validators and the others 89 to 100. Idle round trips between those machines were 1.1 to 3.2 ms. But each client had timed its three handshakes
+in a row, in the rush of its first slot, and then left its favourite for whichever server had seemed a quarter nearer. Crowding could not mend that, since four servers at 120% of their share hold all of the fifth's,
+and a crowded server counted as only half as far again.
+
+| Option | Verdict |
+|---|---|
+| Nearest first, corrected by crowding | By reasoning it takes a slot for each move, so the first few slots are the uneven ones, and they are the tail |
+| Servers shed validators by how long they took | It would follow unlike machines too, but far clients would make a healthy server look slow. Not built |
+| **Stay where there was room, unless that is over twice the least round trip and 2 ms** | Kept, with shares of 105% and six samples that are spread over some seconds |
+
+Under load a validator's request took 4.6 to 5.6 ms where the idle round trip was about 2.4, so the queue is worth more than the difference between two servers of one site. The report's `placement` now shows who went where.
+
 ## Gathering validators on a spread base
 
 Each server that takes validators sends every holder of its copy a stream of messages, and messages cost where queries hardly do. With no database behind them, 134 validators on 2 of a copy's 15 servers
@@ -101,8 +115,8 @@ took 2.7 to 3.0 s and 20 s of CPU, and on all 15 took 3.5 to 3.9 s and 65 to 78 
 A client was taken for a builder whenever its writes were not known. With gathering that never heals: the first validator on a server is sent to an empty one, where it is first again. So there a reader is a validator
 unless it says otherwise, and the caller's word always stands. A validator that held its last fork also alternated between two servers, as it went where it had fewest, and was counted on both. It now stays until it has four.
 
-**Nearness** is the least of three TCP handshakes. A ping over HTTP/2 would need a TLS connection to each candidate, and would measure the server's queue. A crowded server counts as a little further than
-the near ones, and not as last, or a client would leave its region to escape a crowd.
+**Nearness** is the least of six TCP handshakes. A ping over HTTP/2 would need a TLS connection to each candidate, and would measure the server's queue. A crowded server comes after the others
+within reach, and not last, or a client would leave its region to escape a crowd.
 
 **Weighing by hash speed is gone.** It gained 7% at one load on 40 machines and did not move the load that fits (above), for a benchmark in every server ten times a second. That was not measured again, since
 it needs unlike machines. Crowding stays, as it is now what moves validators.

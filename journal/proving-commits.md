@@ -35,6 +35,20 @@ hashes again, and with the reading and the layer a default block took 0.56 to 1.
 it took 2.1 to 2.7 s, against 2.3 to 2.8 s. Every server pays that once a slot, so five servers add about four builders to a slot's thirty. Those
 figures include hashing the changed leaves a second time for the layer, on paper a seventh of the work. They now come from the overlay.
 
+## Making it cheaper
+
+A proof is about 415,000 hashes in full lanes, so only fewer hashes or fewer proofs help.
+
+| Idea | Verdict |
+|---|---|
+| **Only the origin proves, with a whole base** | Kept: one proof a slot in place of one for each server ([publishing.md](publishing.md#what-is-sent)) |
+| **Build, link and write the layer beside the proof** | Kept. That work uses a core for each tree, and ran after the proof. A failed proof drops the file |
+| **Check the fingerprints on all cores, and cut narrow rows into more jobs** | Kept with the row above, and not measured apart |
+| Old and new roots in one pass | The fork has the new hashes already, and both fill their lanes |
+| Prove while the fork is built | 29 of 30 builders lose, and would each pay for it |
+| Take the unchanged neighbours' stored hashes as siblings | On paper 23% fewer hashes. But their contents go into the layer, and only a 32-bit checksum would then tie those to the root |
+| Skip the proof when a second server's disk gives the same digest | Two disks that were copied from one donor can be wrong alike |
+
 ## Other servers
 
 The log entry carries a 128-bit digest of the layer's records, key lists included. A layer is the same bytes on every server, so a

@@ -25,7 +25,7 @@ and of low levels are common to all, and can show that some leaf was lately read
 
 ## What is sent
 
-Each tree's steps, and a multiproof of the groups that they touch. The receiver hashes that to the base's root, runs the steps from it
+The steps, and to a server of a spread base a multiproof of the groups that they touch. The receiver hashes that to the base's root, runs the steps from it
 alone, compares the root, and only then opens the segment. The proof leaves the old value of every node on and beside the changed paths,
 which is all that a validator's cut can need. So forks on the segment read no record for their writes or their hashing.
 
@@ -38,8 +38,10 @@ where the others took 33 to 63. So the first one on each tip has the priority of
 requests, or one publisher could take every server's cores. Four runs of the load generator with and without that, on a shared machine, were
 too noisy to tell them apart.
 
-The multiproof is sent to servers with a whole base too, which could read it from their own. On paper that would cut a default block from
-about 17 MB to 1.7 MB for each server, for about the same CPU, and would cost a cold base 24,000 reads. It was not built.
+**A whole base gets only the steps.** At first it got the multiproof too, on the guess that reading its own would cost about the same CPU. That missed that such a server need not hash the *old* root at all. It takes
+nothing from the origin but the steps, so its forks get what they would have worked out alone, and the digest in the log tells whether its layer is the proved one. Its draft is marked as not proved, so that
+a proposal that is committed from there is proved first. If its root differs from the announced one it proves its own records, which finds its damage if it has any, and then fetches the multiproof after all.
+It costs a cold base the block's reads on every server, which the fold would make later anyway. [commit-path.md](commit-path.md) has the figures.
 
 ## Staging the layer
 
