@@ -24,6 +24,8 @@ pub(crate) struct Draft {
     pub digest: LayerDigest,
     /// If not, it rests on this server's disk, and counts only if a proved one has its digest.
     pub is_proved: bool,
+    /// [`crate::Candidate::steps`], if a publication here has encoded them.
+    pub logged_steps: Option<Bytes>,
     pub staged: Mutex<Option<Staged>>,
 }
 
@@ -39,7 +41,7 @@ impl Draft {
         let groups = bodies.iter().map(|body| body.positions.len()).sum();
         let finish = || {
             let digest = LayerDigest::of_bodies(&bodies);
-            Self { bodies, digest, is_proved: false, staged: Mutex::default() }
+            Self { bodies, digest, is_proved: false, logged_steps: None, staged: Mutex::default() }
         };
         pace::sized(groups, finish).await
     }

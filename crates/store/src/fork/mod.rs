@@ -170,9 +170,12 @@ impl Fork {
         }
         let mut state = self.watcher.take()?;
         let proving = async {
-            let (trees, digest) = state.prove().await?;
+            let (trees, draft) = state.prove().await?;
             let View { block, cursors, .. } = &state.view;
-            let steps = encode_steps(block, cursors, digest.preamble()).await;
+            let steps = match draft.logged_steps.clone() {
+                Some(steps) => steps,
+                None => encode_steps(block, cursors, draft.digest.preamble()).await,
+            };
             let parent = if let Parent::Proposal(id) = block.name() { Some(id) } else { None };
             Ok((Candidate { attempt, base: block.header.number, trees, metadata, steps }, parent))
         };

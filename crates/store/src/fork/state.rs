@@ -2,9 +2,9 @@
 
 use super::memory::{CHECKPOINT_BYTES, LEAF_BYTES};
 use super::together::Span;
+use crate::adopt::Draft;
 use crate::base::fetched::Retained;
 use crate::drafts::Drafting;
-use crate::layer::digest::LayerDigest;
 use crate::owner::Owner;
 use crate::pace::{Background, Pace, Share};
 use crate::proposal::{Proposals, Sealed};
@@ -251,15 +251,15 @@ impl State {
         Ok(())
     }
 
-    /// The fork's roots and the digest of its layer, once they are proved.
-    pub async fn prove(&mut self) -> Result<(Vec<TreeState>, LayerDigest)> {
+    /// The fork's roots and its layer, once they are proved.
+    pub async fn prove(&mut self) -> Result<(Vec<TreeState>, Arc<Draft>)> {
         let trees = self.view.roots().await?;
         // A proof that could not read a record may be able to now.
         if let Some(started) = self.drafting.upgrade()
             && let Ok(draft) = started.job.wait().await
             && draft.is_proved
         {
-            return Ok((trees, draft.digest));
+            return Ok((trees, draft));
         }
         self.view.check_not_revoked()?;
         let (view, states) = (self.view.clone(), trees.clone());
@@ -268,7 +268,7 @@ impl State {
         let drafting = Drafting { base: block.name(), trees: states, job };
         let drafting = block.forest.drafts.add(drafting);
         self.drafting = Arc::downgrade(&drafting);
-        Ok((trees, drafting.job.wait().await?.digest))
+        Ok((trees, drafting.job.wait().await?))
     }
 
     fn go_back(&mut self, cursors: Vec<Cursor>) {

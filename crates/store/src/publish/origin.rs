@@ -15,6 +15,7 @@ use forkwood_trees::{BlockNumber, Result, ServerId, TreeState, Write};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join_all, try_join_all};
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 use tokio::sync::oneshot;
 
@@ -73,7 +74,7 @@ impl View {
         forest.share_writes(writes);
         let source = Source::Here(contents.unwrap_or_default());
         let publication =
-            Publication::new(forest, announcement.clone(), share.clone(), source, steps);
+            Publication::new(forest, announcement.clone(), share.clone(), source, steps.clone());
         let replaced = admit(&mut forest.publications.live.lock(), publication.clone());
         forest.drafts.forget(&replaced);
         if let Some((_, link)) = link {
@@ -83,7 +84,11 @@ impl View {
             });
         }
 
-        let ends = join_all(self.cursors.iter().map(|at| at.copy_to_publish(block))).await;
+        let copy_tree = |cursor: &Cursor| {
+            let (block, cursor) = (block.clone(), cursor.clone());
+            async move { Ok::<_, Infallible>(cursor.copy_to_publish(&block).await) }
+        };
+        let Ok(ends) = pace::in_parallel(self.cursors.iter().map(copy_tree).collect()).await;
         for end in ends.iter().filter(|end| end.count > 0) {
             end.open_to_all(block);
         }
@@ -93,10 +98,13 @@ impl View {
         let states = trees.clone();
         let job = forest.publications.start(self, share, async move {
             let proofs = try_join_all(proofs.iter().map(Background::wait)).await?;
-            let draft = copy.prove_with(&states, proofs).await?;
+            let mut draft = copy.prove_with(&states, proofs).await?;
             // Each server gives the layer a head of its own, so these numbers mean nothing.
             let body = write::body_of(BlockNumber(0), BlockNumber(0), &draft.bodies);
             let digest = Bytes::from(draft.digest.preamble());
+            if let Some(steps) = steps {
+                draft.logged_steps = Some([digest.clone(), steps.wait().await?].concat().into());
+            }
             let _none_may_want_it = has_proved.send([digest].into_iter().chain(body).collect());
             Ok(Arc::new(draft))
         });
