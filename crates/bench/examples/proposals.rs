@@ -54,7 +54,12 @@ async fn main() -> Result<()> {
         pending.push_back(id);
         if pending.len() > PENDING {
             let oldest = pending.pop_front().expect("it is not empty");
-            times.of("commit two behind", late.commit_proposal(oldest, Vec::new())).await?;
+            times
+                .of(
+                    "commit two behind, on another server",
+                    late.commit_proposal(oldest, Vec::new()),
+                )
+                .await?;
         }
     }
     for id in pending {

@@ -133,6 +133,7 @@ impl Node {
                 ("fetched_part_bytes", stats.fetched_part_bytes),
                 ("folded_bytes", stats.folded_bytes),
                 ("pruned_pins", stats.pins),
+                ("proposals", stats.proposals),
                 ("blocks_adopted", stats.blocks_adopted),
                 ("blocks_pulled", stats.blocks_pulled),
                 ("blocks_rehashed", stats.blocks_rehashed),

@@ -232,15 +232,25 @@ impl Probe {
         let (attempt, id) = (self.recorder().label(), AttemptId(rand::random()));
         let asked = self.client.rewind_as(id, from, to);
         let describe = |got| Call::Rewind { attempt, from, to, got };
-        let mut verdict = self.track_header(asked, describe).await;
-        if attempt % 4 == 0 {
+        let verdict = self.to_verdict(attempt, id, self.track_header(asked, describe).await).await;
+        self.shared.rewinds_won.fetch_add((verdict.is_ok() && from != to).into(), Relaxed);
+        verdict
+    }
+
+    /// Asks for the outcome while it is unknown, and of some attempts anyway.
+    async fn to_verdict(
+        &self,
+        attempt: Label,
+        id: AttemptId,
+        mut verdict: Result<Header>,
+    ) -> Result<Header> {
+        if attempt.is_multiple_of(4) {
             drop(self.outcome(attempt, id).await);
         }
         while is_unknown(&verdict) {
             tokio::time::sleep(RETRY_PAUSE).await;
             verdict = self.outcome(attempt, id).await;
         }
-        self.shared.rewinds_won.fetch_add((verdict.is_ok() && from != to).into(), Relaxed);
         verdict
     }
 

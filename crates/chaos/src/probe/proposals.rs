@@ -1,6 +1,6 @@
 //! The calls that name a proposal, written to the history.
 
-use super::{Probe, RETRY_PAUSE, RecordedFork, digests, each, is_unknown};
+use super::{Probe, RecordedFork, digests, each};
 use crate::history::{Call, metadata_of};
 use forkwood_client::Fork;
 use forkwood_trees::{AttemptId, Header, ProposalId, Read, Result};
@@ -46,14 +46,6 @@ impl Probe {
         let (attempt, id) = (self.recorder().label(), AttemptId(rand::random()));
         let asked = self.client.commit_proposal_as(id, proposal, metadata_of(attempt));
         let describe = |got| Call::CommitProposal { attempt, proposal, got };
-        let mut verdict = self.track_header(asked, describe).await;
-        if attempt % 4 == 0 {
-            drop(self.outcome(attempt, id).await);
-        }
-        while is_unknown(&verdict) {
-            tokio::time::sleep(RETRY_PAUSE).await;
-            verdict = self.outcome(attempt, id).await;
-        }
-        verdict
+        self.to_verdict(attempt, id, self.track_header(asked, describe).await).await
     }
 }

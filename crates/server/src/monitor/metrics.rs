@@ -42,6 +42,7 @@ const COUNTED: &[(&str, MetricType, &str, &str)] = &[
     ("peer_bytes_sent", Counter, "peer_sent_bytes", "Payload sent to other servers"),
     ("copied_bytes", Counter, "copied_bytes", "Payload received for copies of the state"),
     ("pruned_pins", Gauge, "pruned_pins", "Pruned blocks that forks still keep"),
+    ("proposals", Gauge, "proposals", "Proposals that it holds and that are not committed"),
     ("layers", Gauge, "layers", "Blocks that are not folded into the base"),
     ("window_keys", Gauge, "window_keys", "Keys of those blocks, which are indexed in memory"),
     ("hash_cache_bytes", Gauge, "hash_cache_bytes", "How much of the hash cache is filled"),
