@@ -28,7 +28,38 @@ It was tried in 45 lines, which were not committed: each look-up paused after it
 look-ups ran their stage before it read them. Four pairs differed by −12.5, +1.4, +3.3 and −4.1%, and without the path by −3.8 to +1.8%. A guess at why: the
 profile's time is in the calls that issue the prefetches, which wait for the page tables, and not in the reads after them. The machine has no counters to confirm it.
 
-## What is left
+## One pass after all, with no futures for each kind
 
-One read in ten is a path, and it is over 40% of the time. Most of that is hashing the levels inside a group, a few lanes at a time. The rest of the
-profile is cache misses in the base, the key index and the trail, and the allocator is now about 3%. So removing every allocation would gain little more.
+The trial above staged the cache misses and kept a future for each tree and kind. A profile of a loaded server then showed that the futures, their lists and the code that they ran through cost more than
+the misses. So on a whole base `view/read/staged.rs` now takes all of a request's small reads through three stages: the trails, every tree's key index in one search, and every record in one batch.
+It tries only the likeliest candidate of the base and then the window's. A read that this does not prove, and any read after an error, goes to the older batch, which also serves spread bases and the archive.
+
+| Option | |
+|---|---|
+| Make every read of a block take several trees | Only reasoned. It would leave one path, but remote reads, the archive and proposals each hook in by tree, and large batches of one tree share their way down the links |
+| A first pass that only prefetches | The trial above |
+| **A short pass for the common case, with the batch behind it** | Chosen. The price is a second walk of the links, of 60 lines. A test holds the two to the same answers |
+
+Measured with the two taking turns slot by slot in one run, as in [scheduling](scheduling.md#each-older-mechanism-alone): 80 validators on an 8-core Zen 5, 24,000 requests a slot.
+
+| Server CPU from publishing to the next slot, s | Batch | Staged pass | Less for a request |
+|---|---|---|---|
+| First run, 6 or 7 slots each: median; mean | 6.36; 6.21 | 5.70; 5.83 | 16 to 27 µs |
+| Second run, 8 slots each | 5.39; 5.45 | 5.10; 5.08 | 12 to 15 µs |
+
+Validation took 1.66 and 1.67 s with the batch, and 1.54 s in both runs with the pass. A request still allocates: about a dozen lists in the pass, and the answers. They were not counted again.
+
+## The roofline, and what is left
+
+Before the pass, a request cost 99 µs on a busy 4-core server with 400 validators, of which about 8 were the builder's and the hashing of shared points. The least figures are arithmetic, for a quiet core.
+
+| | µs | Least | Why |
+|---|---|---|---|
+| Kernel | 17 | 10 | One `recvfrom` and one `writev`, and a share of an `epoll_wait` |
+| Hashing | 16 | 7 | A path in 0.7 of requests is of an old leaf. Inside its group that takes one hash, or in an append-only tree 11 in three dependent rounds, at 5 to 6 µs a round |
+| Key index, records, shortcuts, trails | 23 | 8 | About 90 cache misses, most with a miss of the TLB too, overlapped three or four at a time |
+| Futures, lists, the allocator, copies, clocks | 25 | 2 | The part that the pass attacks |
+| TLS, HTTP/2, codec, session, tokio | 17 | 8 | |
+| **All** | **99** | **35** | |
+
+The rest of the profile is flat: outside hashing and cache misses no function has 3%.

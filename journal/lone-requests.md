@@ -22,3 +22,32 @@ on one thread. It queues the fourth and wakes a sibling, which steals the task o
 
 On one thread nothing changed, as expected. The machine's load was over 300, so the count is the firm figure. The effect on a slot on separate machines was not measured;
 30 µs a request would be 18 ms. A client whose tip subscription shares the connection always has a call waiting, and gains nothing.
+
+## Requests that come in a crowd
+
+**Problem.** With 80 validators on one machine and their server on another, a request took 1.8 ms longer than the floor's, though the server's own account of it was 0.3 ms.
+
+**Packets were not the cause.** The interface counted one packet each way for a request, as for the floor, and the server made 1.03 `writev` and 1.04 `recvfrom` calls. No window update, ping or lone
+acknowledgement was worth removing, so replacing HTTP/2 could save only its 3 µs of CPU, and was not tried. The one excess was a tenth more requests, from digests that the server did not know yet.
+
+**The clients move as a convoy.** The tunnel between the machines carried five to eight packets in each of its own, so requests arrive in bursts of 10 to 30, and each waits for those before it at both ends.
+The kernel's tracepoints `tcp_probe`, `sock_recv_length` and `sock_send_length` give that wait, which the server cannot see:
+
+| ms, median; mean | From a packet's arrival until it is read | From then until the next send |
+|---|---|---|
+| Server, 8 cores | 0.41; 0.62 | 0.12; 0.30 |
+| Generator, 4 cores, after the change below | 0.20; 0.26 | 0.04 |
+| The floor's client | 0.11; 0.15 | 0.007 |
+
+So CPU for each request, at either end, is paid several times over in the chain. The generator spent as much as the server: 75 µs a request, about a quarter of it in making writes and checking answers.
+It now makes each write of the proposed block once for a process, and checks an answer and prepares the next request while one is in flight. The requests are the same.
+
+| 80 validators, in turn | Before | After |
+|---|---|---|
+| The client's turn, ms a chain | 16 to 21 | 6 |
+| Generator CPU a slot, s | 2.25; 2.38 | 1.88; 1.92 |
+| Validation, s | 1.5; 1.6 | 1.7; 1.7 |
+
+The time of the chain did not gain by anything that these runs could show: the floor itself moved from 0.83 to 1.13 s meanwhile.
+
+**Not tried:** threads that spin before they sleep, which would shorten the first 0.2 ms of each burst and cost CPU all the time.

@@ -140,3 +140,35 @@ and the writers' clients share all the cores, one run each:
 
 **Known limit.** The kernel gives one count of runnable threads for the whole machine. A server that is confined to a few busy cores of an idle machine sees idle cores, and only its own count of
 running requests and its yields then hold bulk work back.
+
+On a quiet 32-core machine without IFMA, with five servers, 10 million leaves and the default workload, two runs of three flat slots. Other changes also lie between the two versions.
+
+| | Slot, s | With `bulk_forks=8` | Times | Validation alone, s | With bulk writers | Bulk writes done |
+|---|---|---|---|---|---|---|
+| 0.1.0 | 5.56; 5.80 | 6.90; 7.07 | 1.24; 1.22 | 1.90; 1.98 | 2.15; 2.23 | 81; 67 |
+| `74833d2` | 4.73; 4.96 | 5.64; 5.69 | 1.19; 1.15 | 1.72; 1.81 | 1.98; 1.96 | 64; 62 |
+
+Validation alone had been 2.4 to 2.8 s there at `19e9d78`. The cause was not isolated: the scheduler, the staged reads, the generator and the way that validators meet a publication all changed together.
+
+## Each older mechanism, alone
+
+**Method.** The machines' speed drifts by a third within minutes, so separate runs cannot show a tenth. A build that was not committed switched one mechanism off according to the tip's number, so the
+variants took turns slot by slot in one run, and the server logged each phase's wall and CPU time. One 8-core Zen 5 server with 40 million leaves, and a fifth of the default load, 6 builders and 80 validators,
+from another machine 2.7 ms away. Medians of six slots at `8a11ed7`, which repeat to about 0.06 s and 0.3 s of CPU. The second phase includes publishing, the commit and folding.
+
+| | Build, s | Its CPU | Validate, s | Its CPU | |
+|---|---|---|---|---|---|
+| As it was | 1.75 | 9.0 | 1.54 | 5.7 | |
+| No poll of `/proc/loadavg` | 1.82 | 9.7 | 1.59 | 5.7 | **Kept.** It saves 4 to 8% of the builders' CPU, and bulk work now gives way by it |
+| No optional work on idle cores | 2.03 | 7.8 | 1.60 | 5.7 | Kept: a seventh of the build's time, for as much CPU |
+| Optional work only while half the cores are idle | 2.06 | 8.5 | 1.48 | 5.2 | No |
+| A request's hashing never cut into pieces | 1.76 | 8.5 | 1.49 | 5.3 | Kept. Alone, a builder took 2.16 s without it and 2.08 with, and large writes need it |
+| No early hashing of any kind | 1.79 | 7.9 | 1.65 | 5.8 | See below |
+| No foreseeing of a follower's next point | 1.78 | 8.9 | 1.62 | 5.9 | Kept: 1.66 against 1.54 in a second run of eight slots |
+| Slices of 1 ms | 1.79 | 9.2 | 1.61 | 5.4 | No gain |
+| Early hashing as background work on the bulk threads | 1.78 | 9.3 | 1.48 | 5.3 | No gain |
+
+A builder's own early hashing cost 14% of its CPU and gained no time with six builders on eight cores, and gained 0.2 s for one alone. Foreseeing points whether or not a core is idle took validation
+from 1.54 to 1.46 s. Both have since been rebuilt in that direction, in `5266321`: early hashing does only the levels that later writes will not redo, and foreseeing no longer asks for an idle core.
+
+**Not measured alone:** longer slices for work that others wait for, and the rule that makes a client on more than two cores bulk work. The first needs a full server and the second a greedy client.
