@@ -33,6 +33,9 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [proved-pieces](proved-pieces.md) | How repairs and copies trust no donor and destroy nothing, and how a state grows |
 | | [spread-base](spread-base.md) | How several servers share one copy of the base |
 | | [all-keys](all-keys.md), [one-round](one-round.md) | How a request waits for the holders once and not twice |
+| | [slow-holders](slow-holders.md) | How overload stays stable, and what does not shorten a round |
+| | [sliced-delivery](sliced-delivery.md) | How a published block reaches 48 servers, and what those without validators skip |
+| | [validators-before-the-block](validators-before-the-block.md) | Why validators asked the holders, and uploaded what was published |
 | | [lazy-layers](lazy-layers.md) | How a new follower serves before it has the layers |
 | Clients | [transport](transport.md), [typescript-transport](typescript-transport.md) | How forks travel over gRPC, and survive a broken connection |
 | | [client-failover](client-failover.md) | How a client rides out a silent server |
@@ -51,5 +54,6 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [library-assumptions](library-assumptions.md) | Whether the libraries do what we assume |
 | | [local-clusters](local-clusters.md) | How tests start and stop real servers |
 | Measuring | [load-generator](load-generator.md) | How to load a cluster and check its answers |
+| | [live-servers](live-servers.md) | Whether a slot waits for a server that is still copying |
 | | [baseline](baseline.md), [figures-0.1.0](figures-0.1.0.md) | What the first version did, and the first release |
 | | [slot-on-separate-machines](slot-on-separate-machines.md), [scaling-out](scaling-out.md) | Where a slot's time goes on five machines, and on many |

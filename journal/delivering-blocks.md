@@ -65,8 +65,7 @@ effect on a slot was not measured.
 Connections that a server dials get the same 20 ms retransmission timer as clients' and accepted ones. That was not measured on peer links either,
 since the test machine's kernel could not drop packets.
 
-There are still two ways to move a layer. The commit's waits for the block, is hedged, and tells a slow peer from a silent one within a second. The
-store's own serves repairs and copies, also of a stopped store. Merging them would put a blocking fetch in chunks on the commit's path.
+The commit and the store's repairs then each had a request of their own for a layer. They were [merged later](sliced-delivery.md#one-way-to-fetch-a-layer).
 
 ## Followers
 

@@ -75,7 +75,7 @@ of two within an hour, so **no ratio to it below is better than about 30%.** Eve
 So one round ran at 1.2 times the floor twice, and 0.1.0 at 1.35 once. That is inside the floor's own drift: **the timings do not prove a gain.** The count does:
 299 rounds for 299 requests, where there were two for each.
 
-The number of messages in flight only moves time between waiting to leave and being in flight. Two costs the least CPU. Choosing the nearest copy, and hedging, were not measured alone.
+The number of messages in flight only moves time between waiting to leave and being in flight. Two costs the least CPU. The nearest copy and hedging were [measured later](slow-holders.md).
 
 ### Three copies on 48 servers, 2 billion leaves
 
@@ -115,7 +115,5 @@ minutes, so neither gain shows in the slot.
 2. Whether a write's keys are worth fetching was judged from the fork's position at the start of the request. Every write but the first then failed to match the trail's next
    step, and looked new. The default workload sends one write a request, and so hid it.
 
-**What remains is not explained.** Validators still make 27 rounds and hash nothing, and the holders search 75 million times a slot. In 57% of their executions a digest missed, so
-the writes were sent whole. The next thing to try: `will_look_up` does not ask whether a published trail could be joined when the fork stands at the end of its own segment, as a new fork does.
-
-The third row shows what such load does on a clock. A prefetch that runs out of time is repeated write by write, which adds to the queue that delayed it: one request made 194 rounds in 21 s.
+Validators still made 27 rounds, and the third row shows what such load does on a clock. The cause was that [they arrived before the block](validators-before-the-block.md), and
+the overload [fed itself](slow-holders.md).

@@ -32,3 +32,5 @@ record that it keeps for resuming.
 **The key is the whole write.** So validators share an upload only if they cut the block alike. With `batch_jitter` they
 fall back to whole writes, though they still share the hashing in the store. Digests of content-defined chunks would lift
 that limit, and were not built.
+
+**Long writes miss.** With `transfers` all validators ask at once, before any has uploaded the block. So `publish` now [makes its writes known](validators-before-the-block.md#the-writes).
