@@ -21,6 +21,8 @@ pub const PAGE_BYTES: usize = 4096;
 /// Pages asked about in one system call and remembered in one word.
 const SPAN_PAGES: usize = 32;
 const SPAN_BYTES: usize = SPAN_PAGES * PAGE_BYTES;
+/// The word of a span whose pages are all in memory, as checked at the end of time.
+const ALWAYS_WARM: u64 = u64::MAX;
 const LOADED_PAGES_AT_ONCE: usize = 512;
 /// How long the kernel's word that a page is in memory is believed. It holds for less time
 /// while the process is meeting cold pages, since pages are then being evicted too.
@@ -53,7 +55,9 @@ struct Mapping {
     /// Dropped before `bytes`.
     guard: Guard,
     bytes: Mmap,
+    /// From its start.
     locked: Locked,
+    locked_ranges: Locked,
     /// The pages below this are locked and loaded, so the kernel need not be asked about them.
     resident_pages: AtomicUsize,
     /// For each span: the second at which it was checked, then one bit a resident page.
@@ -72,6 +76,7 @@ impl Map {
             guard,
             bytes,
             locked: Locked::default(),
+            locked_ranges: Locked::default(),
             resident_pages: AtomicUsize::new(0),
             spans,
         });
@@ -85,6 +90,25 @@ impl Map {
 
     pub(crate) fn keep_resident(&self, budget: &ResidentBudget) {
         self.mapping.locked.extend(self, budget);
+    }
+
+    pub(crate) fn keep_ranges_resident(
+        &self,
+        ranges: &[Range<usize>],
+        budget: &ResidentBudget,
+        spare_bytes: u64,
+    ) {
+        let spans = |bytes: &Range<usize>| bytes.start / SPAN_BYTES..bytes.end.div_ceil(SPAN_BYTES);
+        let pages = |spans: Range<usize>| spans.start * SPAN_PAGES..spans.end * SPAN_PAGES;
+        let pieces: Vec<_> =
+            ranges.iter().map(|it| &self[self.bytes_of(&pages(spans(it)))]).collect();
+        if self.mapping.locked_ranges.lock_pieces(&pieces, budget, spare_bytes) {
+            for (spans, piece) in ranges.iter().map(spans).zip(pieces) {
+                read_ahead(piece);
+                self.load(&pages(spans.clone()));
+                self.mapping.spans[spans].iter().for_each(|word| word.store(ALWAYS_WARM, Relaxed));
+            }
+        }
     }
 
     /// Loads the next few of the pages that [`crate::File::keep_resident`] has locked, and returns

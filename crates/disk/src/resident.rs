@@ -1,8 +1,10 @@
 //! Keeps chosen mappings in memory, within a budget, so that pages read once cannot push them out.
 #![allow(unsafe_code)]
 
+use crate::{Disk, Map};
 use parking_lot::Mutex;
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Once};
 
@@ -20,7 +22,15 @@ impl ResidentBudget {
     }
 }
 
-/// How much of the start of one mapping is locked. Dropping it gives that back to the budget.
+impl Disk {
+    /// Loads these ranges of `map` and keeps them in memory, if that leaves `spare_bytes` of the
+    /// budget for mappings that matter more. A later call for that mapping does nothing. It blocks.
+    pub fn keep_ranges_resident(&self, map: &Map, ranges: &[Range<usize>], spare_bytes: u64) {
+        map.keep_ranges_resident(ranges, &self.resident, spare_bytes);
+    }
+}
+
+/// How much of one mapping is locked. Dropping it gives that back to the budget.
 #[derive(Debug, Default)]
 pub(crate) struct Locked(Mutex<(usize, ResidentBudget)>);
 
@@ -55,6 +65,20 @@ impl Locked {
                 });
             }
         }
+    }
+
+    /// Locks `pieces` if the budget has room for all, unless something is locked already.
+    /// Returns whether it did.
+    pub fn lock_pieces(&self, pieces: &[&[u8]], budget: &ResidentBudget, spare_bytes: u64) -> bool {
+        let (bytes, charged_to) = &mut *self.0.lock();
+        let wanted: usize = pieces.iter().map(|piece| piece.len()).sum();
+        let take = |left: u64| left.checked_sub(wanted as u64).filter(|&left| left >= spare_bytes);
+        if *bytes > 0 || budget.0.fetch_update(Relaxed, Relaxed, take).is_err() {
+            return false;
+        }
+        // After a refusal some pieces may be locked, so all stay charged.
+        (*bytes, *charged_to) = (wanted, budget.clone());
+        pieces.iter().all(|piece| lock_on_fault(piece).is_ok())
     }
 }
 

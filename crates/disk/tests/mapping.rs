@@ -62,3 +62,20 @@ fn the_locked_pages_are_loaded_once_and_then_need_no_wait() {
     file.drop_cached_pages();
     assert!(forkwood_disk::Prefetch::new().want_if_warm(&map, 0..3 << 20));
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn ranges_are_locked_once_and_only_from_what_the_budget_can_spare() {
+    let (dir, disk) = (tempfile::tempdir().unwrap(), Disk::default().with_resident_bytes(1 << 20));
+    let file = disk.create(&dir.path().join("layer")).unwrap();
+    file.write_at(&vec![7; 1 << 20], 0).unwrap();
+    let (map, ranges) = (file.map().unwrap(), [10..20, (1 << 20) - 10..1 << 20]);
+    disk.keep_ranges_resident(&map, &ranges, 800 << 10);
+    assert_eq!(disk.resident_bytes_left(), 1 << 20);
+    for _ in 0..2 {
+        disk.keep_ranges_resident(&map, &ranges, 0);
+        assert_eq!(disk.resident_bytes_left(), 768 << 10);
+    }
+    drop(map);
+    assert_eq!(disk.resident_bytes_left(), 1 << 20);
+}

@@ -8,10 +8,15 @@ use super::{Layer, levels, word, write::push_checksum};
 use crate::forest::Shelf;
 use crate::record::{self, CHECKSUM_BYTES};
 use bytes::Bytes;
+use forkwood_disk::Disk;
 use forkwood_disk::Prefetch;
 use forkwood_trees::{BlockNumber, Result, TreeId, TreeKind};
 
 pub(crate) const RECORD_BYTES: usize = 16 + CHECKSUM_BYTES;
+/// A shorter list has few pages to miss, and each lock splits the mapping.
+const MIN_LOCKED_BYTES: usize = 128 << 10;
+/// Layers leave this much of the locked memory for the key index to grow and merge in.
+const INDEX_RESERVE_BYTES: u64 = 256 << 20;
 
 /// Where a node is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,6 +89,21 @@ impl Layer {
     pub(crate) fn linked_into(&self, shelf: &Shelf) -> Result<Vec<Bytes>> {
         let links = self.trees().map(|tree| self.derive_links(tree, shelf).map(Bytes::from));
         [Ok(self.body())].into_iter().chain(links).collect()
+    }
+
+    /// Locks the lower nodes and their links in memory. A path needs several of them, each in a page
+    /// of its own, and yet each is read too seldom for the kernel to prefer it to a page of leaves.
+    /// Of the upper half, what is not read often has been replaced by a later layer. It blocks.
+    pub(crate) fn keep_resident(&self, disk: &Disk) {
+        let lower_halves = self.sections.iter().flat_map(|section| {
+            let links = (section.counts.nodes - section.counts.groups) as usize * RECORD_BYTES;
+            [(section.nodes, section.keys - section.nodes), (section.links, links)]
+        });
+        let ranges = lower_halves.map(|(start, bytes)| start..start + bytes / 2);
+        let ranges: Vec<_> = ranges.filter(|range| range.len() >= MIN_LOCKED_BYTES).collect();
+        if let Some(map) = &self.map {
+            disk.keep_ranges_resident(map, &ranges, INDEX_RESERVE_BYTES);
+        }
     }
 
     /// Checks every link record of one tree.

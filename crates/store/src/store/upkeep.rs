@@ -4,12 +4,15 @@ use super::Inner;
 use super::open::DirectoryLock;
 use super::past::Archived;
 use forkwood_trees::Result;
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 const TICK: Duration = Duration::from_millis(100);
+/// Each has several locked ranges, and the kernel limits a process to 65,530 ranges in all.
+const MAX_LOCKED_LAYERS: usize = 1024;
 
 pub(super) struct Upkeep {
     inner: Arc<Inner>,
@@ -35,9 +38,7 @@ impl Upkeep {
                 tracing::error!(%error, "pruning failed, and will be tried again");
             }
         })?;
-        upkeep.every_tick("resident", |inner, open| {
-            inner.forest.base.load_resident(&|| open.load(Relaxed));
-        })?;
+        upkeep.every_tick("resident", Inner::keep_resident)?;
         upkeep.every_tick("archiving", Inner::keep_archiving)?;
         upkeep.every_tick("repair", Inner::repair)?;
         let options = upkeep.inner.forest.options.clone();
@@ -91,6 +92,18 @@ impl Drop for Upkeep {
 }
 
 impl Inner {
+    /// Layers are locked only while the page cache is turning over, the newest first.
+    fn keep_resident(&self, open: &AtomicBool) {
+        self.forest.base.load_resident(&|| open.load(Relaxed));
+        if forkwood_disk::is_churning() {
+            let mut layers: Vec<_> = self.forest.shelf.load().layers.values().cloned().collect();
+            layers.sort_unstable_by_key(|layer| Reverse(layer.number()));
+            for layer in layers.iter().take(MAX_LOCKED_LAYERS).take_while(|_| open.load(Relaxed)) {
+                layer.keep_resident(&self.forest.options.disk);
+            }
+        }
+    }
+
     fn sweep(&self) {
         self.end_overdue_pins();
         self.loans.end_idle();
