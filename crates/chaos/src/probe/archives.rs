@@ -33,7 +33,9 @@ impl Probe {
     pub async fn read_old_block(&self, block: BlockNumber, traffic: &mut Traffic) -> Result<()> {
         let header = self.header(block).await?;
         let read = self.read(block, traffic.reads(12, &header.trees)).await;
-        let errors = [read.err(), self.changes(block).await.err()].into_iter().flatten();
+        // The model compares a block with its parent, and block 0 has none.
+        let changes = if block.0 > 0 { self.changes(block).await.err() } else { None };
+        let errors = [read.err(), changes].into_iter().flatten();
         let mut errors =
             errors.filter(|it| it.code != Code::BlockPruned && !it.code.is_about_content());
         errors.next().map_or(Ok(()), Err)
