@@ -20,8 +20,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 /// So many past blocks are kept open, so that their forks share work.
 const OPEN_BLOCKS: usize = 64;
-/// Layers appended under one sync.
-const LAYERS_PER_APPEND: usize = 64;
+/// One sync covers layers until they pass this. After a failure they are all written again.
+const BYTES_PER_APPEND: u64 = 32 << 20;
 
 pub(crate) struct Archived {
     pub archive: Archive,
@@ -189,12 +189,19 @@ impl Inner {
         due.sort_unstable_by_key(|layer| layer.number());
         // After a crash those blocks must be just as final.
         self.ledger.sync()?;
-        let layers: Vec<&Layer> = due.iter().take(LAYERS_PER_APPEND).map(Arc::as_ref).collect();
+        let (mut layers, mut bytes) = (Vec::new(), 0);
+        for layer in &due {
+            layers.push(&**layer);
+            bytes += layer.disk_bytes();
+            if bytes >= BYTES_PER_APPEND {
+                break;
+            }
+        }
         let appended = archived.archive.growing().append(&layers, || Ok(()));
         appended.map_err(|error| self.forest.base.noting(error))?;
         let _freed_after_the_locks =
             self.retire_blocks(&mut self.blocks.write(), &self.chain.read());
-        Ok(due.len() > LAYERS_PER_APPEND)
+        Ok(due.len() > layers.len())
     }
 
     /// Writes again the archive's blocks that were found damaged. It blocks.

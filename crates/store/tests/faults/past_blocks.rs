@@ -5,7 +5,7 @@ use crate::net::{Net, eventually};
 use forkwood_disk::{Disk, Simulator};
 use forkwood_store::{Options, Share, Store, copy_archive, copy_state, lacks_archive};
 use forkwood_trees::{AttemptId, BlockNumber, ChangesPage, Code, Field, Item, Op, Read, Result};
-use forkwood_trees::{ServerId, TreeId, Write};
+use forkwood_trees::{LeafIndex, ServerId, TreeId, Write};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -72,7 +72,7 @@ async fn every_read_at_every_block_is_as_it_was_whatever_the_keys_look_like() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn past_blocks_have_their_changes_and_can_be_forked() {
+async fn past_blocks_have_their_changes_and_can_be_forked_and_sealed_on() {
     let (history, dir) =
         (History::new(6, 400, 25, 12, Field::from_noise).await, tempdir().unwrap());
     let (store, share) = (archived(&history, dir.path()).await, Share::default());
@@ -89,7 +89,18 @@ async fn past_blocks_have_their_changes_and_can_be_forked() {
             fork.run_one(Op::Write(write.into())).await.unwrap();
             let roots = fork.run_one(Read::Roots).await.unwrap();
             fork.propose(AttemptId(1 << 100), Vec::new()).await.unwrap();
-            found.push((changes.unwrap(), roots));
+            fork.seal().await.unwrap();
+            let key = Field::from_noise(block.0);
+            let reads = [
+                Read::Get { tree: TreeId::NULLIFIERS, keys: vec![key], paths: true },
+                Read::Path { tree: TreeId::NOTES, index: LeafIndex(3) },
+                Read::LeafBlock { tree: TreeId::NOTES, indices: (0..400).map(LeafIndex).collect() },
+            ];
+            let mut through_a_proposal = Vec::new();
+            for read in reads {
+                through_a_proposal.push(fork.run_one(read).await.unwrap());
+            }
+            found.push((changes.unwrap(), roots, through_a_proposal));
         }
         assert_eq!(found[0], found[1], "block {block}");
     }
@@ -269,4 +280,26 @@ async fn an_archive_of_another_chain_is_refused() {
     std::fs::rename(other.path().join("archive"), dir.path().join("archive")).unwrap();
     let refusal = Store::open(dir.path(), quick_options(dir.path())).err().unwrap();
     assert!(refusal.message.contains("another chain"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_archive_on_a_full_volume_says_so_loses_no_block_and_goes_on_when_there_is_room() {
+    let (history, dir) = (History::new(14, 60, 24, 4, Field::from_noise).await, tempdir().unwrap());
+    let simulator = Simulator::new(dir.path()).unwrap();
+    let store = history.create(dir.path(), &archive(options(simulator.disk()))).unwrap();
+    history.run_to(&store, 8).await;
+    simulator.set_full_under(Some(&dir.path().join("archive")));
+    while history.step(&store).await.unwrap() {}
+    assert_eq!(store.prune().await.unwrap_err().code, Code::Storage);
+    assert_eq!(store.archive().unwrap().fault.unwrap().code, Code::Storage);
+    check(&history, &store, 7).await;
+    drop(store);
+
+    let store = Store::open(dir.path(), options(simulator.disk())).unwrap();
+    check(&history, &store, 7).await;
+    simulator.set_full_under(None);
+    store.prune().await.unwrap();
+    assert_eq!(store.stats().folded, store.chain().oldest.number);
+    assert_eq!(ranges(&store), [0..=store.tip().number.0]);
+    check(&history, &store, 7).await;
 }
