@@ -51,3 +51,13 @@ It now makes each write of the proposed block once for a process, and checks an 
 The time of the chain did not gain by anything that these runs could show: the floor itself moved from 0.83 to 1.13 s meanwhile.
 
 **Not tried:** threads that spin before they sleep, which would shorten the first 0.2 ms of each burst and cost CPU all the time.
+
+**With all of this** (`4b32329`), the same two machines ran a fifth of the default load, 6 builders and 80 validators, in turn with release 0.1.0 and the floor. Medians of four slots, in the order that they ran:
+
+| | Now | Floor | 0.1.0 | Now | Floor | 0.1.0 | Now | Floor |
+|---|---|---|---|---|---|---|---|---|
+| Slot, s | 2.99 | 1.92 | 3.59 | 3.38 | 1.48 | 3.07 | 3.66 | 2.50 |
+| Server CPU, s | 12.7 | | 15.0 | 13.8 | | 15.0 | 14.7 | |
+
+That is 1.6 to 2.0 times the neighbouring floors, and the two versions cannot be told apart. Both sent the same number of packets. Of a validator's 1.4 to 1.7 s, 0.04 s is now inside the server's own account,
+and the rest is the network and the waits above. The proposer's excess over the floor is its work: 0.4 to 0.5 s of hashing, 0.2 s of look-ups and 0.2 s of waiting for a core.
