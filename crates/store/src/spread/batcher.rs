@@ -1,8 +1,8 @@
 //! Carries rounds to one holder, several to a message.
 //!
 //! A message costs both servers far more than the queries in it. So only a few are in flight, and
-//! the rounds that queue meanwhile share the next, which leaves as soon as a reply comes. A lone
-//! round never waits, and no timer is involved.
+//! the rounds that queue meanwhile share the next, which leaves when a reply comes. Under load they
+//! are kept apart in time. A lone round never waits, and no timer is involved.
 //!
 //! A holder is judged by the messages that it has, never by how long a round has queued here. So a
 //! long queue makes nobody ask twice, and overload does not feed itself.
@@ -75,6 +75,8 @@ struct Queue {
     sent_at: Vec<Instant>,
     /// A moving average over its messages.
     round_trip: Duration,
+    /// Whether its last message had several rounds, and room for more.
+    is_busy: bool,
 }
 
 /// One message's rounds.
@@ -107,6 +109,11 @@ impl Queue {
         if self.rounds.is_empty() || self.sent_at.len() >= max_in_flight {
             return None;
         }
+        // Messages that leave together come back together, and the second then saves nobody a wait.
+        let gap = self.round_trip / max_in_flight as u32;
+        if self.is_busy && self.sent_at.iter().any(|&at| now < at + gap) {
+            return None;
+        }
         let (mut batch, mut queries) = (Batch::new(), 0);
         while queries < MESSAGE_QUERIES
             && let Some(queued) = self.rounds.pop_front()
@@ -114,6 +121,7 @@ impl Queue {
             queries += queued.0.queries.len();
             batch.push(queued);
         }
+        self.is_busy = batch.len() > 1 && queries < MESSAGE_QUERIES;
         self.sent_at.push(now);
         Some(batch)
     }
@@ -255,4 +263,25 @@ fn a_holder_whose_replies_are_late_recedes_and_a_busy_asker_moves_none() {
     };
     assert_eq!(distances_after([6, 6, 6]), [2, 2, 2]);
     assert_eq!(distances_after([6, 6, 9]), [2, 2, 5]);
+}
+
+#[test]
+fn shared_messages_are_kept_apart_and_lone_rounds_never_wait() {
+    use crate::base::{Effort, Folding, layout::Layout};
+    use forkwood_trees::{TreeId, TreeKind};
+    let layouts: Arc<[Layout]> =
+        [Layout { tree: TreeId(0), kind: TreeKind::AppendOnly, parts: 1 }].into();
+    let (start, ms) = (Instant::now(), Duration::from_millis);
+    // Queues some rounds, and gives the number in the message that then leaves.
+    let send = |queue: &mut Queue, rounds: usize, at_ms: u64| {
+        for _ in 0..rounds {
+            let round = Round::new(Vec::new(), layouts.clone(), Folding::default(), Effort::Insist);
+            queue.rounds.push_back((Arc::new(round), PartSet::default(), start));
+        }
+        queue.next_batch(2, start + ms(at_ms)).map_or(0, |batch| batch.len())
+    };
+    let queue = &mut Queue { round_trip: ms(8), ..Queue::default() };
+    assert_eq!([send(queue, 1, 0), send(queue, 1, 0), send(queue, 1, 7)], [1, 1, 0]);
+    let queue = &mut Queue { round_trip: ms(8), ..Queue::default() };
+    assert_eq!([send(queue, 3, 0), send(queue, 1, 3), send(queue, 1, 4)], [3, 0, 2]);
 }
