@@ -20,6 +20,10 @@ pub struct Advert {
     pub copy: Option<u16>,
     /// The clients that bring all their forks to it.
     pub regulars: u32,
+    /// The time that its host has lately taken from it, for every 100 that it ran.
+    pub stolen_percent: u32,
+    /// That is much more than the other servers lose.
+    pub is_slow: bool,
 }
 
 /// Each advert with its version. The greater pair is the newer.

@@ -6,9 +6,14 @@
 //!
 //! On a spread base each server that takes validators sends every holder of its copy a stream of
 //! messages, which cost far more than the queries in them. So there the validators *gather* on as
-//! few servers as can carry them. Every server works out which from the same adverts.
+//! few servers as can carry them, and not on [slow](crate::steal) ones. Every server works out which
+//! from the same adverts.
 
-use crate::{credentials::Identity, node::Node};
+use crate::{
+    credentials::Identity,
+    node::Node,
+    steal::{Steal, Ticks},
+};
 use forkwood_replica::Advert;
 use forkwood_trees::{BlockNumber, ServerId};
 use parking_lot::Mutex;
@@ -46,6 +51,7 @@ struct State {
     regulars: HashMap<usize, (Weak<Identity>, BlockNumber)>,
     /// How many too many there were at the last reviews, less those asked to move on since.
     excess: [u64; PERIODS],
+    steal: Steal,
 }
 
 impl Crowding {
@@ -76,6 +82,13 @@ impl Crowding {
         self.0.lock().regulars.retain(|_, regular| is_present(regular));
     }
 
+    /// Returns whether this server is slow.
+    fn note_steal(&self, ticks: Ticks, adverts: &Adverts) -> bool {
+        let steal = &mut self.0.lock().steal;
+        steal.note(ticks, adverts.values().map(|advert| advert.stolen_percent).collect());
+        steal.is_slow()
+    }
+
     fn review(&self, me: ServerId, adverts: &Adverts) {
         let allowed = allowed_regulars(me, adverts);
         let mut state = self.0.lock();
@@ -103,7 +116,9 @@ fn gathering(adverts: &Adverts) -> BTreeSet<ServerId> {
     for (copy, mut servers) in copies {
         let demand = all_regulars(adverts).div_ceil(copy_count);
         // Voters come last, as they have the log to write.
-        servers.sort_by_key(|(id, advert)| (Reverse(advert.cores), advert.is_voter, *id));
+        servers.sort_by_key(|(id, advert)| {
+            (advert.is_slow, Reverse(advert.cores), advert.is_voter, *id)
+        });
         let mut room = 0;
         for (rank, (id, advert)) in servers.into_iter().enumerate() {
             let percent = if advert.regulars > 0 { RELEASE_PERCENT } else { 100 };
@@ -142,6 +157,10 @@ pub(crate) fn validator_servers(node: &Node) -> Vec<ServerId> {
 
 pub(crate) fn advertise(node: &Node) {
     let config = &node.config;
+    let (stolen_percent, is_slow) = {
+        let steal = &node.forks.crowding.0.lock().steal;
+        (steal.percent(), steal.is_slow())
+    };
     node.replica.advertise(Advert {
         cores: if config.takes_clients { node.forks.load.cores as u32 } else { 0 },
         is_ready: node.is_ready(),
@@ -149,6 +168,8 @@ pub(crate) fn advertise(node: &Node) {
         is_archive: config.archive || node.replica.store().is_ok_and(|store| store.is_archive()),
         copy: config.spread.as_ref().map(|spread| spread.copy),
         regulars: node.forks.crowding.regulars() as u32,
+        stolen_percent,
+        is_slow,
     });
 }
 
@@ -157,6 +178,15 @@ pub(crate) async fn run(node: Arc<Node>) {
         tokio::time::sleep(PERIOD).await;
         let tip = node.replica.store().map(|store| store.tip().number);
         node.forks.crowding.forget_absent(tip.unwrap_or(BlockNumber(u64::MAX)));
+        if let Some(ticks) = Ticks::now() {
+            let is_slow = node.forks.crowding.note_steal(ticks, &node.replica.adverts(ADVERT_LIFE));
+            if node.forks.load.set_slow(is_slow) != is_slow {
+                tracing::info!(
+                    is_slow,
+                    "the time that this machine's host takes from it has changed"
+                );
+            }
+        }
         advertise(&node);
         node.forks.crowding.review(node.config.id, &node.replica.adverts(ADVERT_LIFE));
     }
@@ -238,6 +268,18 @@ mod tests {
         assert_eq!(gathering(&spread(600, 4..=9)), (4..=12).map(ServerId).collect());
         assert_eq!(gathering(&spread(540, 4..=12)), (4..=12).map(ServerId).collect());
         assert_eq!(gathering(&spread(400, 4..=12)), (4..=9).map(ServerId).collect());
+    }
+
+    #[test]
+    fn validators_leave_a_slow_server_unless_their_copy_has_no_other() {
+        let mut adverts = spread(400, 4..=9);
+        for id in [5, 8] {
+            adverts.get_mut(&ServerId(id)).unwrap().is_slow = true;
+        }
+        assert_eq!(gathering(&adverts), [4, 6, 7, 9, 11, 14].map(ServerId).into());
+        assert_eq!(allowed_regulars(ServerId(5), &adverts), 0);
+        adverts.retain(|id, _| (4..=9).contains(&id.0));
+        assert_eq!(gathering(&adverts), (4..=9).map(ServerId).collect());
     }
 
     #[test]

@@ -30,6 +30,7 @@ mod service;
 mod session;
 mod sizes;
 mod status;
+mod steal;
 mod stream;
 mod tasks;
 mod tips;
