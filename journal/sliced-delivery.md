@@ -40,7 +40,10 @@ arithmetic, a third of the whole. A holder now sends its report when that has ch
 
 The thread that moves parts probed three paths for each of 64 parts, ten times a second, at 1% of a core. It now lists one directory.
 
+Idle for 10 s, 24 servers on one busy machine used 14.1 s on their peers' threads before and 7.0 s after, and 1.7 s against 0.9 s on that thread (`4e6e3b3` and `74f6ff8`, one run each). That is less of a gain than
+the count of messages promised, and what the rest is was not found. On the same 24, `transfers` with one builder and 60 validators took 51 s of CPU a slot before and 29 s after, other changes included.
+
 ## One way to fetch a layer
 
-The commit's pull had its own request, because the store's was a blocking fetch in chunks. The store's request now takes a range of bytes and a time to wait for the block. The commit asks for all of it over a streaming call, and a repair
+The commit's pull had its own request, because the store's was a blocking fetch in chunks. The store's request now takes a range of bytes, and the replica can hold any request of the store until it has a block. The commit asks for all of it over a streaming call, and a repair
 for a megabyte at a time, since a backup's connection carries only small messages.

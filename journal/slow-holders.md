@@ -62,6 +62,30 @@ compares the holders that are being read. What delays all of them alike is the a
 
 That has a unit test, and was not measured alone.
 
+The same goes for a server that takes validators. On 48 servers two of the six were on hosts that stole 50 to 100% as much time as they ran, and slots took 17 to 24 s. With the six worst machines set apart by hand they took 9.
+
+| What a server could judge itself by | Verdict |
+|---|---|
+| Its requests' or rounds' times | On paper. They rise with its validators, so whichever server had them would look slow, and an idle one has no figure |
+| How late its timers fire | On paper. The same |
+| **Stolen time for each tick that it ran** | Kept. Every holder has a figure. It misses a slow network or a slow processor |
+
+Each server decides for itself, against the median of the adverts, so all see one verdict. It keeps its peak with a half-life of five minutes, since less is stolen from a server that its clients have left. The thresholds come from the
+runs above, and were tested with made-up counters only: no run on such hosts has had this.
+
+## Two messages that travel together
+
+With two messages in flight a validator waited 0.7 of a round trip to leave, and with one hardly longer. A reply let the next message go, so two that once left together stayed together. A queue whose last message had several rounds now keeps
+them half a round trip apart, and the next round or reply sends what waited. A lone builder never meets that.
+
+This was only simulated: 67 clients, 15 holders, a round trip of 3.7 ms with jitter, and one queue in which each of the server's packets takes a fixed time. The cells are the chain's time and the messages.
+
+| A packet takes | One in flight | Two | Six | **Two, kept apart** | Three, kept apart |
+|---|---|---|---|---|---|
+| Nothing | 4.25 s, 17,000 | 4.05 s, 31,000 | 3.77 s, 77,000 | 3.83 s, 25,000 | 3.67 s, 35,000 |
+| 30 µs | 4.42 s | 4.32 s | 5.56 s | 4.02 s | 3.93 s |
+| 50 µs | 4.68 s | 5.04 s | 8.75 s | 4.55 s | 5.25 s |
+
 ## The bare connection against gRPC
 
 Reads went over a unary gRPC call, which is what would be left without the second transport, in two slots of the run above. The slots before and after them used the bare connection.

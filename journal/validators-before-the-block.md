@@ -55,6 +55,8 @@ One copy of 160 million leaves on separate virtual machines, with 10 builders an
 The 0.8 is the key list, which one validator on each server looks up if it comes before the proposer's copy. In that run the writes were not yet published, and 91% of validators missed a digest,
 since waiting had lined them up. The slowest spent 0.5 to 1.1 s on the client's network.
 
+With the writes published, 60 validators on 24 local servers missed no digest in three slots, where they had missed 108.
+
 ## Wrong guesses
 
 - That `will_look_up` was the cause, since it did not look for a published segment at the end of a fork's own. That was a fault, but a new fork stands on the trail's start, where it did look. There was nothing to find yet.

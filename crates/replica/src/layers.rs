@@ -53,7 +53,7 @@ impl<'a> Peers<'a> {
 
     async fn ask(&self, peer: ServerId, block: BlockNumber) -> Result<Incoming> {
         let wait = if self.sources.contains(&peer) { self.wait } else { BRIEF_WAIT };
-        let request = Request::Store(layer_request(block, wait));
+        let request = Request::StoreAfter { block, wait, request: layer_request(block) };
         self.node.links.fetch(peer, Lane::Layers, &request, wait + SLACK).await
     }
 

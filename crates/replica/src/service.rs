@@ -142,6 +142,12 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
         Request::Ping => encode(&node.health()),
         Request::HoldLog => encode(&node.run().map(|run| run.hold_log())?),
         Request::Store(request) => return node.applier.store()?.answer(request).await,
+        Request::StoreAfter { block, wait, request } => {
+            let store = node.applier.store()?;
+            let applied = node.applier.until(|_| store.check_has_had(block).is_ok());
+            let _the_store_refuses_if_not = tokio::time::timeout(wait, applied).await;
+            return store.answer(request).await;
+        }
         Request::Submit { leader, submission } => {
             encode(&node.run()?.propose(node, leader, submission).await?)
         }

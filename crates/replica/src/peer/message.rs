@@ -37,6 +37,12 @@ pub enum Request {
     HoldLog,
     /// From the sender's store to the receiver's: whatever that answers.
     Store(bytes::Bytes),
+    /// The same, once the receiver has had `block` or has waited that long for it.
+    StoreAfter {
+        block: forkwood_trees::BlockNumber,
+        wait: std::time::Duration,
+        request: bytes::Bytes,
+    },
     /// Logs a submission under that leadership or not at all: `true` once it is committed,
     /// `false` if it was not logged.
     Submit { leader: Leadership, submission: Submission },

@@ -27,11 +27,10 @@ pub(crate) enum Request {
     },
     /// The receiver sent this piece damaged, or with `None` a layer, and should check its own: `()`.
     Suspect(Option<Suspect>),
-    /// What a layer's body has of these bytes, as they are, waiting that long for the block.
+    /// What a layer's body has of these bytes, as they are.
     Layer {
         block: BlockNumber,
         bytes: Range<u64>,
-        wait: Duration,
     },
     Copy(CopyRequest),
     Archive(ArchiveRequest),
@@ -76,9 +75,9 @@ impl Request {
 }
 
 /// The request for a block's whole layer, which a [`crate::LayerSource`] gives to a peer's
-/// `Store::answer`. The peer waits this long for the block, and replies with the layer as it is.
-pub fn layer_request(block: BlockNumber, wait: Duration) -> Bytes {
-    encode(&Request::Layer { block, bytes: 0..u64::MAX, wait })
+/// `Store::answer`. The reply is the layer as it is.
+pub fn layer_request(block: BlockNumber) -> Bytes {
+    encode(&Request::Layer { block, bytes: 0..u64::MAX })
 }
 
 pub(crate) fn encode(message: &impl Serialize) -> Bytes {

@@ -8,7 +8,6 @@ use crate::peers::{Link, Request};
 use crate::stored::StoredState;
 use forkwood_trees::{BlockNumber, Code, Header, Result, ServerId};
 use std::sync::Arc;
-use std::time::Duration;
 
 const CHUNK_BYTES: u64 = 1 << 20;
 
@@ -93,9 +92,7 @@ pub(crate) fn pull_layer(link: &Link, peer: ServerId, block: BlockNumber) -> Res
     loop {
         // In chunks, since a backup's connection carries only small messages.
         let bytes = body.len() as u64..body.len() as u64 + CHUNK_BYTES;
-        match link
-            .wait(link.ask_raw(peer, &Request::Layer { block, bytes, wait: Duration::ZERO }))?
-        {
+        match link.wait(link.ask_raw(peer, &Request::Layer { block, bytes }))? {
             chunk if chunk.is_empty() => break,
             chunk => body.extend_from_slice(&chunk),
         }

@@ -83,7 +83,7 @@ impl Store {
                 base.suspect(suspect);
                 Ok(encode(&()))
             }
-            Request::Layer { block, bytes, wait } => inner.lend_layer(block, bytes, wait).await,
+            Request::Layer { block, bytes } => inner.lend_layer(block, bytes).await,
             Request::Copy(request) => pace::off_thread(move || inner.lend(request)).await,
             Request::Archive(request) => {
                 pace::off_thread(move || inner.lend_archive(request)).await
@@ -174,17 +174,7 @@ impl Inner {
     }
 
     /// What a layer's body has of `bytes`, from the window or from an archive.
-    async fn lend_layer(
-        &self,
-        block: BlockNumber,
-        bytes: Range<u64>,
-        wait: Duration,
-    ) -> Result<Bytes> {
-        let mut tips = self.tip.subscribe();
-        let applied = async {
-            while self.chain.read().check_exists(block).is_err() && tips.changed().await.is_ok() {}
-        };
-        let _the_next_line_tells = tokio::time::timeout(wait, applied).await;
+    async fn lend_layer(&self, block: BlockNumber, bytes: Range<u64>) -> Result<Bytes> {
         let body = match self.layer_for_peers(block) {
             Ok(layer) => layer.body(),
             Err(error) => {
