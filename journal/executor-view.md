@@ -31,10 +31,14 @@ the second pass, each wrong guess in an account's chain would cost a pass, and a
 
 - **`insert` checks nothing locally.** Refusing a duplicate that happens to be cached would make the result depend on the cache, and so on
   a proposal's key list. Reading first would cost a round trip. So only the server decides, and its refusal ends the view.
-- **Checkpoints never reach the server.** Only items that no checkpoint can revert are sent, so validators send equal writes whatever was
-  reverted, and share a trail. Roots under an open checkpoint send the rest inside a checkpoint of their own.
+- **A checkpoint reaches the server only when a call needs it there.** Otherwise only items that no checkpoint can revert are sent, so validators send equal
+  writes whatever was reverted, and share a trail. At first, roots under an open checkpoint sent the rest inside a checkpoint of their own, and reverted it. For
+  Aztec's callers, who read after nearly every write, that would resend a transaction's writes each time.
 - **Misses name the block, not the fork.** A replayable fork's calls do not overlap, so a miss would wait behind a write. That was wrong once
-  the base left the window: `chaos` found `block_pruned` on a live view. Those misses now go to the fork.
+  the base left the window: `chaos` found `block_pruned` on a live view. Those misses now go to the fork, and are not cached: the fork may hold a
+  write that is reverted later. Asking it for its base's values would be cacheable, but that form makes the keys public.
+- **A seal takes effect when it is called.** The block's writes move into the bounded cache at once, and misses wait for the proposal's id. Freezing the view until
+  the answer was simpler, but a builder would idle while its block is hashed. Keeping the old base was simpler still, but its memory would grow for ever (both reasoned).
 - **Sharing is asked for, not detected.** Caching every batch by its digest would need the audiences that writes have, to keep a builder's
   keys secret. A form that the client picks only for public lists needs none, and an unknown digest is an ordinary answer, with no resending.
 
@@ -54,5 +58,36 @@ every few microseconds, each with 5 MB of tables.
 takes longer than that to hear that it must send them. Most then sent the list too.
 
 **The same guess again, for writes.** Digests overtake the first validator's upload, so about a third of the validators send the whole block.
-Waiting for that upload missed 669 digests in 4 slots, against 486 without, so it was removed. It was not tried on a quiet machine. The likely
-cure is for `publish` to make the proposer's writes known on the other servers, which is not built.
+Waiting for that upload missed 669 digests in 4 slots, against 486 without, so it was removed. It was not tried on a quiet machine. The cure
+was for `publish` to make the proposer's writes known on the other servers ([write-digests.md](write-digests.md)). A view that has loaded a list now names even its first write.
+
+## The view was bound by memory
+
+A validator took 25 to 27 ms of CPU. In its profile 23% was faulting in fresh pages and 19% was the two maps' look-ups (shares of all the generator's samples, its audit
+included). Each key was copied into the cache, the list of reads, the overlay and a write: about 12 MB a view by their sizes, in a process with hundreds of views.
+
+Now no table holds a key. The cache keeps each list and its answer as they arrived, the overlay keeps the writes that the fork's record holds anyway, and a table has 9
+bytes a key: a hash and a position. That leaves about 4.5 MB.
+
+| 400 validators and one builder, 8 cores of a busy machine, no link-time optimization, one run each | Generator's CPU a slot | Validation p50 |
+|---|---|---|
+| Before | 11.1 s | 1,632 ms |
+| Tables of positions | 7.3 s | 902 ms |
+
+**Wrong guess: that a table of 300 kB would stay in the core's cache.** A read of the cache still took about 200 ns, half of it waiting for the table's slot. But an execution reads a list in
+its order, so the key after the last one read is now tried first.
+
+## The roofline of a slot
+
+One 8-core server of 60 million leaves with six builders, which is a fifth of the workload's, on a separate Zen 5 machine that also ran the generator. 16 slots, `perf` on five of them.
+
+| | CPU | Limit |
+|---|---|---|
+| A builder's hashes on the server | 0.49 s: about 440,000, at the kernel's rate beside a busy hyperthread | Six on 8 cores take 0.37 s. Blocks differ, so none is shared |
+| The rest of a builder on the server | about 0.35 s. No function has over 5%: page faults lead, then reading records, copying, key look-ups | Six take another 0.27 s |
+| A builder's client: three dry passes, the real one, and waiting for two fetches | 0.10 s of its chain | Partly beside the others' work on the server |
+| A validator on the server | 5 ms of following and no hash | |
+
+The build took 0.73 s at p50, with the cores about 88% busy, so no order of the work helps: every builder finishes near the end, and nobody knows the proposer sooner. To reach 0.5 s, all that is not
+hashing would have to shrink to a third. The one piece of that which is done twice is the look-up of each key, for its value and again for its write. Keeping the first for the second would save about 5%
+of the server's CPU by the profile. It was not built, since a miss may go to another server than the fork's, and the kept answers would be a builder's secret.

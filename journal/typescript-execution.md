@@ -11,7 +11,8 @@ It has the Rust view's design: an overlay of its own writes, a cache of the base
 
 - Keys and values are kept as strings of 32 one-byte characters. A `Buffer` cannot key a `Map`, and a caller may reuse it.
 - A run of cache hits is one chain of microtasks, during which no socket is written. So the first read after each streamed write waits for one turn of the event loop.
-- A key list is sent whole. Naming it by its digest needs BLAKE3, which Node.js lacks. The server still looks the list up once.
+- Naming a key list by its digest needs BLAKE3, which Node.js lacks. For a list of 800 kB, `@noble/hashes` in plain JavaScript took 24 ms and `hash-wasm` 1 ms, so it is the second.
+  Writes are still sent whole: their digests are of encoded bytes, which differ from the Rust client's.
 
 | `bench/transfers.js`: 8,000 transfers on 200,000 accounts, 7 blocks | From opening to roots | Round trips for reads |
 |---|---|---|
@@ -23,8 +24,9 @@ The dry run is 60% of the builder's time. Its profile is flat, with garbage coll
 
 ## The Aztec adapter
 
-The plan was to put it on the executor's view. That cannot work: Aztec wants roots, indices and witnesses after nearly every write, and the view has none of them.
-The adapter uses the same fact, that only this client writes to the fork, in another way. Counted for the 84 calls:
+Aztec wants roots, indices and witnesses after nearly every write, and the first view had none of them. So the adapter got a cache of its own, and we thought that it could not sit on the view.
+It can: both rest on one fact, that only this client writes to the fork. The view now sends an open checkpoint when a call needs it, and has those calls as `view.trees`. The keys of an insert
+with witnesses are marked uncertain, and read from the fork: the server may refuse it after later calls were made, and undoing it then would need a second log. Counted for the 84 calls:
 
 | Change | Round trips spared |
 |---|---|
