@@ -61,6 +61,17 @@ takes longer than that to hear that it must send them. Most then sent the list t
 Waiting for that upload missed 669 digests in 4 slots, against 486 without, so it was removed. It was not tried on a quiet machine. The cure
 was for `publish` to make the proposer's writes known on the other servers ([write-digests.md](write-digests.md)). A view that has loaded a list now names even its first write.
 
+**Wrong guess: that a miss would limit itself,** since the first upload makes the writes known. On five separate servers that did not yet learn writes from a publication, nearly every validator missed
+before that upload arrived: 664 MB came in a slot. A late publication would do the same. So a view now asks again every 30 ms, a random number of times up to 6, and the few that give up first upload for the rest.
+
+| Five servers on loopback, 400 validators, a busy machine | Received a slot | Validation p50, s | Build p50, s, as a gauge of the machine |
+|---|---|---|---|
+| The proposer publishes | 7 MB | 3.1 | 0.97 |
+| It does not, and a miss uploads | 462; 344 MB | 1.5; 0.8 | 0.22; 0.12 |
+| It does not, and a miss asks again | 163; 128 MB | 2.4; 1.5 | 0.65; 0.32 |
+
+The bytes fall to a third. The times follow the machine's load, and on loopback, where an upload is nearly free, the waiting can only lose. Its gain on a network was not measured.
+
 ## The view was bound by memory
 
 A validator took 25 to 27 ms of CPU. In its profile 23% was faulting in fresh pages and 19% was the two maps' look-ups (shares of all the generator's samples, its audit

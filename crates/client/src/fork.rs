@@ -98,7 +98,7 @@ impl Fork {
     }
 
     /// Says that the next writes are those of a published block, so that even the first are named by
-    /// their digests. If the server lacks one, that costs a round trip.
+    /// their digests. If the server lacks one, the fork waits up to 180 ms for it to learn of it.
     pub fn expect_known_writes(&self) {
         self.send(Job::ExpectKnownWrites);
     }

@@ -1,5 +1,6 @@
 //! The task behind a fork, which numbers its requests and matches the responses.
 
+mod known_writes;
 mod recovery;
 mod seal;
 
@@ -110,6 +111,8 @@ pub(crate) struct Pipeline {
     attempt_in_doubt: bool,
     /// Whether the server knew the last write, as it will when this fork re-executes a block.
     by_digest: bool,
+    /// How often it may still send digests again that the server did not know.
+    digest_retries: u32,
     /// Writes that the server knew, less those that it did not.
     known_lead: i64,
 }
@@ -175,6 +178,7 @@ impl Pipeline {
             attempt: attempt.clone(),
             attempt_in_doubt: false,
             by_digest: false,
+            digest_retries: 0,
             known_lead: 0,
         };
         tokio::spawn(Running(Some(pipeline)).run());
@@ -223,9 +227,7 @@ impl Pipeline {
             Some(Job::Commit(_) | Job::Seal(_)) if waiting => self.next_job = job,
             Some(Job::Seal(seal)) => self.start_seal(seal),
             Some(Job::Commit(commit)) => self.start_commit(commit),
-            Some(Job::ExpectKnownWrites) => {
-                self.by_digest = self.client.cluster.dialer.config.digests
-            }
+            Some(Job::ExpectKnownWrites) => self.expect_known_writes(),
             Some(Job::Close { .. }) | None => {
                 let closing = self.close().await;
                 self.next_job = job;
@@ -352,7 +354,7 @@ impl Pipeline {
             return Err(misfit());
         }
         match body {
-            ResponseBody::Resend => self.resend_after(self.acked).await,
+            ResponseBody::Resend => self.resend_unknown_write().await,
             ResponseBody::Answers { mut answers, write_was_known } => {
                 let fits = self.unanswered.front().is_some_and(|r| r.ops.len() == answers.len());
                 let request =

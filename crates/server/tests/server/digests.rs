@@ -30,6 +30,22 @@ async fn a_validator_uploads_little_and_a_builder_is_never_asked_twice() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn forks_that_expect_unknown_writes_ask_again_and_keep_their_order() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.admin().await;
+    for first in [0, 100, 200, 300] {
+        let fork = client.fork(None).await.unwrap();
+        fork.expect_known_writes();
+        let written: Vec<_> = (first..first + 40).map(|n| fork.write(write(n))).collect();
+        let roots = fork.roots().await;
+        assert!(futures::future::join_all(written).await.iter().all(Result::is_ok));
+        assert_eq!(roots, replay(&client, first..first + 40).await.0.roots().await);
+    }
+    // One fork in 343 gives up at its first miss.
+    assert!(counter(&client, 1, "digests_missed").await > 4);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_unknown_digest_in_mid_pipeline_keeps_the_order() {
     let limits = Limits { write_cache_bytes: Some(200_000), ..Limits::default() };
     let cluster = Cluster::with_limits(1, limits).await;
