@@ -26,7 +26,8 @@ of the parent (`trail/versions.rs`). A level is one batch however many moments t
 | `witnesses`: sequential inserts, and roots after each write | 2,700; 2,880 | 1,730; 1,760 | 0.62 | 1,920 | 1,235 | 0.64 |
 | `transactions`: one write and its roots a request | 874; 889 | 489; 503 | 0.56 | 405 | 312 | 0.77 |
 
-The Zen 3 has no IFMA, so its vectors have four lanes and there was less to fill. With idle cores the trees are hashed side by side.
+The Zen 3 has no IFMA, so its vectors have four lanes and there was less to fill. With idle cores the trees are hashed side by side: on the busy Zen 5 a
+prover then waited 1.7 and 1.8 s for a block, where 0.1.0 had taken 13.6 and 14.7 s ten minutes before.
 
 ## Why a lone transaction stays above half
 

@@ -103,3 +103,47 @@ impl Cursor {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::{Options, Store};
+    use forkwood_trees::{Field, Genesis, Item, Seed, TreeId, Write};
+    use std::sync::Arc;
+
+    const TREE: TreeId = TreeId::PUBLIC_DATA;
+
+    /// Half of the slots of each write are those of the write before it.
+    fn write(number: u64) -> Arc<Write> {
+        let item = |slot| Item { key: Field::from_noise(slot), value: number.into() };
+        Write::default().with(TREE, (20 * number..20 * number + 40).map(item)).into()
+    }
+
+    // Whether a core is idle decides if a fork hashes early, so this calls what it would.
+    #[tokio::test]
+    async fn leaves_that_were_hashed_early_give_the_same_roots_and_pass_the_proof() {
+        let dir = tempfile::tempdir().unwrap();
+        let genesis =
+            Genesis { seed: Some(Seed { seed: 1, leaves: 20_000 }), ..Genesis::default() };
+        Store::create(dir.path(), &genesis, 2, &Options::default(), &|_| ()).unwrap();
+        let store = Store::open(dir.path(), Options::default()).unwrap();
+        let mut view = store.snapshot(store.tip().number).unwrap().0;
+        let mut at_once = view.clone();
+        at_once.cursors[TREE.at()].audience = crate::trail::Audience::of("another");
+
+        for number in 0..13 {
+            at_once.write(&write(number)).await.unwrap();
+            view.write(&write(number)).await.unwrap();
+            let cursor = &view.cursors[TREE.at()];
+            if let Some(last) = &cursor.hashed {
+                cursor.hash_leaves(last.count, last.overlay().unwrap(), &view.block).await.unwrap();
+                assert!(cursor.segment.hashes.lock().early.nodes.len() >= 40);
+            }
+            if number % 3 == 0 {
+                view.roots().await.unwrap();
+            }
+        }
+        let roots = view.roots().await.unwrap();
+        assert_eq!(roots, at_once.roots().await.unwrap());
+        assert!(view.prove(&roots).await.is_ok());
+    }
+}
