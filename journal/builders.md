@@ -83,4 +83,8 @@ waits for an idle core. It now runs on published segments only, where the whole 
 A builder runs at 1.1 times its roofline on the Zen 3, and at 1.4 to 1.6 on the Zen 5, whose kernel is five times as quick. There the largest item left is 5% in prefetch
 instructions for the block's records, probably waiting for page-table walks. Hiding those under the hash would need the addresses a level ahead, for 4% at most, and was not built.
 
+Against Aztec's world state 4.1.2, on 3 million leaves and in the same minutes on the busy Zen 5, a block as 400 writes and 4,000 reads took 0.93 and 1.11 s of CPU
+(`forkwood timings aztec`, server and client, one-core server). Aztec, on one thread, took 18.1 and 19.2 s. That is 19.5 and 17.4 times, against a target of 22. A hash took 960 to 1,730 ns
+meanwhile, and Aztec was only a tenth slower than on a quiet host, so a quiet one should do better. That was not measured.
+
 **Wrong guess:** that flat tables were needed. Most of the overlay's cost was cache misses and copying, and both went without a new structure.

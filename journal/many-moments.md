@@ -29,6 +29,10 @@ of the parent (`trail/versions.rs`). A level is one batch however many moments t
 The Zen 3 has no IFMA, so its vectors have four lanes and there was less to fill. With idle cores the trees are hashed side by side: on the busy Zen 5 a
 prover then waited 1.7 and 1.8 s for a block, where 0.1.0 had taken 13.6 and 14.7 s ten minutes before.
 
+Through a server the gain is smaller. `bench` with no validators and `roots_every=1`, on one voter with 3 million leaves, both versions at once on 8 busy cores, two runs:
+sequential witnesses took 0.78 and 0.76 of 0.1.0's server CPU, and one transaction a write 0.77 and 0.67. Those slots have only three or four builders, and include a commit, whose
+proof 0.1.0 does not have. In the server's profile a fifth of the time was in the operating system, mostly wake-ups and fresh pages.
+
 ## Why a lone transaction stays above half
 
 A request with one write and its roots has a single moment. It takes 40.5 calls of the eight-lane kernel and 8.3 of the one-lane kernel (counted), each waiting for the last. That is
