@@ -47,3 +47,11 @@ pages are adjacent, so they are still one request to the disk.
 Each record that passes its checksum is carried over, and any other is left as zeros. So a base that a crash left in mid-fold becomes the same
 state in format 2, and the ordinary `verify` and the ordinary fold deal with it. The check matters: format 1 may hold stale pages that nobody
 has noticed, and converting gives them fresh checksums. The drafts lie beside the old files, since `base/` may be another volume.
+
+## Closing it
+
+One change came after the first form: which tiles are short moved from a file into the log of ages ([fresh-pages.md](fresh-pages.md)). Proposals only appended variants, and an archive only added a
+directory. Writing less did not need the format, since a fold of many layers is the same overwrite ([batched-folds.md](batched-folds.md)).
+
+The fixtures of `19e306b` have the same history as those of 0.1.0, and their answers are the same bytes. They hold voters, a follower, a spread base, an archive, a backup, an embedded store, and a log that is
+ahead of its store, whose last blocks were proposals. Each is verified before any server starts on it, because a start would quietly build again an index that it could no longer read.

@@ -7,85 +7,113 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use support::{Shell, eventually, free_addresses};
 
-/// `fixtures/make` wrote this directory with the released binary.
-const RELEASE: &str = "0.1.0";
+/// A version whose binary wrote a directory of fixtures, with `fixtures/make`.
+#[derive(Clone, Copy)]
+struct Release(&'static str);
+
+const FORMAT_1: Release = Release("0.1.0");
+const FORMAT_2: Release = Release("0.2.0");
+const RELEASES: [Release; 2] = [FORMAT_1, FORMAT_2];
 
 #[test]
 fn voters_and_a_follower_with_a_whole_base() {
-    serves_the_released_answers("whole");
+    RELEASES.into_iter().for_each(|release| serves_the_released_answers(release, "whole"));
 }
 
 #[test]
 fn a_voter_whose_log_is_ahead_of_its_store() {
-    serves_the_released_answers("log-ahead");
+    RELEASES.into_iter().for_each(|release| serves_the_released_answers(release, "log-ahead"));
 }
 
 #[test]
 fn three_copies_of_a_spread_base() {
-    serves_the_released_answers("spread");
+    RELEASES.into_iter().for_each(|release| serves_the_released_answers(release, "spread"));
+}
+
+#[test]
+fn an_archive_and_blocks_that_were_proposals() {
+    serves_the_released_answers(FORMAT_2, "archive");
 }
 
 #[test]
 fn a_spread_base_with_whole_keys() {
-    serves_the_released_answers("whole-keys");
+    serves_the_released_answers(FORMAT_1, "whole-keys");
 }
 
 #[test]
 fn a_spread_base_and_a_follower_with_all_keys() {
-    serves_the_released_answers("all-keys");
+    serves_the_released_answers(FORMAT_1, "all-keys");
 }
 
 #[test]
 fn a_follower_with_hollow_layers() {
-    serves_the_released_answers("hollow");
+    serves_the_released_answers(FORMAT_1, "hollow");
 }
 
 #[test]
 fn an_embedded_store_with_a_chain_index() {
-    let shell = unpack("embedded");
-    shell.ok("verify --data embedded");
-    assert_released_answers(&shell, "--data embedded", ..);
-    shell.ok("verify --data embedded");
+    for release in RELEASES {
+        let shell = unpack(release, "embedded");
+        shell.ok("verify --data embedded");
+        assert_released_answers(release, &shell, "--data embedded", ..);
+        shell.ok("verify --data embedded");
+    }
 }
 
 #[test]
 fn a_backup_is_verified_restored_and_read() {
-    let shell = unpack("backup");
-    shell.ok("verify --data backup");
-    shell.ok("restore --from backup --data restored");
-    assert_released_answers(&shell, "--data restored", ..first_change());
-    assert_released_answers(&shell, "--data backup", ..first_change());
+    for release in RELEASES {
+        let shell = unpack(release, "backup");
+        shell.ok("verify --data backup");
+        shell.ok("restore --from backup --data restored");
+        assert_released_answers(release, &shell, "--data restored", ..first_change(release));
+        assert_released_answers(release, &shell, "--data backup", ..first_change(release));
+    }
 }
 
-fn fixture(file: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(RELEASE).join(file)
+/// A start would build a damaged index or fetch a damaged file again, and so hide a changed format.
+#[test]
+fn every_server_of_the_present_format_verifies_as_it_is() {
+    for (layout, servers) in [("whole", 4), ("log-ahead", 1), ("spread", 6), ("archive", 2)] {
+        let shell = unpack(FORMAT_2, layout);
+        for id in 1..=servers {
+            shell.ok(&format!("verify --data {layout}/node-{id}/data"));
+        }
+    }
 }
 
-fn lines_of(file: &str) -> Vec<Value> {
-    let text = std::fs::read_to_string(fixture(file)).unwrap();
+fn fixture(Release(version): Release, file: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(version).join(file)
+}
+
+fn lines_of(release: Release, file: &str) -> Vec<Value> {
+    let text = std::fs::read_to_string(fixture(release, file)).unwrap();
     text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
 }
 
 /// The questions before this one only read.
-fn first_change() -> usize {
-    lines_of("questions.jsonl").iter().position(|question| question["op"] == "rewind").unwrap()
+fn first_change(release: Release) -> usize {
+    lines_of(release, "questions.jsonl")
+        .iter()
+        .position(|question| question["op"] == "rewind")
+        .unwrap()
 }
 
-fn unpack(layout: &str) -> Shell {
+fn unpack(release: Release, layout: &str) -> Shell {
     let shell = Shell::new();
     let mut tar = Command::new("tar");
-    tar.arg("-xJf").arg(fixture("data.tar.xz")).arg(layout).current_dir(shell.path(""));
+    tar.arg("-xJf").arg(fixture(release, "data.tar.xz")).arg(layout).current_dir(shell.path(""));
     assert!(tar.status().unwrap().success());
     shell
 }
 
 #[track_caller]
-fn assert_released_answers<R>(shell: &Shell, target: &str, range: R)
+fn assert_released_answers<R>(release: Release, shell: &Shell, target: &str, range: R)
 where
     R: std::slice::SliceIndex<[Value], Output = [Value]> + Clone,
 {
-    let questions = &lines_of("questions.jsonl")[range.clone()];
-    let released = &lines_of("answers.jsonl")[range];
+    let questions = &lines_of(release, "questions.jsonl")[range.clone()];
+    let released = &lines_of(release, "answers.jsonl")[range];
     let answers = shell.script(target, questions);
     for ((question, mut answer), released) in questions.iter().zip(answers).zip(released) {
         let message = answer.as_object_mut().unwrap().remove("message");
@@ -94,8 +122,8 @@ where
 }
 
 /// Starts every server of a kept cluster, reads from each, and commits one more block.
-fn serves_the_released_answers(layout: &str) {
-    let shell = unpack(layout);
+fn serves_the_released_answers(release: Release, layout: &str) {
+    let shell = unpack(release, layout);
     let count = std::fs::read_dir(shell.path(layout)).unwrap().count();
     let dirs: Vec<String> = (1..=count).map(|id| format!("{layout}/node-{id}")).collect();
     let addresses: Vec<String> = dirs.iter().flat_map(|_| free_addresses::<1>()).collect();
@@ -116,11 +144,26 @@ fn serves_the_released_answers(layout: &str) {
         String::from_utf8(printed).unwrap()
     };
     eventually("all serve", || statuses().matches("\"ready\":true").count() == count);
+    let first = if layout == "archive" {
+        // The second question is about a block that only an archive still has.
+        let answers =
+            shell.script("--cluster client.toml", &lines_of(release, "questions.jsonl")[1..2]);
+        let root = "0x0c5df14752b207587ca69bd0b4bcb6ebd526a6d337ab6a63d6326a1f78fa4663";
+        assert_eq!(answers[0]["trees"]["messages"], json!({"root": root, "size": 57}));
+        2
+    } else {
+        0
+    };
     for address in &addresses {
         shell.write("one.toml", format!("servers = [{address:?}]\nprefer = {address:?}"));
-        assert_released_answers(&shell, "--cluster one.toml", ..first_change());
+        assert_released_answers(
+            release,
+            &shell,
+            "--cluster one.toml",
+            first..first_change(release),
+        );
     }
-    assert_released_answers(&shell, "--cluster client.toml", ..);
+    assert_released_answers(release, &shell, "--cluster client.toml", first..);
 
     for server in &mut servers {
         drop(server.stdin.take());

@@ -1,0 +1,34 @@
+# Folding many layers at once
+
+## Problem
+
+A block of 1.5 MB changes one record in each of 27,000 pages of leaves and 26,000 of upper nodes. At 150 million leaves the disk saw about 260 MB of writes a block, of which 32 are the layer.
+The aim was half of 212 MB. The leaves alone are 110 MB, so no change to the upper nodes could be enough.
+
+## Options
+
+By arithmetic, at 150 million leaves. Only the last was built.
+
+| Design | MB a block | Why not |
+|---|---|---|
+| Upper nodes in memory, with the layers as their redo log | 115 | Not half, and a second way to be durable |
+| Writes of 512 bytes | About 40, as the kernel counts | Needs an age for each sector, so eight times the memory. An SSD rewrites its own page of 4 KiB or more anyway, and the operations stay as many |
+| Leaving dirty pages in the cache for longer | As below | A pending change takes 4 KiB of memory, where in a layer it takes 1.2 |
+| Appending changed groups elsewhere, and cleaning later | As below | It saves only what the cleaner finds in one page. The layers already are that log, with its index |
+| **A batch of layers, in page order** | 106 for 32 layers, 91 for 64, 71 for 128 | Kept. The format does not change |
+
+At 2 billion leaves the leaves share no pages, but the upper nodes do: 100 layers need about 130 MB a block in place of 260. At 20 billion a batch saves little.
+
+## What a batch needed
+
+- **A stretch at a time.** A step gathered all its records first, which for 64 layers would be 20 million. It now goes from left to right in stretches of 8 stripes, the least that ends on a page in every file.
+  So each page is still written once, which its age relies on.
+- **Writing as it goes.** Each piece of about 1,000 pages is sent to the disk at once. Otherwise the kernel would hold gigabytes of dirty pages and write them when it chose.
+- **Giving way.** Between pieces the fold sleeps while forks run, but only while it is ahead of a schedule that ends it within half a batch's blocks. Damage, a waiting commit or `prune` ends the waiting.
+  The scrub does the same, up to 5 s behind. The gain of giving way was not measured by itself.
+- **Bounds.** A batch is an eighth of the base or of the memory, whichever is less, and must fit the pin budget, since a state copy is lent all of it at once. It is folded early after 30 s without a block,
+  or if the disk is short.
+
+A spread base does not batch. Its holders fold when all servers permit, and batches out of step would hold each other back; that was reasoned and not tried.
+
+One cost is in repair. A layer is checked 8 blocks before it is due, and may then wait for 128 more. If it is damaged in that time and all peers have folded it, the server copies the state.
