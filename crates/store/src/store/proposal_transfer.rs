@@ -91,7 +91,10 @@ impl Inner {
             fetches_left -= 1;
             match locate(link, id).await {
                 Some((holder, Whereabouts::Published(proposal))) => {
-                    match self.copy_from(link, holder, proposal, &share).await {
+                    // The parent has had its own tries. More would multiply with each generation.
+                    let parent = self.published_view(proposal.parent, &share).await;
+                    let parent = parent.map_err(|error| loss_if_pruned(id, error))?;
+                    match self.copy_from(link, holder, proposal, parent, &share).await {
                         Err(error) if error.code == Code::Unavailable && fetches_left > 0 => {}
                         copied => return copied,
                     }
@@ -109,13 +112,10 @@ impl Inner {
         link: &Link,
         holder: ServerId,
         Proposal { id, parent, trees, .. }: Proposal,
+        (start, sealed_parent): (View, Option<Arc<Sealed>>),
         share: &Share,
     ) -> Result<Found> {
-        let as_loss = |error: Error| match error.code {
-            Code::BlockPruned => lost(id, &error.message),
-            _ => error,
-        };
-        let (start, sealed_parent) = self.published_view(parent, share).await.map_err(as_loss)?;
+        let as_loss = |error| loss_if_pruned(id, error);
         self.check_admits_forks()?;
         let names = [parent, start.block.name()];
         let drafting = names.into_iter().find_map(|name| self.forest.drafts.find(name, &trees));
@@ -232,6 +232,10 @@ async fn run_steps(mut view: View, steps: Bytes) -> Result<View> {
     view.cursors.iter_mut().for_each(|cursor| cursor.is_budgeted = true);
     view.take_steps(steps.into_iter().map(Steps::Own).collect()).await?;
     view.roots().await.map(|_| view)
+}
+
+fn loss_if_pruned(id: ProposalId, error: Error) -> Error {
+    if error.code == Code::BlockPruned { lost(id, &error.message) } else { error }
 }
 
 fn unknown(id: ProposalId) -> Error {

@@ -126,6 +126,24 @@ async fn a_published_proposal_outlives_its_server_and_a_secret_one_does_not() {
 }
 
 #[tokio::test]
+async fn a_server_that_is_behind_gives_up_once_however_deep_the_proposal() {
+    let (worlds, net) = ([0, 1].map(|_| World::new(&Genesis::default(), 8)), Net::default());
+    (1..).zip(&worlds).for_each(|(id, world)| net.join(ServerId(id), world.store()));
+    let (home, mut pair) = (worlds[0].store(), worlds[0].fork_tip());
+    let mut newest = seal(&mut pair, 1..9).await;
+    assert_eq!(commit(home, newest).await, Ok(1));
+    for depth in 1..=10 {
+        newest = seal(&mut pair, 10 * depth..10 * depth + 5).await;
+    }
+    publish(home, newest).await;
+    // Three tries for each generation would take days.
+    let forked = fork_as(worlds[1].store(), newest, Owner::Local);
+    let forked = tokio::time::timeout(Duration::from_secs(120), forked).await.unwrap();
+    assert_eq!(forked.err(), Some(Code::Unavailable));
+    net.dissolve().await;
+}
+
+#[tokio::test]
 async fn proposals_chain_64_deep_and_each_commit_makes_room_for_one_more() {
     let world = World::new(&Genesis::default(), 4);
     let (mut pair, mut ids) = (world.fork_tip(), Vec::new());
