@@ -18,3 +18,34 @@ transactions took 0.67 to 0.95 s. How can a chain build on uncommitted state, fr
 
 A proposal pins the committed block under it, and has no deadline of its own: the pin's deadline and budget already keep anything from stalling pruning.
 
+
+## Figures
+
+Three servers and a generator on VMs of 4 cores, about 3 ms apart, with 10 million leaves and blocks of 8,000 transactions, built without LTO. The spread base has two
+holders a copy, two to a VM. Times are medians from `cargo run --release --example proposals`, with two proposals pending.
+
+| ms | Whole | Spread |
+|---|---|---|
+| Seal after the roots, when the same fork can start the next block | 3.0 | 4.4 |
+| A fork of it on its server | 4.8 | 6.7 |
+| Publish | 31 | 60 |
+| A fork on another server right after that, which waits while that server runs the block | 270 | 974 |
+| The first fork on another server 0.7 s later | 6.2 | 5.3 |
+| A fork of a half-built block; of the tip, which also asks the leader | 3.4; 6.5 | 5.1; 9.4 |
+| Five transactions and the roots on each of those | 4.3; 4.6 | 7.8; 7.5 |
+
+| Server CPU a block, in s, from two runs each of `bench` | `ahead=0` | `ahead=2` | Ratio |
+|---|---|---|---|
+| Whole, 10 builders and 133 validators | 27.7, 29.6 | 32.5, 31.8 | 1.12 |
+| Whole, 1 builder and 3 validators | 9.6, 10.9 | 11.7, 11.1 | 1.11 |
+| Spread, 10 builders and 133 validators | 64.0, 62.9 | 71.5, 71.5 | 1.13 |
+
+The aim was 1.05. A read or a hash asks each pending proposal before the block, where a committed block has one shortcut table and one key index for all its layers. In a
+profile on one machine, where the ratio was 1.17 to 1.24, finding siblings in the proposals' overlays took 4% of the time, and their keys and leaves 2%. Sharing the way down between
+neighbouring siblings saved little. A table of changed nodes and a filter of keys for each proposal are the next things to try.
+
+Over 1,000 blocks with `ahead=2`, a server's forks and proposals held 478, 438, 446 and 459 MiB in the four quarters. Its resident memory went from 1,497 to 1,662 MiB as the
+state grew more than fourfold; 91 MiB of that is the hash cache filling.
+
+**A fault that `chaos` found.** A fetch tried three times, and each try fetched the parent, which tried three times. On a server that lacked the block underneath, three
+generations took a minute, and kept it from replacing its store. A parent's failure is now final.
