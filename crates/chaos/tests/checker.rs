@@ -450,3 +450,26 @@ fn a_stranger_gets_a_proposal_only_and_always_once_it_is_published() {
         assert_eq!(story.broken(), broken);
     }
 }
+
+#[test]
+fn an_archive_keeps_its_blocks_unless_it_loses_its_disk() {
+    let claim = |ranges: &[[u64; 2]]| {
+        let range = |&[first, last]: &[u64; 2]| BlockNumber(first)..=BlockNumber(last);
+        Call::Archived { blocks: ranges.iter().map(range).collect() }
+    };
+    let story = || {
+        let mut story = Story::new();
+        for base in 0..8 {
+            story.commit(base);
+        }
+        story.calm().then(claim(&[[1, 2]])).on(2);
+        story
+    };
+    let pruned = Code::BlockPruned;
+    assert_eq!(story().read_fails(0, pruned).on(2).read_fails(1, pruned).on(1).broken(), []);
+    assert_eq!(story().read_fails(1, pruned).on(2).broken(), [Promise::Archive]);
+    assert_eq!(story().read_fails(1, pruned).broken(), [Promise::Archive]);
+    assert_eq!(story().then(claim(&[[2, 3]])).on(2).broken(), [Promise::Archive]);
+    assert_eq!(story().then(claim(&[[1, 2], [4, 5]])).on(2).broken(), [Promise::Archive]);
+    assert_eq!(story().then(Call::Emptied {}).on(2).read_fails(1, pruned).on(2).broken(), []);
+}

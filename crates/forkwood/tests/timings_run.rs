@@ -49,3 +49,11 @@ fn the_probe_is_answered_beside_each_neighbour() {
         assert_eq!(probes.filter(|name| name.contains(neighbour)).count(), 4, "{names}");
     }
 }
+
+#[test]
+fn the_archive_suite_checks_proofs_at_each_age_and_restarts_the_archive() {
+    let names = names("archive --blocks 12", |figure| figure["value"].as_f64() > Some(0.0));
+    for part in ["history a block", "a proof at the oldest", "`changes` of the middle", "restart"] {
+        assert!(names.contains(part), "{part} in {names}");
+    }
+}
