@@ -250,7 +250,9 @@ impl Inner {
     pub(super) fn scrub_archive(&self, pace: &mut dyn FnMut(u64) -> Result<()>) -> Result<()> {
         let header = |block| self.look_up(|chain| chain.header(block)).read();
         for span in self.archived.iter().flat_map(|archived| &archived.archive.spans) {
-            let (origin, last) = (header(span.origin())?.height.0, header(span.last())?.height.0);
+            // An archive from a copy can be ahead of its store, whose chain then lacks the rest.
+            let last = span.last().min(self.chain.read().oldest().number).max(span.origin());
+            let (origin, last) = (header(span.origin())?.height.0, header(last)?.height.0);
             // It starts anywhere, so that a server that restarts often still covers all.
             let start = rand::random_range(origin..=last);
             for height in (start + 1..=last).chain(origin + 1..=start) {
