@@ -49,5 +49,6 @@ their small requests, and that this core is busy while any VM is. A thread for e
 
 ## The tests
 
-The first planted bug was a stale reply put in between the bridge and the comparison, which showed only that the comparison sees one. `planted/run` now builds two bugs into the sources.
+The first planted bug was a stale reply put in between the bridge and the comparison, which showed only that the comparison sees one. `planted/run` now builds two bugs into the sources. The recorded
+transfers missed the root that survives a revert, and the random requests catch it.
 The decoder is fuzzed with damaged frames, and the running bridge with each part of each kind of request replaced by 16 extreme values. Neither found a fault.

@@ -99,6 +99,9 @@ One 8-core server of 60 million leaves with six builders, which is a fifth of th
 | A builder's client: three dry passes, the real one, and waiting for two fetches | 0.10 s of its chain | Partly beside the others' work on the server |
 | A validator on the server | 5 ms of following and no hash | |
 
-The build took 0.73 s at p50, with the cores about 88% busy, so no order of the work helps: every builder finishes near the end, and nobody knows the proposer sooner. To reach 0.5 s, all that is not
+On five such servers, on a day when a hash took 1.9 µs under load, hashing alone allowed 0.63 s, and the build took 1.53 s of a slot of 2.29. Validators then took 261 ms on average and the servers received 99 MB, against
+450 ms and 664 MB before they knew a publication's writes.
+
+On the one server the build took 0.73 s at p50, with the cores about 88% busy, so no order of the work helps: every builder finishes near the end, and nobody knows the proposer sooner. To reach 0.5 s, all that is not
 hashing would have to shrink to a third. The one piece of that which is done twice is the look-up of each key, for its value and again for its write. Keeping the first for the second would save about 5%
 of the server's CPU by the profile. It was not built, since a miss may go to another server than the fork's, and the kept answers would be a builder's secret.

@@ -46,4 +46,18 @@ An append does not ask for roots itself, so a loop of appends hashes nothing. Ap
 
 The target was three times the old rate with 1 ms added. A public transfer gains about 4 times. A private transaction gains 2.3, and cannot reach 3: a third of its
 round trips remain, and all of its hashing and its 86 kB of padded witnesses. The machine was a little quieter for the new adapter, as Aztec's column shows.
+
+**A second try at the private transaction,** with 0.1.0 in the same run, 1 ms added, on a busier machine. Its 62 blank witnesses were each unpacked into 42 buffers and converted for Aztec.
+
+| Medians of 7 rounds | A second | Low leaf, ms | Batch insert, ms | Sequential insert, ms |
+|---|---|---|---|---|
+| 0.1.0 | 42 | 2.1 | 4.3 | 3.1 |
+| On the view | 73 | 3.4 | 6.6 | 4.5 |
+| With one object for all blank witnesses | 83 | 3.1 | 5.3 | 4.0 |
+
+The milliseconds are of the last round. A bare round trip took 2.0 ms, so three of them alone cap the gain at 3.9, and the rest is the inserts' own work and the roots that they now bring. Keeping a fee payer's leaf
+through other writes would spare the first round trip, but only for a payer who has paid before in the block, which is one in five in this model (reasoned, not built).
+
+Making each map key in one piece, not by joining two strings, changed the builder's time by less than the noise (medians of 1,263 and 1,183 ms, beside 1,209 before any of this), and was not kept.
+
 The kinds and numbers of the calls were counted on Aztec's processor; their order is a model, and the processor itself was not run.
