@@ -33,6 +33,10 @@ Only the tree and the slices were built, and they were not timed side by side. A
 is given, 750 ms, does not include the origin's proof. After that it asks a second relay, and only then the origin: if 47 receivers turned to the origin whenever the network was slow, they would make it slower.
 The origin leaves out relays whose reports are late. Up to 4 MB in all is sent directly.
 
+**Slow links may now hurt more.** Under the fault harness's slow links, with a log that keeps under two blocks, servers copied 20 and 24 MB of state in two runs at `74f6ff8`, against 0 and 3 MB at `4e6e3b3`. In a third run, of all faults, two followers
+copied the state 10 s after such a fault had ended, which the checker calls a needless error. No answer was wrong. The machine was starved, with rounds of up to a second, and many other changes lie between the two commits, so the
+cause is not known. A layer that comes through slow relays holds up its commit for as long as 1.5 s, which is the first thing to look at.
+
 ## The rest of the 171 s
 
 An idle server with 15 peers spent 6% of a core on its peers' threads, and its tunnel 5% more. Each pair of holders traded reports ten times a second, since each side asked. With 47 peers that is about 55 s a slot by
@@ -41,7 +45,7 @@ arithmetic, a third of the whole. A holder now sends its report when that has ch
 The thread that moves parts probed three paths for each of 64 parts, ten times a second, at 1% of a core. It now lists one directory.
 
 Idle for 10 s, 24 servers on one busy machine used 14.1 s on their peers' threads before and 7.0 s after, and 1.7 s against 0.9 s on that thread (`4e6e3b3` and `74f6ff8`, one run each). That is less of a gain than
-the count of messages promised, and what the rest is was not found. On the same 24, `transfers` with one builder and 60 validators took 51 s of CPU a slot before and 29 s after, other changes included.
+the count of messages promised, and a profile of the rest is flat, with the waking of threads on top. On the same 24, `transfers` with one builder and 60 validators took 51 s of CPU a slot before and 29 s after, other changes included.
 
 ## One way to fetch a layer
 
