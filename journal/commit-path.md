@@ -56,6 +56,6 @@ Staging takes 200 ms on these machines, mostly in the kernel, which has to find 
 
 ## Rewinds
 
-A rewind takes about 1.5 ms more on loopback than in 0.1.0: 4.3 against 3.0 ms on three voters. The log's part is the same. The server now first confirms with the leader that it is current, so that one which is cut off
+A rewind takes about 1.5 ms more on loopback than in 0.1.0: 4.3 against 3.0 ms on three voters. The 9 ms that one run once showed did not come back, and a quiet machine gave 3.4 to 4.7. The log's part is the same. The server now first confirms with the leader that it is current, so that one which is cut off
 can send the caller on before anything is submitted ([placement.md](placement.md#a-server-that-lags)). Skipping that when the leader was heard a moment ago would speed up rewinds in a row, which only a benchmark makes.
 Running it beside the submission would turn a clean refusal into an unknown outcome. So it stays.

@@ -99,6 +99,10 @@ and a crowded server counted as only half as far again.
 | **Stay where there was room, unless that is over twice the least round trip and 2 ms** | Kept, with shares of 105% and six samples that are spread over some seconds |
 
 Under load a validator's request took 4.6 to 5.6 ms where the idle round trip was about 2.4, so the queue is worth more than the difference between two servers of one site. The report's `placement` now shows who went where.
+On the next set of machines each server had 76 to 85 validators and 5.8 to 6.3 builders a slot.
+
+**Even counts are still not even times.** There a build took 1.9 s on one server and 3.3 s on another, and a validation 1.4 and 2.3 s, in the order of the time that their hosts stole. Shares that follow each server's
+recent times are the next thing to try. Weights by hash speed no longer exist, and crowding was not measured without it: it is all that moves a validator.
 
 ## Gathering validators on a spread base
 

@@ -49,6 +49,9 @@ A proof is about 415,000 hashes in full lanes, so only fewer hashes or fewer pro
 | Take the unchanged neighbours' stored hashes as siblings | On paper 23% fewer hashes. But their contents go into the layer, and only a 32-bit checksum would then tie those to the root |
 | Skip the proof when a second server's disk gives the same digest | Two disks that were copied from one donor can be wrong alike |
 
+The second and third rows together, with any other change between `4e6e3b3` and `2dfcd60`, took the commit of an unpublished default block from 214 to 382 ms down to 90 to 98 ms. That is three runs of seven blocks each,
+on three voters with 6 million leaves on a quiet 32-core machine without IFMA. The CPU is the same. Version 0.1.0, which proves nothing, took about 41 ms on such a machine.
+
 ## Other servers
 
 The log entry carries a 128-bit digest of the layer's records, key lists included. A layer is the same bytes on every server, so a
