@@ -34,6 +34,22 @@ that its client gave up on may still win.
 - **Which machines you get matters more than placement.** Five servers fitted 23 unshared executions on one set and 19 on another, which moves the figure for 40
   servers from 62% to 77% of linear. [placement.md](placement.md#when-every-core-is-busy) has what we changed.
 
+## A stall that outlived its cause
+
+On 48 servers, `transfers` ran with eight bulk writers, rewinds, 30 racing commits and faults. From the third slot on, a third of the validators took over 30 s, also after the faults had ended. Their requests showed up to 113 s of waiting for a core,
+and 60 to 900 rounds each. The three servers that never recovered held 9 to 13 GB for their forks, and had run about 20 fewer publications than the others.
+
+Validators that race may commit, so each has branches of its own, and they share nothing but the publication. One that misses it looks up, hashes and keeps a whole block. This is read from those figures and the code:
+
+| Step | Now |
+|---|---|
+| A waiter gave up 2 s after the announcement, however near the publication was. All 67 on a server then did the block's work | It waits while the origin's reports come, up to 12 s |
+| A commit ended a run that nobody waited for, and nothing could start it again | The next validator does |
+| Those forks took the server past its spare memory, where it refused every publication. So each later slot did the same | It still holds publications up to a quarter of that memory |
+| Each racer proved the block again, at the commit path's priority, on the servers with validators | One that has only retraced a proved publication takes its proof |
+
+Two tests count the rounds in these four cases, and find none. **The stall itself was not reproduced,** and the run was not repeated. Still open: a request runs to its end after its client has gone, which is what made the queue so long.
+
 ## Next
 
 1. A holder needs only its own share of a layer, and not until it folds. Taking [outlines](lazy-layers.md) for new blocks would shorten the slot's tail, and the slot after a partition.

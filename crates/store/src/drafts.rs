@@ -4,6 +4,7 @@ use crate::adopt::Draft;
 use crate::pace::Background;
 use forkwood_trees::{BlockNumber, Parent, ProposalId, Result, TreeState};
 use parking_lot::Mutex;
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -28,13 +29,15 @@ impl Drafts {
         drafting
     }
 
-    /// One that leads from `base` to `trees` and has not failed. A finished one goes first.
+    /// One that leads from `base` to `trees` and has not failed. A finished one goes first, and
+    /// among those one that was proved here.
     pub fn find(&self, base: Parent, trees: &[TreeState]) -> Option<Arc<Drafting>> {
         let drafts = self.0.lock();
         let same =
             drafts.iter().map(|(_, it)| it).filter(|it| it.base == base && it.trees == trees);
         let sound = same.filter(|it| !matches!(it.job.finished(), Some(Err(_))));
-        sound.min_by_key(|it| it.job.finished().is_none()).cloned()
+        let is_proved = |it: &&Arc<Drafting>| Some(it.job.finished()?.ok()?.is_proved);
+        sound.min_by_key(|it| Reverse(is_proved(it))).cloned()
     }
 
     pub fn forget(&self, drafts: &[Arc<Drafting>]) {

@@ -254,8 +254,12 @@ impl State {
     /// The fork's roots and its layer, once they are proved.
     pub async fn prove(&mut self) -> Result<(Vec<TreeState>, Arc<Draft>)> {
         let trees = self.view.roots().await?;
+        // Validators that race the proposer have only retraced what was proved.
+        let View { block, cursors, .. } = &self.view;
+        let is_retraced = cursors.iter().all(Cursor::is_on_proved_segment);
+        let published = || block.forest.drafts.find(block.name(), &trees).filter(|_| is_retraced);
         // A proof that could not read a record may be able to now.
-        if let Some(started) = self.drafting.upgrade()
+        if let Some(started) = self.drafting.upgrade().or_else(published)
             && let Ok(draft) = started.job.wait().await
             && draft.is_proved
         {

@@ -1,7 +1,7 @@
 //! Forks that retrace a block whose publication has not been run on their server yet.
 
-use super::Publication;
 use super::sketch::STEPS_PER_SAMPLE;
+use super::{LIFETIME, Publication};
 use crate::pace;
 use crate::trail::Cursor;
 use crate::view::View;
@@ -13,8 +13,9 @@ use std::time::Duration;
 /// A request with this many of the block's keys waits for the publication. A shorter one looks its
 /// keys up with its reads, and moves onto the publication later.
 const KEYS_WORTH_WAITING_FOR: usize = 512;
-/// No fork waits longer than this after the announcement, since the origin may have died.
-const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// After this long a fork waits only for a publication that is still coming, and checks that so often.
+const ORIGIN_TIMEOUT: Duration = Duration::from_secs(2);
+const RECHECK_PERIOD: Duration = Duration::from_millis(250);
 /// A server runs this many further publications unasked after a fork here has retraced one.
 const RUNS_PER_DEMAND: u32 = 4;
 
@@ -29,19 +30,32 @@ impl View {
         if self.has_all_trees(&publication, &publication.ends.borrow()) {
             return;
         }
-        forest.run_publication(&self.on(self.block.clone()), &publication);
-        let left = PUBLICATION_TIMEOUT.saturating_sub(publication.since.elapsed());
-        let running = publication.running.get().and_then(|running| running.upgrade());
+        let running = forest.run_publication(&self.on(self.block.clone()), &publication);
         let is_long = samples * STEPS_PER_SAMPLE >= KEYS_WORTH_WAITING_FOR;
         let Some(running) = running.filter(|_| is_long) else { return };
         let mut ends = publication.ends.subscribe();
-        let opened = async {
+        let mut opened = Box::pin(async {
             tokio::select! {
                 _ = ends.wait_for(|ends| self.has_all_trees(&publication, ends)) => {}
                 _has_failed = running.job.wait() => {}
             }
+        });
+        while self.is_coming(&publication) {
+            if pace::timeout(RECHECK_PERIOD, &mut opened).await.is_some() {
+                break;
+            }
+        }
+    }
+
+    /// A publication that is only slow is still the quickest way. If its waiters gave up, each would
+    /// add a whole block's work to the load that delays it, and then the next one.
+    fn is_coming(&self, publication: &Publication) -> bool {
+        let age = publication.since.elapsed();
+        let is_supplied = || match &self.block.forest.base.holders {
+            Some(holders) => !holders.responsive(vec![publication.announcement.origin]).is_empty(),
+            None => publication.steps.as_ref().is_some_and(|steps| steps.finished().is_some()),
         };
-        Box::pin(pace::timeout(left, opened)).await;
+        age < ORIGIN_TIMEOUT || (age < LIFETIME && is_supplied())
     }
 
     /// The newest publication that `writes` go on along, and how many of its samples they have.

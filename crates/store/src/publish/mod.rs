@@ -22,6 +22,7 @@ pub use abridge::PublicationId;
 pub(crate) use transfer::{Content, Offer, SliceId};
 pub(crate) use writes::WriteLog;
 
+use crate::Options;
 use crate::adopt::Draft;
 use crate::drafts::Drafting;
 use crate::forest::Forest;
@@ -86,7 +87,7 @@ struct Publication {
     /// The ends of its published segments, which keep them alive.
     ends: watch::Sender<Vec<Cursor>>,
     /// Set once this server has started to prove or run the block, and to make its layer.
-    running: OnceLock<Weak<Drafting>>,
+    running: Mutex<Weak<Drafting>>,
     /// Set once it has started to fetch the origin's layer.
     fetching_layer: OnceLock<Weak<Drafting>>,
     /// The store's meter for forks, which it counts against.
@@ -115,7 +116,7 @@ impl Publication {
             source,
             steps,
             ends: watch::Sender::default(),
-            running: OnceLock::new(),
+            running: Mutex::default(),
             fetching_layer: OnceLock::new(),
             meter: forest.fork_bytes.clone(),
         })
@@ -129,9 +130,17 @@ impl Drop for Publication {
 }
 
 impl Forest {
-    /// A publication only saves time, so it must leave room for the forks.
+    /// A publication must leave room for the forks. But validators that lack one each keep a block
+    /// of their own, so a server that took none while it was short of memory would stay short.
     fn has_room_to_publish(&self, bytes: u64) -> bool {
-        self.has_memory_to_spare() && bytes <= self.options.forks_spare_bytes
+        let Options { forks_spare_bytes, forks_budget_bytes, .. } = self.options;
+        if self.has_memory_to_spare() {
+            return bytes <= forks_spare_bytes;
+        }
+        let live = self.publications.live.lock();
+        let held: u64 = live.iter().map(|publication| publication.announcement.bytes).sum();
+        held + bytes <= forks_spare_bytes / 4
+            && self.fork_bytes.load(Relaxed) + bytes <= forks_budget_bytes
     }
 }
 
@@ -198,8 +207,8 @@ fn admit(live: &mut Vec<Arc<Publication>>, publication: Arc<Publication>) -> Vec
     let replaced = own.into_iter().nth(PUBLICATIONS_PER_PUBLISHER - 1).map(|at| live.remove(at));
     live.push(publication);
     let Some(replaced) = replaced else { return Vec::new() };
-    let drafts = [&replaced.running, &replaced.fetching_layer];
-    let drafts = drafts.into_iter().filter_map(|draft| draft.get()?.upgrade()).collect();
+    let fetching_layer = replaced.fetching_layer.get().and_then(Weak::upgrade);
+    let drafts = replaced.running.lock().upgrade().into_iter().chain(fetching_layer).collect();
     pace::discard(replaced);
     drafts
 }

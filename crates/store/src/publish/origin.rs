@@ -109,7 +109,7 @@ impl View {
             Ok(Arc::new(draft))
         });
         let drafting = forest.drafts.add(Drafting { base, trees, job });
-        publication.running.get_or_init(|| Arc::downgrade(&drafting));
+        *publication.running.lock() = Arc::downgrade(&drafting);
         Some((drafting, ends))
     }
 

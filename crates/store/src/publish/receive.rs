@@ -58,14 +58,21 @@ impl Forest {
         Ok(())
     }
 
-    /// Starts to run another server's publication, unless that has been done.
-    pub(super) fn run_publication(&self, view: &View, publication: &Arc<Publication>) {
-        let Source::Elsewhere(transfer) = &publication.source else { return };
-        publication.running.get_or_init(|| {
+    /// Starts to run another server's publication, unless that is under way. A commit ends a run
+    /// that nobody waits for, and a late validator then starts it again.
+    pub(super) fn run_publication(
+        &self,
+        view: &View,
+        publication: &Arc<Publication>,
+    ) -> Option<Arc<Drafting>> {
+        let Source::Elsewhere(transfer) = &publication.source else { return None };
+        let mut running = publication.running.lock();
+        if running.strong_count() == 0 {
             self.fetch_writes(transfer.clone());
             let run = run(view.clone(), publication.clone(), transfer.clone());
-            self.start_draft(view, publication, run)
-        });
+            *running = self.start_draft(view, publication, run);
+        }
+        running.upgrade()
     }
 
     fn start_draft(

@@ -145,6 +145,11 @@ impl Cursor {
             || self.may_join_published(block, first)
     }
 
+    /// Whether all its steps, if it has any, are those of a publication that was proved here.
+    pub fn is_on_proved_segment(&self) -> bool {
+        self.count == 0 || self.segment.proved.get().is_some()
+    }
+
     async fn has_the_changes_of(&self, other: &Self) -> bool {
         let mut pace = Pace::new();
         let (mut own, mut others) = (Vec::new(), Vec::new());

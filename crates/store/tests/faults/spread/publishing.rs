@@ -5,7 +5,7 @@ use crate::history::History;
 use crate::net::eventually;
 use forkwood_store::peers::Lane;
 use forkwood_store::{Command, Fork, NoPeers, Owner, Store};
-use forkwood_trees::{AttemptId, Code, Field, Item, Op, Read, TreeId, Write};
+use forkwood_trees::{AttemptId, BlockNumber, Code, Field, Item, Op, Read, TreeId, Write};
 use futures::future::{FutureExt, join_all};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -129,6 +129,73 @@ async fn a_layer_reaches_every_server_though_its_relays_hang_or_refuse() {
     builder.publish().await.unwrap();
     cluster.until_all_have_staged().await;
     cluster.commit(&mut builder, 1).await;
+    drop(builder);
+    cluster.stop_and_verify().await;
+}
+
+/// Eight validators that may commit, and so share nothing but the publication. Gives their rounds.
+async fn validate(store: &Store, base: Option<BlockNumber>, ops: &[Op]) -> (u64, Vec<Fork>) {
+    let rounds = store.stats().holder_rounds;
+    let validate = async |number: u32| {
+        let mut fork = store.fork(base).unwrap();
+        fork.set_owner(Owner::Committer(format!("validator {number}"))).unwrap();
+        assert!(fork.run(ops).await.iter().all(Result::is_ok));
+        fork
+    };
+    let forks = join_all((0..8).map(validate)).await;
+    (store.stats().holder_rounds - rounds, forks)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_server_that_is_short_of_memory_still_shares_a_block_and_its_proof() {
+    let history = History::new(72, 60_000, 0, 1, Field::from_noise).await;
+    let mut cluster = Cluster::new(history, PATIENT).await;
+    let spare_bytes = 64 << 20;
+    cluster.stop(7).await;
+    cluster.disks.get_mut(&7).unwrap().1.forks_spare_bytes = spare_bytes;
+    cluster.start(7);
+    cluster.check().await;
+    let (store, mut strays) = (&cluster.up[&7], Vec::new());
+    while store.fork_bytes() <= spare_bytes {
+        let mut stray = store.fork(None).unwrap();
+        stray.run(&block(2 + strays.len() as u64)).await;
+        strays.push(stray);
+    }
+    let (mut builder, ops) = (fork_as(&cluster.up[&1], "builder"), &block(1)[3..]);
+    builder.run(ops).await;
+    builder.publish().await.unwrap();
+    cluster.until_all_have_staged().await;
+    let (rounds, mut forks) = validate(store, None, ops).await;
+    assert_eq!(rounds, 0);
+
+    eventually("it has been run", async || store.stats().previews == 1).await;
+    let rounds = store.stats().holder_rounds;
+    cluster.commit(&mut forks[0], 1).await;
+    assert_eq!(store.stats().holder_rounds, rounds, "a racer's commit was proved again");
+    drop((strays, forks, builder));
+    cluster.stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn validators_wait_for_a_slow_publication_also_after_its_commit() {
+    let history = History::new(73, 60_000, 0, 1, Field::from_noise).await;
+    let mut cluster = Cluster::new(history, PATIENT).await;
+    cluster.check().await;
+    let (mut builder, ops) = (fork_as(&cluster.up[&1], "builder"), &block(1)[3..]);
+    builder.run(ops).await;
+    builder.publish().await.unwrap();
+    cluster.until_all_have_staged().await;
+    *cluster.net.hook.lock() = Some(Arc::new(|_, lane| {
+        let delay = Duration::from_millis(if lane == Lane::Reads { 0 } else { 2500 });
+        tokio::time::sleep(delay).map(Ok).boxed()
+    }));
+    // A short write starts the run and does not wait for it, so the commit ends it.
+    let Op::Write(write) = &ops[0] else { unreachable!() };
+    let short = Write::default().with(TreeId::NULLIFIERS, write.trees[1].1[..10].to_vec());
+    cluster.up[&7].fork(None).unwrap().run_one(short).await.unwrap();
+    cluster.commit(&mut builder, 1).await;
+
+    assert_eq!(validate(&cluster.up[&7], Some(BlockNumber(0)), ops).await.0, 0);
     drop(builder);
     cluster.stop_and_verify().await;
 }
