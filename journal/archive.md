@@ -47,3 +47,28 @@ The price shows after a gap: today's index then has leaves without pointers. A s
 - `changes` failed at exactly one block, the oldest in the window. It is readable and so not in the past, but its layer is folded. The test that walks every block found it.
 - A new archive could not join a spread cluster. A server without a state knew only the voters, and the holders are followers. It now asks a peer for the members.
 - Blocking on the archive's reads from a thread of the runtime would have hung on a cold page, since those reads yield to that runtime. Reading the code found it, as warm tests never would.
+- The archive synced every 64 blocks. That is 1.6 GB of default blocks, and on a disk that really filled up it wrote them again at every try. It now syncs every 32 MB.
+
+## Measured
+
+Times are medians. Neither run was made under `bench_run`.
+
+| | 1,000 default blocks | 100,000 blocks of 20 transactions |
+|---|---|---|
+| Where | A voter and an archive on two nodes of 4 cores and 16 GiB, the client beside the archive | One shared machine at a load of 65 to 140, stores on tmpfs, history on disk |
+| Seed, window | 2 million leaves, 16 | 1 million leaves, 256 |
+| Bytes a block | 25.6 MB | 94,529 |
+| A proof in Rust, at the tip and at the oldest | 0.44 and 0.39 ms; 0.47 and 1.01 ms with caches dropped | 0.61 and 0.85 ms |
+| The same, in the middle of the history | 0.5 to 1.6 ms; 2.2 ms with caches dropped | 1.5 ms |
+| A proof in TypeScript, at the tip and at the oldest | 0.56 and 0.73 ms | 1.59 and 0.82 ms |
+| `forkwood proof get`, from start to end | 27 to 46 ms | 47 to 82 ms |
+| A start after a kill | 1.5 s with 41 blocks to catch up on; 0.8 s cold | 0.7 s, warm |
+| Open files | 72 to 77 throughout | 78 to 81 throughout |
+
+The oldest block is the cheap one, as most of its path lies in the frozen base. A cold block in the middle took 4.7 times the tip's latency, so the bound of three does not hold for every block.
+
+Memory and mappings rose with the state, by about as much as the voter's or less: 269 MiB at block 10,000, 384 MiB at block 100,000, and 238 MiB after a restart there.
+
+## Open
+
+A new archive, or one with a gap, asks the other archives once. If none answers at that moment, it starts from its own state and never fills in the earlier blocks. The cure is to empty its directory.

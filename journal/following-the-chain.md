@@ -23,5 +23,8 @@ These were reasoned, and only the kept ones were built.
 
 A default block changes about 59,800 leaves, on a state of 2 million. Its changes took 74 ms of server CPU, a new client's handshake included. With
 the machine at a load of 45 to 75 on 32 cores, they arrived in 134 to 283 ms in TypeScript, and `forkwood changes` took 110 to 260 ms from start to
-end. The target is 100 ms, so it was missed there; a quiet machine was not tried. The largest items in a profile are locating groups and checking
-their checksums. Only a map needs its parent's leaves, since an old leaf of a set changes only by being linked to a new one. That shortcut was not measured.
+end. The target is 100 ms. The largest items in a profile were locating groups and checking their checksums.
+
+So the changes are now read a group at a time, and only a map reads its parent's leaves, since an old leaf of a set changes only by being linked to a new one. On a quiet node of 4 cores they
+arrive in 25 to 35 ms in Rust and in 75 to 113 ms in TypeScript, and `forkwood changes` takes 84 to 122 ms. The last two still miss the target at times, and were not profiled. The old code was not timed on that
+node, so the gain is not known exactly. From an archive the three take 91 to 141, 105 to 151 and 150 to 210 ms, and up to 380 ms from a cold disk.
