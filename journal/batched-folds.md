@@ -19,6 +19,22 @@ By arithmetic, at 150 million leaves. Only the last was built.
 
 At 2 billion leaves the leaves share no pages, but the upper nodes do: 100 layers need about 130 MB a block in place of 260. At 20 billion a batch saves little.
 
+## Measured
+
+At 150 million leaves, on 8-core virtual machines.
+
+| Layers | The fold's writes a block | By |
+|---|---|---|
+| 1 | About 230 MB | The disk's count, less the layer |
+| 34 | 106 MB | `folded_bytes`, which leaves out the key index |
+| 43 | 102 MB | The disk's count |
+| 65, and then 18 | 95 MB | `folded_bytes` |
+
+So the fold is below half of 212 MB at the default. With the layer's own 32 MB the disk writes about 130 MB, which is half of the 260 that it did, and not half of 212.
+
+In memory, five servers took 4.4 s and 91 s of CPU a slot when they folded each layer, and 3.9 and 4.1 s with 85 and 83 s while layers waited. No batch came due in those runs, so that shows only that waiting layers
+do not slow reads in memory. **Where memory is short they do:** they compete with the leaves for the page cache, and the fold of a batch made slots late on a cluster with no idle time ([cold-base.md](cold-base.md#twelve-servers-on-the-clock)).
+
 ## What a batch needed
 
 - **A stretch at a time.** A step gathered all its records first, which for 64 layers would be 20 million. It now goes from left to right in stretches of 8 stripes, the least that ends on a page in every file.
