@@ -33,6 +33,9 @@ Only the tree and the slices were built, and they were not timed side by side. A
 is given, 750 ms, does not include the origin's proof. After that it asks a second relay, and only then the origin: if 47 receivers turned to the origin whenever the network was slow, they would make it slower.
 The origin leaves out relays whose reports are late. Up to 4 MB in all is sent directly.
 
+**This is probably what now ends a `transfers` slot.** On 48 servers the slowest validators took 0.5 s, and the slot ended 1.25 s after the proposal. It also waits until every server can fork the block, and for most of them that is the origin's proof, two hops
+of 30 MB and the staging, one after another. Those were not timed apart. Sending each tree's part as soon as it is proved is the next thing to try.
+
 **Slow links may now hurt more.** Under the fault harness's slow links, with a log that keeps under two blocks, servers copied 20 and 24 MB of state in two runs at `74f6ff8`, against 0 and 3 MB at `4e6e3b3`. In a third run, of all faults, two followers
 copied the state 10 s after such a fault had ended, which the checker calls a needless error. No answer was wrong. The machine was starved, with rounds of up to a second, and many other changes lie between the two commits, so the
 cause is not known. A layer that comes through slow relays holds up its commit for as long as 1.5 s, which is the first thing to look at.
