@@ -1,9 +1,10 @@
 //! Finding a cluster's servers, and getting a call to one that can take it.
 
+use crate::requests::cut_into_requests;
 use crate::{
     ClientConfig, RequestTimes, Server,
     connection::{Dialer, Failure},
-    pipeline, proto,
+    proto,
     remembered::Remembered,
     servers::{Link, Purpose},
     turns::{Failed, Round, Turn, first_answer},
@@ -138,8 +139,7 @@ impl Client {
 
     pub(crate) async fn read_at(&self, at: Parent, reads: Vec<Read>) -> Vec<Result<Answer>> {
         let mut answers = Vec::with_capacity(reads.len());
-        for (ops, weight) in pipeline::cut_into_requests(reads.into_iter().map(Op::Read).collect())
-        {
+        for (ops, weight) in cut_into_requests(reads.into_iter().map(Op::Read).collect()) {
             let asked = async {
                 weight.check()?;
                 let request = wire::encode_reads(at, &ops, weight.request_bytes);

@@ -1,19 +1,17 @@
 //! The handle to a fork, and its typed operations.
 
+use crate::requests::cut_into_requests;
 use crate::{
-    pipeline::{self, Commit, Job, Seal},
-    refusals::{Refusals, Report},
-    servers::Link,
+    pipeline::{Commit, Handle, Job, Seal},
+    refusals::Report,
 };
 use forkwood_trees::{
     Answer, AttemptId, BatchWitness, BlockNumber, Code, Entry, Error, ExpectedRoots, Field, ForkId,
     Header, Item, Leaf, LeafIndex, LowLeaf, Op, Proposal, Read, Result, SequentialWitness, TreeId,
     TreeState, Values, WitnessKind, Write,
 };
-use parking_lot::Mutex;
 use smallvec::SmallVec;
-use std::sync::Arc;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 
 /// A private copy of a block's state on one server. Dropping the handle closes the fork, once the
 /// operations already submitted have run.
@@ -21,15 +19,7 @@ use tokio::sync::{mpsc, oneshot};
 /// Every method submits its operation **when it is called**, not when its future is awaited, and
 /// operations take effect in that order. Dropping a future does not take its operation back.
 /// Submitting never waits, so it is the caller that bounds how much is queued, by awaiting answers.
-pub struct Fork {
-    pub(crate) id: ForkId,
-    pub(crate) base: Header,
-    pub(crate) proposal: Arc<Mutex<Option<Proposal>>>,
-    pub(crate) link: Arc<Link>,
-    pub(crate) attempt: Arc<Mutex<AttemptId>>,
-    pub(crate) refusals: Refusals,
-    pub(crate) jobs: mpsc::UnboundedSender<Job>,
-}
+pub struct Fork(pub(crate) Handle);
 
 /// Defines methods that submit one op and unwrap the one kind of answer that it can have.
 macro_rules! typed {
@@ -51,28 +41,28 @@ macro_rules! typed {
 impl Fork {
     /// The name under which its server lists the fork.
     pub fn id(&self) -> ForkId {
-        self.id
+        self.0.id
     }
 
     /// The proposal that the fork builds on, as it was when the fork was opened or last sealed.
     pub fn proposal(&self) -> Option<Proposal> {
-        self.proposal.lock().clone()
+        self.0.proposal.lock().clone()
     }
 
     /// The block that the fork was made from. For a fork of a proposal, the newest committed block
     /// under that when the fork was opened.
     pub fn base(&self) -> &Header {
-        &self.base
+        &self.0.base
     }
 
     /// The id of the server that holds the fork.
     pub fn server(&self) -> u64 {
-        self.link.server.id
+        self.0.link.server.id
     }
 
     /// The id of the commit that is in doubt, or else of the next one.
     pub fn attempt(&self) -> AttemptId {
-        *self.attempt.lock()
+        *self.0.attempt.lock()
     }
 
     /// Submits any number of operations, and gives one result for each.
@@ -82,8 +72,7 @@ impl Fork {
             self.send(Job::Ops { ops, weight, reply });
             (count, replied)
         };
-        let parts: SmallVec<[_; 1]> =
-            pipeline::cut_into_requests(ops).into_iter().map(send).collect();
+        let parts: SmallVec<[_; 1]> = cut_into_requests(ops).into_iter().map(send).collect();
         async move {
             let mut reports = SmallVec::<[_; 1]>::new();
             for (count, replied) in parts {
@@ -106,7 +95,7 @@ impl Fork {
     fn send(&self, job: Job) {
         // The pipeline outlives this handle unless the runtime has stopped. The reply is then
         // dropped with the job, which its future reports.
-        let _ = self.jobs.send(job);
+        let _ = self.0.jobs.send(job);
     }
 
     typed! {
@@ -172,7 +161,7 @@ impl Fork {
     /// It is refused as `invalid_argument` while a checkpoint is open, on top of 64 uncommitted
     /// proposals, and like a [`commit`](Self::commit) behind a refusal. The fork stays usable.
     pub fn seal(&self) -> impl Future<Output = Result<Proposal>> + Send + use<> {
-        self.send_seal(self.refusals.first_unheard())
+        self.send_seal(self.0.refusals.first_unheard())
     }
 
     /// Like [`seal`](Self::seal), whether or not the changes before it are refused.
@@ -206,7 +195,7 @@ impl Fork {
         metadata: Vec<u8>,
         roots: ExpectedRoots,
     ) -> impl Future<Output = Result<Header>> + Send + use<> {
-        self.send_commit(metadata, roots, self.refusals.first_unheard())
+        self.send_commit(metadata, roots, self.0.refusals.first_unheard())
     }
 
     /// Like [`commit_expecting`](Self::commit_expecting), for a caller that wants the block whether

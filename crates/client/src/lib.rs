@@ -34,6 +34,7 @@ mod proposals;
 mod refusals;
 mod remembered;
 mod replay;
+mod requests;
 mod rules;
 mod servers;
 mod timing;

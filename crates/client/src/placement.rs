@@ -179,7 +179,7 @@ impl Client {
                     turn.link.note_crowded();
                     self.refresh_servers_if_due(SHORT_LIST_LIFE);
                 }
-                Offer::Taken(Pipeline::spawn(
+                Offer::Taken(Fork(Pipeline::spawn(
                     self.on_any(),
                     seat,
                     call,
@@ -187,7 +187,7 @@ impl Client {
                     resume_token,
                     base,
                     proposal,
-                ))
+                )))
             }
             ResponseBody::Busy { load_percent } => Offer::Busy { load_percent },
             _ => return Err(Failure::Refused(Code::Unavailable.because("the fork did not open"))),

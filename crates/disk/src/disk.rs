@@ -1,10 +1,10 @@
-//! Operations on names: creating, opening, renaming and removing.
+//! Operations on names: renaming, removing and syncing directories.
 
-use crate::{File, Simulator, at, resident::ResidentBudget, sim::Change};
+use crate::parent;
+use crate::{Simulator, at, resident::ResidentBudget, sim::Change};
 use std::{
     fs, io,
-    os::unix::fs::OpenOptionsExt,
-    path::{Path, PathBuf},
+    path::Path,
     sync::{Arc, OnceLock},
 };
 
@@ -15,7 +15,7 @@ pub struct Disk {
     /// After a failed sync the kernel may have dropped the dirty pages and would report the
     /// next sync as a success, so nothing more is written or synced through this handle.
     failed_sync: Arc<OnceLock<String>>,
-    is_read_only: bool,
+    pub(crate) is_read_only: bool,
     pub(crate) resident: ResidentBudget,
 }
 
@@ -29,7 +29,7 @@ impl Disk {
         Self { is_read_only: true, ..Self::default() }
     }
 
-    /// The same disk, whose [`File::keep_resident`] may lock this much memory in all. By default, none.
+    /// The same disk, whose [`crate::File::keep_resident`] may lock this much memory in all. By default, none.
     pub fn with_resident_bytes(self, bytes: u64) -> Self {
         Self { resident: ResidentBudget::new(bytes), ..self }
     }
@@ -72,23 +72,6 @@ impl Disk {
             self.change(path, Change::CreateDir, || fs::create_dir_all(path))?;
         }
         self.sync_dir(parent(path))
-    }
-
-    /// Creates an empty file, in place of any other, that only its owner can read. Its name is
-    /// durable after [`Disk::sync_dir`].
-    pub fn create(&self, path: &Path) -> io::Result<File> {
-        // To truncate the old one would end the process at the next touch of a mapping of it.
-        if path.is_file() {
-            self.remove(path)?;
-        }
-        let create = || read_write().create_new(true).mode(0o600).open(path);
-        let file = self.change(path, Change::Create, create)?;
-        Ok(File::new(self, path, file))
-    }
-
-    /// Opens an existing file for reading and, unless the disk is read-only, writing.
-    pub fn open(&self, path: &Path) -> io::Result<File> {
-        Ok(File::new(self, path, at(path, read_write().write(!self.is_read_only).open(path))?))
     }
 
     pub fn read(&self, path: &Path) -> io::Result<Vec<u8>> {
@@ -139,17 +122,6 @@ impl Disk {
         self.sync(path, Change::SyncDir, || dir.sync_all())
     }
 
-    /// Replaces a small file durably. A crash leaves the old content or the new.
-    pub fn write_atomic(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
-        let mut staged = PathBuf::from(path).into_os_string();
-        staged.push(".tmp");
-        let file = self.create(staged.as_ref())?;
-        file.write_at(bytes, 0)?;
-        file.sync()?;
-        self.rename(staged.as_ref(), path)?;
-        self.sync_dir(parent(path))
-    }
-
     /// The one way to change the disk, so that the latch and the simulator see every change.
     pub(crate) fn change<T>(
         &self,
@@ -188,15 +160,9 @@ impl Disk {
     }
 }
 
-fn read_write() -> fs::OpenOptions {
-    let mut options = fs::OpenOptions::new();
-    options.read(true).write(true);
-    options
-}
-
-pub(crate) fn parent(path: &Path) -> &Path {
-    match path.parent() {
-        Some(parent) if parent.as_os_str().is_empty() => Path::new("."),
-        parent => parent.unwrap_or(path),
+impl Simulator {
+    /// A handle such as a newly started process has: no failed sync is latched in it.
+    pub fn disk(&self) -> Disk {
+        Disk::simulated(self.clone())
     }
 }

@@ -1,12 +1,14 @@
 //! An open file, read and written by offset.
 
-use crate::{Disk, Map, at, gather::Pressure, sim::Change, unreadable};
+use crate::parent;
+use crate::{Disk, Map, at, pressure::Pressure, sim::Change, unreadable};
 use std::{
     fs, io,
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
+use std::{ops::Range, os::unix::fs::OpenOptionsExt};
 
 const SPARE_BYTES: usize = 16 << 20;
 
@@ -131,4 +133,46 @@ impl File {
             }
         }
     }
+}
+
+impl Disk {
+    /// Creates an empty file, in place of any other, that only its owner can read. Its name is
+    /// durable after [`Disk::sync_dir`].
+    pub fn create(&self, path: &Path) -> io::Result<File> {
+        // To truncate the old one would end the process at the next touch of a mapping of it.
+        if path.is_file() {
+            self.remove(path)?;
+        }
+        let create = || read_write().create_new(true).mode(0o600).open(path);
+        let file = self.change(path, Change::Create, create)?;
+        Ok(File::new(self, path, file))
+    }
+
+    /// Opens an existing file for reading and, unless the disk is read-only, writing.
+    pub fn open(&self, path: &Path) -> io::Result<File> {
+        Ok(File::new(self, path, at(path, read_write().write(!self.is_read_only).open(path))?))
+    }
+
+    /// Replaces a small file durably. A crash leaves the old content or the new.
+    pub fn write_atomic(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        let mut staged = PathBuf::from(path).into_os_string();
+        staged.push(".tmp");
+        let file = self.create(staged.as_ref())?;
+        file.write_at(bytes, 0)?;
+        file.sync()?;
+        self.rename(staged.as_ref(), path)?;
+        self.sync_dir(parent(path))
+    }
+
+    /// Loads these ranges of `map` and keeps them in memory, if that leaves `spare_bytes` of the
+    /// budget for mappings that matter more. A later call for that mapping does nothing. It blocks.
+    pub fn keep_ranges_resident(&self, map: &Map, ranges: &[Range<usize>], spare_bytes: u64) {
+        map.keep_ranges_resident(ranges, &self.resident, spare_bytes);
+    }
+}
+
+fn read_write() -> fs::OpenOptions {
+    let mut options = fs::OpenOptions::new();
+    options.read(true).write(true);
+    options
 }

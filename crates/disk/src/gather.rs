@@ -6,41 +6,12 @@
 //! Even queueing a read blocks once the disk's queue is full. So the caller's thread only copies
 //! what is cached, and a batch with anything else goes to a thread that may block.
 
+use crate::pressure::Pressure;
 use crate::{File, Map, PAGE_BYTES, map::note_cold_page};
-use std::{
-    fs, io,
-    ops::Range,
-    os::unix::fs::FileExt,
-    sync::Arc,
-    sync::atomic::{AtomicU32, Ordering::Relaxed},
-};
+use std::{fs, io, ops::Range, os::unix::fs::FileExt, sync::Arc};
 
-/// A system call for cached bytes costs about a twentieth of what mapping a cold page does.
-const MISS_WEIGHT: u32 = 20;
-/// A file goes back to its mapping after at most this many hits.
-const MAX_PRESSURE: u32 = 4096;
 /// Ranges that share a page are read in one piece, up to this length.
 const MAX_SPAN_BYTES: usize = 2 * PAGE_BYTES;
-
-/// Whether a file's scattered reads have lately missed the cache.
-#[derive(Debug, Default)]
-pub(crate) struct Pressure(AtomicU32);
-
-impl Pressure {
-    #[inline]
-    pub fn is_high(&self) -> bool {
-        self.0.load(Relaxed) > 0
-    }
-
-    /// Updates that race may be lost, which only delays a change of mode.
-    fn note(&self, is_miss: bool) {
-        let old = self.0.load(Relaxed);
-        let new = if is_miss { MAX_PRESSURE.min(old + MISS_WEIGHT) } else { old.saturating_sub(1) };
-        if new != old {
-            self.0.store(new, Relaxed);
-        }
-    }
-}
 
 /// Name every range with [`Gather::want`], wait once, then [`Gather::get`] them.
 #[derive(Default)]

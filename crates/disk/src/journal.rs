@@ -7,7 +7,7 @@
 //! The header also has a tag that follows from the file's name, and each record's checksum covers
 //! the tag and the record's offset. So no piece of another journal can pass as this one's.
 
-use crate::{Disk, File, Map, at, disk::parent};
+use crate::{Disk, File, Map, at, parent};
 use std::{io, ops::Range, path::Path};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 

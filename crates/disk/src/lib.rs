@@ -12,6 +12,7 @@ mod gather;
 mod journal;
 mod map;
 mod prefetch;
+mod pressure;
 mod resident;
 mod scratch;
 mod sim;
@@ -39,5 +40,12 @@ fn unreadable_is_damage(error: io::Error) -> io::Error {
     match error.raw_os_error() {
         Some(libc::EIO) => io::Error::new(io::ErrorKind::InvalidData, error),
         _ => error,
+    }
+}
+
+fn parent(path: &Path) -> &Path {
+    match path.parent() {
+        Some(parent) if parent.as_os_str().is_empty() => Path::new("."),
+        parent => parent.unwrap_or(path),
     }
 }

@@ -2,10 +2,7 @@
 #![allow(unsafe_code)]
 
 use crate::resident::{Locked, ResidentBudget};
-use crate::{
-    prefetch::{MAX_READ_PAGES, now_s},
-    unreadable::Guard,
-};
+use crate::unreadable::Guard;
 use memmap2::{Advice, Mmap, MmapOptions};
 use std::{
     fs, io,
@@ -15,9 +12,19 @@ use std::{
         atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
 };
+use std::{sync::LazyLock, time::Instant};
 
 /// The unit in which files are laid out and residency is tracked.
 pub const PAGE_BYTES: usize = 4096;
+/// The kernel cuts a longer request short.
+pub(crate) const MAX_READ_PAGES: usize = 32;
+
+static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+pub(crate) fn now_s() -> u32 {
+    EPOCH.elapsed().as_secs() as u32
+}
+
 /// Pages asked about in one system call and remembered in one word.
 const SPAN_PAGES: usize = 32;
 const SPAN_BYTES: usize = SPAN_PAGES * PAGE_BYTES;

@@ -1,21 +1,14 @@
 //! Brings the mapped pages that a batch of reads needs into memory, all at once.
 
+use crate::map::{MAX_READ_PAGES, now_s};
 use crate::{Map, PAGE_BYTES};
-use std::{io, ops::Range, sync::LazyLock, time::Instant};
+use std::{io, ops::Range};
 
 /// Reads that one batch keeps in the disk's queue, so that another's wait behind few.
 const READS_IN_FLIGHT: usize = 128;
-/// The kernel cuts a longer request short.
-pub(crate) const MAX_READ_PAGES: usize = 32;
 const CACHE_LINE_BYTES: usize = 64;
 /// Enough for the largest record, all of which its checksum reads.
 const HINTED_BYTES: usize = 10 * CACHE_LINE_BYTES;
-
-static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
-
-pub(crate) fn now_s() -> u32 {
-    EPOCH.elapsed().as_secs() as u32
-}
 
 /// Name every range with [`Prefetch::want`], wait once, then read the mappings directly.
 /// When all is warm this costs no system call, allocation or change of thread.

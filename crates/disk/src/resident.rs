@@ -1,10 +1,8 @@
 //! Keeps chosen mappings in memory, within a budget, so that pages read once cannot push them out.
 #![allow(unsafe_code)]
 
-use crate::{Disk, Map};
 use parking_lot::Mutex;
 use std::io;
-use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Once};
 
@@ -19,14 +17,6 @@ impl ResidentBudget {
 
     pub fn left_bytes(&self) -> u64 {
         self.0.load(Relaxed)
-    }
-}
-
-impl Disk {
-    /// Loads these ranges of `map` and keeps them in memory, if that leaves `spare_bytes` of the
-    /// budget for mappings that matter more. A later call for that mapping does nothing. It blocks.
-    pub fn keep_ranges_resident(&self, map: &Map, ranges: &[Range<usize>], spare_bytes: u64) {
-        map.keep_ranges_resident(ranges, &self.resident, spare_bytes);
     }
 }
 

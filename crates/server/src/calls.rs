@@ -7,12 +7,12 @@ use crate::{
     intake::Body,
     intent::{self, Omission},
     lag::MaxLag,
-    monitor::Refusals,
     node::{Caller, Node},
     outbox::{Outbox, holding},
     reads,
     service::Service,
     session,
+    stats::Refusals,
     stream::{Stream, refusal},
 };
 use bytes::Bytes;

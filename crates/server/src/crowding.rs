@@ -11,7 +11,6 @@
 
 use crate::{
     credentials::Identity,
-    node::Node,
     steal::{Steal, Ticks},
 };
 use forkwood_replica::Advert;
@@ -24,12 +23,11 @@ use std::{
     time::Duration,
 };
 
-const PERIOD: Duration = Duration::from_secs(1);
 /// An excess must last this many periods. When many clients start at once, each server sees its
 /// own before it hears of the others'.
 const PERIODS: usize = 3;
 /// A server whose advert is older is taken to be gone, with its regulars.
-const ADVERT_LIFE: Duration = Duration::from_secs(15);
+pub(crate) const ADVERT_LIFE: Duration = Duration::from_secs(15);
 /// Of its share by cores. The fullest server sets the slot's time, and with 120 the other four of
 /// five would hold all of the fifth's clients.
 const ALLOWED_PERCENT: u64 = 105;
@@ -70,12 +68,18 @@ impl Crowding {
         is_crowded
     }
 
+    /// The percentage of time that the host steals, and whether that makes this server slow.
+    pub fn stolen(&self) -> (u32, bool) {
+        let steal = &self.0.lock().steal;
+        (steal.percent(), steal.is_slow())
+    }
+
     pub fn regulars(&self) -> u64 {
         self.0.lock().regulars.len() as u64
     }
 
     /// One that has missed a whole slot has gone elsewhere.
-    fn forget_absent(&self, tip: BlockNumber) {
+    pub fn forget_absent(&self, tip: BlockNumber) {
         let is_present = |(connection, base): &(Weak<_>, BlockNumber)| {
             connection.strong_count() > 0 && base.0 + 1 >= tip.0
         };
@@ -83,13 +87,13 @@ impl Crowding {
     }
 
     /// Returns whether this server is slow.
-    fn note_steal(&self, ticks: Ticks, adverts: &Adverts) -> bool {
+    pub fn note_steal(&self, ticks: Ticks, adverts: &Adverts) -> bool {
         let steal = &mut self.0.lock().steal;
         steal.note(ticks, adverts.values().map(|advert| advert.stolen_percent).collect());
         steal.is_slow()
     }
 
-    fn review(&self, me: ServerId, adverts: &Adverts) {
+    pub fn review(&self, me: ServerId, adverts: &Adverts) {
         let allowed = allowed_regulars(me, adverts);
         let mut state = self.0.lock();
         state.excess.rotate_left(1);
@@ -97,7 +101,7 @@ impl Crowding {
     }
 }
 
-fn is_open(advert: &Advert) -> bool {
+pub(crate) fn is_open(advert: &Advert) -> bool {
     advert.is_ready && advert.cores > 0
 }
 
@@ -106,7 +110,7 @@ fn all_regulars(adverts: &Adverts) -> u64 {
 }
 
 /// The servers that should take validators. With a whole base that is all which take clients.
-fn gathering(adverts: &Adverts) -> BTreeSet<ServerId> {
+pub(crate) fn gathering(adverts: &Adverts) -> BTreeSet<ServerId> {
     let mut copies = BTreeMap::<_, Vec<_>>::new();
     for (id, advert) in adverts.iter().filter(|(_, advert)| is_open(advert)) {
         copies.entry(advert.copy).or_default().push((*id, advert));
@@ -144,51 +148,6 @@ fn allowed_regulars(me: ServerId, adverts: &Adverts) -> u64 {
         (ALLOWED_PERCENT * all_regulars(adverts) * cores(&me)).div_ceil(100 * all_cores)
     } else {
         0
-    }
-}
-
-/// For `Describe`: the servers on which validators gather, or none if any server will do.
-pub(crate) fn validator_servers(node: &Node) -> Vec<ServerId> {
-    let adverts = node.replica.adverts(ADVERT_LIFE);
-    let gathering = gathering(&adverts);
-    let is_all = gathering.len() == adverts.values().filter(|advert| is_open(advert)).count();
-    if is_all { Vec::new() } else { gathering.into_iter().collect() }
-}
-
-pub(crate) fn advertise(node: &Node) {
-    let config = &node.config;
-    let (stolen_percent, is_slow) = {
-        let steal = &node.forks.crowding.0.lock().steal;
-        (steal.percent(), steal.is_slow())
-    };
-    node.replica.advertise(Advert {
-        cores: if config.takes_clients { node.forks.load.cores as u32 } else { 0 },
-        is_ready: node.is_ready(),
-        is_voter: node.replica.status().role == forkwood_replica::Role::Voter,
-        is_archive: config.archive || node.replica.store().is_ok_and(|store| store.is_archive()),
-        copy: config.spread.as_ref().map(|spread| spread.copy),
-        regulars: node.forks.crowding.regulars() as u32,
-        stolen_percent,
-        is_slow,
-    });
-}
-
-pub(crate) async fn run(node: Arc<Node>) {
-    loop {
-        tokio::time::sleep(PERIOD).await;
-        let tip = node.replica.store().map(|store| store.tip().number);
-        node.forks.crowding.forget_absent(tip.unwrap_or(BlockNumber(u64::MAX)));
-        if let Some(ticks) = Ticks::now() {
-            let is_slow = node.forks.crowding.note_steal(ticks, &node.replica.adverts(ADVERT_LIFE));
-            if node.forks.load.set_slow(is_slow) != is_slow {
-                tracing::info!(
-                    is_slow,
-                    "the time that this machine's host takes from it has changed"
-                );
-            }
-        }
-        advertise(&node);
-        node.forks.crowding.review(node.config.id, &node.replica.adverts(ADVERT_LIFE));
     }
 }
 

@@ -7,8 +7,9 @@ use crate::{
     forks::Forks,
     lag::Lag,
     memory::Memory,
-    monitor::Timings,
-    status::Counters,
+    stats::Counters,
+    stats::Timings,
+    stream::Decoder,
     tasks::Tasks,
     writes::{Audience, RecentWrites},
 };
@@ -107,6 +108,10 @@ impl Node {
     ) -> T {
         let node = self.clone();
         off_thread_if_large(usize::MAX, move || work(&node)).await
+    }
+
+    pub fn decoder(&self) -> Decoder {
+        Decoder { replica: self.replica.clone(), writes: self.writes.clone() }
     }
 
     pub fn check_takes_forks(&self) -> Result<()> {

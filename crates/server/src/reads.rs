@@ -41,7 +41,7 @@ async fn answer(
     let not_reads = || Code::InvalidArgument.because("`Read` takes one request, of reads only");
     let length = stream.next_length().await.map_err(refusal)?.ok_or_else(not_reads)?;
     let memory = place.reserve_request(stream::request_bytes(length)).await?;
-    let received = stream.receive(node, caller.audience, place, length, memory).await;
+    let received = stream.receive(node.decoder(), caller.audience, place, length, memory).await;
     let (request, request_memory, _) = received.map_err(refusal)?;
     let Request { seq: block, acked: 0, proposal, body: RequestBody::Ops(Some(mut batch)) } =
         request

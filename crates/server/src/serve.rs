@@ -3,9 +3,7 @@
 use crate::{
     ServerConfig, admission,
     calls::Router,
-    crowding,
     forks::LiveFork,
-    lag,
     listener::Listener,
     monitor,
     node::Node,
@@ -47,14 +45,14 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     let control = ControlThreads::start()?;
     let (tasks, owner) = Tasks::new();
     let node = Node::new(config, replica, tasks, control.handle().clone(), monitor.address);
-    crowding::advertise(&node);
+    crate::load_reports::advertise(&node);
     let (router, health) = Router::new(node.clone());
     health.set_service_status("", tonic_health::ServingStatus::NotServing).await;
     node.spawn(upkeep::run(node.clone(), health));
     node.spawn(admission::reclaim::run(node.clone()));
-    node.spawn(crowding::run(node.clone()));
+    node.spawn(crate::load_reports::run(node.clone()));
     node.spawn(node.writes.clone().take_published(published_writes));
-    node.spawn(lag::run(node.clone()));
+    node.spawn(crate::catching_up::run(node.clone()));
     node.spawn(listener.run(router));
     node.spawn_on(&node.control, monitor.run(node.clone()));
     let (id, address) = (node.config.id, &node.config.member()?.address);

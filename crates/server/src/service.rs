@@ -2,7 +2,7 @@
 
 use crate::{
     credentials::{Access, Identity},
-    crowding, events,
+    events,
     lag::MaxLag,
     node::{Caller, Node},
 };
@@ -118,7 +118,10 @@ impl Forkwood for Service {
             genesis_toml: store.genesis().to_toml(),
             archives: archives.map(|(id, _)| id.0).collect(),
             offered_cores: adverts.iter().map(|(id, advert)| (id.0, advert.cores)).collect(),
-            validator_servers: crowding::validator_servers(&self.0).iter().map(|id| id.0).collect(),
+            validator_servers: crate::load_reports::validator_servers(&self.0)
+                .iter()
+                .map(|id| id.0)
+                .collect(),
             may_commit: caller.is_some_and(|caller| caller.require(Access::Committer).is_ok()),
             protocol_revision: PROTOCOL_REVISION,
             lease_ms: self.0.lease.as_millis() as u64,

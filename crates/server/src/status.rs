@@ -1,45 +1,12 @@
 //! What a server counts and reports about itself.
 
-use crate::{
-    monitor::{Refusals, Throttle},
-    node::Node,
-};
+use crate::node::Node;
 use forkwood_proto::proto::{BlockRange, ServerStatus};
 use forkwood_replica::Phase;
 use forkwood_store::ArchiveSummary;
 use forkwood_trees::{BlockNumber, Code, Error};
 use rustix::time::{ClockId, clock_gettime};
-use std::{
-    collections::HashSet,
-    ops::RangeInclusive,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-};
-
-#[derive(Default)]
-pub(crate) struct Counters {
-    pub reads: AtomicU64,
-    /// Every op that is not a read.
-    pub writes: AtomicU64,
-    pub digests_missed: AtomicU64,
-    pub forks_opened: AtomicU64,
-    pub forks_resumed: AtomicU64,
-    pub forks_lost: AtomicU64,
-    /// Refused because this server was behind.
-    pub calls_sent_on: AtomicU64,
-    pub refusals: Arc<Refusals>,
-    pub slow_request_lines: Throttle,
-    pub lost_fork_lines: Throttle,
-}
-
-impl Counters {
-    pub fn count_ops(&self, reads: usize, writes: usize) {
-        self.reads.fetch_add(reads as u64, Relaxed);
-        self.writes.fetch_add(writes as u64, Relaxed);
-    }
-}
+use std::{collections::HashSet, ops::RangeInclusive, sync::atomic::Ordering::Relaxed};
 
 impl Node {
     pub fn is_ready(&self) -> bool {

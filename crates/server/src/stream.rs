@@ -1,18 +1,19 @@
 //! The server's end of a `Fork` or `Read` call: requests in and responses out, within the budgets.
 
+use crate::writes::RecentWrites;
 use crate::{
     admission::{Permit, Place, Reserved},
     batch::Batch,
     intake::Body,
     intent::Omission,
-    monitor::{Refusals, Stages},
-    node::Node,
     outbox::{Outbox, holding},
+    stats::{Refusals, Stages},
     writes::Audience,
 };
 use bytes::Bytes;
 use forkwood_proto::proto::Timing;
 use forkwood_proto::wire::{self, Broken, Inbox, Request, RequestBody, Response};
+use forkwood_replica::Replica;
 use forkwood_trees::{Code, Error, Result, TreeId, TreeKind};
 use h2::server::SendResponse;
 use std::{
@@ -81,7 +82,7 @@ impl Stream {
     /// before then pushes back on this stream alone.
     pub async fn receive(
         &mut self,
-        node: &Arc<Node>,
+        decoder: Decoder,
         audience: Audience,
         place: &Place,
         length: usize,
@@ -98,10 +99,10 @@ impl Stream {
         let message = message.expect("a message whose length is known comes whole, or fails");
         let arrived = self.inbox.source().last_arrival();
         let stages = Stages { arrived, taken: Instant::now(), memory_wait: Duration::ZERO };
-        let (node, omission) = (node.clone(), self.omission);
+        let omission = self.omission;
         let decode = move || {
-            let needs_values = |tree| omission == Omission::IsRefused && is_map(&node, tree);
-            let batch = |ops: &[&[u8]]| Batch::decode(ops, &node.writes, audience, needs_values);
+            let needs_values = |tree| omission == Omission::IsRefused && decoder.is_map(tree);
+            let batch = |ops: &[&[u8]]| Batch::decode(ops, &decoder.writes, audience, needs_values);
             (Request::decode(&message, batch), memory)
         };
         let (request, memory) = wire::off_thread_if_large(length, decode).await;
@@ -160,12 +161,6 @@ pub(crate) async fn encode(
     Encoded { is_large: memory.is_large(), bytes: holding(bytes, memory) }
 }
 
-/// A server without a store runs no write, whatever this says.
-fn is_map(node: &Node, tree: TreeId) -> bool {
-    let kind = node.replica.store().and_then(|store| Ok(store.genesis().tree(tree)?.kind));
-    kind == Ok(TreeKind::IndexedMap)
-}
-
 fn malformed(error: Error) -> Broken {
     Broken::Protocol(error.message)
 }
@@ -175,5 +170,19 @@ pub(crate) fn refusal(broken: Broken) -> Error {
     match broken {
         Broken::Protocol(why) => Code::InvalidArgument.because(why),
         Broken::Transport(why) => Code::Unavailable.because(why),
+    }
+}
+
+/// What a server needs to decode requests.
+pub(crate) struct Decoder {
+    pub replica: Replica,
+    pub writes: Arc<RecentWrites>,
+}
+
+impl Decoder {
+    /// A server without a store runs no write, whatever this says.
+    fn is_map(&self, tree: TreeId) -> bool {
+        let kind = self.replica.store().and_then(|store| Ok(store.genesis().tree(tree)?.kind));
+        kind == Ok(TreeKind::IndexedMap)
     }
 }

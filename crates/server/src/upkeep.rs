@@ -1,6 +1,6 @@
 //! The server's chores: ending lost forks, and reporting health.
 
-use crate::{crowding, forks::Signal, node::Node, service::Service};
+use crate::{forks::Signal, node::Node, service::Service};
 use forkwood_proto::proto::forkwood_server::ForkwoodServer;
 use forkwood_replica::Phase;
 use std::{sync::Arc, time::Duration};
@@ -25,7 +25,7 @@ pub(crate) async fn run(node: Arc<Node>, health: HealthReporter) {
         }
         let is_ready = node.is_ready();
         if reported.replace(is_ready) != Some(is_ready) {
-            crowding::advertise(&node);
+            crate::load_reports::advertise(&node);
             let status = if is_ready { ServingStatus::Serving } else { ServingStatus::NotServing };
             for service in ["", ForkwoodServer::<Service>::NAME] {
                 health.set_service_status(service, status).await;

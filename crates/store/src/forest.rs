@@ -6,13 +6,13 @@ use crate::base::Base;
 use crate::block::{GroupHashes, Shortcuts};
 use crate::drafts::Drafts;
 use crate::keys::{PreparedKeys, WindowKeys};
-use crate::layer::{Layer, files::LayerFiles, links::Place};
+use crate::layer::set::Shelf;
+use crate::layer::{Layer, files::LayerFiles};
 use crate::options::Options;
 use crate::publish::Publications;
 use arc_swap::ArcSwap;
-use forkwood_trees::{BlockNumber, Code, Genesis, Result, TreeHasher, TreeId, TreeSpec};
+use forkwood_trees::{Code, Genesis, Result, TreeHasher, TreeId, TreeSpec};
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
 use shared_batches::SharedBatches;
 use std::panic::resume_unwind;
 use std::sync::Arc;
@@ -33,34 +33,6 @@ pub(crate) struct Forest {
     pub fork_bytes: Arc<AtomicU64>,
     window_keys: Vec<WindowKeys>,
     shortcuts: Vec<Shortcuts>,
-}
-
-/// The layers at one moment. An old shelf stays good for a view for as long as the view is valid.
-#[derive(Clone)]
-pub(crate) struct Shelf {
-    pub folded: BlockNumber,
-    pub layers: FxHashMap<BlockNumber, Arc<Layer>>,
-}
-
-impl Shelf {
-    /// The layer that holds a place, or `None` for the base or for padding. Every valid view
-    /// descends from the folded block, so the smaller numbers that it meets are folded too.
-    #[inline]
-    pub fn holder(&self, place: Place) -> Result<Option<&Layer>> {
-        (place.block > self.folded).then(|| self.layer(place.block)).transpose()
-    }
-
-    #[inline]
-    pub fn layer(&self, block: BlockNumber) -> Result<&Layer> {
-        let gone = || Code::BlockPruned.because(format!("block {block} is pruned"));
-        Ok(self.layers.get(&block).ok_or_else(gone)?)
-    }
-
-    pub fn children(&self, tree: TreeId, place: Place) -> Result<[Place; 2]> {
-        let holder = self.holder(place)?;
-        let outside = if place == Place::EMPTY { place } else { Place::BASE };
-        holder.map_or(Ok([outside; 2]), |layer| layer.children(tree, place.ordinal))
-    }
 }
 
 impl Forest {

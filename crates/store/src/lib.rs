@@ -37,7 +37,6 @@ mod proposal;
 mod publish;
 #[doc(hidden)]
 pub mod record;
-mod refusal;
 mod repair;
 mod scrub;
 mod spread;

@@ -35,6 +35,54 @@ impl NodeAt {
     }
 }
 
+/// Names a record of one tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Record {
+    Group(u64),
+    Node(NodeAt),
+}
+
+impl Record {
+    /// The node that stands for the same leaves.
+    #[inline]
+    pub fn subtree(self, kind: TreeKind) -> NodeAt {
+        match self {
+            Self::Group(position) => NodeAt { level: group_level(kind), position },
+            Self::Node(at) => at,
+        }
+    }
+
+    /// Whether a tree of this size has the record.
+    pub fn is_stored(self, kind: TreeKind, size: u64) -> bool {
+        let at = self.subtree(kind);
+        (group_level(kind)..=top_level(size)).contains(&at.level)
+            && at.position < size.div_ceil(1 << at.level)
+    }
+
+    /// Checks the record's length and checksum.
+    pub fn check(self, kind: TreeKind, bytes: &[u8]) -> Result<()> {
+        match self {
+            _ if bytes.len() != self.bytes(kind) => Err(damaged(format!("{self:?}"))),
+            Self::Group(group) => Group::decode(kind, group, bytes).map(drop),
+            Self::Node(at) => decode_node(at, bytes).map(drop),
+        }
+    }
+
+    /// The mask under which `bytes`, which are as long as the record, hold their checksum.
+    #[inline]
+    pub fn mask_of(self, bytes: &[u8]) -> Mask {
+        match self {
+            Self::Group(position) => Mask::of_record(NodeAt { level: 0, position }, bytes),
+            Self::Node(at) => Mask::of_record(at, bytes),
+        }
+    }
+
+    #[inline]
+    pub fn bytes(self, kind: TreeKind) -> usize {
+        if matches!(self, Self::Group(_)) { group_bytes(kind) } else { NODE_BYTES }
+    }
+}
+
 /// The lowest stored level. The nodes below it are recomputed from the hashes in a group of leaves.
 /// Every write to an indexed tree does that for an old group, so those are small; an append-only
 /// tree's old groups are never written, so they are large, which saves the disk that the others spend.

@@ -2,11 +2,11 @@
 
 use crate::base::damage::Suspect;
 use crate::base::layout::Layout;
+use crate::base::piece::Piece;
 use crate::base::{Base, Record};
 use crate::chain::Chain;
-use crate::forest::Shelf;
+use crate::layer::set::Shelf;
 use crate::layer::{Layer, links::Place};
-use crate::piece::Piece;
 use crate::record::{self, Group, NodeAt};
 use forkwood_trees::{
     BlockNumber, Code, Error, Field, Header, Leaf, Result, TreeHasher, TreeState,

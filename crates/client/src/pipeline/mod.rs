@@ -7,11 +7,11 @@ mod seal;
 pub(crate) use seal::Seal;
 
 use crate::{
-    Client, Fork,
+    Client,
     connection::{Call, Failure},
     proto,
     refusals::{Refusals, Report},
-    servers::Seat,
+    servers::{Link, Seat},
     turns::Turn,
     wire::{self, Response, ResponseBody, Weight},
 };
@@ -59,26 +59,6 @@ pub(crate) enum Job {
     },
 }
 
-/// Cuts ops into as few requests as the limits allow. An op that is over them gets its own.
-pub(crate) fn cut_into_requests(ops: Vec<Op>) -> SmallVec<[(Vec<Op>, Weight); 1]> {
-    let whole = ops.iter().map(Weight::of).fold(Weight::default(), |sum, weight| sum + weight);
-    if whole.check().is_ok() {
-        return smallvec![(ops, whole)];
-    }
-    let mut requests: SmallVec<[(Vec<Op>, Weight); 1]> = SmallVec::new();
-    for op in ops {
-        let weight = Weight::of(&op);
-        match requests.last_mut() {
-            Some((ops, sum)) if (*sum + weight).check().is_ok() => {
-                ops.push(op);
-                *sum = *sum + weight;
-            }
-            _ => requests.push((vec![op], weight)),
-        }
-    }
-    requests
-}
-
 /// A request with ops that has been sent and not answered.
 struct Unanswered {
     ops: Arc<Vec<Op>>,
@@ -117,6 +97,17 @@ pub(crate) struct Pipeline {
     known_lead: i64,
 }
 
+/// The caller's end of a pipeline.
+pub(crate) struct Handle {
+    pub id: ForkId,
+    pub base: Header,
+    pub proposal: Arc<Mutex<Option<Proposal>>>,
+    pub link: Arc<Link>,
+    pub attempt: Arc<Mutex<AttemptId>>,
+    pub refusals: Refusals,
+    pub jobs: mpsc::UnboundedSender<Job>,
+}
+
 /// How a fork came to its end.
 enum End {
     Closed,
@@ -153,7 +144,7 @@ impl Pipeline {
         resume_token: u128,
         base: Header,
         proposal: Option<Proposal>,
-    ) -> Fork {
+    ) -> Handle {
         let link = seat.0.clone();
         let (sender, jobs) = mpsc::unbounded_channel();
         let attempt = Arc::new(Mutex::new(AttemptId(rand::random())));
@@ -182,7 +173,7 @@ impl Pipeline {
             known_lead: 0,
         };
         tokio::spawn(Running(Some(pipeline)).run());
-        Fork { id, base, proposal, link, attempt, refusals, jobs: sender }
+        Handle { id, base, proposal, link, attempt, refusals, jobs: sender }
     }
 
     async fn serve(&mut self) -> End {

@@ -263,7 +263,7 @@ impl ReplayableFork {
 
     /// Never returns if there is no other server to turn to.
     async fn server_falls_silent(&self) {
-        self.fork.link.health.falls_silent().await;
+        self.fork.0.link.health.falls_silent().await;
         if self.client.links().len() < 2 {
             pending().await
         }

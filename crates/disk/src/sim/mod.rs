@@ -10,7 +10,7 @@ mod inode;
 pub use cache::WriteFault;
 pub use harm::{Harm, Moment};
 
-use crate::{Disk, disk::parent};
+use crate::parent;
 use cache::Cache;
 use inode::{Inode, Pending};
 use parking_lot::Mutex;
@@ -83,11 +83,6 @@ impl Simulator {
         }))))
     }
 
-    /// A handle such as a newly started process has: no failed sync is latched in it.
-    pub fn disk(&self) -> Disk {
-        Disk::simulated(self.clone())
-    }
-
     /// The writes, syncs and changes of names so far.
     pub fn calls(&self) -> u64 {
         self.0.lock().calls
@@ -145,7 +140,7 @@ impl Simulator {
         self.0.lock().full_under = dir.map(Into::into);
     }
 
-    /// Makes [`Disk::free_bytes`] report a disk of this size. Writes past it still succeed.
+    /// Makes [`crate::Disk::free_bytes`] report a disk of this size. Writes past it still succeed.
     pub fn set_capacity(&self, bytes: u64) {
         self.0.lock().capacity_bytes = Some(bytes);
     }

@@ -5,7 +5,7 @@
 //! by a *headroom* that depends on their [`Class`], so work in progress can always finish, and a
 //! small request always finds room that large ones cannot take.
 
-use crate::sizes::Sizes;
+use crate::config::Sizes;
 use std::{
     collections::{BTreeMap, HashMap, HashSet, VecDeque},
     task::Waker,

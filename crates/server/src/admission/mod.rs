@@ -13,8 +13,8 @@ pub(crate) use ledger::{Class, Held, Level, Use};
 pub(crate) use place::{Place, Reserved};
 
 use crate::{
+    config::{CONNECTION_BYTES, Sizes},
     credentials::{Access, Identity},
-    sizes::Sizes,
 };
 use forkwood_trees::{Code, Error, Result};
 use ledger::{Claim, ClientId, Ledger, Ticket};
@@ -31,8 +31,6 @@ use std::{
 };
 use tokio::sync::Notify;
 
-/// The buffers of TLS and HTTP/2 when all are full.
-pub(crate) const CONNECTION_BYTES: u64 = 128 << 10;
 /// A call's task, its small request and its response.
 const CALL_BYTES: u64 = 32 << 10;
 /// A fork's allowance for messages, its task, and the piece of its stream that is being read.

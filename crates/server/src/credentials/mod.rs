@@ -3,10 +3,8 @@
 //! The subject's common name is the identity, and its organizational unit is the role, so any
 //! authority can issue them.
 
-mod gate;
 mod revoked;
 
-pub(crate) use gate::{Gate, Pass};
 pub use revoked::Revoked;
 
 use forkwood_trees::{Code, Error, Result};

@@ -1,7 +1,7 @@
 //! The recent past that the status page draws: a sample each second, and each block's slot time.
 
-use super::histogram::Counts;
 use crate::node::Node;
+use crate::stats::histogram::Counts;
 use forkwood_trees::BlockNumber;
 use parking_lot::Mutex;
 use serde::Serialize;

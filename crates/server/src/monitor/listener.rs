@@ -3,9 +3,10 @@
 use super::{Monitor, TEXT, response};
 use crate::{
     ServerConfig,
-    credentials::{Access, Gate},
-    listener::{accept, bind},
+    credentials::Access,
+    gate::Gate,
     node::Node,
+    sockets::{accept, bind},
 };
 use forkwood_proto::wire::Socket;
 use forkwood_trees::Result;

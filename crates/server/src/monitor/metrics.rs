@@ -1,11 +1,9 @@
 //! The Prometheus metrics. All but the histograms are worked out when they are asked for.
 
-use super::{
-    Monitor,
-    histogram::{Counts, Histogram},
-    time_split::PARTS,
-};
+use super::Monitor;
 use crate::admission::Level;
+use crate::stats::histogram::{Counts, Histogram};
+use crate::stats::time_split::PARTS;
 use forkwood_proto::{TlsFiles, proto::ServerStatus};
 use prometheus_client::{
     collector::Collector,

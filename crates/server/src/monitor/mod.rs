@@ -2,20 +2,13 @@
 //!
 //! Loopback callers need no certificate, so nothing here may name a fork or a client.
 
-mod events;
-mod histogram;
 mod history;
 mod listener;
 mod metrics;
 mod peers;
 mod report;
-mod time_split;
-mod timings;
 
-pub(crate) use events::{Refusals, Throttle};
 pub(crate) use listener::Listener;
-pub(crate) use time_split::Stages;
-pub(crate) use timings::{Kinds, Timings};
 
 use crate::node::Node;
 use bytes::Bytes;

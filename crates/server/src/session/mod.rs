@@ -14,8 +14,8 @@ use crate::{
     batch::Batch,
     forks::Signal,
     load::Busy,
-    monitor::Stages,
     node::{Caller, Node},
+    stats::Stages,
     stream::{self, Received, RequestMemory, Stream},
 };
 use bytes::Bytes;
@@ -167,7 +167,8 @@ impl Session {
         let place = self.place.clone();
         let memory =
             self.wait_for_memory(place.reserve_request(stream::request_bytes(length))).await?;
-        let request = stream.receive(&self.node, self.caller.audience, &self.place, length, memory);
+        let request =
+            stream.receive(self.node.decoder(), self.caller.audience, &self.place, length, memory);
         Ok(unless_signalled(&mut self.signals, request).await??)
     }
 

@@ -4,7 +4,7 @@ use super::{Session, Stop};
 use crate::{
     admission::Reserved,
     batch::Batch,
-    monitor::{Kinds, Stages},
+    stats::{Kinds, Stages},
 };
 use forkwood_proto::{proto::Timing, wire::ResponseBody};
 use forkwood_store::Share;

@@ -2,7 +2,7 @@
 
 use super::layout::{self, Layout, STRIPE_LEVEL};
 use super::{Base, Record};
-use crate::piece::Piece;
+use crate::base::piece::Piece;
 use crate::record::group_level;
 use forkwood_trees::{BlockNumber, Code, Error, Result, TreeId};
 use itertools::Itertools;

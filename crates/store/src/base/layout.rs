@@ -10,7 +10,8 @@
 //! leaves, and the half of an indexed set is exactly one page.
 
 use super::short;
-use crate::record::{self, Mask, NODE_BYTES, NodeAt, group_level};
+pub use crate::record::Record;
+use crate::record::{self, NODE_BYTES, NodeAt, group_level};
 use forkwood_disk::PAGE_BYTES;
 use forkwood_trees::{TreeId, TreeKind};
 use serde::{Deserialize, Serialize};
@@ -43,54 +44,6 @@ impl PartId {
 impl fmt::Display for PartId {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         if *self == Self::TOP { f.write_str("top") } else { write!(f, "part-{}", self.0) }
-    }
-}
-
-/// Names a record of one tree.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Record {
-    Group(u64),
-    Node(NodeAt),
-}
-
-impl Record {
-    /// The node that stands for the same leaves.
-    #[inline]
-    pub fn subtree(self, kind: TreeKind) -> NodeAt {
-        match self {
-            Self::Group(position) => NodeAt { level: group_level(kind), position },
-            Self::Node(at) => at,
-        }
-    }
-
-    /// Whether a tree of this size has the record.
-    pub fn is_stored(self, kind: TreeKind, size: u64) -> bool {
-        let at = self.subtree(kind);
-        (group_level(kind)..=record::top_level(size)).contains(&at.level)
-            && at.position < size.div_ceil(1 << at.level)
-    }
-
-    /// Checks the record's length and checksum.
-    pub fn check(self, kind: TreeKind, bytes: &[u8]) -> forkwood_trees::Result<()> {
-        match self {
-            _ if bytes.len() != self.bytes(kind) => Err(record::damaged(format!("{self:?}"))),
-            Self::Group(group) => record::Group::decode(kind, group, bytes).map(drop),
-            Self::Node(at) => record::decode_node(at, bytes).map(drop),
-        }
-    }
-
-    /// The mask under which `bytes`, which are as long as the record, hold their checksum.
-    #[inline]
-    pub fn mask_of(self, bytes: &[u8]) -> Mask {
-        match self {
-            Self::Group(position) => Mask::of_record(NodeAt { level: 0, position }, bytes),
-            Self::Node(at) => Mask::of_record(at, bytes),
-        }
-    }
-
-    #[inline]
-    pub fn bytes(self, kind: TreeKind) -> usize {
-        if matches!(self, Self::Group(_)) { record::group_bytes(kind) } else { NODE_BYTES }
     }
 }
 

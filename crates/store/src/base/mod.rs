@@ -21,6 +21,7 @@ pub(crate) mod part;
 mod part_fold;
 pub(crate) mod parts;
 mod patch;
+pub(crate) mod piece;
 mod placement;
 pub(crate) mod query;
 mod read;
@@ -34,12 +35,11 @@ pub use layout::{PartId, Record};
 pub use manifest::Folding;
 pub use placement::Spread;
 
-use crate::load::{self, Seeded};
 use arc_swap::ArcSwap;
 use damage::Damage;
 use fetched::Fetched;
 use forkwood_disk::Disk;
-use forkwood_trees::{BlockNumber, Code, Error, Genesis, Result, TreeHasher, TreeId, TreeState};
+use forkwood_trees::{BlockNumber, Code, Error, Genesis, Result, TreeHasher, TreeId};
 use holding::Joining;
 use index::Indexes;
 use layout::Layout;
@@ -80,17 +80,6 @@ pub struct Base {
 }
 
 impl Base {
-    /// Makes the whole base of block 0 in `dir`, replacing whatever is there, and returns its
-    /// roots. `progress` is told the number of leaves loaded so far.
-    pub fn create(
-        disk: &Disk,
-        dir: &Path,
-        genesis: &Genesis,
-        progress: &(dyn Fn(u64) + Sync),
-    ) -> Result<Vec<TreeState>> {
-        load::load(disk, dir, genesis, &Seeded::new(genesis)?, progress)
-    }
-
     /// Opens the parts that are in `dir`.
     pub fn open(disk: &Disk, dir: &Path, genesis: &Genesis) -> Result<Self> {
         let top_dir = dir.join(PartId::TOP.to_string());

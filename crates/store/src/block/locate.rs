@@ -2,7 +2,7 @@
 
 use super::shortcuts::Reader;
 use super::{Block, Few};
-use crate::forest::Shelf;
+use crate::layer::set::Shelf;
 use crate::layer::{Layer, links::Place};
 use crate::record::{NodeAt, top_level};
 use forkwood_disk::Prefetch;

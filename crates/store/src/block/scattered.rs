@@ -6,7 +6,7 @@ use super::Block;
 use super::locate::Start;
 use super::shortcuts::Reader;
 use crate::base::Record;
-use crate::forest::Shelf;
+use crate::layer::set::Shelf;
 use crate::layer::{Layer, links::Place};
 use crate::record::{self, Group, NodeAt, top_level};
 use forkwood_disk::Prefetch;

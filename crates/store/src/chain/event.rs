@@ -1,7 +1,7 @@
 //! What can happen to the chain, and how the `chain` file records it.
 
+use crate::chain::refusal::Refusal;
 use crate::command::Setting;
-use crate::refusal::Refusal;
 use forkwood_trees::{
     AttemptId, BlockNumber, Code, Genesis, Header, ProposalId, Result, TreeState,
 };

@@ -9,6 +9,7 @@ mod event;
 mod history;
 mod indexer;
 mod numbering;
+pub(crate) mod refusal;
 mod rules;
 mod run;
 
@@ -17,8 +18,8 @@ pub(crate) use event::{Event, Record};
 pub(crate) use indexer::Indexer;
 pub(crate) use rules::check_history;
 
+use crate::chain::refusal::Refusal;
 use crate::command::Verdict;
-use crate::refusal::Refusal;
 use forkwood_trees::{AttemptId, BlockNumber, Code, Genesis, Header, Height, ProposalId, Result};
 use history::History;
 use numbering::Numbering;

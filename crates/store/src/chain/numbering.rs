@@ -1,6 +1,6 @@
 //! Which numbers blocks have had: all below the next, but for those that an override skipped.
 
-use crate::refusal::Refusal;
+use crate::chain::refusal::Refusal;
 use forkwood_trees::BlockNumber;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;

@@ -1,8 +1,8 @@
 //! The rules: what a command does to the chain. Deterministic, so every replica agrees.
 
 use super::{Accepted, Chain, Event, MAX_HISTORY_BLOCKS};
+use crate::chain::refusal::Refusal;
 use crate::command::{Candidate, Command, Links, Setting, Verdict};
-use crate::refusal::Refusal;
 use forkwood_trees::{AttemptId, BlockNumber, EventKind, Header, Height, ProposalId, Result};
 use std::sync::Arc;
 

@@ -7,8 +7,8 @@ use super::{
 };
 use crate::base::PartId;
 use crate::base::manifest::{self, Manifest};
-use crate::forest::Shelf;
 use crate::layer::files::LayerFiles;
+use crate::layer::set::Shelf;
 use crate::peers::{Lane, Link, Peers};
 use crate::piece::{Donors, Proved};
 use crate::repair::fetch_missing_layer;

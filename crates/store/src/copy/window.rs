@@ -1,9 +1,9 @@
 //! The borrower's side of a loan: fetching the layers and the chain, and linking the layers here.
 
 use super::{CHUNK_BYTES, CopyRequest, LentFile, Listing, LoanId};
-use crate::forest::Shelf;
 use crate::layer::Layer;
 use crate::layer::files::LayerFiles;
+use crate::layer::set::Shelf;
 use crate::peers::{Link, Request};
 use crate::repair::pull_layer;
 use bytes::Bytes;

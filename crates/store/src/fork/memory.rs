@@ -1,8 +1,6 @@
 //! What forks hold of memory, and what a request may add, for a server that shares it out.
 
-use crate::Store;
 use forkwood_trees::{Item, Op, Read, TreeId, TreeKind};
-use std::sync::atomic::Ordering::Relaxed;
 
 /// A saved cursor for each tree.
 pub(super) const CHECKPOINT_BYTES: u64 = 1024;
@@ -71,17 +69,5 @@ impl Estimator {
         self.unhashed_items += count;
         let is_indexed = self.kinds.get(tree.at()).is_some_and(|kind| kind.is_indexed());
         count * if is_indexed { KEY_BYTES } else { LEAF_BYTES }
-    }
-}
-
-impl Store {
-    /// What the changes of all forks take. Unlike [`Store::stats`], it costs nothing to ask.
-    pub fn fork_bytes(&self) -> u64 {
-        self.inner.forest.fork_bytes.load(Relaxed)
-    }
-
-    /// The keys of the unfolded blocks, which are indexed in memory.
-    pub fn window_keys(&self) -> u64 {
-        self.inner.forest.shelf.load().layers.values().map(|layer| layer.all_keys()).sum()
     }
 }

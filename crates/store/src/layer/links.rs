@@ -5,7 +5,7 @@
 //! own pace, so their links differ, and each server derives its own from the body.
 
 use super::{Layer, levels, word, write::push_checksum};
-use crate::forest::Shelf;
+use crate::layer::set::Shelf;
 use crate::record::{self, CHECKSUM_BYTES};
 use bytes::Bytes;
 use forkwood_disk::Disk;

@@ -16,6 +16,7 @@ pub(crate) mod files;
 pub(crate) mod links;
 pub(crate) mod outline;
 mod records;
+pub(crate) mod set;
 pub(crate) mod write;
 
 use crate::record::{

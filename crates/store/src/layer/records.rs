@@ -1,8 +1,7 @@
 //! A layer as the records that it has in common with the base, for folding and repair.
 
 use super::{Layer, levels};
-use crate::base::Record;
-use crate::record::{Masked, NodeAt, group_level, top_level};
+use crate::record::{Masked, NodeAt, Record, group_level, top_level};
 use bytes::Bytes;
 use forkwood_trees::{Result, TreeId};
 use itertools::Itertools;

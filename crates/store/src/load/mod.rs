@@ -12,9 +12,9 @@ mod tree;
 pub use roots::StripeRoots;
 pub use source::{LeafSource, Seeded};
 
-use crate::base::Spread;
 use crate::base::ages::{LogEnd, Salt};
 use crate::base::manifest::{self, Manifest};
+use crate::base::{Base, Spread};
 use crate::base::{Folding, PartId, layout::Layout};
 use forkwood_disk::Disk;
 use forkwood_trees::{Genesis, Result, TreeSpec, TreeState};
@@ -74,4 +74,17 @@ pub fn load_spread(
         disk.write_atomic(&dir.join(manifest::FILE_NAME), &manifest.encode())?;
     }
     Ok(states)
+}
+
+impl Base {
+    /// Makes the whole base of block 0 in `dir`, replacing whatever is there, and returns its
+    /// roots. `progress` is told the number of leaves loaded so far.
+    pub fn create(
+        disk: &Disk,
+        dir: &Path,
+        genesis: &Genesis,
+        progress: &(dyn Fn(u64) + Sync),
+    ) -> Result<Vec<TreeState>> {
+        load(disk, dir, genesis, &Seeded::new(genesis)?, progress)
+    }
 }

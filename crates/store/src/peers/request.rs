@@ -2,8 +2,8 @@
 
 use super::Lane;
 use crate::base::damage::Suspect;
+use crate::base::piece::Piece;
 use crate::copy::{ArchiveRequest, CopyRequest};
-use crate::piece::Piece;
 use crate::publish::{Announcement, Content, SliceId};
 use crate::spread::Report;
 use bytes::Bytes;

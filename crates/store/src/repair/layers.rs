@@ -1,9 +1,9 @@
 //! Repairing a layer: its body from a peer, and its links from the body.
 
 use super::{Repair, Repaired, Unrepaired};
-use crate::forest::Shelf;
 use crate::layer::Layer;
 use crate::layer::files::LayerFiles;
+use crate::layer::set::Shelf;
 use crate::peers::{Link, Request};
 use crate::stored::StoredState;
 use forkwood_trees::{BlockNumber, Code, Header, Result, ServerId};

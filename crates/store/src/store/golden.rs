@@ -3,8 +3,8 @@
 //! Postcard names nothing, so the order of variants and fields is the format. A new variant goes
 //! last and gets a line here. No line may change.
 
+use crate::chain::refusal::Refusal;
 use crate::chain::{Event, Record};
-use crate::refusal::Refusal;
 use crate::{Candidate, Command, Links, Setting};
 use forkwood_trees::{AttemptId, BlockNumber, Field, Genesis, Header, Height, ProposalId};
 use forkwood_trees::{Item, Seed, TreeKind, TreeSpec, TreeState};

@@ -310,3 +310,15 @@ impl Inner {
         Ok(View::new(block.clone(), self.chain.clone()))
     }
 }
+
+impl Store {
+    /// What the changes of all forks take. Unlike [`Store::stats`], it costs nothing to ask.
+    pub fn fork_bytes(&self) -> u64 {
+        self.inner.forest.fork_bytes.load(Relaxed)
+    }
+
+    /// The keys of the unfolded blocks, which are indexed in memory.
+    pub fn window_keys(&self) -> u64 {
+        self.inner.forest.shelf.load().layers.values().map(|layer| layer.all_keys()).sum()
+    }
+}

@@ -3,8 +3,8 @@
 use super::{Inner, Store};
 use crate::base::query::Query;
 use crate::command::Candidate;
-use crate::forest::Shelf;
 use crate::layer::Layer;
+use crate::layer::set::Shelf;
 use crate::owner::Owner;
 use crate::pace::{self, Share};
 use crate::peers::{Link, Peers, Request, decode, encode};

@@ -37,7 +37,7 @@ impl Stages {
 }
 
 /// The parts that do not overlap, by their label in the metrics.
-pub(super) const PARTS: [&str; 9] = [
+pub(crate) const PARTS: [&str; 9] = [
     "core_wait",
     "memory_wait",
     "lookups",
@@ -79,7 +79,7 @@ impl TimeSplit {
         }
     }
 
-    pub(super) fn parts_s(&self) -> impl Iterator<Item = f64> {
+    pub(crate) fn parts_s(&self) -> impl Iterator<Item = f64> {
         self.parts_ns.iter().map(|ns| ns.load(Relaxed) as f64 / 1e9)
     }
 }

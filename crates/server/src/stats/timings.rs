@@ -68,7 +68,7 @@ impl Timings {
     }
 
     /// Gives the time of the slot that this tip ends, if this server had a part in it.
-    pub(super) fn tip_changed(&self, tip: &Header) -> Option<Duration> {
+    pub(crate) fn tip_changed(&self, tip: &Header) -> Option<Duration> {
         let mut first_write = self.first_write.lock();
         self.unwritten_tip.store(tip.number.0, Relaxed);
         let ends_it = |(base, _): &(BlockNumber, _)| *base == tip.parent && *base != tip.number;

@@ -1,7 +1,10 @@
 //! One server's settings.
 
+mod sizes;
+
+pub(crate) use sizes::{CONNECTION_BYTES, Sizes};
+
 use crate::credentials::Revoked;
-use crate::sizes::Sizes;
 use forkwood_disk::Disk;
 use forkwood_proto::{TlsFiles, read_settings};
 use forkwood_replica::{Member, ReplicaConfig, Role};

@@ -1,7 +1,7 @@
 //! The server's end of TLS: who gets in, and until when.
 
-use super::{Identity, Revoked};
 use crate::ServerConfig;
+use crate::credentials::{Identity, Revoked};
 use forkwood_proto::{Reloading, in_file, wire::Socket};
 use forkwood_trees::Result;
 use std::{

@@ -20,7 +20,7 @@ pub(crate) struct Histogram {
 
 /// A histogram's buckets at one moment, or their growth between two.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Counts([u64; BOUNDS_US.len() + 1]);
+pub(crate) struct Counts([u64; BOUNDS_US.len() + 1]);
 
 impl Histogram {
     pub fn observe(&self, time: Duration) {
@@ -29,11 +29,11 @@ impl Histogram {
         self.sum_ns.fetch_add(ns, Relaxed);
     }
 
-    pub(super) fn counts(&self) -> Counts {
+    pub(crate) fn counts(&self) -> Counts {
         Counts(self.counts.each_ref().map(|count| count.load(Relaxed)))
     }
 
-    pub(super) fn sum_s(&self) -> f64 {
+    pub(crate) fn sum_s(&self) -> f64 {
         self.sum_ns.load(Relaxed) as f64 / 1e9
     }
 }

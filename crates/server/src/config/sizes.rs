@@ -1,8 +1,10 @@
 //! How a server's memory is divided between the server itself and its clients' account.
 
-use crate::{Limits, admission::CONNECTION_BYTES};
+use super::Limits;
 use forkwood_store::Options;
 
+/// The buffers of TLS and HTTP/2 when all are full.
+pub(crate) const CONNECTION_BYTES: u64 = 128 << 10;
 /// A server with less is planned as if it had this much, and is then short of memory.
 const LEAST_MEMORY_BYTES: u64 = 256 << 20;
 /// The log's newest entries, the threads and the program's tables.

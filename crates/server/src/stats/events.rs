@@ -25,7 +25,7 @@ impl Refusals {
         }
     }
 
-    pub(super) fn by_code(&self) -> BTreeMap<Code, u64> {
+    pub(crate) fn by_code(&self) -> BTreeMap<Code, u64> {
         self.0.lock().clone()
     }
 }

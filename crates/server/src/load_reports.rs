@@ -1,0 +1,54 @@
+//! Tells the other servers of this one's load, and acts on what they tell.
+
+use crate::{
+    crowding::{ADVERT_LIFE, gathering, is_open},
+    node::Node,
+    steal::Ticks,
+};
+use forkwood_replica::Advert;
+use forkwood_trees::{BlockNumber, ServerId};
+use std::{sync::Arc, time::Duration};
+
+const PERIOD: Duration = Duration::from_secs(1);
+
+/// For `Describe`: the servers on which validators gather, or none if any server will do.
+pub(crate) fn validator_servers(node: &Node) -> Vec<ServerId> {
+    let adverts = node.replica.adverts(ADVERT_LIFE);
+    let gathering = gathering(&adverts);
+    let is_all = gathering.len() == adverts.values().filter(|advert| is_open(advert)).count();
+    if is_all { Vec::new() } else { gathering.into_iter().collect() }
+}
+
+pub(crate) fn advertise(node: &Node) {
+    let config = &node.config;
+    let (stolen_percent, is_slow) = node.forks.crowding.stolen();
+    node.replica.advertise(Advert {
+        cores: if config.takes_clients { node.forks.load.cores as u32 } else { 0 },
+        is_ready: node.is_ready(),
+        is_voter: node.replica.status().role == forkwood_replica::Role::Voter,
+        is_archive: config.archive || node.replica.store().is_ok_and(|store| store.is_archive()),
+        copy: config.spread.as_ref().map(|spread| spread.copy),
+        regulars: node.forks.crowding.regulars() as u32,
+        stolen_percent,
+        is_slow,
+    });
+}
+
+pub(crate) async fn run(node: Arc<Node>) {
+    loop {
+        tokio::time::sleep(PERIOD).await;
+        let tip = node.replica.store().map(|store| store.tip().number);
+        node.forks.crowding.forget_absent(tip.unwrap_or(BlockNumber(u64::MAX)));
+        if let Some(ticks) = Ticks::now() {
+            let is_slow = node.forks.crowding.note_steal(ticks, &node.replica.adverts(ADVERT_LIFE));
+            if node.forks.load.set_slow(is_slow) != is_slow {
+                tracing::info!(
+                    is_slow,
+                    "the time that this machine's host takes from it has changed"
+                );
+            }
+        }
+        advertise(&node);
+        node.forks.crowding.review(node.config.id, &node.replica.adverts(ADVERT_LIFE));
+    }
+}

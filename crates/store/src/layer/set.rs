@@ -1,0 +1,34 @@
+//! The set of unfolded layers, which readers hold and commits replace.
+
+use super::{Layer, links::Place};
+use forkwood_trees::{BlockNumber, Code, Result, TreeId};
+use rustc_hash::FxHashMap;
+use std::sync::Arc;
+
+/// The layers at one moment. An old shelf stays good for a view for as long as the view is valid.
+#[derive(Clone)]
+pub(crate) struct Shelf {
+    pub folded: BlockNumber,
+    pub layers: FxHashMap<BlockNumber, Arc<Layer>>,
+}
+
+impl Shelf {
+    /// The layer that holds a place, or `None` for the base or for padding. Every valid view
+    /// descends from the folded block, so the smaller numbers that it meets are folded too.
+    #[inline]
+    pub fn holder(&self, place: Place) -> Result<Option<&Layer>> {
+        (place.block > self.folded).then(|| self.layer(place.block)).transpose()
+    }
+
+    #[inline]
+    pub fn layer(&self, block: BlockNumber) -> Result<&Layer> {
+        let gone = || Code::BlockPruned.because(format!("block {block} is pruned"));
+        Ok(self.layers.get(&block).ok_or_else(gone)?)
+    }
+
+    pub fn children(&self, tree: TreeId, place: Place) -> Result<[Place; 2]> {
+        let holder = self.holder(place)?;
+        let outside = if place == Place::EMPTY { place } else { Place::BASE };
+        holder.map_or(Ok([outside; 2]), |layer| layer.children(tree, place.ordinal))
+    }
+}
