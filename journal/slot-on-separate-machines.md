@@ -45,3 +45,29 @@ and what is left is a serial chain of round trips and cache misses, beside 30 bu
 | Bulk writers get a share of their own | [scheduling.md](scheduling.md) |
 
 Together they took the slot's p50 from 4.8 s to about 3 s. The two chains of round trips are 1.5 s of that on an idle network.
+
+## The tail, over 200 slots
+
+Five 8-core servers at `514b0a2`, with the figures in [performance.md](../docs/performance.md#five-servers-with-a-whole-base). Every machine sampled its kernel's counters four times a second, and each machine of
+clients sent one of the floor's pings to each server every 20 ms.
+
+| Suspect | Correlation with the slot's time | Finding |
+|---|---|---|
+| Time stolen by the hosts | 0.78 | All five slots over 6 s, each on one server. Its validators' extra 2 to 3 s counted as network |
+| Retransmissions; TCP timeouts | 0.05; 0.01 | Bursts in about 20 slots, in which the pings also stalled, for 70 to 250 ms. They explain the longest reads, and no slow slot |
+| Major faults; waits for the disk | 0.04; -0.07 | None |
+| Memory | | A server grew from 2.7 to 3.2 GB in the first 80 slots, and then stayed there |
+
+**Every slot has reads of over 50 ms that the pings did not see.** Of 881 validators' requests that servers logged as taking over 100 ms, eight in ten ended 0.17 to 0.37 s after the proposal, and 841 spent most of
+their time waiting for hashes. That is when each server hashes the whole published block on all its cores, ahead of other work. Our guess is that the validator in front then waits for its own cut, and the rest wait for it.
+Running the publication at a lower priority, or cut by cut with the validators, was not tried.
+
+**The machines are slow under load.** In a profile of one server the hash kernel took 7.4 s a slot, a third of the server's CPU. By the count of hashes that is about 1.9 µs each, where an idle machine takes 0.7.
+
+**Lateness feeds on itself.** Once a slot passes 6 s, the next one's builders run on the old tip beside its validators, and then start again. One run with faults stayed at 8 to 12 s for seven slots, and 0.1.0 took ten slots to recover
+from its window's filling. So faults were measured again with `pace=flat`. A freeze that began in the build cost 0.9 s, though the proposer was elsewhere: by the code, a fork that is *opening* on a silent server waits the whole
+`liveness_ms`, where an open one turns away after 0.34 s. Racing the opening against the silence should save about 0.5 s, and was not built.
+
+**Filling the window leaves a large cluster behind.** On 16 servers the first slot after it had all its builders on one server, by the machines' CPU, and did not commit. The others were probably still pulling the unpublished blocks.
+
+Bulk writers were last measured here at `4e6e3b3`: with `bulk_forks=8` a slot took 6.0 s and 180 s of CPU, and validation 1.0 to 1.15 times as long as without them.
