@@ -4,7 +4,7 @@ use crate::{
     node::{Node, blocking},
     peer::{Health, LOG_HOLD, Lane, Request},
     relay,
-    store_peers::{StorePeers, open_store},
+    store_peers::{StorePeers, learn_members, open_store},
 };
 use forkwood_store::{
     CopyError, NeedsCopy, OpenError, Store, abandon_copy, copy_state, is_being_copied, mend_store,
@@ -135,6 +135,8 @@ impl Copier {
         self.failed_donors.push(donor);
         let counter = node.clone();
         let fetched = move |bytes| counter.progress.lock().copied_bytes += bytes;
+        // The donor may lack parts of the base, which then come from holders that do not vote.
+        learn_members(&node, [donor]).await;
         let peers = StorePeers::new(&node);
         let copied = copy_state(&config.data_dir, &config.store, peers, donor, fetched).await;
         self.had_donor_at = Instant::now();

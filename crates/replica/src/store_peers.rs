@@ -48,13 +48,16 @@ pub async fn lacks_history(node: &Node) -> bool {
     lacks.flatten().unwrap_or(false)
 }
 
+/// Only the store knows the followers, so a server whose store is not open must ask for them.
+pub async fn learn_members(node: &Node, from: impl IntoIterator<Item = ServerId>) {
+    let ask = |id| node.links.call::<Roster>(id, Lane::Control, &Request::Roster, ROSTER_TIMEOUT);
+    let rosters = join_all(from.into_iter().map(ask)).await;
+    rosters.into_iter().flatten().for_each(|roster| node.roster.note(roster, &node.links));
+}
+
 /// Takes what the other archives have of it. Without them, the archive starts from its own store.
 async fn copy_history(node: &Arc<Node>) {
-    // Only the store knows the followers, and it is not open.
-    let ask = |id| node.links.call::<Roster>(id, Lane::Control, &Request::Roster, ROSTER_TIMEOUT);
-    let rosters = join_all(relay::upstream(node).into_iter().map(ask)).await;
-    rosters.into_iter().flatten().for_each(|roster| node.roster.note(roster, &node.links));
-
+    learn_members(node, relay::upstream(node)).await;
     node.progress.lock().copying = Some("it is copying the history from another archive".into());
     for tries in 1..=HISTORY_TRIES {
         let (config, counter) = (&node.config, node.clone());
