@@ -115,3 +115,41 @@ fn an_archive_keeps_a_whole_base_beside_a_spread_one_and_through_a_growth() {
     shell.write("voter.toml", format!("archive = true\n{}", shell.read("c/node-1/server.toml")));
     shell.fails("serve --config voter.toml", &["`archive`", "follower"]);
 }
+
+#[test]
+fn an_empty_archive_finds_the_holders_of_a_spread_base_whichever_voter_is_down() {
+    let shell = Shell::with_cluster("--voters 3 --parts 2 --archives 1 --leaves 40000");
+    shell.commit_blocks(CLUSTER, 1..=1);
+    for voter in 1..=3 {
+        shell.kill(&format!("c/node-{voter}/pid"));
+        shell.kill("c/node-7/pid");
+        eventually("it has ended", || status_of(&shell, 7)["tip"] != 1);
+        std::fs::remove_dir_all(shell.path("c/node-7/data")).unwrap();
+        let mut archive = shell.serve("c/node-7");
+        eventually("it has copied the state", || status_of(&shell, 7)["tip"] == 1);
+        archive.kill().unwrap();
+        archive.wait().unwrap();
+        shell.ok("cluster up --dir c");
+    }
+}
+
+#[test]
+fn an_archive_beside_a_spread_base_replaces_a_part_that_is_damaged_or_gone() {
+    let shell = Shell::with_cluster("--voters 1 --parts 2 --archives 1 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=6);
+    until_folded(&shell, 3, 5);
+    let expected = expected(&shell, 0..=6);
+    let part = shell.path("c/node-3/data/base/part-1");
+    for is_gone in [false, true] {
+        shell.ok("cluster down --dir c");
+        match is_gone {
+            true => std::fs::remove_dir_all(&part).unwrap(),
+            false => std::fs::write(part.join("manifest"), "damaged").unwrap(),
+        }
+        shell.ok("cluster up --dir c");
+        assert_eq!(answers(&shell, CLUSTER, 0..=6), expected);
+    }
+    shell.ok("cluster down --dir c");
+    shell.ok("verify --data c/node-3/data");
+    shell.fails("export --data c/node-2/data --to out", &["one share"]);
+}
