@@ -126,11 +126,21 @@ impl Base {
         Ok(base)
     }
 
-    /// Makes the base read the parts that it lacks from `holders`. Without any it must lack none.
-    pub(crate) fn placed(mut self, holders: Option<Arc<dyn Holders>>) -> Result<Self> {
+    /// Makes the base read the parts that it lacks from `holders`. Without any it must lack none,
+    /// and it is damaged if it does though it is known to have been whole.
+    pub(crate) fn placed(
+        mut self,
+        holders: Option<Arc<dyn Holders>>,
+        was_whole: bool,
+    ) -> Result<Self> {
+        let mut ids = (1..=self.top.manifest().parts).map(PartId);
         match &holders {
             Some(holders) => holders.spread().check_fits(self.top.manifest().parts)?,
             None if self.is_complete() => {}
+            None if was_whole || ids.all(|id| self.part_dir(id).exists()) => {
+                let lacking = "a part of the base is missing, or newer than its top";
+                return Err(self.part_fault.unwrap_or_else(|| Code::Corrupt.because(lacking)));
+            }
             None => {
                 let message = format!("{} is only one share of a spread base", self.dir.display());
                 return Err(Code::InvalidArgument.because(message));

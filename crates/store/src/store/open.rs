@@ -186,7 +186,7 @@ impl Store {
         let (Stopped { base, chain, files: layer_files, shelf, .. }, ledger) =
             Stopped::with_ledger(&options.disk, &Paths::of(dir), &|_, _, opened| opened)?;
         let remote = options.spread.clone().map(|spread| Arc::new(Remote::new(spread, &options)));
-        let base = base.placed(remote.clone().map(|remote| remote as _))?;
+        let base = base.placed(remote.clone().map(|remote| remote as _), Archive::exists(dir))?;
         let archived = (options.archive || Archive::exists(dir)).then(|| {
             if options.spread.is_some() {
                 return Err(Code::InvalidArgument.because("an archive needs a whole base"));
