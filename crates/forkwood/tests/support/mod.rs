@@ -120,9 +120,15 @@ impl Shell {
         servers
     }
 
+    /// Returns once the process has let go of its files and ports, so that it can be started again.
     pub fn kill(&self, pid_file: &str) {
-        let kill = format!("kill -KILL {}", self.read(pid_file));
+        let pid = self.read(pid_file);
+        let kill = format!("kill -KILL {pid}");
         assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
+        eventually("the killed process has ended", || {
+            let status = std::fs::read_to_string(format!("/proc/{}/status", pid.trim()));
+            status.map_or(true, |it| it.contains("State:\tZ") && it.contains("Threads:\t1\n"))
+        });
     }
 
     /// The answers of `forkwood run OPTIONS`.
