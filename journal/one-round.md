@@ -79,7 +79,30 @@ The number of messages in flight only moves time between waiting to leave and be
 
 ### Three copies on 48 servers, 2 billion leaves
 
-[performance.md](../docs/performance.md#two-billion-leaves-on-48-servers) has the last run of each workload. These came before it, at `c68452b`.
+The last runs with a window of 128 blocks, at `93a26e6` and just after:
+
+| Workload | Pace | Slots | Slot p50 / worst, s | Build / validate p50, s | Server CPU, s a slot | Missed slots | Target |
+|---|---|---|---|---|---|---|---|
+| Default | Flat | 6 | 8.8 / 9.0 | 3.5 / 5.0 | 436 | 6 | None missed on the clock: **missed** |
+| `builders=1 validators=1 hold_share=0` | Flat | 4 | 7.1 / 7.4 | 4.0 / 3.1 | 171 | 4 | |
+| `key_skew=1 key_shape=clustered txs_per_write=[27,64,200] batch_jitter=0.3` | Flat | 3 | 9.0 / 9.4 | 3.6 / 5.8 | 341 | 2 | 1.25 times the default: met |
+| `execution=transfers key_skew=1` | Flat | 5 | 4.3 / 5.8 | 1.4 / 2.9 | 382 | 0 | 2 s: **missed** |
+| The same | 6 s clock | 10 | 4.5 / 16.5 | 1.3 / 2.9 | 383 | 0, with 2.3% of validators late | |
+
+In the default run each request waited for the holders once. Its chains went as follows, in ms:
+
+| | Client's network | Waiting for a core | Waiting to leave for a holder | In flight to holders | At the holder | Look-ups | Hashing | All |
+|---|---|---|---|---|---|---|---|---|
+| The proposer | 863 | 125 | 0 | 1,397 | 242 | 410 | 401 | 3,546 |
+| The slowest validators | 1,462 | 301 | 1,047 | 1,516 | 483 | 207 | 61 | 5,127 |
+
+A commit took 166 ms at p50. A leaf takes 109 bytes in each copy, and the largest server needed 3.3 GB besides its page cache.
+
+**Under faults,** on a 14 s clock: a holder was killed, another frozen for 10 s, the first restarted on an empty disk, and its whole copy cut off for 25 s. All 16 slots committed in time
+with no validator late. No fork was lost, and 59 were rebuilt elsewhere. Six slots count as unfinished, since the empty holder could not fork their blocks while it copied the
+window. That took 3 min, with the cut, and each of its four parts of 3.2 GB then took about 50 s.
+
+These came before them, at `c68452b`.
 
 | Run | Slot p50 / worst, s | Build / validate | CPU a slot, s |
 |---|---|---|---|

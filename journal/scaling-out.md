@@ -34,6 +34,22 @@ that its client gave up on may still win.
 - **Which machines you get matters more than placement.** Five servers fitted 23 unshared executions on one set and 19 on another, which moves the figure for 40
   servers from 62% to 77% of linear. [placement.md](placement.md#when-every-core-is-busy) has what we changed.
 
+## The rehearsal on 63 machines
+
+The run on a thousand machines is to follow a rehearsal that misses no slot. This one missed, so it did not follow. [performance.md](../docs/performance.md#two-billion-leaves-on-48-servers) has the table.
+It took 23 minutes and about 195 core-hours: 2 minutes to start and seed, 2 to fill the window, and 3 for each scenario with its audit. Hashing the seed beforehand made seeding a matter of 80 s.
+
+**Wrong guess: that three copies would route around a bad machine.** They do for holders, but validators gather on the lowest ids, and two of those six servers were on hosts that stole half as much time as they ran, or as much.
+A flat default slot took 19.4 s at p50. The mean validator needed 7.2 s and the slowest 15.0, of which 5.1 were on the client's network, 3.3 waiting to leave and 4.8 in flight. With those servers closed to clients by hand,
+the next default slot took 8.8 s. That is one slot, and the only one of that run that did not overlap another. So a server now [reports its steal](slow-holders.md).
+
+**The floor.** The builders' chains took 3.0 to 7.5 s, and the database's proposer 3.1 to 5.0 s in four of five slots just before. The validators' floor did not finish three repeats in the 40 s that we allowed it, with two of its
+six fronts on the bad machines, so there is no ratio. Either way the floor was over 6 s for the fourth set of machines running.
+
+**What did gain.** `transfers` went from 4.5 s, with a worst slot of 16.5, to 2.5 and 3.1, and from 383 to 183 s of CPU. Ten times the validators added 0.3 s.
+
+The failures ran on `transfers`, since the default workload already missed every slot without them. The peak had 25 slots and not 50, for the same reason.
+
 ## A stall that outlived its cause
 
 On 48 servers, `transfers` ran with eight bulk writers, rewinds, 30 racing commits and faults. From the third slot on, a third of the validators took over 30 s, also after the faults had ended. Their requests showed up to 113 s of waiting for a core,
