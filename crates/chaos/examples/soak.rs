@@ -12,7 +12,7 @@ use plotters::prelude::*;
 use std::{fs, path::Path, time::Duration};
 
 const DEFAULT_BLOCKS: u64 = 5000;
-const BLOCKS_A_SAMPLE: u64 = 25;
+const BLOCKS_PER_SAMPLE: u64 = 25;
 const LIVE_FORKS: usize = 1000;
 /// The default deadline would let a pin last for the whole run.
 const HELD_BLOCKS: u64 = 1000;
@@ -52,7 +52,7 @@ async fn main() -> Result<()> {
     });
     let mut samples = Vec::new();
     while testbed.probe.newest_seen().0 < blocks {
-        testbed.more_blocks(BLOCKS_A_SAMPLE).await?;
+        testbed.more_blocks(BLOCKS_PER_SAMPLE).await?;
         let servers = testbed.members().voters.into_iter().map(|id| measure(&testbed, id));
         samples
             .push((testbed.probe.newest_seen().0, futures::future::try_join_all(servers).await?));

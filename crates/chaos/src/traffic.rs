@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 /// Public slots that all blocks keep rewriting.
 const HOT_SLOTS: u64 = 64;
 /// More new keys than any one block takes.
-const KEYS_A_PLAN: u64 = 1 << 24;
+const KEYS_PER_PLAN: u64 = 1 << 24;
 const INDEXED: [TreeId; 2] = [TreeId::NULLIFIERS, TreeId::PUBLIC_DATA];
 
 /// A transaction whose writes depend on what it reads.
@@ -175,7 +175,7 @@ impl Traffic {
 
     fn new_key(&mut self) -> Field {
         self.keys_taken += 1;
-        self.key(self.plan * KEYS_A_PLAN + HOT_SLOTS + self.keys_taken)
+        self.key(self.plan * KEYS_PER_PLAN + HOT_SLOTS + self.keys_taken)
     }
 
     fn hot_slot(&mut self) -> Field {
@@ -187,7 +187,7 @@ impl Traffic {
         let span = if self.rng.random() { self.plan } else { self.plan.min(40) };
         let plan = self.plan - self.rng.random_range(0..=span);
         let taken = self.rng.random_range(1..12);
-        self.key(plan * KEYS_A_PLAN + HOT_SLOTS + taken)
+        self.key(plan * KEYS_PER_PLAN + HOT_SLOTS + taken)
     }
 
     /// Scattered, ascending, or behind a long shared prefix.

@@ -1,6 +1,6 @@
 //! Measures how many random paths one server reads a second, and what that costs it.
 //!
-//! `cargo run --release --example path_reads -- client.toml [CLIENTS] [READS_A_REQUEST]`
+//! `cargo run --release --example path_reads -- client.toml [CLIENTS] [READS_PER_REQUEST]`
 
 use forkwood_client::{Client, ClientConfig};
 use forkwood_trees::{LeafIndex, Read, Result, TreeId};

@@ -41,7 +41,7 @@ impl Client {
         let earlier = in_doubt.lock().remove(&(from, to));
         let attempt = earlier.unwrap_or_else(|| AttemptId(rand::random()));
         // Runs also if this future is dropped, when the outcome is just as unknown.
-        let mut doubt = Doubt { client: self, key: (from, to), attempt: Some(attempt) };
+        let mut doubt = InDoubt { client: self, key: (from, to), attempt: Some(attempt) };
         let verdict = self.rewind_as(attempt, from, to).await;
         let verdict = verdict
             .map_err(|error| Failed { error, may_have_happened: earlier.is_some() }.for_a_change());
@@ -90,13 +90,13 @@ impl Client {
     }
 }
 
-struct Doubt<'a> {
+struct InDoubt<'a> {
     client: &'a Client,
     key: (BlockNumber, BlockNumber),
     attempt: Option<AttemptId>,
 }
 
-impl Drop for Doubt<'_> {
+impl Drop for InDoubt<'_> {
     fn drop(&mut self) {
         if let Some(attempt) = self.attempt {
             self.client.cluster.rewinds_in_doubt.lock().insert(self.key, attempt);

@@ -28,7 +28,7 @@ const OFFERS: usize = 22;
 const FIRST_LIMIT_PERCENT: u64 = 25;
 /// Refusals after which the limit rises, to just above the least load that they showed. All who ask
 /// at once then raise it in step, and the servers fill evenly.
-const OFFERS_A_LIMIT: usize = 2;
+const OFFERS_PER_LIMIT: usize = 2;
 
 enum Offer {
     Taken(Fork),
@@ -110,7 +110,7 @@ impl Client {
         links.truncate(CANDIDATES);
         let (mut too_busy_percent, mut refusals) = (FIRST_LIMIT_PERCENT, Vec::new());
         for (link, offers) in links.iter().cycle().zip(1..=OFFERS) {
-            if link.health.is_shunned() {
+            if link.health.is_penalised() {
                 continue;
             }
             let turn = Turn::after_detours(link, 0);
@@ -121,7 +121,7 @@ impl Client {
                 }
                 Ok(Offer::Busy { load_percent }) => {
                     refusals.push(load_percent);
-                    if refusals.len() >= OFFERS_A_LIMIT && offers >= links.len() {
+                    if refusals.len() >= OFFERS_PER_LIMIT && offers >= links.len() {
                         let least = refusals.drain(..).fold(load_percent, u64::min);
                         too_busy_percent = least.saturating_add(least / 8 + 1);
                     }

@@ -154,10 +154,10 @@ impl Client {
     ) -> Result<T, Failed> {
         let Some(home) = self.home_of(id) else { return self.send(method, request).await };
         // A server that has lately failed is not waited for, unless no other has the proposal.
-        let is_shunned = home.links().iter().any(|link| link.health.is_shunned());
-        let (first, second) = if is_shunned { (self, &home) } else { (&home, self) };
+        let is_penalised = home.links().iter().any(|link| link.health.is_penalised());
+        let (first, second) = if is_penalised { (self, &home) } else { (&home, self) };
         let earlier = match first.send(method, request).await {
-            Err(failed) if may_differ_elsewhere(failed.error.code, is_shunned) => failed,
+            Err(failed) if may_differ_elsewhere(failed.error.code, is_penalised) => failed,
             settled => return settled,
         };
         second.send(method, request).await.map_err(|later| Failed {

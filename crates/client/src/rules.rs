@@ -24,7 +24,7 @@ pub(crate) enum Retry {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Shun {
+pub(crate) enum Penalty {
     No,
     Brief,
     Long,
@@ -33,7 +33,7 @@ pub(crate) enum Shun {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Rule {
     pub retry: Retry,
-    pub shun: Shun,
+    pub penalise: Penalty,
     /// Whether a change may have taken effect all the same.
     pub may_have_happened: bool,
     /// Whether it settles a change that is in doubt.
@@ -45,18 +45,18 @@ pub(crate) struct Rule {
 impl FailureKind {
     pub fn rule(self) -> Rule {
         use {Code::*, FailureKind::*};
-        let (retry, shun) = match self {
+        let (retry, penalise) = match self {
             Refused(Overloaded | Unavailable | OutcomeUnknown) | Down | NotSent | Cut => {
-                (Retry::Later, Shun::Long)
+                (Retry::Later, Penalty::Long)
             }
             // To ask such a server again costs one round trip, and after an election it is well.
-            SentOn => (Retry::Later, Shun::Brief),
-            Refused(Corrupt | Storage) | Distrusted => (Retry::Elsewhere, Shun::Long),
-            Refused(_) => (Retry::Never, Shun::No),
+            SentOn => (Retry::Later, Penalty::Brief),
+            Refused(Corrupt | Storage) | Distrusted => (Retry::Elsewhere, Penalty::Long),
+            Refused(_) => (Retry::Never, Penalty::No),
         };
         Rule {
             retry,
-            shun,
+            penalise,
             may_have_happened: matches!(self, Refused(OutcomeUnknown) | Cut),
             is_verdict: matches!(self, Refused(code) if wire::is_verdict(code)),
             resumes: matches!(self, Refused(Overloaded) | NotSent | Cut),
@@ -83,10 +83,10 @@ mod tests {
                 "cut" => FailureKind::Cut,
                 code => FailureKind::Refused(serde_json::from_value(code.into()).unwrap()),
             };
-            let Rule { retry, shun, may_have_happened, is_verdict, resumes } = kind.rule();
+            let Rule { retry, penalise, may_have_happened, is_verdict, resumes } = kind.rule();
             let flags = [may_have_happened, is_verdict, resumes];
             let flags = flags.map(|flag| if flag { "yes" } else { "no" }).join(" ");
-            let ours = format!("{retry:?} {shun:?} {flags}").to_lowercase();
+            let ours = format!("{retry:?} {penalise:?} {flags}").to_lowercase();
             assert_eq!(ours, cells[1..].join(" "), "{}", cells[0]);
         }
     }

@@ -99,7 +99,7 @@ impl Link {
     /// A server is tried only after all of a lower tier.
     pub fn tier(&self) -> impl Ord + use<> {
         let is_preferred = self.dialer.config.prefer.as_ref() == Some(&self.server.address);
-        (self.health.is_shunned(), !is_preferred, self.cores.load(Relaxed) == 0)
+        (self.health.is_penalised(), !is_preferred, self.cores.load(Relaxed) == 0)
     }
 
     /// Whether to measure the round trip now. It says so once.

@@ -44,7 +44,7 @@ impl Turn {
         Ok(self.link.connection(self.dial_timeout_factor).await?.with_max_lag(self.max_lag_ms))
     }
 
-    /// Shuns the server as the rules say, and gives the kind of failure that they know it as.
+    /// Penalises the server as the rules say, and gives the kind of failure that they know it as.
     pub fn failed(&self, failure: &Failure) -> FailureKind {
         let kind = match failure.kind() {
             FailureKind::Refused(Code::Unavailable) if self.max_lag_ms.is_some() => {
@@ -52,7 +52,7 @@ impl Turn {
             }
             kind => kind,
         };
-        self.link.health.shun(kind.rule().shun);
+        self.link.health.penalise(kind.rule().penalise);
         kind
     }
 }

@@ -1,12 +1,12 @@
 //! Tells every server what each of the others offers to clients.
 //!
-//! Adverts only steer clients, so they stay out of the log. A follower swaps all that it knows with
+//! Load reports only steer clients, so they stay out of the log. A follower swaps all that it knows with
 //! its relay, and a voter with the other voters, which needs no connection that blocks do not.
 //! A server that gets no entries also asks who the members are.
 
 use crate::{
     Role,
-    adverts::Board,
+    load_reports::GossipTable,
     node::Node,
     peer::{Lane, Request},
     relay,
@@ -21,9 +21,9 @@ const TIMEOUT: Duration = Duration::from_millis(500);
 
 pub async fn run(node: Arc<Node>) {
     let swap = async |peer| {
-        let request = Request::Adverts(node.adverts.board());
+        let request = Request::LoadReports(node.load_reports.gossip_table());
         if let Ok(heard) = node.links.call(peer, Lane::Control, &request, TIMEOUT).await {
-            node.adverts.merge(node.me.id, heard);
+            node.load_reports.merge(node.me.id, heard);
         }
         if !node.in_touch()
             && let Ok(roster) =
@@ -41,7 +41,7 @@ pub async fn run(node: Arc<Node>) {
     }
 }
 
-pub fn answer(node: &Node, heard: Board) -> Board {
-    node.adverts.merge(node.me.id, heard);
-    node.adverts.board()
+pub fn answer(node: &Node, heard: GossipTable) -> GossipTable {
+    node.load_reports.merge(node.me.id, heard);
+    node.load_reports.gossip_table()
 }

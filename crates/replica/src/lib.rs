@@ -14,7 +14,6 @@
 
 mod abridge;
 mod admin;
-mod adverts;
 mod agreement;
 mod applier;
 mod codec;
@@ -33,6 +32,7 @@ mod golden;
 mod gossip;
 mod layers;
 mod lifecycle;
+mod load_reports;
 mod log;
 mod node;
 mod peer;
@@ -52,11 +52,11 @@ mod submit;
 mod unsettled;
 mod voter;
 
-pub use adverts::Advert;
 pub use config::{Member, ReplicaConfig, Role};
 pub use founding::found;
+pub use load_reports::LoadReport;
 pub use peer::{CONVERSATION_MARK, ENTRY_BYTES_HEADER};
 pub use raft::verify_log;
 pub use replica::Replica;
-pub use service::Conversations;
+pub use service::RpcConnections;
 pub use status::{AdminCommand, Phase, ReplicaStatus};

@@ -2,9 +2,9 @@
 
 use crate::{
     Member, Phase, ReplicaConfig, ReplicaStatus, Role,
-    adverts::Adverts,
     applier::Applier,
     consensus::Leadership,
+    load_reports::LoadReports,
     log::Log,
     peer::{Health, Links},
     read_index::ReadIndex,
@@ -29,7 +29,7 @@ pub struct Node {
     pub applier: Applier,
     pub links: Links,
     pub read_index: ReadIndex,
-    pub adverts: Adverts,
+    pub load_reports: LoadReports,
     pub roster: HeardRoster,
     /// A hint: the newest leader heard of.
     pub leader: watch::Sender<Option<Leadership>>,
@@ -79,7 +79,7 @@ impl Node {
             me,
             applier,
             read_index: ReadIndex::default(),
-            adverts: Adverts::default(),
+            load_reports: LoadReports::default(),
             roster: HeardRoster::default(),
             leader: watch::Sender::default(),
             log: Mutex::default(),

@@ -5,7 +5,7 @@
 //! to a voter or to a follower with a lower id, so a detour cannot make a cycle.
 
 use crate::{
-    Advert,
+    LoadReport,
     node::Node,
     peer::{Health, Lane, Request},
 };
@@ -67,30 +67,34 @@ fn rank(
 /// The ready servers, those with the fewest clients first. A server that is catching up turns to
 /// these, so that it takes no time from the slot.
 pub fn idlest(node: &Node) -> Vec<ServerId> {
-    let (position, board) = (node.applier.position(), node.adverts.board());
+    let (position, gossip_table) = (node.applier.position(), node.load_reports.gossip_table());
     let is_usable = |id: &ServerId| *id != node.me.id && !node.links.is_suspect(*id);
     let members = position.members().map(|member| member.id).chain(node.config.voter_ids());
-    let adverts = members.filter(is_usable).filter_map(|id| Some((id, board.get(&id)?.1)));
-    rank_idlest(node.me.id, adverts.collect())
+    let load_reports =
+        members.filter(is_usable).filter_map(|id| Some((id, gossip_table.get(&id)?.1)));
+    rank_idlest(node.me.id, load_reports.collect())
 }
 
 /// Among equals, each server starts at another.
-fn rank_idlest(me: ServerId, mut adverts: BTreeMap<ServerId, Advert>) -> Vec<ServerId> {
-    adverts.retain(|_, advert| advert.is_ready);
-    let mut ids = Vec::from_iter(adverts.keys().copied());
-    ids.sort_by_key(|id| (adverts[id].regulars, adverts[id].cores > 0, id.0.wrapping_sub(me.0)));
+fn rank_idlest(me: ServerId, mut load_reports: BTreeMap<ServerId, LoadReport>) -> Vec<ServerId> {
+    load_reports.retain(|_, load_report| load_report.is_ready);
+    let mut ids = Vec::from_iter(load_reports.keys().copied());
+    ids.sort_by_key(|id| {
+        (load_reports[id].regulars, load_reports[id].cores > 0, id.0.wrapping_sub(me.0))
+    });
     ids
 }
 
 /// Whom to ask for the layer of a block from `origin`, if some servers take no clients. Only the
 /// others can have it from a fork of their own, so it comes from them and not down the tree.
 pub fn layer_sources(node: &Node, origin: ServerId) -> Option<Vec<ServerId>> {
-    let (position, board) = (node.applier.position(), node.adverts.board());
+    let (position, gossip_table) = (node.applier.position(), node.load_reports.gossip_table());
     let members = position.voters.voter_ids().chain(position.followers.keys().copied());
-    let takes_clients = |id: &ServerId| board.get(id).is_some_and(|(_, offer)| offer.cores > 0);
+    let takes_clients =
+        |id: &ServerId| gossip_table.get(id).is_some_and(|(_, offer)| offer.cores > 0);
     let (takers, rest): (Vec<_>, Vec<_>) =
         members.filter(|id| *id != origin).partition(takes_clients);
-    let is_set_apart = |id: &ServerId| board.contains_key(id);
+    let is_set_apart = |id: &ServerId| gossip_table.contains_key(id);
     rest.iter().any(is_set_apart).then(|| rank_sources(node.me.id, origin, takers, &rest))
 }
 
@@ -168,10 +172,12 @@ mod tests {
 
     #[test]
     fn a_server_that_is_catching_up_turns_to_those_without_clients() {
-        let advert = |cores, regulars| Advert { cores, regulars, is_ready: true, ..<_>::default() };
-        let unready = Advert { is_ready: false, ..advert(0, 0) };
-        let adverts = [advert(8, 100), advert(8, 0), advert(0, 0), unready, advert(0, 0)];
-        let ranked = |me| rank_idlest(me, (1..).map(ServerId).zip(adverts).collect());
+        let load_report =
+            |cores, regulars| LoadReport { cores, regulars, is_ready: true, ..<_>::default() };
+        let unready = LoadReport { is_ready: false, ..load_report(0, 0) };
+        let load_reports =
+            [load_report(8, 100), load_report(8, 0), load_report(0, 0), unready, load_report(0, 0)];
+        let ranked = |me| rank_idlest(me, (1..).map(ServerId).zip(load_reports).collect());
         assert_eq!(ranked(ServerId(4)), [5, 3, 2, 1].map(ServerId));
         assert_eq!(ranked(ServerId(6)), [3, 5, 2, 1].map(ServerId));
     }

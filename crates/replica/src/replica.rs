@@ -1,7 +1,7 @@
 //! The handle through which a server uses its replica.
 
 use crate::{
-    AdminCommand, Advert, Member, ReplicaConfig, ReplicaStatus, admin, lifecycle,
+    AdminCommand, LoadReport, Member, ReplicaConfig, ReplicaStatus, admin, lifecycle,
     node::{Node, joined},
     raft::Host,
     service, submit,
@@ -63,8 +63,8 @@ impl Replica {
     }
 
     /// For the connections of peers that are not HTTP/2.
-    pub fn conversations(&self) -> service::Conversations {
-        service::Conversations(self.node.clone())
+    pub fn conversations(&self) -> service::RpcConnections {
+        service::RpcConnections(self.node.clone())
     }
 
     /// Where peers' connections should be served, out of the way of forks.
@@ -130,14 +130,15 @@ impl Replica {
     }
 
     /// Reaches the other servers within a few seconds.
-    pub fn advertise(&self, advert: Advert) {
-        self.node.adverts.post(self.node.me.id, advert);
+    pub fn report_load(&self, load_report: LoadReport) {
+        self.node.load_reports.post(self.node.me.id, load_report);
     }
 
-    /// The last advert of each member that this server has heard anew within `max_age`.
-    pub fn adverts(&self, max_age: Duration) -> BTreeMap<ServerId, Advert> {
-        let advert = |member: Member| Some((member.id, self.node.adverts.of(member.id, max_age)?));
-        self.members().into_iter().filter_map(advert).collect()
+    /// The last load report of each member that this server has heard anew within `max_age`.
+    pub fn load_reports(&self, max_age: Duration) -> BTreeMap<ServerId, LoadReport> {
+        let load_report =
+            |member: Member| Some((member.id, self.node.load_reports.of(member.id, max_age)?));
+        self.members().into_iter().filter_map(load_report).collect()
     }
 
     pub fn status(&self) -> ReplicaStatus {

@@ -28,9 +28,9 @@ pub fn routes(node: Arc<Host>) -> Routes {
 
 /// Serves the connections of peers that are not HTTP/2.
 #[derive(Clone)]
-pub struct Conversations(pub(crate) Arc<Host>);
+pub struct RpcConnections(pub(crate) Arc<Host>);
 
-impl Conversations {
+impl RpcConnections {
     /// Answers on this task. The socket's first byte, still unread, is [`crate::CONVERSATION_MARK`].
     pub async fn serve(&self, socket: impl Socket) -> std::io::Result<()> {
         let answers = answer_questions(socket, |envelope| serve(&self.0, envelope));
@@ -131,7 +131,7 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
         Request::HandOver(request) => encode(&node.run()?.take_over(request).await?),
         Request::SkipTo { vote, meta } => encode(&node.run()?.skip_to(node, vote, meta).await?),
         Request::Probe { surveyor } => encode(&node.run()?.probed(node, from, surveyor).await),
-        Request::Adverts(heard) => encode(&gossip::answer(node, heard)),
+        Request::LoadReports(heard) => encode(&gossip::answer(node, heard)),
         Request::Roster => encode(&Roster::of(&node.applier.position(), &node.config)),
         Request::Digest { applied } => encode(&node.applier.digest_up_to(applied)),
         Request::ChainRecords { from } => {

@@ -1,7 +1,7 @@
 //! The `Events` and `Changes` calls. Each gives one page, so a slow consumer holds nothing here.
 
 use crate::{
-    admission::Place,
+    admission::Reservation,
     lag::MaxLag,
     node::{Caller, Node},
 };
@@ -45,7 +45,7 @@ pub(crate) async fn changes(
     let tree = TreeId(request.tree.try_into().map_err(|_| invalid("there is no such tree"))?);
     // A copy of the state starts only when the old store is gone, so no wait may hold on to it.
     drop(node.with_block(block, max_lag).await?);
-    let place = Place::take(&caller.account)?;
+    let place = Reservation::take(&caller.account)?;
     let memory = place.reserve_work(CHANGES_PAGE_LEAVES as u64 * MEMORY_PER_LEAF, 0, 0).await?;
     let store = node.replica.store()?;
     let page = store.changes(&caller.cpu, block, tree, LeafIndex(request.from)).await?;

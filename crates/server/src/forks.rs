@@ -1,9 +1,9 @@
 //! The server's live forks, and why recent ones ended.
 
 use crate::{
-    admission::{Account, Place},
-    crowding::Crowding,
+    admission::{Account, Reservation},
     load::{Busy, Load},
+    rebalancing::Rebalancing,
     stream::Stream,
 };
 use forkwood_proto::proto::ForkInfo;
@@ -28,7 +28,7 @@ pub(crate) enum Signal {
 pub(crate) struct LiveFork {
     pub watcher: ForkWatcher,
     pub owner: Arc<Account>,
-    pub place: Arc<Place>,
+    pub place: Arc<Reservation>,
     pub resume_token: Option<u128>,
     pub signals: mpsc::Sender<Signal>,
     pub opened: Instant,
@@ -38,7 +38,7 @@ pub(crate) struct LiveFork {
 #[derive(Default)]
 pub(crate) struct Forks {
     pub load: Load,
-    pub crowding: Crowding,
+    pub rebalancing: Rebalancing,
     live: Mutex<HashMap<ForkId, Arc<LiveFork>>>,
     /// Each with its owner's name.
     ended: Mutex<VecDeque<(ForkId, String, Error)>>,

@@ -65,10 +65,11 @@ impl Intake {
 
     pub fn take_on(&mut self, stream: RecvStream) -> Body {
         let queue = Arc::new_cyclic(|queue| {
-            let bell = Bell { queue: queue.clone(), stirred: Arc::downgrade(&self.stirred) };
+            let notifier =
+                Notifier { queue: queue.clone(), stirred: Arc::downgrade(&self.stirred) };
             Mutex::new(Queue {
                 stream: Ok(stream),
-                bell: Arc::new(bell).into(),
+                notifier: Arc::new(notifier).into(),
                 pieces: VecDeque::new(),
                 bytes: 0,
                 memory: self.holder.as_ref().map(Holder::for_messages),
@@ -128,12 +129,12 @@ fn charge(memory: &mut Option<Permit>, bytes: usize) -> Result<()> {
 
 /// Notes that a stream has news. That comes only from polling or dropping the connection, after
 /// which the queues are filled anyway, so no task needs waking.
-struct Bell {
+struct Notifier {
     queue: Weak<Mutex<Queue>>,
     stirred: Weak<Stirred>,
 }
 
-impl Wake for Bell {
+impl Wake for Notifier {
     fn wake(self: Arc<Self>) {
         if let Some(stirred) = self.stirred.upgrade() {
             stirred.lock().push(self.queue.clone());
@@ -144,7 +145,7 @@ impl Wake for Bell {
 struct Queue {
     /// Or how it ended: in order, or broken.
     stream: Result<RecvStream, Option<Broken>>,
-    bell: Waker,
+    notifier: Waker,
     pieces: VecDeque<Vec<u8>>,
     bytes: usize,
     memory: Option<Permit>,
@@ -157,7 +158,7 @@ impl Queue {
     fn fill(&mut self) -> usize {
         let mut frames = 0;
         while let Ok(stream) = &mut self.stream
-            && let Poll::Ready(frame) = stream.poll_data(&mut Context::from_waker(&self.bell))
+            && let Poll::Ready(frame) = stream.poll_data(&mut Context::from_waker(&self.notifier))
         {
             frames += 1;
             match frame.map(|data| self.push(&data?)) {

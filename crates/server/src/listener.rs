@@ -32,12 +32,12 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// While handshakes queue, so that strangers who say nothing keep nobody waiting for long.
-const CROWDED_PATIENCE: Duration = Duration::from_secs(1);
+const CROWDED_TIMEOUT: Duration = Duration::from_secs(1);
 /// For each thread, before all other tasks get a turn. A rush then waits in the kernel's queue, and
 /// not in front of the open connections, whose clients would take the server for dead.
-const ACCEPTS_A_ROUND: usize = 16;
+const ACCEPTS_PER_ROUND: usize = 16;
 /// Peers move whole layers, and are trusted with the memory.
 const PEER_STREAM_WINDOW_BYTES: u32 = 8 << 20;
 /// HTTP/2's own bookkeeping for the small frames of one poll, after which the intake takes them.
@@ -63,7 +63,7 @@ impl Listener {
 
     pub async fn run(self, router: Arc<Router>) {
         let handshakes = Arc::new(Semaphore::new(router.node.admission.sizes.handshakes as usize));
-        let round = ACCEPTS_A_ROUND * router.node.runtime.metrics().num_workers();
+        let round = ACCEPTS_PER_ROUND * router.node.runtime.metrics().num_workers();
         for accepted in (0..round).cycle() {
             if accepted == 0 {
                 tokio::task::yield_now().await;
@@ -88,10 +88,10 @@ impl Listener {
 
 async fn until_overdue(handshakes: &Semaphore) {
     const TICKS: u32 = 8;
-    for _ in 0..HANDSHAKE_PATIENCE.div_duration_f32(CROWDED_PATIENCE) as u32 {
+    for _ in 0..HANDSHAKE_TIMEOUT.div_duration_f32(CROWDED_TIMEOUT) as u32 {
         // Each tick waits its turn as the handshake does, so a busy server blames no caller.
         for _ in 0..TICKS {
-            sleep(CROWDED_PATIENCE / TICKS).await;
+            sleep(CROWDED_TIMEOUT / TICKS).await;
         }
         if handshakes.available_permits() == 0 {
             return;
@@ -163,8 +163,7 @@ async fn converse(
     let mut intake = Intake::new((!is_peer).then(|| caller.connection.clone()));
     let conversation = async {
         let mut socket = BufReader::with_capacity(1, socket);
-        if is_peer && timeout(HANDSHAKE_PATIENCE, socket.fill_buf()).await?? == [CONVERSATION_MARK]
-        {
+        if is_peer && timeout(HANDSHAKE_TIMEOUT, socket.fill_buf()).await?? == [CONVERSATION_MARK] {
             return Ok(router.node.replica.conversations().serve(socket).await?);
         }
         let socket = Corked::new(Box::new(socket));
@@ -180,7 +179,7 @@ async fn converse(
             // A client may well cancel all its calls at once.
             .max_pending_accept_reset_streams(wire::MAX_STREAMS as usize)
             .handshake::<_, Bytes>(socket.clone());
-        let mut connection = timeout(HANDSHAKE_PATIENCE, handshake).await??;
+        let mut connection = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         let pings = connection.ping_pong().expect("the pings are taken only here");
         let calls = poll_fn(|cx| {
             let mut is_first = true;

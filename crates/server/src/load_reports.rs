@@ -1,11 +1,11 @@
 //! Tells the other servers of this one's load, and acts on what they tell.
 
 use crate::{
-    crowding::{ADVERT_LIFE, gathering, is_open},
     node::Node,
+    rebalancing::{LOAD_REPORT_LIFE, gathering, is_open},
     steal::Ticks,
 };
-use forkwood_replica::Advert;
+use forkwood_replica::LoadReport;
 use forkwood_trees::{BlockNumber, ServerId};
 use std::{sync::Arc, time::Duration};
 
@@ -13,22 +13,23 @@ const PERIOD: Duration = Duration::from_secs(1);
 
 /// For `Describe`: the servers on which validators gather, or none if any server will do.
 pub(crate) fn validator_servers(node: &Node) -> Vec<ServerId> {
-    let adverts = node.replica.adverts(ADVERT_LIFE);
-    let gathering = gathering(&adverts);
-    let is_all = gathering.len() == adverts.values().filter(|advert| is_open(advert)).count();
+    let load_reports = node.replica.load_reports(LOAD_REPORT_LIFE);
+    let gathering = gathering(&load_reports);
+    let is_all =
+        gathering.len() == load_reports.values().filter(|load_report| is_open(load_report)).count();
     if is_all { Vec::new() } else { gathering.into_iter().collect() }
 }
 
-pub(crate) fn advertise(node: &Node) {
+pub(crate) fn report_load(node: &Node) {
     let config = &node.config;
-    let (stolen_percent, is_slow) = node.forks.crowding.stolen();
-    node.replica.advertise(Advert {
+    let (stolen_percent, is_slow) = node.forks.rebalancing.stolen();
+    node.replica.report_load(LoadReport {
         cores: if config.takes_clients { node.forks.load.cores as u32 } else { 0 },
         is_ready: node.is_ready(),
         is_voter: node.replica.status().role == forkwood_replica::Role::Voter,
         is_archive: config.archive || node.replica.store().is_ok_and(|store| store.is_archive()),
         copy: config.spread.as_ref().map(|spread| spread.copy),
-        regulars: node.forks.crowding.regulars() as u32,
+        regulars: node.forks.rebalancing.regulars() as u32,
         stolen_percent,
         is_slow,
     });
@@ -38,9 +39,12 @@ pub(crate) async fn run(node: Arc<Node>) {
     loop {
         tokio::time::sleep(PERIOD).await;
         let tip = node.replica.store().map(|store| store.tip().number);
-        node.forks.crowding.forget_absent(tip.unwrap_or(BlockNumber(u64::MAX)));
+        node.forks.rebalancing.forget_absent(tip.unwrap_or(BlockNumber(u64::MAX)));
         if let Some(ticks) = Ticks::now() {
-            let is_slow = node.forks.crowding.note_steal(ticks, &node.replica.adverts(ADVERT_LIFE));
+            let is_slow = node
+                .forks
+                .rebalancing
+                .note_steal(ticks, &node.replica.load_reports(LOAD_REPORT_LIFE));
             if node.forks.load.set_slow(is_slow) != is_slow {
                 tracing::info!(
                     is_slow,
@@ -48,7 +52,7 @@ pub(crate) async fn run(node: Arc<Node>) {
                 );
             }
         }
-        advertise(&node);
-        node.forks.crowding.review(node.config.id, &node.replica.adverts(ADVERT_LIFE));
+        report_load(&node);
+        node.forks.rebalancing.review(node.config.id, &node.replica.load_reports(LOAD_REPORT_LIFE));
     }
 }

@@ -1,7 +1,7 @@
 //! The `Read` call: reads at a block or a proposal.
 
 use crate::{
-    admission::Place,
+    admission::Reservation,
     intent::Omission,
     lag::MaxLag,
     node::{Caller, Node},
@@ -19,7 +19,7 @@ use tokio::time::sleep;
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) async fn serve(node: Arc<Node>, caller: Caller, max_lag: MaxLag, mut stream: Stream) {
-    let result = match Place::take(&caller.account) {
+    let result = match Reservation::take(&caller.account) {
         Err(refusal) => Err(refusal),
         Ok(place) => tokio::select! {
             biased;
@@ -35,7 +35,7 @@ async fn answer(
     node: &Arc<Node>,
     caller: &Caller,
     max_lag: MaxLag,
-    place: &Arc<Place>,
+    place: &Arc<Reservation>,
     stream: &mut Stream,
 ) -> Result<()> {
     let not_reads = || Code::InvalidArgument.because("`Read` takes one request, of reads only");

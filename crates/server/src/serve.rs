@@ -20,7 +20,7 @@ use tokio::sync::mpsc;
 
 /// Whose writes wait to be made known by their digests.
 const PUBLISHED_BLOCKS_QUEUED: usize = 2;
-const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(6);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// Creates the data of one of a new cluster's servers. Without this, a server only ever joins.
 pub fn found(
@@ -45,7 +45,7 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     let control = ControlThreads::start()?;
     let (tasks, owner) = Tasks::new();
     let node = Node::new(config, replica, tasks, control.handle().clone(), monitor.address);
-    crate::load_reports::advertise(&node);
+    crate::load_reports::report_load(&node);
     let (router, health) = Router::new(node.clone());
     health.set_service_status("", tonic_health::ServingStatus::NotServing).await;
     node.spawn(upkeep::run(node.clone(), health));
@@ -75,7 +75,7 @@ async fn let_busy_forks_finish(node: &Node) {
     node.draining.store(true, Relaxed);
     let started = Instant::now();
     let in_mid_slot = |fork: &Arc<LiveFork>| fork.watcher.idle() < node.config.busy_span();
-    while started.elapsed() < SHUTDOWN_PATIENCE && node.forks.all().iter().any(in_mid_slot) {
+    while started.elapsed() < SHUTDOWN_TIMEOUT && node.forks.all().iter().any(in_mid_slot) {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
 }

@@ -108,8 +108,8 @@ impl Forkwood for Service {
             height: tree.height.into(),
         };
         let caller = request.extensions().get::<Arc<Identity>>();
-        let adverts = self.0.replica.adverts(Duration::MAX);
-        let archives = adverts.iter().filter(|(_, advert)| advert.is_archive);
+        let load_reports = self.0.replica.load_reports(Duration::MAX);
+        let archives = load_reports.iter().filter(|(_, load_report)| load_report.is_archive);
         Ok(Response::new(proto::Description {
             cluster_id: self.0.config.cluster.clone(),
             server_id: self.0.config.id.0,
@@ -117,7 +117,10 @@ impl Forkwood for Service {
             trees: store.genesis().trees.iter().map(tree).collect(),
             genesis_toml: store.genesis().to_toml(),
             archives: archives.map(|(id, _)| id.0).collect(),
-            offered_cores: adverts.iter().map(|(id, advert)| (id.0, advert.cores)).collect(),
+            offered_cores: load_reports
+                .iter()
+                .map(|(id, load_report)| (id.0, load_report.cores))
+                .collect(),
             validator_servers: crate::load_reports::validator_servers(&self.0)
                 .iter()
                 .map(|id| id.0)

@@ -26,7 +26,7 @@ impl Node {
             ("forks_resumed", self.counters.forks_resumed.load(Relaxed)),
             ("forks_lost", self.counters.forks_lost.load(Relaxed)),
             ("calls_sent_on", self.counters.calls_sent_on.load(Relaxed)),
-            ("regulars", self.forks.crowding.regulars()),
+            ("regulars", self.forks.rebalancing.regulars()),
             ("log_bytes", replica.log_bytes),
             ("peer_bytes_sent", replica.peer_bytes_sent),
             ("copied_bytes", replica.copied_bytes),

@@ -2,7 +2,7 @@
 
 use crate::writes::RecentWrites;
 use crate::{
-    admission::{Permit, Place, Reserved},
+    admission::{Permit, Reservation, Reserved},
     batch::Batch,
     intake::Body,
     intent::Omission,
@@ -84,7 +84,7 @@ impl Stream {
         &mut self,
         decoder: Decoder,
         audience: Audience,
-        place: &Place,
+        place: &Reservation,
         length: usize,
         memory: Reserved,
     ) -> Result<Received, Broken> {
@@ -152,7 +152,7 @@ pub(crate) async fn encode(
     response: Response,
     timing: Option<Timing>,
     memory: Reserved,
-    place: &Arc<Place>,
+    place: &Arc<Reservation>,
 ) -> Encoded {
     let bytes =
         wire::off_thread_if_large(response.bytes(), move || response.encode_with(timing.as_ref()))

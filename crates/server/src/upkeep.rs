@@ -25,7 +25,7 @@ pub(crate) async fn run(node: Arc<Node>, health: HealthReporter) {
         }
         let is_ready = node.is_ready();
         if reported.replace(is_ready) != Some(is_ready) {
-            crate::load_reports::advertise(&node);
+            crate::load_reports::report_load(&node);
             let status = if is_ready { ServingStatus::Serving } else { ServingStatus::NotServing };
             for service in ["", ForkwoodServer::<Service>::NAME] {
                 health.set_service_status(service, status).await;

@@ -6,7 +6,7 @@
 
 use crate::credentials::{Access, Identity};
 use forkwood_proto::wire::{self, WriteDigest};
-use forkwood_store::Pace;
+use forkwood_store::TimeSlice;
 use forkwood_trees::{Item, Result, Write};
 use parking_lot::RwLock;
 use std::{
@@ -84,10 +84,10 @@ impl RecentWrites {
 
     /// Makes the writes of each published block known to everyone.
     pub async fn take_published(self: Arc<Self>, mut blocks: mpsc::Receiver<Vec<Arc<Write>>>) {
-        let mut pace = Pace::new();
+        let mut time_slice = TimeSlice::new();
         while let Some(writes) = blocks.recv().await {
             for write in writes {
-                pace.breathe().await;
+                time_slice.yield_if_due().await;
                 let encoded = wire::encode_write(&write);
                 if wire::is_worth_a_digest(encoded.len()) {
                     let key = (blake3::hash(&encoded).into(), Audience::default());

@@ -5,8 +5,8 @@ use crate::keys::PreparedKeys;
 use crate::layer::digest::LayerDigest;
 use crate::layer::files::StagedFile;
 use crate::layer::write::TreeBody;
-use crate::pace;
 use crate::record;
+use crate::sched;
 use crate::trail::{Change, Cursor};
 use crate::view::View;
 use bytes::Bytes;
@@ -43,7 +43,7 @@ impl Draft {
             let digest = LayerDigest::of_bodies(&bodies);
             Self { bodies, digest, is_proved: false, logged_steps: None, staged: Mutex::default() }
         };
-        pace::sized(groups, finish).await
+        sched::run_by_cost(groups, finish).await
     }
 
     /// For each tree, those of the groups that it changes.
@@ -92,7 +92,7 @@ pub(crate) async fn tree_body(
         let (cursor, changes) = (cursor.clone(), changes.clone());
         let items = changes.len();
         let hashes = move || cursor.overlay().map(|overlay| overlay.leaf_hashes(&changes));
-        pace::sized(items, hashes).await.unwrap_or_default()
+        sched::run_by_cost(items, hashes).await.unwrap_or_default()
     });
     let mut jobs = Vec::new();
     let mut start = 0;
@@ -106,10 +106,10 @@ pub(crate) async fn tree_body(
             Ok::<_, Infallible>(changed_groups(kind, old_size, &old, changes, hashes))
         });
     }
-    let Ok(done) = pace::in_parallel(jobs).await;
+    let Ok(done) = sched::in_parallel(jobs).await;
     let (positions, groups): (Vec<_>, Vec<_>) = done.into_iter().unzip();
 
-    pace::sized(16 * changes.len(), move || {
+    sched::run_by_cost(16 * changes.len(), move || {
         let added = changes.iter().filter(|c| c.index >= old_size && !c.leaf.is_empty());
         let keys = added.map(|change| (change.leaf.key, LeafIndex(change.index))).collect();
         let hashes = |rows: &[Vec<u64>]| cursor.overlay().map(|o| o.rows(rows)).unwrap_or_default();

@@ -1,7 +1,7 @@
 //! The layers of blocks that have no verdict yet, finished or still being made.
 
 use crate::adopt::Draft;
-use crate::pace::Background;
+use crate::sched::Background;
 use forkwood_trees::{BlockNumber, Parent, ProposalId, Result, TreeState};
 use parking_lot::Mutex;
 use std::cmp::Reverse;
@@ -59,7 +59,7 @@ impl Drafts {
     fn remove(&self, goes: impl Fn(Instant, &Drafting) -> bool) {
         let gone: Vec<_> = self.0.lock().extract_if(.., |(since, it)| goes(*since, it)).collect();
         if !gone.is_empty() {
-            crate::pace::discard(gone);
+            crate::sched::discard(gone);
         }
     }
 }

@@ -5,7 +5,7 @@
 //!                     └───► block ─► layer   what each recent block changed; one file each
 //!                             ├────► base    everything older; flat files by position
 //!                             └────► archive every past block, in a store that keeps them
-//! Store ─► chain (the rules), and the ledger, pruning and leases around them
+//! Store ─► chain (the rules), and the chain log, pruning and leases around them
 //! ```
 
 #![warn(missing_docs)]
@@ -20,7 +20,6 @@ mod chain;
 mod command;
 mod copy;
 mod drafts;
-mod forest;
 mod fork;
 #[doc(hidden)]
 pub mod keys;
@@ -29,7 +28,6 @@ pub mod layer;
 pub mod load;
 mod options;
 mod owner;
-mod pace;
 pub mod peers;
 mod piece;
 mod proof;
@@ -38,9 +36,11 @@ mod publish;
 #[doc(hidden)]
 pub mod record;
 mod repair;
+mod sched;
 mod scrub;
 mod spread;
 mod stage;
+mod storage;
 mod store;
 mod stored;
 mod trail;
@@ -58,9 +58,9 @@ pub use copy::{
 pub use fork::{Fork, ForkWatcher};
 pub use options::{Options, WINDOW_KEY_BYTES, memory_bytes};
 pub use owner::Owner;
-pub use pace::{HolderRounds, Pace, Share, TimeSplit, Timeline, use_cores};
 pub use proposal::ProposalLease;
 pub use publish::PublicationId;
+pub use sched::{HolderRounds, Share, TimeSlice, TimeSplit, Timeline, use_cores};
 pub use store::{
     CHANGES_PAGE_LEAVES, ChainCheck, NeedsCopy, OpenError, ProposalHandle, Stats, Store,
 };

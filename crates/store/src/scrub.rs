@@ -7,9 +7,9 @@
 use crate::base::PartId;
 use crate::base::damage::Suspect;
 use crate::base::layout::{self, Layout};
-use crate::forest::Forest;
 use crate::layer::Layer;
 use crate::piece::Piece;
+use crate::storage::Storage;
 use crate::store::Inner;
 use crate::stored::StoredState;
 use forkwood_trees::{Code, Result, TreeId};
@@ -21,29 +21,29 @@ const KEYS_HASTE: u64 = 4;
 const AUDIT_BYTES_PER_LEAF: u64 = 4096;
 
 /// Told the bytes just read. It may sleep, and its error ends the pass.
-type Pace<'a> = &'a mut dyn FnMut(u64) -> Result<()>;
+type Throttle<'a> = &'a mut dyn FnMut(u64) -> Result<()>;
 
-impl Forest {
+impl Storage {
     /// One pass over the checksums. It blocks.
-    pub fn scrub(&self, pace: Pace) -> Result<()> {
+    pub fn scrub(&self, throttle: Throttle) -> Result<()> {
         self.base.mend_manifests();
-        let blocks: Vec<_> = self.shelf.load().layers.keys().copied().collect();
+        let blocks: Vec<_> = self.layer_set.load().layers.keys().copied().collect();
         for block in blocks {
-            let Some(layer) = self.shelf.load().layers.get(&block).cloned() else { continue };
+            let Some(layer) = self.layer_set.load().layers.get(&block).cloned() else { continue };
             self.scrub_layer(&layer);
             let bytes = layer.disk_bytes();
             drop(layer);
-            pace(bytes)?;
+            throttle(bytes)?;
         }
         for layout in self.base.layouts.iter() {
             let top = layout::top_records(self.base.size(layout.tree));
-            pace(self.base.check_records(layout, top).unwrap_or(0))?;
+            throttle(self.base.check_records(layout, top).unwrap_or(0))?;
         }
         for (layout, piece) in self.pieces_from_anywhere(|part| part != PartId::TOP) {
             // Damage is seldom alone, so the next stripe then follows at once.
-            pace(self.base.check_stripe(layout, piece.index).unwrap_or(0))?;
+            throttle(self.base.check_stripe(layout, piece.index).unwrap_or(0))?;
         }
-        self.trees().try_for_each(|tree| self.scrub_keys(tree, pace))
+        self.trees().try_for_each(|tree| self.scrub_keys(tree, throttle))
     }
 
     pub fn scrub_layer(&self, layer: &Layer) {
@@ -52,9 +52,9 @@ impl Forest {
         }
     }
 
-    fn scrub_keys(&self, tree: TreeId, pace: Pace) -> Result<()> {
+    fn scrub_keys(&self, tree: TreeId, throttle: Throttle) -> Result<()> {
         let Some(index) = self.base.index(tree) else { return Ok(()) };
-        match index.keys.scrub(&mut |bytes| pace(bytes / KEYS_HASTE)) {
+        match index.keys.scrub(&mut |bytes| throttle(bytes / KEYS_HASTE)) {
             Err(error) if error.code == Code::Corrupt => drop(self.base.damaged_keys(tree, error)),
             result => result?,
         }
@@ -79,9 +79,9 @@ impl Forest {
 
 impl Inner {
     /// One pass of the audit. It blocks.
-    pub(crate) fn audit(&self, pace: Pace) -> Result<()> {
-        let base = &self.forest.base;
-        for (layout, piece) in self.forest.pieces_from_anywhere(|_| true) {
+    pub(crate) fn audit(&self, throttle: Throttle) -> Result<()> {
+        let base = &self.storage.base;
+        for (layout, piece) in self.storage.pieces_from_anywhere(|_| true) {
             if base.part(piece.part(layout.parts)).is_err() {
                 continue;
             }
@@ -89,16 +89,16 @@ impl Inner {
             let oldest = base.started();
             let block =
                 if rand::random_ratio(1, 4) { self.chain.read().tip().number } else { oldest };
-            let shelf = self.forest.shelf.load_full();
-            let stored =
-                StoredState { base, chain: &self.chain, shelf: &shelf }.stored(layout, block);
+            let layer_set = self.storage.layer_set.load_full();
+            let stored = StoredState { base, chain: &self.chain, layer_set: &layer_set }
+                .stored(layout, block);
             // A fold meanwhile can fail a sound piece. The repair looks again while none runs.
             if !stored.is_ok_and(|stored| stored.is_sound(piece)) {
                 base.suspect(Suspect { piece, block: Some(block) });
             }
-            drop(shelf);
+            drop(layer_set);
             let row = piece.row(base.size(layout.tree));
-            pace((row.end - row.start) * AUDIT_BYTES_PER_LEAF)?;
+            throttle((row.end - row.start) * AUDIT_BYTES_PER_LEAF)?;
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use crate::adopt::{Draft, Staged};
 use crate::block::Block;
 use crate::layer::links::{self, ParentTree};
 use crate::layer::write;
-use crate::pace;
+use crate::sched;
 use crate::view::View;
 use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Result, TreeId, TreeState};
@@ -32,13 +32,13 @@ async fn stage(
 ) -> Result<Staged> {
     let mut pieces = write::body_of(number, parent.header.number, &draft.bodies);
     pieces.extend(parent.if_still_valid(link(parent, number, trees, draft.positions()).await)?);
-    let files = parent.forest.layer_files.clone();
-    let file = pace::off_thread(move || files.stage(number, &pieces)).await?;
+    let files = parent.storage.layer_files.clone();
+    let file = sched::off_thread(move || files.stage(number, &pieces)).await?;
     let index_tree = |tree: TreeId| {
-        let (forest, layer) = (parent.forest.clone(), file.layer().clone());
-        pace::sized(layer.key_count(tree), move || forest.window_keys(tree).prepare(&layer))
+        let (storage, layer) = (parent.storage.clone(), file.layer().clone());
+        sched::run_by_cost(layer.key_count(tree), move || storage.window_keys(tree).prepare(&layer))
     };
-    let keys = try_join_all(parent.forest.trees().map(index_tree)).await?;
+    let keys = try_join_all(parent.storage.trees().map(index_tree)).await?;
     Ok(Staged { file, keys })
 }
 
@@ -51,13 +51,13 @@ pub(crate) async fn link(
 ) -> Result<Vec<Bytes>> {
     let link_tree = |(tree, positions): (TreeId, Vec<u64>)| {
         let (parent, size) = (parent.clone(), trees[tree.at()].size);
-        pace::sized(16 * positions.len(), move || {
-            let shelf = parent.forest.shelf.load_full();
-            let children = |place| shelf.children(tree, place);
+        sched::run_by_cost(16 * positions.len(), move || {
+            let layer_set = parent.storage.layer_set.load_full();
+            let children = |place| layer_set.children(tree, place);
             let kind = parent.hasher(tree).kind();
             let parent = ParentTree { root: parent.root(tree), size: parent.size(tree), children };
             links::link(number, tree, kind, size, positions, parent).map(Bytes::from)
         })
     };
-    try_join_all(parent.forest.trees().zip(positions).map(link_tree)).await
+    try_join_all(parent.storage.trees().zip(positions).map(link_tree)).await
 }

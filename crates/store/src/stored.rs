@@ -5,8 +5,8 @@ use crate::base::layout::Layout;
 use crate::base::piece::Piece;
 use crate::base::{Base, Record};
 use crate::chain::Chain;
-use crate::layer::set::Shelf;
-use crate::layer::{Layer, links::Place};
+use crate::layer::set::LayerSet;
+use crate::layer::{Layer, links::NodePointer};
 use crate::record::{self, Group, NodeAt};
 use forkwood_trees::{
     BlockNumber, Code, Error, Field, Header, Leaf, Result, TreeHasher, TreeState,
@@ -19,18 +19,18 @@ use std::sync::Arc;
 pub(crate) struct StoredState<'a> {
     pub base: &'a Base,
     pub chain: &'a RwLock<Chain>,
-    pub shelf: &'a Shelf,
+    pub layer_set: &'a LayerSet,
 }
 
 /// Damage that it meets is noted. A fold that runs meanwhile can make it read anything.
 pub(crate) struct Stored<'a> {
     pub base: &'a Base,
-    shelf: &'a Shelf,
+    layer_set: &'a LayerSet,
     pub layout: &'a Layout,
     pub hasher: &'a TreeHasher,
     pub block: BlockNumber,
     pub state: TreeState,
-    root: Place,
+    root: NodePointer,
 }
 
 pub(crate) enum Holder<'a> {
@@ -42,11 +42,12 @@ pub(crate) enum Holder<'a> {
 impl<'a> StoredState<'a> {
     /// `block` must be one that it [can read](StoredState::can_read).
     pub fn stored(self, layout: &'a Layout, block: BlockNumber) -> Result<Stored<'a>> {
-        let (tree, layer) = (layout.tree, self.shelf.holder(Place { block, ordinal: 0 })?);
-        let root = layer.map_or(Ok(Place::BASE), |layer| layer.root(tree));
+        let (tree, layer) =
+            (layout.tree, self.layer_set.holder(NodePointer { block, ordinal: 0 })?);
+        let root = layer.map_or(Ok(NodePointer::BASE), |layer| layer.root(tree));
         Ok(Stored {
             base: self.base,
-            shelf: self.shelf,
+            layer_set: self.layer_set,
             layout,
             hasher: &self.base.hashers[tree.at()],
             block,
@@ -59,7 +60,8 @@ impl<'a> StoredState<'a> {
     pub fn can_read(self, block: BlockNumber) -> bool {
         let (started, chain) = (self.base.started(), self.chain.read());
         let mut lineage = chain.lineage(block).map(|header| header.number);
-        let is_here = |block| block == self.shelf.folded || self.shelf.layers.contains_key(&block);
+        let is_here =
+            |block| block == self.layer_set.folded || self.layer_set.layers.contains_key(&block);
         lineage.find(|&block| block <= started || !is_here(block)) == Some(started)
             && is_here(started)
     }
@@ -150,7 +152,7 @@ impl Stored<'_> {
 
     pub fn holder(&self, at: NodeAt) -> Result<Holder<'_>> {
         let (mut place, mut level) = (self.root, record::top_level(self.state.size));
-        while let Some(layer) = self.shelf.holder(place).map_err(|e| self.fault(e.message))? {
+        while let Some(layer) = self.layer_set.holder(place).map_err(|e| self.fault(e.message))? {
             if level == at.level {
                 return Ok(Holder::Layer(layer, place.ordinal));
             }
@@ -158,7 +160,7 @@ impl Stored<'_> {
             place = self.of_layer(layer.children(self.layout.tree, place.ordinal))?
                 [(at.first_leaf() >> level & 1) as usize];
         }
-        Ok(if place == Place::EMPTY { Holder::Empty } else { Holder::Base })
+        Ok(if place == NodePointer::EMPTY { Holder::Empty } else { Holder::Base })
     }
 
     fn of_layer<T>(&self, read: Result<T>) -> Result<T> {

@@ -8,7 +8,7 @@ mod slot;
 pub use crate::traffic::Traffic;
 use crate::{
     audit::Start,
-    probe::{PATIENCE, Probe, RecordedFork},
+    probe::{Probe, RecordedFork, TIMEOUT},
     traffic,
 };
 use forkwood_trees::BlockNumber;
@@ -135,7 +135,7 @@ impl Load {
     pub async fn stop(mut self) {
         self.stopping.send_replace(true);
         let ended = async { while self.actors.join_next().await.is_some() {} };
-        if tokio::time::timeout(2 * PATIENCE, ended).await.is_err() {
+        if tokio::time::timeout(2 * TIMEOUT, ended).await.is_err() {
             self.shared.probe.stuck("calls were still unanswered long after the load had stopped");
         }
     }

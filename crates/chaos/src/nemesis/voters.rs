@@ -6,7 +6,7 @@
 use super::millis;
 use crate::{
     network::Party,
-    probe::{PATIENCE, eventually},
+    probe::{TIMEOUT, eventually},
     testbed::Testbed,
 };
 use anyhow::{Context, Result, ensure};
@@ -88,7 +88,7 @@ impl Testbed {
         };
         let sent_on_cue = async {
             if gone.await.is_ok() {
-                timeout(PATIENCE, first_try).await.context("the command was never answered")?;
+                timeout(TIMEOUT, first_try).await.context("the command was never answered")?;
             }
             Ok(())
         };
@@ -181,7 +181,7 @@ impl Testbed {
             self.network.heal();
             Ok(())
         };
-        tokio::join!(split, timeout(PATIENCE, stalled_commit)).0
+        tokio::join!(split, timeout(TIMEOUT, stalled_commit)).0
     }
 
     /// Starts the spare on an empty disk, set up to hold what `old` holds.

@@ -27,7 +27,7 @@ use std::{
 };
 
 /// How long a cluster without faults gets to do anything. Generous, for a busy test machine.
-pub const PATIENCE: Duration = Duration::from_secs(60);
+pub const TIMEOUT: Duration = Duration::from_secs(60);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
@@ -309,7 +309,7 @@ fn lives(got: &[Result<Got>]) -> bool {
     got.iter().all(|got| got.as_ref().err().is_none_or(|error| error.code.is_about_content()))
 }
 
-/// Repeats a call until it succeeds, or gives its last error after [`PATIENCE`].
+/// Repeats a call until it succeeds, or gives its last error after [`TIMEOUT`].
 pub async fn eventually<T, F: Future<Output = Result<T>>>(
     mut call: impl FnMut() -> F,
 ) -> Result<T> {
@@ -323,5 +323,5 @@ pub async fn eventually<T, F: Future<Output = Result<T>>>(
             tokio::time::sleep(RETRY_PAUSE).await;
         }
     };
-    tokio::time::timeout(PATIENCE, repeated).await.map_err(|_| last)
+    tokio::time::timeout(TIMEOUT, repeated).await.map_err(|_| last)
 }

@@ -7,7 +7,7 @@ use super::{
 };
 use crate::{
     ClientConfig,
-    rules::Shun,
+    rules::Penalty,
     wire::{self, Counted, Socket, Traffic},
 };
 use bytes::Bytes;
@@ -81,7 +81,7 @@ impl Dialer {
         match &greeted {
             Ok(_) => health.note_answer(),
             Err(Failure::NotSent(_)) => health.note_silence(),
-            Err(_) => health.shun(Shun::Long),
+            Err(_) => health.penalise(Penalty::Long),
         }
         let Greeted { requests, driver, pings, round_trip } = greeted?;
         let driver = Driver::new(driver);

@@ -24,7 +24,7 @@ pub(super) struct Driver(Arc<Shared>);
 
 struct Shared {
     state: Mutex<State>,
-    bell: Arc<Bell>,
+    notifier: Arc<Notifier>,
     /// Rings the bell. The connection is polled with this one, whoever polls it.
     waker: Waker,
 }
@@ -35,13 +35,13 @@ struct State {
 }
 
 #[derive(Default)]
-struct Bell {
+struct Notifier {
     task: AtomicWaker,
     /// Set by the holder of the state's lock, who polls the connection after clearing it.
     is_muted: AtomicBool,
 }
 
-impl Wake for Bell {
+impl Wake for Notifier {
     fn wake(self: Arc<Self>) {
         if !self.is_muted.load(SeqCst) {
             self.task.wake();
@@ -52,14 +52,14 @@ impl Wake for Bell {
 impl Driver {
     pub fn new(http2: Http2) -> Self {
         let state = Mutex::new(State { http2: Some(http2), has_ended: false });
-        let bell = Arc::<Bell>::default();
-        Self(Arc::new(Shared { state, waker: bell.clone().into(), bell }))
+        let notifier = Arc::<Notifier>::default();
+        Self(Arc::new(Shared { state, waker: notifier.clone().into(), notifier }))
     }
 
     /// Returns when the connection has ended.
     pub async fn run(&self) {
         poll_fn(|cx| {
-            self.0.bell.task.register(cx.waker());
+            self.0.notifier.task.register(cx.waker());
             self.0.state.lock().poll(&self.0.waker)
         })
         .await;
@@ -72,13 +72,13 @@ impl Driver {
 
     /// Writes what `queue` has queued, as far as the socket takes it, without the task.
     pub fn write_at_once(&self, queue: impl FnOnce()) {
-        let Shared { state, bell, waker } = &*self.0;
+        let Shared { state, notifier, waker } = &*self.0;
         let mut state = state.lock();
-        bell.is_muted.store(true, SeqCst);
+        notifier.is_muted.store(true, SeqCst);
         queue();
-        bell.is_muted.store(false, SeqCst);
+        notifier.is_muted.store(false, SeqCst);
         if state.poll(waker).is_ready() {
-            bell.task.wake();
+            notifier.task.wake();
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What a client knows of one server's health. It outlives the connections that found it out.
 
-use crate::rules::Shun;
+use crate::rules::Penalty;
 use parking_lot::Mutex;
 use std::{
     sync::atomic::AtomicU32,
@@ -10,7 +10,7 @@ use tokio::sync::watch;
 
 #[derive(Default)]
 pub(crate) struct Health {
-    shunned_until: Mutex<Option<Instant>>,
+    penalised_until: Mutex<Option<Instant>>,
     is_silent: watch::Sender<bool>,
     /// Connections in a row that were replaced though the server answered on another. A link may be
     /// slower than assumed, so each doubles the time that an upload is given.
@@ -19,22 +19,22 @@ pub(crate) struct Health {
 
 impl Health {
     /// Puts the server last for a while, which varies so that its clients return one by one.
-    pub fn shun(&self, shun: Shun) {
-        let mean = match shun {
-            Shun::No => return,
-            Shun::Brief => Duration::from_secs(1),
-            Shun::Long => Duration::from_secs(10),
+    pub fn penalise(&self, penalise: Penalty) {
+        let mean = match penalise {
+            Penalty::No => return,
+            Penalty::Brief => Duration::from_secs(1),
+            Penalty::Long => Duration::from_secs(10),
         };
         let pause = mean.mul_f64(rand::random_range(0.5..1.5));
-        *self.shunned_until.lock() = Some(Instant::now() + pause);
+        *self.penalised_until.lock() = Some(Instant::now() + pause);
     }
 
     pub fn forgive(&self) {
-        *self.shunned_until.lock() = None;
+        *self.penalised_until.lock() = None;
     }
 
-    pub fn is_shunned(&self) -> bool {
-        self.shunned_until.lock().is_some_and(|until| until > Instant::now())
+    pub fn is_penalised(&self) -> bool {
+        self.penalised_until.lock().is_some_and(|until| until > Instant::now())
     }
 
     /// Returns once the server has left a ping or a dial unanswered, which may be at once.
@@ -43,7 +43,7 @@ impl Health {
     }
 
     pub(super) fn note_silence(&self) {
-        self.shun(Shun::Long);
+        self.penalise(Penalty::Long);
         self.is_silent.send_replace(true);
     }
 

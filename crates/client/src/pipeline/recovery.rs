@@ -43,7 +43,7 @@ impl Pipeline {
             waited += started.elapsed().min(dialer.liveness() + Duration::from_secs(1));
         }
         if !matches!(failure, Failure::Refused(_)) {
-            self.seat.0.health.shun(failure.kind().rule().shun);
+            self.seat.0.health.penalise(failure.kind().rule().penalise);
         }
         Err(Code::ForkNotFound.because(Error::from(failure).message))
     }
@@ -53,12 +53,12 @@ impl Pipeline {
     /// they are asked only once the tip has moved, or if its server is still cut off at a repeat.
     pub(super) async fn loss_if_stuck(&self, verdict: &Result<Header>) -> Option<Error> {
         let unknown = verdict.as_ref().err().filter(|error| error.code == Code::OutcomeUnknown)?;
-        self.seat.0.health.shun(FailureKind::Refused(unknown.code).rule().shun);
+        self.seat.0.health.penalise(FailureKind::Refused(unknown.code).rule().penalise);
         let tip =
             timeout(self.client.cluster.dialer.liveness(), self.client.tip()).await.ok()?.ok()?;
         let own_server = self.client.on(self.seat.0.server.id);
         // A server that gave the tip is forgiven, and is not stuck.
-        let is_stuck = self.seat.0.health.is_shunned()
+        let is_stuck = self.seat.0.health.is_penalised()
             && (tip.number != self.base
                 || self.attempt_in_doubt && own_server.tip().await.is_err());
         is_stuck.then(|| {

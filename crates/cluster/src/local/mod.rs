@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// For how long a server may go on giving the same reason for not serving.
-const START_PATIENCE: Duration = Duration::from_secs(120);
+const START_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Dropping it kills the servers that it started, unless it was detached. The files stay.
 pub struct LocalCluster {
@@ -134,7 +134,7 @@ impl LocalCluster {
             ensure!(process.pid()?.is_some(), "server {id} has stopped; {}", process.log_tail());
             if reason != last_reason {
                 (last_reason, since) = (reason, Instant::now());
-            } else if since.elapsed() > START_PATIENCE {
+            } else if since.elapsed() > START_TIMEOUT {
                 bail!("server {id} does not serve: {reason}; {}", process.log_tail());
             }
             tokio::time::sleep(pause).await;

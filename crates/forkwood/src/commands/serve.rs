@@ -7,7 +7,7 @@ use forkwood_server::ServerConfig;
 use std::path::PathBuf;
 
 /// Each thread has a heap of its own, which keeps tens of MiB that no budget counts.
-const MEMORY_A_THREAD_BYTES: u64 = 512 << 20;
+const MEMORY_PER_THREAD_BYTES: u64 = 512 << 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,7 +23,7 @@ impl Args {
     /// The most threads that the server's memory allows, if its config can be read.
     pub fn most_threads(&self) -> Option<usize> {
         let memory_bytes = ServerConfig::load(&self.config).ok()?.memory_bytes();
-        Some((memory_bytes / MEMORY_A_THREAD_BYTES).max(2) as usize)
+        Some((memory_bytes / MEMORY_PER_THREAD_BYTES).max(2) as usize)
     }
 
     pub async fn run(self) -> Result<()> {

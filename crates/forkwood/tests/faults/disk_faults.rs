@@ -40,7 +40,7 @@ async fn full_disks_take_no_commit_and_recover_when_space_returns() -> Result<()
     rig.probe.read(before.number, vec![forkwood_trees::Read::Roots]).await?;
     servers.iter().for_each(|server| server.disk.set_full(false));
     if while_full.is_none() {
-        drop(tokio::time::timeout(forkwood_chaos::probe::PATIENCE, verdict).await?);
+        drop(tokio::time::timeout(forkwood_chaos::probe::TIMEOUT, verdict).await?);
     }
 
     commit(&rig.probe, small_block(1)).await?;

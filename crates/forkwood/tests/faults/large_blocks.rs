@@ -10,7 +10,7 @@ use forkwood_trees::{Code, Field, LeafIndex, Op, TreeId, Write};
 use std::time::Duration;
 
 /// Each block takes several election timeouts to cross the link.
-const NOTES_A_BLOCK: u64 = 200_000;
+const NOTES_PER_BLOCK: u64 = 200_000;
 const LINK_BYTES_PER_S: u64 = 2 << 20;
 
 /// The servers share this process with each other and with other tests, and each counts all of it.
@@ -42,7 +42,7 @@ async fn the_leader_stays_while_large_blocks_cross_a_slow_link() -> Result<()> {
     let term = rig.status_when(leader, |_| true).await?.term;
     rig.network.throttle(|from, _| from != Party::Clients, LINK_BYTES_PER_S);
     for block in 0..2 {
-        let write = notes(block << 32..(block << 32) + NOTES_A_BLOCK);
+        let write = notes(block << 32..(block << 32) + NOTES_PER_BLOCK);
         commit(&rig.probe.on(leader), vec![write.into()]).await?;
     }
     for id in rig.members().voters {

@@ -19,16 +19,16 @@ pub enum Record {
 }
 
 #[derive(Clone)]
-pub enum Place {
+pub enum Location {
     Memory(Arc<Entry>),
-    Segment(u64),
+    LogSegment(u64),
 }
 
 #[derive(Clone)]
 pub struct Slot {
     pub id: LogId,
     pub bytes: u64,
-    pub place: Place,
+    pub place: Location,
 }
 
 #[derive(Default)]
@@ -50,7 +50,7 @@ impl Index {
                 self.voters.extend(consensus::voters(&entry));
                 let bytes = consensus::weight_bytes(&entry);
                 self.bytes += bytes;
-                let (id, place) = (entry.log_id, Place::Memory(entry.into()));
+                let (id, place) = (entry.log_id, Location::Memory(entry.into()));
                 self.slots.push_back(Slot { id, bytes, place });
             }
             Record::TruncateAfter(last) => self.truncate(last.next_index()),
@@ -122,7 +122,7 @@ impl Index {
         for id in ids {
             let place = self.place_of(id.index);
             if let Some(slot) = self.slots.get_mut(place).filter(|slot| slot.id == *id) {
-                slot.place = Place::Segment(segment);
+                slot.place = Location::LogSegment(segment);
             }
         }
     }

@@ -8,7 +8,7 @@ mod writer;
 
 use crate::consensus::{self, Entry, LogId, Types, Vote};
 use forkwood_disk::Disk;
-use index::{Index, Place, Record, Slot};
+use index::{Index, Location, Record, Slot};
 use openraft::{
     LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
@@ -181,8 +181,8 @@ impl Log {
         let mut entries = Vec::with_capacity(slots.len());
         for slot in slots {
             match slot.place {
-                Place::Memory(entry) => entries.push(Arc::unwrap_or_clone(entry)),
-                Place::Segment(number) => match self.read_back(number, slot.id).await {
+                Location::Memory(entry) => entries.push(Arc::unwrap_or_clone(entry)),
+                Location::LogSegment(number) => match self.read_back(number, slot.id).await {
                     Ok(entry) => entries.push(entry),
                     // It was purged meanwhile, and so was everything before it.
                     Err(_) if self.index().purged >= Some(slot.id) => entries.clear(),

@@ -18,7 +18,7 @@ pub const VERSION: u32 = 1;
 /// The last two segments are in memory, and small entries take far more there than on disk.
 const MOST_ENTRIES: usize = 512;
 
-struct Segment {
+struct LogSegment {
     number: u64,
     entries: Vec<LogId>,
 }
@@ -27,8 +27,8 @@ pub struct Segments {
     disk: Disk,
     dir: PathBuf,
     segment_bytes: u64,
-    sealed: VecDeque<Segment>,
-    active: Segment,
+    sealed: VecDeque<LogSegment>,
+    active: LogSegment,
     journal: Journal,
     /// As written so far. They are written again before a segment is deleted.
     vote: Option<Vote>,
@@ -84,7 +84,7 @@ impl Segments {
         self.must_seal |= number == self.active.number;
         let all = self.sealed.iter().chain([&self.active]);
         let doomed = all.take_while(|segment| segment.number <= number);
-        let end = |segment: &Segment| segment.entries.iter().map(|id| id.index + 1).max();
+        let end = |segment: &LogSegment| segment.entries.iter().map(|id| id.index + 1).max();
         doomed.map(|segment| end(segment).unwrap_or(0)).max()
     }
 
@@ -99,12 +99,14 @@ impl Segments {
             if let Some(older) = self.sealed.back() {
                 index.lock().evict(older.number, &older.entries);
             }
-            let full = std::mem::replace(&mut self.active, Segment { number, entries: Vec::new() });
+            let full =
+                std::mem::replace(&mut self.active, LogSegment { number, entries: Vec::new() });
             self.sealed.push_back(full);
             self.must_seal = false;
         }
         let purged = self.purged.map(|last| last.index);
-        let spent = |segment: &&Segment| segment.entries.iter().all(|id| Some(id.index) <= purged);
+        let spent =
+            |segment: &&LogSegment| segment.entries.iter().all(|id| Some(id.index) <= purged);
         let count = self.sealed.iter().take_while(spent).count();
         if count > 0 {
             let state = [self.vote.map(Record::Vote), self.purged.map(Record::PurgeThrough)];
@@ -156,7 +158,7 @@ fn check_no_gap(index: &Index, dir: &Path) -> io::Result<()> {
     }
 }
 
-fn replay(index: &mut Index, number: u64, records: Vec<Vec<u8>>) -> io::Result<Segment> {
+fn replay(index: &mut Index, number: u64, records: Vec<Vec<u8>>) -> io::Result<LogSegment> {
     let mut entries = Vec::new();
     for bytes in records {
         let record = decode(&bytes)?;
@@ -165,7 +167,7 @@ fn replay(index: &mut Index, number: u64, records: Vec<Vec<u8>>) -> io::Result<S
         }
         index.record(record);
     }
-    Ok(Segment { number, entries })
+    Ok(LogSegment { number, entries })
 }
 
 fn decode(bytes: &[u8]) -> io::Result<Record> {

@@ -28,7 +28,7 @@ const KEEP_ALIVE: Duration = Duration::from_secs(5);
 
 /// The connection ends when it breaks, or when the last clone is dropped.
 #[derive(Clone)]
-pub(super) struct Conversation {
+pub(super) struct RpcConnection {
     questions: mpsc::Sender<Question>,
     waiting: Arc<Mutex<Waiting>>,
 }
@@ -49,7 +49,7 @@ impl Drop for Asked<'_> {
     }
 }
 
-impl Conversation {
+impl RpcConnection {
     pub fn start(dialer: Dialer, cut: CancellationToken, runtime: &Handle) -> Self {
         let (questions, queue) = mpsc::channel(QUESTIONS_AT_ONCE);
         let waiting = Arc::<Mutex<Waiting>>::default();
@@ -161,7 +161,7 @@ mod tests {
         let peer = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let dialer =
             Dialer { address: peer.local_addr().unwrap().to_string(), tls: None, tune: |_| Ok(()) };
-        let _idle = Conversation::start(dialer, <_>::default(), &Handle::current());
+        let _idle = RpcConnection::start(dialer, <_>::default(), &Handle::current());
         let (mut socket, _) = peer.accept().await.unwrap();
         assert_eq!(socket.read_u8().await.unwrap(), CONVERSATION_MARK);
         let (_answers, questions) = frames::<Question>(socket, 3 * SILENCE);

@@ -2,7 +2,7 @@
 
 use super::{
     ENTRY_BYTES_HEADER, MAX_MESSAGE_BYTES, Request, VERSION,
-    conversation::Conversation,
+    conversation::RpcConnection,
     dial::Dialer,
     pieces,
     proto::{Envelope, Piece, peer_client::PeerClient},
@@ -40,7 +40,7 @@ pub enum Lane {
 struct Link {
     address: String,
     lanes: HashMap<Lane, PeerClient<Channel>>,
-    conversation: Option<Conversation>,
+    conversation: Option<RpcConnection>,
     cut: CancellationToken,
 }
 
@@ -142,12 +142,12 @@ impl Links {
         }
     }
 
-    fn conversation(&self, to: ServerId) -> Result<Conversation> {
+    fn conversation(&self, to: ServerId) -> Result<RpcConnection> {
         let mut link = self.link(to)?;
         if let Some(open) = link.conversation.as_ref().filter(|it| it.is_open()) {
             return Ok(open.clone());
         }
-        let started = Conversation::start(self.dialer(&link), link.cut.clone(), &self.runtime);
+        let started = RpcConnection::start(self.dialer(&link), link.cut.clone(), &self.runtime);
         Ok(link.conversation.insert(started).clone())
     }
 

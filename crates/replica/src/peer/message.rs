@@ -1,8 +1,8 @@
 //! What one server asks of another. Each request names its reply.
 
 use crate::{
-    adverts::Board,
     consensus::{Entry, Leadership, Submission, Types, Vote},
+    load_reports::GossipTable,
     status::Order,
 };
 use forkwood_store::PublicationId;
@@ -52,8 +52,8 @@ pub enum Request {
     Admin(Order),
     /// Committed entries, waiting briefly for the first: [`Feed`].
     Entries { from: u64 },
-    /// All the adverts that the sender knows: those that the receiver does, as a [`Board`].
-    Adverts(Board),
+    /// All the load reports that the sender knows: those that the receiver does, as a [`GossipTable`].
+    LoadReports(GossipTable),
     /// The receiver's newest digest for at most that many entries: `Option<Digest>`.
     Digest { applied: u64 },
     /// If the receiver has one: `Option<Verdict>`.

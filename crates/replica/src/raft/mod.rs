@@ -1,16 +1,16 @@
 //! One run of Raft on a voter: the survey before it, the gate in front of it, and its adapters.
 
 mod files;
+mod incarnation;
 #[cfg(test)]
 mod model;
 mod network;
 pub mod probe;
-mod run;
 mod state_machine;
 mod survey;
 
 pub use files::{Files, verify_log};
-pub use run::{CLOSE_BEHIND_ENTRIES, Run};
+pub use incarnation::{CLOSE_BEHIND_ENTRIES, Incarnation};
 pub use survey::Floor;
 
 use crate::{ReplicaConfig, consensus::Types, node::Node};
@@ -26,7 +26,7 @@ pub type Raft = openraft::Raft<Types, StateMachine>;
 /// A node, with the run of Raft that it has while it is a voter. Raft itself sees only the node.
 pub struct Host {
     pub shared: Arc<Node>,
-    run: Mutex<Option<Arc<Run>>>,
+    run: Mutex<Option<Arc<Incarnation>>>,
 }
 
 impl Host {
@@ -34,13 +34,13 @@ impl Host {
         Self { shared: Arc::new(node), run: Mutex::default() }
     }
 
-    pub fn run(&self) -> Result<Arc<Run>> {
+    pub fn run(&self) -> Result<Arc<Incarnation>> {
         let absent = || format!("server {} is not running as a voter", self.me.id);
         self.run.lock().clone().ok_or_else(|| Code::Unavailable.because(absent()))
     }
 
     /// Returns the run before.
-    pub fn replace_run(&self, run: Option<Arc<Run>>) -> Option<Arc<Run>> {
+    pub fn replace_run(&self, run: Option<Arc<Incarnation>>) -> Option<Arc<Incarnation>> {
         self.progress.lock().may_vote = false;
         *self.log.lock() = run.as_ref().map(|run| run.log.clone());
         std::mem::replace(&mut self.run.lock(), run)
@@ -56,7 +56,7 @@ impl Deref for Host {
 }
 
 /// Until this returns, the voter neither votes nor acknowledges.
-pub async fn start<'a>(node: &Arc<Node>, run: &'a Arc<Run>) -> Result<&'a Raft> {
+pub async fn start<'a>(node: &Arc<Node>, run: &'a Arc<Incarnation>) -> Result<&'a Raft> {
     let floor = probe::survey(node, run).await;
     let mut log = run.log.clone();
     if let Some(vote) = floor.vote

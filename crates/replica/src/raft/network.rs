@@ -3,7 +3,7 @@
 //! Raft's own timeouts are ignored: they derive from the heartbeat, and a large entry on a slow
 //! link would never arrive within one. A silent peer's calls end when its probe fails.
 
-use super::{Run, run::SKIP_TIMEOUT};
+use super::{Incarnation, incarnation::SKIP_TIMEOUT};
 use crate::{
     abridge,
     consensus::{Types, Vote},
@@ -33,7 +33,7 @@ type Sent<T> = Result<T, RPCError<Types>>;
 #[derive(Clone)]
 pub struct Network {
     pub node: Arc<Node>,
-    pub run: Arc<Run>,
+    pub run: Arc<Incarnation>,
     pub target: ServerId,
 }
 

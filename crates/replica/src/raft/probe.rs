@@ -2,7 +2,7 @@
 //! and to notice who has gone silent.
 
 use super::{
-    Run,
+    Incarnation,
     survey::{self, Floor, Heard, Standing},
 };
 use crate::{
@@ -32,7 +32,7 @@ pub struct Answer {
 
 pub type Answers = HashMap<ServerId, Answer>;
 
-pub async fn run<T>(node: &Node, run: &Run) -> T {
+pub async fn run<T>(node: &Node, run: &Incarnation) -> T {
     let (mut asking, mut probes) = (BTreeSet::new(), FuturesUnordered::new());
     loop {
         let targets = targets(node, run);
@@ -65,7 +65,7 @@ pub async fn run<T>(node: &Node, run: &Run) -> T {
     }
 }
 
-fn targets(node: &Node, run: &Run) -> BTreeSet<ServerId> {
+fn targets(node: &Node, run: &Incarnation) -> BTreeSet<ServerId> {
     let own = run.voters(node);
     node.links.learn(&own);
     let mut targets: BTreeSet<_> = own.nodes().map(|(id, _)| *id).collect();
@@ -84,7 +84,12 @@ fn targets(node: &Node, run: &Run) -> BTreeSet<ServerId> {
     targets
 }
 
-pub async fn probe(node: &Node, run: &Run, id: ServerId, timeout: Duration) -> Result<Standing> {
+pub async fn probe(
+    node: &Node,
+    run: &Incarnation,
+    id: ServerId,
+    timeout: Duration,
+) -> Result<Standing> {
     let (asked, surveyor) = (Instant::now(), run.floor().is_none().then_some(run.id));
     let standing: Standing =
         node.links.call(id, Lane::Control, &Request::Probe { surveyor }, timeout).await?;
@@ -97,7 +102,7 @@ pub async fn probe(node: &Node, run: &Run, id: ServerId, timeout: Duration) -> R
 }
 
 /// Waits until the answers are enough, or an operator says that they must do.
-pub async fn survey(node: &Node, run: &Run) -> Floor {
+pub async fn survey(node: &Node, run: &Incarnation) -> Floor {
     let start = Instant::now();
     loop {
         let heard = heard(node, run);
@@ -123,7 +128,7 @@ pub async fn survey(node: &Node, run: &Run) -> Floor {
 
 /// The floor may include an entry that was never committed, and that its only holder has lost
 /// since. No log would ever reach it, so a voter that is below its floor goes on surveying.
-pub fn survey_again(node: &Node, run: &Run) {
+pub fn survey_again(node: &Node, run: &Incarnation) {
     match survey::decide(&heard(node, run)) {
         Ok(floor) => {
             node.progress.lock().waiting = None;
@@ -134,7 +139,7 @@ pub fn survey_again(node: &Node, run: &Run) {
     }
 }
 
-fn heard(node: &Node, run: &Run) -> Heard {
+fn heard(node: &Node, run: &Incarnation) -> Heard {
     let mut heard = alive_together(&run.answers.lock());
     heard.insert(node.me.id, run.standing(node, 0));
     heard

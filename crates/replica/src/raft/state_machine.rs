@@ -3,7 +3,7 @@
 //! A snapshot is only a log position that is durable in the store. Raft purges its log up to a
 //! snapshot and no further, so the log always covers what a power loss could take from the store.
 
-use super::Run;
+use super::Incarnation;
 use crate::{
     consensus::{self, LogId, Types, Voters},
     layers::Peers,
@@ -27,7 +27,7 @@ type Meta = SnapshotMetaOf<Types>;
 #[derive(Clone)]
 pub struct StateMachine {
     node: Arc<Node>,
-    run: Arc<Run>,
+    run: Arc<Incarnation>,
     /// What Raft has applied. The applier may be further, through the feed.
     applied: Meta,
     snapshot: Arc<Mutex<Meta>>,
@@ -35,7 +35,7 @@ pub struct StateMachine {
 
 impl StateMachine {
     /// `durable` is a position that is on disk, and that the log reaches.
-    pub fn new(node: Arc<Node>, run: Arc<Run>, durable: &Position) -> Self {
+    pub fn new(node: Arc<Node>, run: Arc<Incarnation>, durable: &Position) -> Self {
         run.committed.store(durable.applied(), Ordering::SeqCst);
         let applied = Meta { last_log_id: durable.last, last_membership: durable.voters.clone() };
         Self { node, run, snapshot: Arc::new(Mutex::new(applied.clone())), applied }

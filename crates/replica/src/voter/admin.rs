@@ -8,7 +8,7 @@ use crate::{
     AdminCommand, Role,
     consensus::{Action, MemberChange},
     raft::{
-        Host, Run,
+        Host, Incarnation,
         probe::{self, probe},
     },
     status::Order,
@@ -70,7 +70,7 @@ pub async fn administer(node: &Host, order: Order) -> Result<u64> {
 }
 
 /// The verdict that another copy of the command has had.
-async fn verdict(node: &Host, run: &Run, attempt: AttemptId) -> Result<Option<Verdict>> {
+async fn verdict(node: &Host, run: &Incarnation, attempt: AttemptId) -> Result<Option<Verdict>> {
     node.applier.reach(run.confirmed_count().await?).await;
     node.applier.store()?.verdict(attempt).await
 }
@@ -87,7 +87,7 @@ async fn refuse(node: &Host, attempt: AttemptId, why: Error) -> Verdict {
 /// The leader that the command asks for logs its verdict.
 async fn move_leadership(
     node: &Host,
-    run: &Run,
+    run: &Incarnation,
     attempt: AttemptId,
     to: Option<ServerId>,
     leader_before: ServerId,
@@ -108,7 +108,7 @@ async fn move_leadership(
 }
 
 /// Checks a change, and brings its new voter up to date.
-async fn prepare(node: &Host, run: &Run, change: &MemberChange) -> Result<()> {
+async fn prepare(node: &Host, run: &Incarnation, change: &MemberChange) -> Result<()> {
     if let Some(id) = change.remove {
         let position = node.applier.position();
         let is_follower = position.followers.contains_key(&id);
@@ -129,7 +129,7 @@ async fn prepare(node: &Host, run: &Run, change: &MemberChange) -> Result<()> {
 }
 
 /// Sends the log to a server without counting it, until it is close behind.
-async fn bring_up(node: &Host, run: &Run, id: ServerId, address: &str) -> Result<()> {
+async fn bring_up(node: &Host, run: &Incarnation, id: ServerId, address: &str) -> Result<()> {
     let voters = run.voters(node);
     match voters.get_node(&id) {
         Some(known) if known.addr != address => {
@@ -150,7 +150,7 @@ async fn bring_up(node: &Host, run: &Run, id: ServerId, address: &str) -> Result
     Ok(())
 }
 
-async fn check_address(node: &Host, run: &Run, id: ServerId, address: &str) -> Result<()> {
+async fn check_address(node: &Host, run: &Incarnation, id: ServerId, address: &str) -> Result<()> {
     if let Some(known) = node.applier.position().address_of(id, &node.config)
         && known != address
     {

@@ -1,6 +1,6 @@
 //! The leader passes the leadership to a voter that is fit for it.
 
-use crate::raft::{CLOSE_BEHIND_ENTRIES, Host, Run, probe::probe, stopped};
+use crate::raft::{CLOSE_BEHIND_ENTRIES, Host, Incarnation, probe::probe, stopped};
 use forkwood_trees::{Code, Result, ServerId};
 use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::LogIdOptionExt;
@@ -39,7 +39,12 @@ pub async fn hand_over_to(node: &Host, eligible: impl Fn(ServerId) -> bool) -> R
     }
 }
 
-pub async fn is_fit(node: &Host, run: &Run, id: ServerId, timeout: Duration) -> Result<bool> {
+pub async fn is_fit(
+    node: &Host,
+    run: &Incarnation,
+    id: ServerId,
+    timeout: Duration,
+) -> Result<bool> {
     let own = run.log.index().last().next_index();
     let standing = probe(node, run, id, timeout).await?;
     Ok(standing.fit && standing.last.next_index() + CLOSE_BEHIND_ENTRIES >= own)

@@ -4,7 +4,7 @@ use super::handover::hand_over_to;
 use crate::{
     consensus::{Action, MemberChange},
     raft::{
-        Host, Raft, Run,
+        Host, Incarnation, Raft,
         probe::{self, probe},
     },
     submit::submit,
@@ -21,7 +21,7 @@ const NEWCOMER_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Never returns.
-pub async fn run(node: &Host, run: &Run, raft: &Raft) -> Result<()> {
+pub async fn run(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     loop {
         node.applier.until(|position| position.goal().next_step(&position.voters).is_some()).await;
         if !raft.is_leader() {
@@ -33,7 +33,7 @@ pub async fn run(node: &Host, run: &Run, raft: &Raft) -> Result<()> {
     }
 }
 
-async fn step(node: &Host, run: &Run, raft: &Raft) -> Result<()> {
+async fn step(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     // An earlier leader's last commands may not be applied yet.
     node.applier.reach(run.confirmed_count().await?).await;
     let position = node.applier.position();
@@ -54,7 +54,7 @@ async fn step(node: &Host, run: &Run, raft: &Raft) -> Result<()> {
 /// A change to voters that cannot form a majority would stop the cluster, and could not be undone.
 pub async fn check_majority_answers(
     node: &Host,
-    run: &Run,
+    run: &Incarnation,
     voters: &BTreeSet<ServerId>,
 ) -> Result<()> {
     let ready = |id| async move {

@@ -4,7 +4,7 @@
 use super::{hand_over, reconfigure};
 use crate::{
     node::blocking,
-    raft::{Floor, Host, Raft, Run, probe, stopped},
+    raft::{Floor, Host, Incarnation, Raft, probe, stopped},
 };
 use forkwood_trees::{Code, Result, ServerId};
 use openraft::{Instant, LogIdOptionExt, async_runtime::WatchReceiver};
@@ -19,7 +19,7 @@ const ROUNDS_BEFORE_HANDING_OVER: u64 = 2;
 const HELD_BYTES: u64 = 2 << 30;
 
 /// Returns only why Raft must start again.
-pub async fn run(node: &Host, run: &Run, raft: &Raft) -> Result<Infallible> {
+pub async fn run(node: &Host, run: &Incarnation, raft: &Raft) -> Result<Infallible> {
     let (never, ..) = tokio::try_join!(
         follow(node, raft),
         catch_up(node, run, raft),
@@ -58,7 +58,7 @@ async fn follow(node: &Host, raft: &Raft) -> Result<Infallible> {
 }
 
 /// Lets the voter campaign, and vouch for others, once its log is durable up to the floor.
-async fn catch_up(node: &Host, run: &Run, raft: &Raft) -> Result<()> {
+async fn catch_up(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     let is_below = |floor: Floor| run.log.index().last() < floor.last;
     while run.floor().is_some_and(is_below) {
         probe::survey_again(node, run);
@@ -82,7 +82,7 @@ async fn catch_up(node: &Host, run: &Run, raft: &Raft) -> Result<()> {
     Ok(())
 }
 
-async fn chores(node: &Host, run: &Run, raft: &Raft) -> Result<()> {
+async fn chores(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     let mut stuck_rounds = 0;
     loop {
         sleep(CHORES_EVERY).await;
@@ -100,7 +100,7 @@ async fn chores(node: &Host, run: &Run, raft: &Raft) -> Result<()> {
 }
 
 /// Such a leader's heartbeats keep it in office, though no commit or read elsewhere reaches it.
-fn is_uncallable(node: &Host, run: &Run) -> bool {
+fn is_uncallable(node: &Host, run: &Incarnation) -> bool {
     let voters = run.voters(node);
     let answers = run.answers.lock();
     let complains = |id: &&ServerId| {
@@ -113,7 +113,7 @@ fn is_uncallable(node: &Host, run: &Run) -> bool {
     })
 }
 
-async fn trim(node: &Host, run: &Run, raft: &Raft) -> Result<()> {
+async fn trim(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     let (applied, snapshot) = {
         let metrics = raft.data_metrics();
         let metrics = metrics.borrow_watched();

@@ -6,11 +6,11 @@
 
 mod leases;
 mod ledger;
-mod place;
 pub(crate) mod reclaim;
+mod reservation;
 
 pub(crate) use ledger::{Class, Held, Level, Use};
-pub(crate) use place::{Place, Reserved};
+pub(crate) use reservation::{Reservation, Reserved};
 
 use crate::{
     config::{CONNECTION_BYTES, Sizes},
@@ -34,7 +34,7 @@ use tokio::sync::Notify;
 /// A call's task, its small request and its response.
 const CALL_BYTES: u64 = 32 << 10;
 /// A fork's allowance for messages, its task, and the piece of its stream that is being read.
-const FORK_BYTES: u64 = place::ALLOWANCE_BYTES + (48 << 10);
+const FORK_BYTES: u64 = reservation::ALLOWANCE_BYTES + (48 << 10);
 
 pub(crate) struct Admission {
     pub sizes: Sizes,

@@ -29,7 +29,7 @@ use tokio::{
 const DEFAULT_ADDRESS: &str = "127.0.0.1:0";
 const CONNECTIONS: usize = 256;
 /// A connection carries one request, and gets this long for all of it.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 const REQUEST_BYTES: usize = 16 << 10;
 const TLS_FIRST_BYTE: u8 = 0x16;
 
@@ -53,7 +53,7 @@ impl Listener {
             let (tcp, from) = accept(&self.tcp).await;
             let conversation = converse(monitor.clone(), self.tls.clone(), tcp, from.ip());
             node.spawn_on(&node.control, async move {
-                if let Ok(Err(error)) = timeout(PATIENCE, conversation).await {
+                if let Ok(Err(error)) = timeout(TIMEOUT, conversation).await {
                     tracing::debug!(%from, "monitor connection ended: {error}");
                 }
                 drop(place);

@@ -19,7 +19,7 @@ use peers::Peers;
 use std::{sync::Arc, time::Duration};
 
 /// How long a server may take to prove that it is caught up.
-const READY_PATIENCE: Duration = Duration::from_millis(900);
+const READY_TIMEOUT: Duration = Duration::from_millis(900);
 
 const TEXT: &str = "text/plain; charset=utf-8";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -71,7 +71,7 @@ impl Monitor {
             let status = self.node.status();
             return Err(if status.draining { "draining".into() } else { status.waiting_for });
         }
-        match tokio::time::timeout(READY_PATIENCE, self.node.replica.current()).await {
+        match tokio::time::timeout(READY_TIMEOUT, self.node.replica.current()).await {
             Ok(store) => store.map(drop).map_err(|error| error.message),
             Err(_) => Err("cannot confirm the tip with a majority".into()),
         }

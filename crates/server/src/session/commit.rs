@@ -7,13 +7,13 @@ use forkwood_store::Verdict;
 use forkwood_trees::{AttemptId, Code, Error, ExpectedRoots, Header, Op, Result};
 
 /// A commit that may or may not be in the log. The fork is frozen, so it can propose the same again.
-pub(super) struct Doubt {
+pub(super) struct InDoubt {
     attempt: AttemptId,
     metadata: Vec<u8>,
     refused_a_change: bool,
 }
 
-impl Doubt {
+impl InDoubt {
     pub fn refuse_change(&mut self) -> Error {
         self.refused_a_change = true;
         Code::Unavailable.because("the fork is frozen until the outcome of its commit is known")
@@ -46,7 +46,7 @@ impl Session {
                 metadata
             }
             Some(doubt) if doubt.attempt == attempt => doubt.metadata.clone(),
-            Some(Doubt { attempt, .. }) => {
+            Some(InDoubt { attempt, .. }) => {
                 let why = format!("the outcome of attempt {attempt} comes first");
                 return Err(Code::InvalidArgument.because(why));
             }
@@ -62,7 +62,7 @@ impl Session {
         match &verdict {
             Ok(block) => drop(self.fork.revoke(&format!("it became block {}", block.number))),
             Err(error) if error.code == Code::OutcomeUnknown => {
-                self.doubt = Some(Doubt { attempt, metadata, refused_a_change });
+                self.doubt = Some(InDoubt { attempt, metadata, refused_a_change });
             }
             Err(_) => {}
         }

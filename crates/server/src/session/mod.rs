@@ -10,7 +10,7 @@ mod sent;
 pub(crate) use open::serve;
 
 use crate::{
-    admission::{Place, Reserved},
+    admission::{Reservation, Reserved},
     batch::Batch,
     forks::Signal,
     load::Busy,
@@ -19,9 +19,9 @@ use crate::{
     stream::{self, Received, RequestMemory, Stream},
 };
 use bytes::Bytes;
-use commit::Doubt;
+use commit::InDoubt;
 use forkwood_proto::wire::{Broken, Request, RequestBody, Response, ResponseBody};
-use forkwood_store::{Fork, Pace};
+use forkwood_store::{Fork, TimeSlice};
 use forkwood_trees::{Error, Header, Result};
 use sent::Sent;
 use std::{
@@ -44,7 +44,7 @@ const HEADER_RESPONSE_BYTES: u64 = 16 << 10;
 struct Session {
     node: Arc<Node>,
     caller: Caller,
-    place: Arc<Place>,
+    place: Arc<Reservation>,
     fork: Fork,
     busy: Arc<Busy>,
     /// The client should take its next fork elsewhere.
@@ -61,8 +61,8 @@ struct Session {
     awaits_resend: bool,
     /// The last request in which a change was refused, or 0.
     last_refusal: u64,
-    doubt: Option<Doubt>,
-    pace: Pace,
+    doubt: Option<InDoubt>,
+    time_slice: TimeSlice,
 }
 
 /// Why a session stopped serving a stream.
@@ -176,10 +176,10 @@ impl Session {
     async fn next_length(&mut self, stream: &mut Stream) -> Result<Option<usize>, Stop> {
         let mut length = pin!(stream.next_length());
         if let Poll::Ready(length) = futures::poll!(&mut length) {
-            self.pace.breathe().await;
+            self.time_slice.yield_if_due().await;
             return Ok(length?);
         }
-        self.pace = Pace::new();
+        self.time_slice = TimeSlice::new();
         Ok(unless_signalled(&mut self.signals, length).await??)
     }
 

@@ -2,7 +2,7 @@
 
 use super::{Sent, Session};
 use crate::{
-    admission::{Place, Seat},
+    admission::{Reservation, Seat},
     forks::{LiveFork, Signal},
     lag::MaxLag,
     load::Busy,
@@ -19,7 +19,7 @@ use std::{
 use tokio::{sync::mpsc, time::timeout};
 
 const FIRST_REQUEST_BYTES: usize = 256;
-const FIRST_REQUEST_PATIENCE: Duration = Duration::from_secs(10);
+const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 enum Start {
     Open(Box<Session>),
@@ -65,7 +65,7 @@ async fn start(
     max_lag: MaxLag,
     stream: &mut Stream,
 ) -> Result<Start> {
-    let first = timeout(FIRST_REQUEST_PATIENCE, stream.receive_short(FIRST_REQUEST_BYTES)).await;
+    let first = timeout(FIRST_REQUEST_TIMEOUT, stream.receive_short(FIRST_REQUEST_BYTES)).await;
     match first.unwrap_or(Ok(None)).map_err(refusal)? {
         Some(Request {
             body: RequestBody::Open { parent, too_busy_percent, resume_token, is_timed },
@@ -82,7 +82,7 @@ async fn start(
                     let (base, minds_load) =
                         (session.fork.base().number, too_busy_percent.is_some());
                     session.is_crowded =
-                        node.forks.crowding.admit(&caller.identity, base, minds_load);
+                        node.forks.rebalancing.admit(&caller.identity, base, minds_load);
                     Ok(Start::Open(Box::new(session)))
                 }
                 Err(load_percent) => Ok(Start::Busy { load_percent }),
@@ -103,7 +103,7 @@ async fn open(
     resume_token: Option<u128>,
     busy: Busy,
 ) -> Result<Session> {
-    let place = Place::take(&caller.account)?;
+    let place = Reservation::take(&caller.account)?;
     let started = Instant::now();
     let mut fork = match parent {
         Some(Parent::Proposal(id)) => node.proposal(id, caller, max_lag).await?.fork()?,
@@ -140,6 +140,6 @@ async fn open(
         awaits_resend: false,
         last_refusal: 0,
         doubt: None,
-        pace: <_>::default(),
+        time_slice: <_>::default(),
     })
 }

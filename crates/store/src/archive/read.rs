@@ -1,7 +1,7 @@
 //! Reading a span's blocks by position: following links down to a layer's record, or to the base.
 
 use super::span::{Located, Span};
-use crate::layer::links::{self, Place};
+use crate::layer::links::{self, NodePointer};
 use crate::layer::{Layer, outline::Outline};
 use crate::record::{self, Group, NODE_BYTES, NodeAt, group_level, top_level};
 use bytes::Bytes;
@@ -24,7 +24,7 @@ pub(crate) struct TreeAt<'a> {
 /// Which of the wanted nodes are where. The numbers are places in the list of wants.
 #[derive(Default)]
 pub(super) struct Found {
-    in_layers: Vec<(usize, Place)>,
+    in_layers: Vec<(usize, NodePointer)>,
     in_base: Vec<usize>,
     empty: Vec<usize>,
 }
@@ -67,7 +67,7 @@ impl Span {
     /// The layer of each place, and one record of each, end to end.
     async fn records(
         &self,
-        places: &[Place],
+        places: &[NodePointer],
         range: impl Fn(&Outline, u32) -> Range<u64>,
     ) -> Result<(Vec<Arc<Located>>, Vec<u8>)> {
         let layers = self.layers_of(&Vec::from_iter(places.iter().map(|it| it.block))).await?;
@@ -78,10 +78,14 @@ impl Span {
         Ok((layers, bytes))
     }
 
-    async fn children(&self, tree: TreeId, places: &[Place]) -> Result<Vec<[Place; 2]>> {
+    async fn children(
+        &self,
+        tree: TreeId,
+        places: &[NodePointer],
+    ) -> Result<Vec<[NodePointer; 2]>> {
         let range = |outline: &Outline, ordinal| outline.children_range(tree, ordinal);
         let (layers, bytes) = self.records(places, range).await?;
-        let decode = |((layer, place), bytes): ((&Arc<Located>, &Place), &[u8])| {
+        let decode = |((layer, place), bytes): ((&Arc<Located>, &NodePointer), &[u8])| {
             let children = layer.outline.children(tree, place.ordinal, bytes);
             children.map_err(|error| self.damaged_block(place.block, error))
         };
@@ -137,9 +141,9 @@ impl TreeAt<'_> {
         Ok(())
     }
 
-    pub(super) async fn root_place(self) -> Result<Place> {
+    pub(super) async fn root_place(self) -> Result<NodePointer> {
         if self.block == self.span.origin() {
-            return Ok(Place::BASE);
+            return Ok(NodePointer::BASE);
         }
         let layer = self.span.layer(self.block).await?;
         if self.root.is_some_and(|root| root != layer.outline.head().state(self.tree).root) {
@@ -147,7 +151,8 @@ impl TreeAt<'_> {
             return Err(Code::Corrupt.because(why));
         }
         let ordinal = layer.outline.above_root(self.tree);
-        Ok(self.span.children(self.tree, &[Place { block: self.block, ordinal }]).await?[0][0])
+        Ok(self.span.children(self.tree, &[NodePointer { block: self.block, ordinal }]).await?[0]
+            [0])
     }
 
     /// Follows links a level at a time for all the wants together, so that their cold reads
@@ -155,7 +160,7 @@ impl TreeAt<'_> {
     pub(super) async fn locate(
         self,
         wants: &[NodeAt],
-        mut passed: impl FnMut(Place, [Place; 2]) + Send,
+        mut passed: impl FnMut(NodePointer, [NodePointer; 2]) + Send,
     ) -> Result<Found> {
         // The wants of one subtree are adjacent, its own root first.
         let mut order: Vec<usize> = (0..wants.len()).collect();
@@ -166,8 +171,8 @@ impl TreeAt<'_> {
         loop {
             reached.retain_mut(|(place, below)| {
                 match *place {
-                    Place::BASE => found.in_base.extend(std::mem::take(below)),
-                    Place::EMPTY => found.empty.extend(std::mem::take(below)),
+                    NodePointer::BASE => found.in_base.extend(std::mem::take(below)),
+                    NodePointer::EMPTY => found.empty.extend(std::mem::take(below)),
                     _ => {}
                 }
                 while below.first().is_some_and(|&want| wants[want].level == level) {
@@ -180,7 +185,7 @@ impl TreeAt<'_> {
                 return Ok(found);
             }
             level -= 1;
-            let places: Vec<Place> = reached.iter().map(|(place, _)| *place).collect();
+            let places: Vec<NodePointer> = reached.iter().map(|(place, _)| *place).collect();
             let children = self.span.children(self.tree, &places).await?;
             for ((place, below), children) in std::mem::take(&mut reached).into_iter().zip(children)
             {

@@ -49,16 +49,16 @@ impl Span {
         Ok(layer)
     }
 
-    /// Reads the whole state at the first block, and notes damage. `pace` is told the bytes read,
+    /// Reads the whole state at the first block, and notes damage. `throttle` is told the bytes read,
     /// and its error ends the pass. It blocks.
     pub fn scrub_first(
         &self,
         first: &Header,
-        pace: &mut dyn FnMut(u64) -> Result<()>,
+        throttle: &mut dyn FnMut(u64) -> Result<()>,
     ) -> Result<()> {
         for (tree, groups) in self.steps_of_all_groups(first) {
             let paths = block_on(tree.read_paths(groups.collect()));
-            pace(paths.map_or(0, |paths| size_of_val(&paths.leaves[..]) as u64))?;
+            throttle(paths.map_or(0, |paths| size_of_val(&paths.leaves[..]) as u64))?;
         }
         Ok(())
     }

@@ -4,7 +4,7 @@
 use super::read::TreeAt;
 use super::span::Span;
 use crate::layer::Layer;
-use crate::layer::links::{self, ParentTree, Place};
+use crate::layer::links::{self, NodePointer, ParentTree};
 use crate::layer::outline::Outline;
 use crate::record::{NodeAt, group_level, top_level};
 use forkwood_trees::{BlockNumber, Code, Header, Result, TreeId};
@@ -81,10 +81,10 @@ impl Span {
             positions.iter().map(|&position| NodeAt { level: group_level(kind), position });
         let wants: Vec<_> = groups.filter(|at| at.first_leaf() >> top_level(size) == 0).collect();
         let mut known = FxHashMap::default();
-        let note = |at: Place, children| _ = known.insert((at.block, at.ordinal), children);
+        let note = |at: NodePointer, children| _ = known.insert((at.block, at.ordinal), children);
         parent.locate(&wants, note).await?;
-        let children = |place: Place| match place {
-            Place::BASE | Place::EMPTY => Ok([place; 2]),
+        let children = |place: NodePointer| match place {
+            NodePointer::BASE | NodePointer::EMPTY => Ok([place; 2]),
             _ => Ok(known[&(place.block, place.ordinal)]),
         };
         let parent = ParentTree { root: parent.root_place().await?, size, children };

@@ -83,7 +83,7 @@ impl Base {
 
     /// Passes on the error of a read or a fold, and has the layers checked if it may be theirs.
     #[cold]
-    pub(crate) fn noting(&self, error: Error) -> Error {
+    pub(crate) fn record_corruption(&self, error: Error) -> Error {
         let mut damage = self.damage.lock();
         damage.layers |= error.code == Code::Corrupt && damage.suspects.is_empty();
         error

@@ -6,8 +6,8 @@ use super::layout::{Column, Layout, Record, STRIPE_TILES, Spot};
 use super::part::{self, Part};
 use super::patch::{Patch, Purpose};
 use super::short;
-use crate::pace::{self, Phase};
 use crate::record::{MAX_GROUP_BYTES, Mask};
+use crate::sched::{self, Phase};
 use forkwood_disk::{Gather, PAGE_BYTES, Prefetch};
 use forkwood_trees::Result;
 use std::borrow::Cow;
@@ -147,7 +147,7 @@ impl<'a> RecordBatch<'a> {
             return Ok(());
         }
         Box::pin(async {
-            let _waiting = pace::enter(Phase::Disk);
+            let _waiting = sched::enter(Phase::Disk);
             futures::try_join!(self.copied.wait(), mapped.unwrap_or_default().wait())?;
             Ok(())
         })

@@ -1,15 +1,15 @@
 //! The levels that are not stored: recomputing them from a group of leaves, and caching them.
 
 use super::{Block, Few};
-use crate::pace::Pace;
 use crate::record::{NodeAt, group_leaves, group_level};
+use crate::sched::TimeSlice;
 use forkwood_trees::{Field, Result, TreeId, TreeKind};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicU16, AtomicU64, Ordering::Relaxed};
 
 /// About half a slice of hashing.
-const LEAVES_A_STEP: usize = 128;
-const GROUPS_A_READ: usize = 256;
+const LEAVES_PER_STEP: usize = 128;
+const GROUPS_PER_READ: usize = 256;
 
 /// One group's nodes: its leaves' hashes, each level above them, and last its root.
 #[derive(Clone, Copy)]
@@ -139,17 +139,17 @@ impl Block {
     ) -> Result<()> {
         let mut missing = Vec::with_capacity(groups.len());
         missing.extend(self.visit_cached(tree, groups, &mut visit));
-        let (width, mut pace) = (group_leaves(self.hasher(tree).kind()), Pace::new());
-        for missing in missing.chunks(GROUPS_A_READ) {
+        let (width, mut time_slice) = (group_leaves(self.hasher(tree).kind()), TimeSlice::new());
+        for missing in missing.chunks(GROUPS_PER_READ) {
             let positions: Vec<u64> = missing.iter().map(|&want| groups[want].group).collect();
             let mut leaves = vec![Field::ZERO; missing.len() * width];
             let read =
                 self.groups(tree, &positions, |at, group| group.copy_hashes_to(&mut leaves, at));
             // Other blocks use the cache too, so nothing doubtful may enter it.
             self.if_still_valid(read.await)?;
-            let steps = missing.chunks(LEAVES_A_STEP / width).zip(leaves.chunks(LEAVES_A_STEP));
+            let steps = missing.chunks(LEAVES_PER_STEP / width).zip(leaves.chunks(LEAVES_PER_STEP));
             for (wants, leaves) in steps {
-                pace.breathe().await;
+                time_slice.yield_if_due().await;
                 self.visit_hashed(tree, groups, wants, leaves, &mut visit);
             }
         }
@@ -184,7 +184,7 @@ impl Block {
     ) -> impl Iterator<Item = usize> {
         let kind = self.hasher(tree).kind();
         (0..groups.len()).filter(move |&want| {
-            let slot = self.forest.group_hashes.slot(tree, kind, &groups[want]);
+            let slot = self.storage.group_hashes.slot(tree, kind, &groups[want]);
             match slot.map(|(slot, root)| (slot.lock(), root)) {
                 Some((slot, root)) if slot.0 == tree && slot.1.last() == Some(&root) => {
                     visit(want, Below(&slot.1));
@@ -207,7 +207,7 @@ impl Block {
         if wants.is_empty() {
             return;
         }
-        let (kind, cache) = (self.hasher(tree).kind(), &self.forest.group_hashes);
+        let (kind, cache) = (self.hasher(tree).kind(), &self.storage.group_hashes);
         let size = 2 * group_leaves(kind) - 1;
         let needed: Few<&Needed> = wants.iter().map(|&want| &groups[want]).collect();
         let mut hashed = self.hash_groups(tree, &needed, leaves);

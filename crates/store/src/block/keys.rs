@@ -35,7 +35,7 @@ impl Block {
         }
         let mut fetched = Retained::default();
         let lows = self.find_low_leaves(tree, keys, true, &mut fetched).await?;
-        let paths = self.forest.base.retain_paths(tree, lows.iter().map(|(index, _)| *index));
+        let paths = self.storage.base.retain_paths(tree, lows.iter().map(|(index, _)| *index));
         Ok((lows, paths))
     }
 
@@ -49,7 +49,7 @@ impl Block {
         if let Some(past) = &self.past {
             return past.low_leaves(self, tree, keys).await;
         }
-        let base = &self.forest.base;
+        let base = &self.storage.base;
         let mut lows = vec![(0, Leaf::EMPTY); keys.len()];
         let mut open: Few<usize> = (0..keys.len()).collect();
         // Most keys are old, so the base goes first. A fold may move a key from the window to the
@@ -99,7 +99,7 @@ impl Block {
 
     /// Leaves of the window, among which is the low leaf of `key` if that is not folded.
     pub fn recent_lows(&self, tree: TreeId, key: &Field) -> Result<Candidates> {
-        let window = self.forest.window_keys(tree);
+        let window = self.storage.window_keys(tree);
         window.low_candidates(key, |block| self.includes(block), self.header.number)
     }
 
@@ -110,7 +110,7 @@ impl Block {
         value: &Field,
         from: LeafIndex,
     ) -> Result<Candidates> {
-        let window = self.forest.window_keys(tree);
+        let window = self.storage.window_keys(tree);
         window.find_candidates(value, from, |block| self.includes(block), self.header.number)
     }
 
@@ -131,7 +131,7 @@ impl Block {
         let recent = |value| self.recent_holders(tree, value, LeafIndex(from));
         let mut candidates = values.iter().map(recent).collect::<Result<Vec<_>>>()?;
         let (folded, _fetched) =
-            self.forest.base.search_values(tree, values, LeafIndex(from)).await?;
+            self.storage.base.search_values(tree, values, LeafIndex(from)).await?;
         candidates.iter_mut().zip(folded).for_each(|(all, folded)| all.extend(folded));
         let mut found: Vec<Option<u64>> = vec![None; values.len()];
         let of_value = |(want, all): (usize, Candidates)| all.into_iter().map(move |at| (want, at));

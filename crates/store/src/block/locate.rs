@@ -1,9 +1,9 @@
 //! Finding the layer, or the base, that has a block's version of a record.
 
-use super::shortcuts::Reader;
+use super::latest_writers::Reader;
 use super::{Block, Few};
-use crate::layer::set::Shelf;
-use crate::layer::{Layer, links::Place};
+use crate::layer::set::LayerSet;
+use crate::layer::{Layer, links::NodePointer};
 use crate::record::{NodeAt, top_level};
 use forkwood_disk::Prefetch;
 use forkwood_trees::{Result, TreeId};
@@ -22,8 +22,8 @@ pub(super) struct Located<'a> {
 pub(super) enum Start {
     Base,
     Root,
-    /// At the node, or if the shortcuts do not reach that low, at its lowest ancestor that they do.
-    Shortcut(Place),
+    /// At the node, or if the latest writers do not reach that low, at its lowest ancestor that they do.
+    LatestWriter(NodePointer),
 }
 
 /// A node of a layer, on the way down to a span of the wants.
@@ -36,7 +36,7 @@ struct Step<'a> {
 
 /// The search for one batch of stored nodes.
 struct Search<'a, 'w> {
-    shelf: &'a Shelf,
+    layer_set: &'a LayerSet,
     tree: TreeId,
     wants: &'w [NodeAt],
     /// The wants that must follow links. Those of one subtree are adjacent, its own root first.
@@ -46,22 +46,22 @@ struct Search<'a, 'w> {
 }
 
 impl Block {
-    /// Takes shortcuts where they hold, and otherwise follows links. Either is done for all the
+    /// Takes latest writers where they hold, and otherwise follows links. Either is done for all the
     /// wants at once, so that their cache misses and cold reads overlap. Those in layers are in
     /// memory on return, as far as `want_record` asks.
     pub(super) async fn locate<'a>(
         &self,
-        shelf: &'a Shelf,
+        layer_set: &'a LayerSet,
         tree: TreeId,
         wants: &[NodeAt],
         want_record: impl Fn(&Layer, &mut Prefetch, TreeId, u32),
     ) -> Result<Located<'a>> {
-        if self.root(tree).block <= shelf.folded {
+        if self.root(tree).block <= layer_set.folded {
             return Ok(Located { in_base: (0..wants.len()).collect(), ..Located::default() });
         }
         let (walking, steps, located) = Default::default();
-        let mut search = Search { shelf, tree, wants, walking, steps, located };
-        search.take_shortcuts(self)?;
+        let mut search = Search { layer_set, tree, wants, walking, steps, located };
+        search.use_latest_writers(self)?;
         let mut fetched = 0;
         loop {
             let mut prefetch = Prefetch::new();
@@ -71,7 +71,7 @@ impl Block {
             }
             fetched = search.located.in_layers.len();
             search.steps.iter().for_each(|s| s.layer.want_children(&mut prefetch, tree, s.ordinal));
-            crate::pace::wait_for_pages(prefetch).await?;
+            crate::sched::wait_for_pages(prefetch).await?;
             if search.steps.is_empty() {
                 return Ok(search.located);
             }
@@ -83,19 +83,19 @@ impl Block {
     #[inline]
     pub(super) fn start_for(
         &self,
-        shortcuts: &Reader,
-        shelf: &Shelf,
+        latest_writers: &Reader,
+        layer_set: &LayerSet,
         top: u8,
         at: NodeAt,
     ) -> Start {
-        let place = shortcuts.newest(at);
+        let place = latest_writers.newest(at);
         // A tree that is lower than the table, after a rewind, has entered nothing in it.
-        if shortcuts.lowest() > top {
+        if latest_writers.lowest() > top {
             Start::Root
-        } else if place.block <= shelf.folded {
-            if at.first_leaf() < shortcuts.folded_size { Start::Base } else { Start::Root }
+        } else if place.block <= layer_set.folded {
+            if at.first_leaf() < latest_writers.folded_size { Start::Base } else { Start::Root }
         } else if self.includes(place.block) {
-            Start::Shortcut(place)
+            Start::LatestWriter(place)
         } else {
             Start::Root
         }
@@ -103,28 +103,31 @@ impl Block {
 }
 
 impl Search<'_, '_> {
-    fn take_shortcuts(&mut self, block: &Block) -> Result<()> {
-        let (wants, shortcuts) = (self.wants, block.forest.shortcuts(self.tree).reader());
-        let (lowest, top) = (shortcuts.lowest(), top_level(block.size(self.tree)));
-        wants.iter().for_each(|at| shortcuts.hint(*at));
-        let (mut from_root, mut from_shortcuts) = (Vec::new(), Vec::new());
+    fn use_latest_writers(&mut self, block: &Block) -> Result<()> {
+        let (wants, latest_writers) =
+            (self.wants, block.storage.latest_writers(self.tree).reader());
+        let (lowest, top) = (latest_writers.lowest(), top_level(block.size(self.tree)));
+        wants.iter().for_each(|at| latest_writers.hint(*at));
+        let (mut from_root, mut from_latest_writers) = (Vec::new(), Vec::new());
         self.located.in_base.reserve(wants.len());
         self.located.in_layers.reserve(wants.len());
         for (want, &at) in wants.iter().enumerate() {
-            match block.start_for(&shortcuts, self.shelf, top, at) {
+            match block.start_for(&latest_writers, self.layer_set, top, at) {
                 Start::Base => self.located.in_base.push(want),
                 Start::Root => from_root.push(want),
-                Start::Shortcut(place) if at.level < lowest => from_shortcuts.push((want, place)),
-                Start::Shortcut(Place { block, ordinal }) => {
-                    self.located.in_layers.push((want, self.shelf.layer(block)?, ordinal));
+                Start::LatestWriter(place) if at.level < lowest => {
+                    from_latest_writers.push((want, place))
+                }
+                Start::LatestWriter(NodePointer { block, ordinal }) => {
+                    self.located.in_layers.push((want, self.layer_set.layer(block)?, ordinal));
                 }
             }
         }
 
         let in_order = |&want: &usize| (wants[want].first_leaf(), Reverse(wants[want].level));
-        from_shortcuts.sort_unstable_by_key(|(want, _)| in_order(want));
+        from_latest_writers.sort_unstable_by_key(|(want, _)| in_order(want));
         let subtree = |want: usize| wants[want].first_leaf() >> lowest;
-        for together in from_shortcuts.chunk_by(|a, b| subtree(a.0) == subtree(b.0)) {
+        for together in from_latest_writers.chunk_by(|a, b| subtree(a.0) == subtree(b.0)) {
             let start = self.walking.len();
             self.walking.extend(together.iter().map(|(want, _)| want));
             self.go_to(together[0].1, lowest, start..self.walking.len())?;
@@ -159,13 +162,13 @@ impl Search<'_, '_> {
     }
 
     /// Sends a span of the walking wants to the node at `place`, which is above or at them all.
-    fn go_to(&mut self, place: Place, level: u8, span: Range<usize>) -> Result<()> {
+    fn go_to(&mut self, place: NodePointer, level: u8, span: Range<usize>) -> Result<()> {
         if span.is_empty() {
             return Ok(());
         }
-        match self.shelf.holder(place)? {
+        match self.layer_set.holder(place)? {
             Some(layer) => self.steps.push(Step { layer, ordinal: place.ordinal, level, span }),
-            None if place == Place::EMPTY => self.located.empty.extend(&self.walking[span]),
+            None if place == NodePointer::EMPTY => self.located.empty.extend(&self.walking[span]),
             None => self.located.in_base.extend_from_slice(&self.walking[span]),
         }
         Ok(())

@@ -2,27 +2,27 @@
 
 mod group_hashes;
 mod keys;
+mod latest_writers;
 mod locate;
 mod multiproof;
 mod partial;
 mod past;
 mod pending;
 mod scattered;
-mod shortcuts;
 mod walk;
 
 pub(crate) use group_hashes::{GroupHashes, Needed};
 pub(crate) use keys::low_of;
+pub(crate) use latest_writers::LatestWriters;
 pub(crate) use multiproof::{Groups, MultiProof};
 pub(crate) use partial::PartialTree;
 pub(crate) use past::Past;
 pub(crate) use pending::{Beneath, Pending, Reading};
 pub(crate) use scattered::{Content, Want};
-pub(crate) use shortcuts::Shortcuts;
 
 use crate::chain::Chain;
-use crate::forest::Forest;
-use crate::layer::links::Place;
+use crate::layer::links::NodePointer;
+use crate::storage::Storage;
 use crate::trail::Trail;
 use forkwood_trees::{BlockNumber, Code, Error, Header, Result, TreeHasher, TreeId};
 use std::ops::RangeInclusive;
@@ -34,13 +34,13 @@ pub(crate) type Few<T> = smallvec::SmallVec<[T; 4]>;
 
 /// Holding one pins it: nothing that it reads is folded over or deleted unless it is revoked.
 pub(crate) struct Block {
-    pub forest: Arc<Forest>,
+    pub storage: Arc<Storage>,
     pub header: Arc<Header>,
     /// For each tree, what the forks of this block have written.
     pub trails: Arc<[Trail]>,
     /// Set if the block stands for a proposal. It then has no `roots` and no `lineage`.
     pub pending: Option<Arc<dyn Pending>>,
-    roots: Vec<Place>,
+    roots: Vec<NodePointer>,
     /// This block and its unfolded ancestors, newest first. Only rewinds leave gaps.
     lineage: Vec<RangeInclusive<BlockNumber>>,
     revoked: OnceLock<String>,
@@ -49,8 +49,13 @@ pub(crate) struct Block {
 }
 
 impl Block {
-    pub fn new(forest: Arc<Forest>, chain: &Chain, number: BlockNumber, roots: Vec<Place>) -> Self {
-        let folded = forest.shelf.load().folded;
+    pub fn new(
+        storage: Arc<Storage>,
+        chain: &Chain,
+        number: BlockNumber,
+        roots: Vec<NodePointer>,
+    ) -> Self {
+        let folded = storage.layer_set.load().folded;
         let mut lineage: Vec<RangeInclusive<BlockNumber>> = Vec::new();
         for block in chain.lineage(number).map(|h| h.number).take_while(|&block| block > folded) {
             match lineage.last_mut().filter(|run| run.start().0 == block.0 + 1) {
@@ -61,9 +66,9 @@ impl Block {
         let reached = chain.lineage(number).map(|h| h.number).find(|&block| block <= folded);
         assert_eq!(reached, Some(folded), "block {number} does not descend from the base");
         let header = chain.lineage(number).next().expect("a readable block is held").clone();
-        let trails = header.trees.iter().map(|_| Trail::new(&forest.fork_bytes)).collect();
+        let trails = header.trees.iter().map(|_| Trail::new(&storage.fork_bytes)).collect();
         Self {
-            forest,
+            storage,
             header,
             trails,
             pending: None,
@@ -74,10 +79,10 @@ impl Block {
         }
     }
 
-    pub fn past(forest: Arc<Forest>, header: Arc<Header>, past: Past) -> Self {
-        let trails = header.trees.iter().map(|_| Trail::new(&forest.fork_bytes)).collect();
+    pub fn past(storage: Arc<Storage>, header: Arc<Header>, past: Past) -> Self {
+        let trails = header.trees.iter().map(|_| Trail::new(&storage.fork_bytes)).collect();
         let (roots, lineage, revoked) = Default::default();
-        Self { forest, header, trails, roots, lineage, revoked, pending: None, past: Some(past) }
+        Self { storage, header, trails, roots, lineage, revoked, pending: None, past: Some(past) }
     }
 
     #[inline]
@@ -87,7 +92,7 @@ impl Block {
 
     #[inline]
     pub fn hasher(&self, tree: TreeId) -> &TreeHasher {
-        self.forest.hasher(tree)
+        self.storage.hasher(tree)
     }
 
     #[inline]
@@ -95,7 +100,7 @@ impl Block {
         crate::record::group_level(self.hasher(tree).kind())
     }
 
-    pub fn root(&self, tree: TreeId) -> Place {
+    pub fn root(&self, tree: TreeId) -> NodePointer {
         self.roots[tree.at()]
     }
 
@@ -132,13 +137,13 @@ impl Block {
         if self.past.is_some() {
             return error;
         }
-        let base = &self.forest.base;
+        let base = &self.storage.base;
         let pruned_below = || base.holders.as_ref().map(|holders| holders.pruned_below());
         if error.code == Code::BlockPruned
             && pruned_below().is_some_and(|at| self.header.number >= at)
         {
             return Code::Unavailable.because(error.message);
         }
-        base.noting(error)
+        base.record_corruption(error)
     }
 }

@@ -1,8 +1,8 @@
 //! Multiproofs: some groups of a block's leaves, with the siblings that lead from them to the root.
 
 use super::Block;
-use crate::pace;
 use crate::record::{NodeAt, group_leaves, top_level};
+use crate::sched;
 use forkwood_trees::{Error, Field, Leaf, Result, TreeId};
 use std::ops::Range;
 use std::sync::Arc;
@@ -76,13 +76,13 @@ impl Block {
             }
         };
         let jobs = (0..positions.len()).step_by(GROUPS_PER_JOB).map(job).collect();
-        let pieces = self.if_still_valid(pace::in_parallel(jobs).await)?;
+        let pieces = self.if_still_valid(sched::in_parallel(jobs).await)?;
         let join = move || {
             let ((leaves, hashes), siblings): ((Vec<_>, Vec<_>), Vec<_>) =
                 pieces.into_iter().unzip();
             (leaves.concat(), hashes.concat(), siblings.concat())
         };
-        let (leaves, hashes, siblings) = pace::sized(positions.len(), join).await;
+        let (leaves, hashes, siblings) = sched::run_by_cost(positions.len(), join).await;
         let positions = Arc::unwrap_or_clone(positions);
         let groups = Arc::new(Groups { positions, leaves, hashes });
         Ok(MultiProof { groups, siblings: siblings.into() })

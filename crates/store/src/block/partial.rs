@@ -5,8 +5,8 @@
 
 use super::Block;
 use super::multiproof::{Groups, MultiProof};
-use crate::pace::{self, Pace};
 use crate::record::NodeAt;
+use crate::sched::{self, TimeSlice};
 use forkwood_trees::{Field, Leaf, TreeHasher, TreeId};
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -48,7 +48,7 @@ impl MultiProof {
         }
         let indices = positions.iter().flat_map(|group| group << lowest..(group + 1) << lowest);
         let mut below: Vec<u64> = indices.collect();
-        let siblings = pace::sized(4 * positions.len(), {
+        let siblings = sched::run_by_cost(4 * positions.len(), {
             let (block, groups) = (block.clone(), groups.clone());
             move || by_level(&block, tree, &groups.positions, &siblings)
         });
@@ -64,7 +64,7 @@ impl MultiProof {
             let empty = hasher.zero(level);
             let items = below.len() / 32;
             let pair_up = move || Arc::new(pair_up(&below, &hashes, siblings, empty));
-            let row = pace::sized(items, pair_up).await;
+            let row = sched::run_by_cost(items, pair_up).await;
             hashes =
                 block.hash_row_of(tree, row.clone(), |row| &row.pairs, TreeHasher::nodes).await;
             below = row.parents.clone();
@@ -128,7 +128,7 @@ impl PartialTree {
     /// Each key's low leaf and its index, or `None` unless all of them are here.
     pub async fn low_leaves(self: &Arc<Self>, keys: Vec<Field>) -> Option<Vec<(u64, Leaf)>> {
         let groups = self.groups.clone();
-        pace::sized(groups.leaves.len(), move || {
+        sched::run_by_cost(groups.leaves.len(), move || {
             let Groups { positions, leaves, .. } = &*groups;
             let filled = leaves.iter().enumerate().filter(|(_, leaf)| !leaf.is_empty());
             let mut by_key: Vec<_> = filled.map(|(place, leaf)| (leaf.key, place)).collect();
@@ -179,15 +179,16 @@ impl Block {
             let (block, owner) = (self.clone(), owner.clone());
             async move {
                 let inputs = &row(&owner)[start..count.min(start + per_job)];
-                let (mut hashes, mut pace) = (Vec::with_capacity(inputs.len()), Pace::new());
+                let (mut hashes, mut time_slice) =
+                    (Vec::with_capacity(inputs.len()), TimeSlice::new());
                 for inputs in inputs.chunks(HASHES_PER_STEP) {
-                    pace.breathe().await;
+                    time_slice.yield_if_due().await;
                     hashes.extend(hash(block.hasher(tree), inputs));
                 }
                 Ok::<_, Infallible>(hashes)
             }
         };
-        let Ok(hashes) = pace::in_parallel((0..count).step_by(per_job).map(job).collect()).await;
+        let Ok(hashes) = sched::in_parallel((0..count).step_by(per_job).map(job).collect()).await;
         hashes.concat()
     }
 }

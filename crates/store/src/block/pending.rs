@@ -53,8 +53,8 @@ impl Block {
         let Header { number, height, .. } = *self.header;
         let height = Height(height.0 + 1);
         Self {
-            forest: self.forest.clone(),
-            trails: trees.iter().map(|_| Trail::new(&self.forest.fork_bytes)).collect(),
+            storage: self.storage.clone(),
+            trails: trees.iter().map(|_| Trail::new(&self.storage.fork_bytes)).collect(),
             header: Arc::new(Header { number, parent: number, height, trees, metadata: vec![] }),
             pending: Some(pending),
             past: None,

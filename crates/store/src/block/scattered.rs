@@ -3,11 +3,11 @@
 //! [`super::locate`] serves one tree, and shares the way down between neighbouring records.
 
 use super::Block;
+use super::latest_writers::Reader;
 use super::locate::Start;
-use super::shortcuts::Reader;
 use crate::base::Record;
-use crate::layer::set::Shelf;
-use crate::layer::{Layer, links::Place};
+use crate::layer::set::LayerSet;
+use crate::layer::{Layer, links::NodePointer};
 use crate::record::{self, Group, NodeAt, top_level};
 use forkwood_disk::Prefetch;
 use forkwood_trees::{Field, Result, TreeId};
@@ -44,7 +44,7 @@ enum Progress<'a> {
 impl Block {
     /// Whether [`Block::read_scattered`] and the base's own key indexes serve this block.
     pub fn is_all_here(&self) -> bool {
-        self.past.is_none() && self.pending.is_none() && self.forest.base.searches_alone()
+        self.past.is_none() && self.pending.is_none() && self.storage.base.searches_alone()
     }
 
     /// Visits each wanted record once, in any order.
@@ -54,8 +54,8 @@ impl Block {
         mut visit: impl FnMut(&Want<T>, Content),
     ) -> Result<()> {
         debug_assert!(self.is_all_here());
-        let shelf = self.forest.shelf.load();
-        let mut searches = self.start_searches(&shelf, wants)?;
+        let layer_set = self.storage.layer_set.load();
+        let mut searches = self.start_searches(&layer_set, wants)?;
         loop {
             let mut prefetch = Prefetch::new();
             let mut are_all_found = true;
@@ -63,13 +63,13 @@ impl Block {
                 are_all_found &= self.want_next(&mut prefetch, want, *search);
             }
             if !prefetch.is_warm() {
-                Box::pin(crate::pace::wait_for_pages(prefetch)).await?;
+                Box::pin(crate::sched::wait_for_pages(prefetch)).await?;
             }
             if are_all_found {
                 break;
             }
             for (want, search) in wants.iter().zip(&mut searches) {
-                *search = self.step_down(&shelf, want, *search)?;
+                *search = self.step_down(&layer_set, want, *search)?;
             }
         }
 
@@ -84,7 +84,7 @@ impl Block {
             visit(&wants[at], content);
             Ok(())
         };
-        self.forest.base.records_of_trees(in_base, decode).await?;
+        self.storage.base.records_of_trees(in_base, decode).await?;
 
         for (want, search) in wants.iter().zip(&searches) {
             let (tree, hasher) = (want.tree, self.hasher(want.tree));
@@ -106,32 +106,33 @@ impl Block {
 
     fn start_searches<'a, T>(
         &self,
-        shelf: &'a Shelf,
+        layer_set: &'a LayerSet,
         wants: &[Want<T>],
     ) -> Result<SmallVec<[Progress<'a>; 32]>> {
         let runs = || wants.chunk_by(|a, b| a.tree == b.tree);
         let reader = |tree| -> Option<Reader> {
-            (self.root(tree).block > shelf.folded).then(|| self.forest.shortcuts(tree).reader())
+            (self.root(tree).block > layer_set.folded)
+                .then(|| self.storage.latest_writers(tree).reader())
         };
         for run in runs() {
-            if let Some(shortcuts) = reader(run[0].tree) {
-                run.iter().for_each(|want| shortcuts.hint(self.subtree(want)));
+            if let Some(latest_writers) = reader(run[0].tree) {
+                run.iter().for_each(|want| latest_writers.hint(self.subtree(want)));
             }
         }
         let mut searches = SmallVec::with_capacity(wants.len());
         for run in runs() {
             let tree = run[0].tree;
-            let Some(shortcuts) = reader(tree) else {
+            let Some(latest_writers) = reader(tree) else {
                 searches.extend(run.iter().map(|_| Progress::InBase));
                 continue;
             };
             let top = top_level(self.size(tree));
             for at in run.iter().map(|want| self.subtree(want)) {
-                searches.push(match self.start_for(&shortcuts, shelf, top, at) {
+                searches.push(match self.start_for(&latest_writers, layer_set, top, at) {
                     Start::Base => Progress::InBase,
-                    Start::Root => Progress::at(shelf, self.root(tree), top)?,
-                    Start::Shortcut(place) => {
-                        Progress::at(shelf, place, at.level.max(shortcuts.lowest()))?
+                    Start::Root => Progress::at(layer_set, self.root(tree), top)?,
+                    Start::LatestWriter(place) => {
+                        Progress::at(layer_set, place, at.level.max(latest_writers.lowest()))?
                     }
                 });
             }
@@ -153,7 +154,7 @@ impl Block {
 
     fn step_down<'a, T>(
         &self,
-        shelf: &'a Shelf,
+        layer_set: &'a LayerSet,
         want: &Want<T>,
         search: Progress<'a>,
     ) -> Result<Progress<'a>> {
@@ -161,7 +162,7 @@ impl Block {
         match search {
             Progress::InLayer { layer, ordinal, level } if level > at.level => {
                 let side = (at.first_leaf() >> (level - 1) & 1) as usize;
-                Progress::at(shelf, layer.children(want.tree, ordinal)?[side], level - 1)
+                Progress::at(layer_set, layer.children(want.tree, ordinal)?[side], level - 1)
             }
             _ => Ok(search),
         }
@@ -175,10 +176,10 @@ impl Block {
 
 impl<'a> Progress<'a> {
     #[inline]
-    fn at(shelf: &'a Shelf, place: Place, level: u8) -> Result<Self> {
-        Ok(match shelf.holder(place)? {
+    fn at(layer_set: &'a LayerSet, place: NodePointer, level: u8) -> Result<Self> {
+        Ok(match layer_set.holder(place)? {
             Some(layer) => Self::InLayer { layer, ordinal: place.ordinal, level },
-            None if place == Place::EMPTY => Self::Empty,
+            None if place == NodePointer::EMPTY => Self::Empty,
             None => Self::InBase,
         })
     }

@@ -33,7 +33,7 @@ impl Block {
             Needed::new(hasher.kind(), low[0].0, low.iter().map(|&(_, want)| wants[want]))
         };
         let mut groups: Vec<Needed> = by_group.iter().map(needed).collect();
-        let repeats = self.forest.group_hashes.ask(tree, hasher.kind(), &groups);
+        let repeats = self.storage.group_hashes.ask(tree, hasher.kind(), &groups);
         let mut cached: Vec<_> = groups.iter_mut().zip(repeats).filter(|group| group.1).collect();
 
         let capped = |&want: &usize| NodeAt { level: wants[want].level.min(top), ..wants[want] };
@@ -82,15 +82,15 @@ impl Block {
         if let Some(past) = &self.past {
             return Box::pin(past.span.tree_at(&self.header, tree).groups(groups, visit)).await;
         }
-        let shelf = self.forest.shelf.load();
+        let layer_set = self.storage.layer_set.load();
         let at = |&position| NodeAt { level: self.group_level(tree), position };
         let wants: Few<NodeAt> = groups.iter().map(at).collect();
         let Located { in_layers, in_base, empty } =
-            self.locate(&shelf, tree, &wants, Layer::want_group).await?;
+            self.locate(&layer_set, tree, &wants, Layer::want_group).await?;
         empty.into_iter().for_each(|want| visit(want, Group::empty(self.hasher(tree).kind())));
         if !in_base.is_empty() {
             let from_base: Few<u64> = in_base.iter().map(|&want| groups[want]).collect();
-            self.forest
+            self.storage
                 .base
                 .groups(tree, &from_base, |at, group| visit(in_base[at], group))
                 .await?;
@@ -109,14 +109,14 @@ impl Block {
         if let Some(past) = &self.past {
             return Box::pin(past.span.tree_at(&self.header, tree).stored_nodes(wants)).await;
         }
-        let shelf = self.forest.shelf.load();
+        let layer_set = self.storage.layer_set.load();
         let Located { in_layers, in_base, empty } =
-            self.locate(&shelf, tree, wants, Layer::want_node).await?;
+            self.locate(&layer_set, tree, wants, Layer::want_node).await?;
         empty.into_iter().for_each(|want| hashes[want] = self.hasher(tree).zero(wants[want].level));
         if !in_base.is_empty() {
             let from_base: Vec<NodeAt> = in_base.iter().map(|&want| wants[want]).collect();
             for (want, hash) in
-                in_base.into_iter().zip(self.forest.base.nodes(tree, &from_base).await?)
+                in_base.into_iter().zip(self.storage.base.nodes(tree, &from_base).await?)
             {
                 hashes[want] = hash;
             }

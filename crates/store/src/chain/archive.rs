@@ -1,9 +1,9 @@
 //! The chain's past: the `chain` file up to some event, and an index that finds its records.
 
-use super::run::{ENTRY_BYTES, Entry, Key, Run};
+use super::run::{ENTRY_BYTES, Entry, Key, SortedRun};
 use super::{Event, Record};
 use crate::command::Verdict;
-use crate::pace;
+use crate::sched;
 use bytes::Bytes;
 use forkwood_disk::Journal;
 use forkwood_trees::{AttemptId, BlockNumber, Code, Error, Header, Height, ProposalId, Result};
@@ -21,7 +21,7 @@ const BY_HEIGHT: u8 = 2;
 const BY_SIZE: u8 = 3;
 /// To the offset of the record that made a block of a proposal.
 const BY_PROPOSAL: u8 = 4;
-const SCRUBBED_A_STEP: usize = 1024;
+const SCRUBBED_PER_STEP: usize = 1024;
 
 /// An answer that may need the disk. Let go of the chain's lock before you take it.
 #[must_use]
@@ -42,7 +42,7 @@ impl<T: Send + 'static> Lookup<T> {
     pub async fn fetch(self) -> Result<T> {
         match self {
             Self::Held(answer) => answer,
-            Self::Archived(read) => pace::off_thread(read).await,
+            Self::Archived(read) => sched::off_thread(read).await,
         }
     }
 }
@@ -60,7 +60,7 @@ pub(crate) struct Archive {
     pub(super) reach: Reach,
     pub(super) journal: Bytes,
     /// Oldest first, each at least twice the size of the next.
-    pub(super) runs: Vec<Arc<Run>>,
+    pub(super) runs: Vec<Arc<SortedRun>>,
     /// Shared with the archives before and after this one.
     pub(super) is_damaged: Arc<AtomicBool>,
 }
@@ -89,10 +89,12 @@ impl Archive {
         read: impl FnOnce(&Self) -> Result<T> + Send + 'static,
     ) -> Lookup<T> {
         let archive = self.clone();
-        Lookup::Archived(Box::new(move || read(&archive).map_err(|error| archive.noting(error))))
+        Lookup::Archived(Box::new(move || {
+            read(&archive).map_err(|error| archive.record_corruption(error))
+        }))
     }
 
-    pub(super) fn noting(&self, error: Error) -> Error {
+    pub(super) fn record_corruption(&self, error: Error) -> Error {
         self.is_damaged.fetch_or(error.code == Code::Corrupt, Relaxed);
         error
     }
@@ -149,13 +151,14 @@ impl Archive {
         found.filter_ok(|(key, _)| fits(*key)).map_ok(|(_, value)| value).next().transpose()
     }
 
-    /// Checks every checksum. `pace` is told the bytes read, and its error ends the pass.
-    pub fn scrub(&self, pace: &mut dyn FnMut(u64) -> Result<()>) -> Result<()> {
+    /// Checks every checksum. `throttle` is told the bytes read, and its error ends the pass.
+    pub fn scrub(&self, throttle: &mut dyn FnMut(u64) -> Result<()>) -> Result<()> {
         let records = Journal::records(&self.journal, 0);
         let records = records.map(|record| Ok(record?.1.len() as u64));
         let entries = self.runs.iter().flat_map(|run| run.entries());
-        for step in &records.chain(entries.map_ok(|_| ENTRY_BYTES as u64)).chunks(SCRUBBED_A_STEP) {
-            pace(step.sum::<Result<u64>>().map_err(|error| self.noting(error))?)?;
+        for step in &records.chain(entries.map_ok(|_| ENTRY_BYTES as u64)).chunks(SCRUBBED_PER_STEP)
+        {
+            throttle(step.sum::<Result<u64>>().map_err(|error| self.record_corruption(error))?)?;
         }
         Ok(())
     }

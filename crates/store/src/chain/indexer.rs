@@ -3,7 +3,7 @@
 //! All of it follows from the `chain` file, so whatever is missing or damaged is built again.
 
 use super::archive::{Reach, entries_of_event, entries_of_final};
-use super::run::{Entry, Run, RunId};
+use super::run::{Entry, RunId, SortedRun};
 use super::{Archive, Chain, Record};
 use crate::record;
 use bytes::Bytes;
@@ -21,7 +21,7 @@ const MAGIC: &[u8] = b"FKWDCIDX\x02\0\0\0";
 /// Such a checkpoint has no digest, so the index is built again.
 const MAGIC_1: &[u8] = b"FKWDCIDX\x01\0\0\0";
 /// Bounds the memory that indexing a long file takes.
-const EVENTS_A_STEP: usize = 8192;
+const EVENTS_PER_STEP: usize = 8192;
 
 /// The chain and the caller's stamp after some record.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -54,7 +54,7 @@ impl Replay {
         self.last.0.end
     }
 
-    fn rest_on(&mut self, journal: &Bytes, runs: Vec<Arc<Run>>, before: &Archive) {
+    fn rest_on(&mut self, journal: &Bytes, runs: Vec<Arc<SortedRun>>, before: &Archive) {
         let (journal, chain) = (journal.slice(..self.end() as usize), &mut self.chain);
         let (events, number, height) = (chain.events, chain.numbering.next(), chain.oldest);
         let is_damaged = before.is_damaged.clone();
@@ -108,7 +108,8 @@ impl Indexer {
         if saved.last.1 != hash(Journal::record(journal, saved.last.0.start)?) {
             return Err(Code::Corrupt.because("the chain's index belongs to another chain file"));
         }
-        let runs = runs.into_iter().map(|id| Run::open(&self.disk, &self.dir, id).map(Arc::new));
+        let runs =
+            runs.into_iter().map(|id| SortedRun::open(&self.disk, &self.dir, id).map(Arc::new));
         saved.rest_on(journal, runs.try_collect()?, self.archive());
         Ok(saved)
     }
@@ -151,13 +152,17 @@ impl Indexer {
     ) -> Result<()> {
         loop {
             let mut next = self.saved.clone();
-            let entries = next.advance(journal, EVENTS_A_STEP)?;
+            let entries = next.advance(journal, EVENTS_PER_STEP)?;
             if next.chain.unarchived_events() < least.max(1) {
                 return Ok(());
             }
             self.disk.create_dir(&self.dir)?;
             let runs = self.add_run(next.chain.events, entries, go_on);
-            next.rest_on(journal, runs.map_err(|e| self.archive().noting(e))?, self.archive());
+            next.rest_on(
+                journal,
+                runs.map_err(|e| self.archive().record_corruption(e))?,
+                self.archive(),
+            );
             self.save(next)?;
         }
     }
@@ -168,7 +173,7 @@ impl Indexer {
         events: u64,
         mut entries: Vec<Entry>,
         go_on: &dyn Fn() -> Result<()>,
-    ) -> Result<Vec<Arc<Run>>> {
+    ) -> Result<Vec<Arc<SortedRun>>> {
         let (mut runs, mut merged) = (self.archive().runs.clone(), Vec::new());
         let mut count = entries.len() as u64;
         while let Some(run) = runs.pop_if(|run| run.id.entries <= 2 * count) {
@@ -180,7 +185,7 @@ impl Indexer {
         let old = merged.iter().map(|run| run.entries()).kmerge_by(comes_first);
         let all = old.merge_by(entries.into_iter().map(Ok), comes_first);
         let all = all.map(|entry| go_on().and(entry));
-        runs.push(Arc::new(Run::write(&self.disk, &self.dir, events, all)?));
+        runs.push(Arc::new(SortedRun::write(&self.disk, &self.dir, events, all)?));
         self.disk.sync_dir(&self.dir)?;
         Ok(runs)
     }

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 const BODY_BYTES: usize = 1 + 16 + 8;
 pub(super) const ENTRY_BYTES: usize = BODY_BYTES + CHECKSUM_BYTES;
-const ENTRIES_A_WRITE: usize = 8192;
+const ENTRIES_PER_WRITE: usize = 8192;
 
 /// Which question an entry answers, and what about.
 pub(super) type Key = (u8, u128);
@@ -34,12 +34,12 @@ impl RunId {
     }
 }
 
-pub(super) struct Run {
+pub(super) struct SortedRun {
     pub id: RunId,
     map: Map,
 }
 
-impl Run {
+impl SortedRun {
     pub fn open(disk: &Disk, dir: &Path, id: RunId) -> Result<Self> {
         Ok(Self { id, map: disk.open(&id.path(dir))?.map()? })
     }
@@ -53,7 +53,7 @@ impl Run {
     ) -> Result<Self> {
         let mut id = RunId { events, entries: 0 };
         let file = disk.create(&id.path(dir))?;
-        for entries in &entries.chunks(ENTRIES_A_WRITE) {
+        for entries in &entries.chunks(ENTRIES_PER_WRITE) {
             let (offset, mut bytes) = (id.entries * ENTRY_BYTES as u64, Vec::new());
             for entry in entries {
                 let (((kind, about), value), mut sealed) = (entry?, [0; ENTRY_BYTES]);

@@ -7,7 +7,7 @@
 //! A copy is made beside what it replaces, and takes its place only once it is checked.
 
 mod archive;
-mod lend;
+mod donor;
 mod part;
 mod room;
 mod staging;
@@ -16,7 +16,7 @@ mod window;
 
 pub(crate) use archive::ArchiveRequest;
 pub use archive::{copy_archive, lacks_archive};
-pub(crate) use lend::Loans;
+pub(crate) use donor::CopySessions;
 pub(crate) use part::{PartCopy, PartProgress, Workers};
 pub use staging::{abandon_copy, finish_copy, is_being_copied};
 pub(crate) use staging::{read_progress, save_progress};
@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) const CHUNK_BYTES: usize = 1 << 20;
 
 /// A random name for what one store keeps for another's copy.
-type LoanId = u128;
+type SessionId = u128;
 
 /// Layers, ascending, with the lengths of their bodies.
 type Listing = Vec<(BlockNumber, u64)>;
@@ -37,16 +37,16 @@ type Listing = Vec<(BlockNumber, u64)>;
 #[derive(Serialize, Deserialize)]
 pub(crate) enum CopyRequest {
     /// Begins to lend each layer as it is folded: [`Start`].
-    Start(LoanId),
+    Start(SessionId),
     /// Lends each layer after `after` as it is folded, and lists those so far: `Option<Listing>`,
     /// which is `None` if such a layer is gone.
-    FoldedLayers { loan: LoanId, after: BlockNumber },
+    FoldedLayers { session: SessionId, after: BlockNumber },
     /// Lends the chain and all other layers, as of one moment: [`Rest`].
-    Rest(LoanId),
+    Rest(SessionId),
     /// A chunk of a lent file: `Bytes`.
-    File { loan: LoanId, file: LentFile, offset: u64 },
-    /// Ends the loan: `()`.
-    Return(LoanId),
+    File { session: SessionId, file: LentFile, offset: u64 },
+    /// Ends the session: `()`.
+    Return(SessionId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

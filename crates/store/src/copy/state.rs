@@ -3,18 +3,18 @@
 use super::staging::{Staging, read_progress, save_progress};
 use super::window::Borrower;
 use super::{
-    CHUNK_BYTES, CopyRequest, LentFile, LoanId, PartCopy, PartProgress, Rest, Start, Workers,
+    CHUNK_BYTES, CopyRequest, LentFile, PartCopy, PartProgress, Rest, SessionId, Start, Workers,
 };
 use crate::base::PartId;
 use crate::base::manifest::{self, Manifest};
 use crate::layer::files::LayerFiles;
-use crate::layer::set::Shelf;
+use crate::layer::set::LayerSet;
 use crate::peers::{Lane, Link, Peers};
 use crate::piece::{Donors, Proved};
 use crate::repair::fetch_missing_layer;
-use crate::store::{Ledger, Paths, Stopped, lock, lock_store};
+use crate::store::{ChainLog, Paths, Stopped, lock, lock_store};
 use crate::stored::StoredState;
-use crate::{ChainSummary, Options, Store, pace};
+use crate::{ChainSummary, Options, Store, sched};
 use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Code, Error, Genesis, Result, ServerId, TreeId, TreeState};
 use futures::future::BoxFuture;
@@ -34,7 +34,7 @@ const CATCH_UP_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(Serialize, Deserialize)]
 struct Progress {
-    loan: LoanId,
+    session: SessionId,
     genesis: Genesis,
     /// The top, and then the other parts that the copy is to have.
     parts: Vec<PartProgress>,
@@ -143,17 +143,18 @@ pub async fn mend_store(dir: &Path, options: &Options, peers: Arc<dyn Peers>) ->
         let (paths, fetched) = (Paths::of(&dir), RefCell::new(Vec::new()));
         let files = LayerFiles::at(&disk, &paths.layers);
         files.create_dir()?;
-        let opened = Stopped::open_mending(&disk, &paths, &|header, shelf, opened| match opened
-            .and_then(|layer| layer.check_body().map(|()| layer))
-        {
-            Ok(layer) if layer.check_all_links().is_ok() => Ok(layer),
-            Ok(layer) => files.write_durably(header.number, &layer.linked_into(shelf)?),
-            Err(_) => fetch_missing_layer(link, &files, header, shelf)
-                .inspect(|_| fetched.borrow_mut().push(header.number)),
-        });
+        let opened =
+            Stopped::open_mending(&disk, &paths, &|header, layer_set, opened| match opened
+                .and_then(|layer| layer.check_body().map(|()| layer))
+            {
+                Ok(layer) if layer.check_all_links().is_ok() => Ok(layer),
+                Ok(layer) => files.write_durably(header.number, &layer.linked_into(layer_set)?),
+                Err(_) => fetch_missing_layer(link, &files, header, layer_set)
+                    .inspect(|_| fetched.borrow_mut().push(header.number)),
+            });
         let checked = opened.and_then(|store| {
             store.check_repairing((link, &Donors::new(link, None, &|_| ())), |state| {
-                let verify = |&block| state.verify_layer(state.shelf.layer(block)?);
+                let verify = |&block| state.verify_layer(state.layer_set.layer(block)?);
                 fetched.borrow().iter().try_for_each(verify)
             })
         });
@@ -176,7 +177,7 @@ pub(crate) async fn with_link<T: Send + 'static>(
     }
     let link = Link::new(peers);
     let _stops_the_thread = CloseOnDrop(link.clone());
-    pace::off_thread(move || work(&link)).await
+    sched::off_thread(move || work(&link)).await
 }
 
 fn copy(
@@ -195,11 +196,11 @@ fn copy(
     }
     let saved: Option<Progress> = read_progress(&options.disk, &staging.progress_path());
     let saved = saved.filter(|_| purpose == Purpose::Join);
-    let loan = saved.as_ref().map_or_else(rand::random, |saved| saved.loan);
+    let session = saved.as_ref().map_or_else(rand::random, |saved| saved.session);
     let copy = StateCopy {
         options,
         staging,
-        borrower: Borrower { link, donor, loan, fetched },
+        borrower: Borrower { link, donor, session, fetched },
         donors: Donors::new(link, Some(donor), fetched),
     };
     copy.run(saved, purpose)
@@ -223,19 +224,19 @@ impl StateCopy<'_> {
         let progress = match saved.filter(fits) {
             Some(saved) if is_lent => self.fetch(saved)?,
             Some(saved) if saved.has_window => saved,
-            // The next try draws another id, and a donor has room for only a few loans.
-            _ => self.fetch(self.start(purpose).inspect_err(|_| self.borrower.end_loan())?)?,
+            // The next try draws another id, and a donor has room for only a few sessions.
+            _ => self.fetch(self.start(purpose).inspect_err(|_| self.borrower.end_session())?)?,
         };
         let (layers, summary) = self.check_and_fold(progress)?;
-        self.borrower.end_loan();
+        self.borrower.end_session();
         self.staging.install(&layers)?;
         Ok(summary)
     }
 
     fn start(&self, purpose: Purpose) -> Result<Progress, CopyError> {
-        let loan = self.borrower.loan;
+        let session = self.borrower.session;
         let Start { genesis, folded, parts: donors_parts } =
-            self.borrower.ask(CopyRequest::Start(loan))?;
+            self.borrower.ask(CopyRequest::Start(session))?;
         // Without settings it keeps the donor's cut, so that the copy can still be dealt to holders.
         let parts = self.options.spread.as_ref().map_or(donors_parts, |spread| spread.parts);
         let held = match (&self.options.spread, purpose) {
@@ -252,7 +253,7 @@ impl StateCopy<'_> {
         self.staging.start_afresh()?;
         let ids = [PartId::TOP].into_iter().chain(held);
         let progress = Progress {
-            loan,
+            session,
             genesis,
             parts: ids.map(|id| PartProgress::new(id, parts, &folded)).collect(),
             layers_through: folded.number,
@@ -267,27 +268,27 @@ impl StateCopy<'_> {
     fn fetch(&self, progress: Progress) -> Result<Progress> {
         let files = LayerFiles::at(&self.options.disk, &self.staging.new.layers);
         let folded = progress.parts[0].manifest.folding.folded;
-        let shelf = RefCell::new(Shelf { folded, layers: files.open_all()? });
+        let layer_set = RefCell::new(LayerSet { folded, layers: files.open_all()? });
         let progress = RefCell::new(progress);
-        // This is what keeps the donor's loan small, and a later call able to resume.
+        // This is what keeps the donor's session small, and a later call able to resume.
         let keep_up = || {
             let after = progress.borrow().layers_through;
             let gone = || Code::Unavailable.because(format!("the layer after {after} is gone"));
             for lent in self.borrower.folded_layers(after)?.ok_or_else(gone)? {
-                self.borrower.add_layer(&files, &mut shelf.borrow_mut(), lent)?;
+                self.borrower.add_layer(&files, &mut layer_set.borrow_mut(), lent)?;
                 progress.borrow_mut().layers_through = lent.0;
             }
             self.save(&progress.borrow())
         };
         let started = self.fetch_parts(&progress, &keep_up)?;
         let rest = self.borrow_rest(started)?;
-        let is_here = |block| shelf.borrow().layers.contains_key(block);
+        let is_here = |block| layer_set.borrow().layers.contains_key(block);
         let lacking = rest.layers.iter().filter(|(block, _)| !is_here(block));
         // A layer's links add up to half of its body.
         self.make_room(rest.chain_bytes + lacking.map(|(_, bytes)| bytes * 3 / 2).sum::<u64>())?;
         keep_up()?;
         for (count, &lent) in rest.layers.iter().enumerate() {
-            self.borrower.add_layer(&files, &mut shelf.borrow_mut(), lent)?;
+            self.borrower.add_layer(&files, &mut layer_set.borrow_mut(), lent)?;
             if count % 16 == 15 {
                 keep_up()?;
             }
@@ -350,7 +351,7 @@ impl StateCopy<'_> {
     /// Other peers, which gave some pieces, may be a little ahead of the donor.
     fn borrow_rest(&self, started: BlockNumber) -> Result<Rest> {
         for _ in 0..CATCH_UP_TRIES {
-            let rest: Rest = self.borrower.ask(CopyRequest::Rest(self.borrower.loan))?;
+            let rest: Rest = self.borrower.ask(CopyRequest::Rest(self.borrower.session))?;
             if rest.oldest >= started {
                 return Ok(rest);
             }
@@ -367,7 +368,7 @@ impl StateCopy<'_> {
             let stretch = start..bytes.min(start + CHAIN_STRETCH_BYTES as u64);
             file.write_at(&self.borrower.read(LentFile::Chain, stretch)?, start)?;
         }
-        Ledger::adopt(disk, path)
+        ChainLog::adopt(disk, path)
     }
 
     /// Every part of the copy is checked by now, so an old one in its place may go.
@@ -400,7 +401,7 @@ impl StateCopy<'_> {
             }
         };
         let oldest = store.chain.read().oldest().number;
-        let mut layers: Vec<_> = store.shelf.layers.values().cloned().collect();
+        let mut layers: Vec<_> = store.layer_set.layers.values().cloned().collect();
         layers.sort_by_key(|layer| layer.number());
         // No further than the donor: on a spread base, holders may still need the later layers.
         let last_due = progress.layers_through.min(oldest);
@@ -414,7 +415,7 @@ impl StateCopy<'_> {
         self.make_room(store.base.disk_bytes() / 4)?;
         for tree in store.base.unindexed_trees() {
             self.borrower.link.check_open()?;
-            store.base.rebuild_keys(store.base.layout(tree)?, &store.shelf.layers)?;
+            store.base.rebuild_keys(store.base.layout(tree)?, &store.layer_set.layers)?;
         }
         self.disown_foreign_parts(&store)?;
         let kept = layers.iter().map(|layer| layer.number());

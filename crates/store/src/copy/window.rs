@@ -1,9 +1,9 @@
-//! The borrower's side of a loan: fetching the layers and the chain, and linking the layers here.
+//! The borrower's side of a session: fetching the layers and the chain, and linking the layers here.
 
-use super::{CHUNK_BYTES, CopyRequest, LentFile, Listing, LoanId};
+use super::{CHUNK_BYTES, CopyRequest, LentFile, Listing, SessionId};
 use crate::layer::Layer;
 use crate::layer::files::LayerFiles;
-use crate::layer::set::Shelf;
+use crate::layer::set::LayerSet;
 use crate::peers::{Link, Request};
 use crate::repair::pull_layer;
 use bytes::Bytes;
@@ -18,7 +18,7 @@ const CHUNKS_IN_FLIGHT: usize = 8;
 pub(super) struct Borrower<'a> {
     pub link: &'a Link,
     pub donor: ServerId,
-    pub loan: LoanId,
+    pub session: SessionId,
     /// Told the bytes of each reply.
     pub fetched: &'a (dyn Fn(u64) + Sync),
 }
@@ -30,14 +30,14 @@ impl Borrower<'_> {
 
     /// The layers that the donor has folded after `after`, or `None` if one of them is gone.
     pub fn folded_layers(&self, after: BlockNumber) -> Result<Option<Listing>> {
-        self.ask(CopyRequest::FoldedLayers { loan: self.loan, after })
+        self.ask(CopyRequest::FoldedLayers { session: self.session, after })
     }
 
     /// Those bytes of a lent file.
     pub fn read(&self, file: LentFile, bytes: Range<u64>) -> Result<Vec<u8>> {
-        let (link, donor, loan) = (self.link.clone(), self.donor, self.loan);
+        let (link, donor, session) = (self.link.clone(), self.donor, self.session);
         let ask = move |offset| {
-            link.ask::<Bytes>(donor, &Request::Copy(CopyRequest::File { loan, file, offset }))
+            link.ask::<Bytes>(donor, &Request::Copy(CopyRequest::File { session, file, offset }))
         };
         let chunks = stream::iter(bytes.clone().step_by(CHUNK_BYTES)).map(ask);
         let chunks: Vec<Bytes> = self.link.wait(chunks.buffered(CHUNKS_IN_FLIGHT).try_collect())?;
@@ -49,15 +49,15 @@ impl Borrower<'_> {
         Ok(content)
     }
 
-    /// Adds a lent layer to `files` and `shelf`, unless it is there already or its parent is not.
+    /// Adds a lent layer to `files` and `layer_set`, unless it is there already or its parent is not.
     /// That is so only for a dropped block that nobody can read.
     pub fn add_layer(
         &self,
         files: &LayerFiles,
-        shelf: &mut Shelf,
+        layer_set: &mut LayerSet,
         (block, bytes): (BlockNumber, u64),
     ) -> Result<()> {
-        if block <= shelf.folded || shelf.layers.contains_key(&block) {
+        if block <= layer_set.folded || layer_set.layers.contains_key(&block) {
             return Ok(());
         }
         let body = self.read(LentFile::LayerBody(block), 0..bytes)?;
@@ -66,15 +66,15 @@ impl Borrower<'_> {
             let mut others = self.link.peers.ids().into_iter().filter(|&peer| peer != self.donor);
             others.find_map(|peer| pull_layer(self.link, peer, block).ok()).ok_or(error)
         })?;
-        if body.parent() == shelf.folded || shelf.layers.contains_key(&body.parent()) {
-            let layer = files.write_durably(block, &body.linked_into(shelf)?)?;
-            shelf.layers.insert(block, layer);
+        if body.parent() == layer_set.folded || layer_set.layers.contains_key(&body.parent()) {
+            let layer = files.write_durably(block, &body.linked_into(layer_set)?)?;
+            layer_set.layers.insert(block, layer);
         }
         Ok(())
     }
 
-    pub fn end_loan(&self) {
+    pub fn end_session(&self) {
         // Otherwise it ends when it has been idle.
-        let _ = self.ask::<()>(CopyRequest::Return(self.loan));
+        let _ = self.ask::<()>(CopyRequest::Return(self.session));
     }
 }

@@ -10,10 +10,10 @@ pub use memory::Cost;
 pub use watcher::ForkWatcher;
 
 use crate::command::Candidate;
-use crate::forest::Forest;
 use crate::owner::Owner;
-use crate::pace::Share;
 use crate::proposal::{Proposals, Sealed};
+use crate::sched::Share;
+use crate::storage::Storage;
 use crate::view::{Extent, View, encode_steps, stretches};
 use forkwood_trees::{
     Answer, AttemptId, Code, ExpectedRoots, MAX_METADATA_BYTES, Op, Parent, Proposal, ProposalId,
@@ -30,7 +30,7 @@ const LONG_REQUEST_ITEMS: usize = 8192;
 /// Its base and its own writes, and nothing else. Dropping it closes it.
 pub struct Fork {
     watcher: ForkWatcher,
-    forest: Weak<Forest>,
+    storage: Weak<Storage>,
     estimator: Estimator,
     proposals: Arc<Proposals>,
     pub(crate) proposal: Option<Proposal>,
@@ -39,11 +39,11 @@ pub struct Fork {
 impl Fork {
     /// With a `parent`, the view is on that proposal's block.
     pub(crate) fn new(view: View, parent: Option<Arc<Sealed>>, proposals: Arc<Proposals>) -> Self {
-        let forest = Arc::downgrade(&view.block.forest);
-        let kinds = view.block.forest.genesis.trees.iter().map(|spec| spec.kind).collect();
+        let storage = Arc::downgrade(&view.block.storage);
+        let kinds = view.block.storage.genesis.trees.iter().map(|spec| spec.kind).collect();
         Self {
             watcher: ForkWatcher::new(State::new(view, parent)),
-            forest,
+            storage,
             estimator: Estimator::new(kinds),
             proposals,
             proposal: None,
@@ -65,11 +65,11 @@ impl Fork {
 
     /// [`crate::Store::fork_bytes`] of its store.
     pub fn all_forks_bytes(&self) -> u64 {
-        self.forest.upgrade().map_or(0, |forest| forest.fork_bytes.load(Relaxed))
+        self.storage.upgrade().map_or(0, |storage| storage.fork_bytes.load(Relaxed))
     }
 
-    pub(crate) fn belongs_to(&self, forest: &Arc<Forest>) -> bool {
-        self.forest.ptr_eq(&Arc::downgrade(forest))
+    pub(crate) fn belongs_to(&self, storage: &Arc<Storage>) -> bool {
+        self.storage.ptr_eq(&Arc::downgrade(storage))
     }
 
     /// A handle with which another task can observe or end this fork.

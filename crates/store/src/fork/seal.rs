@@ -2,8 +2,8 @@
 
 use super::Fork;
 use crate::command::{Command, Links};
-use crate::pace::Share;
 use crate::proposal::{Proposals, Sealed};
+use crate::sched::Share;
 use forkwood_trees::{AttemptId, Proposal, ProposalId, Result};
 use std::sync::Arc;
 

@@ -6,9 +6,9 @@ use crate::adopt::Draft;
 use crate::base::fetched::Retained;
 use crate::drafts::Drafting;
 use crate::owner::Owner;
-use crate::pace::{Background, Pace, Share};
 use crate::proposal::{Proposals, Sealed};
 use crate::publish::WriteLog;
+use crate::sched::{Background, Share, TimeSlice};
 use crate::trail::{Cursor, Holding};
 use crate::view::{Deferred, MAX_CHANGES, View};
 use forkwood_trees::{Answer, Code, MAX_PROPOSAL_DEPTH, Op, Read, Result, TreeState, Write};
@@ -46,17 +46,17 @@ struct Checkpoint {
 impl Checkpoint {
     /// It answers for the old hashes that the checkpoint before it keeps alive.
     fn of(view: &View, writes: usize, previous: Option<&Self>) -> Result<Self> {
-        let forest = &view.block.forest;
-        forest.check_room_for_forks()?;
+        let storage = &view.block.storage;
+        storage.check_room_for_forks()?;
         let pairs = view.cursors.iter().zip(previous.iter().flat_map(|it| &it.cursors));
         let replaced =
             pairs.map(|(new, old)| new.bytes_replaced_since(old, view.block.size(new.tree)));
         let bytes = CHECKPOINT_BYTES + replaced.sum::<u64>();
-        forest.fork_bytes.fetch_add(bytes, Relaxed);
+        storage.fork_bytes.fetch_add(bytes, Relaxed);
         Ok(Self {
             cursors: view.cursors.clone(),
             writes,
-            meter: forest.fork_bytes.clone(),
+            meter: storage.fork_bytes.clone(),
             bytes,
             stack_bytes: bytes + previous.map_or(0, |it| it.stack_bytes),
         })
@@ -116,7 +116,7 @@ impl State {
                 format!("at most {MAX_PROPOSAL_DEPTH} proposals in a row can be uncommitted");
             return Err(Code::InvalidArgument.because(message));
         }
-        self.view.block.forest.check_room_for_forks()?;
+        self.view.block.storage.check_room_for_forks()?;
         let (view, parent, owner) = (self.view.clone(), self.parent.clone(), self.owner.clone());
         let sealed = Sealed::new(proposals.new_id(), view, parent, trees, Some(owner.clone()));
         if let Some(drafting) = self.drafting.upgrade().filter(|_| self.is_published) {
@@ -137,10 +137,10 @@ impl State {
 
     /// An error ends the fork. The operations that have no answer by then did not run.
     pub async fn run(&mut self, ops: &[Op], answers: &mut Vec<Result<Answer>>) -> Result<()> {
-        let mut pace = Pace::new();
+        let mut time_slice = TimeSlice::new();
         let mut end_of_span = 0;
         while let Some(op) = ops.get(answers.len()) {
-            pace.breathe().await;
+            time_slice.yield_if_due().await;
             let done = answers.len();
             if done >= end_of_span {
                 let span = Span::at_start_of(&ops[done..]);
@@ -257,7 +257,7 @@ impl State {
         // Validators that race the proposer have only retraced what was proved.
         let View { block, cursors, .. } = &self.view;
         let is_retraced = cursors.iter().all(Cursor::is_on_proved_segment);
-        let published = || block.forest.drafts.find(block.name(), &trees).filter(|_| is_retraced);
+        let published = || block.storage.drafts.find(block.name(), &trees).filter(|_| is_retraced);
         // A proof that could not read a record may be able to now.
         if let Some(started) = self.drafting.upgrade().or_else(published)
             && let Ok(draft) = started.job.wait().await
@@ -270,7 +270,7 @@ impl State {
         let job = Background::start(None, async move { view.prove(&states).await.map(Arc::new) });
         let (block, states) = (&self.view.block, trees.clone());
         let drafting = Drafting { base: block.name(), trees: states, job };
-        let drafting = block.forest.drafts.add(drafting);
+        let drafting = block.storage.drafts.add(drafting);
         self.drafting = Arc::downgrade(&drafting);
         Ok((trees, drafting.job.wait().await?))
     }
@@ -316,7 +316,7 @@ impl State {
     }
 
     fn check_budget(&self, new_items: usize) -> Result<()> {
-        let budget = self.view.block.forest.options.fork_budget_bytes;
+        let budget = self.view.block.storage.options.fork_budget_bytes;
         // A write past the limit on items is refused for that, which does not end the fork.
         let new_items = if new_items > crate::MAX_WRITE_ITEMS { 0 } else { new_items as u64 };
         if self.bytes() + new_items * LEAF_BYTES > budget

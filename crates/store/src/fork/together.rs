@@ -2,7 +2,7 @@
 
 use super::item_count;
 use super::state::{State, as_read};
-use crate::pace::Pace;
+use crate::sched::TimeSlice;
 use crate::view::Deferred;
 use forkwood_trees::{Answer, Op, Read, Result};
 
@@ -53,9 +53,9 @@ impl State {
     }
 
     async fn run_together(&mut self, ops: &[Op], answers: &mut Vec<Result<Answer>>) -> Result<()> {
-        let (mut deferred, mut pace) = (Deferred::default(), Pace::new());
+        let (mut deferred, mut time_slice) = (Deferred::default(), TimeSlice::new());
         while let Some(op) = ops.get(answers.len()) {
-            pace.breathe().await;
+            time_slice.yield_if_due().await;
             let done = answers.len();
             match op {
                 Op::Read(read) if self.view.can_defer(read) => {

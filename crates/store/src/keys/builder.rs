@@ -7,7 +7,7 @@ use super::{
     level::Level,
     merge::{BOTTOM, Levels, Merger, SPARE_BYTES, Shape, within},
     pieces,
-    segment::Segment,
+    segment::IndexSegment,
 };
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Code, Field, LeafIndex, Result};
@@ -21,7 +21,7 @@ pub struct KeysBuilder {
     directory: Directory,
     shape: Shape,
     unsorted: Mutex<Vec<Entry>>,
-    runs: Mutex<Vec<Arc<Segment>>>,
+    runs: Mutex<Vec<Arc<IndexSegment>>>,
 }
 
 impl KeysBuilder {
@@ -97,7 +97,7 @@ fn whole(keys: &[(Field, LeafIndex)]) -> impl Iterator<Item = Entry> {
 }
 
 /// How many of the runs, which are sorted by their first entries, are chained to the first.
-fn overlapping(runs: &[Arc<Segment>]) -> usize {
+fn overlapping(runs: &[Arc<IndexSegment>]) -> usize {
     let mut last = runs[0].last();
     let chained = runs[1..].iter().take_while(|run| {
         let overlaps = run.first() < last;
@@ -108,7 +108,7 @@ fn overlapping(runs: &[Arc<Segment>]) -> usize {
 }
 
 /// Cuts the key space at the runs' own fences, and merges each stretch on its own.
-fn merge(merger: &Merger, runs: &[Arc<Segment>]) -> Result<Vec<Arc<Segment>>> {
+fn merge(merger: &Merger, runs: &[Arc<IndexSegment>]) -> Result<Vec<Arc<IndexSegment>>> {
     let mut fences: Vec<Entry> = runs.iter().flat_map(|run| run.fences.iter().copied()).collect();
     fences.par_sort_unstable();
     let entries: usize = runs.iter().map(|run| run.len()).sum();

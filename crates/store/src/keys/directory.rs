@@ -4,7 +4,7 @@ use super::{
     entry::Entry,
     level::Level,
     merge::{LEVELS, Levels},
-    segment::{Listing, Segment},
+    segment::{IndexSegment, Listing},
 };
 use crate::record::{self, CHECKSUM_BYTES};
 use forkwood_disk::Disk;
@@ -50,7 +50,7 @@ struct Manifest {
 }
 
 impl Version {
-    pub fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
+    pub fn segments(&self) -> impl Iterator<Item = &Arc<IndexSegment>> {
         self.levels.iter().flat_map(|level| &level.segments)
     }
 
@@ -91,7 +91,7 @@ impl Directory {
         let mut version =
             Version { block: manifest.block, scope: manifest.scope, levels: Levels::default() };
         for (level, listings) in version.levels.iter_mut().zip(manifest.levels) {
-            let open = |listing| Segment::open(disk, path, listing).map(Arc::new);
+            let open = |listing| IndexSegment::open(disk, path, listing).map(Arc::new);
             *level =
                 Arc::new(Level::new(listings.into_par_iter().map(open).collect::<Result<_>>()?));
         }
@@ -102,9 +102,9 @@ impl Directory {
         Ok((Self { disk: disk.clone(), path: path.into(), next_id }, version))
     }
 
-    pub fn write(&self, entries: &[Entry]) -> Result<Arc<Segment>> {
+    pub fn write(&self, entries: &[Entry]) -> Result<Arc<IndexSegment>> {
         let id = self.next_id.fetch_add(1, Relaxed);
-        Segment::write(&self.disk, &self.path, id, entries).map(Arc::new)
+        IndexSegment::write(&self.disk, &self.path, id, entries).map(Arc::new)
     }
 
     /// Makes `version` the durable one. The segments in `synced` are durable already.
@@ -131,7 +131,7 @@ impl Directory {
         Ok(())
     }
 
-    pub fn remove(&self, segment: &Segment) -> Result<()> {
+    pub fn remove(&self, segment: &IndexSegment) -> Result<()> {
         Ok(self.disk.remove(&self.path.join(segment.listing.file_name()))?)
     }
 }

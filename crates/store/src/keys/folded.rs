@@ -6,7 +6,7 @@ use super::{
     entry::Entry,
     lookup,
     merge::{Levels, Merger, Shape},
-    segment::Segment,
+    segment::IndexSegment,
 };
 use arc_swap::{ArcSwap, Guard};
 use forkwood_disk::Disk;
@@ -200,14 +200,14 @@ impl FoldedKeys {
         version.segments().map(|segment| (segment.listing.file_name(), segment.map.len())).collect()
     }
 
-    /// Checks every stored page's checksums, without reading a leaf. `pace` is called with the
+    /// Checks every stored page's checksums, without reading a leaf. `throttle` is called with the
     /// bytes just read, and may sleep.
-    pub fn scrub(&self, pace: &mut dyn FnMut(u64) -> Result<()>) -> Result<()> {
+    pub fn scrub(&self, throttle: &mut dyn FnMut(u64) -> Result<()>) -> Result<()> {
         let mut entries = Vec::new();
         for segment in self.current.load_full().segments() {
             entries.clear();
             segment.read_into(&mut entries)?;
-            pace(segment.map.len() as u64)?;
+            throttle(segment.map.len() as u64)?;
         }
         Ok(())
     }
@@ -217,7 +217,7 @@ impl FoldedKeys {
     /// Whether every leaf has an entry is for the caller to check, by looking it up.
     pub fn verify(&self, leaves: &dyn Leaves) -> Result<u64> {
         let version = self.current.load_full();
-        let disorder = |segment: &Segment| {
+        let disorder = |segment: &IndexSegment| {
             Code::Corrupt.because(format!("key segment {} is out of order", segment.listing.id))
         };
         for pair in version.levels.iter().flat_map(|level| level.segments.windows(2)) {
@@ -225,7 +225,7 @@ impl FoldedKeys {
                 return Err(disorder(&pair[1]));
             }
         }
-        let check = |segment: &Arc<Segment>| {
+        let check = |segment: &Arc<IndexSegment>| {
             let mut entries = Vec::new();
             segment.read_into(&mut entries)?;
             let mut held = entries.iter().filter(|entry| leaves.is_held(entry.index()));

@@ -1,17 +1,17 @@
 //! A level of the on-disk index: segments whose ranges ascend and do not overlap.
 
-use super::{entry::Entry, fences::Fences, segment::Segment};
+use super::{entry::Entry, fences::Fences, segment::IndexSegment};
 use std::{ops::Range, sync::Arc};
 
 #[derive(Default)]
 pub struct Level {
-    pub segments: Vec<Arc<Segment>>,
+    pub segments: Vec<Arc<IndexSegment>>,
     /// Each segment's first entry.
     pub firsts: Fences,
 }
 
 impl Level {
-    pub fn new(segments: Vec<Arc<Segment>>) -> Self {
+    pub fn new(segments: Vec<Arc<IndexSegment>>) -> Self {
         let firsts = Fences::new(segments.iter().map(|segment| *segment.first()).collect());
         Self { segments, firsts }
     }
@@ -36,7 +36,7 @@ impl Level {
         places.start..places.end.min(self.segments.len())
     }
 
-    pub fn replace(&self, places: Range<usize>, with: Vec<Arc<Segment>>) -> Arc<Self> {
+    pub fn replace(&self, places: Range<usize>, with: Vec<Arc<IndexSegment>>) -> Arc<Self> {
         let mut segments = self.segments.clone();
         segments.splice(places, with);
         Arc::new(Self::new(segments))

@@ -5,7 +5,7 @@ use super::{
     entry::Entry,
     merge::{LEVELS, Levels},
     page::{Bracket, CELL_BYTES},
-    segment::Segment,
+    segment::IndexSegment,
 };
 use forkwood_disk::{PAGE_BYTES, Prefetch};
 use forkwood_trees::{Error, Field, LeafIndex, MAX_TREE_SIZE, Result};
@@ -25,7 +25,7 @@ struct Descent<'a> {
 #[derive(Clone, Copy, Default)]
 struct Progress<'a> {
     /// The last segment that starts below the probe, unless the probe is past its end.
-    segment: Option<&'a Segment>,
+    segment: Option<&'a IndexSegment>,
     page: usize,
     cell: usize,
     /// The answer if there is no such segment.
@@ -56,7 +56,7 @@ pub async fn search<'a>(
         });
         step(searches, |_, segment, progress| progress.want(segment, &mut prefetch));
     }
-    crate::pace::wait_for_pages(prefetch).await.map_err(|error| (0, error.into()))?;
+    crate::sched::wait_for_pages(prefetch).await.map_err(|error| (0, error.into()))?;
 
     // The pages are in memory by now, so this one only warms the processor's cache.
     let mut hints = Prefetch::new();
@@ -81,7 +81,7 @@ pub async fn search<'a>(
 #[inline(always)]
 fn step<'a>(
     searches: &mut [Descent<'a>],
-    mut take: impl FnMut(&Entry, &'a Segment, &mut Progress<'a>),
+    mut take: impl FnMut(&Entry, &'a IndexSegment, &mut Progress<'a>),
 ) {
     for Descent { probe, levels, .. } in searches {
         for progress in levels {
@@ -132,7 +132,7 @@ impl<'a> Descent<'a> {
 
 impl Progress<'_> {
     #[inline]
-    fn want(&self, segment: &Segment, prefetch: &mut Prefetch) {
+    fn want(&self, segment: &IndexSegment, prefetch: &mut Prefetch) {
         let at = self.page * PAGE_BYTES + self.cell * CELL_BYTES;
         prefetch.want(&segment.map, at..at + CELL_BYTES);
     }

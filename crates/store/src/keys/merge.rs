@@ -6,7 +6,7 @@ use super::{
     entry::{Entry, KEY_BYTES, settle, trim},
     level::Level,
     piece_len,
-    segment::Segment,
+    segment::IndexSegment,
 };
 use forkwood_trees::Result;
 use std::{ops::Range, sync::Arc};
@@ -100,7 +100,7 @@ impl Merger<'_> {
         Ok(Some(levels))
     }
 
-    fn read(&self, segments: &[Arc<Segment>], entries: &mut Vec<Entry>) -> Result<()> {
+    fn read(&self, segments: &[Arc<IndexSegment>], entries: &mut Vec<Entry>) -> Result<()> {
         entries.reserve(segments.iter().map(|segment| segment.len()).sum());
         segments.iter().try_for_each(|segment| segment.read_into(entries))?;
         entries.retain(|entry| self.leaves.is_held(entry.index()));
@@ -108,7 +108,7 @@ impl Merger<'_> {
     }
 
     /// Writes sorted entries that are apart as segments of equal size.
-    pub fn write(&self, level: usize, entries: &mut [Entry]) -> Result<Vec<Arc<Segment>>> {
+    pub fn write(&self, level: usize, entries: &mut [Entry]) -> Result<Vec<Arc<IndexSegment>>> {
         let each = piece_len(entries.len(), self.shape.segment_entries[level]);
         let write = |entries: &mut [Entry]| {
             trim(entries, SPARE_BYTES[level], self.leaves)?;

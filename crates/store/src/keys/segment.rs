@@ -37,7 +37,7 @@ impl Listing {
 }
 
 /// Its entries are apart, and the first and the last are whole.
-pub struct Segment {
+pub struct IndexSegment {
     pub listing: Listing,
     pub map: Map,
     /// Each page's first entry, and then the last entry of all.
@@ -51,7 +51,7 @@ fn map_of(file: &File) -> Result<Map> {
     Ok(map)
 }
 
-impl Segment {
+impl IndexSegment {
     /// Writes trimmed entries to a new file, which is not synced.
     pub fn write(disk: &Disk, dir: &Path, id: u64, entries: &[Entry]) -> Result<Self> {
         let mut out = Vec::with_capacity(12 * entries.len() + 2 * PAGE_BYTES);

@@ -5,7 +5,7 @@
 //! own pace, so their links differ, and each server derives its own from the body.
 
 use super::{Layer, levels, word, write::push_checksum};
-use crate::layer::set::Shelf;
+use crate::layer::set::LayerSet;
 use crate::record::{self, CHECKSUM_BYTES};
 use bytes::Bytes;
 use forkwood_disk::Disk;
@@ -20,12 +20,12 @@ const INDEX_RESERVE_BYTES: u64 = 256 << 20;
 
 /// Where a node is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Place {
+pub(crate) struct NodePointer {
     pub block: BlockNumber,
     pub ordinal: u32,
 }
 
-impl Place {
+impl NodePointer {
     /// Genesis has no layer: it is folded from the start.
     pub const BASE: Self = Self { block: BlockNumber(0), ordinal: 0 };
     /// Nowhere: the subtree is all padding, or past the size.
@@ -45,7 +45,7 @@ impl Layer {
     }
 
     #[inline]
-    pub(crate) fn children(&self, tree: TreeId, ordinal: u32) -> Result<[Place; 2]> {
+    pub(crate) fn children(&self, tree: TreeId, ordinal: u32) -> Result<[NodePointer; 2]> {
         let section = &self.sections[tree.at()];
         let record =
             self.record(section.links, ordinal.wrapping_sub(section.counts.groups), RECORD_BYTES);
@@ -58,12 +58,12 @@ impl Layer {
         tree: TreeId,
         ordinal: u32,
         record: &[u8],
-    ) -> Result<[Place; 2]> {
+    ) -> Result<[NodePointer; 2]> {
         let body = record::open(record, salt(self.number, tree, ordinal))
             .ok_or_else(|| self.damaged("a link"))?;
         Ok([0, 8].map(|at| match word(&body[at..]) {
-            u32::MAX => Place { ordinal: word(&body[at + 4..]), ..Place::BASE },
-            back => Place {
+            u32::MAX => NodePointer { ordinal: word(&body[at + 4..]), ..NodePointer::BASE },
+            back => NodePointer {
                 block: BlockNumber(self.number.0.wrapping_sub(back.into())),
                 ordinal: word(&body[at + 4..]),
             },
@@ -71,23 +71,23 @@ impl Layer {
     }
 
     /// The node at the tree's top stored level, which an earlier block may hold.
-    pub(crate) fn root(&self, tree: TreeId) -> Result<Place> {
+    pub(crate) fn root(&self, tree: TreeId) -> Result<NodePointer> {
         Ok(self.children(tree, self.sections[tree.at()].counts.nodes)?[0])
     }
 
     /// Works one tree's links out from its positions and the earlier layers' links.
-    pub(crate) fn derive_links(&self, tree: TreeId, shelf: &Shelf) -> Result<Vec<u8>> {
+    pub(crate) fn derive_links(&self, tree: TreeId, layer_set: &LayerSet) -> Result<Vec<u8>> {
         let counts = self.sections[tree.at()].counts;
-        let parent = shelf.holder(Place { block: self.parent, ordinal: 0 })?;
-        let root = parent.map_or(Ok(Place::BASE), |layer| layer.root(tree))?;
-        let children = |place| shelf.children(tree, place);
+        let parent = layer_set.holder(NodePointer { block: self.parent, ordinal: 0 })?;
+        let root = parent.map_or(Ok(NodePointer::BASE), |layer| layer.root(tree))?;
+        let children = |place| layer_set.children(tree, place);
         let parent = ParentTree { root, size: counts.parent_size, children };
         link(self.number, tree, counts.kind, counts.state.size, self.positions(tree)?, parent)
     }
 
-    /// The pieces of a file that has this body, and links into the earlier layers of `shelf`.
-    pub(crate) fn linked_into(&self, shelf: &Shelf) -> Result<Vec<Bytes>> {
-        let links = self.trees().map(|tree| self.derive_links(tree, shelf).map(Bytes::from));
+    /// The pieces of a file that has this body, and links into the earlier layers of `layer_set`.
+    pub(crate) fn linked_into(&self, layer_set: &LayerSet) -> Result<Vec<Bytes>> {
+        let links = self.trees().map(|tree| self.derive_links(tree, layer_set).map(Bytes::from));
         [Ok(self.body())].into_iter().chain(links).collect()
     }
 
@@ -116,7 +116,7 @@ impl Layer {
 
 /// The parent block's tree, which a new layer is linked into.
 pub(crate) struct ParentTree<F> {
-    pub root: Place,
+    pub root: NodePointer,
     pub size: u64,
     pub children: F,
 }
@@ -128,11 +128,12 @@ pub(crate) fn link(
     kind: TreeKind,
     size: u64,
     positions: Vec<u64>,
-    parent: ParentTree<impl Fn(Place) -> Result<[Place; 2]>>,
+    parent: ParentTree<impl Fn(NodePointer) -> Result<[NodePointer; 2]>>,
 ) -> Result<Vec<u8>> {
     let rows = levels(kind, positions, size);
     let mut first_ordinal: u32 = rows.iter().map(|row| row.len() as u32).sum();
-    let root = first_ordinal.checked_sub(1).map_or(parent.root, |ordinal| Place { block, ordinal });
+    let root =
+        first_ordinal.checked_sub(1).map_or(parent.root, |ordinal| NodePointer { block, ordinal });
     let mut encoded = vec![encode(block, tree, first_ordinal, &[[root; 2]])];
 
     // Going down, `replaced` is what the parent has at each position of the row.
@@ -143,13 +144,14 @@ pub(crate) fn link(
         first_ordinal -= row.len() as u32;
         // A tree that has outgrown its parent's top has the old root down its left edge.
         let grown = level > record::top_level(parent.size);
-        let old = |&place| if grown { Ok([place, Place::BASE]) } else { (parent.children)(place) };
+        let old =
+            |&place| if grown { Ok([place, NodePointer::BASE]) } else { (parent.children)(place) };
         let mut children = replaced.iter().take(row.len()).map(old).collect::<Result<Vec<_>>>()?;
 
         for (children, position) in children.iter_mut().zip(row) {
             for (child, side) in children.iter_mut().zip(0..) {
                 if (2 * position + side) << (level - 1) >= parent.size {
-                    *child = Place::EMPTY;
+                    *child = NodePointer::EMPTY;
                 }
             }
         }
@@ -160,7 +162,7 @@ pub(crate) fn link(
         {
             for position in changed {
                 let child = &mut children[(position & 1) as usize];
-                replaced.push(std::mem::replace(child, Place { block, ordinal }));
+                replaced.push(std::mem::replace(child, NodePointer { block, ordinal }));
                 ordinal += 1;
             }
         }
@@ -176,12 +178,17 @@ pub(crate) fn salt(block: BlockNumber, tree: TreeId, ordinal: u32) -> u64 {
     block.0 << 36 ^ u64::from(tree.0) << 32 ^ u64::from(ordinal)
 }
 
-fn encode(block: BlockNumber, tree: TreeId, first_ordinal: u32, row: &[[Place; 2]]) -> Vec<u8> {
+fn encode(
+    block: BlockNumber,
+    tree: TreeId,
+    first_ordinal: u32,
+    row: &[[NodePointer; 2]],
+) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(row.len() * RECORD_BYTES);
     for (children, ordinal) in row.iter().zip(first_ordinal..) {
         let start = bytes.len();
         for child in children {
-            let back = if child.block == Place::BASE.block {
+            let back = if child.block == NodePointer::BASE.block {
                 u32::MAX
             } else {
                 u32::try_from(block.0 - child.block.0).expect("a window spans under 2^32 numbers")

@@ -1,6 +1,6 @@
 //! A layer's head alone: where its records are, for a reader that does not map the file.
 
-use super::{Layer, PREAMBLE_BYTES, links, links::Place, word};
+use super::{Layer, PREAMBLE_BYTES, links, links::NodePointer, word};
 use crate::record::{self, Group, Masked, NODE_BYTES, NodeAt};
 use forkwood_trees::{Field, Result, TreeId};
 use std::ops::Range;
@@ -72,7 +72,7 @@ impl Outline {
         nth(section.links, ordinal.wrapping_sub(section.counts.groups), links::RECORD_BYTES)
     }
 
-    pub fn children(&self, tree: TreeId, ordinal: u32, bytes: &[u8]) -> Result<[Place; 2]> {
+    pub fn children(&self, tree: TreeId, ordinal: u32, bytes: &[u8]) -> Result<[NodePointer; 2]> {
         self.0.decode_children(tree, ordinal, bytes)
     }
 }

@@ -1,22 +1,22 @@
 //! The set of unfolded layers, which readers hold and commits replace.
 
-use super::{Layer, links::Place};
+use super::{Layer, links::NodePointer};
 use forkwood_trees::{BlockNumber, Code, Result, TreeId};
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
 
-/// The layers at one moment. An old shelf stays good for a view for as long as the view is valid.
+/// The layers at one moment. An old layer set stays good for a view for as long as the view is valid.
 #[derive(Clone)]
-pub(crate) struct Shelf {
+pub(crate) struct LayerSet {
     pub folded: BlockNumber,
     pub layers: FxHashMap<BlockNumber, Arc<Layer>>,
 }
 
-impl Shelf {
+impl LayerSet {
     /// The layer that holds a place, or `None` for the base or for padding. Every valid view
     /// descends from the folded block, so the smaller numbers that it meets are folded too.
     #[inline]
-    pub fn holder(&self, place: Place) -> Result<Option<&Layer>> {
+    pub fn holder(&self, place: NodePointer) -> Result<Option<&Layer>> {
         (place.block > self.folded).then(|| self.layer(place.block)).transpose()
     }
 
@@ -26,9 +26,9 @@ impl Shelf {
         Ok(self.layers.get(&block).ok_or_else(gone)?)
     }
 
-    pub fn children(&self, tree: TreeId, place: Place) -> Result<[Place; 2]> {
+    pub fn children(&self, tree: TreeId, place: NodePointer) -> Result<[NodePointer; 2]> {
         let holder = self.holder(place)?;
-        let outside = if place == Place::EMPTY { place } else { Place::BASE };
+        let outside = if place == NodePointer::EMPTY { place } else { NodePointer::BASE };
         holder.map_or(Ok([outside; 2]), |layer| layer.children(tree, place.ordinal))
     }
 }

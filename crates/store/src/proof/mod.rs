@@ -6,7 +6,7 @@
 
 use crate::adopt::{Draft, tree_body};
 use crate::block::{Block, MultiProof};
-use crate::pace;
+use crate::sched;
 use crate::trail::Cursor;
 use crate::view::View;
 use forkwood_trees::{Code, Error, Result, TreeId, TreeState};
@@ -39,7 +39,7 @@ impl View {
             self.stage(&draft, states).await;
             Ok(draft)
         };
-        let checking = pace::in_parallel(trees().map(check).collect());
+        let checking = sched::in_parallel(trees().map(check).collect());
         let (draft, _) = futures::try_join!(drafting, checking)?;
         Ok(Draft { is_proved: true, ..draft })
     }
@@ -81,14 +81,14 @@ impl Block {
         if let Err(pruned) = self.if_still_valid(Ok(())) {
             return pruned;
         }
-        let (forest, number) = (&self.forest, self.ground().header.number);
-        let name = &forest.genesis.trees[tree.at()].name;
+        let (storage, number) = (&self.storage, self.ground().header.number);
+        let name = &storage.genesis.trees[tree.at()].name;
         let message = format!("this server's {name} at block {number} do not hash to their root");
         tracing::error!("{message}; the forks of that block are lost");
-        forest.group_hashes.clear();
-        forest.base.proof_failed(number, tree, groups);
+        storage.group_hashes.clear();
+        storage.base.proof_failed(number, tree, groups);
         self.trails[tree.at()].discard();
-        forest.proofs_failed.fetch_add(1, Relaxed);
+        storage.proofs_failed.fetch_add(1, Relaxed);
         Code::Corrupt.because(message)
     }
 }

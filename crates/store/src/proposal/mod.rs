@@ -17,7 +17,7 @@ pub(crate) use leases::Proposals;
 use crate::block::Block;
 use crate::drafts::Drafting;
 use crate::owner::Owner;
-use crate::pace::{self, Background, Share};
+use crate::sched::{self, Background, Share};
 use crate::trail::{Cursor, Holding};
 use crate::view::View;
 use arc_swap::ArcSwap;
@@ -58,8 +58,8 @@ struct Charge {
 
 impl Charge {
     fn new(block: &Block, bytes: u64) -> Self {
-        block.forest.fork_bytes.fetch_add(bytes, Relaxed);
-        Self { meter: block.forest.fork_bytes.clone(), bytes }
+        block.storage.fork_bytes.fetch_add(bytes, Relaxed);
+        Self { meter: block.storage.fork_bytes.clone(), bytes }
     }
 
     fn holding(&self) -> Holding {
@@ -167,7 +167,7 @@ impl Sealed {
     pub fn settle(&self, committed: View) {
         assert_eq!(committed.block.header.trees, self.block.header.trees, "an id has one content");
         let writes = self.content.source.swap(Arc::new(Source::Committed(committed)));
-        pace::discard((writes, self.layer.lock().take()));
+        sched::discard((writes, self.layer.lock().take()));
     }
 
     /// Opens it to everyone, and publishes its writes as a fork's would be.

@@ -2,7 +2,7 @@
 
 use super::sketch::STEPS_PER_SAMPLE;
 use super::{LIFETIME, Publication};
-use crate::pace;
+use crate::sched;
 use crate::trail::Cursor;
 use crate::view::View;
 use forkwood_trees::{TreeId, Write};
@@ -25,12 +25,12 @@ impl View {
     /// repeat the look-ups and the hashing that the publication brings.
     pub async fn wait_for_publication<'a>(&self, writes: impl Iterator<Item = &'a Write> + Clone) {
         let Some((publication, samples)) = self.retraced(writes) else { return };
-        let forest = &self.block.forest;
-        forest.publications.runs_in_demand.store(RUNS_PER_DEMAND, Relaxed);
+        let storage = &self.block.storage;
+        storage.publications.runs_in_demand.store(RUNS_PER_DEMAND, Relaxed);
         if self.has_all_trees(&publication, &publication.ends.borrow()) {
             return;
         }
-        let running = forest.run_publication(&self.on(self.block.clone()), &publication);
+        let running = storage.run_publication(&self.on(self.block.clone()), &publication);
         let is_long = samples * STEPS_PER_SAMPLE >= KEYS_WORTH_WAITING_FOR;
         let Some(running) = running.filter(|_| is_long) else { return };
         let mut ends = publication.ends.subscribe();
@@ -41,7 +41,7 @@ impl View {
             }
         });
         while self.is_coming(&publication) {
-            if pace::timeout(RECHECK_PERIOD, &mut opened).await.is_some() {
+            if sched::timeout(RECHECK_PERIOD, &mut opened).await.is_some() {
                 break;
             }
         }
@@ -51,7 +51,7 @@ impl View {
     /// add a whole block's work to the load that delays it, and then the next one.
     fn is_coming(&self, publication: &Publication) -> bool {
         let age = publication.since.elapsed();
-        let is_supplied = || match &self.block.forest.base.holders {
+        let is_supplied = || match &self.block.storage.base.holders {
             Some(holders) => !holders.responsive(vec![publication.announcement.origin]).is_empty(),
             None => publication.steps.as_ref().is_some_and(|steps| steps.finished().is_some()),
         };
@@ -64,7 +64,7 @@ impl View {
         writes: impl Iterator<Item = &'a Write> + Clone,
     ) -> Option<(Arc<Publication>, usize)> {
         writes.clone().next()?;
-        let live = self.block.forest.publications.live.lock();
+        let live = self.block.storage.publications.live.lock();
         let on_base = live.iter().filter(|it| it.announcement.base == self.block.name());
         let on_base: Vec<_> = on_base.cloned().collect();
         drop(live);
@@ -80,6 +80,6 @@ impl View {
             publication.announcement.trees[tree.at()] == self.block.header.trees[tree.at()]
                 || ends.iter().any(|end| end.tree == tree)
         };
-        self.block.forest.trees().all(is_there)
+        self.block.storage.trees().all(is_there)
     }
 }

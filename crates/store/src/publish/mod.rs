@@ -25,9 +25,9 @@ pub(crate) use writes::WriteLog;
 use crate::Options;
 use crate::adopt::Draft;
 use crate::drafts::Drafting;
-use crate::forest::Forest;
-use crate::pace::{self, Background, Share};
 use crate::peers::Link;
+use crate::sched::{self, Background, Share};
+use crate::storage::Storage;
 use crate::trail::Cursor;
 use crate::view::View;
 use bytes::Bytes;
@@ -102,13 +102,13 @@ enum Source {
 
 impl Publication {
     fn new(
-        forest: &Forest,
+        storage: &Storage,
         announcement: Announcement,
         share: Share,
         source: Source,
         steps: Option<Background<Result<Bytes>>>,
     ) -> Arc<Self> {
-        forest.fork_bytes.fetch_add(announcement.bytes, Relaxed);
+        storage.fork_bytes.fetch_add(announcement.bytes, Relaxed);
         Arc::new(Self {
             announcement,
             since: Instant::now(),
@@ -118,7 +118,7 @@ impl Publication {
             ends: watch::Sender::default(),
             running: Mutex::default(),
             fetching_layer: OnceLock::new(),
-            meter: forest.fork_bytes.clone(),
+            meter: storage.fork_bytes.clone(),
         })
     }
 }
@@ -129,7 +129,7 @@ impl Drop for Publication {
     }
 }
 
-impl Forest {
+impl Storage {
     /// A publication must leave room for the forks. But validators that lack one each keep a block
     /// of their own, so a server that took none while it was short of memory would stay short.
     fn has_room_to_publish(&self, bytes: u64) -> bool {
@@ -195,7 +195,7 @@ impl Publications {
         let mut live = self.live.lock();
         let old = live.partition_point(|publication| publication.since.elapsed() >= LIFETIME);
         if old > 0 {
-            pace::discard(live.drain(..old).collect::<Vec<_>>());
+            sched::discard(live.drain(..old).collect::<Vec<_>>());
         }
     }
 }
@@ -209,7 +209,7 @@ fn admit(live: &mut Vec<Arc<Publication>>, publication: Arc<Publication>) -> Vec
     let Some(replaced) = replaced else { return Vec::new() };
     let fetching_layer = replaced.fetching_layer.get().and_then(Weak::upgrade);
     let drafts = replaced.running.lock().upgrade().into_iter().chain(fetching_layer).collect();
-    pace::discard(replaced);
+    sched::discard(replaced);
     drafts
 }
 

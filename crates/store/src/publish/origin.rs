@@ -6,8 +6,8 @@ use super::{Announcement, Content, Publication, Source, admit, gone, writes};
 use crate::block::MultiProof;
 use crate::drafts::Drafting;
 use crate::layer::write;
-use crate::pace::{self, Background, Share};
 use crate::peers::Request;
+use crate::sched::{self, Background, Share};
 use crate::trail::Cursor;
 use crate::view::{View, encode_steps};
 use bytes::Bytes;
@@ -34,13 +34,13 @@ impl View {
         publisher: &str,
         share: Share,
     ) -> Option<(Arc<Drafting>, Vec<Cursor>)> {
-        let (block, forest) = (&self.block, &self.block.forest);
+        let (block, storage) = (&self.block, &self.block.storage);
         let (base, extent) = (block.name(), self.extent());
-        if !forest.has_room_to_publish(extent.proof_bytes) {
+        if !storage.has_room_to_publish(extent.proof_bytes) {
             tracing::warn!(publisher, %base, "a block was not published, for want of memory");
             return None;
         }
-        let link = forest.publications.link.get();
+        let link = storage.publications.link.get();
         let link = link.filter(|_| extent.changes + extent.padding / 4 <= MAX_SENT_CHANGES);
         let steps = link.map(|_| {
             let view = self.clone();
@@ -57,7 +57,7 @@ impl View {
         };
         let proofs: Vec<_> = self.cursors.iter().map(read).collect();
         let peers = link.map(|(_, link)| link.peers.ids()).unwrap_or_default();
-        let holders = forest.base.holders.as_ref();
+        let holders = storage.base.holders.as_ref();
         let announcement = Announcement {
             id: rand::random(),
             origin: link.map_or(ServerId(0), |(me, _)| *me),
@@ -71,12 +71,12 @@ impl View {
         let (has_proved, layer) = oneshot::channel();
         let contents =
             steps.clone().map(|steps| self.contents(steps, &proofs, writes.clone(), layer));
-        forest.share_writes(writes);
+        storage.share_writes(writes);
         let source = Source::Here(contents.unwrap_or_default());
         let publication =
-            Publication::new(forest, announcement.clone(), share.clone(), source, steps.clone());
-        let replaced = admit(&mut forest.publications.live.lock(), publication.clone());
-        forest.drafts.forget(&replaced);
+            Publication::new(storage, announcement.clone(), share.clone(), source, steps.clone());
+        let replaced = admit(&mut storage.publications.live.lock(), publication.clone());
+        storage.drafts.forget(&replaced);
         if let Some((_, link)) = link {
             let (request, asker) = (Request::Announce(announcement), link.clone());
             link.runtime.spawn(async move {
@@ -88,7 +88,7 @@ impl View {
             let (block, cursor) = (block.clone(), cursor.clone());
             async move { Ok::<_, Infallible>(cursor.copy_to_publish(&block).await) }
         };
-        let Ok(ends) = pace::in_parallel(self.cursors.iter().map(copy_tree).collect()).await;
+        let Ok(ends) = sched::in_parallel(self.cursors.iter().map(copy_tree).collect()).await;
         for end in ends.iter().filter(|end| end.count > 0) {
             end.open_to_all(block);
         }
@@ -96,7 +96,7 @@ impl View {
         let mut copy = self.clone();
         copy.cursors.clone_from(&ends);
         let states = trees.clone();
-        let job = forest.publications.start(self, share, async move {
+        let job = storage.publications.start(self, share, async move {
             let proofs = try_join_all(proofs.iter().map(Background::wait)).await?;
             let mut draft = copy.prove_with(&states, proofs).await?;
             // Each server gives the layer a head of its own, so these numbers mean nothing.
@@ -108,7 +108,7 @@ impl View {
             let _none_may_want_it = has_proved.send([digest].into_iter().chain(body).collect());
             Ok(Arc::new(draft))
         });
-        let drafting = forest.drafts.add(Drafting { base, trees, job });
+        let drafting = storage.drafts.add(Drafting { base, trees, job });
         *publication.running.lock() = Arc::downgrade(&drafting);
         Some((drafting, ends))
     }
@@ -125,15 +125,15 @@ impl View {
         let steps = async move { steps.wait().await };
         let layer = async {
             let pieces = layer.await.map_err(|_| gone())?;
-            Ok(pace::off_thread(move || pieces.concat().into()).await)
+            Ok(sched::off_thread(move || pieces.concat().into()).await)
         };
-        let writes = async { Ok(pace::off_thread(move || writes::encode(&writes)).await) };
+        let writes = async { Ok(sched::off_thread(move || writes::encode(&writes)).await) };
         let mut contents = vec![
             (Content::Steps, steps.boxed()),
             (Content::Writes, writes.boxed()),
             (Content::Layer, layer.boxed()),
         ];
-        for (tree, proof) in self.block.forest.trees().zip(proofs.iter().cloned()) {
+        for (tree, proof) in self.block.storage.trees().zip(proofs.iter().cloned()) {
             let kind = self.block.hasher(tree).kind();
             let proof = async move { Ok(encode_proof(kind, proof.wait().await?).await) };
             contents.push((Content::Proof(tree), proof.boxed()));

@@ -1,14 +1,14 @@
 //! A multiproof as it is sent, to a server that cannot run a block's steps from its own disk.
 
 use crate::block::{Groups, MultiProof};
-use crate::pace;
 use crate::record::group_leaves;
+use crate::sched;
 use crate::view::take_field;
 use bytes::{Buf, BufMut, Bytes};
 use forkwood_trees::{Code, Leaf, LeafIndex, Result, TreeKind};
 
 pub(super) async fn encode_proof(kind: TreeKind, proof: MultiProof) -> Bytes {
-    pace::off_thread(move || {
+    sched::off_thread(move || {
         let mut bytes = Vec::new();
         put_proof(&mut bytes, kind, &proof);
         bytes.into()
@@ -17,7 +17,7 @@ pub(super) async fn encode_proof(kind: TreeKind, proof: MultiProof) -> Bytes {
 }
 
 pub(super) async fn decode_proof(kind: TreeKind, bytes: Bytes) -> Result<MultiProof> {
-    pace::sized(bytes.len() / 256, move || take_proof(&mut &bytes[..], kind)).await
+    sched::run_by_cost(bytes.len() / 256, move || take_proof(&mut &bytes[..], kind)).await
 }
 
 /// A count of groups, each one's position and leaves, and then siblings to the end.

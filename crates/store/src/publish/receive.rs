@@ -5,17 +5,17 @@ use super::transfer::Transfer;
 use super::{Announcement, Content, Publication, Source, admit, gone};
 use crate::adopt::Draft;
 use crate::drafts::Drafting;
-use crate::forest::Forest;
 use crate::layer::Layer;
 use crate::layer::digest::LayerDigest;
 use crate::layer::write::TreeBody;
-use crate::pace::{Background, Share};
+use crate::sched::{Background, Share};
+use crate::storage::Storage;
 use crate::view::View;
 use forkwood_trees::{Code, Parent, Result, TreeState};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
-impl Forest {
+impl Storage {
     /// From here on this server relays the publication, whether it has its base or not.
     pub fn hear_publication(&self, announcement: &Announcement) -> Result<()> {
         let link = self.publications.link.get().ok_or_else(gone)?;

@@ -6,8 +6,8 @@ use super::{Content, Publication, gone};
 use crate::adopt::{Draft, tree_body};
 use crate::block::{Block, Groups};
 use crate::layer::write::TreeBody;
-use crate::pace;
 use crate::proof::prove_trail;
+use crate::sched;
 use crate::trail::Cursor;
 use crate::view::{View, decode_steps};
 use forkwood_trees::{Code, Error, Item, Result, TreeId, TreeState};
@@ -23,11 +23,12 @@ pub(super) async fn run(
     transfer: Arc<Transfer>,
 ) -> Result<Arc<Draft>> {
     let (block, trees) = (&view.block, &publication.announcement.trees);
-    let forest = block.forest.clone();
+    let storage = block.storage.clone();
     let encoded = publication.steps.clone().ok_or_else(gone)?;
     let steps = async move {
         let bytes = encoded.wait().await?;
-        let decode = pace::sized(bytes.len() / 256, move || decode_steps(&forest.genesis, &bytes));
+        let decode =
+            sched::run_by_cost(bytes.len() / 256, move || decode_steps(&storage.genesis, &bytes));
         decode.await.map(Arc::new)
     };
     let steps = steps.boxed().shared();
@@ -42,14 +43,14 @@ pub(super) async fn run(
         };
         run.body()
     };
-    let bodies = pace::in_parallel(block.forest.trees().map(run_tree).collect()).await;
+    let bodies = sched::in_parallel(block.storage.trees().map(run_tree).collect()).await;
     let bodies = bodies.inspect_err(|error| {
         tracing::warn!(%error, base = %block.header.number, "a published block was not run");
     })?;
-    let is_proved = !block.forest.base.searches_alone();
+    let is_proved = !block.storage.base.searches_alone();
     let draft = Arc::new(Draft { is_proved, ..Draft::new(bodies).await });
     view.stage(&draft, trees).await;
-    block.forest.publications.runs.fetch_add(1, Relaxed);
+    block.storage.publications.runs.fetch_add(1, Relaxed);
     Ok(draft)
 }
 
@@ -68,7 +69,7 @@ impl TreeRun {
         let Self { ref block, tree, state, .. } = self;
         let (end, old) = if state == block.header.trees[tree.at()] {
             (Cursor::start(block, tree), Arc::default())
-        } else if block.forest.base.searches_alone()
+        } else if block.storage.base.searches_alone()
             && let Ok(run) = self.on_own_base().await
         {
             run

@@ -116,7 +116,7 @@ impl Transfer {
         if slices.len() == 1 {
             return Ok(slices.remove(0));
         }
-        Ok(crate::pace::off_thread(move || slices.concat().into()).await)
+        Ok(crate::sched::off_thread(move || slices.concat().into()).await)
     }
 
     /// A slice from the origin, which is asked for it once.

@@ -3,8 +3,8 @@
 
 use super::Content;
 use super::transfer::Transfer;
-use crate::forest::Forest;
-use crate::pace;
+use crate::sched;
+use crate::storage::Storage;
 use crate::view::take_field;
 use bytes::{Buf, BufMut, Bytes};
 use forkwood_trees::{Code, Field, Item, Result, TreeId, Write};
@@ -37,7 +37,7 @@ impl WriteLog {
     }
 }
 
-impl Forest {
+impl Storage {
     /// Hands the writes of a block that was published here to whoever has asked for such.
     pub(super) fn share_writes(&self, writes: Vec<Arc<Write>>) {
         if let Some(receiver) = &self.options.published_writes {
@@ -50,7 +50,7 @@ impl Forest {
         let Some(receiver) = self.options.published_writes.clone() else { return };
         transfer.runtime().clone().spawn(async move {
             let bytes = transfer.fetch(Content::Writes).await?;
-            let writes = pace::off_thread(move || decode(&bytes)).await?;
+            let writes = sched::off_thread(move || decode(&bytes)).await?;
             let _clients_can_upload_them = receiver.try_send(writes);
             Result::<()>::Ok(())
         });

@@ -3,7 +3,7 @@
 use super::{Repair, Repaired, Unrepaired};
 use crate::layer::Layer;
 use crate::layer::files::LayerFiles;
-use crate::layer::set::Shelf;
+use crate::layer::set::LayerSet;
 use crate::peers::{Link, Request};
 use crate::stored::StoredState;
 use forkwood_trees::{BlockNumber, Code, Header, Result, ServerId};
@@ -21,7 +21,11 @@ impl Repair<'_> {
             return Ok(());
         }
         for tree in layer.trees() {
-            self.files.restore_links(layer, tree, &layer.derive_links(tree, self.state.shelf)?)?;
+            self.files.restore_links(
+                layer,
+                tree,
+                &layer.derive_links(tree, self.state.layer_set)?,
+            )?;
         }
         tracing::warn!(block = %layer.number(), "worked out a layer's damaged links again");
         self.outcome.repaired += 1;
@@ -41,10 +45,12 @@ impl Repair<'_> {
             let checked = pull_layer(link, peer, block).and_then(|pulled| {
                 pulled.check_belongs_to(&header)?;
                 let candidate =
-                    Arc::new(Layer::parse(pulled.linked_into(state.shelf)?.concat().into())?);
-                let mut shelf = state.shelf.clone();
-                shelf.layers.insert(block, candidate.clone());
-                StoredState { shelf: &shelf, ..state }.verify_layer(&candidate).map(|()| pulled)
+                    Arc::new(Layer::parse(pulled.linked_into(state.layer_set)?.concat().into())?);
+                let mut layer_set = state.layer_set.clone();
+                layer_set.layers.insert(block, candidate.clone());
+                StoredState { layer_set: &layer_set, ..state }
+                    .verify_layer(&candidate)
+                    .map(|()| pulled)
             });
             match checked {
                 Ok(pulled) if pulled.body().len() == layer.body().len() => {
@@ -64,20 +70,20 @@ impl Repair<'_> {
     }
 }
 
-/// Writes a peer's copy of a layer whose file is lost or cannot be opened. `shelf` has the earlier
+/// Writes a peer's copy of a layer whose file is lost or cannot be opened. `layer_set` has the earlier
 /// layers. The caller checks it against the roots. It blocks.
 pub(crate) fn fetch_missing_layer(
     link: &Link,
     files: &LayerFiles,
     header: &Header,
-    shelf: &Shelf,
+    layer_set: &LayerSet,
 ) -> Result<Arc<Layer>> {
     let mut failure = Code::Unavailable.because("there is no peer");
     for peer in link.peers.ids() {
         match pull_layer(link, peer, header.number) {
             Ok(pulled) if pulled.check_belongs_to(header).is_ok() => {
                 tracing::warn!(peer = peer.0, "fetched layer {} again", header.number);
-                return files.write_durably(header.number, &pulled.linked_into(shelf)?);
+                return files.write_durably(header.number, &pulled.linked_into(layer_set)?);
             }
             Ok(_) => {}
             Err(error) => failure = error,

@@ -72,9 +72,9 @@ impl<'a> Repair<'a> {
 
     /// Works on some of the damage that is noted. It blocks.
     pub fn round(mut self) -> Outcome {
-        let StoredState { base, shelf, .. } = self.state;
+        let StoredState { base, layer_set, .. } = self.state;
         if std::mem::take(&mut base.damage.lock().layers) {
-            let mut layers: Vec<_> = shelf.layers.values().collect();
+            let mut layers: Vec<_> = layer_set.layers.values().collect();
             layers.sort_by_key(|layer| layer.number());
             for layer in layers {
                 if self.fails(|repair| repair.damaged_layer(layer)) {
@@ -110,7 +110,7 @@ impl<'a> Repair<'a> {
         let is_sound = |index: Arc<Index>| index.keys.scrub(&mut |_| Ok(())).is_ok();
         if base.unindexed_trees().contains(&tree) || !base.index(tree).is_none_or(is_sound) {
             tracing::warn!(%tree, "building the key index again");
-            base.rebuild_keys(base.layout(tree)?, &self.state.shelf.layers)?;
+            base.rebuild_keys(base.layout(tree)?, &self.state.layer_set.layers)?;
             self.outcome.repaired += 1;
         }
         Ok(())

@@ -68,7 +68,7 @@ impl Repair<'_> {
             self.outcome.repaired += records as u64;
         }
         for &block in &faults.in_layers {
-            self.replace_body(self.state.shelf.layer(block)?)?;
+            self.replace_body(self.state.layer_set.layer(block)?)?;
         }
         Ok(())
     }

@@ -67,7 +67,7 @@ impl Store {
 
     /// The parts that a server which began beside whole bases cannot read yet from any holder.
     pub fn awaited_parts(&self) -> Vec<u16> {
-        let base = &self.inner.forest.base;
+        let base = &self.inner.storage.base;
         let remote = self.inner.remote.as_ref().filter(|remote| remote.spread.from_whole_base);
         remote.map_or(Vec::new(), |remote| remote.parts_without_a_holder(base))
     }

@@ -9,14 +9,14 @@
 
 mod batcher;
 mod growing;
+mod peer_table;
 mod read;
 mod rebuild;
 mod remote;
-mod roster;
 mod round;
 mod routes;
 
+pub(crate) use peer_table::{Report, report_period};
 pub(crate) use remote::Remote;
-pub(crate) use roster::{Report, report_period};
 
 use crate::base::Spread;

@@ -12,8 +12,8 @@ use crate::base::fetched::Answers;
 use crate::base::parts::PartSet;
 use crate::base::query::Query;
 use crate::base::{Base, Effort};
-use crate::pace::{self, Phase};
 use crate::peers::Link;
+use crate::sched::{self, Phase};
 use forkwood_trees::{Result, ServerId};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -46,7 +46,7 @@ impl Remote {
             let round = Arc::new(round);
             let _closing = CloseOnDrop(&round);
             self.rounds.fetch_add(1, Relaxed);
-            let timed = pace::enter(Phase::Holders);
+            let timed = sched::enter(Phase::Holders);
             self.run(base, &round, effort, deadline).await?;
             let (answers, [to_leave, at_holder]) = round.finish();
             timed.end_round(to_leave, at_holder);

@@ -21,7 +21,7 @@ impl Inner {
     /// Gives up each part that another server of this copy has taken over, and fetches each
     /// that is missing. It blocks.
     pub(crate) fn move_parts(&self, remote: &Remote) -> Result<()> {
-        let (base, disk) = (&self.forest.base, &self.forest.options.disk);
+        let (base, disk) = (&self.storage.base, &self.storage.options.disk);
         let Ok(link) = remote.link() else { return Ok(()) };
         let (own, peers) = (remote.own_report(base), link.peers.ids());
         let mut settled = Ok(());
@@ -72,7 +72,7 @@ impl Inner {
 
     /// An old copy of the part that could not be used stays until the new one is checked.
     fn fetch_part(&self, remote: &Remote, part: PartId) -> Result<()> {
-        let (base, disk) = (&self.forest.base, &self.forest.options.disk);
+        let (base, disk) = (&self.storage.base, &self.storage.options.disk);
         let (kept_after, _keeping) = base.keep_layers();
         let (home, incoming) = (base.part_dir(part), self.incoming_dir(part));
         let progress_path = incoming.join("copying");
@@ -101,7 +101,7 @@ impl Inner {
             let done_before = progress.done();
             let copy = PartCopy {
                 disk,
-                genesis: &self.forest.genesis,
+                genesis: &self.storage.genesis,
                 donors: &Donors::new(link, None, &count),
                 workers: &workers,
                 is_usable: &is_usable,
@@ -127,6 +127,6 @@ impl Inner {
     }
 
     fn incoming_dir(&self, part: PartId) -> PathBuf {
-        self.forest.base.part_dir(part).with_extension("incoming")
+        self.storage.base.part_dir(part).with_extension("incoming")
     }
 }

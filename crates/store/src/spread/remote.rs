@@ -1,6 +1,6 @@
 //! What a server knows of the other servers of a spread base, and how it reaches them.
 
-use super::roster::{Roster, late_after};
+use super::peer_table::{PeerTable, late_after};
 use super::routes::{Holder, Routes};
 use super::{Report, Spread, batcher::Batcher, batcher::note_reads};
 use crate::Options;
@@ -29,7 +29,7 @@ pub(crate) struct Remote {
 }
 
 struct Known {
-    roster: Roster,
+    peer_table: PeerTable,
     batchers: BTreeMap<ServerId, Arc<Batcher>>,
 }
 
@@ -38,8 +38,8 @@ impl Remote {
         // A pin ends by its own server's deadline, so only a stuck server outlasts this patience.
         let (silence, patience) =
             ((options.lease / 2).max(SHORTEST_SILENCE), options.pin_deadline + options.lease);
-        let roster = Roster::new(spread.copies, silence, patience, Instant::now());
-        let known = RwLock::new(Known { roster, batchers: BTreeMap::new() });
+        let peer_table = PeerTable::new(spread.copies, silence, patience, Instant::now());
+        let known = RwLock::new(Known { peer_table, batchers: BTreeMap::new() });
         Self {
             spread,
             routes: ArcSwap::default(),
@@ -65,7 +65,7 @@ impl Remote {
             server: self.link.get().map_or(ServerId(0), |&(me, _)| me),
             copy: self.spread.copy,
             holds: self.spread.holds.clone(),
-            permits: base.started(),
+            low_water_mark: base.started(),
             folded: parts.map(|part| (part.id, part.folding().folded)).collect(),
             indexed: base.indexed_parts(),
         }
@@ -78,14 +78,14 @@ impl Remote {
             let start = || Arc::new(Batcher::new(report.server));
             known.batchers.entry(report.server).or_insert_with(start);
         }
-        let has_moved = match known.roster.reports.get(&report.server) {
+        let has_moved = match known.peer_table.reports.get(&report.server) {
             Some((_, last)) => {
                 (last.copy, last.indexed) != (report.copy, report.indexed)
                     || !last.folded.keys().eq(report.folded.keys())
             }
             None => !report.folded.is_empty(),
         };
-        known.roster.reports.insert(report.server, (Instant::now(), report));
+        known.peer_table.reports.insert(report.server, (Instant::now(), report));
         if has_moved {
             self.rank_holders(&known);
         }
@@ -97,7 +97,7 @@ impl Remote {
         let known = self.known.write();
         note_reads(known.batchers.values().map(Arc::as_ref));
         self.rank_holders(&known);
-        known.roster.due(own, self.spread.parts, peers, Instant::now())
+        known.peer_table.due(own, self.spread.parts, peers, Instant::now())
     }
 
     pub async fn trade_reports(&self, peer: ServerId, own: Report) -> Result<()> {
@@ -105,7 +105,7 @@ impl Remote {
         let report = self.link()?.ask(peer, &Request::Report(own.clone())).await?;
         self.hear(Report { server: peer, ..report })?;
         let mut known = self.known.write();
-        known.roster.told.insert(peer, own);
+        known.peer_table.told.insert(peer, own);
         known.batchers.get(&peer).inspect(|it| it.note_distance(asked_at.elapsed()));
         Ok(())
     }
@@ -114,7 +114,7 @@ impl Remote {
     fn rank_holders(&self, known: &Known) {
         let late_after = late_after(self.peer_count.load(Relaxed));
         let holder = |(server, batcher)| {
-            let (heard_at, report): &(Instant, Report) = &known.roster.reports[server];
+            let (heard_at, report): &(Instant, Report) = &known.peer_table.reports[server];
             Holder { report, batcher, is_late: heard_at.elapsed() > late_after }
         };
         let holders = known.batchers.iter().map(holder).collect();
@@ -124,7 +124,7 @@ impl Remote {
     /// The recent reports of the other servers that hold `part`.
     pub fn reports_of(&self, part: PartId) -> Vec<Report> {
         let known = self.known.read();
-        let reports = known.roster.recent(Instant::now());
+        let reports = known.peer_table.recent(Instant::now());
         reports.filter(|report| report.folded.contains_key(&part)).cloned().collect()
     }
 }
@@ -145,7 +145,7 @@ impl Holders for Remote {
 
     fn responsive(&self, mut peers: Vec<ServerId>) -> Vec<ServerId> {
         let (known, late_after) = (self.known.read(), late_after(peers.len()));
-        let reports = &known.roster.reports;
+        let reports = &known.peer_table.reports;
         peers.retain(|peer| reports.get(peer).is_some_and(|(at, _)| at.elapsed() <= late_after));
         peers
     }
@@ -153,21 +153,21 @@ impl Holders for Remote {
     fn horizon(&self, base: &Base) -> BlockNumber {
         let Ok(link) = self.link() else { return BlockNumber(0) };
         let (own, peers) = (base.started(), link.peers.ids());
-        self.known.write().roster.horizon(own, &peers, Instant::now())
+        self.known.write().peer_table.horizon(own, &peers, Instant::now())
     }
 
     fn folded_by_majority(&self, base: &Base) -> BlockNumber {
         let own = self.own_report(base);
         let known = self.known.read();
         let parts = (1..=self.spread.parts).map(PartId);
-        parts.map(|part| known.roster.folded_by_majority(part, &own)).min().unwrap_or_default()
+        parts.map(|part| known.peer_table.folded_by_majority(part, &own)).min().unwrap_or_default()
     }
 
     fn readable_from(&self, base: &Base) -> BlockNumber {
         let own = self.own_report(base);
         let (known, now) = (self.known.read(), Instant::now());
         let least_folded = |part| {
-            let reports = known.roster.recent(now).chain([&own]);
+            let reports = known.peer_table.recent(now).chain([&own]);
             reports.filter_map(|report| report.folded.get(&part).copied()).min()
         };
         (1..=self.spread.parts).map(PartId).filter_map(least_folded).max().unwrap_or_default()
@@ -175,6 +175,12 @@ impl Holders for Remote {
 
     fn pruned_below(&self) -> BlockNumber {
         let known = self.known.read();
-        known.roster.reports.values().map(|(_, report)| report.permits).max().unwrap_or_default()
+        known
+            .peer_table
+            .reports
+            .values()
+            .map(|(_, report)| report.low_water_mark)
+            .max()
+            .unwrap_or_default()
     }
 }

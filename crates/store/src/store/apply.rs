@@ -8,7 +8,7 @@ use crate::command::{Candidate, Command, LayerSource, Links, Verdict};
 use crate::layer::Layer;
 use crate::layer::links;
 use crate::layer::{digest::LayerDigest, write};
-use crate::pace::{self, Background};
+use crate::sched::{self, Background};
 use crate::stage::link;
 use crate::view::{Steps, View, decode_steps};
 use bytes::Bytes;
@@ -67,7 +67,7 @@ impl Store {
     pub fn prepare(&self, candidate: &Candidate) {
         let is_first = self.inner.prepared.lock().as_ref().is_none_or(|p| p.base != candidate.base);
         if is_first
-            && self.inner.forest.drafts.find(candidate.base.into(), &candidate.trees).is_none()
+            && self.inner.storage.drafts.find(candidate.base.into(), &candidate.trees).is_none()
         {
             self.inner.prepared_for(candidate);
         }
@@ -86,7 +86,7 @@ impl Inner {
         writer.clone().map_or(Ok(()), Err)?;
         self.wait_for_archiving().await?;
         let (inner, asked) = (self.clone(), command.clone());
-        let (event, verdict) = pace::off_thread(move || inner.chain.read().decide(&asked)).await?;
+        let (event, verdict) = sched::off_thread(move || inner.chain.read().decide(&asked)).await?;
         let mut new_layer = None;
         let links = command.links();
         if let (Some(header), Some(candidate)) = (&event.new_block(), command.candidate()) {
@@ -103,19 +103,19 @@ impl Inner {
                 }
                 Ok((header.clone(), incoming))
             };
-            let linked = linked.await.map_err(|error| self.forest.base.noting(error));
+            let linked = linked.await.map_err(|error| self.storage.base.record_corruption(error));
             *self.missing_layer.lock() = linked.as_ref().err().cloned();
             new_layer = Some(linked?);
         }
 
         // From here on nothing can be cancelled, and `writer` is held to the end.
         let inner = self.clone();
-        let finish = pace::off_thread(move || {
+        let finish = sched::off_thread(move || {
             let written = new_layer.map(|(header, incoming)| inner.write_layer(&header, incoming));
             let (layer, file) = written.transpose()?.unzip();
-            inner.ledger.add(event.clone(), stamp, file);
+            inner.chain_log.add(event.clone(), stamp, file);
             if durability == Durability::BeforeVisible
-                && let Err(error) = inner.ledger.sync()
+                && let Err(error) = inner.chain_log.sync()
             {
                 let message =
                     format!("reopen the store to learn what was saved: {}", error.message);
@@ -153,7 +153,7 @@ impl Inner {
             && let Some(bytes) = peers.pull(header.number).await
         {
             let (parent, header) = (parent.block.header.clone(), header.clone());
-            match pace::off_thread(move || check_pulled(bytes, &parent, &header, digest)).await {
+            match sched::off_thread(move || check_pulled(bytes, &parent, &header, digest)).await {
                 Ok(body) => {
                     self.blocks_pulled.fetch_add(1, Relaxed);
                     return Ok(body);
@@ -163,8 +163,8 @@ impl Inner {
         }
         // A new view, since a failed adoption discards the trails that `parent` is on.
         let mut view = self.view(Some(header.parent))?;
-        let forest = self.forest.clone();
-        let steps = pace::off_thread(move || decode_steps(&forest.genesis, &steps)).await?;
+        let storage = self.storage.clone();
+        let steps = sched::off_thread(move || decode_steps(&storage.genesis, &steps)).await?;
         view.take_steps(steps.into_iter().map(Steps::Own).collect()).boxed().await?;
         let trees = view.roots().boxed().await?;
         if trees != header.trees {
@@ -182,9 +182,9 @@ impl Inner {
     async fn local_draft(&self, candidate: &Candidate, links: Links) -> Option<Arc<Draft>> {
         let kept = links.id.and_then(|id| self.proposals.get(id)?.drafting());
         let mut bases = links.parent.map(Parent::from).into_iter().chain([candidate.base.into()]);
-        let started = || bases.find_map(|base| self.forest.drafts.find(base, &candidate.trees));
+        let started = || bases.find_map(|base| self.storage.drafts.find(base, &candidate.trees));
         if let Some(started) = kept.or_else(started)
-            && let Some(Ok(draft)) = pace::timeout(PUBLICATION_TIMEOUT, started.job.wait()).await
+            && let Some(Ok(draft)) = sched::timeout(PUBLICATION_TIMEOUT, started.job.wait()).await
             && (draft.is_proved || Some(draft.digest) == LayerDigest::split_off(&candidate.steps).0)
         {
             return Some(draft);
@@ -222,10 +222,10 @@ impl Inner {
             Content::Staged(it) => (self.layer_files.install(header, it.file)?, it.keys),
         };
         let roots = layer.trees().map(|tree| layer.root(tree)).collect::<Result<_>>()?;
-        self.forest.index_prepared(&layer, keys)?;
+        self.storage.index_prepared(&layer, keys)?;
         // This cannot be undone, so it comes after all that can fail and leave the number unused.
         for (tree, positions) in layer.trees().zip(positions) {
-            self.forest.shortcuts(tree).add(header.number, layer.size(tree), positions);
+            self.storage.latest_writers(tree).add(header.number, layer.size(tree), positions);
         }
         Ok(((layer, roots), file))
     }
@@ -237,8 +237,9 @@ impl Inner {
         chain.record(event);
         if let Some((layer, roots)) = layer {
             let number = layer.number();
-            self.forest.change_shelf(|shelf| drop(shelf.layers.insert(number, layer.clone())));
-            let mut block = Block::new(self.forest.clone(), &chain, number, roots);
+            self.storage
+                .change_layer_set(|layer_set| drop(layer_set.layers.insert(number, layer.clone())));
+            let mut block = Block::new(self.storage.clone(), &chain, number, roots);
             let sealed = proposal.and_then(|id| self.proposals.get(id));
             if let Some(sealed) = sealed.as_ref().filter(|sealed| sealed.check_alive().is_ok()) {
                 // So the proposal's forks and the block's share their work.
@@ -252,13 +253,13 @@ impl Inner {
         let tip = chain.tip().clone();
         drop((blocks, chain));
 
-        self.forest.drafts.keep_only(tip.number, links.parent.filter(|_| has_block));
+        self.storage.drafts.keep_only(tip.number, links.parent.filter(|_| has_block));
         self.prepared.lock().take_if(|prepared| prepared.base != tip.number);
         self.tip.send_if_modified(|seen| std::mem::replace(seen, tip.clone()).number != tip.number);
     }
 }
 
-type NewLayer = (Arc<Layer>, Vec<links::Place>);
+type NewLayer = (Arc<Layer>, Vec<links::NodePointer>);
 
 /// The body, if it is the one that was proved. It blocks.
 fn check_pulled(

@@ -25,20 +25,20 @@ impl Inner {
 
     /// Blocks. An error from `go_on` ends it.
     pub(super) fn archive(&self, go_on: &dyn Fn() -> Result<()>) -> Result<()> {
-        let mut indexer = self.ledger.indexer.lock();
+        let mut indexer = self.chain_log.indexer.lock();
         let was_damaged = indexer.forget_if_damaged()?;
         let is_due = {
-            let (chain, every) = (self.chain.read(), self.forest.options.archive_every_events);
+            let (chain, every) = (self.chain.read(), self.storage.options.archive_every_events);
             chain.unarchived_events() >= every.min(MOST_UNARCHIVED)
                 || !Arc::ptr_eq(chain.archive(), indexer.archive())
         };
         if is_due {
-            indexer.catch_up(&self.ledger.snapshot()?, 1, go_on)?;
+            indexer.catch_up(&self.chain_log.snapshot()?, 1, go_on)?;
             // Only a holder of this lock adds a layer.
             let mut chain = self.chain.write();
-            let shelf = self.forest.shelf.load();
-            let has_layer = |block| shelf.layers.contains_key(&block);
-            chain.rest_on(indexer.archive().clone(), shelf.folded, has_layer);
+            let layer_set = self.storage.layer_set.load();
+            let has_layer = |block| layer_set.layers.contains_key(&block);
+            chain.rest_on(indexer.archive().clone(), layer_set.folded, has_layer);
             self.repairs.fetch_add(was_damaged.into(), Relaxed);
         }
         Ok(())

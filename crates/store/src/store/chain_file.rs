@@ -27,7 +27,7 @@ pub enum ChainCheck {
 impl Store {
     /// Checks some records, from 0 or from an offset that this has returned.
     pub fn check_chain_file(&self, from: u64) -> Result<ChainCheck> {
-        let (file, mut resume) = (self.inner.ledger.saved()?, 0);
+        let (file, mut resume) = (self.inner.chain_log.saved()?, 0);
         for record in Journal::records(&file, from) {
             let Ok((place, _)) = record else { return Ok(ChainCheck::Damaged { resume }) };
             resume = place.start;
@@ -40,7 +40,7 @@ impl Store {
 
     /// Some sound records from `from` on, for a peer's [`Store::repair_chain_file`].
     pub fn chain_records(&self, from: u64) -> Result<Vec<Vec<u8>>> {
-        let file = self.inner.ledger.saved()?;
+        let file = self.inner.chain_log.saved()?;
         let sound = Journal::records(&file, from).map_while(Result::ok).enumerate();
         let fitting =
             sound.take_while(|(nth, (place, _))| *nth < 2 || place.end < from + STEP_BYTES);
@@ -49,7 +49,7 @@ impl Store {
 
     /// Replaces the first run of damaged records after `resume` with a peer's.
     pub fn repair_chain_file(&self, resume: u64, theirs: &[Vec<u8>]) -> Result<()> {
-        let file = self.inner.ledger.saved()?;
+        let file = self.inner.chain_log.saved()?;
         let refuse = |why: &str| Err(Code::Unavailable.because(why));
         let (mut start, mut run) = (None, Vec::new());
         for (place, record) in Journal::places(resume, theirs) {
@@ -65,7 +65,7 @@ impl Store {
             }
         }
         match start {
-            Some(start) => self.inner.ledger.restore(start, &run),
+            Some(start) => self.inner.chain_log.restore(start, &run),
             None => refuse("it has no sound copy of the record"),
         }
     }

@@ -2,7 +2,7 @@
 
 use super::{Inner, Store};
 use crate::block::Block;
-use crate::pace::{Pace, Share};
+use crate::sched::{Share, TimeSlice};
 use forkwood_trees::{BlockNumber, ChainEvent, ChangesPage, Code, Error, EventCursor, EventsFrom};
 use forkwood_trees::{EventsPage, Header, Leaf, LeafIndex, Result, TreeChanges, TreeId, TreeKind};
 
@@ -73,14 +73,14 @@ async fn page_of(
     from: u64,
 ) -> Result<ChangesPage> {
     let level = new.group_level(tree);
-    let (mut leaves, mut pace) = (Vec::new(), Pace::new());
+    let (mut leaves, mut time_slice) = (Vec::new(), TimeSlice::new());
     for (step, groups) in groups.chunks(LEAVES_PER_STEP >> level).enumerate() {
         if leaves.len() + LEAVES_PER_STEP > CHANGES_PAGE_LEAVES || step == STEPS_PER_PAGE {
             return Ok(ChangesPage { leaves, next: Some(LeafIndex(groups[0] << level)) });
         }
         let changed = changed_in((new, old), tree, groups).await?;
         leaves.extend(changed.into_iter().filter(|(index, _)| index.0 >= from));
-        pace.breathe().await;
+        time_slice.yield_if_due().await;
     }
     Ok(ChangesPage { leaves, next: None })
 }
@@ -123,7 +123,7 @@ impl Inner {
             let all = from >> level..block.size(tree).div_ceil(1 << level);
             return Ok(all.take((STEPS_PER_PAGE + 1) * (LEAVES_PER_STEP >> level)).collect());
         }
-        let layer = self.forest.shelf.load().layers.get(&number).cloned();
+        let layer = self.storage.layer_set.load().layers.get(&number).cloned();
         let span = self.archived.as_ref().and_then(|it| it.archive.span_with_layer(number));
         let mut groups = match (layer, span) {
             (Some(layer), _) => layer.positions(tree)?,

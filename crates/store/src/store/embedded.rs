@@ -9,7 +9,7 @@ use forkwood_trees::{AttemptId, BlockNumber, Code, Result};
 impl Store {
     /// Makes the fork the next block, and ends it. After a refusal the fork stays usable.
     pub async fn commit(&self, fork: &mut Fork, metadata: Vec<u8>) -> Verdict {
-        if !fork.belongs_to(&self.inner.forest) {
+        if !fork.belongs_to(&self.inner.storage) {
             return Err(Code::InvalidArgument.because("the fork is another store's"));
         }
         let command = fork.commit_command(AttemptId(rand::random()), metadata).await?;

@@ -3,11 +3,11 @@
 mod apply;
 mod archiving;
 mod chain_file;
+mod chain_log;
 mod changes;
 mod embedded;
 #[cfg(test)]
 mod golden;
-mod ledger;
 mod open;
 mod past;
 mod peering;
@@ -19,8 +19,8 @@ pub(crate) mod upgrade;
 mod upkeep;
 
 pub use chain_file::ChainCheck;
+pub(crate) use chain_log::ChainLog;
 pub use changes::CHANGES_PAGE_LEAVES;
-pub(crate) use ledger::Ledger;
 pub use open::OpenError;
 pub(crate) use open::{BASE, CHAIN, CHAIN_INDEX, Paths, Stopped, lock, lock_store};
 pub use proposals::ProposalHandle;
@@ -29,14 +29,14 @@ pub use tending::NeedsCopy;
 use crate::block::Block;
 use crate::chain::{Chain, ChainSummary, Lookup};
 use crate::command::Verdict;
-use crate::copy::Loans;
-use crate::forest::Forest;
+use crate::copy::CopySessions;
 use crate::fork::{Fork, ForkWatcher};
 use crate::layer::files::LayerFiles;
-use crate::pace;
 use crate::peers::Link;
 use crate::proposal::{Proposals, Sealed};
+use crate::sched;
 use crate::spread::Remote;
+use crate::storage::Storage;
 use crate::view::{Snapshot, View};
 use bytes::Bytes;
 use forkwood_trees::{AttemptId, BlockNumber, Code, Error, Genesis, Header, Height, Result};
@@ -57,16 +57,16 @@ pub struct Store {
     _upkeep: Arc<upkeep::Upkeep>,
 }
 
-/// Lock order: `writer` or the ledger's `indexer`, `blocks`, `chain`. The others are held alone.
+/// Lock order: `writer` or the chain log's `indexer`, `blocks`, `chain`. The others are held alone.
 pub(crate) struct Inner {
-    pub forest: Arc<Forest>,
+    pub storage: Arc<Storage>,
     pub chain: Arc<RwLock<Chain>>,
-    pub ledger: Ledger,
+    pub chain_log: ChainLog,
     pub layer_files: LayerFiles,
     pub link: OnceLock<Link>,
     /// `None` with a whole base.
     pub remote: Option<Arc<Remote>>,
-    pub loans: Loans,
+    pub sessions: CopySessions,
     pub archived: Option<past::Archived>,
     blocks: RwLock<Blocks>,
     tip: watch::Sender<Arc<Header>>,
@@ -163,7 +163,7 @@ pub struct Stats {
 impl Store {
     /// The trees that the store was created with.
     pub fn genesis(&self) -> &Genesis {
-        &self.inner.forest.genesis
+        &self.inner.storage.genesis
     }
 
     /// The newest canonical block that this store has applied.
@@ -228,61 +228,61 @@ impl Store {
 
     /// A block's layer as a peer can pull it, until it is folded or deleted.
     pub fn layer_bytes(&self, block: BlockNumber) -> Option<Bytes> {
-        let shelf = self.inner.forest.shelf.load();
-        shelf.layers.get(&block).map(|layer| layer.body())
+        let layer_set = self.inner.storage.layer_set.load();
+        layer_set.layers.get(&block).map(|layer| layer.body())
     }
 
     /// The stamp of the last command applied. After a crash, that of the last one synced.
     pub fn stamp(&self) -> Vec<u8> {
-        self.inner.ledger.stamp()
+        self.inner.chain_log.stamp()
     }
 
     /// Makes every command applied so far durable.
     pub async fn sync(&self) -> Result<()> {
         let inner = self.inner.clone();
-        pace::off_thread(move || inner.ledger.sync()).await
+        sched::off_thread(move || inner.chain_log.sync()).await
     }
 
     /// Folds, deletes and archives now all that can be, instead of soon and in the background.
     pub async fn prune(&self) -> Result<()> {
         let inner = self.inner.clone();
         let _waiter = self.inner.fold_waiters.join();
-        pace::off_thread(move || inner.prune(|| true).and_then(|()| inner.archive(&|| Ok(()))))
+        sched::off_thread(move || inner.prune(|| true).and_then(|()| inner.archive(&|| Ok(()))))
             .await
     }
 
     /// The store's sizes and counts. It takes time in proportion to the forks and layers.
     pub fn stats(&self) -> Stats {
-        let (inner, forest) = (&self.inner, &self.inner.forest);
-        let shelf = forest.shelf.load();
+        let (inner, storage) = (&self.inner, &self.inner.storage);
+        let layer_set = storage.layer_set.load();
         let pins = inner.blocks.read().pruned.iter().filter(|b| b.0.strong_count() > 0).count();
         Stats {
             forks: self.forks().len() as u64,
             proposals: inner.proposals.count() as u64,
             pins: pins as u64,
-            fork_bytes: forest.fork_bytes.load(Relaxed),
-            layers: shelf.layers.len() as u64,
-            layer_bytes: shelf.layers.values().map(|layer| layer.disk_bytes()).sum(),
-            window_keys: shelf.layers.values().map(|layer| layer.all_keys()).sum(),
-            hash_cache_bytes: forest.group_hashes.filled_bytes.load(Relaxed),
-            base_bytes: forest.base.disk_bytes(),
-            folded_bytes: forest.base.written_bytes(),
-            folded: shelf.folded,
-            base_parts: forest.base.layouts[0].parts,
-            missing_parts: forest.base.missing().map(|part| part.0).collect(),
-            key_merges: forest.base.key_merges.load(Relaxed),
+            fork_bytes: storage.fork_bytes.load(Relaxed),
+            layers: layer_set.layers.len() as u64,
+            layer_bytes: layer_set.layers.values().map(|layer| layer.disk_bytes()).sum(),
+            window_keys: layer_set.layers.values().map(|layer| layer.all_keys()).sum(),
+            hash_cache_bytes: storage.group_hashes.filled_bytes.load(Relaxed),
+            base_bytes: storage.base.disk_bytes(),
+            folded_bytes: storage.base.written_bytes(),
+            folded: layer_set.folded,
+            base_parts: storage.base.layouts[0].parts,
+            missing_parts: storage.base.missing().map(|part| part.0).collect(),
+            key_merges: storage.base.key_merges.load(Relaxed),
             holder_rounds: inner.remote.as_ref().map_or(0, |it| it.rounds.load(Relaxed)),
-            keys_searched: forest.base.keys_searched.load(Relaxed),
-            leaves_suggested: forest.base.leaves_suggested.load(Relaxed),
+            keys_searched: storage.base.keys_searched.load(Relaxed),
+            leaves_suggested: storage.base.leaves_suggested.load(Relaxed),
             scrubs: inner.scrubs.load(Relaxed),
             audits: inner.audits.load(Relaxed),
             fetched_part_bytes: inner.fetched_part_bytes.load(Relaxed),
             repairs: inner.repairs.load(Relaxed),
-            parts: forest.base.held().iter().skip(1).map(|part| part.id.0).collect(),
+            parts: storage.base.held().iter().skip(1).map(|part| part.id.0).collect(),
             blocks_adopted: inner.blocks_adopted.load(Relaxed),
             blocks_pulled: inner.blocks_pulled.load(Relaxed),
-            previews: forest.publications.runs.load(Relaxed),
-            proofs_failed: forest.proofs_failed.load(Relaxed),
+            previews: storage.publications.runs.load(Relaxed),
+            proofs_failed: storage.proofs_failed.load(Relaxed),
             blocks_rehashed: inner.blocks_rehashed.load(Relaxed),
         }
     }
@@ -291,7 +291,7 @@ impl Store {
 impl Inner {
     fn check_admits_forks(&self) -> Result<()> {
         let full = || Code::Overloaded.because("the memory budget for forks is nearly used up");
-        self.forest.has_room_for_forks(ADMISSION_SHARE).then_some(()).ok_or_else(full)
+        self.storage.has_room_for_forks(ADMISSION_SHARE).then_some(()).ok_or_else(full)
     }
 
     pub fn look_up<T>(&self, ask: impl FnOnce(&Chain) -> Lookup<T>) -> Lookup<T> {
@@ -314,11 +314,11 @@ impl Inner {
 impl Store {
     /// What the changes of all forks take. Unlike [`Store::stats`], it costs nothing to ask.
     pub fn fork_bytes(&self) -> u64 {
-        self.inner.forest.fork_bytes.load(Relaxed)
+        self.inner.storage.fork_bytes.load(Relaxed)
     }
 
     /// The keys of the unfolded blocks, which are indexed in memory.
     pub fn window_keys(&self) -> u64 {
-        self.inner.forest.shelf.load().layers.values().map(|layer| layer.all_keys()).sum()
+        self.inner.storage.layer_set.load().layers.values().map(|layer| layer.all_keys()).sum()
     }
 }

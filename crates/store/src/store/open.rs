@@ -1,6 +1,6 @@
 //! Creating a data directory, and coming back up from one.
 
-use super::ledger::Ledger;
+use super::chain_log::ChainLog;
 use super::past::Archived;
 use super::upkeep::Upkeep;
 use super::{Blocks, Inner, Store};
@@ -8,14 +8,14 @@ use crate::archive::{Archive, outside_runtime};
 use crate::base::Base;
 use crate::block::Block;
 use crate::chain::{Chain, Event, check_history};
-use crate::copy::Loans;
-use crate::forest::Forest;
+use crate::copy::CopySessions;
 use crate::layer::files::{LAYERS, LayerFiles};
-use crate::layer::set::Shelf;
-use crate::layer::{Layer, links::Place};
+use crate::layer::set::LayerSet;
+use crate::layer::{Layer, links::NodePointer};
 use crate::load::{Seeded, load_spread};
 use crate::options::Options;
 use crate::spread::Remote;
+use crate::storage::Storage;
 use crate::stored::StoredState;
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Code, Error, Genesis, Header, Result, TreeState};
@@ -37,7 +37,7 @@ pub(crate) struct Stopped {
     pub base: Base,
     pub chain: RwLock<Chain>,
     pub files: LayerFiles,
-    pub shelf: Shelf,
+    pub layer_set: LayerSet,
     /// Opening mends this, but a check must still report it.
     pub index_damage: Option<Error>,
 }
@@ -73,7 +73,7 @@ impl OpenError {
 }
 
 /// Is shown each layer as it was opened, after those before it, and gives the one to use.
-type Mend<'a> = &'a dyn Fn(&Header, &Shelf, Result<Arc<Layer>>) -> Result<Arc<Layer>>;
+type Mend<'a> = &'a dyn Fn(&Header, &LayerSet, Result<Arc<Layer>>) -> Result<Arc<Layer>>;
 
 impl Stopped {
     pub fn open(disk: &Disk, dir: &Path) -> Result<Self> {
@@ -85,29 +85,29 @@ impl Stopped {
     }
 
     pub fn open_mending(disk: &Disk, paths: &Paths, mend: Mend) -> Result<Self> {
-        Ok(Self::with_ledger(disk, paths, mend)?.0)
+        Ok(Self::with_chain_log(disk, paths, mend)?.0)
     }
 
     pub fn state(&self) -> StoredState<'_> {
-        StoredState { base: &self.base, chain: &self.chain, shelf: &self.shelf }
+        StoredState { base: &self.base, chain: &self.chain, layer_set: &self.layer_set }
     }
 
-    fn with_ledger(disk: &Disk, paths: &Paths, mend: Mend) -> Result<(Self, Ledger)> {
+    fn with_chain_log(disk: &Disk, paths: &Paths, mend: Mend) -> Result<(Self, ChainLog)> {
         let files = LayerFiles::at(disk, &paths.layers);
-        let (ledger, mut chain) = Ledger::open(disk, &paths.chain, files.clone())?;
+        let (chain_log, mut chain) = ChainLog::open(disk, &paths.chain, files.clone())?;
         let base = Base::open(disk, &paths.base, chain.genesis()?)?;
         if base.started() > chain.oldest().number {
             let message = format!("{} is newer than its chain file", paths.base.display());
             return Err(Code::Corrupt.because(message));
         }
-        let mut shelf = Shelf { folded: base.folded(), layers: FxHashMap::default() };
-        chain.recall(shelf.folded)?;
-        for (block, header) in blocks_with_layers(&chain, shelf.folded)? {
-            let layer = mend(header, &shelf, files.open(header))?;
-            shelf.layers.insert(block, layer);
+        let mut layer_set = LayerSet { folded: base.folded(), layers: FxHashMap::default() };
+        chain.recall(layer_set.folded)?;
+        for (block, header) in blocks_with_layers(&chain, layer_set.folded)? {
+            let layer = mend(header, &layer_set, files.open(header))?;
+            layer_set.layers.insert(block, layer);
         }
-        let index_damage = ledger.indexer.lock().found_damaged.take();
-        Ok((Self { base, chain: RwLock::new(chain), files, shelf, index_damage }, ledger))
+        let index_damage = chain_log.indexer.lock().found_damaged.take();
+        Ok((Self { base, chain: RwLock::new(chain), files, layer_set, index_damage }, chain_log))
     }
 }
 
@@ -157,10 +157,10 @@ impl Store {
         if draft.exists() {
             disk.remove(&draft)?;
         }
-        let (ledger, _) = Ledger::open(disk, &draft, layers)?;
+        let (chain_log, _) = ChainLog::open(disk, &draft, layers)?;
         let genesis = Box::new(genesis.clone());
-        ledger.add(Event::Founded { genesis, trees, history_blocks }, Vec::new(), None);
-        ledger.sync()?;
+        chain_log.add(Event::Founded { genesis, trees, history_blocks }, Vec::new(), None);
+        chain_log.sync()?;
         disk.rename(&draft, &dir.join(CHAIN))?;
         Ok(disk.sync_dir(dir)?)
     }
@@ -183,19 +183,19 @@ impl Store {
 
     fn open_locked(dir: &Path, options: Options, lock: DirectoryLock) -> Result<Self> {
         crate::store::upgrade::upgrade_logging(&options.disk, dir)?;
-        let (Stopped { base, chain, files: layer_files, shelf, .. }, ledger) =
-            Stopped::with_ledger(&options.disk, &Paths::of(dir), &|_, _, opened| opened)?;
+        let (Stopped { base, chain, files: layer_files, layer_set, .. }, chain_log) =
+            Stopped::with_chain_log(&options.disk, &Paths::of(dir), &|_, _, opened| opened)?;
         let remote = options.spread.clone().map(|spread| Arc::new(Remote::new(spread, &options)));
         let base = base.placed(remote.clone().map(|remote| remote as _), Archive::exists(dir))?;
         let archived = (options.archive || Archive::exists(dir)).then(|| {
             if options.spread.is_some() {
                 return Err(Code::InvalidArgument.because("an archive needs a whole base"));
             }
-            let state = StoredState { base: &base, chain: &chain, shelf: &shelf };
+            let state = StoredState { base: &base, chain: &chain, layer_set: &layer_set };
             outside_runtime(|| Archived::open(&options.disk, dir, state))
         });
         let archived = archived.transpose()?;
-        let (chain, layers) = (chain.into_inner(), shelf.layers);
+        let (chain, layers) = (chain.into_inner(), layer_set.layers);
         if let Some(fault) = &base.part_fault {
             tracing::warn!("{}; the part will be fetched again", fault.message);
         }
@@ -212,27 +212,28 @@ impl Store {
         }
         let mut all_layers: Vec<_> = layers.values().cloned().collect();
         all_layers.sort_by_key(|layer| layer.number());
-        let forest =
-            Arc::new(Forest::new(genesis, options, base, layer_files.clone(), &all_layers)?);
+        let storage =
+            Arc::new(Storage::new(genesis, options, base, layer_files.clone(), &all_layers)?);
 
         let mut blocks = Blocks::default();
         let pruned = chain.lineage(chain.oldest().number).skip(1);
         let is_needed = |block| archived.as_ref().is_some_and(|it| it.needs(&chain, block));
         let needed = pruned.take_while(|header| is_needed(header.number));
         for number in chain.readable().chain(needed).map(|header| header.number) {
-            let root = |tree| layers.get(&number).map_or(Ok(Place::BASE), |layer| layer.root(tree));
-            let roots = forest.trees().map(root).collect::<Result<_>>()?;
-            let block = Block::new(forest.clone(), &chain, number, roots);
+            let root =
+                |tree| layers.get(&number).map_or(Ok(NodePointer::BASE), |layer| layer.root(tree));
+            let roots = storage.trees().map(root).collect::<Result<_>>()?;
+            let block = Block::new(storage.clone(), &chain, number, roots);
             blocks.readable.insert(number, Arc::new(block));
         }
         archived.iter().for_each(|archived| archived.follow(&blocks));
         let inner = Arc::new(Inner {
             archived,
-            loans: Loans::new(shelf.folded),
+            sessions: CopySessions::new(layer_set.folded),
             link: Default::default(),
             remote,
-            forest,
-            ledger,
+            storage,
+            chain_log,
             layer_files,
             blocks: RwLock::new(blocks),
             tip: tokio::sync::watch::Sender::new(chain.tip().clone()),

@@ -5,8 +5,8 @@ use crate::archive::{Archive, ArchiveSummary, Seed, Span, files_of};
 use crate::block::{Block, Past};
 use crate::chain::Chain;
 use crate::layer::Layer;
-use crate::pace;
 use crate::repair::pull_layer;
+use crate::sched;
 use crate::stored::StoredState;
 use arc_swap::ArcSwapOption;
 use forkwood_disk::Disk;
@@ -38,7 +38,7 @@ impl Archived {
     pub(super) fn open(disk: &Disk, dir: &Path, state: StoredState) -> Result<Self> {
         let (base, genesis) = (state.base, state.chain.read().genesis()?.clone());
         let mut archive = Archive::open(disk, dir, &genesis)?;
-        let mut begun: Vec<&Layer> = state.shelf.layers.values().map(Arc::as_ref).collect();
+        let mut begun: Vec<&Layer> = state.layer_set.layers.values().map(Arc::as_ref).collect();
         begun.retain(|it| {
             it.number() <= base.started() && state.chain.read().is_canonical(it.number())
         });
@@ -135,7 +135,7 @@ impl Store {
         {
             let inner = self.inner.clone();
             let _the_caller_meets_any_error =
-                pace::off_thread(move || inner.view(Some(block))).await;
+                sched::off_thread(move || inner.view(Some(block))).await;
         }
     }
 }
@@ -165,7 +165,7 @@ impl Inner {
             )));
         };
         let past = Past { span: span.clone(), present: archived.present.clone() };
-        let block = Arc::new(Block::past(self.forest.clone(), header, past));
+        let block = Arc::new(Block::past(self.storage.clone(), header, past));
         let mut open = archived.open.lock();
         open.push_back(block.clone());
         let _dropped_after_the_lock = (open.len() > OPEN_BLOCKS).then(|| open.pop_front());
@@ -178,17 +178,17 @@ impl Inner {
     pub(super) fn extend_archive(&self) -> Result<bool> {
         let Some(archived) = &self.archived else { return Ok(false) };
         let mut due: Vec<Arc<Layer>> = {
-            let (chain, shelf) = (self.chain.read(), self.forest.shelf.load());
+            let (chain, layer_set) = (self.chain.read(), self.storage.layer_set.load());
             let (after, oldest) = (archived.last(), chain.oldest().number);
             let is_due = |block| after < block && block <= oldest && chain.is_canonical(block);
-            shelf.layers.values().filter(|layer| is_due(layer.number())).cloned().collect()
+            layer_set.layers.values().filter(|layer| is_due(layer.number())).cloned().collect()
         };
         if due.is_empty() {
             return Ok(false);
         }
         due.sort_unstable_by_key(|layer| layer.number());
         // After a crash those blocks must be just as final.
-        self.ledger.sync()?;
+        self.chain_log.sync()?;
         let (mut layers, mut bytes) = (Vec::new(), 0);
         for layer in &due {
             layers.push(&**layer);
@@ -198,7 +198,7 @@ impl Inner {
             }
         }
         let appended = archived.archive.growing().append(&layers, || Ok(()));
-        appended.map_err(|error| self.forest.base.noting(error))?;
+        appended.map_err(|error| self.storage.base.record_corruption(error))?;
         let _freed_after_the_locks =
             self.retire_blocks(&mut self.blocks.write(), &self.chain.read());
         Ok(due.len() > layers.len())
@@ -245,9 +245,9 @@ impl Inner {
         Ok(())
     }
 
-    /// One pass over the archive's checksums. `pace` is told the bytes read, and its error ends the
+    /// One pass over the archive's checksums. `throttle` is told the bytes read, and its error ends the
     /// pass. It blocks.
-    pub(super) fn scrub_archive(&self, pace: &mut dyn FnMut(u64) -> Result<()>) -> Result<()> {
+    pub(super) fn scrub_archive(&self, throttle: &mut dyn FnMut(u64) -> Result<()>) -> Result<()> {
         let header = |block| self.look_up(|chain| chain.header(block)).read();
         for span in self.archived.iter().flat_map(|archived| &archived.archive.spans) {
             // An archive from a copy can be ahead of its store, whose chain then lacks the rest.
@@ -257,9 +257,9 @@ impl Inner {
             let start = rand::random_range(origin..=last);
             for height in (start + 1..=last).chain(origin + 1..=start) {
                 let Some(block) = self.canonical_at(Height(height))? else { continue };
-                pace(span.scrub_block(block.number).map_or(0, |layer| layer.disk_bytes()))?;
+                throttle(span.scrub_block(block.number).map_or(0, |layer| layer.disk_bytes()))?;
             }
-            span.scrub_first(&*header(*span.blocks().start())?, pace)?;
+            span.scrub_first(&*header(*span.blocks().start())?, throttle)?;
         }
         Ok(())
     }

@@ -4,12 +4,12 @@ use super::{Inner, Store};
 use crate::base::query::Query;
 use crate::command::Candidate;
 use crate::layer::Layer;
-use crate::layer::set::Shelf;
+use crate::layer::set::LayerSet;
 use crate::owner::Owner;
-use crate::pace::{self, Share};
 use crate::peers::{Link, Peers, Request, decode, encode};
 use crate::piece::{Holdings, Piece};
 use crate::publish::PublicationId;
+use crate::sched::{self, Share};
 use crate::spread::{Report, report_period};
 use crate::stored::StoredState;
 use bytes::Bytes;
@@ -35,7 +35,7 @@ impl Store {
     pub fn connect(&self, me: ServerId, peers: Arc<dyn Peers>) {
         let link = self.inner.link.get_or_init(|| Link::new(peers));
         self.inner.proposals.server.get_or_init(|| me);
-        self.inner.forest.publications.connect(me, link);
+        self.inner.storage.publications.connect(me, link);
         if let Some(remote) = &self.inner.remote {
             remote.connect(me, link);
             tokio::spawn(trade_reports(Arc::downgrade(&self.inner), link.clone()));
@@ -45,13 +45,13 @@ impl Store {
     /// Answers what another store gave to its [`Peers::ask`]. Only trusted servers may be let in.
     pub async fn answer(&self, request: Bytes) -> Result<Bytes> {
         let inner = self.inner.clone();
-        let base = &self.inner.forest.base;
+        let base = &self.inner.storage.base;
         match decode(&request)? {
             Request::Report(report) => match &inner.remote {
                 Some(remote) => remote.hear(report).map(|()| encode(&remote.own_report(base))),
                 // An archive holds nobody back, so it permits whatever the asker does.
                 None if inner.archived.is_some() => {
-                    Ok(encode(&Report::of_no_holder(ServerId(0), report.permits)))
+                    Ok(encode(&Report::of_no_holder(ServerId(0), report.low_water_mark)))
                 }
                 // The asker fills in the id. Its holders then fold no further than this base.
                 None => Ok(encode(&Report::of_no_holder(ServerId(0), base.started()))),
@@ -71,7 +71,7 @@ impl Store {
                 Ok(encode(&Holdings { parts: base.layouts[0].parts, held }))
             }
             Request::Piece { piece, block } => {
-                pace::off_thread(move || inner.lend_piece(piece, block)).await
+                sched::off_thread(move || inner.lend_piece(piece, block)).await
             }
             Request::Suspect(None) => {
                 base.damage.lock().layers = true;
@@ -84,12 +84,12 @@ impl Store {
                 Ok(encode(&()))
             }
             Request::Layer { block, bytes } => inner.lend_layer(block, bytes).await,
-            Request::Copy(request) => pace::off_thread(move || inner.lend(request)).await,
+            Request::Copy(request) => sched::off_thread(move || inner.lend(request)).await,
             Request::Archive(request) => {
-                pace::off_thread(move || inner.lend_archive(request)).await
+                sched::off_thread(move || inner.lend_archive(request)).await
             }
             Request::Announce(announcement) => {
-                inner.forest.hear_publication(&announcement)?;
+                inner.storage.hear_publication(&announcement)?;
                 // A server that is catching up has no time for it, and no use.
                 let share = Share::default();
                 let base = inner.published_view(announcement.base, &share);
@@ -103,7 +103,7 @@ impl Store {
                         let publisher = Owner::Committer(announcement.publisher.clone());
                         inner.proposals.renew(&proposal, &publisher);
                     }
-                    inner.forest.prepare_publication(&view, &announcement)?;
+                    inner.storage.prepare_publication(&view, &announcement)?;
                 }
                 Ok(encode(&()))
             }
@@ -114,21 +114,21 @@ impl Store {
                 inner.find_proposal(id, &owner, &share).await.map(|_| encode(&()))
             }
             Request::Offer(id, content) => {
-                Ok(encode(&inner.forest.publications.offer(id, content).await?))
+                Ok(encode(&inner.storage.publications.offer(id, content).await?))
             }
-            Request::Slice(slice) => inner.forest.publications.slice(slice).await,
+            Request::Slice(slice) => inner.storage.publications.slice(slice).await,
         }
     }
 
     /// Cuts the steps off `candidate` if they are those of a publication here, and names that. Only
     /// [`Store::restore_steps`] makes it a candidate again.
     pub fn abridge(&self, candidate: &mut Candidate) -> Option<PublicationId> {
-        self.inner.forest.publications.abridge(candidate)
+        self.inner.storage.publications.abridge(candidate)
     }
 
     /// Undoes a peer's [`Store::abridge`]. `None` if the publication's steps are not here.
     pub fn restore_steps(&self, candidate: &mut Candidate, id: PublicationId) -> Option<()> {
-        self.inner.forest.publications.restore_steps(candidate, id)
+        self.inner.storage.publications.restore_steps(candidate, id)
     }
 
     /// [`Store::answer`] for one who may copy this store, but is no server and has no say in it.
@@ -153,7 +153,7 @@ async fn trade_reports(inner: Weak<Inner>, link: Link) {
             && let Some(remote) = &inner.remote
         {
             trades.retain(|_, trade| !trade.is_finished());
-            let own = remote.own_report(&inner.forest.base);
+            let own = remote.own_report(&inner.storage.base);
             for peer in remote.due_for_reports(&own, &peers) {
                 let (remote, own) = (remote.clone(), own.clone());
                 let trade = async move { remote.trade_reports(peer, own).await };
@@ -167,10 +167,10 @@ async fn trade_reports(inner: Weak<Inner>, link: Link) {
 impl Inner {
     /// The chain file, the oldest readable block and the layers, as of one moment between two
     /// commands. It blocks.
-    pub(crate) fn at_rest(&self) -> Result<(Bytes, BlockNumber, Arc<Shelf>)> {
+    pub(crate) fn at_rest(&self) -> Result<(Bytes, BlockNumber, Arc<LayerSet>)> {
         let _no_command = self.writer.blocking_lock();
         let oldest = self.chain.read().oldest().number;
-        Ok((self.ledger.snapshot()?, oldest, self.forest.shelf.load_full()))
+        Ok((self.chain_log.snapshot()?, oldest, self.storage.layer_set.load_full()))
     }
 
     /// What a layer's body has of `bytes`, from the window or from an archive.
@@ -191,13 +191,13 @@ impl Inner {
             std::hint::black_box(bytes.iter().step_by(PAGE_BYTES).max());
             bytes
         };
-        Ok(pace::off_thread(warm).await)
+        Ok(sched::off_thread(warm).await)
     }
 
     /// `BlockPruned` only if this store will never have the layer again.
     fn layer_for_peers(&self, block: BlockNumber) -> Result<Arc<Layer>> {
         let has_had = self.chain.read().check_exists(block).is_ok();
-        match self.forest.shelf.load().layers.get(&block) {
+        match self.storage.layer_set.load().layers.get(&block) {
             Some(layer) => Ok(layer.clone()),
             None if has_had => Err(Code::BlockPruned.because(format!("layer {block} is pruned"))),
             None => Err(Code::Unavailable.because(format!("layer {block} is not here yet"))),
@@ -207,8 +207,9 @@ impl Inner {
     /// Reads again if a fold began under the read. It blocks.
     fn lend_piece(&self, piece: Piece, block: BlockNumber) -> Result<Bytes> {
         for _ in 0..PIECE_READS {
-            let shelf = self.forest.shelf.load_full();
-            let state = StoredState { base: &self.forest.base, chain: &self.chain, shelf: &shelf };
+            let layer_set = self.storage.layer_set.load_full();
+            let state =
+                StoredState { base: &self.storage.base, chain: &self.chain, layer_set: &layer_set };
             if let Some(packed) = state.lend_piece(piece, block)? {
                 return Ok(encode(&packed));
             }

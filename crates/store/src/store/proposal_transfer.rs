@@ -6,9 +6,9 @@
 use super::Inner;
 use super::proposals::Found;
 use crate::owner::Owner;
-use crate::pace::{self, Background, Share};
 use crate::peers::{Link, Request};
 use crate::proposal::{Sealed, lost};
+use crate::sched::{self, Background, Share};
 use crate::view::{Steps, View, decode_steps, encode_steps};
 use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Code, Error, Parent, Proposal, ProposalId, Result, ServerId};
@@ -118,7 +118,7 @@ impl Inner {
         let as_loss = |error| loss_if_pruned(id, error);
         self.check_admits_forks()?;
         let names = [parent, start.block.name()];
-        let drafting = names.into_iter().find_map(|name| self.forest.drafts.find(name, &trees));
+        let drafting = names.into_iter().find_map(|name| self.storage.drafts.find(name, &trees));
         let mut view = start.clone();
         if !view.find_content(&trees) {
             if let Some(drafting) = &drafting {
@@ -227,8 +227,8 @@ async fn locate(link: &Link, id: ProposalId) -> Option<(ServerId, Whereabouts)> 
 }
 
 async fn run_steps(mut view: View, steps: Bytes) -> Result<View> {
-    let forest = view.block.forest.clone();
-    let steps = pace::off_thread(move || decode_steps(&forest.genesis, &steps)).await?;
+    let storage = view.block.storage.clone();
+    let steps = sched::off_thread(move || decode_steps(&storage.genesis, &steps)).await?;
     view.cursors.iter_mut().for_each(|cursor| cursor.is_budgeted = true);
     view.take_steps(steps.into_iter().map(Steps::Own).collect()).await?;
     view.roots().await.map(|_| view)

@@ -6,7 +6,7 @@ use super::{Blocks, Inner};
 use crate::block::Block;
 use crate::chain::Chain;
 use crate::layer::Layer;
-use crate::pace;
+use crate::sched;
 use forkwood_trees::{BlockNumber, Code, Result};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -73,28 +73,29 @@ impl Inner {
         }
         self.assert_unbroken(&plan.fold);
         // What the plan rests on must outlive a crash before anything is destroyed.
-        self.ledger.sync()?;
+        self.chain_log.sync()?;
         self.remove_layers(&plan.delete)?;
         let batch = self.next_batch(&plan.fold, &mut waiting);
         plan.fold.truncate(batch);
-        self.fold(&plan.fold, go_on).map_err(|error| self.forest.base.noting(error))?;
-        let folded = self.forest.base.folded();
+        self.fold(&plan.fold, go_on).map_err(|error| self.storage.base.record_corruption(error))?;
+        let folded = self.storage.base.folded();
         let done = plan.fold.iter().filter(|layer| layer.number() <= folded);
-        done.clone().for_each(|layer| self.loans.keep(layer, self.forest.options.pin_budget_bytes));
+        done.clone()
+            .for_each(|layer| self.sessions.keep(layer, self.storage.options.pin_budget_bytes));
         let done: Vec<BlockNumber> = done.map(|layer| layer.number()).collect();
-        self.forest.change_shelf(|shelf| shelf.folded = folded);
-        for tree in self.forest.trees() {
-            self.forest.shortcuts(tree).note_fold(self.forest.base.size(tree));
+        self.storage.change_layer_set(|layer_set| layer_set.folded = folded);
+        for tree in self.storage.trees() {
+            self.storage.latest_writers(tree).note_fold(self.storage.base.size(tree));
         }
         self.remove_layers(&done)?;
-        let is_base_behind = self.forest.base.backlog(&plan.fold[done.len()..]) > 0;
+        let is_base_behind = self.storage.base.backlog(&plan.fold[done.len()..]) > 0;
         Ok(!done.is_empty() || is_base_behind || is_archive_behind)
     }
 
     /// How many of the layers that are `due` to fold now.
     fn next_batch(&self, due: &[Arc<Layer>], waiting: &mut Waiting) -> usize {
         let Some(newest) = due.last().map(|layer| layer.number()) else { return 0 };
-        let (base, batch_bytes) = (&self.forest.base, self.batch_bytes());
+        let (base, batch_bytes) = (&self.storage.base, self.batch_bytes());
         if batch_bytes == 0 {
             return due.len();
         }
@@ -113,7 +114,7 @@ impl Inner {
 
     /// 0 if layers do not wait. Those of a spread base wait for other servers instead.
     fn batch_bytes(&self) -> u64 {
-        let (base, options) = (&self.forest.base, &self.forest.options);
+        let (base, options) = (&self.storage.base, &self.storage.options);
         // A state copy is lent a whole batch at once, out of the budget for pins.
         let most_bytes = options.max_fold_batch_bytes.min(options.pin_budget_bytes / 4 * 3);
         let default = || schedule::default_batch_bytes(base.disk_bytes(), most_bytes);
@@ -122,7 +123,7 @@ impl Inner {
 
     /// A repair waits for a fold to end, and may need what it writes.
     fn is_fold_awaited(&self) -> bool {
-        self.fold_waiters.0.load(Relaxed) > 0 || !self.forest.base.damage.lock().is_empty()
+        self.fold_waiters.0.load(Relaxed) > 0 || !self.storage.base.damage.lock().is_empty()
     }
 
     /// Takes one step of folding. A batch gives way to forks while it is ahead of its schedule.
@@ -131,8 +132,8 @@ impl Inner {
         let (began, first_tip) = (Instant::now(), tip());
         // An archive's own work is done between folds.
         let may_wait = layers.len() > 1 && self.batch_bytes() > 0 && self.archived.is_none();
-        self.forest.base.fold_throttled(layers, &mut |share_done| {
-            pace::give_way(|| {
+        self.storage.base.fold_throttled(layers, &mut |share_done| {
+            sched::give_way(|| {
                 let new_blocks = tip().saturating_sub(first_tip);
                 let share_due = schedule::share_due(layers.len(), began.elapsed(), new_blocks);
                 may_wait && share_done > share_due && !self.is_fold_awaited() && go_on()
@@ -157,7 +158,7 @@ impl Inner {
     /// A fold over a gap could not be undone.
     fn assert_unbroken(&self, layers: &[Arc<Layer>]) {
         let Some(last) = layers.last() else { return };
-        let (chain, folded) = (self.chain.read(), self.forest.shelf.load().folded);
+        let (chain, folded) = (self.chain.read(), self.storage.layer_set.load().folded);
         let lineage = chain.lineage(last.number()).map(|header| header.number);
         let planned = layers.iter().rev().map(|layer| layer.number()).chain([folded]);
         let is_unbroken = lineage.take(layers.len() + 1).eq(planned);
@@ -166,16 +167,17 @@ impl Inner {
 
     fn remove_layers(&self, blocks: &[BlockNumber]) -> Result<()> {
         if !blocks.is_empty() {
-            self.forest.trees().for_each(|tree| self.forest.window_keys(tree).remove_all(blocks));
-            self.forest
-                .change_shelf(|shelf| shelf.layers.retain(|block, _| !blocks.contains(block)));
+            self.storage.trees().for_each(|tree| self.storage.window_keys(tree).remove_all(blocks));
+            self.storage.change_layer_set(|layer_set| {
+                layer_set.layers.retain(|block, _| !blocks.contains(block))
+            });
         }
         blocks.iter().try_for_each(|&block| self.layer_files.remove(block))
     }
 
     fn plan(&self) -> Plan {
         let (blocks, chain) = (self.blocks.read(), self.chain.read());
-        let shelf = self.forest.shelf.load();
+        let layer_set = self.storage.layer_set.load();
         let pins = blocks.pruned.iter().filter_map(|(block, _)| block.upgrade());
         let pins: Vec<Arc<Block>> = pins.filter(|block| block.revoked().is_none()).collect();
         let shared = pins.iter().map(|block| {
@@ -185,7 +187,7 @@ impl Inner {
         let fold_to = shared.fold(oldest, Ord::min);
 
         let mut plan = Plan { fold: Vec::new(), delete: Vec::new(), pinned: Vec::new() };
-        for (&number, layer) in &shelf.layers {
+        for (&number, layer) in &layer_set.layers {
             if chain.is_canonical(number) {
                 if number <= fold_to {
                     plan.fold.push(layer.clone());
@@ -206,12 +208,12 @@ impl Inner {
 
     /// Revokes the pins that are past their deadline, then the oldest while over the budget.
     pub(super) fn end_overdue_pins(&self) {
-        let options = &self.forest.options;
+        let options = &self.storage.options;
         let mut blocks = self.blocks.write();
         blocks.pruned.retain(|(block, _)| block.upgrade().is_some_and(|b| b.revoked().is_none()));
         let pins = blocks.pruned.clone();
         drop(blocks);
-        let base = &self.forest.base;
+        let base = &self.storage.base;
         let holders = base.holders.as_ref().filter(|_| !pins.is_empty());
         let readable_from = holders.map(|holders| holders.readable_from(base));
         let mut may_pass_budget = true;
@@ -241,7 +243,7 @@ impl Inner {
     }
 
     fn budget_passed_by(&self, pinned: &[Arc<Layer>]) -> Option<String> {
-        let options = &self.forest.options;
+        let options = &self.storage.options;
         let used = |of: fn(&Layer) -> u64| pinned.iter().map(|layer| of(layer)).sum::<u64>();
         let budgets = [
             (used(Layer::disk_bytes), options.pin_budget_bytes, "bytes"),
@@ -255,7 +257,7 @@ impl Inner {
     pub(super) async fn wait_for_folding(&self) -> Result<()> {
         let is_behind = || {
             let due = self.plan().fold;
-            let backlog = self.forest.base.backlog(&due);
+            let backlog = self.storage.base.backlog(&due);
             let sizes = due.iter().map(|layer| layer.disk_bytes());
             let batch = || match self.batch_bytes() {
                 0 => 0,

@@ -1,9 +1,9 @@
 //! The background work that finds damage and repairs it, and what is left when that fails.
 
 use super::{Inner, Store};
-use crate::pace;
 use crate::piece::Donors;
 use crate::repair::{Repair, Unrepaired};
+use crate::sched;
 use crate::stored::StoredState;
 use forkwood_trees::{BlockNumber, Code, Error, Result};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -39,7 +39,7 @@ impl Store {
 
     /// All but [`NeedsCopy::LeftBehind`] may yet pass by themselves.
     pub fn needs_copy(&self) -> Option<NeedsCopy> {
-        let (inner, base) = (&self.inner, &self.inner.forest.base);
+        let (inner, base) = (&self.inner, &self.inner.storage.base);
         if let Some(error) = inner.missing_layer.lock().clone() {
             let readable_from = base.holders.as_ref().map(|holders| holders.readable_from(base));
             let is_left_behind = readable_from.is_some_and(|block| block > base.started());
@@ -63,17 +63,17 @@ impl Inner {
     }
 
     pub(super) fn repair(&self, open: &AtomicBool) {
-        let base = &self.forest.base;
+        let base = &self.storage.base;
         let donors = self.link.get().map(|link| (link, Donors::new(link, None, &|_| ())));
         let peers = donors.as_ref().map(|(link, donors)| (*link, donors));
         while open.load(Relaxed) && !base.damage.lock().is_empty() {
             let no_fold = self.pruning.lock();
-            let shelf = self.forest.shelf.load_full();
-            let state = StoredState { base, chain: &self.chain, shelf: &shelf };
+            let layer_set = self.storage.layer_set.load_full();
+            let state = StoredState { base, chain: &self.chain, layer_set: &layer_set };
             let outcome = Repair::new(state, &self.layer_files, peers).round();
             drop(no_fold);
             if outcome.repaired > 0 {
-                self.forest.group_hashes.clear();
+                self.storage.group_hashes.clear();
                 self.repairs.fetch_add(outcome.repaired, Relaxed);
             }
             let before = std::mem::replace(&mut *self.unrepaired.lock(), outcome.failure.clone());
@@ -93,7 +93,7 @@ impl Inner {
     pub(super) fn settle_parts(&self, open: &AtomicBool) {
         let Some(remote) = &self.remote else { return };
         let settled = self.move_parts(remote);
-        let indexed = self.forest.base.index_all_parts(&self.forest.shelf.load_full().layers);
+        let indexed = self.storage.base.index_all_parts(&self.storage.layer_set.load_full().layers);
         if let Err(error) = settled.and(indexed) {
             tracing::warn!(%error, "a part of the base could not be moved, and will be tried again");
             drop(rest(RETRY_PAUSE, open));
@@ -104,15 +104,15 @@ impl Inner {
     pub(super) fn scrub(&self, open: &AtomicBool) {
         let mut checked = BlockNumber(0);
         let mut lag = Duration::ZERO;
-        let mut pace = |bytes| {
+        let mut time_slice = |bytes| {
             self.scrub_next_to_fold(&mut checked);
             self.pace_scrub(bytes, &mut lag, open)
         };
         while self.pause_scrub(open).is_ok() {
             let archive = self.chain.read().archive().clone();
-            let of_chain = archive.scrub(&mut pace);
+            let of_chain = archive.scrub(&mut time_slice);
             drop(archive);
-            match self.forest.scrub(&mut pace).and(of_chain) {
+            match self.storage.scrub(&mut time_slice).and(of_chain) {
                 Ok(()) => drop(self.scrubs.fetch_add(1, Relaxed)),
                 Err(error) if open.load(Relaxed) => tracing::warn!(%error, "a scrub failed"),
                 Err(_) => {}
@@ -156,18 +156,18 @@ impl Inner {
         *lag = lag.saturating_sub(due_in);
         let began = Instant::now();
         let most = MAX_SCRUB_LAG.min(self.time_to_scrub(MAX_SCRUB_LAG_BYTES));
-        pace::give_way(|| *lag + began.elapsed() < most && open.load(Relaxed));
+        sched::give_way(|| *lag + began.elapsed() < most && open.load(Relaxed));
         *lag += began.elapsed();
         Ok(())
     }
 
     fn time_to_scrub(&self, bytes: u64) -> Duration {
-        Duration::from_secs_f64(bytes as f64 / self.forest.options.scrub_bytes_per_s as f64)
+        Duration::from_secs_f64(bytes as f64 / self.storage.options.scrub_bytes_per_s as f64)
     }
 
     /// A second at the default rate or below, and less above it.
     fn pause_scrub(&self, open: &AtomicBool) -> Result<()> {
-        let bytes_per_s = self.forest.options.scrub_bytes_per_s;
+        let bytes_per_s = self.storage.options.scrub_bytes_per_s;
         rest(self.time_to_scrub(PAUSE_BYTES.max(bytes_per_s / 10).min(bytes_per_s)), open)
     }
 
@@ -182,10 +182,10 @@ impl Inner {
             blocks.find(|block| block.height.0 <= height).unwrap_or(chain.oldest()).number
         };
         let after = std::mem::replace(checked, near_due);
-        let shelf = self.forest.shelf.load_full();
+        let layer_set = self.storage.layer_set.load_full();
         let newly_near =
-            shelf.layers.values().filter(|l| after < l.number() && l.number() <= near_due);
-        newly_near.for_each(|layer| self.forest.scrub_layer(layer));
+            layer_set.layers.values().filter(|l| after < l.number() && l.number() <= near_due);
+        newly_near.for_each(|layer| self.storage.scrub_layer(layer));
     }
 }
 

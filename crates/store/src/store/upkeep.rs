@@ -27,7 +27,7 @@ impl Upkeep {
         let mut upkeep = Self { inner, open, threads: Vec::new(), _directory_lock: directory_lock };
         // Leases have their own thread, so that a slow fold does not keep memory from being freed.
         upkeep.every_tick("leases", |inner, _| inner.sweep())?;
-        if upkeep.inner.forest.options.disk.is_read_only() {
+        if upkeep.inner.storage.options.disk.is_read_only() {
             return Ok(upkeep);
         }
         upkeep.every_tick("pruning", |inner, open| {
@@ -41,7 +41,7 @@ impl Upkeep {
         upkeep.every_tick("resident", Inner::keep_resident)?;
         upkeep.every_tick("archiving", Inner::keep_archiving)?;
         upkeep.every_tick("repair", Inner::repair)?;
-        let options = upkeep.inner.forest.options.clone();
+        let options = upkeep.inner.storage.options.clone();
         if options.scrub_bytes_per_s > 0 {
             upkeep.every_tick("scrub", Inner::scrub)?;
             upkeep.every_tick("audit", Inner::keep_auditing)?;
@@ -78,7 +78,7 @@ impl Drop for Upkeep {
             thread.thread().unpark();
             let _reported_by_the_panic_hook = thread.join();
         }
-        if let Err(error) = self.inner.ledger.sync() {
+        if let Err(error) = self.inner.chain_log.sync() {
             tracing::warn!(%error, "the last commands were not saved");
         }
         // Whoever opens the directory next will fold under any view that is left.
@@ -94,25 +94,26 @@ impl Drop for Upkeep {
 impl Inner {
     /// Layers are locked only while the page cache is turning over, the newest first.
     fn keep_resident(&self, open: &AtomicBool) {
-        self.forest.base.load_resident(&|| open.load(Relaxed));
+        self.storage.base.load_resident(&|| open.load(Relaxed));
         if forkwood_disk::is_churning() {
-            let mut layers: Vec<_> = self.forest.shelf.load().layers.values().cloned().collect();
+            let mut layers: Vec<_> =
+                self.storage.layer_set.load().layers.values().cloned().collect();
             layers.sort_unstable_by_key(|layer| Reverse(layer.number()));
             for layer in layers.iter().take(MAX_LOCKED_LAYERS).take_while(|_| open.load(Relaxed)) {
-                layer.keep_resident(&self.forest.options.disk);
+                layer.keep_resident(&self.storage.options.disk);
             }
         }
     }
 
     fn sweep(&self) {
         self.end_overdue_pins();
-        self.loans.end_idle();
-        self.forest.publications.sweep();
-        self.forest.drafts.sweep();
-        self.proposals.sweep(self.forest.options.lease);
+        self.sessions.end_idle();
+        self.storage.publications.sweep();
+        self.storage.drafts.sweep();
+        self.proposals.sweep(self.storage.options.lease);
         let mut forks = self.forks.lock().clone();
         let swept = forks.len();
-        forks.retain(|fork| fork.sweep(self.forest.options.lease));
+        forks.retain(|fork| fork.sweep(self.storage.options.lease));
         // Only this thread removes forks, so the first `swept` are still the same ones.
         self.forks.lock().splice(..swept, forks);
         let mut blocks: Vec<_> = self.blocks.read().readable.values().cloned().collect();

@@ -7,8 +7,8 @@ use super::Cursor;
 use super::log::{Change, Effect};
 use super::node::{Node, fingerprint};
 use crate::block::{Block, PartialTree};
-use crate::pace;
 use crate::record::{NodeAt, group_level};
+use crate::sched;
 use forkwood_trees::{Leaf, TreeHasher, TreeKind};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -23,7 +23,7 @@ impl Cursor {
         let (level, old_size) = (block.group_level(self.tree), block.size(self.tree));
         let first_new = (self.size > old_size).then_some(old_size);
         let changes = self.changes(0).await;
-        pace::sized(changes.len(), move || {
+        sched::run_by_cost(changes.len(), move || {
             let old = changes.iter().map(|change| change.index).filter(|&index| index < old_size);
             let mut groups: Vec<u64> = old.chain(first_new).map(|index| index >> level).collect();
             groups.sort_unstable();
@@ -39,7 +39,7 @@ impl Cursor {
         let (tree, changes) = (self.tree, self.changes(0).await);
         let (kind, old_size) = (block.hasher(tree).kind(), block.size(tree));
         let items = 4 * changes.len();
-        let leaves = pace::sized(items, {
+        let leaves = sched::run_by_cost(items, {
             let proved = proved.clone();
             move || leaves_follow(&changes, kind, old_size, &proved)
         });
@@ -48,7 +48,7 @@ impl Cursor {
             let (block, proved) = (block.clone(), proved.clone());
             async move { hashes_follow(&subtree, block.hasher(tree), &proved).then_some(()).ok_or(()) }
         };
-        let below = pace::in_parallel(subtrees.into_iter().map(check).collect());
+        let below = sched::in_parallel(subtrees.into_iter().map(check).collect());
         let (leaves, below) = futures::join!(leaves, below);
         let follows = |node| run_follows(node, block.hasher(tree), proved);
         leaves && below.is_ok() && above.iter().all(follows)

@@ -1,7 +1,7 @@
 //! A set of node hashes that feed each other, computed in whatever order fills the kernel's lanes.
 
 use super::lanes::{Lanes, WIDTH};
-use crate::pace::Pace;
+use crate::sched::TimeSlice;
 use forkwood_trees::{Field, TreeId};
 
 const HASHES_PER_STEP: usize = 4 * WIDTH;
@@ -92,11 +92,11 @@ impl Circuit {
 
     /// Hashes every gate that has, or comes to have, both inputs.
     pub async fn run(&mut self, tree: TreeId, lanes: &Lanes<'_>) {
-        let mut pace = Pace::new();
+        let mut time_slice = TimeSlice::new();
         let mut pairs = Vec::with_capacity(HASHES_PER_STEP);
         let mut done = 0;
         while done < self.ready.len() {
-            pace.breathe().await;
+            time_slice.yield_if_due().await;
             // What is left over of a wide level shares a vector with the next. Near the top that
             // would lengthen the chain of dependent hashes.
             let count = match self.ready.len() - done {

@@ -12,7 +12,7 @@ use super::overlay::Overlay;
 use super::plan::{Plan, Subtree};
 use super::points::NEAR;
 use crate::block::Block;
-use crate::pace;
+use crate::sched;
 use forkwood_trees::Result;
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
@@ -47,14 +47,14 @@ impl Cursor {
         if self.count - last.count < WORTH_HASHING_EARLY
             || !block.hasher(self.tree).kind().is_indexed()
             || !self.has_leaves_to_hash_early(last.count)
-            || pace::idle_cores() == 0
+            || sched::idle_cores() == 0
         {
             return;
         }
         // A point that waits in a queue could not be updated in place.
         let last = Arc::downgrade(last);
         let (cursor, block) = (Self { hashed: None, ..self.clone() }, block.clone());
-        pace::spawn(async move {
+        sched::spawn(async move {
             let Ok(_turn) = cursor.segment.advancing.take(cursor.count) else { return };
             if let Some(last) = last.upgrade()
                 && let Some(overlay) = last.overlay()

@@ -2,20 +2,20 @@
 
 use super::log::{Change, Effect, Log, Logs, added};
 use super::segment::{RunId, Segment, Turnoff};
-use super::{CHANGES_A_STEP, Cursor};
+use super::{CHANGES_PER_STEP, Cursor};
 use crate::block::Block;
-use crate::pace::{self, Pace};
+use crate::sched::{self, TimeSlice};
 use forkwood_trees::{Code, Field, Item, Leaf, LeafIndex, Result, TreeKind, TreeSpec};
 use std::sync::Arc;
 use std::time::Duration;
 
 /// Steps resolved under one hold of the lock, and keys looked up in one job.
-const STEPS_A_SLICE: usize = 128;
+const STEPS_PER_SLICE: usize = 128;
 /// On a spread base a job is a round to the holders, and one this large queues apart from other
 /// forks' small requests.
 const KEYS_PER_ROUND: usize = 512;
 /// Steps whose low leaves are looked up together. Followers wait for at most one such run.
-const STEPS_A_RUN: usize = 4096;
+const STEPS_PER_RUN: usize = 4096;
 /// Every look-up probes each segment on the way, so deeper trails are merged as they branch.
 const FREE_DEPTH: u32 = 4;
 /// After this a fork looks its steps up itself. The one that it waits for may be stuck on a disk
@@ -29,9 +29,9 @@ impl Cursor {
     /// Moves over `steps`. After an error the cursor is part of the way, and must be thrown away.
     pub async fn extend(&mut self, block: &Arc<Block>, mut steps: &[Item]) -> Result<()> {
         self.strides.note(steps.len());
-        let mut pace = Pace::new();
+        let mut time_slice = TimeSlice::new();
         while let Some(&step) = steps.first() {
-            pace.breathe().await;
+            time_slice.yield_if_due().await;
             if !self.segment.is_published {
                 self.join_published(block, step).await;
             }
@@ -73,7 +73,7 @@ impl Cursor {
         let log = self.segment.log.read();
         let mut ahead = log.changes[log.place(self.count)..].iter().peekable();
         let mut followed = 0;
-        for step in steps.iter().take(CHANGES_A_STEP as usize) {
+        for step in steps.iter().take(CHANGES_PER_STEP as usize) {
             let next = match ahead.next_if(|change| change.number == self.count) {
                 Some(change) if change.effect == Effect::Link => ahead.next(),
                 next => next,
@@ -127,11 +127,11 @@ impl Cursor {
         let id = RunId::of(self.turnoff(steps[0]), run);
         let _turn = match segment.extending.take(id) {
             Ok(turn) => Some(turn),
-            Err(other) if other.aim.start.count == self.count && other.aim.start.step != run[0] => {
+            Err(other) if other.key.start.count == self.count && other.key.start.step != run[0] => {
                 return self.start_branch(block, steps).await;
             }
             Err(other) => {
-                let timeout = look_up_timeout(id, other.aim);
+                let timeout = look_up_timeout(id, other.key);
                 if other.ends_within(timeout).await {
                     return Ok(0);
                 }
@@ -147,11 +147,11 @@ impl Cursor {
     /// Returns the steps taken, which is none if another fork made the same branch meanwhile.
     async fn start_branch(&mut self, block: &Arc<Block>, steps: &[Item]) -> Result<usize> {
         let (segment, turnoff) = (self.segment.clone(), self.turnoff(steps[0]));
-        let run = &steps[..steps.len().min(STEPS_A_SLICE)];
+        let run = &steps[..steps.len().min(STEPS_PER_SLICE)];
         let id = RunId::of(turnoff, run);
         let _turn = match segment.branching.take(id) {
-            Err(other) if other.aim.start == turnoff => {
-                let timeout = look_up_timeout(id, other.aim);
+            Err(other) if other.key.start == turnoff => {
+                let timeout = look_up_timeout(id, other.key);
                 if other.ends_within(timeout).await {
                     return Ok(0);
                 }
@@ -187,7 +187,7 @@ impl Cursor {
     }
 
     pub(super) async fn resolve(&mut self, block: &Arc<Block>, steps: &[Item]) -> Result<usize> {
-        let spec = &block.forest.genesis.trees[self.tree.at()];
+        let spec = &block.storage.genesis.trees[self.tree.at()];
         let block_lows = self.look_up(block, spec, steps).await?;
         self.append(block, steps, block_lows.into_iter().flatten()).await
     }
@@ -200,14 +200,14 @@ impl Cursor {
         steps: &[Item],
         mut block_lows: impl Iterator<Item = (u64, Leaf)>,
     ) -> Result<usize> {
-        let spec = &block.forest.genesis.trees[self.tree.at()];
+        let spec = &block.storage.genesis.trees[self.tree.at()];
         let (segment, base_size) = (self.segment.clone(), block.size(self.tree));
-        let (mut pace, mut appended) = (Pace::new(), 0);
-        for steps in steps.chunks(STEPS_A_SLICE) {
-            pace.breathe().await;
+        let (mut time_slice, mut appended) = (TimeSlice::new(), 0);
+        for steps in steps.chunks(STEPS_PER_SLICE) {
+            time_slice.yield_if_due().await;
             // In every slice, since any number of writes may have begun while there was room.
             if self.is_budgeted {
-                block.forest.check_room_for_forks()?;
+                block.storage.check_room_for_forks()?;
             }
             let bytes_before = self.bytes(base_size);
             let mut end = End::new(&segment, self);
@@ -244,9 +244,9 @@ impl Cursor {
                 Ok(lows)
             }
         };
-        let is_local = block.forest.base.searches_alone();
-        let keys_per_job = if is_local { STEPS_A_SLICE } else { KEYS_PER_ROUND };
-        pace::in_parallel(keys.chunks(keys_per_job).map(job).collect()).await
+        let is_local = block.storage.base.searches_alone();
+        let keys_per_job = if is_local { STEPS_PER_SLICE } else { KEYS_PER_ROUND };
+        sched::in_parallel(keys.chunks(keys_per_job).map(job).collect()).await
     }
 }
 
@@ -257,9 +257,9 @@ fn look_up_timeout(own: RunId, other: RunId) -> Duration {
 
 /// The steps to resolve together. Padding is nearly free, so it hardly counts.
 fn first_run(steps: &[Item]) -> &[Item] {
-    let steps = &steps[..steps.len().min(16 * STEPS_A_RUN)];
+    let steps = &steps[..steps.len().min(16 * STEPS_PER_RUN)];
     let mut real = steps.iter().enumerate().filter(|(_, step)| !step.is_empty());
-    real.nth(STEPS_A_RUN).map_or(steps, |(end, _)| &steps[..end])
+    real.nth(STEPS_PER_RUN).map_or(steps, |(end, _)| &steps[..end])
 }
 
 /// The end of a segment, locked for appending.

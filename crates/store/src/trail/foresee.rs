@@ -6,7 +6,7 @@
 use super::points::NEAR;
 use super::{Cursor, Effect};
 use crate::block::Block;
-use crate::pace;
+use crate::sched;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -35,12 +35,12 @@ impl Cursor {
         let foreseen_from = &self.segment.foreseen_from;
         if foreseen_from.load(Relaxed) >= self.count
             || foreseen_from.fetch_max(self.count, Relaxed) >= self.count
-            || !block.forest.has_memory_to_spare()
+            || !block.storage.has_memory_to_spare()
         {
             return;
         }
         let (mut cursor, block) = (self.clone(), block.clone());
-        pace::spawn(async move {
+        sched::spawn(async move {
             for _ in 0..POINTS_AHEAD {
                 // The segment keeps the point. A fork meets any error again when it asks.
                 if !cursor.skip_steps(steps) || cursor.hash(&block).await.is_err() {

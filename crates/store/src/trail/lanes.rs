@@ -5,7 +5,7 @@
 //! up in step, within one poll and with no yield between levels.
 
 use crate::block::Block;
-use crate::pace::Pace;
+use crate::sched::TimeSlice;
 use forkwood_trees::{Field, Result, TreeHasher, TreeId};
 use futures::future::{MaybeDone, maybe_done};
 use parking_lot::Mutex;
@@ -66,7 +66,7 @@ impl<'a> Lanes<'a> {
         work: impl Iterator<Item = impl Future<Output = Result<T>>>,
     ) -> Result<Vec<T>> {
         let mut work: Vec<Pin<Box<MaybeDone<_>>>> = work.map(maybe_done).map(Box::pin).collect();
-        let mut pace = Pace::new();
+        let mut time_slice = TimeSlice::new();
         loop {
             let are_done = poll_fn(|cx| {
                 let pending =
@@ -81,7 +81,7 @@ impl<'a> Lanes<'a> {
                 let output = |it: &mut Pin<Box<MaybeDone<_>>>| it.as_mut().take_output();
                 return work.iter_mut().map(|it| output(it).expect("all are done")).collect();
             }
-            pace.breathe().await;
+            time_slice.yield_if_due().await;
         }
     }
 

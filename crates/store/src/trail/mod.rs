@@ -33,8 +33,8 @@ pub(crate) use moments::{Moments, Observed};
 pub(crate) use published::Audience;
 
 use crate::block::Block;
-use crate::pace::{self, Pace};
 use crate::record::top_level;
+use crate::sched::{self, TimeSlice};
 use foresee::Strides;
 use forkwood_trees::{Leaf, TreeId, TreeState};
 use parking_lot::Mutex;
@@ -47,7 +47,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 /// Changes copied under one hold of a segment's lock.
-const CHANGES_A_STEP: u32 = 2048;
+const CHANGES_PER_STEP: u32 = 2048;
 /// An old group's leaves, in a multiproof, in its encoding and in the layer.
 const PROVED_GROUP_BYTES: u64 = 1400;
 /// One level of its path: a sibling, a pair of a partial tree, and a node of the layer.
@@ -144,7 +144,7 @@ impl Trail {
         let old = std::mem::replace(&mut *trie, fresh);
         self.generation.fetch_add(1, Relaxed);
         drop(trie);
-        pace::discard(old);
+        sched::discard(old);
     }
 
     pub fn has_discarded(&self, cursor: &Cursor) -> bool {
@@ -227,7 +227,7 @@ impl Cursor {
         if is_own_try
             && saved.segment.is_followed()
             && self.count - saved.count <= points::NEAR
-            && block.forest.has_memory_to_spare()
+            && block.storage.has_memory_to_spare()
         {
             let trail = &block.trails[self.tree.at()];
             let mut trie = trail.trie.lock();
@@ -304,10 +304,10 @@ impl Cursor {
     /// The changes from number `from` up to here, in order. Padding is left out.
     pub async fn changes(&self, from: u32) -> Vec<Change> {
         let mut changes = Vec::with_capacity((self.count - from.max(self.padding)) as usize);
-        let mut pace = Pace::new();
-        for start in (from..self.count).step_by(CHANGES_A_STEP as usize) {
-            pace.breathe().await;
-            self.logs().copy(start..self.count.min(start + CHANGES_A_STEP), &mut changes);
+        let mut time_slice = TimeSlice::new();
+        for start in (from..self.count).step_by(CHANGES_PER_STEP as usize) {
+            time_slice.yield_if_due().await;
+            self.logs().copy(start..self.count.min(start + CHANGES_PER_STEP), &mut changes);
         }
         changes
     }
@@ -319,7 +319,7 @@ impl Cursor {
     pub async fn net_changes(&self, from: u32) -> Vec<Change> {
         let mut changes = self.changes(from).await;
         let (padding, size) = (u64::from(self.count - from) - changes.len() as u64, self.size);
-        pace::sized(changes.len(), move || {
+        sched::run_by_cost(changes.len(), move || {
             if padding > 0 {
                 let index = size - padding - log::added(&changes);
                 if changes.iter().all(|change| change.index != index) {

@@ -8,8 +8,8 @@ use super::log::Change;
 use super::node::meeting_level;
 use super::versions::{Event, LastVersions, Level, Time};
 use crate::block::Block;
-use crate::pace::{self, Pace};
 use crate::record::{NodeAt, top_level};
+use crate::sched::{self, TimeSlice};
 use forkwood_trees::{Field, Leaf, Result, TreeHasher, TreeId};
 use std::sync::Arc;
 
@@ -93,7 +93,7 @@ impl Moments {
     /// Hashes the moments of different trees side by side. Results keep their order.
     pub async fn hash_all(trees: Vec<Self>, block: &Arc<Block>) -> Result<Vec<Observed>> {
         let edits: usize = trees.iter().map(|tree| tree.leaves.len()).sum();
-        if edits < WORTH_A_CORE_EACH || pace::idle_cores() == 0 {
+        if edits < WORTH_A_CORE_EACH || sched::idle_cores() == 0 {
             let lanes = Lanes::shared(block, trees.len());
             return lanes.join(trees.into_iter().map(|tree| tree.hash(block, &lanes))).await;
         }
@@ -101,11 +101,11 @@ impl Moments {
             let block = block.clone();
             async move { tree.hash(&block, &Lanes::alone(&block)).await }
         };
-        pace::in_parallel(trees.into_iter().map(job).collect()).await
+        sched::in_parallel(trees.into_iter().map(job).collect()).await
     }
 
     async fn hash(mut self, block: &Arc<Block>, lanes: &Lanes<'_>) -> Result<Observed> {
-        let _timed = pace::enter(pace::Phase::Hashing);
+        let _timed = sched::enter(sched::Phase::Hashing);
         self.start.hash_in(block, lanes).await?;
         let changes = self.end.net_changes(self.start.count).await;
         let ends_with_root = self.root_times.last() == Some(&self.time);
@@ -141,7 +141,7 @@ impl Moments {
         let (tree, hasher) = (self.end.tree, block.hasher(self.end.tree));
         let (mut events, leaves) =
             (std::mem::take(&mut self.events), std::mem::take(&mut self.leaves));
-        let (events, leaves, changes) = pace::sized(events.len(), move || {
+        let (events, leaves, changes) = sched::run_by_cost(events.len(), move || {
             events.sort_by_key(|event| event.position);
             assert_edits_end_as(&changes, &events, &leaves);
             (events, leaves, changes)
@@ -204,9 +204,9 @@ async fn hash_pairs(
     if pairs.len() > WIDE_LEVEL {
         return block.hash_row(tree, pairs, TreeHasher::nodes).await.1;
     }
-    let (mut parents, mut pace) = (Vec::with_capacity(pairs.len()), Pace::new());
+    let (mut parents, mut time_slice) = (Vec::with_capacity(pairs.len()), TimeSlice::new());
     for pairs in pairs.chunks(HASHES_PER_STEP) {
-        pace.breathe().await;
+        time_slice.yield_if_due().await;
         parents.extend(lanes.nodes(tree, pairs).await);
     }
     parents
@@ -228,18 +228,18 @@ impl Cursor {
         let job = |paths: &[(u64, u8)]| {
             let (cursor, block, paths) = (self.clone(), block.clone(), paths.to_vec());
             async move {
-                let (mut siblings, mut pace) = (Vec::new(), Pace::new());
+                let (mut siblings, mut time_slice) = (Vec::new(), TimeSlice::new());
                 for paths in paths.chunks(PATHS_PER_READ) {
-                    pace.breathe().await;
+                    time_slice.yield_if_due().await;
                     siblings.extend(cursor.lower_siblings(&block, paths).await?);
                 }
                 Ok::<_, forkwood_trees::Error>(siblings)
             }
         };
-        let read = pace::in_parallel(paths.chunks(PATHS_PER_JOB).map(job).collect()).await?;
-        let (mut levels, mut pace) = (vec![Vec::new(); top.into()], Pace::new());
+        let read = sched::in_parallel(paths.chunks(PATHS_PER_JOB).map(job).collect()).await?;
+        let (mut levels, mut time_slice) = (vec![Vec::new(); top.into()], TimeSlice::new());
         for (paths, siblings) in paths.chunks(PATHS_PER_JOB).zip(read) {
-            pace.breathe().await;
+            time_slice.yield_if_due().await;
             let places = paths.iter().flat_map(|&(_, levels)| 0..usize::from(levels));
             places.zip(siblings).for_each(|(level, sibling)| levels[level].push(sibling));
         }

@@ -5,7 +5,7 @@ use super::log::Change;
 use super::node::Node;
 use super::points::Hashed;
 use super::segment::MANY_CHANGES;
-use crate::pace;
+use crate::sched;
 use forkwood_trees::{Field, TreeHasher, TreeId};
 use std::sync::{OnceLock, Weak};
 
@@ -134,7 +134,7 @@ impl Drop for Overlay {
                 let split = |node: Node| node.children.clone().map_or(vec![node], Vec::from);
                 pieces = pieces.into_iter().flat_map(split).collect();
             }
-            pace::discard_in_pieces(pieces.into_iter().map(|top| Piece(Some(top))).collect());
+            sched::discard_in_pieces(pieces.into_iter().map(|top| Piece(Some(top))).collect());
         }
     }
 }

@@ -11,8 +11,8 @@ use super::log::Change;
 use super::node::{HASH_BYTES, Head, NODE_BYTES, Node, fingerprint, meeting_level};
 use super::versions::LastVersions;
 use crate::block::{Block, PartialTree};
-use crate::pace::Pace;
 use crate::record::NodeAt;
+use crate::sched::TimeSlice;
 use forkwood_trees::{Field, Leaf, Result, TreeId};
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -277,12 +277,12 @@ impl Plan {
         if source.known.is_none() {
             self.hash(source, lanes).await?;
         }
-        let mut pace = Pace::new();
+        let mut time_slice = TimeSlice::new();
         let mut hashes = Vec::new();
         let mut bytes = 0;
         while let Some(draft) = self.drafts.pop() {
             if self.drafts.len().is_multiple_of(NODES_PER_STEP) {
-                pace.breathe().await;
+                time_slice.yield_if_due().await;
             }
             let coming = self.drafts.get(self.drafts.len().wrapping_sub(PREFETCH_DISTANCE));
             if let Some(old) = coming.and_then(|draft| draft.old.as_ref()) {
@@ -303,17 +303,17 @@ impl Plan {
         let mut set = |wires: &[Wire], hashes: Vec<Field>| {
             wires.iter().zip(hashes).for_each(|(&wire, hash)| circuit.set(wire, hash));
         };
-        let (hasher, mut pace) = (source.block.hasher(source.tree), Pace::new());
+        let (hasher, mut time_slice) = (source.block.hasher(source.tree), TimeSlice::new());
         for (siblings, wires) in
             siblings.0.chunks(SIBLINGS_PER_READ).zip(siblings.1.chunks(SIBLINGS_PER_READ))
         {
-            pace.breathe().await;
+            time_slice.yield_if_due().await;
             set(wires, source.read(siblings).await?);
         }
         for (leaves, wires) in
             leaves.0.chunks(LEAVES_PER_STEP).zip(leaves.1.chunks(LEAVES_PER_STEP))
         {
-            pace.breathe().await;
+            time_slice.yield_if_due().await;
             set(wires, hasher.leaves(leaves));
         }
         circuit.run(source.tree, lanes).await;

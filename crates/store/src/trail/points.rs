@@ -11,8 +11,8 @@ use super::plan::{Source, Subtree};
 use super::rehash::rehash;
 use super::versions::LastVersions;
 use crate::block::Block;
-use crate::pace;
 use crate::record::top_level;
+use crate::sched;
 use forkwood_trees::{Error, Field, Result, TreeState};
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -145,7 +145,7 @@ impl Cursor {
         if self.is_hashed() {
             return Ok(());
         }
-        let _timed = pace::enter(pace::Phase::Hashing);
+        let _timed = sched::enter(sched::Phase::Hashing);
         let asked = Instant::now();
         // Held from here, so that it keeps the failure of whoever is waited for.
         let point = self.segment.hashes.lock().point(self.count);
@@ -186,7 +186,7 @@ impl Cursor {
                     return ahead.hash_at(block, lanes, point, asked).await.map(|()| Some(ahead));
                 }
                 // Waiting for much more than its own work would let a bulk write stall this fork.
-                Err(other) if other.aim > self.count + NEAR => break,
+                Err(other) if other.key > self.count + NEAR => break,
                 Err(other) => {
                     if !other.ends_within(AHEAD_TIMEOUT).await {
                         break;
@@ -318,7 +318,7 @@ impl Cursor {
         let (top, made_bytes) = rehash(&source, lanes, self.count, whole, changes).await?;
         let made_bytes = made_bytes + source.early.bytes;
         point.made_bytes.store(made_before_bytes + made_bytes, Relaxed);
-        if self.segment.is_followed() && source.block.forest.has_memory_to_spare() {
+        if self.segment.is_followed() && source.block.storage.has_memory_to_spare() {
             self.segment.hashes.lock().kept.push(point.clone());
             self.segment.charge(made_bytes);
         }

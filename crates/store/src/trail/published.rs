@@ -6,9 +6,9 @@
 //! own changes and its next step are the start of that segment's.
 
 use super::segment::Segment;
-use super::{CHANGES_A_STEP, Cursor};
+use super::{CHANGES_PER_STEP, Cursor};
 use crate::block::{Block, PartialTree};
-use crate::pace::Pace;
+use crate::sched::TimeSlice;
 use forkwood_trees::{Item, Result, TreeId};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::Ordering::Relaxed;
@@ -151,11 +151,11 @@ impl Cursor {
     }
 
     async fn has_the_changes_of(&self, other: &Self) -> bool {
-        let mut pace = Pace::new();
+        let mut time_slice = TimeSlice::new();
         let (mut own, mut others) = (Vec::new(), Vec::new());
-        for start in (0..self.count).step_by(CHANGES_A_STEP as usize) {
-            pace.breathe().await;
-            let numbers = start..self.count.min(start + CHANGES_A_STEP);
+        for start in (0..self.count).step_by(CHANGES_PER_STEP as usize) {
+            time_slice.yield_if_due().await;
+            let numbers = start..self.count.min(start + CHANGES_PER_STEP);
             self.logs().copy(numbers.clone(), &mut own);
             other.logs().copy(numbers, &mut others);
             if !own.drain(..).eq(others.drain(..)) {

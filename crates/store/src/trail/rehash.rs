@@ -4,7 +4,7 @@ use super::lanes::Lanes;
 use super::log::Change;
 use super::node::Node;
 use super::plan::{Plan, Source, Subtree};
-use crate::pace;
+use crate::sched;
 use forkwood_trees::Result;
 use std::sync::Arc;
 
@@ -15,7 +15,7 @@ const JOB_WEIGHT: usize = 256 * OLD_LEAF_WEIGHT;
 /// The least that is worth a core of its own. Fewer leaves would leave vector lanes empty.
 const PIECE_WEIGHT: usize = 24 * OLD_LEAF_WEIGHT;
 /// Subtrees are this much smaller than jobs, so that jobs can be filled evenly.
-const SUBTREES_A_JOB: usize = 4;
+const SUBTREES_PER_JOB: usize = 4;
 
 /// The node of `whole` after `count` changes and positions of padding, and the bytes of new nodes.
 pub(super) async fn rehash(
@@ -30,7 +30,7 @@ pub(super) async fn rehash(
         changes.len() + (OLD_LEAF_WEIGHT - 1) * changes.partition_point(|c| c.index < old_size)
     };
     let weight = weigh(&changes);
-    let pieces = (weight / PIECE_WEIGHT).min(1 + pace::idle_cores());
+    let pieces = (weight / PIECE_WEIGHT).min(1 + sched::idle_cores());
     let job_weight = weight.div_ceil(pieces.max(1)).min(JOB_WEIGHT);
     if weight <= job_weight {
         let plan = Plan::new(count, 0, vec![whole], &changes, &source.early);
@@ -39,10 +39,12 @@ pub(super) async fn rehash(
     }
 
     let changes = Arc::new(changes);
-    let (cut, all) = (job_weight / OLD_LEAF_WEIGHT / SUBTREES_A_JOB, changes.clone());
+    let (cut, all) = (job_weight / OLD_LEAF_WEIGHT / SUBTREES_PER_JOB, changes.clone());
     let early = source.early.clone();
-    let mut plan =
-        pace::sized(all.len() / 16, move || Plan::new(count, cut, vec![whole], &all, &early)).await;
+    let mut plan = sched::run_by_cost(all.len() / 16, move || {
+        Plan::new(count, cut, vec![whole], &all, &early)
+    })
+    .await;
     let mut targets = Vec::new();
     let mut jobs: Vec<Vec<Subtree>> = Vec::new();
     let mut weighed = 0;
@@ -62,7 +64,7 @@ pub(super) async fn rehash(
             plan.run(&source, &Lanes::alone(&source.block)).await
         }
     };
-    let done = pace::in_parallel(jobs.into_iter().map(start).collect()).await?;
+    let done = sched::in_parallel(jobs.into_iter().map(start).collect()).await?;
 
     let bytes_below: u64 = done.iter().map(|(_, bytes)| bytes).sum();
     let nodes = done.into_iter().flat_map(|(nodes, _)| nodes);

@@ -5,7 +5,7 @@ use super::log::{CHANGE_BYTES, Change, Log};
 use super::points::Hashes;
 use crate::base::fetched::Retained;
 use crate::block::PartialTree;
-use crate::pace::{self, Pace, Turn};
+use crate::sched::{self, SingleFlight, TimeSlice};
 use forkwood_trees::Item;
 use parking_lot::{Mutex, RwLock};
 use smallvec::SmallVec;
@@ -67,12 +67,12 @@ pub(super) struct Segment {
     /// place once it is freed.
     branches: Mutex<HashMap<Turnoff, SmallVec<[Weak<Segment>; 1]>>>,
     /// For resolving one run of steps at the end.
-    pub extending: Turn<RunId>,
+    pub extending: SingleFlight<RunId>,
     /// For starting a branch, so that forks that all start the same one resolve it once.
-    pub branching: Turn<RunId>,
+    pub branching: SingleFlight<RunId>,
     pub hashes: Mutex<Hashes>,
     /// For hashing past every hashed point, up to the count that is its aim.
-    pub advancing: Turn<u32>,
+    pub advancing: SingleFlight<u32>,
     /// The furthest count from which the next point has been hashed early.
     pub foreseen_from: AtomicU32,
     followed: AtomicBool,
@@ -91,10 +91,10 @@ impl Segment {
             proved: OnceLock::new(),
             paths: Mutex::default(),
             branches: Mutex::default(),
-            extending: Turn::new(),
-            branching: Turn::new(),
+            extending: SingleFlight::new(),
+            branching: SingleFlight::new(),
             hashes: Mutex::default(),
-            advancing: Turn::new(),
+            advancing: SingleFlight::new(),
             foreseen_from: AtomicU32::new(0),
             followed: AtomicBool::new(false),
             meter: meter.clone(),
@@ -116,9 +116,9 @@ impl Segment {
 
     /// Fills a new segment with the changes of others, and with their padding up to `end`.
     pub async fn copy_in(&self, changes: &[Change], end: u32) {
-        let mut pace = Pace::new();
+        let mut time_slice = TimeSlice::new();
         for changes in changes.chunks(CHANGES_PER_SLICE) {
-            pace.breathe().await;
+            time_slice.yield_if_due().await;
             let mut log = self.log.write();
             changes.iter().for_each(|change| log.push(*change));
         }
@@ -188,7 +188,7 @@ impl Drop for Segment {
     fn drop(&mut self) {
         self.meter.fetch_sub(*self.charged_bytes.get_mut(), Relaxed);
         if self.log.get_mut().changes.len() > MANY_CHANGES as usize {
-            pace::discard((
+            sched::discard((
                 std::mem::take(self.log.get_mut()),
                 std::mem::take(self.hashes.get_mut()),
                 self.proved.take(),

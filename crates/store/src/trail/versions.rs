@@ -3,8 +3,8 @@
 //! Each edit of a leaf gives all its ancestors a new version. Within a level those do not depend on
 //! each other, so a level is one batch however many moments there are.
 
-use crate::pace::Pace;
 use crate::record::NodeAt;
+use crate::sched::TimeSlice;
 use forkwood_trees::Field;
 use itertools::Itertools;
 
@@ -55,7 +55,7 @@ impl Level {
         let mut pairs = Vec::with_capacity(self.hashes.len());
         let mut last_pairs = Vec::with_capacity(old_siblings.len());
         let mut old_siblings = old_siblings.into_iter();
-        let (mut pace, mut visited) = (Pace::new(), 0_usize);
+        let (mut time_slice, mut visited) = (TimeSlice::new(), 0_usize);
         for family in self.events.chunk_by(|a, b| a.position >> 1 == b.position >> 1) {
             let position = family[0].position >> 1;
             let (left, right) = family.split_at(family.partition_point(|it| it.position & 1 == 0));
@@ -69,7 +69,7 @@ impl Level {
             for event in left.iter().merge_by(right, |a, b| a.time <= b.time) {
                 visited += 1;
                 if visited.is_multiple_of(EVENTS_PER_STEP) {
-                    pace.breathe().await;
+                    time_slice.yield_if_due().await;
                 }
                 let side = (event.position & 1) as usize;
                 if !event.is_edit() {

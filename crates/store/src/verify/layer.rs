@@ -18,7 +18,7 @@ impl StoredState<'_> {
         let verify = |(_, layer): (_, &std::sync::Arc<Layer>)| {
             go_on().and_then(|()| self.verify_layer(layer))
         };
-        self.shelf.layers.par_iter().try_for_each(verify)
+        self.layer_set.layers.par_iter().try_for_each(verify)
     }
 
     /// Of a layer whose fold has begun, only what is still to be read is hashed.

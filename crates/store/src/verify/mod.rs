@@ -81,7 +81,7 @@ impl Stopped {
         let oldest = self.chain.read().header(self.base.started()).read()?;
         let layer_work = |layer: &crate::layer::Layer| layer.disk_bytes() / 64;
         let total = oldest.trees.iter().map(|tree| tree.size).sum::<u64>()
-            + self.shelf.layers.values().map(|layer| layer_work(layer)).sum::<u64>();
+            + self.layer_set.layers.values().map(|layer| layer_work(layer)).sum::<u64>();
         let done = AtomicU64::new(0);
         let advance = |work| progress(done.fetch_add(work, Relaxed) + work, total);
 
@@ -90,13 +90,13 @@ impl Stopped {
                 self.verify_base(&self.state().stored(layout, oldest.number)?, &advance)
             });
         let base_leaves = base_leaves.sum::<Result<u64>>()?;
-        self.shelf.layers.par_iter().try_for_each(|(_, layer)| {
+        self.layer_set.layers.par_iter().try_for_each(|(_, layer)| {
             self.state().verify_layer(layer).and_then(|()| advance(layer_work(layer)))
         })?;
         Ok(Verified {
             tip: self.chain.read().tip().number,
             base_leaves,
-            layers: self.shelf.layers.len() as u64,
+            layers: self.layer_set.layers.len() as u64,
             parts_held: self.base.held().iter().skip(1).map(|part| part.id).collect(),
             parts: self.base.layouts[0].parts,
             archived: Vec::new(),

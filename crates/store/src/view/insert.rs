@@ -4,7 +4,7 @@ use super::View;
 use super::deferred::{Deferred, OpenAnswer};
 use super::tree::Tree;
 use super::write::check_items;
-use crate::pace::{self, Pace};
+use crate::sched::{self, TimeSlice};
 use crate::trail::{Cursor, Effect, Moments};
 use forkwood_trees::{Answer, BatchWitness, Code, Field, Item, Leaf, LeafIndex, Result};
 use forkwood_trees::{SequentialWitness, TreeId, TreeKind, Witness, WitnessKind};
@@ -83,13 +83,13 @@ impl View {
         deferred: &mut Deferred,
     ) -> Result<BatchWitness> {
         let (block, before) = (self.block.clone(), self.cursors[tree.at()].clone());
-        let (spec, size) = (block.forest.genesis.tree(tree)?, before.size);
+        let (spec, size) = (block.storage.genesis.tree(tree)?, before.size);
         if size + items.len().max(1) as u64 > spec.capacity() {
             return Err(Code::TreeFull.because(format!("{} has no room for the batch", spec.name)));
         }
         let mut order: Vec<(Reverse<Field>, usize)> =
             items.iter().map(|item| Reverse(item.key)).zip(0..).collect();
-        let order = pace::sized(order.len(), move || {
+        let order = sched::run_by_cost(order.len(), move || {
             order.sort_unstable();
             order.into_iter().map(|(_, position)| position).collect::<Vec<_>>()
         })
@@ -105,9 +105,9 @@ impl View {
         // Keys descend, so the keys that share a low leaf are adjacent, and it is never a new leaf.
         let mut changes: Vec<(u64, Leaf)> = Vec::with_capacity(filled.len());
         let mut is_update = vec![false; items.len()];
-        let mut pace = Pace::new();
+        let mut time_slice = TimeSlice::new();
         for positions in filled.chunks(READS_PER_STEP) {
-            pace.breathe().await;
+            time_slice.yield_if_due().await;
             let keys: Vec<Field> = positions.iter().map(|&at| items[at].key).collect();
             for (&at, (index, low)) in
                 positions.iter().zip(self.tree(tree).low_leaves(&keys).await?)
@@ -152,9 +152,9 @@ impl View {
         let tree = Tree { block: &self.block, cursor: before };
         let mut witnesses = Vec::with_capacity(edits.len());
         let mut edited = FxHashMap::default();
-        let mut pace = Pace::new();
+        let mut time_slice = TimeSlice::new();
         for edits in edits.chunks(READS_PER_STEP) {
-            pace.breathe().await;
+            time_slice.yield_if_due().await;
             let indices: Vec<u64> = edits.iter().map(|(index, _)| *index).collect();
             for (&(index, leaf), old) in edits.iter().zip(tree.leaves(&indices).await?) {
                 let old = edited.insert(index, leaf).or(old).unwrap_or_default();

@@ -15,7 +15,7 @@ pub use {insert::MAX_INSERT_ITEMS, write::MAX_WRITE_ITEMS};
 
 use crate::block::Block;
 use crate::chain::Chain;
-use crate::pace::Share;
+use crate::sched::Share;
 use crate::trail::Cursor;
 use forkwood_trees::{
     Answer, BlockNumber, Code, Header, Read, Result, TreeId, TreeSpec, TreeState,
@@ -48,7 +48,7 @@ pub struct Extent {
 
 impl View {
     pub fn new(block: Arc<Block>, chain: Arc<RwLock<Chain>>) -> Self {
-        let cursors = block.forest.trees().map(|tree| Cursor::start(&block, tree)).collect();
+        let cursors = block.storage.trees().map(|tree| Cursor::start(&block, tree)).collect();
         let anchor = block.pending.as_ref().map(|pending| pending.ground().header.clone());
         Self { block, cursors, chain, anchor }
     }
@@ -107,7 +107,7 @@ impl View {
     }
 
     fn spec(&self, tree: TreeId) -> Result<&TreeSpec> {
-        self.block.forest.genesis.tree(tree)
+        self.block.storage.genesis.tree(tree)
     }
 
     fn indexed_spec(&self, tree: TreeId) -> Result<&TreeSpec> {

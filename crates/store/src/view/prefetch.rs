@@ -42,7 +42,7 @@ impl View {
         reads: impl Iterator<Item = &'a Read>,
     ) -> Retained {
         self.wait_for_publication(writes.clone()).await;
-        let base = &self.block.forest.base;
+        let base = &self.block.storage.base;
         if base.searches_alone() {
             if forkwood_disk::is_churning() {
                 Box::pin(self.read_ahead(writes, reads)).await;
@@ -89,7 +89,7 @@ impl View {
             }
         }
         queries.truncate(MAX_READ_AHEAD);
-        self.block.forest.base.read_ahead(&queries).await;
+        self.block.storage.base.read_ahead(&queries).await;
     }
 
     /// Adds nothing for a read that is invalid.
@@ -98,7 +98,7 @@ impl View {
         match *read {
             Read::Leaf { tree, index } | Read::Path { tree, index } if room > 0 => {
                 let with_path = matches!(read, Read::Path { .. });
-                queries.extend(self.block.forest.base.position_query(tree, index.0, with_path));
+                queries.extend(self.block.storage.base.position_query(tree, index.0, with_path));
             }
             Read::LowLeaf { tree, key } if room > 0 => {
                 queries.extend(self.search(tree, Search::Low, key))

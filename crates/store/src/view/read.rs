@@ -8,7 +8,7 @@ mod staged;
 mod tests;
 
 use super::View;
-use crate::pace::{self, Pace};
+use crate::sched::{self, TimeSlice};
 use crate::trail::Cursor;
 use batch::{Batch, VALUES_PER_STEP};
 use forkwood_trees::{Answer, BlockNumber, Code, Error, LeafIndex, Read, Result, TreeId};
@@ -37,9 +37,9 @@ impl View {
         let is_path = |read: &&Read| matches!(read, Read::Path { .. });
         // On a spread base the time goes into round trips, which are shared only within one task.
         if reads.len() >= 2 * PATHS_PER_PIECE
-            && self.block.forest.base.searches_alone()
+            && self.block.storage.base.searches_alone()
             && reads.iter().all(is_path)
-            && let idle @ 1.. = pace::idle_cores()
+            && let idle @ 1.. = sched::idle_cores()
         {
             let pieces = (reads.len() / PATHS_PER_PIECE).min(1 + idle);
             Box::pin(self.read_in_pieces(reads, pieces, answers)).await;
@@ -63,7 +63,7 @@ impl View {
             }
         };
         let pieces = reads.chunks(reads.len().div_ceil(pieces)).map(piece).collect();
-        let Ok(done) = pace::on_idle_cores(pieces).await;
+        let Ok(done) = sched::on_idle_cores(pieces).await;
         for (cursors, more) in done {
             answers.extend(more);
             // So that what a piece has hashed is kept.
@@ -73,9 +73,9 @@ impl View {
     }
 
     async fn read_in_steps(&mut self, reads: &[&Read], answers: &mut Vec<Result<Answer>>) {
-        let mut pace = Pace::new();
+        let mut time_slice = TimeSlice::new();
         for reads in reads.chunks(READS_PER_STEP) {
-            pace.breathe().await;
+            time_slice.yield_if_due().await;
             let start = answers.len();
             answers.extend(reads.iter().map(|read| self.check(read).map(|()| OPEN)));
             let answers = &mut answers[start..];
@@ -91,7 +91,7 @@ impl View {
         let is_hopeless = reads.len() == 1 || self.block.revoked().is_some();
         let retry = async |read: &Read| {
             let (mut view, reads, mut answers) = (self.clone(), [read], [Ok(OPEN)]);
-            let done = pace::timeout(RETRY_TIMEOUT, view.answer(&reads, &mut answers)).await?;
+            let done = sched::timeout(RETRY_TIMEOUT, view.answer(&reads, &mut answers)).await?;
             let [answer] = answers;
             Some(self.block.if_still_valid(done).and(answer))
         };
@@ -207,11 +207,11 @@ impl View {
         indices: &[LeafIndex],
     ) -> Result<Vec<Option<BlockNumber>>> {
         let mut blocks = Vec::with_capacity(indices.len());
-        let mut pace = Pace::new();
+        let mut time_slice = TimeSlice::new();
         // Under a proposal the base may be pruned, but the ground descends from it.
         let ground = self.block.ground();
         for indices in indices.chunks(VALUES_PER_STEP) {
-            pace.breathe().await;
+            time_slice.yield_if_due().await;
             let lookup = {
                 let chain = self.chain.read();
                 // The chain no longer holds a past block, but the oldest one descends from it.

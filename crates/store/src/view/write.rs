@@ -2,7 +2,7 @@
 
 use super::View;
 use crate::block::Block;
-use crate::pace::{self, Pace};
+use crate::sched::{self, TimeSlice};
 use crate::trail::{Change, Cursor};
 use bytes::{Buf, BufMut, Bytes};
 use forkwood_trees::{Code, Field, Genesis, Item, Result, TreeId, TreeKind, TreeSpec, Write};
@@ -13,7 +13,7 @@ use std::sync::Arc;
 pub const MAX_WRITE_ITEMS: usize = 1 << 22;
 /// In one tree of one fork. It keeps a layer's ordinals within 32 bits.
 pub(crate) const MAX_CHANGES: u32 = 1 << 25;
-const ITEMS_A_STEP: usize = 16_384;
+const ITEMS_PER_STEP: usize = 16_384;
 /// With this many steps, each tree takes them on a core of its own.
 const PARALLEL_STEPS: usize = 2048;
 
@@ -51,12 +51,12 @@ impl View {
             return Err(Code::InvalidArgument.because(message));
         }
         let mut steps = vec![Steps::Own(Vec::new()); self.cursors.len()];
-        let mut pace = Pace::new();
+        let mut time_slice = TimeSlice::new();
         for (list, (tree, items)) in write.trees.iter().enumerate() {
             let spec = self.spec(*tree)?;
             let mut skips = false;
-            for items in items.chunks(ITEMS_A_STEP) {
-                pace.breathe().await;
+            for items in items.chunks(ITEMS_PER_STEP) {
+                time_slice.yield_if_due().await;
                 check_items(spec, items)?;
                 // A map follows the sequential rule, and the other trees keep their padding.
                 skips |= spec.kind == TreeKind::IndexedMap && items.contains(&Item::EMPTY);
@@ -102,7 +102,7 @@ impl View {
                 async move { cursor.extend(&block, steps.items()).await.map(|()| cursor) }
             };
             let jobs = self.cursors.iter().cloned().zip(steps).map(job).collect();
-            pace::on_idle_cores(jobs).await.map(|cursors| self.cursors = cursors)
+            sched::on_idle_cores(jobs).await.map(|cursors| self.cursors = cursors)
         };
         self.block.if_still_valid(extended)
     }
@@ -129,7 +129,7 @@ pub(crate) async fn encode_steps(block: &Block, cursors: &[Cursor], mut bytes: V
         trees.push((kind, cursor.count, cursor.changes(0).await));
     }
     let changes = trees.iter().map(|(_, _, changes)| changes.len()).sum();
-    pace::sized(changes, move || {
+    sched::run_by_cost(changes, move || {
         bytes.reserve(changes * 32);
         for (kind, count, changes) in trees {
             let mut runs: Vec<_> = changes.chunk_by(|a, b| a.number + 1 == b.number).collect();

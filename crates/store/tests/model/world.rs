@@ -100,7 +100,7 @@ impl World {
     }
 
     pub fn restart(&mut self) {
-        // Shortcuts cover one, three, five or all levels, so that links are followed from each.
+        // Latest writers cover one, three, five or all levels, so that links are followed from each.
         self.options.shortcut_bytes = [1 << 20, 128, 32, 512][self.blocks.len() % 4];
         self.store = None;
         self.store = Some(Store::open(self.dir.path(), self.options.clone()).unwrap());

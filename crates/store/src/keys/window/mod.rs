@@ -1,20 +1,20 @@
 //! One ordered index, in memory, over the keys of every block that is not folded yet.
 //!
-//! It is a list of immutable shelves, so a reader takes a snapshot and no lock. A view sees only
-//! its ancestors' keys, and skips whole shelves and stretches of other blocks.
+//! It is a list of immutable buckets, so a reader takes a snapshot and no lock. A view sees only
+//! its ancestors' keys, and skips whole buckets and stretches of other blocks.
 
+mod bucket;
 mod run;
-mod shelf;
 mod table;
 
 use super::{Candidates, entry::Entry, fences::Fences};
 use crate::layer::Layer;
 use arc_swap::ArcSwap;
+use bucket::{Bucket, Sight};
 use forkwood_trees::{BlockNumber, Field, LeafIndex, MAX_TREE_SIZE, Result, TreeId};
 use parking_lot::Mutex;
 use rayon::slice::ParallelSliceMut;
 use run::Slot;
-use shelf::{Shelf, Sight};
 use std::sync::{Arc, Weak};
 use table::{Span, Table};
 
@@ -57,7 +57,7 @@ pub struct PreparedKeys<L = Layer> {
 
 struct Version<L> {
     table: Table<L>,
-    shelves: Vec<Shelf>,
+    buckets: Vec<Bucket>,
     fences: Fences,
 }
 
@@ -106,19 +106,19 @@ impl<L: SortedKeys> WindowKeys<L> {
             arrivals.par_sort_unstable_by(|a, b| a.0.cmp(&b.0));
         }
 
-        let (mut shelves, mut rest) = (Vec::with_capacity(old.shelves.len()), &arrivals[..]);
-        for (at, shelf) in old.shelves.iter().enumerate() {
+        let (mut buckets, mut rest) = (Vec::with_capacity(old.buckets.len()), &arrivals[..]);
+        for (at, bucket) in old.buckets.iter().enumerate() {
             let before = |next| rest.iter().take_while(|(entry, _)| entry < next).count();
             let share;
             (share, rest) = rest.split_at(old.fences.get(at + 1).map_or(rest.len(), before));
             match share {
-                [] => shelves.push(shelf.clone()),
-                _ => shelf.insert(share, &table, &mut shelves)?,
+                [] => buckets.push(bucket.clone()),
+                _ => bucket.insert(share, &table, &mut buckets)?,
             }
         }
-        // Something is left only if there was no shelf.
-        Shelf::build(rest, &table, &mut shelves);
-        Ok(Version::new(table, shelves))
+        // Something is left only if there was no bucket.
+        Bucket::build(rest, &table, &mut buckets);
+        Ok(Version::new(table, buckets))
     }
 
     /// No answer names these blocks' leaves afterwards, and their layers are let go.
@@ -127,17 +127,17 @@ impl<L: SortedKeys> WindowKeys<L> {
         let old = self.current.load_full();
         let mut table = old.table.clone();
         let Some(gone) = table.remove(blocks) else { return };
-        let age = |shelf: &Shelf| {
-            let mut shelf = shelf.clone();
-            if shelf.span.meets(gone) {
-                shelf.stale_since.get_or_insert(old.table.removals);
+        let age = |bucket: &Bucket| {
+            let mut bucket = bucket.clone();
+            if bucket.span.meets(gone) {
+                bucket.stale_since.get_or_insert(old.table.removals);
             }
-            let overdue = shelf.stale_since.is_some_and(|since| table.is_overdue(since));
-            if overdue { shelf.swept(&table) } else { Some(shelf) }
+            let overdue = bucket.stale_since.is_some_and(|since| table.is_overdue(since));
+            if overdue { bucket.swept(&table) } else { Some(bucket) }
         };
-        let is_live = |shelf: &&Shelf| table.oldest.is_some_and(|b| shelf.span.newest >= b);
-        let shelves = old.shelves.iter().filter(is_live).filter_map(age).collect();
-        self.current.store(Version::new(table, shelves));
+        let is_live = |bucket: &&Bucket| table.oldest.is_some_and(|b| bucket.span.newest >= b);
+        let buckets = old.buckets.iter().filter(is_live).filter_map(age).collect();
+        self.current.store(Version::new(table, buckets));
     }
 
     /// Leaves of the `visible` blocks, among which is the one with the largest key that is not
@@ -151,8 +151,8 @@ impl<L: SortedKeys> WindowKeys<L> {
         let (version, mut found) = (self.current.load(), Candidates::new());
         let (probe, table) = (Entry::whole(key, LeafIndex(MAX_TREE_SIZE)), &version.table);
         let view = View { table, visible, newest };
-        for shelf in version.shelves[..version.fences.rank(&probe)].iter().rev() {
-            if view.may_see(shelf.span) && shelf.low(&probe, table, &view, &mut found)? {
+        for bucket in version.buckets[..version.fences.rank(&probe)].iter().rev() {
+            if view.may_see(bucket.span) && bucket.low(&probe, table, &view, &mut found)? {
                 break;
             }
         }
@@ -172,8 +172,9 @@ impl<L: SortedKeys> WindowKeys<L> {
         let probes = [from, LeafIndex(MAX_TREE_SIZE)].map(|index| Entry::whole(value, index));
         let view = View { table: &version.table, visible, newest };
         let first = version.fences.rank(&probes[0]).saturating_sub(1);
-        for shelf in version.shelves[first..].iter().take_while(|shelf| shelf.fence < probes[1]) {
-            if view.may_see(shelf.span) && shelf.find(&probes, view.table, &view, &mut found)? {
+        for bucket in version.buckets[first..].iter().take_while(|bucket| bucket.fence < probes[1])
+        {
+            if view.may_see(bucket.span) && bucket.find(&probes, view.table, &view, &mut found)? {
                 break;
             }
         }
@@ -183,14 +184,14 @@ impl<L: SortedKeys> WindowKeys<L> {
 
     /// Nearly all that the index takes in memory.
     pub fn bytes(&self) -> u64 {
-        self.current.load().shelves.iter().map(|shelf| shelf.bytes() as u64).sum()
+        self.current.load().buckets.iter().map(|bucket| bucket.bytes() as u64).sum()
     }
 }
 
 impl<L> Version<L> {
-    fn new(table: Table<L>, shelves: Vec<Shelf>) -> Arc<Self> {
-        let fences = Fences::new(shelves.iter().map(|shelf| shelf.fence).collect());
-        Arc::new(Self { table, shelves, fences })
+    fn new(table: Table<L>, buckets: Vec<Bucket>) -> Arc<Self> {
+        let fences = Fences::new(buckets.iter().map(|bucket| bucket.fence).collect());
+        Arc::new(Self { table, buckets, fences })
     }
 }
 

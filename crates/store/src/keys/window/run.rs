@@ -12,10 +12,10 @@ const INDEX_BITS: u32 = 40;
 pub const MAX_KEYS_IN_BLOCK: usize = 1 << ORDINAL_BITS;
 pub const MAX_ROWS: usize = 1 << ROW_BITS;
 /// Four cache lines, which load side by side.
-const SLOTS_A_SAMPLE: usize = 16;
-const SLOTS_A_SPAN: usize = 64;
+const SLOTS_PER_SAMPLE: usize = 16;
+const SLOTS_PER_SPAN: usize = 64;
 
-/// One key. From the top: the bits after its shelf's shared bytes, its place among its layer's
+/// One key. From the top: the bits after its bucket's shared bytes, its place among its layer's
 /// keys, its layer's row in the [`Table`], and its leaf's index.
 #[derive(Clone, Copy)]
 pub struct Slot(u128);
@@ -68,8 +68,8 @@ pub struct Run {
 
 impl Run {
     pub fn new<L>(slots: &[Slot], table: &Table<L>) -> Self {
-        let samples = slots.iter().step_by(SLOTS_A_SAMPLE).map(|slot| sample(slot.fragment()));
-        let spans = slots.chunks(SLOTS_A_SPAN).map(|slots| table.span_of(slots));
+        let samples = slots.iter().step_by(SLOTS_PER_SAMPLE).map(|slot| sample(slot.fragment()));
+        let spans = slots.chunks(SLOTS_PER_SPAN).map(|slots| table.span_of(slots));
         Self { slots: slots.into(), samples: samples.collect(), spans: spans.collect() }
     }
 
@@ -85,8 +85,8 @@ impl Run {
     #[inline]
     pub fn ties(&self, fragment: u64) -> Range<usize> {
         let group = self.samples.partition_point(|&other| other < sample(fragment));
-        let from = group.saturating_sub(1) * SLOTS_A_SAMPLE;
-        let near = self.slots[from..].iter().take(SLOTS_A_SAMPLE);
+        let from = group.saturating_sub(1) * SLOTS_PER_SAMPLE;
+        let near = self.slots[from..].iter().take(SLOTS_PER_SAMPLE);
         let from = from + near.filter(|slot| slot.fragment() < fragment).count();
         ties_from(&self.slots, from, fragment)
     }
@@ -100,10 +100,10 @@ impl Run {
         worth: impl Fn(Span) -> bool,
     ) -> impl DoubleEndedIterator<Item = &[Slot]> {
         let Range { start, end } = places;
-        let spans = start / SLOTS_A_SPAN..end.div_ceil(SLOTS_A_SPAN);
-        let is_end = move |at| at * SLOTS_A_SPAN <= start || (at + 1) * SLOTS_A_SPAN >= end;
+        let spans = start / SLOTS_PER_SPAN..end.div_ceil(SLOTS_PER_SPAN);
+        let is_end = move |at| at * SLOTS_PER_SPAN <= start || (at + 1) * SLOTS_PER_SPAN >= end;
         spans.filter(move |&at| is_end(at) || worth(self.spans[at])).map(move |at| {
-            &self.slots[start.max(at * SLOTS_A_SPAN)..end.min((at + 1) * SLOTS_A_SPAN)]
+            &self.slots[start.max(at * SLOTS_PER_SPAN)..end.min((at + 1) * SLOTS_PER_SPAN)]
         })
     }
 }

@@ -2,14 +2,14 @@
 
 use super::{
     SortedKeys,
+    bucket::Arrival,
     run::{MAX_KEYS_IN_BLOCK, MAX_ROWS, Slot},
-    shelf::Arrival,
 };
 use crate::keys::entry::Entry;
 use forkwood_trees::{BlockNumber, Code, Result, TreeId};
 use std::sync::Arc;
 
-/// A removed block's slots stay until their shelves are rewritten anyway, or until this many
+/// A removed block's slots stay until their buckets are rewritten anyway, or until this many
 /// blocks have been removed. That spares each removal a pass over the whole index.
 const MAX_STALE_BLOCKS: u64 = 32;
 

@@ -11,7 +11,7 @@ mod record;
 
 use crate::base::PartId;
 use crate::layer::files::LayerFiles;
-use crate::store::{BASE, CHAIN, Ledger, Stopped, Store, lock_store};
+use crate::store::{BASE, CHAIN, ChainLog, Stopped, Store, lock_store};
 use crate::verify::Verified;
 use forkwood_disk::Disk;
 use forkwood_trees::{Code, Genesis, Result};
@@ -69,8 +69,8 @@ pub(crate) fn upgrade(disk: &Disk, dir: &Path, progress: Progress) -> Result<boo
     // The process that wrote the marker may have died before its name was synced.
     disk.sync_dir(dir)?;
     replace_by_drafts(disk, dir)?;
-    let Stopped { base, shelf, .. } = Stopped::open(disk, dir)?;
-    base.index_all_parts(&shelf.layers)?;
+    let Stopped { base, layer_set, .. } = Stopped::open(disk, dir)?;
+    base.index_all_parts(&layer_set.layers)?;
     disk.remove(&dir.join(MARKER))?;
     disk.sync_dir(dir)?;
     Ok(true)
@@ -163,7 +163,7 @@ fn convert_and_check(
 }
 
 fn genesis_of(disk: &Disk, dir: &Path) -> Result<Genesis> {
-    let (_, chain) = Ledger::open(disk, &dir.join(CHAIN), LayerFiles::new(disk, dir))?;
+    let (_, chain) = ChainLog::open(disk, &dir.join(CHAIN), LayerFiles::new(disk, dir))?;
     chain.genesis().cloned()
 }
 

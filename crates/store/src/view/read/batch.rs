@@ -1,6 +1,6 @@
 //! Sorting a request's reads into one look-up for each tree and kind, and running those together.
 
-use crate::pace::Pace;
+use crate::sched::TimeSlice;
 use crate::view::{View, tree::Tree};
 use forkwood_trees::{Answer, Field, Leaf, LeafIndex, LowLeaf, Result, TreeId};
 use futures::future::{BoxFuture, FutureExt, TryFutureExt, try_join_all};
@@ -129,9 +129,9 @@ impl LookUp<'_> {
 
 async fn find(tree: Tree<'_>, values: &[Field], from: LeafIndex) -> Result<Found> {
     let mut found = Vec::with_capacity(values.len());
-    let mut pace = Pace::new();
+    let mut time_slice = TimeSlice::new();
     for values in values.chunks(VALUES_PER_STEP) {
-        pace.breathe().await;
+        time_slice.yield_if_due().await;
         found.extend(tree.find(values, from.0).await?.into_iter().map(|at| at.map(LeafIndex)));
     }
     Ok(Found::Find(found))

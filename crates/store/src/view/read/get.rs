@@ -1,6 +1,6 @@
 //! Reading many keys of an indexed tree at once: their leaves, their proofs, or only their values.
 
-use crate::pace::{self, Pace};
+use crate::sched::{self, TimeSlice};
 use crate::view::View;
 use forkwood_trees::{Entry, Field, Leaf, LeafIndex, Result, TreeId, Values};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -21,7 +21,7 @@ impl Steps {
     /// With a whole base a step takes about a slice. With a spread base it is a large round, which
     /// queues apart from other forks' requests.
     fn of(view: &View, with_paths: bool) -> Self {
-        match (view.block.forest.base.searches_alone(), with_paths) {
+        match (view.block.storage.base.searches_alone(), with_paths) {
             (true, false) => Self { keys_each: 128, at_once: 128 },
             (true, true) => Self { keys_each: 32, at_once: 128 },
             (false, false) => Self { keys_each: 512, at_once: 8 },
@@ -81,7 +81,7 @@ impl View {
                 let keys = keys[first..keys.len().min(first + keys_each)].to_vec();
                 let step = step(view.clone(), keys);
                 async move {
-                    Pace::new().breathe().await;
+                    TimeSlice::new().yield_if_due().await;
                     step.await
                 }
             });
@@ -89,9 +89,9 @@ impl View {
         };
         let pieces = match keys.len() / (STEPS_PER_PIECE * keys_each) {
             0 | 1 => return piece(keys).await,
-            most => most.min(1 + pace::idle_cores()),
+            most => most.min(1 + sched::idle_cores()),
         };
         let pieces = keys.chunks(keys.len().div_ceil(pieces)).map(piece).collect();
-        Ok(pace::on_idle_cores(pieces).await?.into_iter().flatten().collect())
+        Ok(sched::on_idle_cores(pieces).await?.into_iter().flatten().collect())
     }
 }

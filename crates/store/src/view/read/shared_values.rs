@@ -1,7 +1,7 @@
 //! Answering a list of keys that many clients ask for, with one upload and one look-up.
 
-use crate::forest::shared_batches::{Batch, BatchId};
-use crate::pace;
+use crate::sched;
+use crate::storage::shared_batches::{Batch, BatchId};
 use crate::view::View;
 use forkwood_trees::{Answer, Field, KeysDigest, Result, SharedKeys, TreeId, Values};
 use std::sync::Arc;
@@ -22,7 +22,7 @@ fn look_up_timeout(keys: usize) -> Duration {
 impl View {
     /// As of the block, whatever this view has written.
     pub(super) async fn shared_values(&self, tree: TreeId, keys: &SharedKeys) -> Result<Answer> {
-        let (batches, block) = (&self.block.forest.shared_batches, self.block.name());
+        let (batches, block) = (&self.block.storage.shared_batches, self.block.name());
         match keys {
             SharedKeys::Named(digest) => {
                 let (batch, is_new) = batches.find_or_add(BatchId { block, tree, digest: *digest });
@@ -32,7 +32,8 @@ impl View {
             SharedKeys::Listed(keys) => {
                 // The digest is this server's own work, so nobody can plant an answer under it.
                 let listed = keys.clone();
-                let digest = pace::sized(keys.len() / 8, move || KeysDigest::of(&listed)).await;
+                let digest =
+                    sched::run_by_cost(keys.len() / 8, move || KeysDigest::of(&listed)).await;
                 let id = BatchId { block, tree, digest };
                 Ok(Answer::Values(self.look_up_once(id, keys).await?))
             }
@@ -40,7 +41,7 @@ impl View {
     }
 
     async fn look_up_once(&self, id: BatchId, keys: &[Field]) -> Result<Values> {
-        let batches = &self.block.forest.shared_batches;
+        let batches = &self.block.storage.shared_batches;
         let (batch, _) = batches.find_or_add(id);
         let timeout = look_up_timeout(keys.len());
         let _held = loop {
@@ -65,7 +66,7 @@ async fn awaited(batch: &Arc<Batch>) -> Option<Values> {
     if batch.values().is_none() {
         timeout_at(batch.added + UPLOAD_TIMEOUT, batch.has_keys.wait()).await.ok()?;
         if let Err(taken) = batch.look_up.take(0) {
-            let timeout = look_up_timeout(taken.aim);
+            let timeout = look_up_timeout(taken.key);
             taken.ends_within(timeout).await;
         }
     }

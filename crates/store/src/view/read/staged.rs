@@ -145,7 +145,7 @@ impl<'a> Pass<'a> {
             let (kind, group) = (block.hasher(tree).kind(), index >> lowest);
             let needed = Needed::new(kind, group, read.unstored());
             self.want_leaf(tree, index, Purpose::GroupOfPath { path });
-            if block.forest.group_hashes.is_repeat(tree, kind, group) {
+            if block.storage.group_hashes.is_repeat(tree, kind, group) {
                 let record = Record::Node(NodeAt { level: lowest, position: group });
                 self.wants.push(Want { tree, record, purpose: Purpose::RootOfGroup { path } });
             }
@@ -167,7 +167,7 @@ impl<'a> Pass<'a> {
             }
         }
         let asked = self.keys.iter().map(|read| (read.tree, read.search, read.key));
-        let found = self.block.forest.base.search_trees(asked).await?;
+        let found = self.block.storage.base.search_trees(asked).await?;
         for (key, candidates) in found.iter().enumerate() {
             // Any candidate may be the first to hold a value, but only one is a key's low leaf.
             let count = if self.keys[key].search == Search::Low { 1 } else { usize::MAX };

@@ -17,7 +17,7 @@ pub(crate) struct Report {
     /// The parts that its settings give it.
     pub holds: BTreeSet<PartId>,
     /// Every view of this server descends from this block.
-    pub permits: BlockNumber,
+    pub low_water_mark: BlockNumber,
     /// The parts that it serves, each with its last finished fold.
     pub folded: BTreeMap<PartId, BlockNumber>,
     /// Those of them in which it can search for keys.
@@ -26,9 +26,9 @@ pub(crate) struct Report {
 
 impl Report {
     /// What a server says that has no part of a spread base, as one with a whole base has not.
-    pub fn of_no_holder(server: ServerId, permits: BlockNumber) -> Self {
+    pub fn of_no_holder(server: ServerId, low_water_mark: BlockNumber) -> Self {
         let (holds, folded) = (BTreeSet::new(), BTreeMap::new());
-        Self { server, copy: 0, holds, permits, folded, indexed: PartSet::default() }
+        Self { server, copy: 0, holds, low_water_mark, folded, indexed: PartSet::default() }
     }
 
     /// Whether it can answer every query about `part` for a reader whose base is `folded`.
@@ -56,7 +56,7 @@ pub(super) fn late_after(peers: usize) -> Duration {
     2 * heartbeat_period(peers)
 }
 
-pub(super) struct Roster {
+pub(super) struct PeerTable {
     copies: u16,
     /// A server that is silent for this long holds back no fold.
     silence: Duration,
@@ -67,10 +67,10 @@ pub(super) struct Roster {
     /// The last report that each peer is known to have had from this server.
     pub told: BTreeMap<ServerId, Report>,
     /// This server's permits since the newest one that is older than `patience`.
-    own_permits: VecDeque<(Instant, BlockNumber)>,
+    own_low_water_mark: VecDeque<(Instant, BlockNumber)>,
 }
 
-impl Roster {
+impl PeerTable {
     pub fn new(copies: u16, silence: Duration, patience: Duration, now: Instant) -> Self {
         Self {
             copies,
@@ -79,7 +79,7 @@ impl Roster {
             born: now,
             reports: BTreeMap::new(),
             told: BTreeMap::new(),
-            own_permits: VecDeque::new(),
+            own_low_water_mark: VecDeque::new(),
         }
     }
 
@@ -110,18 +110,18 @@ impl Roster {
 
     /// How far this server, which permits `own`, may fold its parts.
     pub fn horizon(&mut self, own: BlockNumber, peers: &[ServerId], now: Instant) -> BlockNumber {
-        if self.own_permits.back().is_none_or(|&(_, last)| last < own) {
-            self.own_permits.push_back((now, own));
+        if self.own_low_water_mark.back().is_none_or(|&(_, last)| last < own) {
+            self.own_low_water_mark.push_back((now, own));
         }
-        let old = self.own_permits.partition_point(|&(at, _)| now - at >= self.patience);
-        self.own_permits.drain(..old.saturating_sub(1));
-        let overdue = if old > 0 { self.own_permits[0].1 } else { BlockNumber(0) };
+        let old = self.own_low_water_mark.partition_point(|&(at, _)| now - at >= self.patience);
+        self.own_low_water_mark.drain(..old.saturating_sub(1));
+        let overdue = if old > 0 { self.own_low_water_mark[0].1 } else { BlockNumber(0) };
 
         let unheard = peers.iter().any(|peer| !self.reports.contains_key(peer));
         if unheard && now - self.born < self.silence {
             return BlockNumber(0);
         }
-        self.recent(now).map(|report| report.permits.max(overdue)).fold(own, Ord::min)
+        self.recent(now).map(|report| report.low_water_mark.max(overdue)).fold(own, Ord::min)
     }
 
     /// The newest block that a majority of the copies of `part` has folded.
@@ -147,13 +147,13 @@ mod tests {
 
     const SECOND: Duration = Duration::from_secs(1);
 
-    fn report(server: ServerId, copy: u16, permits: u64, folded: u64) -> Report {
+    fn report(server: ServerId, copy: u16, low_water_mark: u64, folded: u64) -> Report {
         let folded = [(PartId(1), BlockNumber(folded))].into();
         Report {
             server,
             copy,
             holds: BTreeSet::new(),
-            permits: BlockNumber(permits),
+            low_water_mark: BlockNumber(low_water_mark),
             folded,
             indexed: PartSet::all(1),
         }
@@ -162,14 +162,14 @@ mod tests {
     #[test]
     fn a_pin_elsewhere_holds_folding_until_its_server_is_silent_or_overdue() {
         let start = Instant::now();
-        let mut roster = Roster::new(3, 10 * SECOND, 60 * SECOND, start);
+        let mut peer_table = PeerTable::new(3, 10 * SECOND, 60 * SECOND, start);
         let mut horizon = |heard_s: Option<u32>, own, now_s: u32| {
             if let Some(heard_s) = heard_s {
-                roster
+                peer_table
                     .reports
                     .insert(ServerId(2), (start + heard_s * SECOND, report(ServerId(2), 2, 5, 0)));
             }
-            roster.horizon(BlockNumber(own), &[ServerId(2)], start + now_s * SECOND).0
+            peer_table.horizon(BlockNumber(own), &[ServerId(2)], start + now_s * SECOND).0
         };
         assert_eq!(horizon(None, 8, 0), 0, "not heard yet");
         assert_eq!(horizon(Some(1), 9, 2), 5, "pinned");
@@ -180,40 +180,46 @@ mod tests {
     #[test]
     fn servers_without_parts_trade_only_with_holders_which_seek_out_the_silent() {
         let (now, peers) = (Instant::now(), Vec::from_iter((2..=100).map(ServerId)));
-        let mut roster = Roster::new(3, 30 * SECOND, 60 * SECOND, now);
+        let mut peer_table = PeerTable::new(3, 30 * SECOND, 60 * SECOND, now);
         let holder = |server| report(server, 1, 0, 0);
         let partless = |server| Report { folded: BTreeMap::new(), ..holder(server) };
-        assert_eq!(roster.due(&partless(ServerId(1)), 1, &peers, now), peers[..STRANGERS_AT_ONCE]);
+        assert_eq!(
+            peer_table.due(&partless(ServerId(1)), 1, &peers, now),
+            peers[..STRANGERS_AT_ONCE]
+        );
 
-        roster.reports.extend([
+        peer_table.reports.extend([
             (ServerId(2), (now, partless(ServerId(2)))),
             (ServerId(50), (now, holder(ServerId(50)))),
         ]);
-        assert_eq!(roster.due(&partless(ServerId(1)), 1, &peers, now + 2 * SECOND), [ServerId(50)]);
-        assert_eq!(roster.due(&holder(ServerId(1)), 1, &peers, now), peers[1..]);
-        assert_eq!(roster.due(&holder(ServerId(1)), 1, &peers, now + 2 * SECOND), peers);
+        assert_eq!(
+            peer_table.due(&partless(ServerId(1)), 1, &peers, now + 2 * SECOND),
+            [ServerId(50)]
+        );
+        assert_eq!(peer_table.due(&holder(ServerId(1)), 1, &peers, now), peers[1..]);
+        assert_eq!(peer_table.due(&holder(ServerId(1)), 1, &peers, now + 2 * SECOND), peers);
     }
 
     #[test]
     fn holders_trade_only_for_news_or_a_heartbeat() {
         let (now, peers) = (Instant::now(), [ServerId(2)]);
-        let mut roster = Roster::new(3, 30 * SECOND, 60 * SECOND, now);
-        roster.reports.insert(peers[0], (now, report(peers[0], 1, 5, 5)));
+        let mut peer_table = PeerTable::new(3, 30 * SECOND, 60 * SECOND, now);
+        peer_table.reports.insert(peers[0], (now, report(peers[0], 1, 5, 5)));
         let own = report(ServerId(1), 1, 5, 5);
-        assert_eq!(roster.due(&own, 1, &peers, now), peers, "it has not been told yet");
-        roster.told.insert(peers[0], own.clone());
-        assert_eq!(roster.due(&own, 1, &peers, now + SECOND / 2), []);
-        assert_eq!(roster.due(&report(ServerId(1), 1, 6, 5), 1, &peers, now), peers);
-        assert_eq!(roster.due(&own, 1, &peers, now + SECOND), peers);
+        assert_eq!(peer_table.due(&own, 1, &peers, now), peers, "it has not been told yet");
+        peer_table.told.insert(peers[0], own.clone());
+        assert_eq!(peer_table.due(&own, 1, &peers, now + SECOND / 2), []);
+        assert_eq!(peer_table.due(&report(ServerId(1), 1, 6, 5), 1, &peers, now), peers);
+        assert_eq!(peer_table.due(&own, 1, &peers, now + SECOND), peers);
     }
 
     #[test]
     fn two_holders_of_one_copy_count_once() {
         let now = Instant::now();
-        let mut roster = Roster::new(3, SECOND, SECOND, now);
-        roster.reports.insert(ServerId(2), (now, report(ServerId(2), 1, 9, 9)));
-        assert_eq!(roster.folded_by_majority(PartId(1), &report(ServerId(1), 1, 9, 9)).0, 0);
-        roster.reports.insert(ServerId(3), (now, report(ServerId(3), 2, 9, 4)));
-        assert_eq!(roster.folded_by_majority(PartId(1), &report(ServerId(1), 1, 9, 9)).0, 4);
+        let mut peer_table = PeerTable::new(3, SECOND, SECOND, now);
+        peer_table.reports.insert(ServerId(2), (now, report(ServerId(2), 1, 9, 9)));
+        assert_eq!(peer_table.folded_by_majority(PartId(1), &report(ServerId(1), 1, 9, 9)).0, 0);
+        peer_table.reports.insert(ServerId(3), (now, report(ServerId(3), 2, 9, 4)));
+        assert_eq!(peer_table.folded_by_majority(PartId(1), &report(ServerId(1), 1, 9, 9)).0, 4);
     }
 }

@@ -1,11 +1,11 @@
-//! Shortcuts: for the upper levels of one tree, the newest layer that wrote each node.
+//! Latest writers: for the upper levels of one tree, the newest layer that wrote each node.
 //!
 //! Following links waits for memory at every level, and a look-up here waits once. One table
 //! serves every block, and commits overwrite it in place. If the newest writer of a node is an
 //! ancestor of the reader, then it has the reader's version. If its number is folded, then so is
 //! every writer before it. In any other case the reader follows links.
 
-use crate::layer::{self, links::Place};
+use crate::layer::{self, links::NodePointer};
 use crate::record::{NodeAt, group_level, top_level};
 use arc_swap::{ArcSwap, Guard};
 use forkwood_disk::Prefetch;
@@ -18,7 +18,7 @@ const APPEND_ONLY_LEVELS: u8 = 16;
 /// Stands for a block whose number does not fit an entry.
 const UNKNOWN_BLOCK: u64 = u32::MAX as u64;
 
-pub(crate) struct Shortcuts {
+pub(crate) struct LatestWriters {
     kind: TreeKind,
     /// How many levels below the top the table covers.
     levels: u8,
@@ -40,7 +40,7 @@ pub(super) struct Reader {
     pub folded_size: u64,
 }
 
-impl Shortcuts {
+impl LatestWriters {
     pub fn new(kind: TreeKind, folded_size: u64, bytes: u64) -> Self {
         let levels = (bytes / (2 * size_of::<AtomicU64>() as u64)).max(1).ilog2() as u8;
         let levels = if kind.is_indexed() { levels } else { levels.min(APPEND_ONLY_LEVELS) };
@@ -94,10 +94,10 @@ impl Reader {
     }
 
     #[inline]
-    pub fn newest(&self, at: NodeAt) -> Place {
+    pub fn newest(&self, at: NodeAt) -> NodePointer {
         let entry = self.entry(at).load(Relaxed);
         let block = if entry >> 32 == UNKNOWN_BLOCK { u64::MAX } else { entry >> 32 };
-        Place { block: BlockNumber(block), ordinal: entry as u32 }
+        NodePointer { block: BlockNumber(block), ordinal: entry as u32 }
     }
 
     #[inline]

@@ -1,7 +1,7 @@
 //! Work that starts now and may be waited for later, by any number of requests.
 
 use super::bulk;
-use super::turn::Loan;
+use super::single_flight::PriorityInheritance;
 use super::work::{Job, Share, Work};
 use futures::FutureExt;
 use futures::future::Shared;
@@ -28,7 +28,7 @@ impl<T: Clone + Send + 'static> Background<T> {
 
     /// Meanwhile the job has the priority of work that others wait for.
     pub async fn wait(&self) -> T {
-        let _loan = Loan::to(self.work.clone());
+        let _inheritance = PriorityInheritance::to(self.work.clone());
         self.outcome.clone().await
     }
 

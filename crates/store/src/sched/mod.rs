@@ -10,9 +10,9 @@ mod give_way;
 mod machine;
 mod parallel;
 mod pool;
+mod single_flight;
 mod task;
 mod timeline;
-mod turn;
 mod work;
 
 pub(crate) use discard::{discard, discard_in_pieces};
@@ -21,7 +21,7 @@ pub(crate) use task::Background;
 pub use timeline::{HolderRounds, TimeSplit, Timeline};
 pub(crate) use timeline::{Phase, enter, wait_for_pages};
 pub use work::Share;
-pub(crate) use {parallel::in_parallel, parallel::on_idle_cores, turn::Turn};
+pub(crate) use {parallel::in_parallel, parallel::on_idle_cores, single_flight::SingleFlight};
 
 use std::sync::{LazyLock, OnceLock};
 use std::time::{Duration, Instant};
@@ -53,19 +53,19 @@ pub(crate) fn idle_cores() -> usize {
 
 /// Keeps long work within its slices.
 #[derive(Default)]
-pub struct Pace {
+pub struct TimeSlice {
     /// Only for work outside a request. All parts of a request share the slice of its poll.
     own_end: Option<Instant>,
 }
 
-impl Pace {
-    /// The first slice starts with the first [`Pace::breathe`].
+impl TimeSlice {
+    /// The first slice starts with the first [`TimeSlice::yield_if_due`].
     pub fn new() -> Self {
         Self::default()
     }
 
     /// Lets other work run if this slice is used up. Call it before each small step.
-    pub async fn breathe(&mut self) {
+    pub async fn yield_if_due(&mut self) {
         let now = Instant::now();
         if now >= Work::end_of_slice().unwrap_or_else(|| *self.own_end.get_or_insert(now + SLICE)) {
             tokio::task::yield_now().await;
@@ -98,7 +98,7 @@ pub(crate) fn off_thread<T: Send + 'static>(
 /// Runs work on `items` things that cannot be sliced: in place if it fits in a slice or so, and
 /// in the queue for bulk work if in a few. Threads of their own would each hold a core for as long
 /// as the kernel lets them, one after another.
-pub(crate) async fn sized<T: Send + 'static>(
+pub(crate) async fn run_by_cost<T: Send + 'static>(
     items: usize,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> T {

@@ -8,67 +8,67 @@ use tokio::sync::watch;
 
 /// Unlike a lock it has no queue. Most who wait find their work done, and in a queue each of them
 /// would have to be scheduled before the next could even look.
-pub(crate) struct Turn<Aim>(Mutex<Option<Taken<Aim>>>);
+pub(crate) struct SingleFlight<Key>(Mutex<Option<InFlight<Key>>>);
 
 /// Another's turn.
 #[derive(Clone)]
-pub(crate) struct Taken<Aim> {
+pub(crate) struct InFlight<Key> {
     /// What the holder set out to do.
-    pub aim: Aim,
+    pub key: Key,
     holder: Option<Arc<Work>>,
     ended: watch::Receiver<()>,
 }
 
-pub(crate) struct Held<'a, Aim> {
-    turn: &'a Turn<Aim>,
+pub(crate) struct Held<'a, Key> {
+    turn: &'a SingleFlight<Key>,
     _ends_when_dropped: watch::Sender<()>,
 }
 
-impl<Aim: Clone> Turn<Aim> {
+impl<Key: Clone> SingleFlight<Key> {
     pub fn new() -> Self {
         Self(Mutex::new(None))
     }
 
-    pub fn take(&self, aim: Aim) -> Result<Held<'_, Aim>, Taken<Aim>> {
+    pub fn take(&self, key: Key) -> Result<Held<'_, Key>, InFlight<Key>> {
         let mut taken = self.0.lock();
         if let Some(taken) = &*taken {
             return Err(taken.clone());
         }
         let (ends, ended) = watch::channel(());
-        *taken = Some(Taken { aim, holder: Work::current(), ended });
+        *taken = Some(InFlight { key, holder: Work::current(), ended });
         Ok(Held { turn: self, _ends_when_dropped: ends })
     }
 }
 
-impl<Aim> Taken<Aim> {
+impl<Key> InFlight<Key> {
     /// Waits for the turn to end, and returns false if it has not after `timeout`.
     pub async fn ends_within(self, timeout: Duration) -> bool {
         super::timeout(timeout, self.wait()).await.is_some()
     }
 
     async fn wait(mut self) {
-        let _loan = self.holder.map(Loan::to);
+        let _inheritance = self.holder.map(PriorityInheritance::to);
         let _fails_at_the_end = self.ended.changed().await;
     }
 }
 
-impl<Aim> Drop for Held<'_, Aim> {
+impl<Key> Drop for Held<'_, Key> {
     fn drop(&mut self) {
         self.turn.0.lock().take();
     }
 }
 
 /// Lends the priority of one waiter to the work that it waits for.
-pub(super) struct Loan(Arc<Work>);
+pub(super) struct PriorityInheritance(Arc<Work>);
 
-impl Loan {
+impl PriorityInheritance {
     pub fn to(work: Arc<Work>) -> Self {
         super::bulk::add_follower(&work);
         Self(work)
     }
 }
 
-impl Drop for Loan {
+impl Drop for PriorityInheritance {
     fn drop(&mut self) {
         self.0.followers.fetch_sub(1, Relaxed);
     }
@@ -77,16 +77,16 @@ impl Drop for Loan {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::pace::Share;
+    use crate::sched::Share;
     use futures::poll;
 
     #[tokio::test]
     async fn the_holder_weighs_as_much_as_all_who_wait() {
         let holder = async {
-            let (turn, work) = (Turn::new(), Work::current().unwrap());
+            let (turn, work) = (SingleFlight::new(), Work::current().unwrap());
             let held = turn.take(1).ok().unwrap();
             let [mut first, mut second] =
-                [2, 3].map(|aim| Box::pin(turn.take(aim).err().unwrap().wait()));
+                [2, 3].map(|key| Box::pin(turn.take(key).err().unwrap().wait()));
             assert!(poll!(&mut first).is_pending() && poll!(&mut second).is_pending());
             assert_eq!(work.weight(), 3);
             drop(second);

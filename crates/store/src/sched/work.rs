@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 /// A request that has used this much is bulk work. Ordinary ones never change threads.
 const BULK_AFTER_NS: u64 = 16_000_000;
 /// So is any that needs a second slice while its client uses more than this many cores.
-const CORES_A_CLIENT: u64 = 2;
+const CORES_PER_CLIENT: u64 = 2;
 /// A client's use is averaged over about this long.
 const AVERAGED_NS: u64 = 50_000_000;
 /// A longer poll means that the thread was descheduled, which is not the client's doing.
@@ -41,7 +41,7 @@ pub struct Share {
 
 #[derive(Default)]
 struct Usage {
-    /// When the client's work so far would have ended on [`CORES_A_CLIENT`] cores.
+    /// When the client's work so far would have ended on [`CORES_PER_CLIENT`] cores.
     paid_until_ns: AtomicU64,
     /// Its place in the queue for bulk threads.
     bulk_clock_ns: AtomicU64,
@@ -191,7 +191,7 @@ impl Work {
     fn charge(&self, used_ns: u64, now_ns: u64) {
         let Some(Share { usage, .. }) = &self.share else { return };
         let later = |until: u64| {
-            let until = until.max(now_ns) + used_ns / CORES_A_CLIENT;
+            let until = until.max(now_ns) + used_ns / CORES_PER_CLIENT;
             Some(until.min(now_ns + 2 * AVERAGED_NS))
         };
         let paid_until = usage.paid_until_ns.fetch_update(Relaxed, Relaxed, later);
@@ -232,8 +232,8 @@ mod tests {
 
     #[test]
     fn cutting_work_into_short_requests_gains_a_client_no_cores() {
-        assert!(!is_bulk_after_a_second_on(CORES_A_CLIENT));
-        assert!(is_bulk_after_a_second_on(CORES_A_CLIENT + 1));
+        assert!(!is_bulk_after_a_second_on(CORES_PER_CLIENT));
+        assert!(is_bulk_after_a_second_on(CORES_PER_CLIENT + 1));
     }
 
     #[tokio::test]

@@ -3,10 +3,10 @@
 pub(crate) mod shared_batches;
 
 use crate::base::Base;
-use crate::block::{GroupHashes, Shortcuts};
+use crate::block::{GroupHashes, LatestWriters};
 use crate::drafts::Drafts;
 use crate::keys::{PreparedKeys, WindowKeys};
-use crate::layer::set::Shelf;
+use crate::layer::set::LayerSet;
 use crate::layer::{Layer, files::LayerFiles};
 use crate::options::Options;
 use crate::publish::Publications;
@@ -18,12 +18,12 @@ use std::panic::resume_unwind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-pub(crate) struct Forest {
+pub(crate) struct Storage {
     pub genesis: Genesis,
     pub options: Options,
     pub base: Base,
     pub layer_files: LayerFiles,
-    pub shelf: ArcSwap<Shelf>,
+    pub layer_set: ArcSwap<LayerSet>,
     pub group_hashes: GroupHashes,
     pub publications: Publications,
     pub drafts: Drafts,
@@ -32,10 +32,10 @@ pub(crate) struct Forest {
     /// The memory that forks hold.
     pub fork_bytes: Arc<AtomicU64>,
     window_keys: Vec<WindowKeys>,
-    shortcuts: Vec<Shortcuts>,
+    latest_writers: Vec<LatestWriters>,
 }
 
-impl Forest {
+impl Storage {
     /// `layers` are in the order of their numbers.
     pub fn new(
         genesis: Genesis,
@@ -44,18 +44,19 @@ impl Forest {
         layer_files: LayerFiles,
         layers: &[Arc<Layer>],
     ) -> Result<Self> {
-        let shelved = layers.iter().map(|layer| (layer.number(), layer.clone())).collect();
-        let shortcuts = |(tree, spec): (TreeId, &TreeSpec)| {
-            let shortcuts = Shortcuts::new(spec.kind, base.size(tree), options.shortcut_bytes);
+        let by_number = layers.iter().map(|layer| (layer.number(), layer.clone())).collect();
+        let latest_writers = |(tree, spec): (TreeId, &TreeSpec)| {
+            let latest_writers =
+                LatestWriters::new(spec.kind, base.size(tree), options.shortcut_bytes);
             for layer in layers {
-                shortcuts.add(layer.number(), layer.size(tree), layer.positions(tree)?);
+                latest_writers.add(layer.number(), layer.size(tree), layer.positions(tree)?);
             }
-            Ok(shortcuts)
+            Ok(latest_writers)
         };
         let trees: Vec<_> = genesis.iter().collect();
-        let forest = Self {
-            shortcuts: trees.into_par_iter().map(shortcuts).collect::<Result<_>>()?,
-            shelf: ArcSwap::from_pointee(Shelf { folded: base.folded(), layers: shelved }),
+        let storage = Self {
+            latest_writers: trees.into_par_iter().map(latest_writers).collect::<Result<_>>()?,
+            layer_set: ArcSwap::from_pointee(LayerSet { folded: base.folded(), layers: by_number }),
             group_hashes: GroupHashes::new(options.hash_cache_bytes),
             publications: Publications::default(),
             drafts: Drafts::default(),
@@ -68,8 +69,8 @@ impl Forest {
             base,
             layer_files,
         };
-        forest.index_keys(layers)?;
-        Ok(forest)
+        storage.index_keys(layers)?;
+        Ok(storage)
     }
 
     /// Adds layers to every tree's window index, or after an error to none.
@@ -87,7 +88,7 @@ impl Forest {
         })
     }
 
-    /// [`Forest::index_keys`] for one layer, of which `prepared` may have the work done.
+    /// [`Storage::index_keys`] for one layer, of which `prepared` may have the work done.
     pub fn index_prepared(&self, layer: &Arc<Layer>, prepared: Vec<PreparedKeys>) -> Result<()> {
         let installed = self.window_keys.iter().zip(prepared).map(|(keys, it)| keys.install(it));
         if installed.filter(|is_installed| *is_installed).count() == self.window_keys.len() {
@@ -107,19 +108,19 @@ impl Forest {
     }
 
     #[inline]
-    pub fn shortcuts(&self, tree: TreeId) -> &Shortcuts {
-        &self.shortcuts[tree.at()]
+    pub fn latest_writers(&self, tree: TreeId) -> &LatestWriters {
+        &self.latest_writers[tree.at()]
     }
 
     pub fn trees(&self) -> impl Iterator<Item = TreeId> + use<> {
         (0..self.base.hashers.len() as u8).map(TreeId)
     }
 
-    pub fn change_shelf(&self, change: impl Fn(&mut Shelf)) {
-        self.shelf.rcu(|shelf| {
-            let mut shelf = Shelf::clone(shelf);
-            change(&mut shelf);
-            shelf
+    pub fn change_layer_set(&self, change: impl Fn(&mut LayerSet)) {
+        self.layer_set.rcu(|layer_set| {
+            let mut layer_set = LayerSet::clone(layer_set);
+            change(&mut layer_set);
+            layer_set
         });
     }
 

@@ -15,7 +15,7 @@ const VERSION: u32 = 1;
 /// A start that finds more events than this after the checkpoint indexes them first.
 const MOST_REPLAYED: u64 = 4096;
 
-pub(crate) struct Ledger {
+pub(crate) struct ChainLog {
     /// Locked before the others.
     pub indexer: Mutex<Indexer>,
     /// Locked before `unsaved`.
@@ -30,7 +30,7 @@ struct Unsaved {
     stamp: Vec<u8>,
 }
 
-impl Ledger {
+impl ChainLog {
     /// Opens or creates the file at `path`, and replays it from its index's checkpoint.
     pub fn open(disk: &Disk, path: &Path, layers: LayerFiles) -> Result<(Self, Chain)> {
         let found = match path.exists() {
@@ -50,7 +50,7 @@ impl Ledger {
         Ok((Self { indexer, journal, unsaved, layers }, replay.chain))
     }
 
-    /// The file with every event added so far. For another server, see [`Ledger::adopt`].
+    /// The file with every event added so far. For another server, see [`ChainLog::adopt`].
     pub fn snapshot(&self) -> Result<Bytes> {
         self.sync()?;
         self.saved()
@@ -73,7 +73,7 @@ impl Ledger {
         self.unsaved.lock().stamp.clone()
     }
 
-    /// Queues an event, with its layer's file if it has one, for the next [`Ledger::sync`].
+    /// Queues an event, with its layer's file if it has one, for the next [`ChainLog::sync`].
     pub fn add(&self, event: Event, stamp: Vec<u8>, layer: Option<File>) {
         let mut unsaved = self.unsaved.lock();
         let record = Record::encode(event, &unsaved.stamp, &stamp);

@@ -2,7 +2,7 @@
 //!
 //! No other read comes here, so what a builder reads for itself leaves no trace.
 
-use crate::pace::Turn;
+use crate::sched::SingleFlight;
 use forkwood_trees::{KeysDigest, Parent, TreeId, Values};
 use parking_lot::Mutex;
 use std::collections::{HashMap, VecDeque};
@@ -27,7 +27,7 @@ pub(crate) struct Batch {
     /// Set when the first look-up starts.
     pub has_keys: SetOnce<()>,
     /// Its aim is the number of keys.
-    pub look_up: Turn<usize>,
+    pub look_up: SingleFlight<usize>,
     values: OnceLock<Values>,
 }
 
@@ -69,7 +69,7 @@ impl SharedBatches {
         let batch = Arc::new(Batch {
             added: Instant::now(),
             has_keys: SetOnce::new(),
-            look_up: Turn::new(),
+            look_up: SingleFlight::new(),
             values: OnceLock::new(),
         });
         kept.batches.insert(id, batch.clone());

@@ -2,18 +2,18 @@
 //!
 //! A *regular* is a connection that brings its forks here whatever the load, as a validator's does.
 //! Regulars are counted and not forks, because their number holds from one slot to the next, so the
-//! other servers' adverts may be seconds old.
+//! other servers' load reports may be seconds old.
 //!
 //! On a spread base each server that takes validators sends every holder of its copy a stream of
 //! messages, which cost far more than the queries in them. So there the validators *gather* on as
 //! few servers as can carry them, and not on [slow](crate::steal) ones. Every server works out which
-//! from the same adverts.
+//! from the same load reports.
 
 use crate::{
     credentials::Identity,
     steal::{Steal, Ticks},
 };
-use forkwood_replica::Advert;
+use forkwood_replica::LoadReport;
 use forkwood_trees::{BlockNumber, ServerId};
 use parking_lot::Mutex;
 use std::{
@@ -26,8 +26,8 @@ use std::{
 /// An excess must last this many periods. When many clients start at once, each server sees its
 /// own before it hears of the others'.
 const PERIODS: usize = 3;
-/// A server whose advert is older is taken to be gone, with its regulars.
-pub(crate) const ADVERT_LIFE: Duration = Duration::from_secs(15);
+/// A server whose load report is older is taken to be gone, with its regulars.
+pub(crate) const LOAD_REPORT_LIFE: Duration = Duration::from_secs(15);
 /// Of its share by cores. The fullest server sets the slot's time, and with 120 the other four of
 /// five would hold all of the fifth's clients.
 const ALLOWED_PERCENT: u64 = 105;
@@ -38,10 +38,10 @@ const REGULARS_PER_CORE: u64 = 12;
 /// A server goes on gathering until those before it would be less full than this without it.
 const RELEASE_PERCENT: u64 = 75;
 
-type Adverts = BTreeMap<ServerId, Advert>;
+type LoadReports = BTreeMap<ServerId, LoadReport>;
 
 #[derive(Default)]
-pub(crate) struct Crowding(Mutex<State>);
+pub(crate) struct Rebalancing(Mutex<State>);
 
 #[derive(Default)]
 struct State {
@@ -52,7 +52,7 @@ struct State {
     steal: Steal,
 }
 
-impl Crowding {
+impl Rebalancing {
     /// Counts a new fork, and says whether its client should take the next one elsewhere.
     pub fn admit(&self, connection: &Arc<Identity>, base: BlockNumber, minds_load: bool) -> bool {
         let (mut state, key) = (self.0.lock(), Arc::as_ptr(connection).addr());
@@ -87,65 +87,68 @@ impl Crowding {
     }
 
     /// Returns whether this server is slow.
-    pub fn note_steal(&self, ticks: Ticks, adverts: &Adverts) -> bool {
+    pub fn note_steal(&self, ticks: Ticks, load_reports: &LoadReports) -> bool {
         let steal = &mut self.0.lock().steal;
-        steal.note(ticks, adverts.values().map(|advert| advert.stolen_percent).collect());
+        steal.note(
+            ticks,
+            load_reports.values().map(|load_report| load_report.stolen_percent).collect(),
+        );
         steal.is_slow()
     }
 
-    pub fn review(&self, me: ServerId, adverts: &Adverts) {
-        let allowed = allowed_regulars(me, adverts);
+    pub fn review(&self, me: ServerId, load_reports: &LoadReports) {
+        let allowed = allowed_regulars(me, load_reports);
         let mut state = self.0.lock();
         state.excess.rotate_left(1);
         state.excess[0] = (state.regulars.len() as u64).saturating_sub(allowed);
     }
 }
 
-pub(crate) fn is_open(advert: &Advert) -> bool {
-    advert.is_ready && advert.cores > 0
+pub(crate) fn is_open(load_report: &LoadReport) -> bool {
+    load_report.is_ready && load_report.cores > 0
 }
 
-fn all_regulars(adverts: &Adverts) -> u64 {
-    adverts.values().map(|advert| u64::from(advert.regulars)).sum()
+fn all_regulars(load_reports: &LoadReports) -> u64 {
+    load_reports.values().map(|load_report| u64::from(load_report.regulars)).sum()
 }
 
 /// The servers that should take validators. With a whole base that is all which take clients.
-pub(crate) fn gathering(adverts: &Adverts) -> BTreeSet<ServerId> {
+pub(crate) fn gathering(load_reports: &LoadReports) -> BTreeSet<ServerId> {
     let mut copies = BTreeMap::<_, Vec<_>>::new();
-    for (id, advert) in adverts.iter().filter(|(_, advert)| is_open(advert)) {
-        copies.entry(advert.copy).or_default().push((*id, advert));
+    for (id, load_report) in load_reports.iter().filter(|(_, load_report)| is_open(load_report)) {
+        copies.entry(load_report.copy).or_default().push((*id, load_report));
     }
     let copy_count = copies.len() as u64;
     let mut chosen = BTreeSet::new();
     for (copy, mut servers) in copies {
-        let demand = all_regulars(adverts).div_ceil(copy_count);
+        let demand = all_regulars(load_reports).div_ceil(copy_count);
         // Voters come last, as they have the log to write.
-        servers.sort_by_key(|(id, advert)| {
-            (advert.is_slow, Reverse(advert.cores), advert.is_voter, *id)
+        servers.sort_by_key(|(id, load_report)| {
+            (load_report.is_slow, Reverse(load_report.cores), load_report.is_voter, *id)
         });
         let mut room = 0;
-        for (rank, (id, advert)) in servers.into_iter().enumerate() {
-            let percent = if advert.regulars > 0 { RELEASE_PERCENT } else { 100 };
+        for (rank, (id, load_report)) in servers.into_iter().enumerate() {
+            let percent = if load_report.regulars > 0 { RELEASE_PERCENT } else { 100 };
             if copy.is_some() && rank >= LEAST_GATHERING_PER_COPY && 100 * demand <= percent * room
             {
                 break;
             }
             chosen.insert(id);
-            room += REGULARS_PER_CORE * u64::from(advert.cores);
+            room += REGULARS_PER_CORE * u64::from(load_report.cores);
         }
     }
     chosen
 }
 
-fn allowed_regulars(me: ServerId, adverts: &Adverts) -> u64 {
-    let gathering = gathering(adverts);
-    let cores = |id| u64::from(adverts[id].cores);
-    if !adverts.get(&me).is_some_and(is_open) {
+fn allowed_regulars(me: ServerId, load_reports: &LoadReports) -> u64 {
+    let gathering = gathering(load_reports);
+    let cores = |id| u64::from(load_reports[id].cores);
+    if !load_reports.get(&me).is_some_and(is_open) {
         // It has clients only while they have nowhere else to go.
         u64::MAX
     } else if gathering.contains(&me) {
         let all_cores: u64 = gathering.iter().map(cores).sum();
-        (ALLOWED_PERCENT * all_regulars(adverts) * cores(&me)).div_ceil(100 * all_cores)
+        (ALLOWED_PERCENT * all_regulars(load_reports) * cores(&me)).div_ceil(100 * all_cores)
     } else {
         0
     }
@@ -157,46 +160,46 @@ mod tests {
 
     const BASE: BlockNumber = BlockNumber(5);
 
-    fn advert(cores: u32, regulars: u32) -> Advert {
-        Advert { cores, is_ready: true, regulars, ..Advert::default() }
+    fn load_report(cores: u32, regulars: u32) -> LoadReport {
+        LoadReport { cores, is_ready: true, regulars, ..LoadReport::default() }
     }
 
     /// How many of 40 regulars are asked to move on after these reviews.
-    fn asked_to_move(cores: u32, other: Advert, reviews: usize) -> usize {
-        let crowding = Crowding::default();
+    fn asked_to_move(cores: u32, other: LoadReport, reviews: usize) -> usize {
+        let rebalancing = Rebalancing::default();
         let connections: Vec<_> = (0..40).map(|_| Arc::new(Identity::local())).collect();
-        let slot = || connections.iter().filter(|it| crowding.admit(it, BASE, false)).count();
+        let slot = || connections.iter().filter(|it| rebalancing.admit(it, BASE, false)).count();
         assert_eq!(slot(), 0);
         (0..reviews).for_each(|_| {
-            crowding.review(
+            rebalancing.review(
                 ServerId(1),
-                &[(ServerId(1), advert(cores, 40)), (ServerId(2), other)].into(),
+                &[(ServerId(1), load_report(cores, 40)), (ServerId(2), other)].into(),
             )
         });
-        assert!(!crowding.admit(&Arc::new(Identity::local()), BASE, true), "builders see to it");
+        assert!(!rebalancing.admit(&Arc::new(Identity::local()), BASE, true), "builders see to it");
         slot()
     }
 
     #[test]
     fn only_a_lasting_excess_over_the_share_is_asked_to_move_on() {
-        assert_eq!(asked_to_move(4, advert(4, 20), PERIODS), 8);
-        assert_eq!(asked_to_move(4, advert(4, 20), PERIODS - 1), 0);
-        assert_eq!(asked_to_move(4, advert(4, 37), PERIODS), 0);
-        assert_eq!(asked_to_move(8, advert(4, 20), PERIODS), 0);
-        assert_eq!(asked_to_move(4, advert(0, 0), PERIODS), 0);
-        assert_eq!(asked_to_move(0, advert(0, 0), PERIODS), 0);
+        assert_eq!(asked_to_move(4, load_report(4, 20), PERIODS), 8);
+        assert_eq!(asked_to_move(4, load_report(4, 20), PERIODS - 1), 0);
+        assert_eq!(asked_to_move(4, load_report(4, 37), PERIODS), 0);
+        assert_eq!(asked_to_move(8, load_report(4, 20), PERIODS), 0);
+        assert_eq!(asked_to_move(4, load_report(0, 0), PERIODS), 0);
+        assert_eq!(asked_to_move(0, load_report(0, 0), PERIODS), 0);
     }
 
     #[test]
     fn a_regular_counts_until_it_hangs_up_or_misses_a_slot() {
-        let crowding = Crowding::default();
+        let rebalancing = Rebalancing::default();
         let [stays, hangs_up] = [(); 2].map(|()| Arc::new(Identity::local()));
         for connection in [&stays, &stays, &hangs_up] {
-            crowding.admit(connection, BASE, false);
+            rebalancing.admit(connection, BASE, false);
         }
         let count_at = |tip| {
-            crowding.forget_absent(BlockNumber(tip));
-            crowding.regulars()
+            rebalancing.forget_absent(BlockNumber(tip));
+            rebalancing.regulars()
         };
         assert_eq!(count_at(6), 2);
         drop(hangs_up);
@@ -204,12 +207,12 @@ mod tests {
     }
 
     /// Three copies of 15 servers, with the validators evenly on `takers`.
-    fn spread(validators: u32, takers: std::ops::RangeInclusive<u64>) -> Adverts {
+    fn spread(validators: u32, takers: std::ops::RangeInclusive<u64>) -> LoadReports {
         let each = validators / takers.clone().count() as u32;
-        let server = |id: u64| Advert {
+        let server = |id: u64| LoadReport {
             copy: Some((id as u16 - 1) % 3 + 1),
             is_voter: id <= 3,
-            ..advert(8, if takers.contains(&id) { each } else { 0 })
+            ..load_report(8, if takers.contains(&id) { each } else { 0 })
         };
         (1..=45).map(|id| (ServerId(id), server(id))).collect()
     }
@@ -231,21 +234,21 @@ mod tests {
 
     #[test]
     fn validators_leave_a_slow_server_unless_their_copy_has_no_other() {
-        let mut adverts = spread(400, 4..=9);
+        let mut load_reports = spread(400, 4..=9);
         for id in [5, 8] {
-            adverts.get_mut(&ServerId(id)).unwrap().is_slow = true;
+            load_reports.get_mut(&ServerId(id)).unwrap().is_slow = true;
         }
-        assert_eq!(gathering(&adverts), [4, 6, 7, 9, 11, 14].map(ServerId).into());
-        assert_eq!(allowed_regulars(ServerId(5), &adverts), 0);
-        adverts.retain(|id, _| (4..=9).contains(&id.0));
-        assert_eq!(gathering(&adverts), (4..=9).map(ServerId).collect());
+        assert_eq!(gathering(&load_reports), [4, 6, 7, 9, 11, 14].map(ServerId).into());
+        assert_eq!(allowed_regulars(ServerId(5), &load_reports), 0);
+        load_reports.retain(|id, _| (4..=9).contains(&id.0));
+        assert_eq!(gathering(&load_reports), (4..=9).map(ServerId).collect());
     }
 
     #[test]
     fn the_next_server_of_its_copy_stands_in_for_one_that_fails() {
-        let mut adverts = spread(400, 4..=9);
-        adverts.remove(&ServerId(4));
-        adverts.get_mut(&ServerId(8)).unwrap().is_ready = false;
-        assert_eq!(gathering(&adverts), [5, 6, 7, 9, 10, 11].map(ServerId).into());
+        let mut load_reports = spread(400, 4..=9);
+        load_reports.remove(&ServerId(4));
+        load_reports.get_mut(&ServerId(8)).unwrap().is_ready = false;
+        assert_eq!(gathering(&load_reports), [5, 6, 7, 9, 10, 11].map(ServerId).into());
     }
 }

@@ -169,7 +169,7 @@ fn may_start<T>(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::pace::Share;
+    use crate::sched::Share;
 
     /// Three jobs of each of this many clients, each job named by its client.
     fn queued(clients: usize, reserved_threads: usize) -> (Jobs<usize>, Vec<Arc<Work>>) {

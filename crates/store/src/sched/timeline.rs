@@ -201,7 +201,7 @@ impl Drop for PhaseGuard {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::pace::Share;
+    use crate::sched::Share;
 
     #[tokio::test]
     async fn each_moment_counts_once_under_what_the_request_was_doing() {

@@ -1,6 +1,6 @@
 //! The window's keys in one range: a long run, and a short one that takes each new block.
 //!
-//! A block with scattered keys touches every shelf, but copies only the short runs.
+//! A block with scattered keys touches every bucket, but copies only the short runs.
 
 use super::{
     SortedKeys, Span, Table,
@@ -15,9 +15,9 @@ use forkwood_trees::Result;
 use std::ops::Range;
 
 const MAX_SLOTS: usize = 4096;
-/// A shelf is not cut further to get rid of ties.
+/// A bucket is not cut further to get rid of ties.
 const MIN_SLOTS: usize = 64;
-/// Each shelf picks its own limit for the short run, so that one block does not fill them all.
+/// Each bucket picks its own limit for the short run, so that one block does not fill them all.
 const RECENT_SLOTS: Range<usize> = 64..320;
 /// Up to this many ties go to the caller as candidates. More are settled by reading their keys.
 const MAX_UNSURE: usize = 3;
@@ -26,13 +26,13 @@ const MAX_UNSURE: usize = 3;
 pub type Arrival = (Entry, Slot);
 
 #[derive(Clone)]
-pub struct Shelf {
-    /// No slot sorts below it, and none of the shelf before sorts above it.
+pub struct Bucket {
+    /// No slot sorts below it, and none of the bucket before sorts above it.
     pub fence: Entry,
     /// How many bytes every key has in common with the fence.
     shared: usize,
     pub span: Span,
-    /// The table's count of removals when this shelf may first have been left with a stale slot.
+    /// The table's count of removals when this bucket may first have been left with a stale slot.
     pub stale_since: Option<u64>,
     settled: Run,
     recent: Run,
@@ -45,21 +45,21 @@ pub trait Sight {
     fn may_see(&self, span: Span) -> bool;
 }
 
-impl Shelf {
+impl Bucket {
     fn new<L>(fence: Entry, shared: usize, slots: &[Slot], table: &Table<L>) -> Self {
         let settled = Run::new(slots, table);
         let span = settled.span().expect("no shelf is made empty");
         Self { fence, shared, span, stale_since: None, settled, recent: Run::default() }
     }
 
-    /// Appends shelves that hold just the sorted `arrivals`.
+    /// Appends buckets that hold just the sorted `arrivals`.
     pub fn build<L>(arrivals: &[Arrival], table: &Table<L>, out: &mut Vec<Self>) {
         for piece in pieces(arrivals, MAX_SLOTS) {
             let (fence, last) = (piece[0].0, piece[piece.len() - 1].0);
             let shared = shared_bytes(&fence.ceiling, &last.ceiling);
             let slots = place(piece, shared);
             if piece.len() > MIN_SLOTS && !is_whole(shared) && has_many_ties(&slots) {
-                // Clusters of keys get shelves of their own, with longer shared prefixes.
+                // Clusters of keys get buckets of their own, with longer shared prefixes.
                 let (left, right) = piece.split_at(piece.len() / 2);
                 [left, right].into_iter().for_each(|half| Self::build(half, table, out));
             } else {
@@ -68,7 +68,7 @@ impl Shelf {
         }
     }
 
-    /// Appends what the shelf becomes with some sorted `arrivals`.
+    /// Appends what the bucket becomes with some sorted `arrivals`.
     pub fn insert<L: SortedKeys>(
         &self,
         arrivals: &[Arrival],
@@ -95,7 +95,7 @@ impl Shelf {
         Ok(())
     }
 
-    /// Appends shelves that hold `slots`, of which there is at least one.
+    /// Appends buckets that hold `slots`, of which there is at least one.
     fn settle<L: SortedKeys>(
         fence: Entry,
         shared: usize,
@@ -120,7 +120,7 @@ impl Shelf {
         run::merge(&self.settled.slots, &self.recent.slots, is_whole(self.shared), table)
     }
 
-    /// The same slots for a shelf whose keys share only `shared` bytes.
+    /// The same slots for a bucket whose keys share only `shared` bytes.
     fn widened(&self, mut slots: Vec<Slot>, shared: usize) -> Vec<Slot> {
         let lower = |word: u64| word.checked_shr(8 * (self.shared - shared) as u32).unwrap_or(0);
         let head = word_after(&self.fence.ceiling, shared) & !lower(u64::MAX);
@@ -128,7 +128,7 @@ impl Shelf {
         slots
     }
 
-    /// The shelf without the slots of removed blocks, if anything is left.
+    /// The bucket without the slots of removed blocks, if anything is left.
     pub fn swept<L>(&self, table: &Table<L>) -> Option<Self> {
         let [settled, recent] = [&self.settled, &self.recent].map(|run| {
             let held: Vec<Slot> = run.slots.iter().copied().filter(|&s| table.holds(s)).collect();
@@ -143,7 +143,7 @@ impl Shelf {
     }
 
     /// Adds the slots that may be the last below `probe`, which is above the fence. Returns whether
-    /// one of them is sure to be below it, so that earlier shelves do not matter.
+    /// one of them is sure to be below it, so that earlier buckets do not matter.
     #[inline]
     pub fn low<L: SortedKeys>(
         &self,
@@ -171,7 +171,7 @@ impl Shelf {
     }
 
     /// Adds the slots that may be the first from `start` up to `end`, two probes with one key.
-    /// Returns whether one of them is sure to have the key, so that later shelves do not matter.
+    /// Returns whether one of them is sure to have the key, so that later buckets do not matter.
     #[inline]
     pub fn find<L: SortedKeys>(
         &self,

@@ -39,7 +39,7 @@ pub const CLOSE_BEHIND_ENTRIES: u64 = 32;
 const MOST_BACKLOG_BYTES: u64 = 256 << 20;
 pub const SKIP_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub struct Run {
+pub struct Incarnation {
     pub id: u64,
     pub files: Files,
     pub log: Log,
@@ -72,7 +72,7 @@ struct PeerTickets {
     election: (Option<Leadership>, HashMap<ServerId, u64>),
 }
 
-impl Run {
+impl Incarnation {
     pub fn open(files: Files) -> Result<Self> {
         Ok(Self {
             id: rand::random(),

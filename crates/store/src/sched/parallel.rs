@@ -4,7 +4,7 @@
 //! core. So it never waits for a helper to start, and on a full machine it counts as one.
 
 use super::work::{Job, Work};
-use super::{Pace, cores, idle_cores};
+use super::{TimeSlice, cores, idle_cores};
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
@@ -67,11 +67,11 @@ async fn work_through(jobs: Vec<BoxFuture<'static, ()>>) -> Infallible {
 
 /// The list goes when its request fails or is dropped.
 async fn help(list: Weak<List>) {
-    let mut pace = Pace::new();
+    let mut time_slice = TimeSlice::new();
     let next = move || list.upgrade()?.lock().next();
     while let Some(job) = next() {
         job.await;
-        pace.breathe().await;
+        time_slice.yield_if_due().await;
     }
 }
 

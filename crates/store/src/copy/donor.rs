@@ -1,7 +1,7 @@
-//! The donor's side of a copy. A loan keeps the mappings of files that pruning has deleted, so
+//! The donor's side of a copy. A session keeps the mappings of files that pruning has deleted, so
 //! pruning never waits. It ends when it is idle or too large, and the borrower then starts again.
 
-use super::{CopyRequest, LentFile, Listing, LoanId, Rest, Start, chunk};
+use super::{CopyRequest, LentFile, Listing, Rest, SessionId, Start, chunk};
 use crate::layer::Layer;
 use crate::peers::encode;
 use crate::store::Inner;
@@ -11,21 +11,21 @@ use parking_lot::Mutex;
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
-const MAX_LOANS: usize = 16;
+const MAX_SESSIONS: usize = 16;
 /// Long enough for the borrower to restart.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
-pub(crate) struct Loans(Mutex<Book>);
+pub(crate) struct CopySessions(Mutex<SessionTable>);
 
 #[derive(Default)]
-struct Book {
-    loans: HashMap<LoanId, Loan>,
+struct SessionTable {
+    sessions: HashMap<SessionId, CopySession>,
     /// The newest layer that pruning has let go of.
     gone: BlockNumber,
 }
 
-struct Loan {
+struct CopySession {
     used_at: Instant,
     /// `folded` has the body of every layer that was folded after this block.
     folded_after: BlockNumber,
@@ -34,48 +34,48 @@ struct Loan {
     rest: BTreeMap<LentFile, Bytes>,
 }
 
-impl Loans {
+impl CopySessions {
     pub fn new(folded: BlockNumber) -> Self {
-        Self(Mutex::new(Book { gone: folded, ..Book::default() }))
+        Self(Mutex::new(SessionTable { gone: folded, ..SessionTable::default() }))
     }
 
-    /// Pruning calls this with each folded layer, before it takes the layer off the shelf.
+    /// Pruning calls this with each folded layer, before it takes the layer off the layer set.
     pub fn keep(&self, layer: &Layer, budget_bytes: u64) {
-        let mut book = self.0.lock();
-        book.gone = layer.number();
-        book.loans.retain(|_, loan| {
-            if loan.folded_after < layer.number() {
-                loan.folded.insert(layer.number(), layer.body());
+        let mut table = self.0.lock();
+        table.gone = layer.number();
+        table.sessions.retain(|_, session| {
+            if session.folded_after < layer.number() {
+                session.folded.insert(layer.number(), layer.body());
             }
-            loan.folded.values().map(|bytes| bytes.len() as u64).sum::<u64>() <= budget_bytes
+            session.folded.values().map(|bytes| bytes.len() as u64).sum::<u64>() <= budget_bytes
         });
     }
 
     pub fn end_idle(&self) {
-        self.0.lock().loans.retain(|_, loan| loan.used_at.elapsed() < IDLE_TIMEOUT);
+        self.0.lock().sessions.retain(|_, session| session.used_at.elapsed() < IDLE_TIMEOUT);
     }
 
-    fn with<T>(&self, id: LoanId, work: impl FnOnce(&mut Loan) -> T) -> Result<T> {
-        let Book { loans, gone } = &mut *self.0.lock();
-        if loans.len() >= MAX_LOANS && !loans.contains_key(&id) {
+    fn with<T>(&self, id: SessionId, work: impl FnOnce(&mut CopySession) -> T) -> Result<T> {
+        let SessionTable { sessions, gone } = &mut *self.0.lock();
+        if sessions.len() >= MAX_SESSIONS && !sessions.contains_key(&id) {
             return Err(Code::Overloaded.because("too many servers are copying from this one"));
         }
-        let loan = loans.entry(id).or_insert_with(|| Loan {
+        let session = sessions.entry(id).or_insert_with(|| CopySession {
             used_at: Instant::now(),
             folded_after: *gone,
             folded: BTreeMap::new(),
             rest: BTreeMap::new(),
         });
-        loan.used_at = Instant::now();
-        Ok(work(loan))
+        session.used_at = Instant::now();
+        Ok(work(session))
     }
 
-    fn end(&self, id: LoanId) {
-        self.0.lock().loans.remove(&id);
+    fn end(&self, id: SessionId) {
+        self.0.lock().sessions.remove(&id);
     }
 }
 
-impl Loan {
+impl CopySession {
     fn folded_after(&mut self, block: BlockNumber) -> Option<Listing> {
         if block < self.folded_after {
             return None;
@@ -97,44 +97,44 @@ impl Loan {
 impl Inner {
     /// Blocks.
     pub(crate) fn lend(&self, request: CopyRequest) -> Result<Bytes> {
-        let loans = &self.loans;
+        let sessions = &self.sessions;
         Ok(match request {
-            CopyRequest::Start(loan) => {
-                loans.end(loan);
-                let folded = loans.with(loan, |loan| loan.folded_after)?;
+            CopyRequest::Start(session) => {
+                sessions.end(session);
+                let folded = sessions.with(session, |session| session.folded_after)?;
                 let lookup = self.chain.read().header(folded);
                 encode(&Start {
-                    genesis: self.forest.genesis.clone(),
+                    genesis: self.storage.genesis.clone(),
                     folded: Header::clone(&*lookup.read()?),
-                    parts: self.forest.base.layouts[0].parts,
+                    parts: self.storage.base.layouts[0].parts,
                 })
             }
-            CopyRequest::FoldedLayers { loan, after } => {
-                encode(&loans.with(loan, |loan| loan.folded_after(after))?)
+            CopyRequest::FoldedLayers { session, after } => {
+                encode(&sessions.with(session, |session| session.folded_after(after))?)
             }
-            CopyRequest::Rest(loan) => {
-                let (chain, oldest, shelf) = self.at_rest()?;
+            CopyRequest::Rest(session) => {
+                let (chain, oldest, layer_set) = self.at_rest()?;
                 let bodies: BTreeMap<_, _> =
-                    shelf.layers.iter().map(|(&block, layer)| (block, layer.body())).collect();
+                    layer_set.layers.iter().map(|(&block, layer)| (block, layer.body())).collect();
                 let layers =
                     bodies.iter().map(|(&block, body)| (block, body.len() as u64)).collect();
                 let rest = Rest { oldest, chain_bytes: chain.len() as u64, layers };
                 let files =
                     bodies.into_iter().map(|(block, body)| (LentFile::LayerBody(block), body));
-                loans.with(loan, |loan| {
-                    loan.rest = files.chain([(LentFile::Chain, chain)]).collect()
+                sessions.with(session, |session| {
+                    session.rest = files.chain([(LentFile::Chain, chain)]).collect()
                 })?;
                 encode(&rest)
             }
-            CopyRequest::File { loan, file, offset } => {
+            CopyRequest::File { session, file, offset } => {
                 let ended = || Code::Unavailable.because(format!("the loan of {file:?} has ended"));
                 encode(&chunk(
-                    &loans.with(loan, |loan| loan.file(file))?.ok_or_else(ended)?,
+                    &sessions.with(session, |session| session.file(file))?.ok_or_else(ended)?,
                     offset,
                 ))
             }
-            CopyRequest::Return(loan) => {
-                loans.end(loan);
+            CopyRequest::Return(session) => {
+                sessions.end(session);
                 encode(&())
             }
         })

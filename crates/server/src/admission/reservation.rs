@@ -12,7 +12,7 @@ pub(super) const ALLOWANCE_BYTES: u64 = 64 << 10;
 /// A request that takes more than this while it arrives is an upload, which has a deadline.
 const SMALL_REQUEST_BYTES: u64 = 1 << 20;
 
-pub(crate) struct Place {
+pub(crate) struct Reservation {
     seat: Seat,
     allowance_left: AtomicU64,
 }
@@ -26,7 +26,7 @@ pub(crate) enum Reserved {
 }
 
 pub(crate) struct Allowance {
-    place: Arc<Place>,
+    place: Arc<Reservation>,
     bytes: u64,
 }
 
@@ -42,7 +42,7 @@ impl Reserved {
     }
 }
 
-impl Place {
+impl Reservation {
     pub fn take(account: &Arc<Account>) -> Result<Arc<Self>> {
         let seat = account.admit(Use::Fork)?;
         Ok(Arc::new(Self { seat, allowance_left: ALLOWANCE_BYTES.into() }))

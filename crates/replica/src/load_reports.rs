@@ -1,0 +1,97 @@
+//! What each server offers to clients, as last heard. The newer load report of a server wins.
+
+use forkwood_trees::ServerId;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+/// What a server says of itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LoadReport {
+    /// The cores that it offers to clients. 0 if it takes none.
+    pub cores: u32,
+    pub is_ready: bool,
+    pub is_voter: bool,
+    pub is_archive: bool,
+    /// The copy of a spread base that it reads first. `None` with a whole base.
+    pub copy: Option<u16>,
+    /// The clients that bring all their forks to it.
+    pub regulars: u32,
+    /// The time that its host has lately taken from it, for every 100 that it ran.
+    pub stolen_percent: u32,
+    /// That is much more than the other servers lose.
+    pub is_slow: bool,
+}
+
+/// Each load report with its version. The greater pair is the newer.
+pub type GossipTable = BTreeMap<ServerId, (u64, LoadReport)>;
+
+#[derive(Default)]
+pub struct LoadReports(Mutex<BTreeMap<ServerId, Posted>>);
+
+struct Posted {
+    version: u64,
+    load_report: LoadReport,
+    heard: Instant,
+}
+
+impl LoadReports {
+    pub fn post(&self, me: ServerId, load_report: LoadReport) {
+        let mut gossip_table = self.0.lock();
+        let version = gossip_table.get(&me).map_or(0, |own| own.version.saturating_add(1));
+        gossip_table.insert(me, Posted { version, load_report, heard: Instant::now() });
+    }
+
+    pub fn gossip_table(&self) -> GossipTable {
+        self.0
+            .lock()
+            .iter()
+            .map(|(id, posted)| (*id, (posted.version, posted.load_report)))
+            .collect()
+    }
+
+    pub fn of(&self, id: ServerId, max_age: Duration) -> Option<LoadReport> {
+        self.0.lock().get(&id).filter(|it| it.heard.elapsed() < max_age).map(|it| it.load_report)
+    }
+
+    pub fn merge(&self, me: ServerId, heard: GossipTable) {
+        let mut gossip_table = self.0.lock();
+        for (id, (version, load_report)) in heard {
+            match gossip_table.get_mut(&id) {
+                Some(known) if (known.version, known.load_report) >= (version, load_report) => {}
+                // From before a restart. Outbidding it needs neither a clock nor a file.
+                Some(own) if id == me => own.version = version.saturating_add(1),
+                None if id == me => {}
+                _ => drop(
+                    gossip_table.insert(id, Posted { version, load_report, heard: Instant::now() }),
+                ),
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restarted_server_replaces_its_old_advert_whichever_sorts_higher() {
+        for (old, new) in [(0, 8), (8, 0)] {
+            let load_report = |cores| LoadReport { cores, ..LoadReport::default() };
+            let (before, after, peer) = <(LoadReports, LoadReports, LoadReports)>::default();
+            [4, old].into_iter().for_each(|cores| before.post(ServerId(1), load_report(cores)));
+            peer.merge(ServerId(2), before.gossip_table());
+            after.post(ServerId(1), load_report(new));
+            after.merge(ServerId(1), peer.gossip_table());
+            peer.merge(ServerId(2), after.gossip_table());
+            peer.merge(ServerId(2), before.gossip_table());
+            assert_eq!(
+                [after.gossip_table()[&ServerId(1)].1, peer.gossip_table()[&ServerId(1)].1],
+                [load_report(new); 2]
+            );
+        }
+    }
+}
