@@ -49,6 +49,8 @@ pub(crate) struct Block {
 }
 
 impl Block {
+    const CLOSED: &str = "the store was closed";
+
     pub fn new(
         storage: Arc<Storage>,
         chain: &Chain,
@@ -115,6 +117,15 @@ impl Block {
     pub fn revoke(&self, reason: String) {
         let _first_reason_stays = self.revoked.set(reason);
         fence(Ordering::SeqCst);
+    }
+
+    /// Revokes a block that has not been pruned, because its store is closing.
+    pub fn close(&self) {
+        self.revoke(Self::CLOSED.into());
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.revoked() == Some(Self::CLOSED)
     }
 
     pub fn revoked(&self) -> Option<&str> {

@@ -85,7 +85,7 @@ impl Drop for Upkeep {
         let blocks = self.inner.blocks.read();
         let pinned = blocks.pruned.iter().filter_map(|(block, _)| block.upgrade());
         for block in blocks.readable.values().cloned().chain(pinned) {
-            block.revoke("the store was closed".into());
+            block.close();
         }
         self.inner.archived.iter().for_each(Archived::close);
     }

@@ -142,6 +142,12 @@ impl Snapshot {
                 let _at_hand = self.0.prefetch([].into_iter(), reads.iter()).await;
                 self.0.read(&Vec::from_iter(reads), &mut answers).await;
             }
+            // `block_pruned` is for good, and another server or the next store may have the block.
+            for error in answers.iter_mut().filter_map(|answer| answer.as_mut().err()) {
+                if error.code == Code::BlockPruned && self.0.block.is_closed() {
+                    error.code = Code::Unavailable;
+                }
+            }
             answers
         };
         share.run(Box::pin(read)).await

@@ -226,3 +226,14 @@ async fn a_dropped_block_outlasts_its_ancestors_through_restarts() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_read_that_outlives_its_store_does_not_call_its_block_pruned() {
+    let world = World::new(&Genesis::default(), 2);
+    let snapshot = world.store().snapshot(BlockNumber(0)).unwrap();
+    let reads = [Read::Roots, Read::LowLeaf { tree: TreeId::NULLIFIERS, key: Field::from(7) }];
+    assert!(snapshot.read(&reads).await.iter().all(Result::is_ok));
+    drop(world);
+    let codes = snapshot.read(&reads).await.into_iter().map(|answer| answer.unwrap_err().code);
+    assert_eq!(Vec::from_iter(codes), [Code::Unavailable; 2]);
+}
