@@ -212,12 +212,13 @@ async fn stores_that_meet_a_full_disk_before_their_logs_do_refuse_commits_until_
     let (cluster, disks) = simulated().await;
     let (leader, _) = cluster.leader().await;
     let before = cluster.commit(leader).await;
-    let [(_a, logged), (_b, refused)] =
-        [cluster.propose(leader, 5).await, cluster.propose(leader, 5).await];
+    // Before the proofs, which write their blocks' layers if they can.
     for (disk, id) in disks.iter().zip(1..) {
         cluster.current(ServerId(id)).await;
         disk.set_full_under(Some(&cluster.data_dir(ServerId(id)).join("layers")));
     }
+    let [(_a, logged), (_b, refused)] =
+        [cluster.propose(leader, 5).await, cluster.propose(leader, 5).await];
     let meanwhile = async {
         for id in 1..=3 {
             cluster.until_says(ServerId(id), "no storage space").await;
