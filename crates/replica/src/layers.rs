@@ -9,7 +9,7 @@ use crate::{
 };
 use bytes::Bytes;
 use forkwood_store::{LayerSource, peers::layer_request};
-use forkwood_trees::{BlockNumber, Result, ServerId};
+use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use itertools::Itertools;
 use std::time::Duration;
@@ -51,8 +51,14 @@ impl<'a> Peers<'a> {
         Self { node, sources, idle, wait: (WAIT + per_mib) * hops }
     }
 
-    async fn ask(&self, peer: ServerId, block: BlockNumber) -> Result<Incoming> {
-        let wait = if self.sources.contains(&peer) { self.wait } else { BRIEF_WAIT };
+    /// A block `is_old` once a peer has pruned it. A peer that has yet to apply such a block is a
+    /// whole window behind, like this server, and if each waited for the other neither would catch up.
+    async fn ask(&self, peer: ServerId, block: BlockNumber, is_old: bool) -> Result<Incoming> {
+        let wait = match (is_old, self.sources.contains(&peer)) {
+            (true, _) => Duration::ZERO,
+            (false, true) => self.wait,
+            (false, false) => BRIEF_WAIT,
+        };
         let request = Request::StoreAfter { block, wait, request: layer_request(block) };
         self.node.links.fetch(peer, Lane::Layers, &request, wait + SLACK).await
     }
@@ -64,15 +70,17 @@ impl<'a> Peers<'a> {
         let peers = Vec::from_iter(peers.take(self.idle.len() + MOST_PEERS));
         let mut peers = peers.into_iter().peekable();
         let mut asked = FuturesUnordered::new();
+        let mut is_old = false;
         loop {
             let peer = peers.next();
-            asked.extend(peer.map(|peer| self.ask(peer, block)));
+            asked.extend(peer.map(|peer| self.ask(peer, block, is_old)));
             // A suspect may be the only one with the layer, and well again, but is not waited for.
             if peer.is_some_and(|peer| self.node.links.is_suspect(peer)) {
                 continue;
             }
             let timeout = if peers.peek().is_some() { HEDGE_AFTER } else { Duration::MAX };
             let Ok(begun) = tokio::time::timeout(timeout, asked.next()).await else { continue };
+            is_old |= matches!(&begun, Some(Err(error)) if error.code == Code::BlockPruned);
             match begun.and_then(Result::ok) {
                 Some(incoming) => match incoming.bytes().await {
                     Ok(layer) => return Some(layer),
