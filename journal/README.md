@@ -56,6 +56,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [chaos](chaos.md) | Whether the guarantees hold under faults, and the bugs found |
 | | [library-assumptions](library-assumptions.md) | Whether the libraries do what we assume |
 | | [local-clusters](local-clusters.md) | How tests start and stop real servers |
+| Code | [one-way-imports](one-way-imports.md) | How the modules were untangled and renamed |
 | Measuring | [load-generator](load-generator.md) | How to load a cluster and check its answers |
 | | [live-servers](live-servers.md) | Whether a slot waits for a server that is still copying |
 | | [baseline](baseline.md), [figures-0.1.0](figures-0.1.0.md) | What the first version did, and the first release |

@@ -51,7 +51,7 @@ The price shows after a gap: today's index then has leaves without pointers. A s
 
 ## Measured
 
-Times are medians. Neither run was made under `bench_run`.
+Times are medians. Neither run had a quiet machine to itself.
 
 | | 1,000 default blocks | 100,000 blocks of 20 transactions |
 |---|---|---|

@@ -66,6 +66,10 @@ Validators that race may commit, so each has branches of its own, and they share
 
 Two tests count the rounds in these four cases, and find none. **The stall itself was not reproduced,** and the run was not repeated. Still open: a request runs to its end after its client has gone, which is what made the queue so long.
 
+**Afterwards** the same workload ran on three copies of 6 servers, with 8 million leaves, a window that was not full, and 5 generator machines. The leader lost power for 14 s, and a copy was frozen for 25 s. Slots took 1.6 to 2.2 s
+outside the freeze, 2.6 to 3.9 s within it, and 10.7 and 7.0 s just after, presumably while the woken copy caught up. None was missed, no validator was late, and the largest server needed 2.7 GB. The old code was not run on
+that cluster, so this is no proof that the smaller set-up would have stalled.
+
 ## Next
 
 1. A holder needs only its own share of a layer, and not until it folds. Taking [outlines](lazy-layers.md) for new blocks would shorten the slot's tail, and the slot after a partition.
