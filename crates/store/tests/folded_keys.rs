@@ -8,7 +8,7 @@ use forkwood_trees::{BlockNumber, Code, Field, LeafIndex, Result, TreeId};
 use futures::executor::block_on;
 use rand::Rng;
 use shapes::{KeyShape, Keys};
-use std::{collections::BTreeSet, fs, path::Path};
+use std::{collections::BTreeSet, fs, os::unix::fs::FileExt, path::Path};
 
 /// Small enough that a few thousand keys fill many files in every level.
 const TINY: Shape = Shape { block_entries: 40, segment_entries: [100, 500, 900], run_entries: 700 };
@@ -217,4 +217,18 @@ fn verify_notices_a_leaf_that_is_not_what_the_index_says() {
     let index = leaves.build(&Disk::default(), dir.path(), 600);
     leaves.keys.swap(17, 18);
     assert_eq!(index.verify(&leaves.key_at()).unwrap_err().code, Code::Corrupt);
+}
+
+#[test]
+fn the_scrub_finds_a_bit_that_flips_anywhere_in_a_segment_that_is_open() {
+    let dir = tempfile::tempdir().unwrap();
+    let index = Leaves::new(KeyShape::Random, 7).build(&Disk::default(), dir.path(), 600);
+    let path = dir.path().join(index.segments().remove(0).0);
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    for (at, byte) in (0..).zip(fs::read(&path).unwrap()).step_by(7) {
+        file.write_all_at(&[byte ^ 1], at).unwrap();
+        assert_eq!(index.scrub(&mut |_| Ok(())).unwrap_err().code, Code::Corrupt, "byte {at}");
+        file.write_all_at(&[byte], at).unwrap();
+    }
+    index.scrub(&mut |_| Ok(())).unwrap();
 }

@@ -207,6 +207,7 @@ impl FoldedKeys {
         for segment in self.current.load_full().segments() {
             entries.clear();
             segment.read_into(&mut entries)?;
+            segment.check_stored_fences()?;
             throttle(segment.map.len() as u64)?;
         }
         Ok(())

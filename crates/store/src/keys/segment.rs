@@ -31,6 +31,12 @@ impl Listing {
         format!("{}.keys", self.id)
     }
 
+    /// Where the file has its fences and their checksum.
+    fn fences_range(&self) -> Range<usize> {
+        let start = self.pages * PAGE_BYTES;
+        start..start + (self.pages + 1) * FENCE_BYTES + CHECKSUM_BYTES
+    }
+
     fn fences_salt(&self) -> u64 {
         !page_salt(self.salt, self.pages)
     }
@@ -83,12 +89,12 @@ impl IndexSegment {
         let path = dir.join(listing.file_name());
         let damaged = || record::damaged(format!("the end of {}", path.display()));
         let file = disk.open(&path)?;
-        let fences_at = (listing.pages * PAGE_BYTES) as u64;
-        let mut sealed = vec![0; (listing.pages + 1) * FENCE_BYTES + CHECKSUM_BYTES];
-        if file.len()? != fences_at + sealed.len() as u64 {
+        let range = listing.fences_range();
+        if file.len()? != range.end as u64 {
             return Err(damaged());
         }
-        file.read_at(&mut sealed, fences_at)?;
+        let mut sealed = vec![0; range.len()];
+        file.read_at(&mut sealed, range.start as u64)?;
         let stored = record::open(&sealed, listing.fences_salt()).ok_or_else(damaged)?;
         let fences = stored.chunks_exact(FENCE_BYTES).map(|fence| {
             let mut index = [0; 8];
@@ -98,6 +104,14 @@ impl IndexSegment {
             Entry::new(key, fence[KEY_BYTES].into(), u64::from_le_bytes(index), reach)
         });
         Ok(Self { listing, map: map_of(&file)?, fences: Fences::new(fences.collect()) })
+    }
+
+    /// Look-ups use the fences in memory, so only this or the next start finds the file's damaged.
+    pub fn check_stored_fences(&self) -> Result<()> {
+        let Self { listing, map, .. } = self;
+        let stored = record::open(&map[listing.fences_range()], listing.fences_salt());
+        let damaged = || record::damaged(format!("the end of key segment {}", listing.id));
+        stored.map(drop).ok_or_else(damaged)
     }
 
     pub fn len(&self) -> usize {
