@@ -112,6 +112,19 @@ async function compare(seed: string, view: ExecutorView, plain: Fork, disturb: (
   assert.deepEqual((await view.commit(undefined, roots)).trees, roots, seed);
 }
 
+// This comes before any server is killed, since a client tells no server that has lately failed.
+test("a proposer's keys reach every server without a validator sending them", async () => {
+  await using view = await ExecutorView.open(client);
+  for (const transfer of ledger.draw(20)) await ledger.execute(view, transfer);
+  const keys = view.publishKeys().public_data ?? [];
+  const expected = await client.at(view.base.number).values('public_data', keys);
+  for (const { id: server } of client.servers) {
+    const known = () => client.at(view.base.number, { server }).knownValues('public_data', keys);
+    await until(async () => (await known()) !== undefined);
+    assert.deepEqual(await known(), expected);
+  }
+});
+
 test('any steps give the answers and roots of a plain fork, through evictions and cuts', async () => {
   await using network = await Network.before(cluster, { retryMs: 30_000 });
   for (let seed = 0; seed < 12; seed++) {
@@ -195,18 +208,6 @@ test('a miss costs one round trip, a dry run spares most, and a key list all but
       (await run((view) => view.load(list as unknown as KeyList))).roots,
       plain.roots,
     );
-  }
-});
-
-test("a proposer's keys reach every server without a validator sending them", async () => {
-  await using view = await ExecutorView.open(client);
-  for (const transfer of ledger.draw(20)) await ledger.execute(view, transfer);
-  const keys = view.publishKeys().public_data ?? [];
-  const expected = await client.at(view.base.number).values('public_data', keys);
-  for (const { id: server } of client.servers) {
-    const known = () => client.at(view.base.number, { server }).knownValues('public_data', keys);
-    await until(async () => (await known()) !== undefined);
-    assert.deepEqual(await known(), expected);
   }
 });
 
