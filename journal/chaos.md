@@ -327,3 +327,78 @@ The servers were right, and the run left its own demand to chance. It now begins
 what it needs, since a restart resets them. And a machine too slow to fold those blocks gets more rounds of faults, up to three times the run's length. The check itself is unchanged.
 
 A first form with 65,536 keys merged too, but on one core of a machine at a load of 45, a voter took 46 s to copy the larger state, and caught up 4 s after the run had given up on it.
+
+## The check of proposals, archives and batched folds
+
+Someone who had written none of that code read it and ran it. The runs last 60 s each, two at a time on virtual machines of 8 cores. No run gave a wrong leaf, path or root, or lost a block.
+
+| Commit | Runs that passed | Trials that passed | Reproductions of 0.1.0's faults |
+|---|---|---|---|
+| 1bc236b | 26 of 30 | 400 of 400 | 44 of 45 |
+| 2682198, with batches in the harness | 7 of 8, two of them of 40 s | | |
+| 139549f | 29 of 30 | 599 of 600 | 44 of 45 |
+| 7ce3e87 | 22 of 22: 265 faults, 49 million answers | | |
+| 940fdba | 3 of 3 | 325 of 325 | |
+
+Seed 13 passed on three of those commits. Each seed that failed was run again only after a fix, and all passed on the last commit that ran them.
+
+| Seed | Broke | Cause | Fixed in |
+|---|---|---|---|
+| 116, with an archive | `recovery` | A server without a state asked only its first upstream who the members were. That voter was dead, so an empty archive never heard of the holders of a spread base | 778d615 |
+| 102 | `no_crash`, `recovery` | Beside a spread base an archive has every part. With one damaged, it took itself for a holder that lacked its settings, and exited at every start | 139549f |
+| 114, 122 | `recovery` | A commit of a proposal took 60 s on a server that was behind, since the tries multiplied with its depth. It kept the old store open, so the state could not be copied | b0eeea5 |
+| 211 with two parts, and 122 on 139549f | `window` | A read was waiting for a holder when its server closed the store for a copy, and got `block_pruned`. This is older than 0.2.0 | efe1dad |
+| Trial 3525 | `recovery` | The scrub skipped the end of a key segment, which only a start reads. Answers stayed right, and the file stayed damaged | 940fdba |
+
+Each of the two reproductions that did not pass had failed in its own set-up, and passed on the other commit. One sent its signal to a process that had ended, probably because the cluster was still
+starting, at a load of 100. In the other a freeze was to lose five forks and lost none, though the report showed the stalled reads, as it must.
+
+A running cluster of 0.1.0 was upgraded by the changelog's steps while its `bench` was committing: whole and spread on 139549f and 940fdba, and with copies of all keys on 139549f. The old `bench` finished,
+every leaf was as before, and all disks and a backup verified. The old `run` passed all 14 conformance cases on upgraded clusters.
+
+### Three runs on separate machines
+
+As before, two clusters shared six machines of two cores, and a seventh recorded for 320 s. The whole base now had two archives, and half of its servers folded in batches. The spread one had an archive, and
+gained three holders in mid-run. The plan had seven power losses (three on all servers), three partitions, two pauses, packet loss, capped disks, a voter replaced during a partition, and a
+machine destroyed and replaced. After two of the power losses, each server of that machine got up to three flipped bits and six stale pages. `verify` passed on every disk after every run.
+
+| Commit | Base | Blocks, and those committed on a proposal | Answers compared | Violations |
+|---|---|---|---|---|
+| 1bc236b | Whole | 1,276; 105 | 7,378,112 | **217, all `no_needless_errors`** |
+| 1bc236b | Spread | 1,217; 89 | 7,744,487 | None |
+| 139549f | Whole | 1,280; 102 | 6,632,820 | None |
+| 139549f | Spread | 1,311; 121 | 7,586,549 | None |
+| 7ce3e87 | Whole | 1,329; 106 | 7,388,645 | None |
+| 7ce3e87 | Spread | 1,327; 125 | 8,564,922 | None |
+
+In the first run a voter and an archive on one machine gave `unavailable` for up to 44 s after the last restart. That machine's host had taken 297 s of CPU from it, against 7 to 31 s from the others, and the archive
+logged 20 pauses. That is the likely cause, but it was not proved. The machine was replaced before the later runs.
+
+### Planted bugs
+
+Two patches had stopped applying cleanly, and were mended. Seven bugs were caught under the promise that they break, `old-catch-up` from the history of a run that was stopped during its audit. `retry-applied-twice` and
+`reordered-operations` were not run. `early-acknowledgement` failed its run as `no_crash` and `recovery`, and so counts as missed: the cut-off leader saw that its chain had diverged, and stopped before
+it had acknowledged any block.
+
+### Fault tests that were changed
+
+| Change | As strict? |
+|---|---|
+| A long run begins with more keys, and may go on for three times its length | Yes: the demand is the same, and the state is larger than before. The merge may now come before the faults. The step from 65,536 keys down to 40,960 followed a failure, so a run with 120,000 seeded leaves was made, and passed |
+| The test of batches arms its power cut before the store opens | Stricter: a resumed fold can be cut too |
+| The harness does not ask for block 0's changes | As before archives, when it did not ask either. `cli::archive` compares them with an embedded store's |
+| The damaged marks of short tiles moved to a test of their own | Stricter: the same three cases, and marks that come back |
+| Two tests fill their disks before the proof, which now writes the layer | Yes: no assertion changed |
+| A test's kill waits for the process to end | Yes |
+
+### What no recorded run would notice
+
+- Only a base of 4 GiB folds in batches by default, so no run had met a batch. Half of a run's servers now do.
+- The trials have no archive. Eight runs with archives drew only kills and damage instead.
+- A proposal's loss is excused one lease after its seal, even if it was renewed. Its leases, its memory and the limit of 64 rest on `store::model::proposal_rules`.
+- The states are small, so reads are cold only after a restart.
+- TypeScript, the Aztec socket, backups, stalls and limits rest on their own tests, as before.
+
+**Still open.** An archive that must copy the state asks the other archives once. If none answers just then, it leaves a gap, or starts without a history, and never tries again.
+Seed 211 once failed `no_needless_errors` at 74f6ff8, on a machine at a load of 100, when two followers copied the state after slow links. Two runs on quieter machines did not repeat that. With slow links alone, two runs copied 0 and
+26 MB, against 3 and 0 MB at 4e6e3b3, which is too few to rule out a regression.
