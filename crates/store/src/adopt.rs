@@ -1,9 +1,8 @@
 //! Turning a hashed view into the body of a layer, without hashing anything.
 
 use crate::block::{Block, Groups};
-use crate::keys::PreparedKeys;
+use crate::drafts::Draft;
 use crate::layer::digest::LayerDigest;
-use crate::layer::files::StagedFile;
 use crate::layer::write::TreeBody;
 use crate::record;
 use crate::sched;
@@ -12,45 +11,10 @@ use crate::view::View;
 use bytes::Bytes;
 use forkwood_trees::{Error, Field, Leaf, LeafIndex, Result, TreeKind, TreeState};
 use futures::future::try_join_all;
-use parking_lot::Mutex;
 use std::convert::Infallible;
 use std::sync::Arc;
 
 const GROUPS_PER_JOB: usize = 1024;
-
-/// The body of a layer whose block has no number yet.
-pub(crate) struct Draft {
-    pub bodies: Vec<TreeBody>,
-    pub digest: LayerDigest,
-    /// If not, it rests on this server's disk, and counts only if a proved one has its digest.
-    pub is_proved: bool,
-    /// [`crate::Candidate::steps`], if a publication here has encoded them.
-    pub logged_steps: Option<Bytes>,
-    pub staged: Mutex<Option<Staged>>,
-}
-
-/// All the work that a draft needs to become the block with the file's number.
-pub(crate) struct Staged {
-    pub file: StagedFile,
-    /// For each tree.
-    pub keys: Vec<PreparedKeys>,
-}
-
-impl Draft {
-    pub async fn new(bodies: Vec<TreeBody>) -> Self {
-        let groups = bodies.iter().map(|body| body.positions.len()).sum();
-        let finish = || {
-            let digest = LayerDigest::of_bodies(&bodies);
-            Self { bodies, digest, is_proved: false, logged_steps: None, staged: Mutex::default() }
-        };
-        sched::run_by_cost(groups, finish).await
-    }
-
-    /// For each tree, those of the groups that it changes.
-    pub fn positions(&self) -> Vec<Vec<u64>> {
-        self.bodies.iter().map(|body| body.positions.clone()).collect()
-    }
-}
 
 impl View {
     /// Moves the cursors to where local forks have reached `states`. Returns whether all did.

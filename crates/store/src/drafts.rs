@@ -1,7 +1,11 @@
 //! The layers of blocks that have no verdict yet, finished or still being made.
 
-use crate::adopt::Draft;
-use crate::sched::Background;
+use crate::keys::PreparedKeys;
+use crate::layer::digest::LayerDigest;
+use crate::layer::files::StagedFile;
+use crate::layer::write::TreeBody;
+use crate::sched::{self, Background};
+use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Parent, ProposalId, Result, TreeState};
 use parking_lot::Mutex;
 use std::cmp::Reverse;
@@ -10,6 +14,40 @@ use std::time::{Duration, Instant};
 
 /// Two slots. A commit that comes later is proved again.
 const DRAFT_LIFETIME: Duration = Duration::from_secs(12);
+
+/// The body of a layer whose block has no number yet.
+pub(crate) struct Draft {
+    pub bodies: Vec<TreeBody>,
+    pub digest: LayerDigest,
+    /// If not, it rests on this server's disk, and counts only if a proved one has its digest.
+    pub is_proved: bool,
+    /// [`crate::Candidate::steps`], if a publication here has encoded them.
+    pub logged_steps: Option<Bytes>,
+    pub staged: Mutex<Option<Staged>>,
+}
+
+/// All the work that a draft needs to become the block with the file's number.
+pub(crate) struct Staged {
+    pub file: StagedFile,
+    /// For each tree.
+    pub keys: Vec<PreparedKeys>,
+}
+
+impl Draft {
+    pub async fn new(bodies: Vec<TreeBody>) -> Self {
+        let groups = bodies.iter().map(|body| body.positions.len()).sum();
+        let finish = || {
+            let digest = LayerDigest::of_bodies(&bodies);
+            Self { bodies, digest, is_proved: false, logged_steps: None, staged: Mutex::default() }
+        };
+        sched::run_by_cost(groups, finish).await
+    }
+
+    /// For each tree, those of the groups that it changes.
+    pub fn positions(&self) -> Vec<Vec<u64>> {
+        self.bodies.iter().map(|body| body.positions.clone()).collect()
+    }
+}
 
 /// The making of one block's layer.
 pub(crate) struct Drafting {
@@ -59,7 +97,7 @@ impl Drafts {
     fn remove(&self, goes: impl Fn(Instant, &Drafting) -> bool) {
         let gone: Vec<_> = self.0.lock().extract_if(.., |(since, it)| goes(*since, it)).collect();
         if !gone.is_empty() {
-            crate::sched::discard(gone);
+            sched::discard(gone);
         }
     }
 }

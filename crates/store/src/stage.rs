@@ -1,7 +1,7 @@
 //! Staging: linking, writing and indexing a published block's layer before its commit, which then
 //! only renames the file and swaps the window's index. The block's number is a guess, and a wrong one only wastes the file.
 
-use crate::adopt::{Draft, Staged};
+use crate::drafts::{Draft, Staged};
 use crate::block::Block;
 use crate::layer::links::{self, ParentTree};
 use crate::layer::write;

@@ -1,17 +1,19 @@
 //! The stored trees that all views of one store share: the base, the layers and their indexes.
 
+pub(crate) mod group_hashes;
+pub(crate) mod latest_writers;
 pub(crate) mod shared_batches;
 
 use crate::base::Base;
-use crate::block::{GroupHashes, LatestWriters};
 use crate::drafts::Drafts;
 use crate::keys::{PreparedKeys, WindowKeys};
 use crate::layer::set::LayerSet;
 use crate::layer::{Layer, files::LayerFiles};
 use crate::options::Options;
-use crate::publish::Publications;
 use arc_swap::ArcSwap;
 use forkwood_trees::{Code, Genesis, Result, TreeHasher, TreeId, TreeSpec};
+use group_hashes::GroupHashes;
+use latest_writers::LatestWriters;
 use rayon::prelude::*;
 use shared_batches::SharedBatches;
 use std::panic::resume_unwind;
@@ -25,7 +27,6 @@ pub(crate) struct Storage {
     pub layer_files: LayerFiles,
     pub layer_set: ArcSwap<LayerSet>,
     pub group_hashes: GroupHashes,
-    pub publications: Publications,
     pub drafts: Drafts,
     pub shared_batches: SharedBatches,
     pub proofs_failed: AtomicU64,
@@ -58,7 +59,6 @@ impl Storage {
             latest_writers: trees.into_par_iter().map(latest_writers).collect::<Result<_>>()?,
             layer_set: ArcSwap::from_pointee(LayerSet { folded: base.folded(), layers: by_number }),
             group_hashes: GroupHashes::new(options.hash_cache_bytes),
-            publications: Publications::default(),
             drafts: Drafts::default(),
             shared_batches: SharedBatches::new(options.hash_cache_bytes / 8),
             proofs_failed: AtomicU64::new(0),

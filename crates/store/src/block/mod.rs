@@ -2,7 +2,6 @@
 
 mod group_hashes;
 mod keys;
-mod latest_writers;
 mod locate;
 mod multiproof;
 mod partial;
@@ -11,19 +10,16 @@ mod pending;
 mod scattered;
 mod walk;
 
-pub(crate) use group_hashes::{GroupHashes, Needed};
 pub(crate) use keys::low_of;
-pub(crate) use latest_writers::LatestWriters;
 pub(crate) use multiproof::{Groups, MultiProof};
 pub(crate) use partial::PartialTree;
 pub(crate) use past::Past;
-pub(crate) use pending::{Beneath, Pending, Reading};
+pub(crate) use pending::{Pending, Reading};
 pub(crate) use scattered::{Content, Want};
 
 use crate::chain::Chain;
 use crate::layer::links::NodePointer;
 use crate::storage::Storage;
-use crate::trail::Trail;
 use forkwood_trees::{BlockNumber, Code, Error, Header, Result, TreeHasher, TreeId};
 use std::ops::RangeInclusive;
 use std::sync::atomic::{Ordering, fence};
@@ -36,8 +32,6 @@ pub(crate) type Few<T> = smallvec::SmallVec<[T; 4]>;
 pub(crate) struct Block {
     pub storage: Arc<Storage>,
     pub header: Arc<Header>,
-    /// For each tree, what the forks of this block have written.
-    pub trails: Arc<[Trail]>,
     /// Set if the block stands for a proposal. It then has no `roots` and no `lineage`.
     pub pending: Option<Arc<dyn Pending>>,
     roots: Vec<NodePointer>,
@@ -68,11 +62,9 @@ impl Block {
         let reached = chain.lineage(number).map(|h| h.number).find(|&block| block <= folded);
         assert_eq!(reached, Some(folded), "block {number} does not descend from the base");
         let header = chain.lineage(number).next().expect("a readable block is held").clone();
-        let trails = header.trees.iter().map(|_| Trail::new(&storage.fork_bytes)).collect();
         Self {
             storage,
             header,
-            trails,
             pending: None,
             roots,
             lineage,
@@ -82,9 +74,8 @@ impl Block {
     }
 
     pub fn past(storage: Arc<Storage>, header: Arc<Header>, past: Past) -> Self {
-        let trails = header.trees.iter().map(|_| Trail::new(&storage.fork_bytes)).collect();
         let (roots, lineage, revoked) = Default::default();
-        Self { storage, header, trails, roots, lineage, revoked, pending: None, past: Some(past) }
+        Self { storage, header, roots, lineage, revoked, pending: None, past: Some(past) }
     }
 
     #[inline]

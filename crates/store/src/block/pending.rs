@@ -1,30 +1,18 @@
-//! A block that stands for a proposal. It has trails like any other, but no layer to read.
+//! A block that stands for a proposal. It has no layer, so the proposal answers its reads.
 
 use super::Block;
 use crate::base::fetched::Retained;
 use crate::record::NodeAt;
-use crate::trail::{Cursor, Trail};
 use forkwood_trees::{Field, Header, Height, Leaf, Parent, ProposalId, Result, TreeId, TreeState};
 use futures::future::BoxFuture;
-use smallvec::SmallVec;
 use std::sync::{Arc, OnceLock};
 
 pub(crate) type Reading<'a, T> = BoxFuture<'a, Result<T>>;
-
-/// What a proposal's block reads from at one moment: some changes, and the block under them.
-pub(crate) trait Beneath: Send + Sync {
-    fn block(&self) -> &Block;
-    /// It is hashed.
-    fn cursor(&self, tree: TreeId) -> &Cursor;
-    /// To be called after reading.
-    fn check_not_revoked(&self) -> Result<()>;
-}
 
 /// Answers the reads of a proposal's block. Each method is the [`Block`]'s of the same name.
 pub(crate) trait Pending: Send + Sync {
     fn id(&self) -> ProposalId;
     fn ground(&self) -> Arc<Block>;
-    fn beneath(&self) -> Arc<dyn Beneath>;
     fn nodes<'a>(&'a self, tree: TreeId, wants: &'a [NodeAt]) -> Reading<'a, Vec<Field>>;
     fn leaves<'a>(&'a self, tree: TreeId, indices: &'a [u64]) -> Reading<'a, Vec<Leaf>>;
     fn group_leaves<'a>(
@@ -54,7 +42,6 @@ impl Block {
         let height = Height(height.0 + 1);
         Self {
             storage: self.storage.clone(),
-            trails: trees.iter().map(|_| Trail::new(&self.storage.fork_bytes)).collect(),
             header: Arc::new(Header { number, parent: number, height, trees, metadata: vec![] }),
             pending: Some(pending),
             past: None,
@@ -70,12 +57,6 @@ impl Block {
             Some(pending) => pending.id().into(),
             None => self.header.number.into(),
         }
-    }
-
-    /// What lies between this block and a committed one, newest first.
-    pub fn proposals_beneath(&self) -> SmallVec<[Arc<dyn Beneath>; 4]> {
-        let under = |block: &Self| block.pending.as_ref().map(|pending| pending.beneath());
-        std::iter::successors(under(self), |above| under(above.block())).collect()
     }
 
     /// The committed block in which this one's reads end. For a proposal it moves forward as the

@@ -1,10 +1,10 @@
 //! Reading a block's nodes and leaves by position.
 
-use super::group_hashes::Needed;
 use super::locate::Located;
 use super::{Block, Few};
 use crate::layer::Layer;
 use crate::record::{Group, NodeAt, top_level};
+use crate::storage::group_hashes::Needed;
 use forkwood_trees::{Field, Leaf, Result, TreeId};
 
 impl Block {

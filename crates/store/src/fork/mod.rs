@@ -12,6 +12,7 @@ pub use watcher::ForkWatcher;
 use crate::command::Candidate;
 use crate::owner::Owner;
 use crate::proposal::{Proposals, Sealed};
+use crate::publish::Publications;
 use crate::sched::Share;
 use crate::storage::Storage;
 use crate::view::{Extent, View, encode_steps, stretches};
@@ -38,11 +39,11 @@ pub struct Fork {
 
 impl Fork {
     /// With a `parent`, the view is on that proposal's block.
-    pub(crate) fn new(view: View, parent: Option<Arc<Sealed>>, proposals: Arc<Proposals>) -> Self {
+    pub(crate) fn new(view: View, parent: Option<Arc<Sealed>>, proposals: Arc<Proposals>, publications: Arc<Publications>) -> Self {
         let storage = Arc::downgrade(&view.block.storage);
         let kinds = view.block.storage.genesis.trees.iter().map(|spec| spec.kind).collect();
         Self {
-            watcher: ForkWatcher::new(State::new(view, parent)),
+            watcher: ForkWatcher::new(State::new(view, parent, publications)),
             storage,
             estimator: Estimator::new(kinds),
             proposals,

@@ -3,6 +3,7 @@
 use super::Fork;
 use crate::command::{Command, Links};
 use crate::proposal::{Proposals, Sealed};
+use crate::publish::Publications;
 use crate::sched::Share;
 use forkwood_trees::{AttemptId, Proposal, ProposalId, Result};
 use std::sync::Arc;
@@ -10,9 +11,9 @@ use std::sync::Arc;
 impl Fork {
     /// A fork that holds the writes of `sealed`, through which those are committed. `None` once
     /// they have been.
-    pub(crate) fn with_writes_of(sealed: &Sealed, proposals: Arc<Proposals>) -> Option<Self> {
+    pub(crate) fn with_writes_of(sealed: &Sealed, proposals: Arc<Proposals>, publications: Arc<Publications>) -> Option<Self> {
         let (view, parent) = sealed.writes()?;
-        let fork = Self::new(view, parent, proposals);
+        let fork = Self::new(view, parent, proposals, publications);
         if let Some(drafting) = sealed.drafting()
             && let Ok(mut state) = fork.watcher.take()
         {

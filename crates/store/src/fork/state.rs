@@ -2,12 +2,11 @@
 
 use super::memory::{CHECKPOINT_BYTES, LEAF_BYTES};
 use super::together::Span;
-use crate::adopt::Draft;
 use crate::base::fetched::Retained;
-use crate::drafts::Drafting;
+use crate::drafts::{Draft, Drafting};
 use crate::owner::Owner;
 use crate::proposal::{Proposals, Sealed};
-use crate::publish::WriteLog;
+use crate::publish::{Publications, WriteLog};
 use crate::sched::{Background, Share, TimeSlice};
 use crate::trail::{Cursor, Holding};
 use crate::view::{Deferred, MAX_CHANGES, View};
@@ -19,6 +18,7 @@ pub(super) struct State {
     pub view: View,
     /// The proposal whose block the view is on.
     parent: Option<Arc<Sealed>>,
+    publications: Arc<Publications>,
     checkpoints: Vec<Checkpoint>,
     /// Empty unless the owner can publish.
     writes: WriteLog,
@@ -70,11 +70,12 @@ impl Drop for Checkpoint {
 }
 
 impl State {
-    pub fn new(mut view: View, parent: Option<Arc<Sealed>>) -> Self {
+    pub fn new(mut view: View, parent: Option<Arc<Sealed>>, publications: Arc<Publications>) -> Self {
         view.cursors.iter_mut().for_each(|cursor| cursor.is_budgeted = true);
         Self {
             view,
             parent,
+            publications,
             checkpoints: Vec::new(),
             writes: WriteLog::default(),
             undone_bytes: 0,
@@ -124,15 +125,17 @@ impl State {
         }
         let mut start = sealed.start();
         start.anchor = Some(self.view.base().clone());
-        *self = Self::new(start, Some(sealed.clone()));
+        *self = Self::new(start, Some(sealed.clone()), self.publications.clone());
         self.set_owner(owner)?;
         self.renew_lease(proposals);
         Ok(sealed)
     }
 
-    /// Fetches what `ops` will need from other servers.
+    /// Waits for a publication that `ops` retrace, and fetches what they need from other servers.
     pub async fn prefetch(&self, ops: &[Op]) -> Retained {
-        self.view.prefetch(ops.iter().filter_map(as_write), ops.iter().filter_map(as_read)).await
+        let writes = ops.iter().filter_map(as_write);
+        self.publications.wait_if_retraced(&self.view, writes.clone()).await;
+        self.view.prefetch(writes, ops.iter().filter_map(as_read)).await
     }
 
     /// An error ends the fork. The operations that have no answer by then did not run.
@@ -242,7 +245,8 @@ impl State {
         let is_done = self.is_published && self.drafting.strong_count() > 0;
         let Some(publisher) = self.owner.publisher().filter(|_| !is_done) else { return Ok(()) };
         let trees = self.view.roots().await?;
-        let published = self.view.publish(trees, self.writes.writes(), publisher, Share::current());
+        let writes = self.writes.writes();
+        let published = self.publications.publish(&self.view, trees, writes, publisher, Share::current());
         if let Some((drafting, ends)) = published.await {
             self.drafting = Arc::downgrade(&drafting);
             self.published = ends;

@@ -4,10 +4,11 @@
 //! multiproof, and hashed to the base's root. The fork's trail must have used just those. The layer
 //! is then built from them, and the log carries its digest for the servers that build or pull it.
 
-use crate::adopt::{Draft, tree_body};
+use crate::adopt::tree_body;
+use crate::drafts::Draft;
 use crate::block::{Block, MultiProof};
 use crate::sched;
-use crate::trail::Cursor;
+use crate::trail::{Cursor, TrailedBlock};
 use crate::view::View;
 use forkwood_trees::{Code, Error, Result, TreeId, TreeState};
 use futures::future::{join_all, try_join_all};
@@ -55,7 +56,7 @@ impl Cursor {
 /// Proves one tree, given what this server read for the groups that `cursor` touched. A cursor
 /// that has not moved needs no proof.
 pub(crate) async fn prove_trail(
-    block: &Arc<Block>,
+    block: &Arc<TrailedBlock>,
     cursor: &Cursor,
     proof: MultiProof,
 ) -> Result<()> {
@@ -72,11 +73,11 @@ pub(crate) async fn prove_trail(
     }
 }
 
-impl Block {
+impl TrailedBlock {
     /// Ends the forks of this block, drops all that was worked out from its records, and has the
     /// store look for the damage on the paths of `groups`.
     #[cold]
-    fn disprove(self: &Arc<Self>, tree: TreeId, groups: Vec<u64>) -> Error {
+    fn disprove(&self, tree: TreeId, groups: Vec<u64>) -> Error {
         // A fold under the reads is no damage.
         if let Err(pruned) = self.if_still_valid(Ok(())) {
             return pruned;

@@ -2,9 +2,9 @@
 
 use super::Sealed;
 use crate::base::fetched::Retained;
-use crate::block::{Beneath, Block, Pending, Reading};
+use crate::block::{Block, Pending, Reading};
 use crate::record::NodeAt;
-use crate::trail::Cursor;
+use crate::trail::{Beneath, Cursor, Proposed, TrailedBlock};
 use crate::view::View;
 use arc_swap::ArcSwap;
 use forkwood_trees::{Field, Leaf, ProposalId, Result, TreeId};
@@ -32,7 +32,7 @@ impl Source {
 }
 
 impl Beneath for Source {
-    fn block(&self) -> &Block {
+    fn block(&self) -> &TrailedBlock {
         &self.view().block
     }
 
@@ -55,6 +55,12 @@ impl Content {
     }
 }
 
+impl Proposed for Content {
+    fn beneath(&self) -> Arc<dyn Beneath> {
+        self.source.load_full()
+    }
+}
+
 impl Pending for Content {
     fn id(&self) -> ProposalId {
         self.id
@@ -62,10 +68,6 @@ impl Pending for Content {
 
     fn ground(&self) -> Arc<Block> {
         self.source.load().view().block.ground()
-    }
-
-    fn beneath(&self) -> Arc<dyn Beneath> {
-        self.source.load_full()
     }
 
     fn nodes<'a>(&'a self, tree: TreeId, wants: &'a [NodeAt]) -> Reading<'a, Vec<Field>> {

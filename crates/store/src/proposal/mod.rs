@@ -17,8 +17,9 @@ pub(crate) use leases::Proposals;
 use crate::block::Block;
 use crate::drafts::Drafting;
 use crate::owner::Owner;
+use crate::publish::Publications;
 use crate::sched::{self, Background, Share};
-use crate::trail::{Cursor, Holding};
+use crate::trail::{Cursor, Holding, TrailedBlock};
 use crate::view::View;
 use arc_swap::ArcSwap;
 use content::{Content, Source};
@@ -32,7 +33,7 @@ const PROPOSAL_BYTES: u64 = 32 << 10;
 
 pub(crate) struct Sealed {
     /// What its forks are on.
-    pub block: Arc<Block>,
+    pub block: Arc<TrailedBlock>,
     content: Arc<Content>,
     parent: Parent,
     /// Who alone may use it. `None` from when it is published.
@@ -88,8 +89,9 @@ impl Sealed {
         assert!(parent.as_ref().is_none_or(|parent| Arc::ptr_eq(&parent.block, &beneath)));
         let source = ArcSwap::from_pointee(Source::Sealed { view, parent });
         let content = Arc::new(Content { id, source });
+        let block = beneath.proposed_child(trees, content.clone());
         Arc::new(Self {
-            block: Arc::new(beneath.proposed_child(trees, content.clone())),
+            block: Arc::new(TrailedBlock::of_proposal(block, content.clone())),
             content,
             parent: beneath.name(),
             maker: Mutex::new(maker),
@@ -171,7 +173,7 @@ impl Sealed {
     }
 
     /// Opens it to everyone, and publishes its writes as a fork's would be.
-    pub async fn publish(&self, publisher: &str) {
+    pub async fn publish(&self, publications: &Publications, publisher: &str) {
         let was_secret = self.maker.lock().take().is_some();
         if was_secret
             && self.drafting().is_none()
@@ -179,7 +181,7 @@ impl Sealed {
         {
             let trees = self.block.header.trees.clone();
             if let Some((drafting, ends)) =
-                view.publish(trees, Vec::new(), publisher, Share::current()).await
+                publications.publish(&view, trees, Vec::new(), publisher, Share::current()).await
             {
                 self.keep_layer(drafting, ends);
             }

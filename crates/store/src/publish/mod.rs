@@ -23,8 +23,7 @@ pub(crate) use transfer::{Content, Offer, SliceId};
 pub(crate) use writes::WriteLog;
 
 use crate::Options;
-use crate::adopt::Draft;
-use crate::drafts::Drafting;
+use crate::drafts::{Draft, Drafting};
 use crate::peers::Link;
 use crate::sched::{self, Background, Share};
 use crate::storage::Storage;
@@ -74,7 +73,7 @@ pub(crate) struct Publications {
     /// How many more publications a server of a spread base runs before any fork here needs them.
     runs_in_demand: AtomicU32,
     /// How many publications of other servers have been run here.
-    pub runs: AtomicU64,
+    pub runs: Arc<AtomicU64>,
 }
 
 struct Publication {
@@ -129,24 +128,22 @@ impl Drop for Publication {
     }
 }
 
-impl Storage {
-    /// A publication must leave room for the forks. But validators that lack one each keep a block
-    /// of their own, so a server that took none while it was short of memory would stay short.
-    fn has_room_to_publish(&self, bytes: u64) -> bool {
-        let Options { forks_spare_bytes, forks_budget_bytes, .. } = self.options;
-        if self.has_memory_to_spare() {
-            return bytes <= forks_spare_bytes;
-        }
-        let live = self.publications.live.lock();
-        let held: u64 = live.iter().map(|publication| publication.announcement.bytes).sum();
-        held + bytes <= forks_spare_bytes / 4
-            && self.fork_bytes.load(Relaxed) + bytes <= forks_budget_bytes
-    }
-}
-
 impl Publications {
     pub fn connect(&self, me: ServerId, link: &Link) {
         self.link.get_or_init(|| (me, link.clone()));
+    }
+
+    /// A publication must leave room for the forks. But validators that lack one each keep a block
+    /// of their own, so a server that took none while it was short of memory would stay short.
+    fn has_room(&self, storage: &Storage, bytes: u64) -> bool {
+        let Options { forks_spare_bytes, forks_budget_bytes, .. } = storage.options;
+        if storage.has_memory_to_spare() {
+            return bytes <= forks_spare_bytes;
+        }
+        let live = self.live.lock();
+        let held: u64 = live.iter().map(|publication| publication.announcement.bytes).sum();
+        held + bytes <= forks_spare_bytes / 4
+            && storage.fork_bytes.load(Relaxed) + bytes <= forks_budget_bytes
     }
 
     /// Starts the proving and running of a publication whose base `view` is at.
@@ -160,9 +157,7 @@ impl Publications {
         job: impl Future<Output = Result<Arc<Draft>>> + Send + 'static,
     ) -> Background<Result<Arc<Draft>>> {
         let job = Background::start(Some(share), job);
-        let ground = view.on(view.block.ground());
-        let tip = ground.next_number_if_tip().map(|_| ground.block.header.number);
-        if tip.is_some_and(|tip| self.hurried.lock().replace(tip) != Some(tip)) {
+        if view.ground_if_tip().is_some_and(|tip| self.hurried.lock().replace(tip) != Some(tip)) {
             job.hurry();
         }
         job

@@ -2,7 +2,7 @@
 
 use super::payload::encode_proof;
 use super::sketch::Sketch;
-use super::{Announcement, Content, Publication, Source, admit, gone, writes};
+use super::{Announcement, Content, Publication, Publications, Source, admit, gone, writes};
 use crate::block::MultiProof;
 use crate::drafts::Drafting;
 use crate::layer::write;
@@ -23,27 +23,28 @@ use tokio::sync::oneshot;
 /// quarter, since it takes memory until it is run.
 const MAX_SENT_CHANGES: u64 = 1 << 18;
 
-impl View {
+impl Publications {
     /// Publishes a view that is hashed and has these `trees`. On return every fork of this server
     /// can follow it. Gives the making of its layer, and the ends of the published segments, or
     /// `None` if there is no memory for that. `writes` are any of those that made the view.
     pub async fn publish(
         &self,
+        view: &View,
         trees: Vec<TreeState>,
         writes: Vec<Arc<Write>>,
         publisher: &str,
         share: Share,
     ) -> Option<(Arc<Drafting>, Vec<Cursor>)> {
-        let (block, storage) = (&self.block, &self.block.storage);
-        let (base, extent) = (block.name(), self.extent());
-        if !storage.has_room_to_publish(extent.proof_bytes) {
+        let (block, storage) = (&view.block, &view.block.storage);
+        let (base, extent) = (block.name(), view.extent());
+        if !self.has_room(storage, extent.proof_bytes) {
             tracing::warn!(publisher, %base, "a block was not published, for want of memory");
             return None;
         }
-        let link = storage.publications.link.get();
+        let link = self.link.get();
         let link = link.filter(|_| extent.changes + extent.padding / 4 <= MAX_SENT_CHANGES);
         let steps = link.map(|_| {
-            let view = self.clone();
+            let view = view.clone();
             let encode =
                 async move { Ok(encode_steps(&view.block, &view.cursors, Vec::new()).await) };
             Background::start(Some(share.clone()), encode)
@@ -55,7 +56,7 @@ impl View {
                 async move { cursor.read_multiproof(&block).await },
             )
         };
-        let proofs: Vec<_> = self.cursors.iter().map(read).collect();
+        let proofs: Vec<_> = view.cursors.iter().map(read).collect();
         let peers = link.map(|(_, link)| link.peers.ids()).unwrap_or_default();
         let holders = storage.base.holders.as_ref();
         let announcement = Announcement {
@@ -65,17 +66,17 @@ impl View {
             base,
             trees: trees.clone(),
             bytes: extent.proof_bytes,
-            sketch: Sketch::of(self).await,
+            sketch: Sketch::of(view).await,
             relays: holders.map_or_else(|| peers.clone(), |it| it.responsive(peers.clone())),
         };
         let (has_proved, layer) = oneshot::channel();
         let contents =
-            steps.clone().map(|steps| self.contents(steps, &proofs, writes.clone(), layer));
-        storage.share_writes(writes);
+            steps.clone().map(|steps| contents(view, steps, &proofs, writes.clone(), layer));
+        writes::share(&storage.options, writes);
         let source = Source::Here(contents.unwrap_or_default());
         let publication =
             Publication::new(storage, announcement.clone(), share.clone(), source, steps.clone());
-        let replaced = admit(&mut storage.publications.live.lock(), publication.clone());
+        let replaced = admit(&mut self.live.lock(), publication.clone());
         storage.drafts.forget(&replaced);
         if let Some((_, link)) = link {
             let (request, asker) = (Request::Announce(announcement), link.clone());
@@ -88,15 +89,15 @@ impl View {
             let (block, cursor) = (block.clone(), cursor.clone());
             async move { Ok::<_, Infallible>(cursor.copy_to_publish(&block).await) }
         };
-        let Ok(ends) = sched::in_parallel(self.cursors.iter().map(copy_tree).collect()).await;
+        let Ok(ends) = sched::in_parallel(view.cursors.iter().map(copy_tree).collect()).await;
         for end in ends.iter().filter(|end| end.count > 0) {
             end.open_to_all(block);
         }
         publication.ends.send_replace(ends.clone());
-        let mut copy = self.clone();
+        let mut copy = view.clone();
         copy.cursors.clone_from(&ends);
         let states = trees.clone();
-        let job = storage.publications.start(self, share, async move {
+        let job = self.start(view, share, async move {
             let proofs = try_join_all(proofs.iter().map(Background::wait)).await?;
             let mut draft = copy.prove_with(&states, proofs).await?;
             // Each server gives the layer a head of its own, so these numbers mean nothing.
@@ -113,10 +114,12 @@ impl View {
         Some((drafting, ends))
     }
 
+}
+
     /// What other servers can fetch. `layer` gives that in pieces. Each is encoded when it is first
     /// asked for, and with a whole base only the steps usually are.
     fn contents(
-        &self,
+        view: &View,
         steps: Background<Result<Bytes>>,
         proofs: &[Background<Result<MultiProof>>],
         writes: Vec<Arc<Write>>,
@@ -133,11 +136,10 @@ impl View {
             (Content::Writes, writes.boxed()),
             (Content::Layer, layer.boxed()),
         ];
-        for (tree, proof) in self.block.storage.trees().zip(proofs.iter().cloned()) {
-            let kind = self.block.hasher(tree).kind();
+        for (tree, proof) in view.block.storage.trees().zip(proofs.iter().cloned()) {
+            let kind = view.block.hasher(tree).kind();
             let proof = async move { Ok(encode_proof(kind, proof.wait().await?).await) };
             contents.push((Content::Proof(tree), proof.boxed()));
         }
         contents.into_iter().map(|(content, bytes)| (content, bytes.shared())).collect()
     }
-}

@@ -2,9 +2,8 @@
 
 use super::run::run;
 use super::transfer::Transfer;
-use super::{Announcement, Content, Publication, Source, admit, gone};
-use crate::adopt::Draft;
-use crate::drafts::Drafting;
+use super::{Announcement, Content, Publication, Publications, Source, admit, gone, writes};
+use crate::drafts::{Draft, Drafting};
 use crate::layer::Layer;
 use crate::layer::digest::LayerDigest;
 use crate::layer::write::TreeBody;
@@ -15,27 +14,27 @@ use forkwood_trees::{Code, Parent, Result, TreeState};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
-impl Storage {
+impl Publications {
     /// From here on this server relays the publication, whether it has its base or not.
-    pub fn hear_publication(&self, announcement: &Announcement) -> Result<()> {
-        let link = self.publications.link.get().ok_or_else(gone)?;
-        if announcement.origin == link.0 || announcement.trees.len() != self.genesis.trees.len() {
+    pub fn hear(&self, storage: &Storage, announcement: &Announcement) -> Result<()> {
+        let link = self.link.get().ok_or_else(gone)?;
+        if announcement.origin == link.0 || announcement.trees.len() != storage.genesis.trees.len() {
             return Err(gone());
         }
-        if !self.has_room_to_publish(announcement.bytes) {
+        if !self.has_room(storage, announcement.bytes) {
             return Err(Code::Overloaded.because("there is no memory to spare for a publication"));
         }
-        let mut live = self.publications.live.lock();
+        let mut live = self.live.lock();
         let earlier = live.iter().find(|it| it.announcement.publisher == announcement.publisher);
         let share = earlier.map_or_else(Share::default, |earlier| earlier.share.clone());
         let Announcement { id, origin, relays, .. } = announcement.clone();
         let transfer = Transfer::new(link, id, origin, relays);
         let steps = Background::start(Some(share.clone()), transfer.clone().fetch(Content::Steps));
         let source = Source::Elsewhere(transfer);
-        let publication = Publication::new(self, announcement.clone(), share, source, Some(steps));
+        let publication = Publication::new(storage, announcement.clone(), share, source, Some(steps));
         let replaced = admit(&mut live, publication);
         drop(live);
-        self.drafts.forget(&replaced);
+        storage.drafts.forget(&replaced);
         Ok(())
     }
 
@@ -44,13 +43,13 @@ impl Storage {
     /// Running it takes several times the work of fetching its layer, and pays only if forks here
     /// follow it. With a whole base every server has validators. A proposal is forked before it
     /// commits, for which its layer is of no use.
-    pub fn prepare_publication(&self, view: &View, announcement: &Announcement) -> Result<()> {
-        let publication = self.publications.find(announcement.id)?;
+    pub fn prepare(&self, view: &View, announcement: &Announcement) -> Result<()> {
+        let publication = self.find(announcement.id)?;
         let take_one = |runs: u32| runs.checked_sub(1);
-        let demand = self.publications.runs_in_demand.fetch_update(Relaxed, Relaxed, take_one);
+        let demand = self.runs_in_demand.fetch_update(Relaxed, Relaxed, take_one);
         let is_on_proposal = matches!(announcement.base, Parent::Proposal(_));
-        if demand.is_ok() || is_on_proposal || self.base.holders.is_none() {
-            self.run_publication(view, &publication);
+        if demand.is_ok() || is_on_proposal || view.block.storage.base.holders.is_none() {
+            self.run(view, &publication);
         } else if let Source::Elsewhere(transfer) = &publication.source {
             let layer = fetch_layer(view.clone(), announcement.trees.clone(), transfer.clone());
             publication.fetching_layer.get_or_init(|| self.start_draft(view, &publication, layer));
@@ -60,7 +59,7 @@ impl Storage {
 
     /// Starts to run another server's publication, unless that is under way. A commit ends a run
     /// that nobody waits for, and a late validator then starts it again.
-    pub(super) fn run_publication(
+    pub(super) fn run(
         &self,
         view: &View,
         publication: &Arc<Publication>,
@@ -68,8 +67,8 @@ impl Storage {
         let Source::Elsewhere(transfer) = &publication.source else { return None };
         let mut running = publication.running.lock();
         if running.strong_count() == 0 {
-            self.fetch_writes(transfer.clone());
-            let run = run(view.clone(), publication.clone(), transfer.clone());
+            writes::fetch(&view.block.storage.options, transfer.clone());
+            let run = run(view.clone(), publication.clone(), transfer.clone(), self.runs.clone());
             *running = self.start_draft(view, publication, run);
         }
         running.upgrade()
@@ -81,9 +80,9 @@ impl Storage {
         publication: &Publication,
         job: impl Future<Output = Result<Arc<Draft>>> + Send + 'static,
     ) -> Weak<Drafting> {
-        let job = self.publications.start(view, publication.share.clone(), job);
+        let job = self.start(view, publication.share.clone(), job);
         let Announcement { base, trees, .. } = &publication.announcement;
-        Arc::downgrade(&self.drafts.add(Drafting { base: *base, trees: trees.clone(), job }))
+        Arc::downgrade(&view.block.storage.drafts.add(Drafting { base: *base, trees: trees.clone(), job }))
     }
 }
 

@@ -3,24 +3,27 @@
 use super::payload::decode_proof;
 use super::transfer::Transfer;
 use super::{Content, Publication, gone};
-use crate::adopt::{Draft, tree_body};
-use crate::block::{Block, Groups};
+use crate::adopt::tree_body;
+use crate::drafts::Draft;
+use crate::block::Groups;
 use crate::layer::write::TreeBody;
 use crate::proof::prove_trail;
 use crate::sched;
-use crate::trail::Cursor;
+use crate::trail::{Cursor, TrailedBlock};
 use crate::view::{View, decode_steps};
 use forkwood_trees::{Code, Error, Item, Result, TreeId, TreeState};
 use futures::{FutureExt, future::BoxFuture, future::Shared};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 type StepsByTree = Arc<Vec<Vec<Item>>>;
 
+/// Adds one to `runs` if it succeeds.
 pub(super) async fn run(
     view: View,
     publication: Arc<Publication>,
     transfer: Arc<Transfer>,
+    runs: Arc<AtomicU64>,
 ) -> Result<Arc<Draft>> {
     let (block, trees) = (&view.block, &publication.announcement.trees);
     let storage = block.storage.clone();
@@ -50,12 +53,12 @@ pub(super) async fn run(
     let is_proved = !block.storage.base.searches_alone();
     let draft = Arc::new(Draft { is_proved, ..Draft::new(bodies).await });
     view.stage(&draft, trees).await;
-    block.storage.publications.runs.fetch_add(1, Relaxed);
+    runs.fetch_add(1, Relaxed);
     Ok(draft)
 }
 
 struct TreeRun {
-    block: Arc<Block>,
+    block: Arc<TrailedBlock>,
     tree: TreeId,
     /// What the steps must lead to.
     state: TreeState,

@@ -34,9 +34,11 @@ use crate::fork::{Fork, ForkWatcher};
 use crate::layer::files::LayerFiles;
 use crate::peers::Link;
 use crate::proposal::{Proposals, Sealed};
+use crate::publish::Publications;
 use crate::sched;
 use crate::spread::Remote;
 use crate::storage::Storage;
+use crate::trail::TrailedBlock;
 use crate::view::{Snapshot, View};
 use bytes::Bytes;
 use forkwood_trees::{AttemptId, BlockNumber, Code, Error, Genesis, Header, Height, Result};
@@ -75,6 +77,7 @@ pub(crate) struct Inner {
     prepared: Mutex<Option<Arc<apply::Prepared>>>,
     forks: Mutex<Vec<ForkWatcher>>,
     proposals: Arc<Proposals>,
+    publications: Arc<Publications>,
     proposal_fetches: proposal_transfer::Fetches,
     /// Held for a round of pruning or of repair, outside every other lock.
     pruning: Mutex<pruning::Waiting>,
@@ -96,7 +99,7 @@ pub(crate) struct Inner {
 #[derive(Default)]
 struct Blocks {
     /// Those of the window, and with an archive the canonical ones from its last block on.
-    readable: BTreeMap<BlockNumber, Arc<Block>>,
+    readable: BTreeMap<BlockNumber, Arc<TrailedBlock>>,
     /// Pruned blocks that something may still pin, with when each was pruned. Oldest first.
     pruned: Vec<(Weak<Block>, Instant)>,
 }
@@ -214,7 +217,7 @@ impl Store {
 
     fn open_fork(&self, view: View, parent: Option<Arc<Sealed>>) -> Result<Fork> {
         self.inner.check_admits_forks()?;
-        let fork = Fork::new(view, parent, self.inner.proposals.clone());
+        let fork = Fork::new(view, parent, self.inner.proposals.clone(), self.inner.publications.clone());
         self.inner.forks.lock().push(fork.watcher());
         Ok(fork)
     }
@@ -281,7 +284,7 @@ impl Store {
             parts: storage.base.held().iter().skip(1).map(|part| part.id.0).collect(),
             blocks_adopted: inner.blocks_adopted.load(Relaxed),
             blocks_pulled: inner.blocks_pulled.load(Relaxed),
-            previews: storage.publications.runs.load(Relaxed),
+            previews: inner.publications.runs.load(Relaxed),
             proofs_failed: storage.proofs_failed.load(Relaxed),
             blocks_rehashed: inner.blocks_rehashed.load(Relaxed),
         }

@@ -17,6 +17,7 @@ use crate::options::Options;
 use crate::spread::Remote;
 use crate::storage::Storage;
 use crate::stored::StoredState;
+use crate::trail::TrailedBlock;
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Code, Error, Genesis, Header, Result, TreeState};
 use parking_lot::RwLock;
@@ -224,7 +225,7 @@ impl Store {
                 |tree| layers.get(&number).map_or(Ok(NodePointer::BASE), |layer| layer.root(tree));
             let roots = storage.trees().map(root).collect::<Result<_>>()?;
             let block = Block::new(storage.clone(), &chain, number, roots);
-            blocks.readable.insert(number, Arc::new(block));
+            blocks.readable.insert(number, Arc::new(TrailedBlock::new(block)));
         }
         archived.iter().for_each(|archived| archived.follow(&blocks));
         let inner = Arc::new(Inner {
@@ -241,6 +242,7 @@ impl Store {
             writer: Arc::default(),
             prepared: Default::default(),
             proposals: Arc::default(),
+            publications: Arc::default(),
             proposal_fetches: <_>::default(),
             forks: Default::default(),
             pruning: Default::default(),

@@ -8,6 +8,7 @@ use crate::layer::Layer;
 use crate::repair::pull_layer;
 use crate::sched;
 use crate::stored::StoredState;
+use crate::trail::TrailedBlock;
 use arc_swap::ArcSwapOption;
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Code, Error, Header, Height, Result, TreeId};
@@ -27,7 +28,7 @@ pub(crate) struct Archived {
     pub archive: Archive,
     present: Arc<ArcSwapOption<Block>>,
     /// The least recently opened comes first.
-    open: Mutex<VecDeque<Arc<Block>>>,
+    open: Mutex<VecDeque<Arc<TrailedBlock>>>,
     /// Why a damaged block could not be written again.
     unmended: Mutex<Option<Error>>,
 }
@@ -84,10 +85,10 @@ impl Archived {
 
     /// Call it whenever the oldest of `blocks` may have changed, before their lock is released.
     pub(super) fn follow(&self, blocks: &Blocks) {
-        self.present.store(blocks.readable.values().next().cloned());
+        self.present.store(blocks.readable.values().next().map(|block| block.bare.clone()));
     }
 
-    pub(super) fn open_blocks(&self) -> Vec<Arc<Block>> {
+    pub(super) fn open_blocks(&self) -> Vec<Arc<TrailedBlock>> {
         self.open.lock().iter().cloned().collect()
     }
 
@@ -95,7 +96,7 @@ impl Archived {
         self.present.store(None);
     }
 
-    fn opened(&self, number: BlockNumber) -> Option<Arc<Block>> {
+    fn opened(&self, number: BlockNumber) -> Option<Arc<TrailedBlock>> {
         self.open.lock().iter().rfind(|block| block.header.number == number).cloned()
     }
 
@@ -142,7 +143,7 @@ impl Store {
 
 impl Inner {
     /// A block that has left the window. It may block.
-    pub(super) fn past_block(&self, number: BlockNumber) -> Result<Arc<Block>> {
+    pub(super) fn past_block(&self, number: BlockNumber) -> Result<Arc<TrailedBlock>> {
         let pruned =
             |why: &str| Code::BlockPruned.because(format!("block {number} has been pruned{why}"));
         let Some(archived) = &self.archived else { return Err(pruned("")) };
@@ -165,7 +166,7 @@ impl Inner {
             )));
         };
         let past = Past { span: span.clone(), present: archived.present.clone() };
-        let block = Arc::new(Block::past(self.storage.clone(), header, past));
+        let block = Arc::new(TrailedBlock::new(Block::past(self.storage.clone(), header, past)));
         let mut open = archived.open.lock();
         open.push_back(block.clone());
         let _dropped_after_the_lock = (open.len() > OPEN_BLOCKS).then(|| open.pop_front());

@@ -35,7 +35,7 @@ impl Store {
     pub fn connect(&self, me: ServerId, peers: Arc<dyn Peers>) {
         let link = self.inner.link.get_or_init(|| Link::new(peers));
         self.inner.proposals.server.get_or_init(|| me);
-        self.inner.storage.publications.connect(me, link);
+        self.inner.publications.connect(me, link);
         if let Some(remote) = &self.inner.remote {
             remote.connect(me, link);
             tokio::spawn(trade_reports(Arc::downgrade(&self.inner), link.clone()));
@@ -89,7 +89,7 @@ impl Store {
                 sched::off_thread(move || inner.lend_archive(request)).await
             }
             Request::Announce(announcement) => {
-                inner.storage.hear_publication(&announcement)?;
+                inner.publications.hear(&inner.storage, &announcement)?;
                 // A server that is catching up has no time for it, and no use.
                 let share = Share::default();
                 let base = inner.published_view(announcement.base, &share);
@@ -103,7 +103,7 @@ impl Store {
                         let publisher = Owner::Committer(announcement.publisher.clone());
                         inner.proposals.renew(&proposal, &publisher);
                     }
-                    inner.storage.prepare_publication(&view, &announcement)?;
+                    inner.publications.prepare(&view, &announcement)?;
                 }
                 Ok(encode(&()))
             }
@@ -114,21 +114,21 @@ impl Store {
                 inner.find_proposal(id, &owner, &share).await.map(|_| encode(&()))
             }
             Request::Offer(id, content) => {
-                Ok(encode(&inner.storage.publications.offer(id, content).await?))
+                Ok(encode(&inner.publications.offer(id, content).await?))
             }
-            Request::Slice(slice) => inner.storage.publications.slice(slice).await,
+            Request::Slice(slice) => inner.publications.slice(slice).await,
         }
     }
 
     /// Cuts the steps off `candidate` if they are those of a publication here, and names that. Only
     /// [`Store::restore_steps`] makes it a candidate again.
     pub fn abridge(&self, candidate: &mut Candidate) -> Option<PublicationId> {
-        self.inner.storage.publications.abridge(candidate)
+        self.inner.publications.abridge(candidate)
     }
 
     /// Undoes a peer's [`Store::abridge`]. `None` if the publication's steps are not here.
     pub fn restore_steps(&self, candidate: &mut Candidate, id: PublicationId) -> Option<()> {
-        self.inner.storage.publications.restore_steps(candidate, id)
+        self.inner.publications.restore_steps(candidate, id)
     }
 
     /// [`Store::answer`] for one who may copy this store, but is no server and has no say in it.

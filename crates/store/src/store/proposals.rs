@@ -91,7 +91,7 @@ impl ProposalHandle {
         let publish = async move {
             let was_secret = !sealed.is_published();
             for each in Vec::from_iter(sealed.uncommitted()).iter().rev() {
-                each.publish(&publisher).await;
+                each.publish(&inner.publications, &publisher).await;
             }
             if was_secret {
                 inner.have_peers_keep(&sealed, publisher);
@@ -111,7 +111,8 @@ impl ProposalHandle {
     pub async fn commit_command(&self, attempt: AttemptId, metadata: Vec<u8>) -> Result<Command> {
         let fork = match &self.found {
             Found::Sealed(sealed) => {
-                Fork::with_writes_of(sealed, self.store.inner.proposals.clone())
+                let inner = &self.store.inner;
+                Fork::with_writes_of(sealed, inner.proposals.clone(), inner.publications.clone())
             }
             Found::Committed(_) => None,
         };

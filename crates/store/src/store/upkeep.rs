@@ -84,7 +84,7 @@ impl Drop for Upkeep {
         // Whoever opens the directory next will fold under any view that is left.
         let blocks = self.inner.blocks.read();
         let pinned = blocks.pruned.iter().filter_map(|(block, _)| block.upgrade());
-        for block in blocks.readable.values().cloned().chain(pinned) {
+        for block in blocks.readable.values().map(|block| block.bare.clone()).chain(pinned) {
             block.close();
         }
         self.inner.archived.iter().for_each(Archived::close);
@@ -108,7 +108,7 @@ impl Inner {
     fn sweep(&self) {
         self.end_overdue_pins();
         self.sessions.end_idle();
-        self.storage.publications.sweep();
+        self.publications.sweep();
         self.storage.drafts.sweep();
         self.proposals.sweep(self.storage.options.lease);
         let mut forks = self.forks.lock().clone();

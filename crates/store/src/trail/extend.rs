@@ -2,7 +2,7 @@
 
 use super::log::{Change, Effect, Log, Logs, added};
 use super::segment::{RunId, Segment, Turnoff};
-use super::{CHANGES_PER_STEP, Cursor};
+use super::{TrailedBlock, CHANGES_PER_STEP, Cursor};
 use crate::block::Block;
 use crate::sched::{self, TimeSlice};
 use forkwood_trees::{Code, Field, Item, Leaf, LeafIndex, Result, TreeKind, TreeSpec};
@@ -27,7 +27,7 @@ const SAME_LOOK_UP_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Cursor {
     /// Moves over `steps`. After an error the cursor is part of the way, and must be thrown away.
-    pub async fn extend(&mut self, block: &Arc<Block>, mut steps: &[Item]) -> Result<()> {
+    pub async fn extend(&mut self, block: &Arc<TrailedBlock>, mut steps: &[Item]) -> Result<()> {
         self.strides.note(steps.len());
         let mut time_slice = TimeSlice::new();
         while let Some(&step) = steps.first() {
@@ -56,7 +56,7 @@ impl Cursor {
 
     /// Whether the low leaves of these steps are likely to be looked up next, and for this fork
     /// alone. Where several forks share the end of a segment, only one of them will.
-    pub fn will_look_up(&self, block: &Block, steps: &[Item]) -> bool {
+    pub fn will_look_up(&self, block: &TrailedBlock, steps: &[Item]) -> bool {
         let Some(&first) = steps.first() else { return false };
         let is_new_here = match self.segment.ends_at(self.count) {
             true => !self.segment.is_followed(),

@@ -26,13 +26,14 @@ mod points;
 mod published;
 mod rehash;
 mod segment;
+mod trailed_block;
 mod versions;
 
 pub(crate) use log::{Change, Effect, Logs};
 pub(crate) use moments::{Moments, Observed};
 pub(crate) use published::Audience;
+pub(crate) use trailed_block::{Beneath, Proposed, TrailedBlock};
 
-use crate::block::Block;
 use crate::record::top_level;
 use crate::sched::{self, TimeSlice};
 use foresee::Strides;
@@ -214,7 +215,7 @@ impl Trail {
 }
 
 impl Cursor {
-    pub fn start(block: &Block, tree: TreeId) -> Self {
+    pub fn start(block: &TrailedBlock, tree: TreeId) -> Self {
         let trail = &block.trails[tree.at()];
         let trie = trail.trie.lock();
         trail.cursor_on(trie.start.clone(), tree, block.size(tree))
@@ -222,7 +223,7 @@ impl Cursor {
 
     /// Keeps what this cursor wrote after `saved`, where its fork is about to go back to, if other
     /// forks are on that way. They are likely to try and revert the same.
-    pub fn leave_for_others(&self, saved: &Self, block: &Block) {
+    pub fn leave_for_others(&self, saved: &Self, block: &TrailedBlock) {
         let is_own_try = !self.shares_segment_with(saved) && !self.segment.is_followed();
         if is_own_try
             && saved.segment.is_followed()

@@ -2,7 +2,7 @@
 //!
 //! One moment after another would be chains of dependent hashes, which leave vector lanes empty.
 
-use super::Cursor;
+use super::{Cursor, TrailedBlock};
 use super::lanes::Lanes;
 use super::log::Change;
 use super::node::meeting_level;
@@ -91,7 +91,7 @@ impl Moments {
     }
 
     /// Hashes the moments of different trees side by side. Results keep their order.
-    pub async fn hash_all(trees: Vec<Self>, block: &Arc<Block>) -> Result<Vec<Observed>> {
+    pub async fn hash_all(trees: Vec<Self>, block: &Arc<TrailedBlock>) -> Result<Vec<Observed>> {
         let edits: usize = trees.iter().map(|tree| tree.leaves.len()).sum();
         if edits < WORTH_A_CORE_EACH || sched::idle_cores() == 0 {
             let lanes = Lanes::shared(block, trees.len());
@@ -104,7 +104,7 @@ impl Moments {
         sched::in_parallel(trees.into_iter().map(job).collect()).await
     }
 
-    async fn hash(mut self, block: &Arc<Block>, lanes: &Lanes<'_>) -> Result<Observed> {
+    async fn hash(mut self, block: &Arc<TrailedBlock>, lanes: &Lanes<'_>) -> Result<Observed> {
         let _timed = sched::enter(sched::Phase::Hashing);
         self.start.hash_in(block, lanes).await?;
         let changes = self.end.net_changes(self.start.count).await;

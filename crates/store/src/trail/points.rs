@@ -1,7 +1,7 @@
 //! Where and when a trail is hashed: at the points where a root or a path is asked for, once for
 //! all the forks there.
 
-use super::Cursor;
+use super::{Cursor, TrailedBlock};
 use super::early::EarlyLeaves;
 use super::lanes::Lanes;
 use super::log::{CHANGE_BYTES, Change};
@@ -115,7 +115,7 @@ impl Cursor {
     }
 
     /// The states of cursors of different trees, which are hashed side by side.
-    pub async fn states(cursors: &mut [Self], block: &Arc<Block>) -> Result<Vec<TreeState>> {
+    pub async fn states(cursors: &mut [Self], block: &Arc<TrailedBlock>) -> Result<Vec<TreeState>> {
         let lacks_root = |at: &&Self| at.count > 0 && !at.overlay().is_some_and(Overlay::has_root);
         let lanes = Lanes::shared(block, cursors.iter().filter(lacks_root).count());
         lanes.join(cursors.iter_mut().map(|cursor| cursor.state_in(block, &lanes))).await
@@ -216,13 +216,13 @@ impl Cursor {
         Ok(())
     }
 
-    pub async fn state(&mut self, block: &Arc<Block>) -> Result<TreeState> {
+    pub async fn state(&mut self, block: &Arc<TrailedBlock>) -> Result<TreeState> {
         self.state_in(block, &Lanes::alone(block)).await
     }
 
     pub(super) async fn state_in(
         &mut self,
-        block: &Arc<Block>,
+        block: &Arc<TrailedBlock>,
         lanes: &Lanes<'_>,
     ) -> Result<TreeState> {
         self.hash_in(block, lanes).await?;
@@ -235,7 +235,7 @@ impl Cursor {
     }
 
     /// Keeps the root here, if this point is hashed, so that a commit can find the point by it.
-    pub(super) fn note_root(&self, root: Field, block: &Block) {
+    pub(super) fn note_root(&self, root: Field, block: &TrailedBlock) {
         if let (Some(overlay), Some(point)) = (self.overlay(), &self.hashed) {
             overlay.set_root(root);
             let state = TreeState { root, size: self.size };

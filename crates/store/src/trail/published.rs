@@ -6,8 +6,8 @@
 //! own changes and its next step are the start of that segment's.
 
 use super::segment::Segment;
-use super::{CHANGES_PER_STEP, Cursor};
-use crate::block::{Block, PartialTree};
+use super::{TrailedBlock, CHANGES_PER_STEP, Cursor};
+use crate::block::PartialTree;
 use crate::sched::TimeSlice;
 use forkwood_trees::{Item, Result, TreeId};
 use std::hash::{BuildHasher, RandomState};
@@ -35,7 +35,7 @@ pub(super) struct Published {
 impl Cursor {
     /// The same point on a segment of its own, which has nothing that this fork reverted or will
     /// write later. The cursor must be hashed.
-    pub async fn copy_to_publish(&self, block: &Block) -> Self {
+    pub async fn copy_to_publish(&self, block: &TrailedBlock) -> Self {
         let segment = Arc::new(Self::start(block, self.tree).segment.published_child());
         segment.copy_in(&self.changes(0).await, self.count).await;
         let copy = Self { segment, ..self.clone() };
@@ -43,7 +43,7 @@ impl Cursor {
         copy
     }
 
-    fn start_to_publish(block: &Block, tree: TreeId) -> Self {
+    fn start_to_publish(block: &TrailedBlock, tree: TreeId) -> Self {
         let mut cursor = Self::start(block, tree);
         cursor.is_budgeted = true;
         cursor.segment = Arc::new(cursor.segment.published_child());
@@ -51,7 +51,7 @@ impl Cursor {
     }
 
     /// Takes `steps` from the start of the trail as a fork would, on a segment of their own.
-    pub async fn run_on_block(block: &Arc<Block>, tree: TreeId, steps: &[Item]) -> Result<Self> {
+    pub async fn run_on_block(block: &Arc<TrailedBlock>, tree: TreeId, steps: &[Item]) -> Result<Self> {
         let mut cursor = Self::start_to_publish(block, tree);
         let taken = cursor.resolve(block, steps).await?;
         assert_eq!(taken, steps.len(), "nobody else knows the segment yet");
@@ -61,7 +61,7 @@ impl Cursor {
     /// [`Cursor::run_on_block`], but it reads nothing but `proved`. `None` if
     /// that lacks a leaf that they need.
     pub async fn run_on_proof(
-        block: &Arc<Block>,
+        block: &Arc<TrailedBlock>,
         tree: TreeId,
         steps: &[Item],
         proved: &Arc<PartialTree>,
@@ -94,7 +94,7 @@ impl Cursor {
     }
 
     /// Lets every fork follow this cursor's segment, for as long as something holds it.
-    pub fn open_to_all(&self, block: &Block) {
+    pub fn open_to_all(&self, block: &TrailedBlock) {
         assert!(self.segment.is_published && self.is_hashed());
         let trail = &block.trails[self.tree.at()];
         let mut trie = trail.trie.lock();
@@ -106,7 +106,7 @@ impl Cursor {
     }
 
     /// Moves onto a published segment that has this cursor's changes and then `step`, if any has.
-    pub(super) async fn join_published(&mut self, block: &Block, step: Item) -> bool {
+    pub(super) async fn join_published(&mut self, block: &TrailedBlock, step: Item) -> bool {
         let trail = &block.trails[self.tree.at()];
         if trail.publications.load(Relaxed) == self.ruled_out {
             return false;
@@ -130,7 +130,7 @@ impl Cursor {
     }
 
     /// Whether a published segment has `step` next, as a cheap sign that this cursor will join it.
-    pub(super) fn may_join_published(&self, block: &Block, step: Item) -> bool {
+    pub(super) fn may_join_published(&self, block: &TrailedBlock, step: Item) -> bool {
         let trie = block.trails[self.tree.at()].trie.lock();
         let unseen = trie.published.iter().filter(|it| it.serial > self.ruled_out);
         let segments: Vec<_> = unseen.filter_map(|it| it.segment.upgrade()).collect();
@@ -139,7 +139,7 @@ impl Cursor {
     }
 
     /// Whether `steps` start along a published segment, which has all that hashing them needs.
-    pub fn may_follow_published(&self, block: &Block, steps: &[Item]) -> bool {
+    pub fn may_follow_published(&self, block: &TrailedBlock, steps: &[Item]) -> bool {
         let Some(&first) = steps.first() else { return false };
         (self.segment.is_published && self.clone().follow(&[first]) == 1)
             || self.may_join_published(block, first)

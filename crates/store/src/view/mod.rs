@@ -13,10 +13,9 @@ pub(crate) use prefetch::stretches;
 pub(crate) use write::{MAX_CHANGES, Steps, decode_steps, encode_steps, take_field};
 pub use {insert::MAX_INSERT_ITEMS, write::MAX_WRITE_ITEMS};
 
-use crate::block::Block;
 use crate::chain::Chain;
 use crate::sched::Share;
-use crate::trail::Cursor;
+use crate::trail::{Cursor, TrailedBlock};
 use forkwood_trees::{
     Answer, BlockNumber, Code, Header, Read, Result, TreeId, TreeSpec, TreeState,
 };
@@ -26,7 +25,7 @@ use tree::Tree;
 
 #[derive(Clone)]
 pub(crate) struct View {
-    pub block: Arc<Block>,
+    pub block: Arc<TrailedBlock>,
     pub cursors: Vec<Cursor>,
     chain: Arc<RwLock<Chain>>,
     /// On a proposal, the committed block that its fork started from.
@@ -47,14 +46,14 @@ pub struct Extent {
 }
 
 impl View {
-    pub fn new(block: Arc<Block>, chain: Arc<RwLock<Chain>>) -> Self {
+    pub fn new(block: Arc<TrailedBlock>, chain: Arc<RwLock<Chain>>) -> Self {
         let cursors = block.storage.trees().map(|tree| Cursor::start(&block, tree)).collect();
         let anchor = block.pending.as_ref().map(|pending| pending.ground().header.clone());
         Self { block, cursors, chain, anchor }
     }
 
     /// A view of another block of the same store.
-    pub fn on(&self, block: Arc<Block>) -> Self {
+    pub fn on(&self, block: Arc<TrailedBlock>) -> Self {
         Self::new(block, self.chain.clone())
     }
 
@@ -72,6 +71,12 @@ impl View {
     pub fn next_number_if_tip(&self) -> Option<BlockNumber> {
         let chain = self.chain.read().summary();
         (self.block.name() == chain.tip.number.into()).then_some(chain.next_number)
+    }
+
+    /// The committed block in which this view's reads end, if that is the tip.
+    pub fn ground_if_tip(&self) -> Option<BlockNumber> {
+        let ground = self.block.ground().header.number;
+        (ground == self.chain.read().tip().number).then_some(ground)
     }
 
     /// Why this view may no longer be read, if that is so.

@@ -35,13 +35,12 @@ pub(crate) fn stretches(mut ops: &[Op]) -> impl Iterator<Item = &[Op]> {
 
 impl View {
     /// Keeps what it has fetched at hand for as long as the result lives. With a whole base it
-    /// only waits for a publication that the writes retrace, and starts the reads of cold leaves.
+    /// only starts the reads of cold leaves.
     pub async fn prefetch<'a>(
         &self,
         writes: impl Iterator<Item = &'a Write> + Clone,
         reads: impl Iterator<Item = &'a Read>,
     ) -> Retained {
-        self.wait_for_publication(writes.clone()).await;
         let base = &self.block.storage.base;
         if base.searches_alone() {
             if forkwood_disk::is_churning() {

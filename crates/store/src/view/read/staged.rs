@@ -5,7 +5,9 @@
 //! leaves any other read to [`super::batch`].
 
 use crate::base::Record;
-use crate::block::{Beneath, Block, Content, Needed, Want, low_of};
+use crate::block::{Block, Content, Want, low_of};
+use crate::storage::group_hashes::Needed;
+use crate::trail::Beneath;
 use crate::keys::Search;
 use crate::record::{NodeAt, group_leaves, top_level};
 use crate::view::View;

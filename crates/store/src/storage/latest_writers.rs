@@ -35,7 +35,7 @@ struct Table {
 }
 
 /// The table at one moment. It serves the stored nodes of blocks that have been added.
-pub(super) struct Reader {
+pub(crate) struct Reader {
     table: Guard<Arc<Table>>,
     pub folded_size: u64,
 }
@@ -75,7 +75,7 @@ impl LatestWriters {
     }
 
     #[inline]
-    pub(super) fn reader(&self) -> Reader {
+    pub fn reader(&self) -> Reader {
         Reader { table: self.table.load(), folded_size: self.folded_size.load(Relaxed) }
     }
 }
