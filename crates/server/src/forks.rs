@@ -1,7 +1,7 @@
 //! The server's live forks, and why recent ones ended.
 
 use crate::{
-    admission::{Account, Reservation},
+    admission::{Account, Holder, Reservation, reclaim::Evictable},
     load::{Busy, Load},
     rebalancing::Rebalancing,
     stream::Stream,
@@ -100,5 +100,23 @@ impl Forks {
             age_ms: fork.opened.elapsed().as_millis() as u64,
         };
         forks.iter().map(info).collect()
+    }
+}
+
+impl Evictable for LiveFork {
+    fn account(&self) -> &Account {
+        &self.owner
+    }
+
+    fn holder(&self) -> &Arc<Holder> {
+        self.place.holder()
+    }
+
+    fn watcher(&self) -> &ForkWatcher {
+        &self.watcher
+    }
+
+    fn evict(&self, reason: &str) {
+        let _ = self.signals.try_send(Signal::Lost(self.watcher.revoke(reason)));
     }
 }

@@ -3,43 +3,61 @@
 // The replica's futures nest deeper than the default allows.
 #![recursion_limit = "256"]
 
-mod admission;
-mod batch;
-mod blocks;
-mod calls;
-mod catching_up;
+// The modules are in groups, lowest first. None imports from a later group.
+
+// Settings and identities.
 mod config;
 mod config_upgrade;
-mod cork;
 pub mod credentials;
-mod events;
-mod forks;
+
+// What a server measures of itself, and the tasks that end with it.
+mod lag;
+mod load;
+mod memory;
+mod rebalancing;
+mod stats;
+mod steal;
+mod tasks;
+
+// The account of memory, and the writes that are known by digest.
+mod admission;
+mod writes;
+
+// Connections, and the messages on them.
+mod batch;
+mod cork;
 mod gate;
 mod intake;
 mod intent;
-mod lag;
-mod listener;
-mod load;
-mod load_reports;
-mod memory;
-mod monitor;
-mod node;
 mod outbox;
+mod sockets;
+mod stream;
+
+// What a running server holds.
+mod forks;
+mod node;
+
+// Its background work.
+mod catching_up;
+mod load_reports;
+mod monitor;
+mod reclaiming;
+mod status;
+
+// The calls.
+mod blocks;
+mod calls;
+mod events;
 mod proposals;
 mod reads;
-mod rebalancing;
-mod serve;
 mod service;
 mod session;
-mod sockets;
-mod stats;
-mod status;
-mod steal;
-mod stream;
-mod tasks;
 mod tips;
+
+// Listening, reporting health, and starting all the rest.
+mod listener;
+mod serve;
 mod upkeep;
-mod writes;
 
 pub use config::{Limits, ServerConfig};
 pub use config_upgrade::upgrade_config;

@@ -1,7 +1,7 @@
 //! A server's life: founding its data, starting, and stopping without cutting a slot short.
 
 use crate::{
-    ServerConfig, admission,
+    ServerConfig,
     calls::Router,
     forks::LiveFork,
     listener::Listener,
@@ -49,7 +49,7 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     let (router, health) = Router::new(node.clone());
     health.set_service_status("", tonic_health::ServingStatus::NotServing).await;
     node.spawn(upkeep::run(node.clone(), health));
-    node.spawn(admission::reclaim::run(node.clone()));
+    node.spawn(crate::reclaiming::run(node.clone()));
     node.spawn(crate::load_reports::run(node.clone()));
     node.spawn(node.writes.clone().take_published(published_writes));
     node.spawn(crate::catching_up::run(node.clone()));

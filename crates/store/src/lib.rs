@@ -10,42 +10,59 @@
 
 #![warn(missing_docs)]
 
-// The hidden modules are the on-disk structures, public only for tests and tools.
-mod adopt;
+// The modules are in groups, lowest first. None imports from a later group.
+
+// Scheduling, and the plain data of records and commands.
+mod command;
+#[doc(hidden)]
+pub mod record;
+mod sched;
+
+// What is on disk. The hidden modules are public only for tests and tools.
 mod archive;
 #[doc(hidden)]
 pub mod base;
-mod block;
 mod chain;
-mod command;
-mod copy;
-mod drafts;
-mod fork;
+mod chain_log;
+mod directory;
 #[doc(hidden)]
 pub mod keys;
 #[doc(hidden)]
 pub mod layer;
-pub mod load;
+mod stopped;
+mod stored;
+
+// Settings, the messages between stores, and what all of a store's views share.
+mod drafts;
 mod options;
-mod owner;
 pub mod peers;
+mod storage;
+
+// Reading a block, and writing on top of it.
+mod block;
+mod owner;
+mod trail;
+mod view;
+
+// Making a base, and checking, repairing, copying or spreading one.
+mod copy;
+pub mod load;
 mod piece;
+mod repair;
+mod scrub;
+mod spread;
+mod verify;
+
+// Turning a view into a block's layer, and sharing that before its commit.
+mod adopt;
 mod proof;
 mod proposal;
 mod publish;
-#[doc(hidden)]
-pub mod record;
-mod repair;
-mod sched;
-mod scrub;
-mod spread;
 mod stage;
-mod storage;
+
+// What a caller holds.
+mod fork;
 mod store;
-mod stored;
-mod trail;
-mod verify;
-mod view;
 
 pub use archive::ArchiveSummary;
 pub use base::Spread;
@@ -53,7 +70,7 @@ pub use chain::{ChainSummary, DEFAULT_HISTORY_BLOCKS, MAX_HISTORY_BLOCKS};
 pub use command::{Candidate, Command, LayerSource, Links, NoPeers, Setting, Verdict};
 pub use copy::{
     CopyError, abandon_copy, copy_archive, copy_state, finish_copy, is_being_copied, lacks_archive,
-    mend_store, restore_state,
+    mend_store,
 };
 pub use fork::{Fork, ForkWatcher};
 pub use options::{Options, WINDOW_KEY_BYTES, memory_bytes};
@@ -63,6 +80,7 @@ pub use publish::PublicationId;
 pub use sched::{HolderRounds, Share, TimeSlice, TimeSplit, Timeline, use_cores};
 pub use store::{
     CHANGES_PAGE_LEAVES, ChainCheck, NeedsCopy, OpenError, ProposalHandle, Stats, Store,
+    restore_state,
 };
 pub use verify::Verified;
 pub use view::{Extent, MAX_INSERT_ITEMS, MAX_WRITE_ITEMS, Snapshot};

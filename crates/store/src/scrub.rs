@@ -7,12 +7,13 @@
 use crate::base::PartId;
 use crate::base::damage::Suspect;
 use crate::base::layout::{self, Layout};
+use crate::chain::Chain;
 use crate::layer::Layer;
 use crate::piece::Piece;
 use crate::storage::Storage;
-use crate::store::Inner;
 use crate::stored::StoredState;
 use forkwood_trees::{Code, Result, TreeId};
+use parking_lot::RwLock;
 
 /// An index keeps its merged-away files while it is being read, so it is read this much faster.
 const KEYS_HASTE: u64 = 4;
@@ -75,23 +76,19 @@ impl Storage {
         pieces.rotate_left(first);
         pieces
     }
-}
 
-impl Inner {
     /// One pass of the audit. It blocks.
-    pub(crate) fn audit(&self, throttle: Throttle) -> Result<()> {
-        let base = &self.storage.base;
-        for (layout, piece) in self.storage.pieces_from_anywhere(|_| true) {
+    pub fn audit(&self, chain: &RwLock<Chain>, throttle: Throttle) -> Result<()> {
+        let base = &self.base;
+        for (layout, piece) in self.pieces_from_anywhere(|_| true) {
             if base.part(piece.part(layout.parts)).is_err() {
                 continue;
             }
             // At the oldest block the base gives every record. At the tip, layers give the newest.
             let oldest = base.started();
-            let block =
-                if rand::random_ratio(1, 4) { self.chain.read().tip().number } else { oldest };
-            let layer_set = self.storage.layer_set.load_full();
-            let stored = StoredState { base, chain: &self.chain, layer_set: &layer_set }
-                .stored(layout, block);
+            let block = if rand::random_ratio(1, 4) { chain.read().tip().number } else { oldest };
+            let layer_set = self.layer_set.load_full();
+            let stored = StoredState { base, chain, layer_set: &layer_set }.stored(layout, block);
             // A fold meanwhile can fail a sound piece. The repair looks again while none runs.
             if !stored.is_ok_and(|stored| stored.is_sound(piece)) {
                 base.suspect(Suspect { piece, block: Some(block) });

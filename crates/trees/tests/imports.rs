@@ -1,7 +1,4 @@
 //! In every crate of the workspace, the top-level modules import one way.
-//!
-//! `import-exceptions.txt` lists the imports that still point upward. Without them no crate may
-//! have a cycle, and a line that is no longer needed must go.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -101,17 +98,9 @@ fn chain<'a>(imports: &'a Imports, from: &'a str, to: &str) -> Option<Vec<&'a st
 
 #[test]
 fn modules_import_one_way() {
-    let lines = include_str!("import-exceptions.txt").lines().filter(|line| !line.starts_with('#'));
-    let exceptions: Vec<Vec<_>> = lines.map(|line| line.split(' ').collect()).collect();
     let mut faults = Vec::new();
     for dir in entries(Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap()) {
-        let (name, mut imports) = (stem(&dir), imports(&dir.join("src")));
-        for exception in exceptions.iter().filter(|words| words[0] == name) {
-            let (from, to) = (exception[1], exception[2]);
-            if !imports.get_mut(from).is_some_and(|imported| imported.remove(to)) {
-                faults.push(format!("delete the exception `{name} {from} {to}`"));
-            }
-        }
+        let (name, imports) = (stem(&dir), imports(&dir.join("src")));
         let cycles = imports.keys().filter_map(|module| chain(&imports, module, module));
         if let Some(cycle) = cycles.min_by_key(Vec::len) {
             faults.push(format!("{name} has a cycle: {}", cycle.join(" imports ")));

@@ -6,7 +6,7 @@ use std::{cmp::Reverse, collections::HashSet, sync::Arc};
 
 /// A lease with its client's account, which stays open for as long as this is held. The client
 /// need not be connected: a publisher has leases on servers that it has never called.
-pub(super) struct Charged {
+pub(crate) struct Charged {
     pub account: Arc<Account>,
     pub lease: ProposalLease,
 }

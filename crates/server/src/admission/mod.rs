@@ -43,7 +43,7 @@ pub(crate) struct Admission {
     accounts: Mutex<HashMap<(String, bool), Weak<Account>>>,
     accounts_opened: AtomicU64,
     /// Told when a claim has to wait.
-    pressure: Notify,
+    pub pressure: Notify,
 }
 
 impl Admission {

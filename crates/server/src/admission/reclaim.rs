@@ -5,65 +5,63 @@ use super::{
     leases::{self, Charged},
     ledger::{ClientId, Shortage},
 };
-use crate::{
-    forks::{LiveFork, Signal},
-    node::Node,
-};
-use forkwood_store::WINDOW_KEY_BYTES;
+use crate::memory::Memory;
+use forkwood_store::{ForkWatcher, Store, WINDOW_KEY_BYTES};
 use std::{
     cmp::Reverse,
     collections::{HashMap, HashSet},
     sync::{Arc, Weak, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
-use tokio::time::{sleep, timeout};
 
-const PERIOD: Duration = Duration::from_millis(100);
-/// Between rounds while claims wait, so that counting takes a small part of one core.
-const SHORTEST_PERIOD: Duration = Duration::from_millis(10);
 /// What an evicted holder still has after this long is stuck in its connection.
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub(crate) async fn run(node: Arc<Node>) {
-    let mut _open_accounts;
-    loop {
-        _open_accounts = node.off_thread(round).await;
-        sleep(SHORTEST_PERIOD).await;
-        let _ = timeout(PERIOD - SHORTEST_PERIOD, node.admission.pressure.notified()).await;
-    }
+/// A fork, as far as charging and evicting it goes.
+pub(crate) trait Evictable {
+    fn account(&self) -> &Account;
+    fn holder(&self) -> &Arc<Holder>;
+    fn watcher(&self) -> &ForkWatcher;
+    /// Ends the fork, and tells its task.
+    fn evict(&self, reason: &str);
 }
 
 /// Each fork with its holdings: their ids, which forks may share, and their bytes.
-type Forks = Vec<(Arc<LiveFork>, Vec<(usize, u64)>)>;
+type Forks<F> = [(Arc<F>, Vec<(usize, u64)>)];
 
-/// Gives the leases that it charged, whose accounts must stay open until the next round.
-fn round(node: &Node) -> Vec<Charged> {
-    node.memory.sample();
-    node.admission.ledger.lock().begin_count();
-    let store = node.replica.store().ok();
-    let with_holdings = |fork: Arc<LiveFork>| {
-        let holdings = fork.watcher.holdings().iter().map(|it| (it.id, it.bytes)).collect();
+/// One round of counting and evicting. It gives the leases that it charged, whose accounts must stay
+/// open until the next round. It blocks.
+pub(crate) fn round<F: Evictable>(
+    admission: &Arc<Admission>,
+    memory: &Memory,
+    store: Option<Store>,
+    live_forks: impl FnOnce() -> Vec<Arc<F>>,
+) -> Vec<Charged> {
+    memory.sample();
+    admission.ledger.lock().begin_count();
+    let with_holdings = |fork: Arc<F>| {
+        let holdings = fork.watcher().holdings().iter().map(|it| (it.id, it.bytes)).collect();
         (fork, holdings)
     };
-    let forks: Forks = node.forks.all().into_iter().map(with_holdings).collect();
-    let leases = store.as_ref().map_or_else(Vec::new, |it| leases::charged(&node.admission, it));
+    let forks: Vec<_> = live_forks().into_iter().map(with_holdings).collect();
+    let leases = store.as_ref().map_or_else(Vec::new, |it| leases::charged(admission, it));
     let mut changes = count(&forks, &leases);
     changes.insert(Level::Everyone, store.as_ref().map_or(0, |store| store.fork_bytes()));
     let window_bytes = store.as_ref().map_or(0, |store| store.window_keys() * WINDOW_KEY_BYTES);
 
-    let mut ledger = node.admission.ledger.lock();
+    let mut ledger = admission.ledger.lock();
     ledger.set_changes(&changes);
     ledger.server_bytes = window_bytes;
-    if let Some(excess_bytes) = node.memory.excess_bytes() {
+    if let Some(excess_bytes) = memory.excess_bytes() {
         ledger.squeeze(excess_bytes);
     }
     let shortages = ledger.review(Instant::now());
     drop(ledger);
     for mut shortage in shortages {
-        let Some(account) = node.admission.find(shortage.client) else { continue };
+        let Some(account) = admission.find(shortage.client) else { continue };
         // Proposals that nothing builds on go before any fork.
         if let Some(store) = store.as_ref().filter(|_| !shortage.is_of_messages) {
-            let own_forks = forks.iter().filter(|(fork, _)| fork.owner.id == account.id);
+            let own_forks = forks.iter().filter(|(fork, _)| fork.account().id == account.id);
             let kept = own_forks.flat_map(|(_, holdings)| holdings).map(|(id, _)| *id).collect();
             let covered_bytes = leases::release(store, &leases, &account, shortage.bytes, kept);
             shortage.bytes = shortage.bytes.saturating_sub(covered_bytes);
@@ -74,14 +72,14 @@ fn round(node: &Node) -> Vec<Charged> {
 }
 
 /// The bytes of changes that each client, and all readers, keep alive.
-fn count(forks: &Forks, leases: &[Charged]) -> HashMap<Level, u64> {
+fn count(forks: &Forks<impl Evictable>, leases: &[Charged]) -> HashMap<Level, u64> {
     let mut seen = HashSet::new();
     let mut bytes = HashMap::new();
     let of_lease = |Charged { account, lease }: &Charged| {
         (account.id, Vec::from_iter(lease.holdings.iter().map(|it| (it.id, it.bytes))))
     };
     let leases: Vec<_> = leases.iter().map(of_lease).collect();
-    let forks = forks.iter().map(|(fork, holdings)| (fork.owner.id, holdings));
+    let forks = forks.iter().map(|(fork, holdings)| (fork.account().id, holdings));
     for (client, holdings) in forks.chain(leases.iter().map(|(id, holdings)| (*id, holdings))) {
         let levels = [Some(Level::Client(client)), client.is_reader.then_some(Level::Readers)];
         for level in levels.into_iter().flatten() {
@@ -93,14 +91,14 @@ fn count(forks: &Forks, leases: &[Charged]) -> HashMap<Level, u64> {
 }
 
 /// Evicts the account's largest holders, until they and those just evicted cover the shortage.
-fn evict(account: &Account, shortage: Shortage, forks: &Forks) {
-    let own_forks = || forks.iter().filter(|(fork, _)| fork.owner.id == account.id);
+fn evict(account: &Account, shortage: Shortage, forks: &Forks<impl Evictable>) {
+    let own_forks = || forks.iter().filter(|(fork, _)| fork.account().id == account.id);
     let mut sharers = HashMap::<_, u64>::new();
     for (id, _) in own_forks().flat_map(|(_, holdings)| holdings) {
         *sharers.entry(id).or_default() += 1;
     }
     let fork_of: HashMap<_, _> =
-        own_forks().map(|entry| (Arc::as_ptr(entry.0.place.holder()), entry)).collect();
+        own_forks().map(|entry| (Arc::as_ptr(entry.0.holder()), entry)).collect();
     let bytes_of = |holder: &Arc<Holder>| {
         if shortage.is_of_messages {
             return holder.message_bytes.load(Relaxed);
@@ -127,7 +125,7 @@ fn evict(account: &Account, shortage: Shortage, forks: &Forks) {
             covered_bytes += bytes;
             holder.evict();
             if let Some(fork) = fork {
-                let _ = fork.signals.try_send(Signal::Lost(fork.watcher.revoke(EVICTION_REASON)));
+                fork.evict(EVICTION_REASON);
             }
         }
     }

@@ -1,10 +1,10 @@
 //! Finding the layer, or the base, that has a block's version of a record.
 
-use super::latest_writers::Reader;
 use super::{Block, Few};
 use crate::layer::set::LayerSet;
 use crate::layer::{Layer, links::NodePointer};
 use crate::record::{NodeAt, top_level};
+use crate::storage::latest_writers::Reader;
 use forkwood_disk::Prefetch;
 use forkwood_trees::{Result, TreeId};
 use std::cmp::Reverse;

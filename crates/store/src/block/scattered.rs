@@ -3,12 +3,12 @@
 //! [`super::locate`] serves one tree, and shares the way down between neighbouring records.
 
 use super::Block;
-use super::latest_writers::Reader;
 use super::locate::Start;
 use crate::base::Record;
 use crate::layer::set::LayerSet;
 use crate::layer::{Layer, links::NodePointer};
 use crate::record::{self, Group, NodeAt, top_level};
+use crate::storage::latest_writers::Reader;
 use forkwood_disk::Prefetch;
 use forkwood_trees::{Field, Result, TreeId};
 use smallvec::SmallVec;

@@ -3,43 +3,20 @@
 //! Everything is hashed to its roots before it counts, and a copy goes on from what is here. So the
 //! same steps make a backup, start a second archive, and spare an archive that fell behind a gap.
 
-use super::with_link;
 use crate::Options;
-use crate::archive::{Archive, BaseFile, Seed, Span};
+use crate::archive::{Archive, BaseFile, Seed};
+use crate::directory::lock_store;
 use crate::layer::Layer;
-use crate::peers::{Link, Peers, Request, encode};
+use crate::peers::copy::{ArchiveRequest, LentSpan};
+use crate::peers::{Link, Peers, Request, with_link};
 use crate::repair::pull_layer;
-use crate::store::{Inner, Stopped, lock_store};
+use crate::stopped::Stopped;
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Code, Header, Height, Result, ServerId};
-use futures::executor::block_on;
+use forkwood_trees::{BlockNumber, Code, Header, Result, ServerId};
 use futures::future::join_all;
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
 use std::path::Path;
 use std::sync::Arc;
-
-/// A batch of layers ends with the first that passes either.
-const LAYERS_PER_BATCH: usize = 256;
-const BYTES_PER_BATCH: u64 = 64 << 20;
-
-#[derive(Serialize, Deserialize)]
-pub(crate) enum ArchiveRequest {
-    /// Oldest first, and none from a store without an archive: `Vec<LentSpan>`.
-    Spans,
-    /// A chunk of a file of the base of the span with that origin: `Bytes`.
-    BaseFile { origin: BlockNumber, file: BaseFile, offset: u64 },
-    /// The next batch of canonical blocks whose layers the archive has: `Vec<Header>`.
-    BlocksAfter(BlockNumber),
-}
-
-#[derive(Serialize, Deserialize)]
-struct LentSpan {
-    origin: BlockNumber,
-    first: Header,
-    last: BlockNumber,
-    files: Vec<BaseFile>,
-}
 
 /// Whether the store in `dir`, which is not open, would have to begin its archive or leave a gap in
 /// it. It blocks.
@@ -167,58 +144,5 @@ impl ArchiveCopy<'_> {
             Err(error) if error.code != Code::BlockNotFound => Err(error),
             _ => Ok(()),
         }
-    }
-}
-
-impl Inner {
-    /// What the body of a block within `span` has of `bytes`.
-    pub(crate) async fn archived_bytes(
-        &self,
-        span: &Span,
-        block: BlockNumber,
-        bytes: std::ops::Range<u64>,
-    ) -> Result<Bytes> {
-        let height = self.look_up(|chain| chain.header(block)).fetch().await?.height;
-        let canonical = self.look_up(|chain| chain.canonical_at(height)).fetch().await?;
-        if canonical.is_none_or(|header| header.number != block) {
-            return Err(Code::BlockPruned.because(format!("a rewind dropped block {block}")));
-        }
-        span.read_body(block, bytes).await
-    }
-
-    /// It blocks.
-    pub(crate) fn lend_archive(&self, request: ArchiveRequest) -> Result<Bytes> {
-        let spans = self.archived.as_ref().map_or(&[][..], |archived| &archived.archive.spans);
-        let header = |block| self.look_up(|chain| chain.header(block)).read();
-        let lacking = || Code::BlockPruned.because("this server's archive does not have that");
-        Ok(match request {
-            ArchiveRequest::Spans => {
-                let lend = |span: &Arc<Span>| {
-                    let first = Header::clone(&*header(*span.blocks().start())?);
-                    // An archive from a copy can be ahead of its own store.
-                    let last = span.last().min(self.chain.read().oldest().number);
-                    Ok(LentSpan { origin: span.origin(), first, last, files: span.base_files()? })
-                };
-                encode(&spans.iter().map(lend).collect::<Result<Vec<_>>>()?)
-            }
-            ArchiveRequest::BaseFile { origin, file, offset } => {
-                let span = spans.iter().find(|span| span.origin() == origin).ok_or_else(lacking)?;
-                encode(&Bytes::from(span.read_base_file(&file, offset)?))
-            }
-            ArchiveRequest::BlocksAfter(block) => {
-                let goes_on = |span: &&Arc<Span>| (span.origin()..span.last()).contains(&block);
-                let span = spans.iter().find(goes_on).ok_or_else(lacking)?;
-                let (mut headers, mut bytes) = (Vec::new(), 0);
-                for height in (header(block)?.height.0 + 1..).take(LAYERS_PER_BATCH) {
-                    let next = self.canonical_at(Height(height))?;
-                    let is_lent =
-                        |it: &Arc<Header>| it.number <= span.last() && bytes < BYTES_PER_BATCH;
-                    let Some(next) = next.filter(is_lent) else { break };
-                    bytes += block_on(span.body_bytes(next.number))?;
-                    headers.push(next);
-                }
-                encode(&headers)
-            }
-        })
     }
 }

@@ -1,12 +1,12 @@
 //! The donor's side of a copy. A session keeps the mappings of files that pruning has deleted, so
 //! pruning never waits. It ends when it is idle or too large, and the borrower then starts again.
 
-use super::{CopyRequest, LentFile, Listing, Rest, SessionId, Start, chunk};
+use super::chunk;
 use crate::layer::Layer;
-use crate::peers::encode;
-use crate::store::Inner;
+use crate::layer::set::LayerSet;
+use crate::peers::copy::{LentFile, Listing, Rest, SessionId};
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Code, Header, Result};
+use forkwood_trees::{BlockNumber, Code, Result};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
@@ -55,6 +55,41 @@ impl CopySessions {
         self.0.lock().sessions.retain(|_, session| session.used_at.elapsed() < IDLE_TIMEOUT);
     }
 
+    /// Starts a session afresh, and gives the newest block whose layer is gone.
+    pub fn start(&self, id: SessionId) -> Result<BlockNumber> {
+        self.end(id);
+        self.with(id, |session| session.folded_after)
+    }
+
+    /// The layers that were folded after `block`, or `None` if one of those is gone.
+    pub fn folded_after(&self, id: SessionId, block: BlockNumber) -> Result<Option<Listing>> {
+        self.with(id, |session| session.folded_after(block))
+    }
+
+    /// Lends the chain file and the layers of a moment at which `oldest` could still be read.
+    pub fn lend_rest(
+        &self,
+        id: SessionId,
+        chain: Bytes,
+        oldest: BlockNumber,
+        layer_set: &LayerSet,
+    ) -> Result<Rest> {
+        let bodies: BTreeMap<_, _> =
+            layer_set.layers.iter().map(|(&block, layer)| (block, layer.body())).collect();
+        let layers = bodies.iter().map(|(&block, body)| (block, body.len() as u64)).collect();
+        let rest = Rest { oldest, chain_bytes: chain.len() as u64, layers };
+        let files = bodies.into_iter().map(|(block, body)| (LentFile::LayerBody(block), body));
+        self.with(id, |session| session.rest = files.chain([(LentFile::Chain, chain)]).collect())?;
+        Ok(rest)
+    }
+
+    /// The chunk of a lent file at `offset`. It blocks.
+    pub fn read(&self, id: SessionId, file: LentFile, offset: u64) -> Result<Bytes> {
+        let ended = || Code::Unavailable.because(format!("the loan of {file:?} has ended"));
+        let bytes = self.with(id, |session| session.file(file))?.ok_or_else(ended)?;
+        Ok(chunk(&bytes, offset))
+    }
+
     fn with<T>(&self, id: SessionId, work: impl FnOnce(&mut CopySession) -> T) -> Result<T> {
         let SessionTable { sessions, gone } = &mut *self.0.lock();
         if sessions.len() >= MAX_SESSIONS && !sessions.contains_key(&id) {
@@ -70,7 +105,7 @@ impl CopySessions {
         Ok(work(session))
     }
 
-    fn end(&self, id: SessionId) {
+    pub fn end(&self, id: SessionId) {
         self.0.lock().sessions.remove(&id);
     }
 }
@@ -91,52 +126,5 @@ impl CopySession {
             LentFile::Chain => None,
         };
         self.rest.get(&file).or(folded).cloned()
-    }
-}
-
-impl Inner {
-    /// Blocks.
-    pub(crate) fn lend(&self, request: CopyRequest) -> Result<Bytes> {
-        let sessions = &self.sessions;
-        Ok(match request {
-            CopyRequest::Start(session) => {
-                sessions.end(session);
-                let folded = sessions.with(session, |session| session.folded_after)?;
-                let lookup = self.chain.read().header(folded);
-                encode(&Start {
-                    genesis: self.storage.genesis.clone(),
-                    folded: Header::clone(&*lookup.read()?),
-                    parts: self.storage.base.layouts[0].parts,
-                })
-            }
-            CopyRequest::FoldedLayers { session, after } => {
-                encode(&sessions.with(session, |session| session.folded_after(after))?)
-            }
-            CopyRequest::Rest(session) => {
-                let (chain, oldest, layer_set) = self.at_rest()?;
-                let bodies: BTreeMap<_, _> =
-                    layer_set.layers.iter().map(|(&block, layer)| (block, layer.body())).collect();
-                let layers =
-                    bodies.iter().map(|(&block, body)| (block, body.len() as u64)).collect();
-                let rest = Rest { oldest, chain_bytes: chain.len() as u64, layers };
-                let files =
-                    bodies.into_iter().map(|(block, body)| (LentFile::LayerBody(block), body));
-                sessions.with(session, |session| {
-                    session.rest = files.chain([(LentFile::Chain, chain)]).collect()
-                })?;
-                encode(&rest)
-            }
-            CopyRequest::File { session, file, offset } => {
-                let ended = || Code::Unavailable.because(format!("the loan of {file:?} has ended"));
-                encode(&chunk(
-                    &sessions.with(session, |session| session.file(file))?.ok_or_else(ended)?,
-                    offset,
-                ))
-            }
-            CopyRequest::Return(session) => {
-                sessions.end(session);
-                encode(&())
-            }
-        })
     }
 }

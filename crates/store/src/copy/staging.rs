@@ -5,10 +5,10 @@
 //! the moving is repeated after a crash.
 
 use crate::base::index::KEYS;
+use crate::directory::{CHAIN_INDEX, Paths, lock};
 use crate::layer::files::LayerFiles;
 use crate::peers::{decode, encode};
 use crate::record;
-use crate::store::{CHAIN_INDEX, Paths, lock};
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Result};
 use serde::{Serialize, de::DeserializeOwned};

@@ -2,22 +2,20 @@
 
 use super::staging::{Staging, read_progress, save_progress};
 use super::window::Borrower;
-use super::{
-    CHUNK_BYTES, CopyRequest, LentFile, PartCopy, PartProgress, Rest, SessionId, Start, Workers,
-};
+use super::{CHUNK_BYTES, PartCopy, PartProgress, Workers};
 use crate::base::PartId;
 use crate::base::manifest::{self, Manifest};
+use crate::chain_log::ChainLog;
+use crate::directory::lock;
 use crate::layer::files::LayerFiles;
 use crate::layer::set::LayerSet;
-use crate::peers::{Lane, Link, Peers};
+use crate::peers::copy::{CopyRequest, LentFile, Rest, SessionId, Start};
+use crate::peers::{Link, Peers, with_link};
 use crate::piece::{Donors, Proved};
-use crate::repair::fetch_missing_layer;
-use crate::store::{ChainLog, Paths, Stopped, lock, lock_store};
+use crate::stopped::Stopped;
 use crate::stored::StoredState;
-use crate::{ChainSummary, Options, Store, sched};
-use bytes::Bytes;
+use crate::{ChainSummary, Options};
 use forkwood_trees::{BlockNumber, Code, Error, Genesis, Result, ServerId, TreeId, TreeState};
-use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::cell::RefCell;
@@ -97,28 +95,15 @@ pub async fn copy_state(
     with_link(peers, move |link| copy(&dir, &options, link, donor, &fetched, Purpose::Join)).await
 }
 
-/// [`copy_state`] from an open store, such as a backup. With [`Options::spread`] it makes only that
-/// server's share, and with [`Options::archive`] it copies any archive too. After an error in the
-/// state it leaves nothing of the copy behind.
-pub async fn restore_state(
+/// [`crate::restore_state`] from the only server of `from`, whose id is 0.
+pub(crate) async fn restore(
     dir: &Path,
     options: &Options,
-    from: Store,
+    from: Arc<dyn Peers>,
     fetched: impl Fn(u64) + Send + Sync + 'static,
 ) -> Result<ChainSummary> {
-    struct OneStore(Store);
-    impl Peers for OneStore {
-        fn ids(&self) -> Vec<ServerId> {
-            vec![ServerId(0)]
-        }
-
-        fn ask(&self, _: ServerId, _: Lane, request: Bytes) -> BoxFuture<'static, Result<Bytes>> {
-            let store = self.0.clone();
-            Box::pin(async move { store.answer_backup(request).await })
-        }
-    }
     let (dir, options) = (dir.to_owned(), options.clone());
-    let (from, fetched) = (Arc::new(OneStore(from)), Arc::new(fetched));
+    let fetched = Arc::new(fetched);
     let (state_dir, state_options, counter) = (dir.clone(), options.clone(), fetched.clone());
     let restored = with_link(from.clone(), move |link| {
         let (dir, options) = (state_dir, state_options);
@@ -132,52 +117,6 @@ pub async fn restore_state(
         super::copy_archive(&dir, &options, from, move |bytes| fetched(bytes)).await?;
     }
     Ok(summary)
-}
-
-/// Fetches the layers without which the store in `dir` does not open, and checks them against its
-/// roots. It fails if the store has other such damage, or no peer has them.
-pub async fn mend_store(dir: &Path, options: &Options, peers: Arc<dyn Peers>) -> Result<()> {
-    let (dir, disk) = (dir.to_owned(), options.disk.clone());
-    with_link(peers, move |link| {
-        let _lock = lock_store(&dir)?;
-        let (paths, fetched) = (Paths::of(&dir), RefCell::new(Vec::new()));
-        let files = LayerFiles::at(&disk, &paths.layers);
-        files.create_dir()?;
-        let opened =
-            Stopped::open_mending(&disk, &paths, &|header, layer_set, opened| match opened
-                .and_then(|layer| layer.check_body().map(|()| layer))
-            {
-                Ok(layer) if layer.check_all_links().is_ok() => Ok(layer),
-                Ok(layer) => files.write_durably(header.number, &layer.linked_into(layer_set)?),
-                Err(_) => fetch_missing_layer(link, &files, header, layer_set)
-                    .inspect(|_| fetched.borrow_mut().push(header.number)),
-            });
-        let checked = opened.and_then(|store| {
-            store.check_repairing((link, &Donors::new(link, None, &|_| ())), |state| {
-                let verify = |&block| state.verify_layer(state.layer_set.layer(block)?);
-                fetched.borrow().iter().try_for_each(verify)
-            })
-        });
-        // An unchecked layer must not let the store open.
-        checked.inspect_err(|_| fetched.take().into_iter().for_each(|at| drop(files.remove(at))))
-    })
-    .await
-}
-
-/// Runs blocking work, which stops soon after the future is dropped.
-pub(crate) async fn with_link<T: Send + 'static>(
-    peers: Arc<dyn Peers>,
-    work: impl FnOnce(&Link) -> T + Send + 'static,
-) -> T {
-    struct CloseOnDrop(Link);
-    impl Drop for CloseOnDrop {
-        fn drop(&mut self) {
-            self.0.close();
-        }
-    }
-    let link = Link::new(peers);
-    let _stops_the_thread = CloseOnDrop(link.clone());
-    sched::off_thread(move || work(&link)).await
 }
 
 fn copy(

@@ -1,9 +1,10 @@
 //! The borrower's side of a session: fetching the layers and the chain, and linking the layers here.
 
-use super::{CHUNK_BYTES, CopyRequest, LentFile, Listing, SessionId};
+use super::CHUNK_BYTES;
 use crate::layer::Layer;
 use crate::layer::files::LayerFiles;
 use crate::layer::set::LayerSet;
+use crate::peers::copy::{CopyRequest, LentFile, Listing, SessionId};
 use crate::peers::{Link, Request};
 use crate::repair::pull_layer;
 use bytes::Bytes;

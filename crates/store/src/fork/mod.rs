@@ -39,7 +39,12 @@ pub struct Fork {
 
 impl Fork {
     /// With a `parent`, the view is on that proposal's block.
-    pub(crate) fn new(view: View, parent: Option<Arc<Sealed>>, proposals: Arc<Proposals>, publications: Arc<Publications>) -> Self {
+    pub(crate) fn new(
+        view: View,
+        parent: Option<Arc<Sealed>>,
+        proposals: Arc<Proposals>,
+        publications: Arc<Publications>,
+    ) -> Self {
         let storage = Arc::downgrade(&view.block.storage);
         let kinds = view.block.storage.genesis.trees.iter().map(|spec| spec.kind).collect();
         Self {

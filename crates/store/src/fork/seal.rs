@@ -11,7 +11,11 @@ use std::sync::Arc;
 impl Fork {
     /// A fork that holds the writes of `sealed`, through which those are committed. `None` once
     /// they have been.
-    pub(crate) fn with_writes_of(sealed: &Sealed, proposals: Arc<Proposals>, publications: Arc<Publications>) -> Option<Self> {
+    pub(crate) fn with_writes_of(
+        sealed: &Sealed,
+        proposals: Arc<Proposals>,
+        publications: Arc<Publications>,
+    ) -> Option<Self> {
         let (view, parent) = sealed.writes()?;
         let fork = Self::new(view, parent, proposals, publications);
         if let Some(drafting) = sealed.drafting()

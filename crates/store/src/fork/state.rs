@@ -70,7 +70,11 @@ impl Drop for Checkpoint {
 }
 
 impl State {
-    pub fn new(mut view: View, parent: Option<Arc<Sealed>>, publications: Arc<Publications>) -> Self {
+    pub fn new(
+        mut view: View,
+        parent: Option<Arc<Sealed>>,
+        publications: Arc<Publications>,
+    ) -> Self {
         view.cursors.iter_mut().for_each(|cursor| cursor.is_budgeted = true);
         Self {
             view,
@@ -246,7 +250,8 @@ impl State {
         let Some(publisher) = self.owner.publisher().filter(|_| !is_done) else { return Ok(()) };
         let trees = self.view.roots().await?;
         let writes = self.writes.writes();
-        let published = self.publications.publish(&self.view, trees, writes, publisher, Share::current());
+        let published =
+            self.publications.publish(&self.view, trees, writes, publisher, Share::current());
         if let Some((drafting, ends)) = published.await {
             self.drafting = Arc::downgrade(&drafting);
             self.published = ends;

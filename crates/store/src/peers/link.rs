@@ -1,6 +1,7 @@
 //! Typed requests with deadlines, for tasks and for the store's own threads.
 
 use super::{Peers, Request, decode, encode};
+use crate::sched;
 use bytes::Bytes;
 use forkwood_trees::{Code, Result, ServerId};
 use serde::de::DeserializeOwned;
@@ -86,4 +87,20 @@ impl Link {
             }
         }
     }
+}
+
+/// Runs blocking work, which stops soon after the future is dropped.
+pub(crate) async fn with_link<T: Send + 'static>(
+    peers: Arc<dyn Peers>,
+    work: impl FnOnce(&Link) -> T + Send + 'static,
+) -> T {
+    struct CloseOnDrop(Link);
+    impl Drop for CloseOnDrop {
+        fn drop(&mut self) {
+            self.0.close();
+        }
+    }
+    let link = Link::new(peers);
+    let _stops_the_thread = CloseOnDrop(link.clone());
+    sched::off_thread(move || work(&link)).await
 }

@@ -1,9 +1,13 @@
 //! How a store reaches the stores of other servers. The network belongs to whoever embeds it.
 
+pub(crate) mod copy;
 mod link;
+pub(crate) mod publication;
+mod report;
 mod request;
 
-pub(crate) use link::Link;
+pub(crate) use link::{Link, with_link};
+pub(crate) use report::Report;
 pub use request::layer_request;
 pub(crate) use request::{Request, decode, encode};
 

@@ -1,11 +1,10 @@
 //! What one store asks of another. Each request names the type of its reply.
 
-use super::Lane;
+use super::copy::{ArchiveRequest, CopyRequest};
+use super::publication::{Announcement, Content, SliceId};
+use super::{Lane, Report};
 use crate::base::damage::Suspect;
 use crate::base::piece::Piece;
-use crate::copy::{ArchiveRequest, CopyRequest};
-use crate::publish::{Announcement, Content, SliceId};
-use crate::spread::Report;
 use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Code, ProposalId, Result};
 use serde::{Deserialize, Serialize};

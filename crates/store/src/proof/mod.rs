@@ -5,8 +5,8 @@
 //! is then built from them, and the log carries its digest for the servers that build or pull it.
 
 use crate::adopt::tree_body;
-use crate::drafts::Draft;
 use crate::block::{Block, MultiProof};
+use crate::drafts::Draft;
 use crate::sched;
 use crate::trail::{Cursor, TrailedBlock};
 use crate::view::View;

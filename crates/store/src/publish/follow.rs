@@ -23,7 +23,11 @@ impl Publications {
     /// If `writes` retrace a block that has been announced, has it run here, and waits for that if
     /// they are long. Validators arrive before the block does, and each that went its own way would
     /// repeat the look-ups and the hashing that the publication brings.
-    pub async fn wait_if_retraced<'a>(&self, view: &View, writes: impl Iterator<Item = &'a Write> + Clone) {
+    pub async fn wait_if_retraced<'a>(
+        &self,
+        view: &View,
+        writes: impl Iterator<Item = &'a Write> + Clone,
+    ) {
         let Some((publication, samples)) = self.retraced(view, writes) else { return };
         self.runs_in_demand.store(RUNS_PER_DEMAND, Relaxed);
         if has_all_trees(view, &publication, &publication.ends.borrow()) {
@@ -62,25 +66,24 @@ impl Publications {
             (samples > 0).then_some((publication, samples))
         })
     }
-
 }
 
-    /// A publication that is only slow is still the quickest way. If its waiters gave up, each would
-    /// add a whole block's work to the load that delays it, and then the next one.
-    fn is_coming(view: &View, publication: &Publication) -> bool {
-        let age = publication.since.elapsed();
-        let is_supplied = || match &view.block.storage.base.holders {
-            Some(holders) => !holders.responsive(vec![publication.announcement.origin]).is_empty(),
-            None => publication.steps.as_ref().is_some_and(|steps| steps.finished().is_some()),
-        };
-        age < ORIGIN_TIMEOUT || (age < LIFETIME && is_supplied())
-    }
+/// A publication that is only slow is still the quickest way. If its waiters gave up, each would
+/// add a whole block's work to the load that delays it, and then the next one.
+fn is_coming(view: &View, publication: &Publication) -> bool {
+    let age = publication.since.elapsed();
+    let is_supplied = || match &view.block.storage.base.holders {
+        Some(holders) => !holders.responsive(vec![publication.announcement.origin]).is_empty(),
+        None => publication.steps.as_ref().is_some_and(|steps| steps.finished().is_some()),
+    };
+    age < ORIGIN_TIMEOUT || (age < LIFETIME && is_supplied())
+}
 
-    /// Whether `ends` has every tree that the publication changes.
-    fn has_all_trees(view: &View, publication: &Publication, ends: &[Cursor]) -> bool {
-        let is_there = |tree: TreeId| {
-            publication.announcement.trees[tree.at()] == view.block.header.trees[tree.at()]
-                || ends.iter().any(|end| end.tree == tree)
-        };
-        view.block.storage.trees().all(is_there)
-    }
+/// Whether `ends` has every tree that the publication changes.
+fn has_all_trees(view: &View, publication: &Publication, ends: &[Cursor]) -> bool {
+    let is_there = |tree: TreeId| {
+        publication.announcement.trees[tree.at()] == view.block.header.trees[tree.at()]
+            || ends.iter().any(|end| end.tree == tree)
+    };
+    view.block.storage.trees().all(is_there)
+}

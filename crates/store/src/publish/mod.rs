@@ -19,22 +19,20 @@ mod transfer;
 mod writes;
 
 pub use abridge::PublicationId;
-pub(crate) use transfer::{Content, Offer, SliceId};
 pub(crate) use writes::WriteLog;
 
 use crate::Options;
 use crate::drafts::{Draft, Drafting};
 use crate::peers::Link;
+use crate::peers::publication::{Announcement, Content, Offer, SliceId};
 use crate::sched::{self, Background, Share};
 use crate::storage::Storage;
 use crate::trail::Cursor;
 use crate::view::View;
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Code, Error, Parent, Result, ServerId, TreeState};
+use forkwood_trees::{BlockNumber, Code, Error, Result, ServerId};
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use sketch::Sketch;
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
@@ -46,22 +44,6 @@ use transfer::Transfer;
 const LIFETIME: Duration = Duration::from_secs(12);
 /// A newer one replaces the oldest, which bounds what one identity makes every server hold.
 const PUBLICATIONS_PER_PUBLISHER: usize = 2;
-
-/// All that a server needs to know to fetch a publication.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Announcement {
-    /// Random, so that nobody can fetch what was not announced to them.
-    id: u128,
-    origin: ServerId,
-    pub publisher: String,
-    pub base: Parent,
-    trees: Vec<TreeState>,
-    /// About what it takes of a server's memory, besides its segments.
-    bytes: u64,
-    sketch: Sketch,
-    /// The servers that pass its bytes on.
-    relays: Vec<ServerId>,
-}
 
 #[derive(Default)]
 pub(crate) struct Publications {

@@ -1,12 +1,12 @@
 //! Publishing a fork of this server.
 
 use super::payload::encode_proof;
-use super::sketch::Sketch;
 use super::{Announcement, Content, Publication, Publications, Source, admit, gone, writes};
 use crate::block::MultiProof;
 use crate::drafts::Drafting;
 use crate::layer::write;
 use crate::peers::Request;
+use crate::peers::publication::Sketch;
 use crate::sched::{self, Background, Share};
 use crate::trail::Cursor;
 use crate::view::{View, encode_steps};
@@ -113,33 +113,32 @@ impl Publications {
         *publication.running.lock() = Arc::downgrade(&drafting);
         Some((drafting, ends))
     }
-
 }
 
-    /// What other servers can fetch. `layer` gives that in pieces. Each is encoded when it is first
-    /// asked for, and with a whole base only the steps usually are.
-    fn contents(
-        view: &View,
-        steps: Background<Result<Bytes>>,
-        proofs: &[Background<Result<MultiProof>>],
-        writes: Vec<Arc<Write>>,
-        layer: oneshot::Receiver<Vec<Bytes>>,
-    ) -> HashMap<Content, Shared<BoxFuture<'static, Result<Bytes>>>> {
-        let steps = async move { steps.wait().await };
-        let layer = async {
-            let pieces = layer.await.map_err(|_| gone())?;
-            Ok(sched::off_thread(move || pieces.concat().into()).await)
-        };
-        let writes = async { Ok(sched::off_thread(move || writes::encode(&writes)).await) };
-        let mut contents = vec![
-            (Content::Steps, steps.boxed()),
-            (Content::Writes, writes.boxed()),
-            (Content::Layer, layer.boxed()),
-        ];
-        for (tree, proof) in view.block.storage.trees().zip(proofs.iter().cloned()) {
-            let kind = view.block.hasher(tree).kind();
-            let proof = async move { Ok(encode_proof(kind, proof.wait().await?).await) };
-            contents.push((Content::Proof(tree), proof.boxed()));
-        }
-        contents.into_iter().map(|(content, bytes)| (content, bytes.shared())).collect()
+/// What other servers can fetch. `layer` gives that in pieces. Each is encoded when it is first
+/// asked for, and with a whole base only the steps usually are.
+fn contents(
+    view: &View,
+    steps: Background<Result<Bytes>>,
+    proofs: &[Background<Result<MultiProof>>],
+    writes: Vec<Arc<Write>>,
+    layer: oneshot::Receiver<Vec<Bytes>>,
+) -> HashMap<Content, Shared<BoxFuture<'static, Result<Bytes>>>> {
+    let steps = async move { steps.wait().await };
+    let layer = async {
+        let pieces = layer.await.map_err(|_| gone())?;
+        Ok(sched::off_thread(move || pieces.concat().into()).await)
+    };
+    let writes = async { Ok(sched::off_thread(move || writes::encode(&writes)).await) };
+    let mut contents = vec![
+        (Content::Steps, steps.boxed()),
+        (Content::Writes, writes.boxed()),
+        (Content::Layer, layer.boxed()),
+    ];
+    for (tree, proof) in view.block.storage.trees().zip(proofs.iter().cloned()) {
+        let kind = view.block.hasher(tree).kind();
+        let proof = async move { Ok(encode_proof(kind, proof.wait().await?).await) };
+        contents.push((Content::Proof(tree), proof.boxed()));
     }
+    contents.into_iter().map(|(content, bytes)| (content, bytes.shared())).collect()
+}

@@ -18,7 +18,8 @@ impl Publications {
     /// From here on this server relays the publication, whether it has its base or not.
     pub fn hear(&self, storage: &Storage, announcement: &Announcement) -> Result<()> {
         let link = self.link.get().ok_or_else(gone)?;
-        if announcement.origin == link.0 || announcement.trees.len() != storage.genesis.trees.len() {
+        if announcement.origin == link.0 || announcement.trees.len() != storage.genesis.trees.len()
+        {
             return Err(gone());
         }
         if !self.has_room(storage, announcement.bytes) {
@@ -31,7 +32,8 @@ impl Publications {
         let transfer = Transfer::new(link, id, origin, relays);
         let steps = Background::start(Some(share.clone()), transfer.clone().fetch(Content::Steps));
         let source = Source::Elsewhere(transfer);
-        let publication = Publication::new(storage, announcement.clone(), share, source, Some(steps));
+        let publication =
+            Publication::new(storage, announcement.clone(), share, source, Some(steps));
         let replaced = admit(&mut live, publication);
         drop(live);
         storage.drafts.forget(&replaced);
@@ -59,11 +61,7 @@ impl Publications {
 
     /// Starts to run another server's publication, unless that is under way. A commit ends a run
     /// that nobody waits for, and a late validator then starts it again.
-    pub(super) fn run(
-        &self,
-        view: &View,
-        publication: &Arc<Publication>,
-    ) -> Option<Arc<Drafting>> {
+    pub(super) fn run(&self, view: &View, publication: &Arc<Publication>) -> Option<Arc<Drafting>> {
         let Source::Elsewhere(transfer) = &publication.source else { return None };
         let mut running = publication.running.lock();
         if running.strong_count() == 0 {
@@ -82,7 +80,11 @@ impl Publications {
     ) -> Weak<Drafting> {
         let job = self.start(view, publication.share.clone(), job);
         let Announcement { base, trees, .. } = &publication.announcement;
-        Arc::downgrade(&view.block.storage.drafts.add(Drafting { base: *base, trees: trees.clone(), job }))
+        Arc::downgrade(&view.block.storage.drafts.add(Drafting {
+            base: *base,
+            trees: trees.clone(),
+            job,
+        }))
     }
 }
 

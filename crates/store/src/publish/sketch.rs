@@ -1,18 +1,14 @@
 //! A sample of a published block's keys, which comes with its announcement. It tells a server
 //! whether a fork is retracing that block before the server has the block's steps.
 
+use crate::peers::publication::Sketch;
 use crate::trail::{Change, Cursor};
 use crate::view::View;
 use forkwood_trees::{Field, Write};
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The sample has a key for every so many steps, from the first on.
 pub(super) const STEPS_PER_SAMPLE: usize = 128;
-
-/// By tree, the fingerprints of the sampled keys. Only an indexed tree has any.
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Sketch(Vec<Vec<u32>>);
 
 fn fingerprint(key: &Field) -> u32 {
     xxh3_64(key.as_bytes()) as u32

@@ -4,14 +4,14 @@
 //! it from the origin and gives it to all who ask. So no server sends much more than one copy,
 //! and every byte makes two hops, however large the cluster is.
 
+use crate::peers::publication::{Content, Offer, SliceId};
 use crate::peers::{Link, Request};
 use bytes::Bytes;
-use forkwood_trees::{Code, Result, ServerId, TreeId};
+use forkwood_trees::{Code, Result, ServerId};
 use futures::future::{BoxFuture, Shared};
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,33 +24,6 @@ const SLICES_IN_FLIGHT: usize = 8;
 const MAX_DIRECT_BYTES: usize = 4 << 20;
 /// A relay may be down, so after this the next source is asked too.
 const RELAY_TIMEOUT: Duration = Duration::from_millis(750);
-
-/// What there is to fetch of a publication.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum Content {
-    /// Those of every tree, as a log entry has them.
-    Steps,
-    /// The multiproof of the groups that one tree's steps touch.
-    Proof(TreeId),
-    /// The same items as the builder's writes had them.
-    Writes,
-    /// The body of the block's layer.
-    Layer,
-}
-
-/// The origin's reply once some content is ready.
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Offer {
-    Whole(Bytes),
-    Sliced { bytes: u64 },
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct SliceId {
-    pub publication: u128,
-    pub content: Content,
-    number: u32,
-}
 
 /// One publication as a server other than its origin fetches it, and relays it.
 pub(super) struct Transfer {

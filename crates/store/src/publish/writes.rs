@@ -3,8 +3,8 @@
 
 use super::Content;
 use super::transfer::Transfer;
-use crate::sched;
 use crate::Options;
+use crate::sched;
 use crate::view::take_field;
 use bytes::{Buf, BufMut, Bytes};
 use forkwood_trees::{Code, Field, Item, Result, TreeId, Write};
@@ -37,23 +37,23 @@ impl WriteLog {
     }
 }
 
-    /// Hands the writes of a block that was published here to whoever has asked for such.
-    pub(super) fn share(options: &Options, writes: Vec<Arc<Write>>) {
-        if let Some(receiver) = &options.published_writes {
-            let _clients_can_upload_them = receiver.try_send(writes);
-        }
+/// Hands the writes of a block that was published here to whoever has asked for such.
+pub(super) fn share(options: &Options, writes: Vec<Arc<Write>>) {
+    if let Some(receiver) = &options.published_writes {
+        let _clients_can_upload_them = receiver.try_send(writes);
     }
+}
 
-    /// Starts to do the same for another server's.
-    pub(super) fn fetch(options: &Options, transfer: Arc<Transfer>) {
-        let Some(receiver) = options.published_writes.clone() else { return };
-        transfer.runtime().clone().spawn(async move {
-            let bytes = transfer.fetch(Content::Writes).await?;
-            let writes = sched::off_thread(move || decode(&bytes)).await?;
-            let _clients_can_upload_them = receiver.try_send(writes);
-            Result::<()>::Ok(())
-        });
-    }
+/// Starts to do the same for another server's.
+pub(super) fn fetch(options: &Options, transfer: Arc<Transfer>) {
+    let Some(receiver) = options.published_writes.clone() else { return };
+    transfer.runtime().clone().spawn(async move {
+        let bytes = transfer.fetch(Content::Writes).await?;
+        let writes = sched::off_thread(move || decode(&bytes)).await?;
+        let _clients_can_upload_them = receiver.try_send(writes);
+        Result::<()>::Ok(())
+    });
+}
 
 /// Each write is a count of lists. A list is its tree, its length, whether it has values, and its
 /// items.

@@ -13,7 +13,7 @@ use crate::base::index::Index;
 use crate::layer::files::LayerFiles;
 use crate::peers::Link;
 use crate::piece::Donors;
-use crate::store::Stopped;
+use crate::stopped::Stopped;
 use crate::stored::StoredState;
 use forkwood_trees::{Error, Result, TreeId};
 use std::sync::Arc;

@@ -3,18 +3,16 @@
 //! New holders join first, and fetch their parts from the whole bases. Once they hold every part,
 //! each older server restarts with spread settings, keeps its top and layers, and drops the rest.
 
-use super::{Remote, Report, Spread};
+use super::{Remote, Spread};
+use crate::Options;
 use crate::base::index::KEYS;
 use crate::base::manifest::{self, Manifest};
 use crate::base::{Base, PartId};
-use crate::copy::with_link;
-use crate::peers::{Link, Peers, Request};
-use crate::store::{BASE, lock_store};
-use crate::{Options, Store};
+use crate::directory::{BASE, lock_store};
+use crate::peers::{Link, Report, Request};
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// For the holders to fold as far as this store has.
@@ -23,58 +21,39 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A peer that is silent for this long is left out of one count.
 const REPLY_TIMEOUT: Duration = Duration::from_millis(500);
 
-impl Store {
-    /// Whether the base in `dir` is whole, and the settings ask for [`Store::give_up_whole_base`].
-    pub fn is_to_be_spread(dir: &Path, options: &Options) -> bool {
-        options.spread.as_ref().is_some_and(|spread| spread.from_whole_base)
-            && top_manifest(dir, options).is_ok_and(|top| top.parts == 1)
-    }
+/// Whether the base in `dir` is whole, and the settings ask for [`give_up_whole_base`].
+pub(crate) fn is_to_be_spread(dir: &Path, options: &Options) -> bool {
+    options.spread.as_ref().is_some_and(|spread| spread.from_whole_base)
+        && top_manifest(dir, options).is_ok_and(|top| top.parts == 1)
+}
 
-    /// Makes the stopped store in `dir` one of a spread base that has no part yet. It fails, and
-    /// changes nothing, unless a majority of the copies of every part is on `peers` and up to date.
-    pub async fn give_up_whole_base(
-        dir: &Path,
-        options: &Options,
-        me: ServerId,
-        peers: Arc<dyn Peers>,
-    ) -> Result<()> {
-        let (dir, options) = (dir.to_owned(), options.clone());
-        with_link(peers, move |link| {
-            let (_lock, disk, base) = (lock_store(&dir)?, &options.disk, dir.join(BASE));
-            let whole = || Code::InvalidArgument.because("the settings do not spread the base");
-            let spread = options.spread.as_ref().ok_or_else(whole)?;
-            let top = top_manifest(&dir, &options)?;
-            wait_for_holders(
-                link,
-                spread,
-                Report::of_no_holder(me, top.folding.started),
-                top.folding.folded,
-            )?;
+/// Keeps only the top of the stopped store's base, once the holders have the rest. It blocks.
+pub(crate) fn give_up_whole_base(
+    dir: &Path,
+    options: &Options,
+    me: ServerId,
+    link: &Link,
+) -> Result<()> {
+    let _lock = lock_store(dir)?;
+    let whole = || Code::InvalidArgument.because("the settings do not spread the base");
+    let spread = options.spread.as_ref().ok_or_else(whole)?;
+    let top = top_manifest(dir, options)?;
+    let own = Report::of_no_holder(me, top.folding.started);
+    wait_for_holders(link, spread, own, top.folding.folded)?;
 
-            disk.remove_all(&base.join(KEYS))?;
-            disk.sync_dir(&base)?;
-            // The top's files are the same however the rest is cut.
-            let top = Manifest { parts: spread.parts, ..top };
-            disk.write_atomic(&top_manifest_path(&dir), &top.encode())?;
-            disk.remove_all(&base.join(PartId(1).to_string()))?;
-            tracing::info!(
-                "the holders have every part, so this server has given up its whole base"
-            );
-            Ok(())
-        })
-        .await
-    }
-
-    /// The parts that a server which began beside whole bases cannot read yet from any holder.
-    pub fn awaited_parts(&self) -> Vec<u16> {
-        let base = &self.inner.storage.base;
-        let remote = self.inner.remote.as_ref().filter(|remote| remote.spread.from_whole_base);
-        remote.map_or(Vec::new(), |remote| remote.parts_without_a_holder(base))
-    }
+    let (disk, base) = (&options.disk, dir.join(BASE));
+    disk.remove_all(&base.join(KEYS))?;
+    disk.sync_dir(&base)?;
+    // The top's files are the same however the rest is cut.
+    let top = Manifest { parts: spread.parts, ..top };
+    disk.write_atomic(&top_manifest_path(dir), &top.encode())?;
+    disk.remove_all(&base.join(PartId(1).to_string()))?;
+    tracing::info!("the holders have every part, so this server has given up its whole base");
+    Ok(())
 }
 
 impl Remote {
-    fn parts_without_a_holder(&self, base: &Base) -> Vec<u16> {
+    pub fn parts_without_a_holder(&self, base: &Base) -> Vec<u16> {
         let own = self.own_report(base);
         let is_served = |part| {
             let others = self.reports_of(part);

@@ -16,7 +16,9 @@ mod remote;
 mod round;
 mod routes;
 
-pub(crate) use peer_table::{Report, report_period};
+pub(crate) use growing::{give_up_whole_base, is_to_be_spread};
+pub(crate) use peer_table::report_period;
+pub(crate) use rebuild::PartMover;
 pub(crate) use remote::Remote;
 
 use crate::base::Spread;

@@ -1,45 +1,13 @@
 //! What a server has heard from the others, and how far that lets it fold. Pure.
 
-use crate::base::{PartId, parts::PartSet};
+use crate::base::PartId;
+use crate::peers::Report;
 use forkwood_trees::{BlockNumber, ServerId};
-use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 /// Servers that one without parts asks at a time, while it knows of no holder for some part.
 const STRANGERS_AT_ONCE: usize = 32;
-
-/// What servers tell each other when it changes, and otherwise about once a second.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Report {
-    pub server: ServerId,
-    pub copy: u16,
-    /// The parts that its settings give it.
-    pub holds: BTreeSet<PartId>,
-    /// Every view of this server descends from this block.
-    pub low_water_mark: BlockNumber,
-    /// The parts that it serves, each with its last finished fold.
-    pub folded: BTreeMap<PartId, BlockNumber>,
-    /// Those of them in which it can search for keys.
-    pub indexed: PartSet,
-}
-
-impl Report {
-    /// What a server says that has no part of a spread base, as one with a whole base has not.
-    pub fn of_no_holder(server: ServerId, low_water_mark: BlockNumber) -> Self {
-        let (holds, folded) = (BTreeSet::new(), BTreeMap::new());
-        Self { server, copy: 0, holds, low_water_mark, folded, indexed: PartSet::default() }
-    }
-
-    /// Whether it can answer every query about `part` for a reader whose base is `folded`.
-    pub fn serves(&self, part: PartId, folded: BlockNumber) -> bool {
-        self.folded.get(&part).is_some_and(|&own| own >= folded) && self.indexed.contains(part)
-    }
-
-    fn is_of_a_holder(&self) -> bool {
-        !self.holds.is_empty() || !self.folded.is_empty()
-    }
-}
 
 /// How often reports are traded at most. In a large cluster, a holder gets up to 500 a second.
 pub(crate) fn report_period(peers: usize) -> Duration {
@@ -144,6 +112,7 @@ impl PeerTable {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::base::parts::PartSet;
 
     const SECOND: Duration = Duration::from_secs(1);
 

@@ -1,15 +1,17 @@
 //! Brings the parts on this server in line with its settings, while it serves.
 
-use super::{Remote, Report};
+use super::Remote;
 use crate::base::PartId;
+use crate::chain::Chain;
 use crate::copy::{PartCopy, PartProgress, Workers, read_progress, save_progress};
-use crate::peers::{decode, encode};
+use crate::peers::{Report, decode, encode};
 use crate::piece::{Donors, Proved};
-use crate::store::Inner;
+use crate::storage::Storage;
 use forkwood_trees::{Result, ServerId};
+use parking_lot::RwLock;
 use std::collections::HashSet;
 use std::path::PathBuf;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 /// How long a fetch that has begun keeps its layers while no donor gives it more. Once they are
@@ -17,10 +19,19 @@ use std::time::{Duration, Instant};
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
-impl Inner {
+pub(crate) struct PartMover<'a> {
+    pub storage: &'a Storage,
+    pub chain: &'a RwLock<Chain>,
+    pub remote: &'a Remote,
+    /// Counts what donors have sent.
+    pub fetched_bytes: &'a AtomicU64,
+}
+
+impl PartMover<'_> {
     /// Gives up each part that another server of this copy has taken over, and fetches each
     /// that is missing. It blocks.
-    pub(crate) fn move_parts(&self, remote: &Remote) -> Result<()> {
+    pub fn settle(&self) -> Result<()> {
+        let remote = self.remote;
         let (base, disk) = (&self.storage.base, &self.storage.options.disk);
         let Ok(link) = remote.link() else { return Ok(()) };
         let (own, peers) = (remote.own_report(base), link.peers.ids());
@@ -64,14 +75,15 @@ impl Inner {
                     disk.remove_all(&self.incoming_dir(part))?;
                 }
             } else if wanted && !base.has(part) && !handed_over.exists() {
-                settled = settled.and(self.fetch_part(remote, part));
+                settled = settled.and(self.fetch_part(part));
             }
         }
         settled
     }
 
     /// An old copy of the part that could not be used stays until the new one is checked.
-    fn fetch_part(&self, remote: &Remote, part: PartId) -> Result<()> {
+    fn fetch_part(&self, part: PartId) -> Result<()> {
+        let remote = self.remote;
         let (base, disk) = (&self.storage.base, &self.storage.options.disk);
         let (kept_after, _keeping) = base.keep_layers();
         let (home, incoming) = (base.part_dir(part), self.incoming_dir(part));
@@ -93,7 +105,7 @@ impl Inner {
             chain.is_canonical(proved.block)
                 && header.is_some_and(|it| it.trees[proved.piece.tree.at()] == proved.state)
         };
-        let count = |bytes| _ = self.fetched_part_bytes.fetch_add(bytes, Relaxed);
+        let count = |bytes| _ = self.fetched_bytes.fetch_add(bytes, Relaxed);
         let save = |progress: &PartProgress| save_progress(disk, &progress_path, progress);
         let (link, workers) = (remote.link()?, Workers::in_background()?);
         let mut advanced_at = Instant::now();

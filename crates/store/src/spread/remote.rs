@@ -2,10 +2,10 @@
 
 use super::peer_table::{PeerTable, late_after};
 use super::routes::{Holder, Routes};
-use super::{Report, Spread, batcher::Batcher, batcher::note_reads};
+use super::{Spread, batcher::Batcher, batcher::note_reads};
 use crate::Options;
 use crate::base::{Base, Effort, Holders, PartId, fetched::Answers, query::Query};
-use crate::peers::{Link, Request};
+use crate::peers::{Link, Report, Request};
 use arc_swap::ArcSwap;
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use futures::future::BoxFuture;

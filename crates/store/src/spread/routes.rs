@@ -1,9 +1,10 @@
 //! Which holders to ask for which parts: the nearest that is well, and then the others.
 
+use super::Spread;
 use super::batcher::{Batcher, Health};
-use super::{Report, Spread};
 use crate::base::PartId;
 use crate::base::parts::PartSet;
+use crate::peers::Report;
 use forkwood_trees::ServerId;
 use std::sync::Arc;
 use std::time::{Duration, Instant};

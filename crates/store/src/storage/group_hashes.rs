@@ -122,4 +122,3 @@ impl GroupHashes {
         self.find(tree, kind, needed.group).map(|(table, slot, _)| (&table.slots[slot], root))
     }
 }
-

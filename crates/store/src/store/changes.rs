@@ -55,7 +55,7 @@ impl Store {
             _ => error,
         };
         let old = (block.0 > 0).then(|| self.inner.view(Some(new.header.parent)).map_err(pruned));
-        let old = old.transpose()?.map(|view| view.block);
+        let old = old.transpose()?.map(|view| view.block.bare.clone());
         let inner = self.inner.clone();
         let page = async move {
             let groups = new.if_still_valid(inner.groups_written(&new, tree, from.0).await)?;

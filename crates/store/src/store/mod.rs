@@ -3,31 +3,34 @@
 mod apply;
 mod archiving;
 mod chain_file;
-mod chain_log;
 mod changes;
 mod embedded;
 #[cfg(test)]
 mod golden;
+mod lending;
 mod open;
 mod past;
 mod peering;
 mod proposal_transfer;
 mod proposals;
 mod pruning;
+mod restoring;
+mod spreading;
 mod tending;
-pub(crate) mod upgrade;
+mod upgrade;
 mod upkeep;
+mod verifying;
 
 pub use chain_file::ChainCheck;
-pub(crate) use chain_log::ChainLog;
 pub use changes::CHANGES_PAGE_LEAVES;
 pub use open::OpenError;
-pub(crate) use open::{BASE, CHAIN, CHAIN_INDEX, Paths, Stopped, lock, lock_store};
 pub use proposals::ProposalHandle;
+pub use restoring::restore_state;
 pub use tending::NeedsCopy;
 
 use crate::block::Block;
 use crate::chain::{Chain, ChainSummary, Lookup};
+use crate::chain_log::ChainLog;
 use crate::command::Verdict;
 use crate::copy::CopySessions;
 use crate::fork::{Fork, ForkWatcher};
@@ -217,7 +220,8 @@ impl Store {
 
     fn open_fork(&self, view: View, parent: Option<Arc<Sealed>>) -> Result<Fork> {
         self.inner.check_admits_forks()?;
-        let fork = Fork::new(view, parent, self.inner.proposals.clone(), self.inner.publications.clone());
+        let fork =
+            Fork::new(view, parent, self.inner.proposals.clone(), self.inner.publications.clone());
         self.inner.forks.lock().push(fork.watcher());
         Ok(fork)
     }

@@ -1,60 +1,29 @@
 //! Creating a data directory, and coming back up from one.
 
-use super::chain_log::ChainLog;
 use super::past::Archived;
 use super::upkeep::Upkeep;
 use super::{Blocks, Inner, Store};
 use crate::archive::{Archive, outside_runtime};
-use crate::base::Base;
 use crate::block::Block;
-use crate::chain::{Chain, Event, check_history};
+use crate::chain::{Event, check_history};
+use crate::chain_log::ChainLog;
 use crate::copy::CopySessions;
-use crate::layer::files::{LAYERS, LayerFiles};
-use crate::layer::set::LayerSet;
-use crate::layer::{Layer, links::NodePointer};
+use crate::directory::{
+    BASE, CHAIN, CHAIN_DRAFT, DirectoryLock, Paths, holds_store, lock, lock_store,
+};
+use crate::layer::files::LayerFiles;
+use crate::layer::links::NodePointer;
 use crate::load::{Seeded, load_spread};
 use crate::options::Options;
 use crate::spread::Remote;
+use crate::stopped::Stopped;
 use crate::storage::Storage;
 use crate::stored::StoredState;
 use crate::trail::TrailedBlock;
-use forkwood_disk::Disk;
-use forkwood_trees::{BlockNumber, Code, Error, Genesis, Header, Result, TreeState};
+use forkwood_trees::{Code, Error, Genesis, Result, TreeState};
 use parking_lot::RwLock;
-use rustc_hash::FxHashMap;
-use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
-
-pub(crate) const BASE: &str = "base";
-pub(crate) const CHAIN: &str = "chain";
-/// The chain file's name until the store is complete.
-const CHAIN_DRAFT: &str = "chain.new";
-/// Follows from the chain file, under either name.
-pub(crate) const CHAIN_INDEX: &str = "chain-index";
-
-/// A store's files, opened without starting it.
-pub(crate) struct Stopped {
-    pub base: Base,
-    pub chain: RwLock<Chain>,
-    pub files: LayerFiles,
-    pub layer_set: LayerSet,
-    /// Opening mends this, but a check must still report it.
-    pub index_damage: Option<Error>,
-}
-
-/// Where a store's three kinds of files are.
-pub(crate) struct Paths {
-    pub chain: PathBuf,
-    pub base: PathBuf,
-    pub layers: PathBuf,
-}
-
-impl Paths {
-    pub fn of(dir: &Path) -> Self {
-        Self { chain: dir.join(CHAIN), base: dir.join(BASE), layers: dir.join(LAYERS) }
-    }
-}
 
 /// Why a store did not open.
 #[derive(Debug)]
@@ -73,49 +42,10 @@ impl OpenError {
     }
 }
 
-/// Is shown each layer as it was opened, after those before it, and gives the one to use.
-type Mend<'a> = &'a dyn Fn(&Header, &LayerSet, Result<Arc<Layer>>) -> Result<Arc<Layer>>;
-
-impl Stopped {
-    pub fn open(disk: &Disk, dir: &Path) -> Result<Self> {
-        Self::open_at(disk, &Paths::of(dir))
-    }
-
-    pub fn open_at(disk: &Disk, paths: &Paths) -> Result<Self> {
-        Self::open_mending(disk, paths, &|_, _, opened| opened)
-    }
-
-    pub fn open_mending(disk: &Disk, paths: &Paths, mend: Mend) -> Result<Self> {
-        Ok(Self::with_chain_log(disk, paths, mend)?.0)
-    }
-
-    pub fn state(&self) -> StoredState<'_> {
-        StoredState { base: &self.base, chain: &self.chain, layer_set: &self.layer_set }
-    }
-
-    fn with_chain_log(disk: &Disk, paths: &Paths, mend: Mend) -> Result<(Self, ChainLog)> {
-        let files = LayerFiles::at(disk, &paths.layers);
-        let (chain_log, mut chain) = ChainLog::open(disk, &paths.chain, files.clone())?;
-        let base = Base::open(disk, &paths.base, chain.genesis()?)?;
-        if base.started() > chain.oldest().number {
-            let message = format!("{} is newer than its chain file", paths.base.display());
-            return Err(Code::Corrupt.because(message));
-        }
-        let mut layer_set = LayerSet { folded: base.folded(), layers: FxHashMap::default() };
-        chain.recall(layer_set.folded)?;
-        for (block, header) in blocks_with_layers(&chain, layer_set.folded)? {
-            let layer = mend(header, &layer_set, files.open(header))?;
-            layer_set.layers.insert(block, layer);
-        }
-        let index_damage = chain_log.indexer.lock().found_damaged.take();
-        Ok((Self { base, chain: RwLock::new(chain), files, layer_set, index_damage }, chain_log))
-    }
-}
-
 impl Store {
     /// Whether `dir` holds a store. One whose creation was cut short does not count.
     pub fn exists(dir: &Path) -> bool {
-        dir.join(CHAIN).exists()
+        holds_store(dir)
     }
 
     /// Makes a store at block 0. `progress` is told the number of leaves loaded so far.
@@ -261,54 +191,4 @@ impl Store {
         });
         Ok(Self { _upkeep: Arc::new(Upkeep::start(inner.clone(), lock)?), inner })
     }
-}
-
-/// The readable blocks and their unfolded ancestors.
-fn blocks_with_layers(
-    chain: &Chain,
-    folded: BlockNumber,
-) -> Result<BTreeMap<BlockNumber, &Header>> {
-    let mut layers = BTreeMap::new();
-    for readable in chain.readable() {
-        let mut next = readable.number;
-        for header in chain.lineage(readable.number) {
-            if next <= folded || layers.contains_key(&next) {
-                break;
-            }
-            layers.insert(header.number, &**header);
-            next = header.parent;
-        }
-        // The caller deletes the layers that are not listed, so a short list must not pass.
-        if next != folded && !layers.contains_key(&next) {
-            return Err(Code::Corrupt.because(format!(
-                "the ancestors of block {} end at block {next}, but the base is at block {folded}",
-                readable.number
-            )));
-        }
-    }
-    Ok(layers)
-}
-
-pub(crate) fn lock_store(dir: &Path) -> Result<DirectoryLock> {
-    if !Store::exists(dir) {
-        return Err(Code::InvalidArgument.because(format!("{} holds no store", dir.display())));
-    }
-    lock(dir)
-}
-
-pub(crate) struct DirectoryLock(std::fs::File);
-
-impl Drop for DirectoryLock {
-    /// Closing is not enough: a child process that is just starting has a copy of the descriptor.
-    fn drop(&mut self) {
-        let _freed_by_closing_anyway = self.0.unlock();
-    }
-}
-
-pub(crate) fn lock(dir: &Path) -> Result<DirectoryLock> {
-    let file = std::fs::File::open(dir)?;
-    file.try_lock().map_err(|error| {
-        Code::Unavailable.because(format!("{} is in use by another store: {error}", dir.display()))
-    })?;
-    Ok(DirectoryLock(file))
 }

@@ -4,6 +4,7 @@ use super::{Blocks, Inner, Store};
 use crate::archive::{Archive, ArchiveSummary, Seed, Span, files_of};
 use crate::block::{Block, Past};
 use crate::chain::Chain;
+use crate::directory::BASE;
 use crate::layer::Layer;
 use crate::repair::pull_layer;
 use crate::sched;
@@ -54,7 +55,7 @@ impl Archived {
         if goes_on {
             archive.growing().append(&begun, || Ok(()))?;
         } else {
-            let (first, base_dir) = (state.header(base.started())?, dir.join(super::BASE));
+            let (first, base_dir) = (state.header(base.started())?, dir.join(BASE));
             if let Some(last) = archive.spans.last().map(|span| span.last()) {
                 tracing::error!(
                     "the archive has a gap: it ends with block {last}, and goes on from block {}",

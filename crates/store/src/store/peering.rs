@@ -3,20 +3,15 @@
 use super::{Inner, Store};
 use crate::base::query::Query;
 use crate::command::Candidate;
-use crate::layer::Layer;
-use crate::layer::set::LayerSet;
 use crate::owner::Owner;
-use crate::peers::{Link, Peers, Request, decode, encode};
-use crate::piece::{Holdings, Piece};
+use crate::peers::{Link, Peers, Report, Request, decode, encode};
+use crate::piece::Holdings;
 use crate::publish::PublicationId;
 use crate::sched::{self, Share};
-use crate::spread::{Report, report_period};
-use crate::stored::StoredState;
+use crate::spread::report_period;
 use bytes::Bytes;
-use forkwood_disk::PAGE_BYTES;
-use forkwood_trees::{BlockNumber, Code, Parent, Result, ServerId};
+use forkwood_trees::{Code, Parent, Result, ServerId};
 use std::collections::HashMap;
-use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio::task::JoinHandle;
@@ -25,7 +20,6 @@ use tokio::task::JoinHandle;
 const BASE_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long it waits for a base that is a proposal, which may have to be fetched and run.
 const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(2500);
-const PIECE_READS: usize = 8;
 /// A batcher never puts this many in one request.
 const MAX_REQUEST_QUERIES: usize = 4096;
 
@@ -161,59 +155,5 @@ async fn trade_reports(inner: Weak<Inner>, link: Link) {
             }
         }
         tokio::time::sleep(report_period(peers.len())).await;
-    }
-}
-
-impl Inner {
-    /// The chain file, the oldest readable block and the layers, as of one moment between two
-    /// commands. It blocks.
-    pub(crate) fn at_rest(&self) -> Result<(Bytes, BlockNumber, Arc<LayerSet>)> {
-        let _no_command = self.writer.blocking_lock();
-        let oldest = self.chain.read().oldest().number;
-        Ok((self.chain_log.snapshot()?, oldest, self.storage.layer_set.load_full()))
-    }
-
-    /// What a layer's body has of `bytes`, from the window or from an archive.
-    async fn lend_layer(&self, block: BlockNumber, bytes: Range<u64>) -> Result<Bytes> {
-        let body = match self.layer_for_peers(block) {
-            Ok(layer) => layer.body(),
-            Err(error) => {
-                let archive = self.archived.as_ref().map(|archived| &archived.archive);
-                let span = archive.and_then(|it| it.span_with_layer(block)).ok_or(error)?;
-                return self.archived_bytes(span, block, bytes).await;
-            }
-        };
-        let end = bytes.end.min(body.len() as u64);
-        let bytes = body.slice(bytes.start.min(end) as usize..end as usize);
-        // The bytes are mapped, and a cold page must not stall a thread that sends heartbeats.
-        let warm = move || {
-            forkwood_disk::read_ahead(&bytes);
-            std::hint::black_box(bytes.iter().step_by(PAGE_BYTES).max());
-            bytes
-        };
-        Ok(sched::off_thread(warm).await)
-    }
-
-    /// `BlockPruned` only if this store will never have the layer again.
-    fn layer_for_peers(&self, block: BlockNumber) -> Result<Arc<Layer>> {
-        let has_had = self.chain.read().check_exists(block).is_ok();
-        match self.storage.layer_set.load().layers.get(&block) {
-            Some(layer) => Ok(layer.clone()),
-            None if has_had => Err(Code::BlockPruned.because(format!("layer {block} is pruned"))),
-            None => Err(Code::Unavailable.because(format!("layer {block} is not here yet"))),
-        }
-    }
-
-    /// Reads again if a fold began under the read. It blocks.
-    fn lend_piece(&self, piece: Piece, block: BlockNumber) -> Result<Bytes> {
-        for _ in 0..PIECE_READS {
-            let layer_set = self.storage.layer_set.load_full();
-            let state =
-                StoredState { base: &self.storage.base, chain: &self.chain, layer_set: &layer_set };
-            if let Some(packed) = state.lend_piece(piece, block)? {
-                return Ok(encode(&packed));
-            }
-        }
-        Err(Code::Unavailable.because(format!("folds keep overtaking the read of {piece}")))
     }
 }

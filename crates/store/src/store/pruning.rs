@@ -146,12 +146,18 @@ impl Inner {
 
     /// Takes the blocks that the store no longer reads by itself out of `blocks`, and returns them.
     /// From now on, whatever holds one pins it.
-    pub(super) fn retire_blocks(&self, blocks: &mut Blocks, chain: &Chain) -> Vec<Arc<TrailedBlock>> {
+    pub(super) fn retire_blocks(
+        &self,
+        blocks: &mut Blocks,
+        chain: &Chain,
+    ) -> Vec<Arc<TrailedBlock>> {
         let is_needed = |block| self.archived.as_ref().is_some_and(|it| it.needs(chain, block));
         let is_gone = |block| !chain.is_readable(block) && !is_needed(block);
         let gone = blocks.readable.extract_if(.., |block, _| is_gone(*block));
         let gone: Vec<_> = gone.map(|(_, block)| block).collect();
-        blocks.pruned.extend(gone.iter().map(|block| (Arc::downgrade(&block.bare), Instant::now())));
+        blocks
+            .pruned
+            .extend(gone.iter().map(|block| (Arc::downgrade(&block.bare), Instant::now())));
         self.archived.iter().for_each(|archived| archived.follow(blocks));
         gone
     }

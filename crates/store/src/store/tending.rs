@@ -4,6 +4,7 @@ use super::{Inner, Store};
 use crate::piece::Donors;
 use crate::repair::{Repair, Unrepaired};
 use crate::sched;
+use crate::spread::PartMover;
 use crate::stored::StoredState;
 use forkwood_trees::{BlockNumber, Code, Error, Result};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -92,7 +93,13 @@ impl Inner {
 
     pub(super) fn settle_parts(&self, open: &AtomicBool) {
         let Some(remote) = &self.remote else { return };
-        let settled = self.move_parts(remote);
+        let settled = PartMover {
+            storage: &self.storage,
+            chain: &self.chain,
+            remote,
+            fetched_bytes: &self.fetched_part_bytes,
+        }
+        .settle();
         let indexed = self.storage.base.index_all_parts(&self.storage.layer_set.load_full().layers);
         if let Err(error) = settled.and(indexed) {
             tracing::warn!(%error, "a part of the base could not be moved, and will be tried again");
@@ -124,7 +131,8 @@ impl Inner {
     pub(super) fn keep_auditing(&self, open: &AtomicBool) {
         let mut lag = Duration::ZERO;
         while self.pause_scrub(open).is_ok() {
-            if self.audit(&mut |bytes| self.pace_scrub(bytes, &mut lag, open)).is_ok() {
+            let mut throttle = |bytes| self.pace_scrub(bytes, &mut lag, open);
+            if self.storage.audit(&self.chain, &mut throttle).is_ok() {
                 self.audits.fetch_add(1, Relaxed);
             }
         }

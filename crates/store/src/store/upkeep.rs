@@ -1,8 +1,8 @@
 //! The store's background threads, and closing it.
 
 use super::Inner;
-use super::open::DirectoryLock;
 use super::past::Archived;
+use crate::directory::DirectoryLock;
 use forkwood_trees::Result;
 use std::cmp::Reverse;
 use std::sync::Arc;

@@ -2,7 +2,7 @@
 
 use super::log::{Change, Effect, Log, Logs, added};
 use super::segment::{RunId, Segment, Turnoff};
-use super::{TrailedBlock, CHANGES_PER_STEP, Cursor};
+use super::{CHANGES_PER_STEP, Cursor, TrailedBlock};
 use crate::block::Block;
 use crate::sched::{self, TimeSlice};
 use forkwood_trees::{Code, Field, Item, Leaf, LeafIndex, Result, TreeKind, TreeSpec};

@@ -2,11 +2,11 @@
 //!
 //! One moment after another would be chains of dependent hashes, which leave vector lanes empty.
 
-use super::{Cursor, TrailedBlock};
 use super::lanes::Lanes;
 use super::log::Change;
 use super::node::meeting_level;
 use super::versions::{Event, LastVersions, Level, Time};
+use super::{Cursor, TrailedBlock};
 use crate::block::Block;
 use crate::record::{NodeAt, top_level};
 use crate::sched::{self, TimeSlice};

@@ -1,7 +1,6 @@
 //! Where and when a trail is hashed: at the points where a root or a path is asked for, once for
 //! all the forks there.
 
-use super::{Cursor, TrailedBlock};
 use super::early::EarlyLeaves;
 use super::lanes::Lanes;
 use super::log::{CHANGE_BYTES, Change};
@@ -10,6 +9,7 @@ use super::overlay::Overlay;
 use super::plan::{Source, Subtree};
 use super::rehash::rehash;
 use super::versions::LastVersions;
+use super::{Cursor, TrailedBlock};
 use crate::block::Block;
 use crate::record::top_level;
 use crate::sched;

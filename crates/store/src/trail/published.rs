@@ -6,7 +6,7 @@
 //! own changes and its next step are the start of that segment's.
 
 use super::segment::Segment;
-use super::{TrailedBlock, CHANGES_PER_STEP, Cursor};
+use super::{CHANGES_PER_STEP, Cursor, TrailedBlock};
 use crate::block::PartialTree;
 use crate::sched::TimeSlice;
 use forkwood_trees::{Item, Result, TreeId};
@@ -51,7 +51,11 @@ impl Cursor {
     }
 
     /// Takes `steps` from the start of the trail as a fork would, on a segment of their own.
-    pub async fn run_on_block(block: &Arc<TrailedBlock>, tree: TreeId, steps: &[Item]) -> Result<Self> {
+    pub async fn run_on_block(
+        block: &Arc<TrailedBlock>,
+        tree: TreeId,
+        steps: &[Item],
+    ) -> Result<Self> {
         let mut cursor = Self::start_to_publish(block, tree);
         let taken = cursor.resolve(block, steps).await?;
         assert_eq!(taken, steps.len(), "nobody else knows the segment yet");

@@ -1,7 +1,7 @@
 //! Checks a stopped store's archive: each span's first state, and then every block's changes.
 
 use crate::archive::Archive;
-use crate::store::Stopped;
+use crate::stopped::Stopped;
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Code, Height, Result};
 use rayon::prelude::*;
@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 impl Stopped {
     /// Returns the blocks that it has checked. `progress` starts again for each span, in blocks.
-    pub(super) fn verify_archive(
+    pub(crate) fn verify_archive(
         &self,
         dir: &Path,
         progress: &(dyn Fn(u64, u64) + Sync),

@@ -7,7 +7,7 @@ use crate::base::parts::PartSet;
 use crate::keys::{FoldedKeys, Leaves, Search};
 use crate::load::subtree;
 use crate::record::{self, NodeAt};
-use crate::store::Stopped;
+use crate::stopped::Stopped;
 use crate::stored::Stored;
 use forkwood_trees::{Field, Leaf, LeafIndex, Result};
 use futures::executor::block_on;

@@ -9,17 +9,14 @@ mod base;
 mod layer;
 mod list;
 
-use crate::archive::outside_runtime;
 use crate::base::PartId;
-use crate::store::{Stopped, Store, lock_store};
-use forkwood_disk::Disk;
+use crate::stopped::Stopped;
 use forkwood_trees::{BlockNumber, Result};
 use rayon::prelude::*;
 use std::ops::RangeInclusive;
-use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-/// What [`Store::verify`] found to be sound.
+/// What [`crate::Store::verify`] found to be sound.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Verified {
     /// The newest canonical block.
@@ -38,24 +35,6 @@ pub struct Verified {
 
 /// Told each amount of work done, in leaves. Its error ends the check.
 type Advance<'a> = &'a (dyn Fn(u64) -> Result<()> + Sync);
-
-impl Store {
-    /// Checks the store in `dir`, which must not be open, on every core. The first fault is the
-    /// error, as `Corrupt`. `progress` is told the work done so far and the work in all.
-    pub fn verify(dir: &Path, progress: &(dyn Fn(u64, u64) + Sync)) -> Result<Verified> {
-        let _lock = lock_store(dir)?;
-        if let Some(verified) = crate::store::upgrade::verify_format_1(dir, progress)? {
-            return Ok(verified);
-        }
-        let store = Stopped::open(&Disk::read_only(), dir)?;
-        let verified = store.verify(&|done, total| {
-            progress(done, total);
-            Ok(())
-        })?;
-        let archived = outside_runtime(|| store.verify_archive(dir, progress))?;
-        Ok(Verified { archived, ..verified })
-    }
-}
 
 impl Stopped {
     pub(crate) fn verify(

@@ -10,8 +10,11 @@ mod part;
 mod record;
 
 use crate::base::PartId;
-use crate::layer::files::LayerFiles;
-use crate::store::{BASE, CHAIN, ChainLog, Stopped, Store, lock_store};
+use crate::chain_log::ChainLog;
+use crate::directory::{BASE, CHAIN, lock_store};
+use crate::layer::files::{LAYERS, LayerFiles};
+use crate::stopped::Stopped;
+use crate::store::Store;
 use crate::verify::Verified;
 use forkwood_disk::Disk;
 use forkwood_trees::{Code, Genesis, Result};
@@ -20,7 +23,6 @@ use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-const LAYERS: &str = "layers";
 const DRAFT_EXTENSION: &str = "format-2";
 /// While this file exists, the drafts are the store.
 const MARKER: &str = "upgrade-checked";

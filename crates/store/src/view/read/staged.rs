@@ -6,10 +6,10 @@
 
 use crate::base::Record;
 use crate::block::{Block, Content, Want, low_of};
-use crate::storage::group_hashes::Needed;
-use crate::trail::Beneath;
 use crate::keys::Search;
 use crate::record::{NodeAt, group_leaves, top_level};
+use crate::storage::group_hashes::Needed;
+use crate::trail::Beneath;
 use crate::view::View;
 use crate::view::tree::Tree;
 use forkwood_trees::{Answer, Field, LeafIndex, LowLeaf, Read, Result, TreeId};

@@ -1,7 +1,7 @@
 //! The `chain` file: every event of the chain, written only after the layer that it names.
 
-use super::open::CHAIN_INDEX;
 use crate::chain::{Chain, Event, Indexer, Record};
+use crate::directory::CHAIN_INDEX;
 use crate::layer::files::LayerFiles;
 use bytes::Bytes;
 use forkwood_disk::{Disk, File, Journal};

@@ -1,0 +1,45 @@
+//! Fetching the few layers that keep a stopped store from opening, which spares it a whole copy.
+
+use crate::directory::{Paths, lock_store};
+use crate::layer::Layer;
+use crate::layer::files::LayerFiles;
+use crate::layer::set::LayerSet;
+use crate::options::Options;
+use crate::peers::{Peers, with_link};
+use crate::piece::Donors;
+use crate::repair::fetch_missing_layer;
+use crate::stopped::Stopped;
+use forkwood_trees::{Header, Result};
+use std::cell::RefCell;
+use std::path::Path;
+use std::sync::Arc;
+
+/// Fetches the layers without which the store in `dir` does not open, and checks them against its
+/// roots. It fails if the store has other such damage, or no peer has them.
+pub async fn mend_store(dir: &Path, options: &Options, peers: Arc<dyn Peers>) -> Result<()> {
+    let (dir, disk) = (dir.to_owned(), options.disk.clone());
+    with_link(peers, move |link| {
+        let _lock = lock_store(&dir)?;
+        let paths = Paths::of(&dir);
+        let files = LayerFiles::at(&disk, &paths.layers);
+        files.create_dir()?;
+        let fetched = RefCell::new(Vec::new());
+        let mend = |header: &Header, layer_set: &LayerSet, opened: Result<Arc<Layer>>| match opened
+            .and_then(|layer| layer.check_body().map(|()| layer))
+        {
+            Ok(layer) if layer.check_all_links().is_ok() => Ok(layer),
+            Ok(layer) => files.write_durably(header.number, &layer.linked_into(layer_set)?),
+            Err(_) => fetch_missing_layer(link, &files, header, layer_set)
+                .inspect(|_| fetched.borrow_mut().push(header.number)),
+        };
+        let checked = Stopped::open_mending(&disk, &paths, &mend).and_then(|store| {
+            store.check_repairing((link, &Donors::new(link, None, &|_| ())), |state| {
+                let verify = |&block| state.verify_layer(state.layer_set.layer(block)?);
+                fetched.borrow().iter().try_for_each(verify)
+            })
+        });
+        // An unchecked layer must not let the store open.
+        checked.inspect_err(|_| fetched.take().into_iter().for_each(|at| drop(files.remove(at))))
+    })
+    .await
+}

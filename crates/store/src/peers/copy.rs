@@ -1,0 +1,66 @@
+//! The requests and replies with which a store copies another's state or archive.
+
+use crate::archive::BaseFile;
+use forkwood_trees::{BlockNumber, Genesis, Header};
+use serde::{Deserialize, Serialize};
+
+/// A random name for what one store keeps for another's copy.
+pub(crate) type SessionId = u128;
+
+/// Layers, ascending, with the lengths of their bodies.
+pub(crate) type Listing = Vec<(BlockNumber, u64)>;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum CopyRequest {
+    /// Begins to lend each layer as it is folded: [`Start`].
+    Start(SessionId),
+    /// Lends each layer after `after` as it is folded, and lists those so far: `Option<Listing>`,
+    /// which is `None` if such a layer is gone.
+    FoldedLayers { session: SessionId, after: BlockNumber },
+    /// Lends the chain and all other layers, as of one moment: [`Rest`].
+    Rest(SessionId),
+    /// A chunk of a lent file: `Bytes`.
+    File { session: SessionId, file: LentFile, offset: u64 },
+    /// Ends the session: `()`.
+    Return(SessionId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum LentFile {
+    Chain,
+    LayerBody(BlockNumber),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Start {
+    pub genesis: Genesis,
+    /// The newest block whose layer is gone.
+    pub folded: Header,
+    pub parts: u16,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Rest {
+    /// The oldest block that could be read.
+    pub oldest: BlockNumber,
+    pub chain_bytes: u64,
+    pub layers: Listing,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum ArchiveRequest {
+    /// Oldest first, and none from a store without an archive: `Vec<LentSpan>`.
+    Spans,
+    /// A chunk of a file of the base of the span with that origin: `Bytes`.
+    BaseFile { origin: BlockNumber, file: BaseFile, offset: u64 },
+    /// The next batch of canonical blocks whose layers the archive has: `Vec<Header>`.
+    BlocksAfter(BlockNumber),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LentSpan {
+    pub origin: BlockNumber,
+    pub first: Header,
+    pub last: BlockNumber,
+    pub files: Vec<BaseFile>,
+}

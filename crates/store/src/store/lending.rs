@@ -1,0 +1,158 @@
+//! What a store lends to a peer that copies or repairs: layers, pieces, its state and its archive.
+
+use super::Inner;
+use crate::archive::Span;
+use crate::layer::Layer;
+use crate::layer::set::LayerSet;
+use crate::peers::copy::{ArchiveRequest, CopyRequest, LentSpan, Start};
+use crate::peers::encode;
+use crate::piece::Piece;
+use crate::sched;
+use crate::stored::StoredState;
+use bytes::Bytes;
+use forkwood_disk::PAGE_BYTES;
+use forkwood_trees::{BlockNumber, Code, Header, Height, Result};
+use futures::executor::block_on;
+use std::ops::Range;
+use std::sync::Arc;
+
+/// How often a piece is read before giving up, if a fold begins under each read.
+const PIECE_READS: usize = 8;
+/// A batch of layers ends with the first that passes either.
+const LAYERS_PER_BATCH: usize = 256;
+const BYTES_PER_BATCH: u64 = 64 << 20;
+
+impl Inner {
+    /// One step of a peer's copy of the state. It blocks.
+    pub(super) fn lend(&self, request: CopyRequest) -> Result<Bytes> {
+        let sessions = &self.sessions;
+        Ok(match request {
+            CopyRequest::Start(session) => {
+                let folded = sessions.start(session)?;
+                let folded = self.look_up(|chain| chain.header(folded)).read()?;
+                encode(&Start {
+                    genesis: self.storage.genesis.clone(),
+                    folded: Header::clone(&folded),
+                    parts: self.storage.base.layouts[0].parts,
+                })
+            }
+            CopyRequest::FoldedLayers { session, after } => {
+                encode(&sessions.folded_after(session, after)?)
+            }
+            CopyRequest::Rest(session) => {
+                let (chain, oldest, layer_set) = self.at_rest()?;
+                encode(&sessions.lend_rest(session, chain, oldest, &layer_set)?)
+            }
+            CopyRequest::File { session, file, offset } => {
+                encode(&sessions.read(session, file, offset)?)
+            }
+            CopyRequest::Return(session) => {
+                sessions.end(session);
+                encode(&())
+            }
+        })
+    }
+
+    /// The chain file, the oldest readable block and the layers, as of one moment between two
+    /// commands. It blocks.
+    fn at_rest(&self) -> Result<(Bytes, BlockNumber, Arc<LayerSet>)> {
+        let _no_command = self.writer.blocking_lock();
+        let oldest = self.chain.read().oldest().number;
+        Ok((self.chain_log.snapshot()?, oldest, self.storage.layer_set.load_full()))
+    }
+
+    /// What a layer's body has of `bytes`, from the window or from an archive.
+    pub(super) async fn lend_layer(&self, block: BlockNumber, bytes: Range<u64>) -> Result<Bytes> {
+        let body = match self.layer_for_peers(block) {
+            Ok(layer) => layer.body(),
+            Err(error) => {
+                let archive = self.archived.as_ref().map(|archived| &archived.archive);
+                let span = archive.and_then(|it| it.span_with_layer(block)).ok_or(error)?;
+                return self.archived_bytes(span, block, bytes).await;
+            }
+        };
+        let end = bytes.end.min(body.len() as u64);
+        let bytes = body.slice(bytes.start.min(end) as usize..end as usize);
+        // The bytes are mapped, and a cold page must not stall a thread that sends heartbeats.
+        let warm = move || {
+            forkwood_disk::read_ahead(&bytes);
+            std::hint::black_box(bytes.iter().step_by(PAGE_BYTES).max());
+            bytes
+        };
+        Ok(sched::off_thread(warm).await)
+    }
+
+    /// `BlockPruned` only if this store will never have the layer again.
+    fn layer_for_peers(&self, block: BlockNumber) -> Result<Arc<Layer>> {
+        let has_had = self.chain.read().check_exists(block).is_ok();
+        match self.storage.layer_set.load().layers.get(&block) {
+            Some(layer) => Ok(layer.clone()),
+            None if has_had => Err(Code::BlockPruned.because(format!("layer {block} is pruned"))),
+            None => Err(Code::Unavailable.because(format!("layer {block} is not here yet"))),
+        }
+    }
+
+    /// Reads again if a fold began under the read. It blocks.
+    pub(super) fn lend_piece(&self, piece: Piece, block: BlockNumber) -> Result<Bytes> {
+        for _ in 0..PIECE_READS {
+            let layer_set = self.storage.layer_set.load_full();
+            let state =
+                StoredState { base: &self.storage.base, chain: &self.chain, layer_set: &layer_set };
+            if let Some(packed) = state.lend_piece(piece, block)? {
+                return Ok(encode(&packed));
+            }
+        }
+        Err(Code::Unavailable.because(format!("folds keep overtaking the read of {piece}")))
+    }
+
+    /// What the body of a block within `span` has of `bytes`.
+    async fn archived_bytes(
+        &self,
+        span: &Span,
+        block: BlockNumber,
+        bytes: Range<u64>,
+    ) -> Result<Bytes> {
+        let height = self.look_up(|chain| chain.header(block)).fetch().await?.height;
+        let canonical = self.look_up(|chain| chain.canonical_at(height)).fetch().await?;
+        if canonical.is_none_or(|header| header.number != block) {
+            return Err(Code::BlockPruned.because(format!("a rewind dropped block {block}")));
+        }
+        span.read_body(block, bytes).await
+    }
+
+    /// One step of a peer's copy of the archive. It blocks.
+    pub(super) fn lend_archive(&self, request: ArchiveRequest) -> Result<Bytes> {
+        let spans = self.archived.as_ref().map_or(&[][..], |archived| &archived.archive.spans);
+        let header = |block| self.look_up(|chain| chain.header(block)).read();
+        let lacking = || Code::BlockPruned.because("this server's archive does not have that");
+        Ok(match request {
+            ArchiveRequest::Spans => {
+                let lend = |span: &Arc<Span>| {
+                    let first = Header::clone(&*header(*span.blocks().start())?);
+                    // An archive from a copy can be ahead of its own store.
+                    let last = span.last().min(self.chain.read().oldest().number);
+                    Ok(LentSpan { origin: span.origin(), first, last, files: span.base_files()? })
+                };
+                encode(&spans.iter().map(lend).collect::<Result<Vec<_>>>()?)
+            }
+            ArchiveRequest::BaseFile { origin, file, offset } => {
+                let span = spans.iter().find(|span| span.origin() == origin).ok_or_else(lacking)?;
+                encode(&Bytes::from(span.read_base_file(&file, offset)?))
+            }
+            ArchiveRequest::BlocksAfter(block) => {
+                let goes_on = |span: &&Arc<Span>| (span.origin()..span.last()).contains(&block);
+                let span = spans.iter().find(goes_on).ok_or_else(lacking)?;
+                let (mut headers, mut bytes) = (Vec::new(), 0);
+                for height in (header(block)?.height.0 + 1..).take(LAYERS_PER_BATCH) {
+                    let next = self.canonical_at(Height(height))?;
+                    let is_lent =
+                        |it: &Arc<Header>| it.number <= span.last() && bytes < BYTES_PER_BATCH;
+                    let Some(next) = next.filter(is_lent) else { break };
+                    bytes += block_on(span.body_bytes(next.number))?;
+                    headers.push(next);
+                }
+                encode(&headers)
+            }
+        })
+    }
+}

@@ -1,0 +1,35 @@
+//! A store whose whole base becomes a spread one.
+
+use super::Store;
+use crate::options::Options;
+use crate::peers::{Peers, with_link};
+use crate::spread;
+use forkwood_trees::{Result, ServerId};
+use std::path::Path;
+use std::sync::Arc;
+
+impl Store {
+    /// Whether the base in `dir` is whole, and the settings ask for [`Store::give_up_whole_base`].
+    pub fn is_to_be_spread(dir: &Path, options: &Options) -> bool {
+        spread::is_to_be_spread(dir, options)
+    }
+
+    /// Makes the stopped store in `dir` one of a spread base that has no part yet. It fails, and
+    /// changes nothing, unless a majority of the copies of every part is on `peers` and up to date.
+    pub async fn give_up_whole_base(
+        dir: &Path,
+        options: &Options,
+        me: ServerId,
+        peers: Arc<dyn Peers>,
+    ) -> Result<()> {
+        let (dir, options) = (dir.to_owned(), options.clone());
+        with_link(peers, move |link| spread::give_up_whole_base(&dir, &options, me, link)).await
+    }
+
+    /// The parts that a server which began beside whole bases cannot read yet from any holder.
+    pub fn awaited_parts(&self) -> Vec<u16> {
+        let base = &self.inner.storage.base;
+        let remote = self.inner.remote.as_ref().filter(|remote| remote.spread.from_whole_base);
+        remote.map_or(Vec::new(), |remote| remote.parts_without_a_holder(base))
+    }
+}
