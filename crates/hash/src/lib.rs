@@ -148,6 +148,22 @@ impl Kernel {
         }
     }
 
+    /// Whether this processor gives a known hash, and the same hashes as the portable code in every
+    /// lane of a batch of every width. It takes about a millisecond.
+    pub fn passes_self_test(self) -> bool {
+        const HASH_OF_TWO_ZEROS: U256 =
+            [0x0f8e659e782956f1, 0x3aff1ffd8d551054, 0x962a452c2921b366, 0x0b63a53787021a4a];
+        let inputs: [[Bytes; 2]; 16] = std::array::from_fn(|lane| [[lane as u8; 32]; 2]);
+        let mut expected = [[0; 32]; 16];
+        Self::Portable.hash_batch(&inputs, &mut expected);
+        let agrees = |width: usize| {
+            let mut hashes = vec![[0; 32]; width];
+            self.hash_batch(&inputs[..width], &mut hashes);
+            hashes == expected[..width]
+        };
+        expected[0] == field::to_bytes(HASH_OF_TWO_ZEROS) && (1..=inputs.len()).all(agrees)
+    }
+
     /// What [`Kernel::Auto`] uses for large batches here.
     pub fn in_use() -> Self {
         Self::best(usize::MAX)

@@ -46,6 +46,17 @@ fn check(states: &[[Bytes; 4]]) {
     }
 }
 
+/// With `--nocapture`, this shows which kernels the machine lets the other tests run.
+#[test]
+fn every_supported_kernel_passes_its_self_test() {
+    let (tested, skipped): (Vec<Kernel>, Vec<Kernel>) =
+        Kernel::ALL.into_iter().partition(|kernel| kernel.is_supported());
+    println!("kernels tested: {tested:?}; not supported here: {skipped:?}");
+    for kernel in tested {
+        assert!(kernel.passes_self_test(), "{kernel:?}");
+    }
+}
+
 #[test]
 fn random_states() {
     let mut next = random();

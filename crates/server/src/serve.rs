@@ -11,7 +11,7 @@ use crate::{
     upkeep,
 };
 use forkwood_replica::Replica;
-use forkwood_trees::{Genesis, Result};
+use forkwood_trees::{Code, Genesis, HashKernel, Result};
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
@@ -30,12 +30,14 @@ pub fn found(
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<()> {
     config.validate()?;
+    check_hash_kernel()?;
     forkwood_replica::found(&config.replica_config()?, genesis, history_blocks, progress)
 }
 
 /// Runs a server until `shutdown` is ready, or until its replica can go on no longer.
 pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> Result<()> {
     config.validate()?;
+    check_hash_kernel()?;
     let listener = Listener::bind(&config).await?;
     let monitor = monitor::Listener::bind(&config).await?;
     let (sender, published_writes) = mpsc::channel(PUBLISHED_BLOCKS_QUEUED);
@@ -69,6 +71,18 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     node.replica.shutdown().await;
     owner.end().await;
     result
+}
+
+/// A server that hashed wrongly would take its own sound files for damaged, and replace them.
+fn check_hash_kernel() -> Result<()> {
+    if HashKernel::Auto.passes_self_test() {
+        return Ok(());
+    }
+    Err(Code::Unavailable.because(format!(
+        "the {:?} hash kernel gives wrong hashes on this processor; \
+         FORKWOOD_PORTABLE_HASH=1 selects the portable one",
+        HashKernel::in_use()
+    )))
 }
 
 async fn let_busy_forks_finish(node: &Node) {
