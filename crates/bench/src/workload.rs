@@ -186,6 +186,12 @@ impl Workload {
 
     /// Refuses settings that describe no load, naming the key.
     pub fn validate(&self) -> Result<(), BadSetting> {
+        self.check_ranges()?;
+        self.check_combinations()?;
+        self.check_mixes()
+    }
+
+    fn check_ranges(&self) -> Result<(), BadSetting> {
         let within = |key: &str, [min, max]: [f64; 2], least: f64, most: f64| {
             let rule = format!("must be between {least} and {most}");
             BadSetting::unless(min >= least && max <= most, key, rule)?;
@@ -233,19 +239,26 @@ impl Workload {
         within("bulk_leaves", whole(self.bulk_leaves), 1.0, MAX_BLOCK_LEAVES)?;
         let most_txs = (MAX_BLOCK_LEAVES / self.leaves_per_tx().max(1.0)).floor();
         within("txs_per_block", whole(self.txs_per_block), 0.0, most_txs)?;
+        within("ahead", [self.ahead.into(); 2], 0.0, (MAX_PROPOSAL_DEPTH - 1) as f64)
+    }
+
+    fn check_combinations(&self) -> Result<(), BadSetting> {
         if self.execution == Execution::Transfers {
             let rule = "cannot be used with transfers";
             BadSetting::unless(self.replayers == 0, "replayers", rule)?;
             BadSetting::unless(self.witness == WitnessMode::None, "witness", rule)?;
             BadSetting::unless(self.failover, "failover", "cannot be turned off with transfers")?;
         }
-        within("ahead", [self.ahead.into(); 2], 0.0, (MAX_PROPOSAL_DEPTH - 1) as f64)?;
         if self.ahead > 0 {
             let rule = "cannot be changed in a run that works ahead";
             BadSetting::unless(self.reorg_every == 0.0, "reorg_every", rule)?;
             BadSetting::unless(self.racers == 1, "racers", rule)?;
             BadSetting::unless(self.publish, "publish", rule)?;
         }
+        Ok(())
+    }
+
+    fn check_mixes(&self) -> Result<(), BadSetting> {
         let rule = "must be below 1, or no block would end";
         BadSetting::unless(self.revert_share() < 1.0, "revert_share", rule)?;
         BadSetting::unless(

@@ -37,13 +37,6 @@ fn caller<T>(request: &Request<T>) -> &Caller {
     request.extensions().get().expect("the router names the caller")
 }
 
-async fn from_disk<T: Send + 'static>(
-    read: impl FnOnce() -> Result<T> + Send + 'static,
-) -> Result<T> {
-    let failed = |error| Code::Unavailable.because(format!("the read did not end: {error}"));
-    tokio::task::spawn_blocking(read).await.map_err(failed)?
-}
-
 fn attempt_or_new(bytes: &[u8]) -> Result<AttemptId> {
     if bytes.is_empty() { Ok(rand::random()) } else { id_from_bytes(bytes) }.map(AttemptId)
 }
@@ -139,7 +132,7 @@ impl Forkwood for Service {
         let block = BlockNumber(request.get_ref().number);
         reply(async {
             let store = self.0.with_block(block, max_lag(&request)).await?;
-            Ok((&*from_disk(move || store.header(block)).await?).into())
+            Ok((&*self.0.off_thread(move |_| store.header(block)).await?).into())
         })
         .await
     }
@@ -149,7 +142,7 @@ impl Forkwood for Service {
         let above_tip = || Code::BlockNotFound.because(format!("the tip is below height {height}"));
         reply(async {
             let store = self.0.current(max_lag(&request)).await?;
-            let header = from_disk(move || store.canonical_at(height)).await?;
+            let header = self.0.off_thread(move |_| store.canonical_at(height)).await?;
             Ok((&*header.ok_or_else(above_tip)?).into())
         })
         .await

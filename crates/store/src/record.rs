@@ -303,6 +303,12 @@ pub fn open(record: &[u8], salt: u64) -> Option<&[u8]> {
     Mask::NONE.open(record, salt)
 }
 
+/// The format version and the rest of a sealed file, if it starts with `magic` and is sound.
+pub fn open_versioned<'a>(file: &'a [u8], magic: &[u8; 8]) -> Option<(u32, &'a [u8])> {
+    let (version, rest) = open(file, 0)?.strip_prefix(magic)?.split_first_chunk()?;
+    Some((u32::from_le_bytes(*version), rest))
+}
+
 #[inline]
 fn checksum(body: &[u8], salt: u64) -> [u8; CHECKSUM_BYTES] {
     (xxhash_rust::xxh3::xxh3_64_with_seed(body, salt) as u32).to_le_bytes()

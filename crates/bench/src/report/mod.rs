@@ -174,12 +174,6 @@ impl Report {
         let last = run.readings.iter().rfind(|reading| !reading.0.is_empty());
         let last = last.cloned().unwrap_or_default();
         let most = |of: fn(&Reading) -> u64| run.readings.iter().map(of).max().unwrap_or(0);
-        let counter = |name: &String| {
-            let count = |status: &forkwood_client::ServerStatus| {
-                status.counters.get(name).map_or(0.0, |n| *n as f64)
-            };
-            (name.clone(), growth(&run.readings, count).iter().sum::<f64>() as u64)
-        };
         let tip = client.tip().await.unwrap_or(run.first_tip.clone());
         // The base holds the leaves up to the folded block; later ones are in layers.
         let based = client.header(BlockNumber(last.max(|status| status.folded))).await;
@@ -231,12 +225,7 @@ impl Report {
                 reading.max(|status| status.peak_memory_bytes)
             }),
             server_disk_bytes: last.sum(|status| status.disk_bytes),
-            server_counters: last
-                .0
-                .values()
-                .flat_map(|status| status.counters.keys())
-                .map(counter)
-                .collect(),
+            server_counters: counters_grown(&run.readings, &last),
             generator_processes: run.processes,
             own_identities: run.own_identities,
             digests: run.digests,
@@ -364,4 +353,15 @@ fn leaves_of(header: &Header) -> u64 {
 
 fn rounded(value: f64) -> f64 {
     (value * 1e3).round() / 1e3
+}
+
+/// How much each counter of the `last` reading grew over all `readings`, on all servers together.
+fn counters_grown(readings: &[Reading], last: &Reading) -> BTreeMap<String, u64> {
+    let grown = |name: &String| {
+        let count = |status: &forkwood_client::ServerStatus| {
+            status.counters.get(name).map_or(0.0, |count| *count as f64)
+        };
+        (name.clone(), growth(readings, count).iter().sum::<f64>() as u64)
+    };
+    last.0.values().flat_map(|status| status.counters.keys()).map(grown).collect()
 }

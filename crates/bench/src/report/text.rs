@@ -25,12 +25,32 @@ impl Report {
     }
 
     pub(super) fn facts(&self) -> Vec<(&'static str, String)> {
-        let Self { slots, measured_s, restarts, rewinds, audited, .. } = self;
-        let mb = |bytes: f64| format!("{:.1} MB", bytes / 1e6);
         let refusal = |(code, count)| format!("{count} {code} ({})", self.refusal_examples[code]);
-        let window = if self.window_full { "full" } else { "not full" };
-        let digests = if self.digests { " (known writes as digests)" } else { "" };
-        let mut facts = vec![
+        let mut facts = [self.outcome_facts(), self.cost_facts()].concat();
+        for (kind, fetched) in &self.fetches {
+            let [round_trips, keys, misses] = [fetched.round_trips, fetched.keys, fetched.misses]
+                .map(|total| total as f64 / fetched.executions as f64);
+            let cost =
+                format!("{keys:.0} keys in {round_trips:.1} round trips, {misses:.1} misses");
+            facts.push(("fetched", format!("a {kind}: {cost}")));
+        }
+        for (kind, Operations { answered, refused, abandoned, .. }) in &self.operations {
+            if refused + abandoned > 0 {
+                let counts =
+                    format!("{answered} answered, {refused} refused, {abandoned} abandoned");
+                facts.push(("unanswered", format!("{kind}: {counts}")));
+            }
+        }
+        facts.extend(self.refusals.iter().map(|counted| ("refused", refusal(counted))));
+        facts.extend(self.wrong_examples.iter().map(|example| ("WRONG", example.clone())));
+        facts.extend(self.notes.iter().map(|note| ("note", note.clone())));
+        facts
+    }
+
+    /// What the clients did, and how it went.
+    fn outcome_facts(&self) -> Vec<(&'static str, String)> {
+        let Self { slots, measured_s, restarts, rewinds, audited, .. } = self;
+        vec![
             (
                 "slots",
                 format!(
@@ -66,6 +86,15 @@ impl Report {
                     self.peak_live_forks, self.forks_lost, self.forks_rebuilt
                 ),
             ),
+        ]
+    }
+
+    /// What the servers had and used.
+    fn cost_facts(&self) -> Vec<(&'static str, String)> {
+        let mb = |bytes: f64| format!("{:.1} MB", bytes / 1e6);
+        let window = if self.window_full { "full" } else { "not full" };
+        let digests = if self.digests { " (known writes as digests)" } else { "" };
+        vec![
             (
                 "servers",
                 format!(
@@ -97,25 +126,7 @@ impl Report {
                     self.filled_blocks
                 ),
             ),
-        ];
-        for (kind, fetched) in &self.fetches {
-            let [round_trips, keys, misses] = [fetched.round_trips, fetched.keys, fetched.misses]
-                .map(|total| total as f64 / fetched.executions as f64);
-            let cost =
-                format!("{keys:.0} keys in {round_trips:.1} round trips, {misses:.1} misses");
-            facts.push(("fetched", format!("a {kind}: {cost}")));
-        }
-        for (kind, Operations { answered, refused, abandoned, .. }) in &self.operations {
-            if refused + abandoned > 0 {
-                let counts =
-                    format!("{answered} answered, {refused} refused, {abandoned} abandoned");
-                facts.push(("unanswered", format!("{kind}: {counts}")));
-            }
-        }
-        facts.extend(self.refusals.iter().map(|counted| ("refused", refusal(counted))));
-        facts.extend(self.wrong_examples.iter().map(|example| ("WRONG", example.clone())));
-        facts.extend(self.notes.iter().map(|note| ("note", note.clone())));
-        facts
+        ]
     }
 }
 

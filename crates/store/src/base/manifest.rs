@@ -69,9 +69,7 @@ impl Manifest {
 
 /// The format's version, and the content that follows it.
 pub fn open(sector: &[u8], part: PartId) -> Result<(u32, &[u8])> {
-    let body = record::open(sector, 0).and_then(|body| body.strip_prefix(MAGIC));
-    let (version, body) = body.and_then(<[u8]>::split_first_chunk).ok_or_else(|| damaged(part))?;
-    Ok((u32::from_le_bytes(*version), body))
+    record::open_versioned(sector, MAGIC).ok_or_else(|| damaged(part))
 }
 
 pub fn damaged(part: PartId) -> Error {

@@ -6,7 +6,7 @@ use super::{
     merge::{LEVELS, Levels},
     segment::{IndexSegment, Listing},
 };
-use crate::record::{self, CHECKSUM_BYTES};
+use crate::record;
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Result, TreeId};
 use rayon::prelude::*;
@@ -66,10 +66,7 @@ impl Version {
             levels: self.levels.each_ref().map(list),
         };
         let head = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat();
-        let mut bytes = postcard::to_extend(&manifest, head).expect("integers always serialize");
-        bytes.extend([0; CHECKSUM_BYTES]);
-        record::seal(&mut bytes, 0);
-        bytes
+        record::sealed(&postcard::to_extend(&manifest, head).expect("integers always serialize"))
     }
 }
 
@@ -143,8 +140,6 @@ fn id_of(file_name: &str) -> Option<u64> {
 fn read_manifest(disk: &Disk, path: &Path) -> Result<Manifest> {
     let damaged = || record::damaged(path.display().to_string());
     let sealed = disk.read(path)?;
-    let body = record::open(&sealed, 0).and_then(|body| body.strip_prefix(MAGIC));
-    let (version, body) = body.and_then(<[u8]>::split_first_chunk).ok_or_else(damaged)?;
-    let is_current = u32::from_le_bytes(*version) == FORMAT_VERSION;
-    postcard::from_bytes(body).ok().filter(|_| is_current).ok_or_else(damaged)
+    let (version, body) = record::open_versioned(&sealed, MAGIC).ok_or_else(damaged)?;
+    postcard::from_bytes(body).ok().filter(|_| version == FORMAT_VERSION).ok_or_else(damaged)
 }

@@ -4,6 +4,7 @@ use super::{Inner, Store};
 use crate::base::query::Query;
 use crate::command::Candidate;
 use crate::owner::Owner;
+use crate::peers::publication::Announcement;
 use crate::peers::{Link, Peers, Report, Request, decode, encode};
 use crate::piece::Holdings;
 use crate::publish::PublicationId;
@@ -41,25 +42,8 @@ impl Store {
         let inner = self.inner.clone();
         let base = &self.inner.storage.base;
         match decode(&request)? {
-            Request::Report(report) => match &inner.remote {
-                Some(remote) => remote.hear(report).map(|()| encode(&remote.own_report(base))),
-                // An archive holds nobody back, so it permits whatever the asker does.
-                None if inner.archived.is_some() => {
-                    Ok(encode(&Report::of_no_holder(ServerId(0), report.low_water_mark)))
-                }
-                // The asker fills in the id. Its holders then fold no further than this base.
-                None => Ok(encode(&Report::of_no_holder(ServerId(0), base.started()))),
-            },
-            Request::Read(lists) => {
-                let mut queries = Vec::new();
-                for list in lists {
-                    queries.append(&mut decode::<Vec<Query>>(&list)?);
-                }
-                if queries.len() > MAX_REQUEST_QUERIES {
-                    return Err(Code::InvalidArgument.because("a request for too many records"));
-                }
-                Ok(encode(&base.answer(&queries).await?))
-            }
+            Request::Report(report) => Ok(encode(&inner.trade_report(report)?)),
+            Request::Read(lists) => Ok(encode(&base.answer(&decode_queries(&lists)?).await?)),
             Request::Holdings => {
                 let held = base.held().iter().map(|part| part.id).collect();
                 Ok(encode(&Holdings { parts: base.layouts[0].parts, held }))
@@ -82,25 +66,7 @@ impl Store {
             Request::Archive(request) => {
                 sched::off_thread(move || inner.lend_archive(request)).await
             }
-            Request::Announce(announcement) => {
-                inner.publications.hear(&inner.storage, &announcement)?;
-                // A server that is catching up has no time for it, and no use.
-                let share = Share::default();
-                let base = inner.published_view(announcement.base, &share);
-                let limit = match announcement.base {
-                    Parent::Block(_) => BASE_TIMEOUT,
-                    Parent::Proposal(_) => PROPOSAL_TIMEOUT,
-                };
-                if let Ok(base) = tokio::time::timeout(limit, base).await {
-                    let (view, proposal) = base?;
-                    if let Some(proposal) = proposal {
-                        let publisher = Owner::Committer(announcement.publisher.clone());
-                        inner.proposals.renew(&proposal, &publisher);
-                    }
-                    inner.publications.prepare(&view, &announcement)?;
-                }
-                Ok(encode(&()))
-            }
+            Request::Announce(announcement) => Ok(encode(&inner.hear_of(&announcement).await?)),
             Request::FindProposal(id) => Ok(encode(&inner.whereabouts(id).await)),
             Request::ProposalSteps(id) => inner.proposal_steps(id).await,
             Request::KeepProposal(id, publisher) => {
@@ -137,6 +103,51 @@ impl Store {
             _ => Err(Code::PermissionDenied.because("that request is no part of a backup")),
         }
     }
+}
+
+impl Inner {
+    /// Takes in a peer's report, and gives this store's.
+    fn trade_report(&self, report: Report) -> Result<Report> {
+        let base = &self.storage.base;
+        match &self.remote {
+            Some(remote) => remote.hear(report).map(|()| remote.own_report(base)),
+            // An archive holds nobody back, so it permits whatever the asker does.
+            None if self.archived.is_some() => {
+                Ok(Report::of_no_holder(ServerId(0), report.low_water_mark))
+            }
+            // The asker fills in the id. Its holders then fold no further than this base.
+            None => Ok(Report::of_no_holder(ServerId(0), base.started())),
+        }
+    }
+
+    /// Relays a peer's publication from now on, and prepares for it if its base is here soon.
+    async fn hear_of(self: &Arc<Self>, announcement: &Announcement) -> Result<()> {
+        self.publications.hear(&self.storage, announcement)?;
+        let share = Share::default();
+        let base = self.published_view(announcement.base, &share);
+        let limit = match announcement.base {
+            Parent::Block(_) => BASE_TIMEOUT,
+            Parent::Proposal(_) => PROPOSAL_TIMEOUT,
+        };
+        // A server that is catching up has no time for the publication, and no use.
+        let Ok(base) = tokio::time::timeout(limit, base).await else { return Ok(()) };
+        let (view, proposal) = base?;
+        if let Some(proposal) = proposal {
+            self.proposals.renew(&proposal, &Owner::Committer(announcement.publisher.clone()));
+        }
+        self.publications.prepare(&view, announcement)
+    }
+}
+
+fn decode_queries(lists: &[Bytes]) -> Result<Vec<Query>> {
+    let mut queries = Vec::new();
+    for list in lists {
+        queries.append(&mut decode::<Vec<Query>>(list)?);
+    }
+    if queries.len() > MAX_REQUEST_QUERIES {
+        return Err(Code::InvalidArgument.because("a request for too many records"));
+    }
+    Ok(queries)
 }
 
 async fn trade_reports(inner: Weak<Inner>, link: Link) {
