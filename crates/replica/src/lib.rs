@@ -55,7 +55,7 @@ mod voter;
 pub use config::{Member, ReplicaConfig, Role};
 pub use founding::found;
 pub use load_reports::LoadReport;
-pub use peer::{CONVERSATION_MARK, ENTRY_BYTES_HEADER};
+pub use peer::{ENTRY_BYTES_HEADER, RPC_MARK};
 pub use raft::verify_log;
 pub use replica::Replica;
 pub use service::RpcConnections;

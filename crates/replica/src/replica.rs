@@ -63,7 +63,7 @@ impl Replica {
     }
 
     /// For the connections of peers that are not HTTP/2.
-    pub fn conversations(&self) -> service::RpcConnections {
+    pub fn rpc_connections(&self) -> service::RpcConnections {
         service::RpcConnections(self.node.clone())
     }
 

@@ -29,7 +29,7 @@ pub async fn scrub_log(node: Arc<Node>) {
         for number in log.segment_numbers().await.unwrap_or_default() {
             // An error means that the log has been closed.
             let Ok(bytes) = log.scrub(number).await else { break };
-            pace(&node, bytes).await;
+            throttle(&node, bytes).await;
         }
     }
 }
@@ -51,7 +51,7 @@ pub async fn scrub_chain(node: Arc<Node>) {
             0
         });
         if !is_urgent {
-            pace(&node, next.saturating_sub(from)).await;
+            throttle(&node, next.saturating_sub(from)).await;
         }
         from = next;
     }
@@ -94,7 +94,7 @@ async fn chain_step(node: &Node, from: u64) -> Result<u64> {
     Err(failure)
 }
 
-async fn pace(node: &Node, bytes: u64) {
+async fn throttle(node: &Node, bytes: u64) {
     let bytes_per_s = (node.config.store.scrub_bytes_per_s / RATE_DIVISOR).max(1);
     sleep(Duration::from_secs_f64(bytes as f64 / bytes_per_s as f64)).await;
 }

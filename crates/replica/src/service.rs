@@ -1,11 +1,12 @@
 //! Answers peers: refuses strangers, and hands each request to the part that owns it.
 
 use crate::peer::{
-    MAX_MESSAGE_BYTES, PIECE_BYTES, Request, Socket, VERSION, answer_questions, pieces,
+    MAX_MESSAGE_BYTES, PIECE_BYTES, Request, Socket, VERSION, pieces,
     proto::{
         Envelope, Piece,
         peer_server::{Peer, PeerServer},
     },
+    serve_rpc,
 };
 use crate::{
     abridge, codec, confirm,
@@ -31,9 +32,9 @@ pub fn routes(node: Arc<Host>) -> Routes {
 pub struct RpcConnections(pub(crate) Arc<Host>);
 
 impl RpcConnections {
-    /// Answers on this task. The socket's first byte, still unread, is [`crate::CONVERSATION_MARK`].
+    /// Answers on this task. The socket's first byte, still unread, is [`crate::RPC_MARK`].
     pub async fn serve(&self, socket: impl Socket) -> std::io::Result<()> {
-        let answers = answer_questions(socket, |envelope| serve(&self.0, envelope));
+        let answers = serve_rpc(socket, |envelope| serve(&self.0, envelope));
         self.0.stop.run_until_cancelled(answers).await.unwrap_or(Ok(()))
     }
 }

@@ -40,7 +40,7 @@ impl Node {
     /// Even a fork of a block that is here is better off elsewhere, as it may want to commit.
     pub fn check_lag(&self, MaxLag(most): MaxLag) -> Result<()> {
         let too_long = self.lag.since().zip(most).filter(|(since, most)| since.elapsed() >= *most);
-        too_long.map_or(Ok(()), |(since, _)| Err(self.send_on(since)))
+        too_long.map_or(Ok(()), |(since, _)| Err(self.redirect(since)))
     }
 
     /// Once submitted, a command cannot be taken back, so a caller is sent on before that or never.
@@ -60,11 +60,11 @@ impl Node {
         let since = self.lag.since().unwrap_or_else(Instant::now);
         timeout_at(since + most, store).await.unwrap_or_else(|_| {
             self.lag.note(since);
-            Err(self.send_on(since))
+            Err(self.redirect(since))
         })
     }
 
-    fn send_on(&self, since: Instant) -> Error {
+    fn redirect(&self, since: Instant) -> Error {
         self.counters.calls_sent_on.fetch_add(1, Relaxed);
         let (id, ms) = (self.config.id, since.elapsed().as_millis());
         Code::Unavailable.because(format!("server {id} has been behind or cut off for {ms} ms"))

@@ -14,7 +14,7 @@ use crate::{
 };
 use bytes::Bytes;
 use forkwood_proto::wire::{self, Counted, Socket};
-use forkwood_replica::CONVERSATION_MARK;
+use forkwood_replica::RPC_MARK;
 use forkwood_store::Share;
 use forkwood_trees::Result;
 use h2::{Ping, PingPong};
@@ -125,8 +125,9 @@ async fn admit(router: Arc<Router>, tls: Option<Arc<Gate>>, tcp: TcpStream) -> R
     drop(moved);
     let connection = node.admission.account(&identity).trusted_holder();
     let caller = caller(identity, connection);
-    let conversation = converse(router, caller, pass, Box::new(socket), PEER_STREAM_WINDOW_BYTES);
-    node.spawn_on(runtime, conversation);
+    let serving =
+        serve_connection(router, caller, pass, Box::new(socket), PEER_STREAM_WINDOW_BYTES);
+    node.spawn_on(runtime, serving);
     Ok(())
 }
 
@@ -140,7 +141,7 @@ fn admit_client(
     let seat = node.admission.account(&who).admit(Use::Connection)?;
     let caller = caller(who, seat.holder().clone());
     node.spawn(async move {
-        converse(router, caller, pass, socket, wire::STREAM_WINDOW_BYTES).await;
+        serve_connection(router, caller, pass, socket, wire::STREAM_WINDOW_BYTES).await;
         drop(seat);
     });
     Ok(())
@@ -152,7 +153,7 @@ fn caller(identity: Identity, connection: Arc<Holder>) -> Caller {
     Caller { account, connection, audience, identity: Arc::new(identity), cpu: Share::default() }
 }
 
-async fn converse(
+async fn serve_connection(
     router: Arc<Router>,
     caller: Caller,
     pass: Option<Pass>,
@@ -161,10 +162,10 @@ async fn converse(
 ) {
     let is_peer = caller.identity.roles.contains(&Access::Peer);
     let mut intake = Intake::new((!is_peer).then(|| caller.connection.clone()));
-    let conversation = async {
+    let serving = async {
         let mut socket = BufReader::with_capacity(1, socket);
-        if is_peer && timeout(HANDSHAKE_TIMEOUT, socket.fill_buf()).await?? == [CONVERSATION_MARK] {
-            return Ok(router.node.replica.conversations().serve(socket).await?);
+        if is_peer && timeout(HANDSHAKE_TIMEOUT, socket.fill_buf()).await?? == [RPC_MARK] {
+            return Ok(router.node.replica.rpc_connections().serve(socket).await?);
         }
         let socket = Corked::new(Box::new(socket));
         let handshake = h2::server::Builder::new()
@@ -201,7 +202,7 @@ async fn converse(
     };
     let ended = tokio::select! {
         biased;
-        ended = conversation => ended,
+        ended = serving => ended,
         void = until_void(pass) => Err(void),
         evicted = caller.connection.until_evicted() => Err(evicted.into()),
     };

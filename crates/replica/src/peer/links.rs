@@ -2,10 +2,10 @@
 
 use super::{
     ENTRY_BYTES_HEADER, MAX_MESSAGE_BYTES, Request, VERSION,
-    conversation::RpcConnection,
     dial::Dialer,
     pieces,
     proto::{Envelope, Piece, peer_client::PeerClient},
+    rpc::RpcConnection,
 };
 use crate::{ReplicaConfig, codec, consensus::Voters, era, position::Position};
 use bytes::{Bytes, BytesMut};
@@ -40,7 +40,7 @@ pub enum Lane {
 struct Link {
     address: String,
     lanes: HashMap<Lane, PeerClient<Channel>>,
-    conversation: Option<RpcConnection>,
+    rpc_connection: Option<RpcConnection>,
     cut: CancellationToken,
 }
 
@@ -133,7 +133,7 @@ impl Links {
 
     /// A call at a fraction of the cost, for those that are small and many. It has no deadline.
     pub async fn ask(&self, to: ServerId, request: &Request) -> Result<Bytes> {
-        let answer = self.conversation(to)?.ask(self.envelope(to, request)).await;
+        let answer = self.rpc_connection(to)?.call(self.envelope(to, request)).await;
         match answer.ok_or_else(|| unreachable(to, "its connection broke"))? {
             answer if answer.failed => {
                 self.heed(Err(codec::decode("a peer's error", &answer.data)?))
@@ -142,13 +142,13 @@ impl Links {
         }
     }
 
-    fn conversation(&self, to: ServerId) -> Result<RpcConnection> {
+    fn rpc_connection(&self, to: ServerId) -> Result<RpcConnection> {
         let mut link = self.link(to)?;
-        if let Some(open) = link.conversation.as_ref().filter(|it| it.is_open()) {
+        if let Some(open) = link.rpc_connection.as_ref().filter(|it| it.is_open()) {
             return Ok(open.clone());
         }
         let started = RpcConnection::start(self.dialer(&link), link.cut.clone(), &self.runtime);
-        Ok(link.conversation.insert(started).clone())
+        Ok(link.rpc_connection.insert(started).clone())
     }
 
     /// Returns once the reply has begun.

@@ -1,14 +1,14 @@
 //! How servers talk to each other.
 
-mod conversation;
 mod dial;
 mod links;
 mod message;
+mod rpc;
 
-pub use conversation::{CONVERSATION_MARK, answer_questions};
 pub use dial::Socket;
 pub use links::{Incoming, Lane, Links};
 pub use message::{Abridged, Ballot, Feed, Health, LOG_HOLD, Request};
+pub use rpc::{RPC_MARK, serve_rpc};
 
 #[allow(clippy::all)]
 pub mod proto {

@@ -51,9 +51,9 @@ impl Listener {
         loop {
             let place = places.clone().acquire_owned().await.expect("it is never closed");
             let (tcp, from) = accept(&self.tcp).await;
-            let conversation = converse(monitor.clone(), self.tls.clone(), tcp, from.ip());
+            let serving = serve_connection(monitor.clone(), self.tls.clone(), tcp, from.ip());
             node.spawn_on(&node.control, async move {
-                if let Ok(Err(error)) = timeout(TIMEOUT, conversation).await {
+                if let Ok(Err(error)) = timeout(TIMEOUT, serving).await {
                     tracing::debug!(%from, "monitor connection ended: {error}");
                 }
                 drop(place);
@@ -62,7 +62,7 @@ impl Listener {
     }
 }
 
-async fn converse(
+async fn serve_connection(
     monitor: Arc<Monitor>,
     tls: Option<Arc<Gate>>,
     tcp: TcpStream,

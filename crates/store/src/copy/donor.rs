@@ -85,7 +85,8 @@ impl CopySessions {
 
     /// The chunk of a lent file at `offset`. It blocks.
     pub fn read(&self, id: SessionId, file: LentFile, offset: u64) -> Result<Bytes> {
-        let ended = || Code::Unavailable.because(format!("the loan of {file:?} has ended"));
+        let ended =
+            || Code::Unavailable.because(format!("the session that lent {file:?} has ended"));
         let bytes = self.with(id, |session| session.file(file))?.ok_or_else(ended)?;
         Ok(chunk(&bytes, offset))
     }

@@ -29,21 +29,21 @@ pub(super) struct PeerTable {
     /// A server that is silent for this long holds back no fold.
     silence: Duration,
     /// Nor does one that withholds its permit for this long after this server gave its own.
-    patience: Duration,
+    lag_timeout: Duration,
     born: Instant,
     pub reports: BTreeMap<ServerId, (Instant, Report)>,
     /// The last report that each peer is known to have had from this server.
     pub told: BTreeMap<ServerId, Report>,
-    /// This server's permits since the newest one that is older than `patience`.
+    /// This server's permits since the newest one that is older than `lag_timeout`.
     own_low_water_mark: VecDeque<(Instant, BlockNumber)>,
 }
 
 impl PeerTable {
-    pub fn new(copies: u16, silence: Duration, patience: Duration, now: Instant) -> Self {
+    pub fn new(copies: u16, silence: Duration, lag_timeout: Duration, now: Instant) -> Self {
         Self {
             copies,
             silence,
-            patience,
+            lag_timeout,
             born: now,
             reports: BTreeMap::new(),
             told: BTreeMap::new(),
@@ -81,7 +81,7 @@ impl PeerTable {
         if self.own_low_water_mark.back().is_none_or(|&(_, last)| last < own) {
             self.own_low_water_mark.push_back((now, own));
         }
-        let old = self.own_low_water_mark.partition_point(|&(at, _)| now - at >= self.patience);
+        let old = self.own_low_water_mark.partition_point(|&(at, _)| now - at >= self.lag_timeout);
         self.own_low_water_mark.drain(..old.saturating_sub(1));
         let overdue = if old > 0 { self.own_low_water_mark[0].1 } else { BlockNumber(0) };
 

@@ -1,4 +1,4 @@
-//! Foreseeing what a request needs of a spread base, so that it waits for the holders once, and
+//! Prefetching what a request needs of a spread base, so that it waits for the holders once, and
 //! of a cold one, so that all its reads go to the disk at once.
 //!
 //! What a read or a write needs from the base does not depend on the writes before it. So all of it
@@ -16,10 +16,10 @@ const MAX_QUERIES: usize = 4096;
 const MAX_WRITTEN_ITEMS: usize = 8192;
 /// What one request sends to the disk ahead of time. Its own batches of reads are no larger.
 const MAX_READ_AHEAD: usize = 512;
-/// The operations that are foreseen together.
+/// The operations that are prefetched together.
 pub(super) const OPS_PER_PREFETCH: usize = 2048;
 
-/// Cuts `ops` into the runs that are foreseen together. Each write that one prefetch left out would
+/// Cuts `ops` into the runs that are prefetched together. Each write that one prefetch left out would
 /// wait for the holders by itself.
 pub(crate) fn stretches(mut ops: &[Op]) -> impl Iterator<Item = &[Op]> {
     std::iter::from_fn(move || {
@@ -49,7 +49,7 @@ impl View {
             return Retained::default();
         }
         let mut queries = Vec::new();
-        reads.for_each(|read| self.foresee(read, &mut queries));
+        reads.for_each(|read| self.add_queries(read, &mut queries));
         // A write changes its low leaves, so hashing will need the nodes beside their paths.
         let written = self.keys_to_look_up(writes.clone());
         let to_change =
@@ -81,7 +81,7 @@ impl View {
             return;
         }
         let mut queries = Vec::new();
-        reads.take(MAX_READ_AHEAD).for_each(|read| self.foresee(read, &mut queries));
+        reads.take(MAX_READ_AHEAD).for_each(|read| self.add_queries(read, &mut queries));
         for (tree, key) in written {
             if !has_one_write || self.block.hasher(tree).kind() == TreeKind::IndexedMap {
                 queries.push(Query { with_path: true, ..Query::key(tree, Search::Low, key) });
@@ -92,7 +92,7 @@ impl View {
     }
 
     /// Adds nothing for a read that is invalid.
-    fn foresee(&self, read: &Read, queries: &mut Vec<Query>) {
+    fn add_queries(&self, read: &Read, queries: &mut Vec<Query>) {
         let room = MAX_QUERIES.saturating_sub(queries.len());
         match *read {
             Read::Leaf { tree, index } | Read::Path { tree, index } if room > 0 => {

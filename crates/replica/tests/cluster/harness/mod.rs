@@ -3,7 +3,7 @@
 mod wire;
 
 use forkwood_replica::{
-    AdminCommand, CONVERSATION_MARK, Member, Phase, Replica, ReplicaConfig, ReplicaStatus, Role,
+    AdminCommand, Member, Phase, RPC_MARK, Replica, ReplicaConfig, ReplicaStatus, Role,
 };
 use forkwood_store::{Command, Fork, Store, Verdict};
 use forkwood_trees::{
@@ -101,13 +101,13 @@ impl Cluster {
         let server = tonic::transport::Server::builder().add_routes(replica.peer_routes());
         let (for_grpc, grpc) = futures::channel::mpsc::unbounded::<std::io::Result<_>>();
         tokio::spawn(server.serve_with_incoming(grpc));
-        let converse = replica.conversations();
+        let converse = replica.rpc_connections();
         tokio::spawn(incoming.with_nodelay(Some(true)).try_for_each_concurrent(None, move |tcp| {
             let (converse, for_grpc) = (converse.clone(), for_grpc.clone());
             async move {
                 let mut first = [0];
                 match tcp.peek(&mut first).await {
-                    Ok(_) if first == [CONVERSATION_MARK] => drop(converse.serve(tcp).await),
+                    Ok(_) if first == [RPC_MARK] => drop(converse.serve(tcp).await),
                     _ => drop(for_grpc.unbounded_send(Ok(tcp))),
                 }
                 Ok(())

@@ -48,7 +48,7 @@ pub trait Sight {
 impl Bucket {
     fn new<L>(fence: Entry, shared: usize, slots: &[Slot], table: &Table<L>) -> Self {
         let settled = Run::new(slots, table);
-        let span = settled.span().expect("no shelf is made empty");
+        let span = settled.span().expect("no bucket is made empty");
         Self { fence, shared, span, stale_since: None, settled, recent: Run::default() }
     }
 
