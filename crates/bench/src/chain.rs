@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 pub struct Link {
     pub number: BlockNumber,
     pub parent: BlockNumber,
-    /// Of the [`STATE_TREES`].
+    /// The sizes of the [`STATE_TREES`].
     pub sizes: [u64; 3],
     /// `None` if the generator did not make this block.
     pub recipe: Option<Recipe>,

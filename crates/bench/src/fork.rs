@@ -7,9 +7,9 @@ use tokio::sync::Mutex;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ForkKind {
-    /// Its requests may overlap, and it is lost with its server.
+    /// A fork whose requests may overlap, and which is lost with its server.
     Plain,
-    /// It moves to another server when its own is silent or has lost it.
+    /// A fork that moves to another server when its own is silent or has lost it.
     Replayable,
     View,
 }

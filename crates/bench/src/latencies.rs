@@ -9,7 +9,7 @@ use std::time::Duration;
 #[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
 pub struct Latencies(Histogram<u64>);
 
-/// In milliseconds. All are 0 if nothing was measured.
+/// Percentiles in milliseconds. All are 0 if nothing was measured.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub struct Percentiles {
     pub p50: f64,
@@ -63,7 +63,7 @@ impl From<Latencies> for Vec<(u64, u64)> {
 }
 
 impl Percentiles {
-    /// Exact, by nearest rank.
+    /// The exact percentiles, by nearest rank.
     pub fn of(durations: impl IntoIterator<Item = Duration>) -> Self {
         let mut sorted: Vec<Duration> = durations.into_iter().collect();
         sorted.sort();
@@ -79,7 +79,7 @@ impl Percentiles {
     }
 }
 
-/// To the microsecond.
+/// Milliseconds, rounded to the microsecond.
 pub fn millis(duration: Duration) -> f64 {
     duration.as_micros() as f64 / 1e3
 }

@@ -20,9 +20,9 @@ pub struct Round {
 pub struct Proposal {
     pub recipe: Recipe,
     pub roots: Vec<TreeState>,
-    /// Those that its builder read, if it executed transfers.
+    /// The keys that the block's builder read, if it executed transfers.
     pub keys: KeyList,
-    /// In a run that works ahead.
+    /// The sealed proposal, in a run that works ahead.
     pub sealed: Option<Box<Pending>>,
     pub split: Box<Split>,
 }

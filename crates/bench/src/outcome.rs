@@ -21,7 +21,7 @@ pub enum Kind {
     HeldRead,
     Seal,
     Publish,
-    /// This and the next run until their verdict.
+    /// Like a rewind, a commit is timed until its verdict.
     Commit,
     Rewind,
     Finalize,
@@ -50,7 +50,7 @@ pub struct Ended {
     pub answered: u64,
     pub refused: u64,
     pub abandoned: u64,
-    /// Of all three.
+    /// The times of all operations, however they ended.
     pub latencies: Latencies,
 }
 

@@ -24,7 +24,7 @@ pub struct Team {
     /// The `host:port` on which process 0, the coordinator, listens.
     pub meet: String,
     pub processes: u32,
-    /// From 0.
+    /// This process's number, from 0.
     pub process: u32,
 }
 
@@ -131,7 +131,7 @@ impl Team {
         Ok((connection, welcome.map_err(refused)?))
     }
 
-    /// With a long backlog, since a thousand processes may call at once.
+    /// Listens with a long backlog, since a thousand processes may call at once.
     async fn listen(&self) -> Result<TcpListener> {
         let address = lookup_host(&self.meet).await?.next().context("it names no address")?;
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;

@@ -29,12 +29,12 @@ impl SeededRng {
         mix(self.stream, self.drawn)
     }
 
-    /// In `0..bound`, or 0 if that is empty.
+    /// A number in `0..bound`, or 0 if that is empty.
     pub fn below(&mut self, bound: u64) -> u64 {
         below(self.word(), bound)
     }
 
-    /// In `0.0..1.0`.
+    /// A number in `0.0..1.0`.
     pub fn unit(&mut self) -> f64 {
         (self.word() >> 11) as f64 / (1u64 << 53) as f64
     }
@@ -63,7 +63,8 @@ impl SeededRng {
         weights.iter().position(reached).unwrap_or(0)
     }
 
-    /// In `0..count`, with Zipf popularity of this exponent and the popular ones far apart.
+    /// A number in `0..count`, with Zipf popularity of this exponent and the popular ones far
+    /// apart.
     pub fn skewed(&mut self, count: u64, exponent: f64) -> u64 {
         if exponent == 0.0 || count == 0 {
             return self.below(count);

@@ -50,7 +50,7 @@ pub struct Tally {
     pub peak_live_forks: u64,
     pub forks_lost: u64,
     pub forks_rebuilt: u64,
-    /// Of the builders' and the validators' views.
+    /// What the builders' and the validators' views fetched.
     pub fetches: BTreeMap<Kind, Fetched>,
     /// By server id.
     pub hosted: BTreeMap<(u64, Kind), Hosted>,

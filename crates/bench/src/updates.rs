@@ -18,7 +18,7 @@ pub struct Updates {
 }
 
 impl Updates {
-    /// Must come before `chain` takes the same advance.
+    /// Follows a change of the chain. Call it before `chain` takes the same advance.
     pub fn advance(&mut self, origin: &Origin, chain: &Chain, advance: &Advance) {
         if let Some(first) = advance.links.first()
             && chain.up_to(first.parent).is_empty()

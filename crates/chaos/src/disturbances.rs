@@ -23,7 +23,7 @@ pub struct Disturbances {
 
 #[derive(Default)]
 struct State {
-    /// Of all faults so far.
+    /// How many faults have begun.
     count: u64,
     /// What has been noted since the last calm, by the disk that it harms.
     noted: BTreeSet<Option<ServerId>>,

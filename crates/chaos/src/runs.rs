@@ -18,7 +18,7 @@ use futures::future::try_join_all;
 use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use std::{path::Path, sync::Arc, time::Duration};
 
-/// So little that a server which was away for long has to copy the state.
+/// The log is kept so short that a server which was away for long has to copy the state.
 const LOG_KEEP_BYTES: u64 = 256 << 10;
 /// One pin or silent server holds back every fold of a spread base. With the default lease and
 /// deadline, the faults would come faster than those end, and would meet hardly any folds.
@@ -29,7 +29,7 @@ const FOLD_BATCH_BYTES_PER_TX: u64 = 32 << 10;
 /// A run of this length must have reached the code that [`Options::required_counters`] names.
 const LONG_RUN: Duration = Duration::from_secs(60);
 const LARGE_BLOCK_TXS: u64 = 1000;
-/// So many keys overfill the top level of a holder's key index, with one more for each
+/// This many keys overfill the top level of a holder's key index, with one more for each
 /// [`SEEDED_LEAVES_PER_KEY`]. Their fold must then merge, however few keys the load adds.
 const TOP_LEVEL_KEYS: u64 = 40_960;
 const SEEDED_LEAVES_PER_KEY: u64 = 80;

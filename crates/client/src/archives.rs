@@ -55,7 +55,7 @@ impl Client {
         }
     }
 
-    /// One may have joined since the list was fetched.
+    /// Looks for archives again, since one may have joined since the list was fetched.
     async fn seek_archives(&self) {
         let mut sought = self.cluster.sought_archives.lock().await;
         if sought.is_none_or(|at| at.elapsed() > SHORT_LIST_LIFE) {
@@ -68,7 +68,8 @@ impl Client {
         self.links().into_iter().filter(|link| link.is_archive.load(Relaxed)).collect()
     }
 
-    /// `None` if the cluster has none. Archives start at different blocks, so each is asked.
+    /// Makes a call on the archives, or gives `None` if the cluster has none. Archives start at
+    /// different blocks, so each is asked.
     async fn on_archives<T, F: Future<Output = Result<T, Failure>>>(
         &self,
         timeout: Duration,

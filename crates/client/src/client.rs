@@ -24,8 +24,8 @@ use std::{
 
 /// A call that finds the list of servers older than this has it fetched again, without waiting.
 const SERVER_LIST_LIFE: Duration = Duration::from_secs(30);
-/// For a list whose servers take no call, and for a first one from a server that has just started
-/// and does not know what all others offer.
+/// How long a list is trusted if its servers take no call, or if it is the first, from a server
+/// that has just started and does not know what all others offer.
 pub(crate) const SHORT_LIST_LIFE: Duration = Duration::from_secs(1);
 
 /// A handle to a cluster. Clones share their connections, which are opened when first needed.

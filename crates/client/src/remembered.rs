@@ -9,7 +9,7 @@ const REMEMBERED_SECRETS: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Remembered {
-    /// Those that it has sealed and not published, oldest first.
+    /// The proposals that this client has sealed and not published, oldest first.
     secrets: Mutex<VecDeque<ProposalId>>,
     /// The attempts whose outcome is not known, so that asking again learns it.
     pub in_doubt: Mutex<HashMap<ProposalId, AttemptId>>,

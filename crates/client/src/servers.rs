@@ -147,7 +147,7 @@ pub(crate) enum Purpose {
     Build,
     /// Stays with one server, and so with one connection.
     Call,
-    /// Likewise, and waits there however far it lags.
+    /// Goes where a call does, and waits there however far it lags.
     Admin,
 }
 

@@ -154,7 +154,8 @@ impl Journal {
         file.sync()
     }
 
-    /// Durable after [`Journal::sync`]. After an error the journal may be appended to again.
+    /// Adds a record, which is durable after [`Journal::sync`]. After an error the journal may be
+    /// appended to again.
     pub fn append(&mut self, record: &[u8]) -> io::Result<()> {
         let framed = self.frame(record, self.len)?;
         self.trim()?;
@@ -254,7 +255,7 @@ impl Header {
     }
 }
 
-/// Never [`UNTAGGED`].
+/// A tag for a new journal, which is never [`UNTAGGED`].
 fn tag(path: &Path) -> u16 {
     let stem = path.file_stem().unwrap_or_default().as_encoded_bytes();
     (xxh3_64_with_seed(stem, 0) % u64::from(u16::MAX)) as u16 + 1

@@ -48,8 +48,9 @@ static COLD_PAGES_THIS_S: CachePadded = CachePadded(AtomicU32::new(0));
 #[repr(align(128))]
 struct CachePadded(AtomicU32);
 
-/// Clones share the mapping. Touching a cold page blocks: see [`crate::Prefetch`]. A page that
-/// cannot be read shows as zeros, so all that is read must be behind a checksum.
+/// A read-only mapping of a file, which clones share. Touching a cold page blocks: see
+/// [`crate::Prefetch`]. A page that cannot be read shows as zeros, so all that is read must be
+/// behind a checksum.
 #[derive(Clone, Debug)]
 pub struct Map {
     mapping: Arc<Mapping>,

@@ -6,7 +6,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-/// Dropping it deletes the directory. What a killed process left is deleted by the next one.
+/// A temporary directory, which is deleted when this is dropped. What a killed process left is
+/// deleted by the next one.
 pub struct Scratch {
     path: PathBuf,
     _lock: fs::File,

@@ -15,7 +15,7 @@ use std::{
     sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst},
 };
 
-/// More than the kernel allows a process by default.
+/// The slots for mappings, which are more than the kernel allows a process by default.
 const MAX_MAPPINGS: usize = 1 << 18;
 /// Each page of zeros splits a mapping, and the kernel limits the pieces. Past this many, the whole
 /// mapping is replaced.

@@ -87,7 +87,8 @@ async fn watch(node: &Node) -> Finding {
     }
 }
 
-/// `None` if the peer is silent, or too far ahead or behind to compare.
+/// Whether a peer has the same chain. `None` if it is silent, or too far ahead or behind to
+/// compare.
 async fn agrees_with(node: &Node, peer: ServerId) -> Option<bool> {
     if peer == node.me.id {
         return Some(true);
@@ -112,8 +113,8 @@ fn judge(voters: &[(ServerId, Option<bool>)]) -> Finding {
     }
 }
 
-/// Its forks and verdicts rest on what the cluster dropped, so it stops for good. Its files stay,
-/// as they may be the last copy of acknowledged blocks.
+/// Stops a server for good once it is overruled, as its forks and verdicts rest on what the cluster
+/// dropped. Its files stay, as they may be the last copy of acknowledged blocks.
 pub async fn stop_when_overruled(node: Arc<Node>) {
     if node.stop.run_until_cancelled(node.links.overruled.cancelled()).await.is_none() {
         return;

@@ -4,7 +4,8 @@ use crate::{ReplicaConfig, Role, position::Position, raft::Files};
 use forkwood_store::{Command, NoPeers, Store};
 use forkwood_trees::{Code, Genesis, Result};
 
-/// Blocks. A store that is there already is kept, and must be the same on every founder.
+/// Creates a founding server's data. It blocks. A store that is there already is kept, and must be
+/// the same on every founder.
 pub fn found(
     config: &ReplicaConfig,
     genesis: &Genesis,

@@ -17,7 +17,7 @@ pub struct Goal {
 }
 
 impl Goal {
-    /// To keep these voters, or to finish the change that they are in.
+    /// The goal of keeping these voters, or to finish the change that they are in.
     pub fn of(voters: &Voters) -> Self {
         let is_kept = |id| voters.get_joint_config().last().is_some_and(|set| set.contains(id));
         let kept = voters.nodes().filter(|(id, _)| is_kept(*id));
@@ -25,7 +25,7 @@ impl Goal {
         Self { voters, dismissed: BTreeSet::new() }
     }
 
-    /// `None` if no voter would be left.
+    /// The goal after `change`, or `None` if no voter would be left.
     pub fn after(mut self, change: &MemberChange) -> Option<Self> {
         if let Some((id, address)) = &change.add {
             self.voters.insert(*id, address.clone());

@@ -22,7 +22,7 @@ pub struct LoadReport {
     pub regulars: u32,
     /// The time that its host has lately taken from it, for every 100 that it ran.
     pub stolen_percent: u32,
-    /// That is much more than the other servers lose.
+    /// Whether the server loses much more time to its host than the others do.
     pub is_slow: bool,
 }
 

@@ -60,7 +60,7 @@ pub struct Progress {
     pub may_vote: bool,
     /// The store has been current once.
     pub current: bool,
-    /// So has any store, since this process started.
+    /// Whether any store has caught up since this process started.
     pub has_joined: bool,
     /// The server is about to shut down, and must not be handed the leadership.
     pub leaving: bool,
@@ -110,7 +110,7 @@ impl Node {
         self.follows_leader() && self.applier.busy_for() < self.touch_limit()
     }
 
-    /// However long the entry in hand is taking.
+    /// Whether this server hears a leader and has a state, however long its present entry takes.
     fn follows_leader(&self) -> bool {
         self.hears_leader() && self.applier.applied() > 0
     }
@@ -119,7 +119,8 @@ impl Node {
         self.progress.lock().touched.is_some_and(|at| at.elapsed() < self.touch_limit())
     }
 
-    /// Longer than an election, or every follower would change relay during one.
+    /// How long a server may be out of touch. It is longer than an election, or every follower
+    /// would change relay during one.
     fn touch_limit(&self) -> Duration {
         self.config.leader_lease * 3
     }

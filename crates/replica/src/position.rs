@@ -15,7 +15,8 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-/// Saved as the store's stamp, so it is never ahead of the data or behind it.
+/// How far the log has been applied. It is saved as the store's stamp, so it is never ahead of the
+/// data or behind it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Position {
     /// `None` while the server has no state.

@@ -38,7 +38,8 @@ pub fn choose(node: &Node) -> Result<ServerId> {
     upstream(node).first().copied().ok_or_else(|| Code::Unavailable.because("it has no peers"))
 }
 
-/// Each ancestor in the tree, then a neighbour of it that is no deeper, then all the voters.
+/// Orders a follower's sources: each ancestor in the tree, then a neighbour of it that is no
+/// deeper, then all the voters.
 fn rank(
     me: ServerId,
     voters: &[ServerId],
@@ -75,7 +76,7 @@ pub fn idlest(node: &Node) -> Vec<ServerId> {
     rank_idlest(node.me.id, load_reports.collect())
 }
 
-/// Among equals, each server starts at another.
+/// Orders the ready servers by their clients. Among equals, each server starts at another.
 fn rank_idlest(me: ServerId, mut load_reports: BTreeMap<ServerId, LoadReport>) -> Vec<ServerId> {
     load_reports.retain(|_, load_report| load_report.is_ready);
     let mut ids = Vec::from_iter(load_reports.keys().copied());

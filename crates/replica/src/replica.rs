@@ -15,7 +15,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-/// Several elections' worth.
+/// How long a read waits for a leader: several elections' worth.
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// One server's copy of the cluster's state. Dropping the last clone stops it as a crash would.

@@ -12,7 +12,8 @@ use std::{
 };
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
-/// For the blocks that are in the log already, and for folding one.
+/// Room is kept for this many layers: for the blocks that are in the log already, and for folding
+/// one.
 const RESERVED_LAYERS: u64 = 4;
 const LEAST_BYTES: u64 = 4 << 20;
 const MOST_BYTES: u64 = 256 << 20;

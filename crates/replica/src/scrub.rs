@@ -13,7 +13,7 @@ use forkwood_trees::{Code, Result};
 use std::{sync::Arc, time::Duration};
 use tokio::time::sleep;
 
-/// Between two passes.
+/// The pause between two passes.
 const PAUSE: Duration = Duration::from_secs(5);
 /// The store's own scrub keeps the rest of the configured rate.
 const RATE_DIVISOR: u64 = 4;

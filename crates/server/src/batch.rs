@@ -6,7 +6,7 @@ use forkwood_trees::{Answer, Error, Op, Result, TreeId};
 
 #[derive(Default)]
 pub(crate) struct Batch {
-    /// Those that are fit to run.
+    /// The operations that are fit to run.
     pub ops: Vec<Op>,
     /// The others, each with its place in the request.
     refusals: Vec<(usize, Error)>,

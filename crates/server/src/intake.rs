@@ -36,7 +36,7 @@ type Stirred = Mutex<Vec<Weak<Mutex<Queue>>>>;
 /// When each of the streams was reset that the library still knows, oldest first.
 type Resets = Mutex<VecDeque<Instant>>;
 
-/// One connection's side of it. Drop it after the connection, so that the queues learn of the end.
+/// One connection's intake. Drop it after the connection, so that the queues learn of the end.
 pub(crate) struct Intake {
     /// `None` for peers, which are trusted with the memory.
     holder: Option<Arc<Holder>>,

@@ -19,7 +19,7 @@ pub(crate) struct Load {
 pub(crate) struct Busy {
     busy_forks: Arc<AtomicU64>,
     is_counted: AtomicBool,
-    /// Its last request ended by asking for the roots, as a finished block's does.
+    /// Whether the fork's last request ended by asking for the roots, as a finished block's does.
     has_finished: AtomicBool,
 }
 

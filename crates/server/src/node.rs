@@ -32,7 +32,7 @@ pub(crate) struct Node {
     pub replica: Replica,
     /// The runtime for clients' work. Peers' work runs on the replica's.
     pub runtime: Handle,
-    /// That of the [`crate::tasks::ControlThreads`].
+    /// The runtime of the [`crate::tasks::ControlThreads`].
     pub control: Handle,
     pub admission: Arc<Admission>,
     pub forks: Forks,
@@ -57,7 +57,8 @@ pub(crate) struct Caller {
     /// Answers for the connection's calls and queues.
     pub connection: Arc<Holder>,
     pub audience: Audience,
-    /// One for each connection, since many clients may have the same identity.
+    /// The share of the CPU. Each connection has its own, since many clients may have the same
+    /// identity.
     pub cpu: Share,
 }
 

@@ -31,7 +31,8 @@ pub(crate) const LOAD_REPORT_LIFE: Duration = Duration::from_secs(15);
 /// Of its share by cores. The fullest server sets the slot's time, and with 120 the other four of
 /// five would hold all of the fifth's clients.
 const ALLOWED_PERCENT: u64 = 105;
-/// So that the clients of one that fails have another to go to at once.
+/// Validators gather on at least this many servers of a copy, so that the clients of one that fails
+/// have another to go to at once.
 const LEAST_GATHERING_PER_COPY: usize = 2;
 /// A validator takes about 40 ms of CPU, so these leave the cores half idle while a slot validates.
 const REGULARS_PER_CORE: u64 = 12;
@@ -78,7 +79,7 @@ impl Rebalancing {
         self.0.lock().regulars.len() as u64
     }
 
-    /// One that has missed a whole slot has gone elsewhere.
+    /// Forgets the clients that have missed a whole slot, since they have gone elsewhere.
     pub fn forget_absent(&self, tip: BlockNumber) {
         let is_present = |(connection, base): &(Weak<_>, BlockNumber)| {
             connection.strong_count() > 0 && base.0 + 1 >= tip.0

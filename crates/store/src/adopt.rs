@@ -42,7 +42,8 @@ impl View {
     }
 }
 
-/// `old` has the groups that `cursor` touched, as they are in `block`.
+/// One tree's part of the layer that leads to `state`. `old` has the groups that `cursor` touched,
+/// as they are in `block`.
 pub(crate) async fn tree_body(
     block: &Arc<Block>,
     cursor: Cursor,

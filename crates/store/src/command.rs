@@ -44,7 +44,7 @@ pub enum Command {
         /// How many block numbers to leave out.
         count: u64,
     },
-    /// Only moves the caller's stamp.
+    /// Changes nothing but the caller's stamp.
     Nothing,
     /// An operator's command with one verdict, so that a late copy of it does nothing.
     Administer {

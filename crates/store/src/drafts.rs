@@ -12,14 +12,15 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-/// Two slots. A commit that comes later is proved again.
+/// A draft is kept for two slots. A commit that comes later is proved again.
 const DRAFT_LIFETIME: Duration = Duration::from_secs(12);
 
 /// The body of a layer whose block has no number yet.
 pub(crate) struct Draft {
     pub bodies: Vec<TreeBody>,
     pub digest: LayerDigest,
-    /// If not, it rests on this server's disk, and counts only if a proved one has its digest.
+    /// Whether the body was proved here. If not, it rests on this server's disk, and counts only if
+    /// a proved one has its digest.
     pub is_proved: bool,
     /// [`crate::Candidate::steps`], if a publication here has encoded them.
     pub logged_steps: Option<Bytes>,
@@ -43,7 +44,7 @@ impl Draft {
         sched::run_by_cost(groups, finish).await
     }
 
-    /// For each tree, those of the groups that it changes.
+    /// For each tree, the positions of the groups that the draft changes.
     pub fn positions(&self) -> Vec<Vec<u64>> {
         self.bodies.iter().map(|body| body.positions.clone()).collect()
     }
@@ -67,7 +68,7 @@ impl Drafts {
         drafting
     }
 
-    /// One that leads from `base` to `trees` and has not failed. A finished one goes first, and
+    /// A draft that leads from `base` to `trees` and has not failed. A finished one goes first, and
     /// among those one that was proved here.
     pub fn find(&self, base: Parent, trees: &[TreeState]) -> Option<Arc<Drafting>> {
         let drafts = self.0.lock();
@@ -82,7 +83,7 @@ impl Drafts {
         self.remove(|_, other| drafts.iter().any(|drafting| std::ptr::eq(other, &**drafting)));
     }
 
-    /// Drops those that cannot win any more, now that a child of `passed` is in the chain.
+    /// Drops the drafts that cannot win any more, now that a child of `passed` is in the chain.
     pub fn keep_only(&self, tip: BlockNumber, passed: Option<ProposalId>) {
         self.remove(|_, drafting| match drafting.base {
             Parent::Block(base) => base != tip,

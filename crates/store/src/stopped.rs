@@ -21,11 +21,13 @@ pub(crate) struct Stopped {
     pub chain: RwLock<Chain>,
     pub files: LayerFiles,
     pub layer_set: LayerSet,
-    /// Opening mends this, but a check must still report it.
+    /// Damage that was found in the chain's index. Opening mends it, but a check must still report
+    /// it.
     pub index_damage: Option<Error>,
 }
 
-/// Is shown each layer as it was opened, after those before it, and gives the one to use.
+/// A function that is shown each layer as it was opened, after those before it, and gives the one
+/// to use.
 type Mend<'a> = &'a dyn Fn(&Header, &LayerSet, Result<Arc<Layer>>) -> Result<Arc<Layer>>;
 
 impl Stopped {

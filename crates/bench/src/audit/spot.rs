@@ -12,7 +12,7 @@ use forkwood_trees::{Header, Result};
 use futures::future::join_all;
 use std::collections::BTreeSet;
 
-/// As many again are drawn from the leaves that the block added.
+/// The leaves checked in each tree. As many again are drawn from the leaves that the block added.
 const LEAVES_PER_TREE: usize = 8;
 
 /// Counts the proofs that do not lead to `block`'s roots as wrong, and gives the leaves proved.

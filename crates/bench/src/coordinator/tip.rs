@@ -37,7 +37,7 @@ impl Coordinator {
         Ok(tip)
     }
 
-    /// Enough to see the whole window too.
+    /// How many blocks to remember, which is enough to see the whole window too.
     fn most_links(&self) -> usize {
         self.workload.chain_links().max((self.history_blocks + FOLDED_BLOCKS) as usize + 1)
     }

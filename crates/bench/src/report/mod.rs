@@ -31,7 +31,7 @@ pub struct Report {
     pub validate_ms: Percentiles,
     pub commit_ms: Percentiles,
     pub rewind_ms: Percentiles,
-    /// Of validators.
+    /// The times of the validators' reads.
     pub read_ms: Percentiles,
     pub history_read_ms: Percentiles,
     pub missed_slots: u64,
@@ -65,12 +65,12 @@ pub struct Report {
     pub servers: u64,
     /// The sum of what each server may use, so cores that they share count more than once.
     pub server_cores: u64,
-    /// Their hash kernels, which decide most of their speed.
+    /// The servers' hash kernels, which decide most of their speed.
     pub hash_kernels: BTreeSet<String>,
     pub server_cpu_s_per_slot: f64,
     pub server_bytes_sent_per_slot: f64,
     pub server_bytes_received_per_slot: f64,
-    /// Of the server that needed the most.
+    /// The peak memory of the server that needed the most.
     pub server_peak_memory_bytes: u64,
     pub server_disk_bytes: u64,
     /// How much each of the servers' own counters grew, over all servers.

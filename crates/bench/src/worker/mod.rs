@@ -41,7 +41,7 @@ pub struct Worker {
     _ends_on_drop: DropGuard,
 }
 
-/// Dropping it stops the round's clients.
+/// A round that is under way. Dropping it stops its clients.
 struct OpenRound {
     since: Instant,
     racers: watch::Sender<Option<Vec<u32>>>,

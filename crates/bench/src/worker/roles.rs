@@ -23,7 +23,7 @@ const SAMPLED_IN_COMMON: u32 = 100;
 pub struct Turn {
     pub shared: Arc<Shared>,
     pub client: Client,
-    /// Among the clients of its kind.
+    /// The client's number among those of its kind.
     pub number: u32,
     pub round: Round,
     /// The validators that race the proposer, once enough of them agree.

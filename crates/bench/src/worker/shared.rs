@@ -38,7 +38,7 @@ pub struct Shared {
     pub chain: Mutex<Arc<Chain>>,
     /// The transfers of the newest proposal, which a real one would carry.
     pub proposed_transfers: Mutex<Option<(Recipe, Arc<Block>)>>,
-    /// Likewise its writes, if it is executed in batches.
+    /// The proposed block's writes, if it is executed in batches.
     pub proposed_writes: Mutex<Option<Arc<BlockWrites>>>,
     pub updates: RwLock<Updates>,
     pub news: mpsc::Sender<News>,

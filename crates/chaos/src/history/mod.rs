@@ -211,7 +211,7 @@ pub enum Call {
 /// What a cluster without faults may still refuse.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Calm {
-    /// Its members. Any other server may be down.
+    /// The cluster's members. Any other server may be down.
     pub servers: Vec<ServerId>,
     /// A fork that is idle for this long may be lost.
     pub lease_ms: u64,

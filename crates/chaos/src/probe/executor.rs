@@ -6,7 +6,7 @@ use crate::history::{Call, Label, metadata_of};
 use forkwood_client::{ExecutorView, ViewOptions};
 use forkwood_trees::{Answer, BlockNumber, Field, Header, Item, Op, Read, Result, TreeId, Write};
 
-/// Its calls name no server, since it moves when its own fails.
+/// A view's calls are put down to no server, since it moves when its own fails.
 pub struct RecordedView {
     view: ExecutorView,
     probe: Probe,
@@ -44,7 +44,7 @@ impl RecordedView {
         value
     }
 
-    /// This and the rest say whether the view still lives.
+    /// Like the other calls below, this says whether the view still lives.
     pub async fn write(&mut self, tree: TreeId, item: Item) -> bool {
         let view = self.view.clone();
         let written = async {

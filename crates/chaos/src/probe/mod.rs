@@ -254,7 +254,7 @@ impl Probe {
         verdict
     }
 
-    /// Those that dropped a block.
+    /// Counts the rewinds that dropped a block.
     pub fn rewinds_won(&self) -> u64 {
         self.shared.rewinds_won.load(Relaxed)
     }

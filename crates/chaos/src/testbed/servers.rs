@@ -14,7 +14,8 @@ use std::{
 const SIGKILL: i32 = 9;
 const SIGTERM: i32 = 15;
 
-/// Its own methods take the place of [`LocalCluster`]'s, which would go unrecorded.
+/// A local cluster whose faults are recorded. Its own methods take the place of [`LocalCluster`]'s,
+/// which would go unrecorded.
 pub struct Servers {
     cluster: LocalCluster,
     recorder: Arc<Recorder>,
@@ -27,9 +28,9 @@ struct State {
     /// Started here, and not ended here since.
     running: BTreeSet<ServerId>,
     paused: BTreeSet<ServerId>,
-    /// Whose disks may still be damaged.
+    /// The servers whose disks may still be damaged.
     damaged: BTreeSet<ServerId>,
-    /// Damaged ones that have exited, and told the operator to empty their data directory.
+    /// Damaged servers that have exited, and told the operator to empty their data directory.
     gave_up: BTreeSet<ServerId>,
 }
 
@@ -50,7 +51,7 @@ impl Servers {
         Self { cluster, recorder, disturbances, state: Mutex::default() }
     }
 
-    /// Does not wait for it to serve, and does nothing if it runs.
+    /// Starts a server unless it runs, and does not wait for it to serve.
     pub fn start(&self, id: ServerId) -> Result<()> {
         self.notice_exit(id);
         self.cluster.start(id)?;
@@ -131,7 +132,7 @@ impl Servers {
         self.disturbances.begin(Some(id));
     }
 
-    /// Call this before the damage.
+    /// Notes that a server's disk is to be damaged. Call this before the damage.
     pub fn note_damage(&self, id: ServerId) {
         self.note_failing_disk(id);
         self.state.lock().damaged.insert(id);

@@ -59,7 +59,7 @@ impl From<Failure> for Error {
     }
 }
 
-/// Closes when its last clone and call are dropped.
+/// A connection to one server. It closes when its last clone and call are dropped.
 #[derive(Clone)]
 pub(crate) struct Connection {
     requests: SendRequest<Bytes>,
@@ -67,7 +67,7 @@ pub(crate) struct Connection {
     driver: driver::Driver,
     watch: Arc<Watch>,
     cluster: Option<HeaderValue>,
-    /// For the calls of this clone.
+    /// The lag that the calls of this clone allow their server.
     max_lag_ms: Option<u64>,
 }
 

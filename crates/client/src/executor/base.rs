@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use tokio::sync::{Semaphore, SetOnce};
 
-/// Well within what a request may hold.
+/// The keys of one read, which are well within what a request may hold.
 const KEYS_PER_READ: usize = 1 << 16;
 /// Later misses gather in one batch until one of these is answered.
 const BATCHES_IN_FLIGHT: usize = 4;
@@ -200,7 +200,8 @@ impl Base {
         Ok(keys.iter().flat_map(|key| by_tree[key.tree.at()].next()).collect())
     }
 
-    /// Nobody waits for this, since a server that misses it is sent the list by a validator.
+    /// Sends a key list to the servers. Nobody waits for this, since a server that misses it is
+    /// sent the list by a validator.
     pub fn announce(&self, list: &KeyList) {
         let read = |(tree, keys): &(TreeId, Arc<[Field]>)| Read::SharedValues {
             tree: *tree,
@@ -238,7 +239,7 @@ impl Base {
         self.load_shared(fork, parent, unknown, |keys| SharedKeys::Listed(keys.clone())).await;
     }
 
-    /// Gives back the lists that it could not load.
+    /// Loads key lists by their digests, and gives back those that it could not load.
     async fn load_shared(
         &self,
         fork: &Writer,

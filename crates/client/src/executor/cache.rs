@@ -13,8 +13,8 @@ const FOLLOWED_LISTS: usize = 8;
 /// A read further ahead in a list than this is out of order, and says nothing about the next.
 const MAX_SKIPPED_KEYS: usize = 64;
 
-/// Two generations: when the young one is full, the old one is dropped. A hit in the old one makes
-/// its key young again, so keys in use stay.
+/// The base's values, in two generations: when the young one is full, the old one is dropped. A hit
+/// in the old one makes its key young again, so keys in use stay.
 pub(super) struct Cache {
     generation_keys: usize,
     young: Generation,
@@ -34,7 +34,7 @@ struct Generation {
     first_followed: usize,
 }
 
-/// Its keys at the places `own` have the positions from `first` on.
+/// A list of keys. Those at the places `own` have the positions from `first` on.
 struct List {
     first: u32,
     own: Range<usize>,
@@ -105,7 +105,8 @@ impl Cache {
         }
     }
 
-    /// Call it once the last block's writes are added. Nothing counts as read any more.
+    /// Starts a new block. Call it once the last block's writes are added. Nothing counts as read
+    /// any more.
     pub fn start_block(&mut self) {
         for generation in [&mut self.old, &mut self.young] {
             generation.was_read.fill(false);

@@ -15,7 +15,7 @@ pub(super) struct Items {
 /// What a view knows of a key that it has written.
 pub(super) enum Written {
     Value(Field),
-    /// It was in an op that the server may have refused, so only the fork can tell.
+    /// The write was in an op that the server may have refused, so only the fork can tell.
     Uncertain,
 }
 
@@ -98,7 +98,7 @@ impl Items {
 }
 
 impl Log {
-    /// Also tells whether the item is certain to be on the fork.
+    /// The item at `position`, and whether it is certain to be on the fork.
     #[inline]
     fn item(&self, position: u32) -> (&Item, bool) {
         if let Some(at) = position.checked_sub(self.queued_items) {

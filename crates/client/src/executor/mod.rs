@@ -70,7 +70,7 @@ struct Inner {
 struct Local {
     overlay: Overlay,
     commits_called: u64,
-    /// Its last commit has won, or still may.
+    /// Whether the view's last commit has won, or still may.
     is_frozen: bool,
 }
 
@@ -89,7 +89,7 @@ impl ExecutorView {
         Ok(Self::of(client, ReplayableFork::open(client, block).await?, ViewOptions::default()))
     }
 
-    /// `fork` must have no writes since it was opened or last sealed.
+    /// A view on top of `fork`, which must have no writes since it was opened or last sealed.
     pub fn of(client: &Client, fork: ReplayableFork, options: ViewOptions) -> Self {
         let header = fork.base().clone();
         let (parent, overlay) = match fork.proposal() {

@@ -16,9 +16,9 @@ pub(super) struct Overlay {
     /// One entry for each item that was written under an open checkpoint.
     undo: Vec<(TreeId, Option<Indexed>)>,
     checkpoints: Vec<Checkpoint>,
-    /// So many of the outermost checkpoints are queued. Every fresh item comes after them.
+    /// This many of the outermost checkpoints are queued. Every fresh item comes after them.
     queued_depth: usize,
-    /// These go to the server with the next request.
+    /// The operations that go to the server with the next request.
     queue: Vec<Op>,
     pub known: Known,
 }
@@ -42,7 +42,7 @@ impl Overlay {
         }
     }
 
-    /// `None` if the key is as in the base.
+    /// What was written to a key, or `None` if it is as in the base.
     #[inline]
     pub fn get(&self, key: &Key) -> Option<Written> {
         self.trees[key.tree.at()].get(key)
@@ -124,7 +124,7 @@ impl Overlay {
         self.trees.iter_mut().map(std::mem::take).collect()
     }
 
-    /// The same values for a dry run, with no checkpoint that it could revert.
+    /// A copy for a dry run, with no checkpoint that it could revert.
     pub fn scratch_copy(&self) -> Self {
         Self { undo: Vec::new(), checkpoints: Vec::new(), queued_depth: 0, ..self.clone() }
     }

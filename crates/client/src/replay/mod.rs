@@ -32,7 +32,8 @@ enum Standing {
     InStep,
     /// A submit was dropped half way, so the fork may hold more than the record.
     Ahead,
-    /// Its attempt to commit was refused while its server was silent. The next call rebuilds it.
+    /// The fork's attempt to commit was refused while its server was silent. The next call rebuilds
+    /// it.
     Abandoned,
     /// The verdict is kept for the next call, should this one be dropped.
     Committing(AttemptId, Shared<BoxFuture<'static, Result<Header>>>),
@@ -58,7 +59,7 @@ impl ReplayableFork {
         }
     }
 
-    /// Has it also rebuild by itself when its server has died or has ended it.
+    /// Makes the fork also rebuild by itself when its server has died or has ended it.
     pub fn rebuilding_when_lost(self) -> Self {
         Self { rebuilds_when_lost: true, ..self }
     }
@@ -261,7 +262,8 @@ impl ReplayableFork {
         verdict
     }
 
-    /// Never returns if there is no other server to turn to.
+    /// Returns when the fork's server falls silent, but never if there is no other server to turn
+    /// to.
     async fn server_falls_silent(&self) {
         self.fork.0.link.health.falls_silent().await;
         if self.client.links().len() < 2 {

@@ -15,7 +15,7 @@ use std::path::Path;
 #[derive(Clone)]
 pub struct LocalOptions {
     pub voters: u64,
-    /// Besides those that hold parts of the base.
+    /// The followers besides those that hold parts of the base.
     pub followers: u64,
     /// Further followers, which keep every block.
     pub archives: u64,
@@ -39,7 +39,8 @@ impl Default for LocalOptions {
 }
 
 impl LocalCluster {
-    /// Blocks, and starts nothing. `progress` is [`Store::create`]'s.
+    /// Makes a cluster's directory. It blocks, and starts nothing. `progress` is
+    /// [`Store::create`]'s.
     pub fn create(
         dir: &Path,
         program: &Path,
@@ -134,7 +135,7 @@ pub(super) fn localize(config: &mut ServerConfig) -> Result<()> {
     Ok(())
 }
 
-/// Durable on return, as the store that it copies is.
+/// Copies a directory. The copy is durable on return, as the store that it copies is.
 pub fn copy_tree(from: &Path, to: &Path) -> Result<()> {
     let failed = || format!("cannot copy {} to {}", from.display(), to.display());
     if from.is_dir() {

@@ -25,7 +25,8 @@ use std::time::{Duration, Instant};
 /// For how long a server may go on giving the same reason for not serving.
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Dropping it kills the servers that it started, unless it was detached. The files stay.
+/// A cluster of local processes. Dropping it kills the servers that it started, unless it was
+/// detached. The files stay.
 pub struct LocalCluster {
     layout: Layout,
     program: PathBuf,
@@ -119,7 +120,7 @@ impl LocalCluster {
         join_all(self.servers().into_iter().map(|id| self.stop(id))).await.into_iter().collect()
     }
 
-    /// Does not wait for it to serve, and does nothing if it runs.
+    /// Starts a server unless it runs, and does not wait for it to serve.
     pub fn start(&self, id: ServerId) -> Result<()> {
         self.process(id).start(&self.program, self.detached)
     }
@@ -143,12 +144,12 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// SIGTERM, and waits for the end.
+    /// Sends SIGTERM, and waits for the end.
     pub async fn stop(&self, id: ServerId) -> Result<()> {
         self.process(id).stop().await
     }
 
-    /// SIGKILL, and waits for the end.
+    /// Sends SIGKILL, and waits for the end.
     pub async fn kill(&self, id: ServerId) -> Result<()> {
         self.process(id).kill().await
     }

@@ -46,7 +46,8 @@ impl Process {
         self.child.lock().as_mut()?.try_wait().ok()?
     }
 
-    /// Does nothing if it runs. Unless `detached`, it ends with this process, even on SIGKILL.
+    /// Starts the server unless it runs. Unless `detached`, it ends with this process, even on
+    /// SIGKILL.
     pub fn start(&self, program: &Path, detached: bool) -> Result<()> {
         if self.pid()?.is_some() {
             return Ok(());

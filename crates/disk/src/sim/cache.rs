@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, fs, io, ops::Range, os::unix::fs::FileExt, path
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WriteFault {
     Lost,
-    /// It lands this many pages further on in its file, wrapping at the end.
+    /// The write lands this many pages further on in its file, wrapping at the end.
     Misdirected(usize),
 }
 

@@ -108,7 +108,7 @@ fn decode_as<T: de::DeserializeOwned>(mut frame: &[u8]) -> Result<(String, T), S
     if frame.is_empty() { Ok(request) } else { Err("bytes follow the request".into()) }
 }
 
-/// Those of all requests. Each takes the ones that it needs.
+/// The fields of all requests. Each takes the ones that it needs.
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 struct Fields {

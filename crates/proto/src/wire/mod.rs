@@ -38,9 +38,9 @@ pub const CLUSTER_HEADER: &str = "forkwood-cluster-bin";
 /// As `Description.protocol_revision` gives it.
 pub const PROTOCOL_REVISION: u32 = 1;
 
-/// Four million leaves, or two million key-value pairs.
+/// The largest request: four million leaves, or two million key-value pairs.
 pub const MAX_REQUEST_BYTES: usize = 128 << 20;
-/// Above the largest answer that the other limits allow.
+/// The largest response, which is above the largest answer that the other limits allow.
 pub const MAX_RESPONSE_BYTES: usize = 255 << 20;
 /// The most operations in one request.
 pub const MAX_OPS: usize = 1024;

@@ -36,7 +36,7 @@ pub struct Counted {
 }
 
 impl Counted {
-    /// Also sets the connection up with [`tune`].
+    /// Wraps a connection, and sets it up with [`tune`].
     pub fn new(tcp: TcpStream, traffic: Arc<Traffic>) -> io::Result<Self> {
         tune(&tcp)?;
         Ok(Self { tcp, traffic })

@@ -54,7 +54,8 @@ struct Shared {
 }
 
 impl Log {
-    /// Blocks while it reads the files. Damage is [`io::ErrorKind::InvalidData`].
+    /// Opens the log, and blocks while it reads the files. Damage is
+    /// [`io::ErrorKind::InvalidData`].
     pub fn open(disk: &Disk, dir: &Path, segment_bytes: u64) -> io::Result<Self> {
         let (segments, index) = Segments::open(disk, dir, segment_bytes)?;
         let shared = Arc::new(Shared {

@@ -142,7 +142,7 @@ pub fn verify(disk: &Disk, dir: &Path) -> io::Result<()> {
     check_no_gap(&index, dir)
 }
 
-/// In order.
+/// The numbers of the segments in `dir`, in order.
 pub fn numbers(disk: &Disk, dir: &Path) -> io::Result<Vec<u64>> {
     Ok(disk.list(dir)?.iter().filter_map(|name| name.parse().ok()).collect())
 }

@@ -37,7 +37,7 @@ pub enum Request {
     HoldLog,
     /// From the sender's store to the receiver's: whatever that answers.
     Store(bytes::Bytes),
-    /// The same, once the receiver has had `block` or has waited that long for it.
+    /// [`Request::Store`], once the receiver has had `block` or has waited that long for it.
     StoreAfter {
         block: forkwood_trees::BlockNumber,
         wait: std::time::Duration,

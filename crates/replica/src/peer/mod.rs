@@ -21,7 +21,8 @@ pub const VERSION: u32 = 2;
 /// Gives the size of an entry that is sent to the leader, which can then wait for room to read it.
 pub const ENTRY_BYTES_HEADER: &str = "forkwood-entry-bytes";
 
-/// Small enough to copy between two heartbeats, and to tell a slow peer from a silent one.
+/// The size of a message's pieces: small enough to copy between two heartbeats, and to tell a slow
+/// peer from a silent one.
 pub const PIECE_BYTES: usize = 256 << 10;
 
 pub fn pieces(bytes: bytes::Bytes) -> impl Iterator<Item = bytes::Bytes> {
@@ -29,5 +30,5 @@ pub fn pieces(bytes: bytes::Bytes) -> impl Iterator<Item = bytes::Bytes> {
     starts.map(move |start| bytes.slice(start..bytes.len().min(start + PIECE_BYTES)))
 }
 
-/// Above any entry that a fork's budget allows.
+/// The largest message, which is above any entry that a fork's budget allows.
 pub const MAX_MESSAGE_BYTES: usize = (1 << 31) - 1;

@@ -67,7 +67,7 @@ impl RpcConnection {
         !self.waiting.lock().has_ended
     }
 
-    /// `None` if the connection has broken.
+    /// Sends a request and gives its response, or `None` if the connection has broken.
     pub async fn call(self, envelope: Envelope) -> Option<RpcResponse> {
         let (caller, mut response) = oneshot::channel();
         let in_flight = {

@@ -24,7 +24,8 @@ use openraft::{
 use serde::de::DeserializeOwned;
 use std::{collections::BTreeSet, fmt::Display, sync::Arc, time::Duration};
 
-/// Long enough for the peer to sync a vote to a very slow disk.
+/// The timeout for votes and other small calls, which is long enough for the peer to sync a vote to
+/// a very slow disk.
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(5);
 const APPEND_TIMEOUT: Duration = Duration::from_secs(120);
 

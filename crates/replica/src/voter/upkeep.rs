@@ -99,7 +99,8 @@ async fn chores(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     }
 }
 
-/// Such a leader's heartbeats keep it in office, though no commit or read elsewhere reaches it.
+/// Whether peers cannot call this leader. Such a leader's heartbeats keep it in office, though no
+/// commit or read elsewhere reaches it.
 fn is_uncallable(node: &Host, run: &Incarnation) -> bool {
     let voters = run.voters(node);
     let answers = run.answers.lock();

@@ -78,7 +78,7 @@ pub(crate) struct Claim {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Held {
     bytes: [u64; 6],
-    /// Of connections, calls and forks.
+    /// How many connections, calls and forks there are.
     counts: [u64; 3],
     /// Forks' changes. What several forks share counts once.
     pub changes_bytes: u64,

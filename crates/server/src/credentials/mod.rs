@@ -18,9 +18,9 @@ use std::{
 pub enum Access {
     /// Reads and forks.
     Reader,
-    /// Also commits.
+    /// May read, fork and commit.
     Committer,
-    /// Also rewinds, finalizes and administers.
+    /// May do all that a committer may, and rewind, finalize and administer.
     Admin,
     /// A server of the cluster. It may read, and it alone may replicate.
     Peer,

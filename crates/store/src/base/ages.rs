@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
 const FIRST_BUCKET_PAGES: usize = 1024;
-/// Enough for a tree of the largest size.
+/// The buckets of a table of ages, which are enough for a tree of the largest size.
 const BUCKETS: usize = 28;
 const PAGES_PER_ENTRY: usize = 1 << 16;
 /// The log is written afresh when it is longer than this for each page, which is at least twice
@@ -37,7 +37,8 @@ impl From<BlockNumber> for Age {
     }
 }
 
-/// Drawn when a part is loaded or copied, so that no file of another part or server passes in it.
+/// A random number for a part's checksums. It is drawn when a part is loaded or copied, so that no
+/// file of another part or server passes in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Salt(u64);
 
@@ -85,7 +86,7 @@ impl Unsettled {
         Self { after: folding.folded.into(), through: folding.started.into() }
     }
 
-    /// For a read that began at `self` and ended at `later`.
+    /// The ages that are valid for a read that began at `self` and ended at `later`.
     #[inline]
     pub fn until(self, later: Self) -> Self {
         Self { through: later.through, ..self }
@@ -163,7 +164,8 @@ fn place_of(page: usize) -> (usize, usize) {
 /// What a manifest says of the log. By default there is none, and every age is 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogEnd {
-    /// 0 or 1. A log is written afresh under the other name.
+    /// Which of its two file names the log has: 0 or 1. A log is written afresh under the other
+    /// name.
     name: u8,
     bytes: u64,
     digest: u64,
@@ -181,7 +183,7 @@ type Entry = (usize, Vec<(usize, Age)>);
 /// What one fold has changed in each of a part's tables, ascending.
 pub type Written = [Vec<(usize, Age)>];
 
-/// Only the part's one writer uses it.
+/// The file in which a part logs the ages of its pages. Only the part's one writer uses it.
 #[derive(Clone)]
 pub struct AgeLog {
     disk: Disk,

@@ -16,10 +16,10 @@ pub struct ColumnFile {
     pub file: File,
     pub layout: FileLayout,
     pub salt: FileSalt,
-    /// As at the last finished fold.
+    /// The ages of the file's pages, as at the last finished fold.
     pub ages: PageAges,
     map: ArcSwap<Map>,
-    /// Of `map`, and cheaper to ask.
+    /// Whether `map` is empty, which is cheaper to ask here.
     is_empty: AtomicBool,
 }
 
@@ -75,7 +75,7 @@ impl ColumnFile {
         self.is_empty.load(Ordering::Acquire)
     }
 
-    /// Without the holes, if the file system can tell.
+    /// The file's size without its holes, if the file system can tell.
     pub fn disk_bytes(&self) -> u64 {
         (self.map().len() as u64).min(self.file.allocated_bytes().unwrap_or(u64::MAX))
     }
@@ -93,7 +93,7 @@ impl ColumnFile {
     }
 }
 
-/// Every path needs the upper nodes.
+/// Maps a file as its column is read. Every path needs the upper nodes.
 fn map_of(file: &File, layout: FileLayout, earlier: Option<&Map>) -> io::Result<Map> {
     let map = file.map_growing(earlier)?;
     if layout.column == Column::Nodes {

@@ -75,7 +75,7 @@ struct FetchedSearch {
 #[derive(Default)]
 pub(crate) struct Retained {
     fetched: Option<Arc<Fetched>>,
-    /// Each by tree, stripe and position.
+    /// The groups that are kept, each by tree, stripe and position.
     groups: Vec<(TreeId, u64, u64)>,
     searches: Vec<SearchId>,
     bytes: u64,
@@ -209,7 +209,7 @@ impl Fetched {
 }
 
 impl Retained {
-    /// About the memory that it keeps.
+    /// About how much memory this handle keeps alive.
     pub fn bytes(&self) -> u64 {
         self.bytes
     }

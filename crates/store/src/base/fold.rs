@@ -19,13 +19,13 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 /// The top's changes, and the new keys, are gathered in memory for this many layers at a time.
 const LAYERS_GATHERED: usize = 16;
-/// So many stripes of a part end at the edge of a page in each of its files.
+/// A run of this many stripes of a part ends at the edge of a page in each of its files.
 const ALIGNED_STRIPES: u64 = 8;
 /// Records gathered before they are written: about a thousand pages, or 20 ms.
 const RECORDS_PER_PIECE: usize = 8192;
 
 type Layers<'a> = &'a [Arc<Layer>];
-/// With each, the last block that the part has already.
+/// A fold's changes for each part, with the last block that the part has already.
 type ChangesByPart<'a> = BTreeMap<PartId, (BlockNumber, Changes<'a>)>;
 
 /// Called between the pieces of a fold, with the share of it that is done. It may sleep, and its

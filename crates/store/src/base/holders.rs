@@ -9,17 +9,17 @@ use futures::future::BoxFuture;
 /// How hard to try for an answer.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Effort {
-    /// It may not be needed, so holders that are down are not waited for.
+    /// The answer may not be needed, so holders that are down are not waited for.
     Prefetch,
     Insist,
 }
 
 /// The other servers of a spread base, as `base` sees them.
 pub(crate) trait Holders: Send + Sync {
-    /// This server's place among them.
+    /// This server's place among the holders.
     fn spread(&self) -> &Spread;
 
-    /// With [`Effort::Insist`] every query is settled, or else there is an error.
+    /// Asks the holders. With [`Effort::Insist`] every query is settled, or else there is an error.
     fn read<'a>(
         &'a self,
         base: &'a Base,
@@ -27,7 +27,7 @@ pub(crate) trait Holders: Send + Sync {
         effort: Effort,
     ) -> BoxFuture<'a, Result<Answers>>;
 
-    /// Those of `peers` that have been heard from lately.
+    /// The servers among `peers` that have been heard from lately.
     fn responsive(&self, peers: Vec<ServerId>) -> Vec<ServerId>;
 
     /// How far `base` may fold its parts without failing another server's reads.

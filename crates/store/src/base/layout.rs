@@ -74,7 +74,7 @@ pub struct Spot {
 pub struct Layout {
     pub tree: TreeId,
     pub kind: TreeKind,
-    /// Not counting the top.
+    /// How many parts the base has, not counting the top.
     pub parts: u16,
 }
 
@@ -160,7 +160,8 @@ impl Layout {
     }
 }
 
-/// Each tree starts at another part, so that small trees do not all land on the first.
+/// The part that holds a stripe. Each tree starts at another part, so that small trees do not all
+/// land on the first.
 #[inline]
 pub fn part_of(tree: TreeId, stripe: u64, parts: u16) -> PartId {
     PartId(1 + (stripe.wrapping_add(tree.0.into()) % u64::from(parts)) as u16)

@@ -13,8 +13,8 @@ const MAGIC: &[u8; 8] = b"FKWDBASE";
 const VERSION: u32 = 2;
 const SECTOR_BYTES: usize = 512;
 
-/// Every record is as at `folded`, except that one which a block up to `started` changes may be
-/// as at any of those blocks, or torn.
+/// How far a part has been folded. Every record is as at `folded`, except that one which a block up
+/// to `started` changes may be as at any of those blocks, or torn.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Folding {
     /// The last block whose fold finished.
@@ -37,7 +37,7 @@ pub struct Manifest {
 }
 
 impl Manifest {
-    /// For a new part, all of whose pages have the age 0.
+    /// The manifest of a new part, all of whose pages have the age 0.
     pub fn new(part: PartId, parts: u16, folded: BlockNumber, sizes: Vec<u64>) -> Self {
         let folding = Folding { folded, started: folded };
         Self { part, parts, folding, sizes, salt: Salt::random(), ages: LogEnd::default() }

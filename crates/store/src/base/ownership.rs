@@ -8,7 +8,8 @@ use std::{path::PathBuf, sync::Arc};
 /// Parts on their way in. The base keeps every layer that they still need.
 #[derive(Default)]
 pub struct Joining {
-    /// Folded like the others, but not read while they are ahead of this server's views.
+    /// Parts that are joining. They are folded like the others, but not read while they are ahead
+    /// of this server's views.
     pub parts: Vec<Arc<Part>>,
     /// The block after which a part that is being fetched will need the layers.
     pub fetching_from: Option<BlockNumber>,

@@ -19,7 +19,7 @@ pub fn columns(id: PartId) -> &'static [Column] {
     if id == PartId::TOP { &[Column::Nodes] } else { &Column::ALL }
 }
 
-/// Those of [`columns`] that hold records.
+/// The ones among a part's [`columns`] that hold records.
 pub fn record_columns(id: PartId) -> &'static [Column] {
     if id == PartId::TOP { &[Column::Nodes] } else { &RECORD_COLUMNS }
 }
@@ -28,7 +28,7 @@ const RECORD_COLUMNS: [Column; 3] = [Column::Leaves, Column::Nodes, Column::Shor
 
 pub struct Part {
     pub id: PartId,
-    /// As on disk. A change is synced before it shows here.
+    /// The manifest as it is on disk. A change is synced before it shows here.
     manifest: Mutex<Manifest>,
     manifest_file: File,
     /// Follows from the manifest, and needs no lock.
@@ -220,7 +220,7 @@ impl Part {
         Ok(true)
     }
 
-    /// Must come before any record of `block` is written.
+    /// Notes that the fold of `block` has begun. Call it before any of its records is written.
     pub fn start(&self, block: BlockNumber) -> Result<()> {
         if self.folding().started >= block {
             return Ok(());

@@ -151,7 +151,8 @@ impl Base {
         wanting(&self.locate_all(&parts, queries, suggested)).read_ahead();
     }
 
-    /// `suggested` has the candidates of each query by key.
+    /// Locates the records that the queries need. `suggested` has the candidates of each query by
+    /// key.
     fn locate_all<'a>(
         &'a self,
         parts: &'a [Option<Arc<Part>>],

@@ -9,7 +9,7 @@ use crate::record::group_level;
 use forkwood_trees::{Code, Result, TreeId};
 use futures::{StreamExt, stream};
 
-/// Under a millisecond of work at each holder.
+/// The most queries in one round, which are under a millisecond of work at each holder.
 const QUERIES_PER_ROUND: usize = 512;
 /// A long list keeps this many rounds under way.
 const ROUNDS_AT_ONCE: usize = 8;

@@ -32,7 +32,8 @@ pub const fn tile_bytes(kind: TreeKind) -> usize {
     kept_groups(kind) * record::group_bytes(kind) + nodes * NODE_BYTES
 }
 
-/// Bound to its file and tile, and with a bit set in every byte, so that no part of it is ever zero.
+/// The mark of a short tile. It is bound to its file and tile, and has a bit set in every byte, so
+/// that no part of it is ever zero.
 #[inline]
 pub fn mark(salt: FileSalt, tile: u64) -> [u8; MARK_BYTES] {
     let seed = salt.mask(Age::default()).0.into();

@@ -42,7 +42,7 @@ impl ShortTiles {
         word
     }
 
-    /// Must follow the filling of [`ShortTiles::words`] from a log.
+    /// Call it after filling [`ShortTiles::words`] from a log.
     pub fn note_loaded(&self) {
         self.has_any.store(self.words.written().next().is_some(), Ordering::Release);
     }

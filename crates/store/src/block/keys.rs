@@ -146,7 +146,7 @@ impl Block {
         Ok(found)
     }
 
-    /// Those of the candidates that this block has filled: the keys' places, and the indices.
+    /// The candidates that this block has filled: the keys' places, and the indices.
     fn filled(
         &self,
         tree: TreeId,

@@ -46,9 +46,10 @@ struct Search<'a, 'w> {
 }
 
 impl Block {
-    /// Takes latest writers where they hold, and otherwise follows links. Either is done for all the
-    /// wants at once, so that their cache misses and cold reads overlap. Those in layers are in
-    /// memory on return, as far as `want_record` asks.
+    /// Finds where each wanted node is stored. It takes latest writers where they hold, and
+    /// otherwise follows links. Either is done for all the wants at once, so that their cache
+    /// misses and cold reads overlap. Those in layers are in memory on return, as far as
+    /// `want_record` asks.
     pub(super) async fn locate<'a>(
         &self,
         layer_set: &'a LayerSet,
@@ -79,7 +80,7 @@ impl Block {
         }
     }
 
-    /// `top` is the top stored level of the node's tree.
+    /// Where the search for a node starts. `top` is the top stored level of the node's tree.
     #[inline]
     pub(super) fn start_for(
         &self,

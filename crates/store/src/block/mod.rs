@@ -28,7 +28,8 @@ use std::sync::{Arc, OnceLock};
 /// A list with an entry for each read of one kind, of which a request has few.
 pub(crate) type Few<T> = smallvec::SmallVec<[T; 4]>;
 
-/// Holding one pins it: nothing that it reads is folded over or deleted unless it is revoked.
+/// A block as something to read. Holding one pins it: nothing that it reads is folded over or
+/// deleted unless it is revoked.
 pub(crate) struct Block {
     pub storage: Arc<Storage>,
     pub header: Arc<Header>,
@@ -104,7 +105,8 @@ impl Block {
         self.lineage.get(run).is_some_and(|run| run.contains(&block))
     }
 
-    /// Must come before anything that this block reads is overwritten.
+    /// Fails every read of this block from now on. Call it before anything that this block reads is
+    /// overwritten.
     pub fn revoke(&self, reason: String) {
         let _first_reason_stays = self.revoked.set(reason);
         fence(Ordering::SeqCst);

@@ -11,15 +11,16 @@ use itertools::Itertools;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-/// To the offset of the record with an attempt's verdict.
+/// The table from an attempt to the offset of the record with its verdict.
 const BY_ATTEMPT: u8 = 0;
-/// To the offset of the record that made a block.
+/// The table from a block's number to the offset of the record that made it.
 const BY_NUMBER: u8 = 1;
-/// To the number of the final block at a height.
+/// The table from a height to the number of the final block there.
 const BY_HEIGHT: u8 = 2;
-/// From a tree, its size after a final block and that block's height, to the block's number.
+/// The table from a tree, its size after a final block and that block's height, to the block's
+/// number.
 const BY_SIZE: u8 = 3;
-/// To the offset of the record that made a block of a proposal.
+/// The table from a proposal to the offset of the record that made a block of it.
 const BY_PROPOSAL: u8 = 4;
 const SCRUBBED_PER_STEP: usize = 1024;
 
@@ -31,7 +32,7 @@ pub(crate) enum Lookup<T> {
 }
 
 impl<T: Send + 'static> Lookup<T> {
-    /// It may block.
+    /// Finishes the look-up. It may block.
     pub fn read(self) -> Result<T> {
         match self {
             Self::Held(answer) => answer,

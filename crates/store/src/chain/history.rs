@@ -34,7 +34,8 @@ impl History {
         EventCursor(self.first + self.events.len() as u64)
     }
 
-    /// For a block, the caller has checked that it exists.
+    /// The cursor at which events start. If `from` is a block, the caller has checked that it
+    /// exists.
     pub fn locate(&self, from: EventsFrom) -> Result<EventCursor> {
         let pruned = |what: String| {
             Code::BlockPruned.because(format!(
@@ -60,7 +61,8 @@ impl History {
         }
     }
 
-    /// Each with the cursor after it. `cursor` comes from [`History::locate`].
+    /// The events after `cursor`, each with the cursor that follows it. `cursor` comes from
+    /// [`History::locate`].
     pub fn after(
         &self,
         cursor: EventCursor,

@@ -18,7 +18,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 const CHECKPOINT: &str = "checkpoint";
 const MAGIC: &[u8] = b"FKWDCIDX\x02\0\0\0";
-/// Such a checkpoint has no digest, so the index is built again.
+/// A checkpoint of version 1 has no digest, so the index is built again.
 const MAGIC_1: &[u8] = b"FKWDCIDX\x01\0\0\0";
 /// Bounds the memory that indexing a long file takes.
 const EVENTS_PER_STEP: usize = 8192;
@@ -28,7 +28,7 @@ const EVENTS_PER_STEP: usize = 8192;
 pub(crate) struct Replay {
     pub chain: Chain,
     pub stamp: Vec<u8>,
-    /// That record's place and hash, which tie the checkpoint to its `chain` file.
+    /// The last replayed record's place and hash, which tie the checkpoint to its `chain` file.
     last: (Range<u64>, u64),
 }
 
@@ -68,18 +68,18 @@ fn hash(record: &[u8]) -> u64 {
     xxhash_rust::xxh3::xxh3_64(record)
 }
 
-/// Every call blocks.
+/// Indexes the `chain` file, and keeps its checkpoint. Every call blocks.
 pub(crate) struct Indexer {
     disk: Disk,
     dir: PathBuf,
-    /// As the checkpoint has it. Its archive reaches as far as it does.
+    /// The state in the checkpoint. Its archive ends at the same event.
     saved: Replay,
     /// Why the checkpoint that was found at the start could not be used.
     pub found_damaged: Option<Error>,
 }
 
 impl Indexer {
-    /// `journal` may still have a torn tail.
+    /// Opens the index in `dir`. `journal` may still have a torn tail.
     pub fn open(disk: &Disk, dir: &Path, journal: &Bytes) -> Self {
         let (saved, found_damaged) = Default::default();
         let mut indexer = Self { disk: disk.clone(), dir: dir.into(), saved, found_damaged };

@@ -29,7 +29,7 @@ use std::sync::Arc;
 
 /// How many canonical blocks stay readable, unless the chain is given another number.
 pub const DEFAULT_HISTORY_BLOCKS: u64 = 256;
-/// Each block in the window is one mapped file, and the kernel limits those.
+/// The longest window. Each block in the window is one mapped file, and the kernel limits those.
 pub const MAX_HISTORY_BLOCKS: u64 = 8192;
 
 /// The chain's state at one moment.
@@ -55,9 +55,10 @@ pub(crate) struct Chain {
     /// How many have been recorded.
     events: u64,
     numbering: Numbering,
-    /// Those of `canonical`, of `dropped` and of every layer, and all that the archive lacks.
+    /// The headers of `canonical`, of `dropped` and of every layer, and all that the archive lacks.
     headers: BTreeMap<BlockNumber, Arc<Header>>,
-    /// By height from `first`, which is at most the oldest block's and the folded one's.
+    /// The canonical blocks by height from `first`, which is at most the oldest block's and the
+    /// folded one's.
     canonical: VecDeque<BlockNumber>,
     first: Height,
     /// The readable dropped blocks, each with the height of its last canonical ancestor.
@@ -68,7 +69,7 @@ pub(crate) struct Chain {
     /// A running hash of every header, in the order of their numbers.
     headers_digest: u128,
     history: History,
-    /// Those that the archive lacks, each after the count of events before it.
+    /// The verdicts that the archive lacks, each after the count of events before it.
     #[serde(skip)]
     verdicts: BTreeMap<AttemptId, (u64, Accepted<Arc<Header>>)>,
     /// The blocks that proposals became, as far as the archive lacks them, and counted alike.
@@ -142,7 +143,7 @@ impl Chain {
         self.canonical.get(place as usize).map(|block| &self.headers[block])
     }
 
-    /// For a block that is readable, folded last or has a layer.
+    /// Answers only for a block that is readable, folded last or has a layer.
     pub fn is_canonical(&self, block: BlockNumber) -> bool {
         self.canonical.binary_search(&block).is_ok()
     }
@@ -221,7 +222,8 @@ impl Chain {
         }
     }
 
-    /// It leaves out attempts, since founders may have built the same blocks separately.
+    /// A digest by which two stores compare their chains. It leaves out attempts, since founders
+    /// may have built the same blocks separately.
     pub fn digest(&self) -> u128 {
         let heights = (self.finalized, self.oldest, self.history_blocks);
         hash(&(self.headers_digest, self.tip().number, self.numbering.next(), heights))
@@ -235,7 +237,7 @@ impl Chain {
         &self.archive
     }
 
-    /// Each holds memory until the archive has it.
+    /// Counts the events that are not archived. Each holds memory until the archive has it.
     pub fn unarchived_events(&self) -> u64 {
         self.events.saturating_sub(self.archive.reach.events)
     }

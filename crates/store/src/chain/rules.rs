@@ -45,7 +45,7 @@ impl Chain {
         })
     }
 
-    /// `named` is the block that the command names.
+    /// Decides a command. `named` is the block that the command names.
     fn accept(&self, command: &Command, named: Accepted<Arc<Header>>) -> Decision {
         let tip = self.tip().clone();
         match *command {
@@ -119,7 +119,8 @@ impl Chain {
         Ok(base.and_then(|base| self.accept_commit(candidate, base, links.id)))
     }
 
-    /// `None` unless the proposal has been committed before. It may block.
+    /// The verdict on committing a proposal again, or `None` unless it has been committed before.
+    /// It may block.
     fn accept_again(&self, attempt: AttemptId, id: ProposalId) -> Result<Option<Decision>> {
         let Some(block) = self.block_of(id).read()? else { return Ok(None) };
         Ok(Some(match self.if_canonical(block.number)? {
@@ -133,7 +134,7 @@ impl Chain {
         (base == tip).then_some(()).ok_or(Refusal::StaleBase { tip, base })
     }
 
-    /// It may block.
+    /// The header of `block` if it is canonical, and otherwise the refusal. It may block.
     pub fn if_canonical(&self, block: BlockNumber) -> Result<Accepted<Arc<Header>>> {
         if let Err(refusal) = self.numbering.check(block) {
             return Ok(Err(refusal));

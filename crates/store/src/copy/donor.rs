@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
 const MAX_SESSIONS: usize = 16;
-/// Long enough for the borrower to restart.
+/// An unused session ends after this, which is long enough for the borrower to restart.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Default)]

@@ -24,12 +24,12 @@ const BACKGROUND_NICENESS: i32 = 10;
 pub(crate) struct Workers(ThreadPool);
 
 impl Workers {
-    /// For a process that has nothing else to do.
+    /// Workers for a process that has nothing else to do.
     pub fn at_full_speed() -> Result<Self> {
         Self::start(rayon::current_num_threads().clamp(4, 32), || ())
     }
 
-    /// For a store that is serving.
+    /// Workers for a store that is serving.
     pub fn in_background() -> Result<Self> {
         Self::start(rayon::current_num_threads().div_ceil(2).clamp(4, 16), || {
             // Only on Linux does a thread have a niceness of its own.
@@ -48,15 +48,16 @@ impl Workers {
     }
 }
 
-/// All that this counts as done is durable.
+/// How far the copy of one part has got. All that this counts as done is durable.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct PartProgress {
-    /// Folded as at the start of the copy. `started` is the newest block that any piece is of.
+    /// The part's manifest, folded as at the start of the copy. `started` is the newest block that
+    /// any piece is of.
     pub manifest: Manifest,
     trees_done: u8,
-    /// Of the next tree. They are fetched from the right.
+    /// The finished pieces of the next tree. They are fetched from the right.
     pieces_done: usize,
-    /// Over all trees.
+    /// The finished stripes of all trees.
     stripes_done: u64,
 }
 
@@ -77,7 +78,7 @@ impl PartProgress {
     }
 }
 
-/// Every call blocks.
+/// Copies one part, piece by piece. Every call blocks.
 pub(crate) struct PartCopy<'a> {
     pub disk: &'a Disk,
     pub genesis: &'a Genesis,
@@ -180,7 +181,7 @@ impl PartCopy<'_> {
         image.write(file)
     }
 
-    /// After an error, those to the right of the stripe that failed count as done.
+    /// After an error, the stripes to the right of the stripe that failed count as done.
     fn fetch_stripes(
         &self,
         layout: &Layout,

@@ -31,7 +31,7 @@ pub(super) struct Room {
 }
 
 impl Replaced<'_> {
-    /// For `stripes_left` more stripes of one tree in `new_dir`.
+    /// Weighs the free space against `stripes_left` more stripes of one tree in `new_dir`.
     pub fn room(&self, new_dir: &Path, layout: &Layout, stripes_left: usize) -> Result<Room> {
         let free = self.disk.free_bytes(new_dir)?;
         let stripe = |column| layout.stripe_offset(layout.parts.into(), column) as u64;

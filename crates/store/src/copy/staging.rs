@@ -14,7 +14,7 @@ use forkwood_trees::{BlockNumber, Result};
 use serde::{Serialize, de::DeserializeOwned};
 use std::path::{Path, PathBuf};
 
-/// In the data directory, in `base/` and in `layers/`.
+/// The name under which a copy is made: in the data directory, in `base/` and in `layers/`.
 const INCOMING: &str = "incoming";
 const PROGRESS: &str = "progress";
 /// Lists the layers of the checked copy.
@@ -86,14 +86,14 @@ impl<'a> Staging<'a> {
         Ok(self.disk.sync_dir(self.dir)?)
     }
 
-    /// Durably, so that what is left is no store.
+    /// Removes a chain file durably, so that what is left is no store.
     pub fn remove_chain(&self, paths: &Paths) -> Result<()> {
         self.disk.remove_all(&paths.chain)?;
         self.disk.remove_all(&paths.chain.with_file_name(CHAIN_INDEX))?;
         Ok(self.disk.sync_dir(paths.chain.parent().expect("it was joined to a directory"))?)
     }
 
-    /// For want of room: removes all of the old store but the records of its base.
+    /// Makes room by removing all of the old store but the records of its base.
     pub fn give_up_old_store(&self) -> Result<()> {
         if self.old.chain.exists() {
             tracing::warn!("the disk cannot hold two states, so the old one is replaced in pieces");

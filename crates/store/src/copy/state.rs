@@ -287,7 +287,8 @@ impl StateCopy<'_> {
         Ok(started)
     }
 
-    /// Other peers, which gave some pieces, may be a little ahead of the donor.
+    /// Borrows the chain and the layers once the donor has reached `started`. Other peers, which
+    /// gave some pieces, may be a little ahead of the donor.
     fn borrow_rest(&self, started: BlockNumber) -> Result<Rest> {
         for _ in 0..CATCH_UP_TRIES {
             let rest: Rest = self.borrower.ask(CopyRequest::Rest(self.borrower.session))?;
@@ -310,7 +311,8 @@ impl StateCopy<'_> {
         ChainLog::adopt(disk, path)
     }
 
-    /// Every part of the copy is checked by now, so an old one in its place may go.
+    /// Frees `bytes` if the disk lacks them. Every part of the copy is checked by now, so an old
+    /// one in its place may go.
     fn make_room(&self, bytes: u64) -> Result<()> {
         let (disk, Staging { old, new, .. }) = (&self.options.disk, &self.staging);
         if disk.free_bytes(&new.base)?.min(disk.free_bytes(&new.layers)?) < bytes {

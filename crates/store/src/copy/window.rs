@@ -15,7 +15,7 @@ use std::ops::Range;
 
 const CHUNKS_IN_FLIGHT: usize = 8;
 
-/// Every call blocks.
+/// The copier's side of a session with a donor. Every call blocks.
 pub(super) struct Borrower<'a> {
     pub link: &'a Link,
     pub donor: ServerId,
@@ -34,7 +34,7 @@ impl Borrower<'_> {
         self.ask(CopyRequest::FoldedLayers { session: self.session, after })
     }
 
-    /// Those bytes of a lent file.
+    /// Reads a range of a lent file.
     pub fn read(&self, file: LentFile, bytes: Range<u64>) -> Result<Vec<u8>> {
         let (link, donor, session) = (self.link.clone(), self.donor, self.session);
         let ask = move |offset| {

@@ -11,7 +11,7 @@ const MAX_ITEMS: usize = 8192;
 
 /// The first operations of a request that can be hashed together.
 pub(super) struct Span {
-    /// At least one.
+    /// How many operations the span has, which is at least one.
     pub ops: usize,
     /// Whether they need hashes at more than one moment.
     pub has_many_moments: bool,

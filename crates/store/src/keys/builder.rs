@@ -34,7 +34,7 @@ impl KeysBuilder {
         Ok(Self { directory, shape, unsorted: Mutex::default(), runs: Mutex::default() })
     }
 
-    /// For all the keys of some range, ascending. Each call makes at least one file.
+    /// Adds all the keys of some range, which ascend. Each call makes at least one file.
     pub fn add_sorted(&self, keys: &[(Field, LeafIndex)]) -> Result<()> {
         if !keys.is_sorted() {
             return Err(Code::InvalidArgument.because("the keys are not in ascending order"));

@@ -82,7 +82,8 @@ impl Directory {
         Ok(Self { disk: disk.clone(), path: path.into(), next_id: AtomicU64::new(0) })
     }
 
-    /// Changes nothing on disk. What a crash left behind goes at the next [`Self::save`].
+    /// Opens an index, and changes nothing on disk. What a crash left behind goes at the next
+    /// [`Self::save`].
     pub fn open(disk: &Disk, path: &Path) -> Result<(Self, Version)> {
         let manifest = read_manifest(disk, &path.join(MANIFEST))?;
         let mut version =

@@ -9,7 +9,7 @@ const NEAR: usize = 3;
 #[derive(Default)]
 pub struct Fences {
     entries: Vec<Entry>,
-    /// Copies of the first and the last, which every search needs.
+    /// Copies of the first and the last fence, which every search needs.
     ends: Option<[Entry; 2]>,
     /// For each entry, the eight bytes after the `shared` ones that all have in common.
     words: Vec<u64>,

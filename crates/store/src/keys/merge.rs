@@ -11,8 +11,8 @@ use super::{
 use forkwood_trees::Result;
 use std::{ops::Range, sync::Arc};
 
-/// Every look-up probes each level, and each level multiplies the bytes written by half the
-/// ratio of sizes. With three, that ratio is 40 at a billion entries.
+/// The levels of an index. Every look-up probes each level, and each level multiplies the bytes
+/// written by half the ratio of sizes. With three, that ratio is 40 at a billion entries.
 pub const LEVELS: usize = 3;
 pub const BOTTOM: usize = LEVELS - 1;
 /// Key bytes kept beyond those that tell an entry from its neighbours. An entry will have closer
@@ -118,7 +118,7 @@ impl Merger<'_> {
     }
 }
 
-/// Counts fences, so a step with any gain is sure to move an entry.
+/// Plans one step of merging. It counts fences, so a step with any gain is sure to move an entry.
 fn plan(from: &Level, to: &Level, home: usize) -> Step {
     let [start, end] = to.bounds_of(home);
     let first = start.map_or(0, |start| from.segments.partition_point(|s| s.last() < start));

@@ -32,9 +32,9 @@ pub type Candidates = SmallVec<[LeafIndex; 4]>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Search {
-    /// For the largest key that is not above the one given.
+    /// A search for the largest key that is not above the one given.
     Low,
-    /// For the lowest index that has the value.
+    /// A search for the lowest index that has the value.
     Find { from: LeafIndex },
 }
 

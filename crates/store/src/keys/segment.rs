@@ -42,7 +42,7 @@ impl Listing {
     }
 }
 
-/// Its entries are apart, and the first and the last are whole.
+/// One file of an index. Its entries are apart, and the first and the last are whole.
 pub struct IndexSegment {
     pub listing: Listing,
     pub map: Map,
@@ -106,7 +106,8 @@ impl IndexSegment {
         Ok(Self { listing, map: map_of(&file)?, fences: Fences::new(fences.collect()) })
     }
 
-    /// Look-ups use the fences in memory, so only this or the next start finds the file's damaged.
+    /// Checks the fences in the file. Look-ups use those in memory, so only this or the next start
+    /// finds such damage.
     pub fn check_stored_fences(&self) -> Result<()> {
         let Self { listing, map, .. } = self;
         let stored = record::open(&map[listing.fences_range()], listing.fences_salt());

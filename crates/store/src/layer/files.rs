@@ -21,7 +21,7 @@ pub(crate) struct StagedFile {
     pub number: BlockNumber,
     disk: Disk,
     path: PathBuf,
-    /// Taken when it is installed.
+    /// The layer and its file, until they are installed.
     opened: Option<(Arc<Layer>, File)>,
 }
 

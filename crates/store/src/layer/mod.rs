@@ -249,7 +249,8 @@ impl Layer {
         Masked { bytes: self.record(*nodes, ordinal, NODE_BYTES), mask: counts.mask }
     }
 
-    /// Empty if it lies outside the file, so that it fails its checksum like any other damage.
+    /// A record's bytes. They are empty if it lies outside the file, so that it fails its checksum
+    /// like any other damage.
     #[inline]
     fn record(&self, list: usize, ordinal: u32, bytes: usize) -> &[u8] {
         let start = list + ordinal as usize * bytes;

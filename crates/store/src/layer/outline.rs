@@ -5,7 +5,8 @@ use crate::record::{self, Group, Masked, NODE_BYTES, NodeAt};
 use forkwood_trees::{Field, Result, TreeId};
 use std::ops::Range;
 
-/// Ranges count from the layer's start. Each is checked by the function that decodes it.
+/// Where a layer's records are, from its head alone. Ranges count from the layer's start. Each is
+/// checked by the function that decodes it.
 pub(crate) struct Outline(Layer);
 
 impl Outline {
@@ -20,7 +21,7 @@ impl Outline {
         Layer::parse_head(head.into()).map(Self)
     }
 
-    /// For all that the head itself says. It has no records.
+    /// The head as a layer, which has no records.
     pub fn head(&self) -> &Layer {
         &self.0
     }

@@ -12,7 +12,7 @@ pub(crate) struct Sweep<'a> {
     layer: &'a Layer,
     tree: TreeId,
     group_level: u8,
-    /// Of the changed groups.
+    /// The positions of the changed groups.
     positions: Vec<u64>,
     /// How many of those are behind it.
     taken: usize,

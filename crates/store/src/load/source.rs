@@ -17,7 +17,8 @@ pub trait LeafSource: Sync {
         self.size(tree)
     }
 
-    /// Those leaves' keys in ascending order, at these places of `sorted_from..size`.
+    /// The keys of the leaves from `sorted_from` on, in ascending order, at these places of
+    /// `sorted_from..size`.
     fn sorted(&self, _tree: TreeId, _places: Range<u64>) -> Vec<(Field, LeafIndex)> {
         Vec::new()
     }

@@ -24,7 +24,7 @@ impl<'a> StripeImage<'a> {
         Self { layout, salt, stripe, is_short, bytes: Default::default() }
     }
 
-    /// Must come before the tile's records are put.
+    /// Makes a tile short. Call it before the tile's records are put.
     pub fn shorten(&mut self, tile: u64) {
         self.is_short[(tile % STRIPE_TILES) as usize] = true;
         let salt = self.salt.of_file(self.part(), self.layout.tree, Column::Marks);
@@ -93,7 +93,7 @@ impl<'a> TopImage<'a> {
     }
 }
 
-/// That range of `buffer`, which grows to hold it.
+/// The slice `range` of `buffer`, which grows to hold it.
 fn reach(buffer: &mut Vec<u8>, range: Range<usize>) -> &mut [u8] {
     buffer.resize(buffer.len().max(range.end), 0);
     &mut buffer[range]

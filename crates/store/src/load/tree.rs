@@ -17,7 +17,7 @@ use std::{collections::BTreeMap, path::Path};
 
 /// Sorted keys handed to an index at a time.
 const SORTED_KEYS: u64 = 1 << 19;
-/// About how many of those are in memory on all threads together, at 21 MB each.
+/// About how many batches of sorted keys are in memory on all threads together, at 21 MB each.
 const BATCHES_AT_ONCE: usize = 64;
 
 pub(super) struct TreeLoader<'a> {
@@ -64,7 +64,7 @@ impl<'a> TreeLoader<'a> {
         })
     }
 
-    /// `advance` is told the leaves of each stripe.
+    /// Loads the tree. `advance` is told the leaves of each stripe.
     pub fn run(self, advance: &(dyn Fn(u64) + Sync)) -> Result<TreeState> {
         let tree = self.layout.tree;
         let load = |stripe| {

@@ -21,7 +21,7 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    /// Requests will run on the calling thread's runtime.
+    /// Makes a link whose requests will run on the calling thread's runtime.
     pub fn new(peers: Arc<dyn Peers>) -> Self {
         Self { peers, runtime: Handle::current(), closed: Arc::default() }
     }

@@ -13,7 +13,7 @@ pub(crate) struct Announcement {
     pub publisher: String,
     pub base: Parent,
     pub trees: Vec<TreeState>,
-    /// About what it takes of a server's memory, besides its segments.
+    /// About what the publication takes of a server's memory, besides its segments.
     pub bytes: u64,
     pub sketch: Sketch,
     /// The servers that pass its bytes on.
@@ -27,11 +27,11 @@ pub(crate) struct Sketch(pub Vec<Vec<u32>>);
 /// What there is to fetch of a publication.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Content {
-    /// Those of every tree, as a log entry has them.
+    /// The steps of every tree, as a log entry has them.
     Steps,
     /// The multiproof of the groups that one tree's steps touch.
     Proof(TreeId),
-    /// The same items as the builder's writes had them.
+    /// The block's items, cut as the builder's writes had them.
     Writes,
     /// The body of the block's layer.
     Layer,

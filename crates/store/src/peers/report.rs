@@ -16,7 +16,7 @@ pub(crate) struct Report {
     pub low_water_mark: BlockNumber,
     /// The parts that it serves, each with its last finished fold.
     pub folded: BTreeMap<PartId, BlockNumber>,
-    /// Those of them in which it can search for keys.
+    /// The served parts in which it can search for keys.
     pub indexed: PartSet,
 }
 

@@ -19,7 +19,7 @@ pub(crate) struct Content {
     /// The tree in that block's header.
     pub state: TreeState,
     pub row: Vec<Option<Leaf>>,
-    /// As [`Piece::siblings`] lists them.
+    /// The hashes beside the piece's path, as [`Piece::siblings`] lists them.
     pub path: Vec<Option<Field>>,
 }
 
@@ -88,7 +88,7 @@ impl Content {
     }
 }
 
-/// `None` if the bytes are malformed.
+/// Takes a leaf off the front of `rest`. `None` if the bytes are malformed.
 fn take_leaf(rest: &mut &[u8], kind: TreeKind) -> Option<Option<Leaf>> {
     fn take<const N: usize>(rest: &mut &[u8]) -> Option<[u8; N]> {
         rest.split_off(..N)?.try_into().ok()

@@ -39,10 +39,11 @@ impl From<Unfetched> for Error {
     }
 }
 
-/// Several threads may fetch at once, and every call blocks.
+/// The peers that pieces are fetched from. Several threads may fetch at once, and every call
+/// blocks.
 pub(crate) struct Donors<'a> {
     link: &'a Link,
-    /// Asked first while it does not fail. Without one, the load is shared.
+    /// The donor that is asked first while it does not fail. Without one, the load is shared.
     preferred: Option<ServerId>,
     /// Told the bytes of each reply.
     fetched: &'a (dyn Fn(u64) + Sync),

@@ -76,7 +76,8 @@ impl Stored<'_> {
         Content { piece, block: self.block, state: self.state, row, path }
     }
 
-    /// `proved` must be of this block. The base is compared only where no later layer replaces it.
+    /// Compares what is stored with `proved`, which must be of this block. The base is compared
+    /// only where no later layer replaces it.
     pub fn faults(&self, proved: &Proved) -> Result<Faults> {
         assert_eq!((proved.block, proved.state), (self.block, self.state));
         let (layout, mut faults, mut failure) = (self.layout, Faults::default(), Ok(()));

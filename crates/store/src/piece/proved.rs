@@ -16,12 +16,13 @@ pub(crate) struct Proved {
     /// Empty for a piece of the top.
     pub leaves: Vec<Leaf>,
     leaf_hashes: Vec<Field>,
-    /// Those within the piece, their ancestors, and the ancestors' siblings.
+    /// The nodes within the piece, their ancestors, and the ancestors' siblings.
     nodes: Vec<(NodeAt, Field)>,
 }
 
 impl Content {
-    /// `None` if something is missing, or the hashes lead to another root.
+    /// Hashes the piece up to its root. `None` if something is missing, or the hashes lead to
+    /// another root.
     pub fn prove(&self, hasher: &TreeHasher) -> Option<Proved> {
         let Self { piece, block, state, .. } = *self;
         let row: Vec<Leaf> = self.row.iter().copied().collect::<Option<_>>()?;

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 /// An identity's next lease ends the one that it has left unused for longest.
 const MAX_LEASES_PER_OWNER: usize = 1024;
 
-/// Neither lock is taken under the other.
+/// A store's proposals and their leases. Neither lock is taken under the other.
 #[derive(Default)]
 pub(crate) struct Proposals {
     /// The id of this server, with which the ids of its proposals start.
@@ -48,7 +48,8 @@ impl Proposals {
         ProposalId::new(self.server.get().copied().unwrap_or_default(), rand::random())
     }
 
-    /// Gives the one that has its id from now on, which is an earlier copy if that is alive.
+    /// Registers a proposal. If an earlier copy with its id is alive, that stays and is returned
+    /// instead.
     pub fn add(&self, sealed: Arc<Sealed>) -> Arc<Sealed> {
         let mut known = self.known.lock();
         let slot = known.entry(sealed.id()).or_default();
@@ -96,7 +97,7 @@ impl Proposals {
         leases.into_iter().flat_map(of_owner).collect()
     }
 
-    /// Those that are alive and not committed.
+    /// Counts the proposals that are alive and not committed.
     pub fn count(&self) -> usize {
         self.all().iter().filter(|sealed| !sealed.is_committed()).count()
     }

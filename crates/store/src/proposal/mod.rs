@@ -32,11 +32,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 const PROPOSAL_BYTES: u64 = 32 << 10;
 
 pub(crate) struct Sealed {
-    /// What its forks are on.
+    /// The block that the proposal's forks are on.
     pub block: Arc<TrailedBlock>,
     content: Arc<Content>,
     parent: Parent,
-    /// Who alone may use it. `None` from when it is published.
+    /// The only identity that may use the proposal. `None` from when it is published.
     maker: Mutex<Option<Owner>>,
     layer: Mutex<Option<KeptLayer>>,
     charge: Charge,
@@ -117,13 +117,13 @@ impl Sealed {
         }
     }
 
-    /// A view at the start of its own trails.
+    /// A view of the proposal, with nothing written on top.
     pub fn start(&self) -> View {
         self.content.source.load().view().on(self.block.clone())
     }
 
-    /// Its writes as a view of its parent, and that parent if it is a proposal. `None` once it is
-    /// committed.
+    /// The proposal's writes as a view of its parent, and that parent if it is a proposal. `None`
+    /// once it is committed.
     pub fn writes(&self) -> Option<(View, Option<Arc<Self>>)> {
         match &**self.content.source.load() {
             Source::Sealed { view, parent } => Some((view.clone(), parent.clone())),
@@ -165,14 +165,14 @@ impl Sealed {
         self.block.revoked().map_or(Ok(()), |reason| Err(lost(self.id(), reason)))
     }
 
-    /// Reads from `committed`, the block that it became, from now on.
+    /// Makes the proposal read from `committed`, the block that it became.
     pub fn settle(&self, committed: View) {
         assert_eq!(committed.block.header.trees, self.block.header.trees, "an id has one content");
         let writes = self.content.source.swap(Arc::new(Source::Committed(committed)));
         sched::discard((writes, self.layer.lock().take()));
     }
 
-    /// Opens it to everyone, and publishes its writes as a fork's would be.
+    /// Opens the proposal to everyone, and publishes its writes as a fork's would be.
     pub async fn publish(&self, publications: &Publications, publisher: &str) {
         let was_secret = self.maker.lock().take().is_some();
         if was_secret
@@ -203,7 +203,7 @@ impl Sealed {
         self.layer.lock().as_ref().map(|layer| layer.drafting.clone())
     }
 
-    /// Stages its layer once its parent is the tip, when the layer can first be linked.
+    /// Stages the proposal's layer once its parent is the tip, when the layer can first be linked.
     fn stage_if_next(&self) {
         let mut layer = self.layer.lock();
         let Some(layer) = layer.as_mut().filter(|layer| !layer.is_staged) else {
@@ -223,7 +223,7 @@ impl Sealed {
         layer.drafting = Arc::new(Drafting { base, trees, job });
     }
 
-    /// The memory that it keeps alive, with that of its ancestors.
+    /// The memory that the proposal keeps alive, with that of its ancestors.
     pub fn holdings(self: &Arc<Self>) -> Vec<Holding> {
         let mut holdings = Vec::new();
         for sealed in self.uncommitted() {

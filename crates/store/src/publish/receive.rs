@@ -15,7 +15,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 impl Publications {
-    /// From here on this server relays the publication, whether it has its base or not.
+    /// Registers a peer's publication. From here on this server relays it, whether it has its base
+    /// or not.
     pub fn hear(&self, storage: &Storage, announcement: &Announcement) -> Result<()> {
         let link = self.link.get().ok_or_else(gone)?;
         if announcement.origin == link.0 || announcement.trees.len() != storage.genesis.trees.len()

@@ -54,7 +54,8 @@ impl Sketch {
     }
 }
 
-/// In an indexed tree a new key makes two changes, and any other step but padding makes one.
+/// Counts the cursor's steps that are not padding. In an indexed tree a new key makes two changes,
+/// and any other step but padding makes one.
 fn keyed_steps(view: &View, cursor: &Cursor) -> usize {
     let added = cursor.size - view.block.size(cursor.tree) - u64::from(cursor.padding());
     (u64::from(cursor.change_count()) - added) as usize

@@ -18,7 +18,8 @@ use std::time::Duration;
 use tokio::runtime::Handle;
 
 const SLICE_BYTES: usize = 512 << 10;
-/// More would only queue in the receiver's network, in front of its clients' requests.
+/// The slices fetched at once. More would only queue in the receiver's network, in front of its
+/// clients' requests.
 const SLICES_IN_FLIGHT: usize = 8;
 /// The origin sends the bytes itself if that takes no more than this for all servers together.
 const MAX_DIRECT_BYTES: usize = 4 << 20;
@@ -47,14 +48,15 @@ impl Offer {
 }
 
 impl SliceId {
-    /// Empty past the end.
+    /// This slice of `content`, which is empty past the end.
     pub(super) fn cut_from(&self, content: &Bytes) -> Bytes {
         let start = content.len().min(self.number as usize * SLICE_BYTES);
         content.slice(start..content.len().min(start + SLICE_BYTES))
     }
 
-    /// Two relays and then the origin. If every receiver turned to the origin as soon as one relay
-    /// was slow, it would send a copy to each just when the network is full.
+    /// Whom to ask, in order: two relays and then the origin. If every receiver turned to the
+    /// origin as soon as one relay was slow, it would send a copy to each just when the network is
+    /// full.
     fn sources(&self, origin: ServerId, relays: &[ServerId]) -> Vec<ServerId> {
         // Each content starts at another relay, so that short ones do not all fall to the same few.
         let first = xxhash_rust::xxh3::xxh3_64(&crate::peers::encode(&Self { number: 0, ..*self }));

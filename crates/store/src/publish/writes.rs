@@ -10,7 +10,7 @@ use bytes::{Buf, BufMut, Bytes};
 use forkwood_trees::{Code, Field, Item, Result, TreeId, Write};
 use std::sync::{Arc, Weak};
 
-/// A shorter write is as quickly sent as named.
+/// A write with fewer items is as quickly sent as named by its digest.
 const MIN_ITEMS: usize = 8;
 
 /// The writes that a fork has taken and not reverted, for as long as someone else keeps them.
@@ -37,14 +37,14 @@ impl WriteLog {
     }
 }
 
-/// Hands the writes of a block that was published here to whoever has asked for such.
+/// Sends the writes of a block that was published here to [`Options::published_writes`].
 pub(super) fn share(options: &Options, writes: Vec<Arc<Write>>) {
     if let Some(receiver) = &options.published_writes {
         let _clients_can_upload_them = receiver.try_send(writes);
     }
 }
 
-/// Starts to do the same for another server's.
+/// Fetches the writes of another server's publication, and hands them on as [`share`] does.
 pub(super) fn fetch(options: &Options, transfer: Arc<Transfer>) {
     let Some(receiver) = options.published_writes.clone() else { return };
     transfer.runtime().clone().spawn(async move {

@@ -21,7 +21,7 @@ use std::sync::Arc;
 /// Folding waits during a round, so a round takes no more than this.
 const PIECES_PER_ROUND: usize = 32;
 
-/// No fold may run while one exists.
+/// One round of repairs. No fold may run while it exists.
 pub(crate) struct Repair<'a> {
     state: StoredState<'a>,
     files: &'a LayerFiles,
@@ -32,7 +32,7 @@ pub(crate) struct Repair<'a> {
 
 #[derive(Default)]
 pub(crate) struct Outcome {
-    /// Records, layers and indexes.
+    /// How many records, layers and indexes were replaced.
     pub repaired: u64,
     /// Why something is still damaged. It stays noted.
     pub failure: Option<Unrepaired>,
@@ -42,7 +42,7 @@ pub(crate) struct Outcome {
 pub(crate) enum Unrepaired {
     /// Peers answer, but have moved past what this store needs of them.
     PeersMovedOn(Error),
-    /// It waits for a peer, or for the disk. A copy of the state would not help.
+    /// The repair waits for a peer, or for the disk. A copy of the state would not help.
     Waiting(Error),
 }
 

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{LazyLock, mpsc};
 
-/// Things waiting to be freed. No budget counts them any more.
+/// The most things that may wait to be freed. No budget counts them any more.
 const MOST_WAITING: usize = 256;
 /// With more than this waiting, freeing gives way to nothing.
 const FEW_WAITING: usize = 32;

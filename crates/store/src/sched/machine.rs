@@ -9,7 +9,8 @@ use sysinfo::{CpuRefreshKind, RefreshKind, System};
 /// A sample takes a few microseconds.
 const SAMPLE_EVERY_NS: u64 = 1_000_000;
 
-/// All of them, and not just this process's, because the kernel counts threads on all.
+/// All of the machine's cores, and not just this process's, because the kernel counts threads on
+/// all.
 static CORES: LazyLock<usize> = LazyLock::new(|| {
     let cpus = RefreshKind::nothing().with_cpu(CpuRefreshKind::nothing());
     System::new_with_specifics(cpus).cpus().len()

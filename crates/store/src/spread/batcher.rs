@@ -21,9 +21,11 @@ use std::time::{Duration, Instant};
 const LARGE_ROUND_QUERIES: usize = 256;
 /// A message takes no further round once it has this many queries.
 const MESSAGE_QUERIES: usize = 512;
-/// For small rounds, and for large ones, which gain nothing by waiting for each other.
+/// The messages in flight to one holder: for small rounds, and for large ones, which gain nothing
+/// by waiting for each other.
 const MESSAGES_IN_FLIGHT: [usize; 2] = [2, 8];
-/// Large rounds come in bursts, whose last message takes many times as long as their first.
+/// The least wait before hedging, for small and for large rounds. Large rounds come in bursts,
+/// whose last message takes many times as long as their first.
 const MIN_HEDGE_DELAYS: [Duration; 2] = [Duration::from_millis(4), Duration::from_millis(100)];
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// Fewer replies than this in a report period say little about a holder's distance.
@@ -42,7 +44,7 @@ pub(super) struct Batcher {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Health {
     Sound,
-    /// Its last reply was of no use, or its next one is overdue.
+    /// The holder's last reply was of no use, or its next one is overdue.
     Doubtful,
     Down,
 }
@@ -69,7 +71,7 @@ struct State {
 
 #[derive(Default)]
 struct Queue {
-    /// Each with the parts that this holder is to answer for.
+    /// The waiting rounds, each with the parts that this holder is to answer for.
     rounds: VecDeque<(Arc<Round>, PartSet, Instant)>,
     /// When each message in flight was sent.
     sent_at: Vec<Instant>,
@@ -87,12 +89,13 @@ fn lane_of(round: &Round) -> usize {
 }
 
 impl State {
-    /// It follows the round trip, so that hedging adds no load when every holder is busy.
+    /// The wait before another copy is asked too. It follows the round trip, so that hedging adds
+    /// no load when every holder is busy.
     fn hedge_delay(&self, lane: usize) -> Duration {
         (self.queues[lane].round_trip * 4).clamp(MIN_HEDGE_DELAYS[lane], MAX_HEDGE_DELAY)
     }
 
-    /// Those of the oldest message in flight, as if it had left no earlier than `since`.
+    /// The deadlines of the oldest message in flight, as if it had left no earlier than `since`.
     fn deadlines(&self, lane: usize, since: Option<Instant>) -> Option<Deadlines> {
         let sent_at = self.queues[lane].sent_at.iter().min().copied().max(since)?;
         let (delay, heard_at) = (self.hedge_delay(lane), self.replied_at.unwrap_or(sent_at));
@@ -153,7 +156,7 @@ impl Batcher {
         now + hedge_delay
     }
 
-    /// Those of a round that was queued at `asked_at`. They move on with every reply.
+    /// The deadlines of a round that was queued at `asked_at`. They move on with every reply.
     pub fn deadlines(&self, round: &Round, asked_at: Instant) -> Deadlines {
         let deadlines = self.state.lock().deadlines(lane_of(round), Some(asked_at));
         deadlines.expect("they count from `asked_at` at the earliest")

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-/// For the holders to fold as far as this store has.
+/// How long to wait for the holders to fold as far as this store has.
 const HOLDERS_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A peer that is silent for this long is left out of one count.

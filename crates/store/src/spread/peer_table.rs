@@ -28,13 +28,13 @@ pub(super) struct PeerTable {
     copies: u16,
     /// A server that is silent for this long holds back no fold.
     silence: Duration,
-    /// Nor does one that withholds its permit for this long after this server gave its own.
+    /// A server holds back no fold once its low-water mark has trailed this server's for this long.
     lag_timeout: Duration,
     born: Instant,
     pub reports: BTreeMap<ServerId, (Instant, Report)>,
     /// The last report that each peer is known to have had from this server.
     pub told: BTreeMap<ServerId, Report>,
-    /// This server's permits since the newest one that is older than `lag_timeout`.
+    /// This server's low-water marks since the newest one that is older than `lag_timeout`.
     own_low_water_mark: VecDeque<(Instant, BlockNumber)>,
 }
 

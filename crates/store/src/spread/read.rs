@@ -117,7 +117,7 @@ struct Asking<'a> {
 
 struct Asked<'a> {
     batcher: &'a Batcher,
-    /// Those that it may still answer for.
+    /// The parts that this holder may still answer for.
     parts: PartSet,
     at: Instant,
     is_hedged: bool,
@@ -146,8 +146,8 @@ impl Asking<'_> {
         }
     }
 
-    /// Those of the `needed` parts whose holder has just become overdue, and when to look again.
-    /// That is `None` if every holder that still matters is down.
+    /// The ones among the `needed` parts whose holder has just become overdue, and when to look
+    /// again. That is `None` if every holder that still matters is down.
     fn review(&mut self, needed: &PartSet, now: Instant) -> (PartSet, Option<Instant>) {
         let (mut overdue, mut next) = (PartSet::default(), None);
         for asked in &mut self.asked {

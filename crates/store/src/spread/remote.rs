@@ -15,7 +15,8 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-/// Several periods of the reports, so that a short lease cannot make healthy servers look silent.
+/// The least silence after which a server is taken for down. It is several periods of the reports,
+/// so that a short lease cannot make healthy servers look silent.
 const SHORTEST_SILENCE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Remote {

@@ -19,7 +19,7 @@ use tokio::sync::Notify;
 
 pub(super) struct Round {
     pub queries: Vec<Query>,
-    /// The same bytes go to every holder.
+    /// The encoded queries. The same bytes go to every holder.
     pub encoded: Bytes,
     layouts: Arc<[Layout]>,
     /// The asker has every layer after `folded`, and all its views descend from `started`.
@@ -58,7 +58,7 @@ struct State {
 pub(super) struct Progress {
     /// The parts that can still settle something.
     pub needed: PartSet,
-    /// Those of them that a holder has failed since the last call.
+    /// The open parts that a holder has failed since the last call.
     pub failed: PartSet,
     /// The other servers that have failed since the last call.
     pub failed_holders: Vec<ServerId>,
@@ -113,7 +113,7 @@ impl Round {
         self.needed(&state).difference(own).union(&self.parts_of_records(&state))
     }
 
-    /// Must come before the holder is asked.
+    /// Counts one more reply as owed. Call it before the holder is asked.
     pub fn expect_reply(&self) {
         self.state.lock().awaited += 1;
     }
@@ -165,7 +165,8 @@ impl Round {
         failed.is_empty()
     }
 
-    /// Safety rests on this check alone, whatever the servers have told each other.
+    /// Checks that a reply fits this server's layers. Safety rests on this check alone, whatever
+    /// the servers have told each other.
     fn check(&self, reply: &Reply) -> Result<()> {
         if reply.folding.started > self.own.started {
             Err(Code::BlockPruned.because("its holder has folded past this server"))

@@ -54,7 +54,8 @@ impl Needed {
 /// A tree and a [`Below`]. A group's root fixes all under it, so an entry is never out of date.
 type Slot = Mutex<(TreeId, Vec<Field>)>;
 
-/// Direct-mapped by position, so that a state that fits has no conflicts.
+/// The cache of groups' inner levels. It is direct-mapped by position, so that a state that fits
+/// has no conflicts.
 ///
 /// A group enters only when it is asked for twice running in its slot. A path or a write needs a
 /// third less hashing than an entry does, and in a large state most groups are not met again.

@@ -13,7 +13,8 @@ use forkwood_trees::{BlockNumber, TreeKind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-/// Only the right edge of an append-only tree is ever in a layer.
+/// The levels that an append-only tree's table has. Only the right edge of an append-only tree is
+/// ever in a layer.
 const APPEND_ONLY_LEVELS: u8 = 16;
 /// Stands for a block whose number does not fit an entry.
 const UNKNOWN_BLOCK: u64 = u32::MAX as u64;

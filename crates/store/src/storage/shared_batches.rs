@@ -26,7 +26,7 @@ pub(crate) struct Batch {
     pub added: Instant,
     /// Set when the first look-up starts.
     pub has_keys: SetOnce<()>,
-    /// Its aim is the number of keys.
+    /// The look-up under way, with the number of its keys.
     pub look_up: SingleFlight<usize>,
     values: OnceLock<Values>,
 }
@@ -59,7 +59,7 @@ impl SharedBatches {
         Self { budget_bytes: budget_bytes as usize, kept: Mutex::default() }
     }
 
-    /// Also tells whether the batch is new.
+    /// The batch with this id, and whether it is new.
     pub fn find_or_add(&self, id: BatchId) -> (Arc<Batch>, bool) {
         let mut kept = self.kept.lock();
         kept.forget(self.budget_bytes);

@@ -128,8 +128,8 @@ impl Inner {
         finish.await.map(|()| verdict)
     }
 
-    /// Adopted from a local fork, or else pulled from a peer, or else hashed again. Whichever it
-    /// is, the layer has the digest that its origin proved, or is proved here.
+    /// Gets a block's layer: adopted from a local fork, or else pulled from a peer, or else hashed
+    /// again. Whichever it is, the layer has the digest that its origin proved, or is proved here.
     async fn incoming(
         &self,
         parent: &View,

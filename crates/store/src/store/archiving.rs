@@ -23,7 +23,8 @@ impl Inner {
         }
     }
 
-    /// Blocks. An error from `go_on` ends it.
+    /// Moves old events from memory to the chain's index. It blocks, and an error from `go_on` ends
+    /// it.
     pub(super) fn archive(&self, go_on: &dyn Fn() -> Result<()>) -> Result<()> {
         let mut indexer = self.chain_log.indexer.lock();
         let was_damaged = indexer.forget_if_damaged()?;

@@ -28,9 +28,10 @@ use std::sync::Arc;
 /// Why a store did not open.
 #[derive(Debug)]
 pub enum OpenError {
-    /// Its own files are damaged, missing, or from different moments. Only a peer can help.
+    /// The store's own files are damaged, missing, or from different moments. Only a peer can help.
     Damaged(Error),
-    /// Its files may well be sound: the fault is in the settings, the lock or the disk's state.
+    /// The store's files may well be sound: the fault is in the settings, the lock or the disk's
+    /// state.
     Refused(Error),
 }
 
@@ -63,7 +64,8 @@ impl Store {
         Self::create_with(dir, genesis, history_blocks, options, load)
     }
 
-    /// `load` makes the base in the directory that it is given, and returns block 0's trees.
+    /// [`Store::create`] with a base of the caller's making. `load` makes the base in the directory
+    /// that it is given, and returns block 0's trees.
     pub fn create_with(
         dir: &Path,
         genesis: &Genesis,

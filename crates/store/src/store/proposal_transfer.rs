@@ -65,7 +65,7 @@ impl Inner {
         }
     }
 
-    /// Also tells whether the fetch is new.
+    /// Joins or starts the fetch of a proposal, and tells whether the fetch is new.
     fn join_fetch(self: &Arc<Self>, id: ProposalId, share: &Share) -> (Fetch, bool) {
         let mut fetches = self.proposal_fetches.0.lock();
         let known = fetches.get(&id).and_then(WeakShared::upgrade);

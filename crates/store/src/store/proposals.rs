@@ -59,7 +59,7 @@ impl Store {
 }
 
 impl ProposalHandle {
-    /// Its parent and roots, and the block that it became if it has.
+    /// The proposal's parent and roots, and the block that it became if it has.
     pub fn describe(&self) -> Proposal {
         match &self.found {
             Found::Sealed(sealed) => sealed.describe(),
@@ -76,13 +76,13 @@ impl ProposalHandle {
         Ok(fork)
     }
 
-    /// Its state for reading. A read is `block_pruned` once the proposal is lost.
+    /// The proposal's state, for reading. A read is `block_pruned` once the proposal is lost.
     pub fn snapshot(&self) -> Result<Snapshot> {
         self.store.inner.view_of(self.id, &self.found).map(|(view, _)| Snapshot(view))
     }
 
-    /// Lets anyone fork and commit it, on this store and its peers, and shares its work as
-    /// [`Fork::publish`] does. Its uncommitted ancestors are published with it.
+    /// Lets anyone fork and commit the proposal, on this store and its peers, and shares its work
+    /// as [`Fork::publish`] does. Its uncommitted ancestors are published with it.
     pub async fn publish(&self, share: &Share) -> Result<()> {
         let Found::Sealed(sealed) = &self.found else { return Ok(()) };
         let denied = || Code::PermissionDenied.because("only a committer can publish a proposal");
@@ -101,7 +101,7 @@ impl ProposalHandle {
         Ok(())
     }
 
-    /// How large a block it would make. Nothing, if it is committed.
+    /// How large a block the proposal would make. Nothing, if it is committed.
     pub fn extent(&self) -> Extent {
         let Found::Sealed(sealed) = &self.found else { return Extent::default() };
         sealed.writes().map(|(view, _)| view.extent()).unwrap_or_default()
@@ -122,8 +122,9 @@ impl ProposalHandle {
         fork.command_as(Some(self.id), attempt, metadata).await
     }
 
-    /// Makes it the next block of a store that stands alone, if its parent is the tip. If it has
-    /// been committed before, this gives that block, or `stale_base` if a rewind has dropped it.
+    /// Makes the proposal the next block of a store that stands alone, if its parent is the tip. If
+    /// it has been committed before, this gives that block, or `stale_base` if a rewind has dropped
+    /// it.
     pub async fn commit(&self, metadata: Vec<u8>) -> Verdict {
         let command = self.commit_command(AttemptId(rand::random()), metadata).await?;
         self.store.decide_alone(command).await

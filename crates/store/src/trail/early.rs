@@ -17,7 +17,7 @@ use forkwood_trees::Result;
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
 
-/// Enough changes to fill the vector lanes.
+/// Hashing early starts at this many changes, which are enough to fill the vector lanes.
 const WORTH_HASHING_EARLY: u32 = 32;
 
 /// Leaves of one segment that were hashed ahead of any point.

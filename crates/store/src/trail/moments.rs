@@ -23,7 +23,7 @@ const WIDE_LEVEL: usize = 1024;
 const WORTH_A_CORE_EACH: usize = 64;
 
 pub(crate) struct Moments {
-    /// At the first moment.
+    /// The cursor at the first moment.
     start: Cursor,
     /// The trail's changes from `start` up to here are among the edits.
     end: Cursor,
@@ -37,7 +37,7 @@ pub(crate) struct Moments {
 
 /// What [`Moments`] were asked for, in the order asked.
 pub(crate) struct Observed {
-    /// At the last moment.
+    /// The cursor at the last moment.
     pub end: Cursor,
     pub paths: std::vec::IntoIter<Vec<Field>>,
     pub roots: std::vec::IntoIter<Field>,

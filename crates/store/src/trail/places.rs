@@ -8,11 +8,12 @@ const LIST: u32 = 1 << 31;
 
 #[derive(Default)]
 pub(super) struct Places {
-    /// Of the changes that added leaves, whose indices therefore ascend.
+    /// The places of the changes that added leaves, whose indices therefore ascend.
     adds: Vec<u32>,
     /// The first index of each run of adjacent added leaves, and where the run starts in `adds`.
     runs: Vec<(u64, u32)>,
-    /// Of the other changes, by index. Most leaves have one, which keeps this table small.
+    /// The places of the other changes, by index. Most leaves have one, which keeps this table
+    /// small.
     rewrites: FxHashMap<u64, u32>,
     lists: Vec<Vec<u32>>,
 }

@@ -10,13 +10,14 @@ use itertools::Itertools;
 
 const EVENTS_PER_STEP: usize = 2048;
 
-/// Even while leaves are edited, and odd while they are observed. Edits of one time share versions.
+/// A moment of a request: even while leaves are edited, and odd while they are observed. Edits of
+/// one time share versions.
 pub(super) type Time = u32;
 
 /// An edit or an observation of a leaf, on its way up the tree.
 #[derive(Clone, Copy)]
 pub(super) struct Event {
-    /// Of the leaf's ancestor at the level that the event has reached.
+    /// The position of the leaf's ancestor at the level that the event has reached.
     pub position: u64,
     pub time: Time,
     /// For an edit, its place among the level's hashes. Otherwise the number of its path.

@@ -21,13 +21,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 pub struct Verified {
     /// The newest canonical block.
     pub tip: BlockNumber,
-    /// In the parts of the base that are here.
+    /// The leaves in the parts of the base that are here.
     pub base_leaves: u64,
     /// How many layer files were checked.
     pub layers: u64,
     /// The parts of the base that are in this directory.
     pub parts_held: Vec<PartId>,
-    /// 1 if the base is whole.
+    /// How many parts the base is cut into: 1 if it is whole.
     pub parts: u16,
     /// The blocks of its archive, if it has one.
     pub archived: Vec<RangeInclusive<BlockNumber>>,

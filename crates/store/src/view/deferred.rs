@@ -13,9 +13,9 @@ pub(crate) struct Deferred {
 
 /// An answer in which each path that is still to come is empty, and each root is zero.
 pub(super) struct OpenAnswer {
-    /// Among the request's answers.
+    /// The place among the request's answers.
     pub place: usize,
-    /// Whose paths it has.
+    /// The tree whose paths the answer has.
     pub tree: TreeId,
     /// The levels that a batch witness leaves out of its subtree's path.
     pub subtree_height: u8,

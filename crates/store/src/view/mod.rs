@@ -35,13 +35,13 @@ pub(crate) struct View {
 /// How much a fork has changed, over all trees.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Extent {
-    /// Without padding.
+    /// The leaves that were added, without padding.
     pub new_leaves: u64,
     /// Writes of a leaf, new or old. A new key in an indexed tree makes two.
     pub changes: u64,
     /// Positions that were filled with the empty leaf.
     pub padding: u64,
-    /// About the memory that proving it takes.
+    /// About how much memory proving the fork takes.
     pub proof_bytes: u64,
 }
 

@@ -12,7 +12,7 @@ use forkwood_trees::{Field, Op, Read, TreeId, TreeKind, Write};
 
 /// Bounds what a request's reads keep at hand, to about 4 MB. The rest is fetched as it is needed.
 const MAX_QUERIES: usize = 4096;
-/// The same for its writes, whose paths their trail goes on to keep.
+/// Bounds what is fetched for a request's writes, whose paths their trail goes on to keep.
 const MAX_WRITTEN_ITEMS: usize = 8192;
 /// What one request sends to the disk ahead of time. Its own batches of reads are no larger.
 const MAX_READ_AHEAD: usize = 512;
@@ -91,7 +91,7 @@ impl View {
         self.block.storage.base.read_ahead(&queries).await;
     }
 
-    /// Adds nothing for a read that is invalid.
+    /// Adds what `read` needs of the base to `queries`. An invalid read adds nothing.
     fn add_queries(&self, read: &Read, queries: &mut Vec<Query>) {
         let room = MAX_QUERIES.saturating_sub(queries.len());
         match *read {
@@ -118,7 +118,7 @@ impl View {
         }
     }
 
-    /// `None` if this view's own writes answer it.
+    /// The query for a search, or `None` if this view's own writes answer it.
     fn search(&self, tree: TreeId, search: Search, key: Field) -> Option<Query> {
         if self.spec(tree).ok()?.kind.is_indexed() {
             let is_own = self.cursors[tree.at()].logs().low_leaf(key).is_some();

@@ -27,7 +27,8 @@ pub type Arrival = (Entry, Slot);
 
 #[derive(Clone)]
 pub struct Bucket {
-    /// No slot sorts below it, and none of the bucket before sorts above it.
+    /// The bucket's lower bound. No slot sorts below it, and none of the bucket before sorts above
+    /// it.
     pub fence: Entry,
     /// How many bytes every key has in common with the fence.
     shared: usize,
@@ -41,7 +42,7 @@ pub struct Bucket {
 /// What a view can see.
 pub trait Sight {
     fn sees(&self, slot: Slot) -> bool;
-    /// `false` only if it sees no block of the span.
+    /// `false` only if the reader sees no block of the span.
     fn may_see(&self, span: Span) -> bool;
 }
 
@@ -120,7 +121,7 @@ impl Bucket {
         run::merge(&self.settled.slots, &self.recent.slots, is_whole(self.shared), table)
     }
 
-    /// The same slots for a bucket whose keys share only `shared` bytes.
+    /// Converts `slots` for a bucket whose keys share only `shared` bytes.
     fn widened(&self, mut slots: Vec<Slot>, shared: usize) -> Vec<Slot> {
         let lower = |word: u64| word.checked_shr(8 * (self.shared - shared) as u32).unwrap_or(0);
         let head = word_after(&self.fence.ceiling, shared) & !lower(u64::MAX);

@@ -70,7 +70,8 @@ impl<L: SortedKeys> WindowKeys<L> {
         self.add_all(std::slice::from_ref(layer))
     }
 
-    /// Skips blocks that are there already. After an error nothing has changed.
+    /// Adds the layers' keys, and skips blocks that are there already. After an error nothing has
+    /// changed.
     pub fn add_all(&self, layers: &[Arc<L>]) -> Result<()> {
         let _writer = self.writer.lock();
         self.current.store(Self::with_layers(self.current.load_full(), layers)?);
@@ -121,7 +122,7 @@ impl<L: SortedKeys> WindowKeys<L> {
         Ok(Version::new(table, buckets))
     }
 
-    /// No answer names these blocks' leaves afterwards, and their layers are let go.
+    /// Removes blocks. No answer names their leaves afterwards, and their layers are let go.
     pub fn remove_all(&self, blocks: &[BlockNumber]) {
         let _writer = self.writer.lock();
         let old = self.current.load_full();

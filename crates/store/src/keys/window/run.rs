@@ -11,7 +11,7 @@ const ROW_BITS: u32 = 16;
 const INDEX_BITS: u32 = 40;
 pub const MAX_KEYS_IN_BLOCK: usize = 1 << ORDINAL_BITS;
 pub const MAX_ROWS: usize = 1 << ROW_BITS;
-/// Four cache lines, which load side by side.
+/// The slots between two samples fill four cache lines, which load side by side.
 const SLOTS_PER_SAMPLE: usize = 16;
 const SLOTS_PER_SPAN: usize = 64;
 
@@ -57,7 +57,7 @@ pub fn fragment_of(word: u64) -> u64 {
     word & !(u64::MAX >> FRAGMENT_BITS)
 }
 
-/// Sorted by key and then index. Slots of removed blocks may linger, in fragment order.
+/// Slots, sorted by key and then index. Slots of removed blocks may linger, in fragment order.
 #[derive(Clone, Default)]
 pub struct Run {
     pub slots: Arc<[Slot]>,

@@ -37,7 +37,8 @@ impl Span {
 
 enum Row<L> {
     Held(BlockNumber, Arc<L>),
-    /// With the count of removals before its own. Slots may name it for a while yet.
+    /// The row's layer is gone. This has the count of removals before its own. Slots may name it
+    /// for a while yet.
     Vacated(u64),
 }
 
@@ -96,7 +97,7 @@ impl<L> Table<L> {
         self.block_of(slot).is_some()
     }
 
-    /// `None` if the block has been removed.
+    /// The block of a slot, or `None` if that has been removed.
     #[inline]
     pub fn block_of(&self, slot: Slot) -> Option<BlockNumber> {
         self.rows[slot.row()].block()

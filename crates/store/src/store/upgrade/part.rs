@@ -180,7 +180,7 @@ impl<'a> OldStripe<'a> {
         &self.bytes[column as usize][(tile % STRIPE_TILES) as usize * len..][..len]
     }
 
-    /// `None` for the padding of a short tile.
+    /// A record's old bytes, or `None` for the padding of a short tile.
     fn find(&self, record: Record) -> Option<&[u8]> {
         let (kind, at) = (self.layout.kind, record.subtree(self.layout.kind));
         let (tile, lowest) = (short::tile_of(kind, record), group_level(kind));

@@ -37,7 +37,7 @@ enum Found {
     Find(Vec<Option<LeafIndex>>),
 }
 
-/// Each method takes the place of the read's answer.
+/// Reads gathered by tree and kind. Each method is given the place of the read's answer.
 pub(super) struct Batch<'a>(Vec<LookUp<'a>>);
 
 impl<'a> Batch<'a> {

@@ -13,7 +13,7 @@ const STEPS_PER_PIECE: usize = 4;
 #[derive(Clone, Copy)]
 struct Steps {
     keys_each: usize,
-    /// So many steps wait for a disk or another server together.
+    /// This many steps wait for a disk or another server together.
     at_once: usize,
 }
 

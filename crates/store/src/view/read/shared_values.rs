@@ -20,7 +20,7 @@ fn look_up_timeout(keys: usize) -> Duration {
 }
 
 impl View {
-    /// As of the block, whatever this view has written.
+    /// The keys' values as of the block, whatever this view has written.
     pub(super) async fn shared_values(&self, tree: TreeId, keys: &SharedKeys) -> Result<Answer> {
         let (batches, block) = (&self.block.storage.shared_batches, self.block.name());
         match keys {
