@@ -130,8 +130,8 @@ impl Publications {
 
     /// Starts the proving and running of a publication whose base `view` is at.
     ///
-    /// Validators and the commit will need the first one on each tip, so it does not give way to
-    /// requests. Any others do, or a publisher could take every server's cores from their clients.
+    /// Validators and the commit will need the first one on each tip, so it does not wait for idle
+    /// cores. Any others do, or a publisher could take every server's cores from their clients.
     fn start(
         &self,
         view: &View,

@@ -85,15 +85,17 @@ impl TreeRun {
     /// Gives the end of the steps, and the groups that they touch as the block has them.
     ///
     /// It takes nothing but the steps from the origin, so forks that follow get what they would have
-    /// worked out themselves. If the root differs, a proof tells whether this disk is to blame.
+    /// worked out themselves from this disk, and need not wait for the root. If that differs, a
+    /// proof tells whether the disk is to blame, and then those forks are lost like all the block's.
     async fn on_own_base(&self) -> Result<(Cursor, Arc<Groups>)> {
         let (block, steps) = (&self.block, self.steps.clone().await?);
         let mut end = Cursor::run_on_block(block, self.tree, &steps[self.tree.at()]).await?;
+        end.open_to_all(block);
         if end.state(block).await? != self.state {
             prove_trail(block, &end, end.read_multiproof(block).await?).await?;
             return Err(unsound("steps that do not give its root"));
         }
-        self.open(&end);
+        self.finish(&end);
         let old = block.read_groups(self.tree, end.touched_groups(block).await).await?;
         Ok((end, old))
     }
@@ -116,13 +118,14 @@ impl TreeRun {
         if end.state(block).await? != self.state {
             return Err(unsound("steps that do not give its root"));
         }
-        self.open(&end);
+        end.open_to_all(block);
+        self.finish(&end);
         Ok((end, proved.groups.clone()))
     }
 
-    fn open(&self, end: &Cursor) {
+    /// Keeps the segment and its last hashes for as long as the publication.
+    fn finish(&self, end: &Cursor) {
         end.keep_point();
-        end.open_to_all(&self.block);
         self.publication.ends.send_modify(|ends| ends.push(end.clone()));
     }
 }

@@ -3,6 +3,7 @@
 //! | Work | Threads that it may have | Gives its core up |
 //! |---|---|---|
 //! | The commit path, and work that other forks wait for | All | Never |
+//! | Work that they will soon wait for, which is *hurried* | Three quarters | After each slice |
 //! | A client's other bulk work, which is *background* work | One, and more while cores are idle | After each slice |
 //!
 //! No thread's priority is lowered, and a job gives way only between slices, when it holds no lock.
@@ -37,6 +38,11 @@ pub(super) fn add_follower(work: &Arc<Work>) {
     if work.followers.fetch_add(1, Relaxed) == 0 && work.is_bulk() {
         POOL.promote(work);
     }
+}
+
+pub(super) fn hurry(work: &Arc<Work>) {
+    work.is_hurried.store(true, Relaxed);
+    POOL.promote(work);
 }
 
 async fn in_quanta<T>(work: Arc<Work>, job: impl Job<T>) -> T {

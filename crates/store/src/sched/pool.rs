@@ -11,7 +11,7 @@ use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::Sleep;
 
-/// On a full machine, background work has one thread for this many cores.
+/// On a full machine, background work has one thread for this many cores. Hurried work leaves those.
 const CORES_PER_RESERVED_THREAD: usize = 4;
 
 static BACKGROUND_THREADS: AtomicUsize = AtomicUsize::new(0);
@@ -35,7 +35,7 @@ impl Pool {
         let started = "a thread can be started";
         let mut runtime = Builder::new_multi_thread();
         let runtime = runtime.worker_threads(1).thread_name(name).enable_time().build();
-        let jobs = Mutex::new(Jobs::new(cores().div_ceil(CORES_PER_RESERVED_THREAD)));
+        let jobs = Mutex::new(Jobs::new(cores()));
         let pool = Self { jobs, queued: Condvar::new(), runtime: runtime.expect(started) };
         let pool = &*Box::leak(Box::new(pool));
         for _ in 0..cores() {
@@ -52,7 +52,7 @@ impl Pool {
         self.wake_for_next(jobs, room);
     }
 
-    /// Call it when other requests have begun to wait for `work`.
+    /// Call it when `work` has been hurried, or other requests have begun to wait for it.
     pub fn promote(&self, work: &Arc<Work>) {
         let mut jobs = self.jobs.lock();
         jobs.promote(work);
@@ -68,17 +68,17 @@ impl Pool {
     /// So no timer is needed to notice that cores have become idle.
     fn serve(&self) {
         let _runtime = self.runtime.enter();
-        let mut last_client = None;
+        let mut last_class = Class::Awaited;
         loop {
             let room = room_for_background();
             let mut jobs = self.jobs.lock();
-            last_client.take().into_iter().for_each(|client| jobs.finish(client));
+            jobs.finish(std::mem::replace(&mut last_class, Class::Awaited));
             let next = jobs.pop(room);
             BACKGROUND_THREADS.store(jobs.running.len(), Relaxed);
             match next {
-                Some((job, client)) => {
+                Some((job, class)) => {
                     self.wake_for_next(jobs, room);
-                    last_client = client;
+                    last_class = class;
                     job.run();
                 }
                 None => self.queued.wait(&mut jobs),
@@ -103,10 +103,21 @@ fn room_for_background() -> usize {
 /// Names a client for as long as one of its jobs is queued or running.
 type ClientId = usize;
 
+/// What a running job counts against.
+#[derive(Clone, Copy)]
+enum Class {
+    Awaited,
+    Hurried,
+    Background(ClientId),
+}
+
 /// The jobs that wait for a thread.
 struct Jobs<T> {
     awaited: FairQueue<T>,
+    hurried: FairQueue<(Arc<Work>, T)>,
     background: FairQueue<(Arc<Work>, T)>,
+    /// How many more hurried jobs may start.
+    hurried_room: usize,
     /// The client of each background job that is running.
     running: Vec<ClientId>,
     /// Up to this many clients have a thread each, however full the machine is.
@@ -114,44 +125,70 @@ struct Jobs<T> {
 }
 
 impl<T> Jobs<T> {
-    fn new(reserved_threads: usize) -> Self {
-        let (awaited, background, running) = Default::default();
-        Self { awaited, background, running, reserved_threads }
+    fn new(threads: usize) -> Self {
+        let reserved_threads = threads.div_ceil(CORES_PER_RESERVED_THREAD);
+        Self {
+            awaited: FairQueue::default(),
+            hurried: FairQueue::default(),
+            background: FairQueue::default(),
+            hurried_room: (threads - reserved_threads).max(1),
+            running: Vec::new(),
+            reserved_threads,
+        }
     }
 
     fn push(&mut self, work: Arc<Work>, job: T) {
         if work.is_awaited() {
             self.awaited.push(work.bulk_clock_ns(), job);
+        } else if work.is_hurried.load(Relaxed) {
+            self.hurried.push(work.clone().bulk_clock_ns(), (work, job));
         } else {
             self.background.push(work.clone().bulk_clock_ns(), (work, job));
         }
     }
 
     fn promote(&mut self, work: &Arc<Work>) {
-        while let Some((_, job)) = self.background.pop(|(its, _)| Arc::ptr_eq(its, work)) {
-            self.awaited.push(work.bulk_clock_ns(), job);
+        let is_its = |(owner, _): &(Arc<Work>, T)| Arc::ptr_eq(owner, work);
+        let next = || self.hurried.pop(is_its).or_else(|| self.background.pop(is_its));
+        let jobs: Vec<_> = std::iter::from_fn(next).collect();
+        for (work, job) in jobs {
+            self.push(work, job);
         }
     }
 
     fn has_next(&self, room: usize) -> bool {
         let may_start = may_start(&self.running, self.reserved_threads, room);
-        self.awaited.has(|_| true) || may_start.is_some_and(|rule| self.background.has(rule))
+        self.awaited.has(|_| true)
+            || (self.hurried_room > 0 && self.hurried.has(|_| true))
+            || may_start.is_some_and(|rule| self.background.has(rule))
     }
 
-    /// The next job, with its client if it is background work, for which there are `room` cores.
-    fn pop(&mut self, room: usize) -> Option<(T, Option<ClientId>)> {
+    /// The next job, given `room` cores for background work.
+    fn pop(&mut self, room: usize) -> Option<(T, Class)> {
         if let Some(job) = self.awaited.pop(|_| true) {
-            return Some((job, None));
+            return Some((job, Class::Awaited));
+        }
+        if self.hurried_room > 0
+            && let Some((_, job)) = self.hurried.pop(|_| true)
+        {
+            self.hurried_room -= 1;
+            return Some((job, Class::Hurried));
         }
         let may_start = may_start(&self.running, self.reserved_threads, room)?;
         let (work, job) = self.background.pop(may_start)?;
         self.running.push(work.client_id());
-        Some((job, Some(work.client_id())))
+        Some((job, Class::Background(work.client_id())))
     }
 
-    fn finish(&mut self, client: ClientId) {
-        let place = self.running.iter().position(|running| *running == client);
-        self.running.swap_remove(place.expect("a job finishes once"));
+    fn finish(&mut self, class: Class) {
+        match class {
+            Class::Awaited => {}
+            Class::Hurried => self.hurried_room += 1,
+            Class::Background(client) => {
+                let place = self.running.iter().position(|running| *running == client);
+                self.running.swap_remove(place.expect("a job finishes once"));
+            }
+        }
     }
 }
 
@@ -174,7 +211,7 @@ mod tests {
     /// Three jobs of each of this many clients, each job named by its client.
     fn queued(clients: usize, reserved_threads: usize) -> (Jobs<usize>, Vec<Arc<Work>>) {
         let works: Vec<_> = (0..clients).map(|_| Work::new(Some(Share::default()), true)).collect();
-        let mut jobs = Jobs::new(reserved_threads);
+        let mut jobs = Jobs::new(reserved_threads * CORES_PER_RESERVED_THREAD);
         for (client, work) in works.iter().enumerate() {
             (0..3).for_each(|_| jobs.push(work.clone(), client));
         }
@@ -192,7 +229,7 @@ mod tests {
         assert_eq!(started(&mut queued(1, 2).0, 0), [0]);
         let (mut jobs, works) = queued(3, 2);
         assert_eq!(started(&mut jobs, 0), [0, 1]);
-        jobs.finish(works[1].client_id());
+        jobs.finish(Class::Background(works[1].client_id()));
         assert_eq!(started(&mut jobs, 0), [1]);
     }
 
@@ -207,7 +244,22 @@ mod tests {
     fn work_that_others_begin_to_wait_for_needs_no_idle_core() {
         let (mut jobs, works) = queued(2, 1);
         assert_eq!(started(&mut jobs, 0), [0]);
+        works[1].followers.store(1, Relaxed);
         jobs.promote(&works[1]);
         assert_eq!(started(&mut jobs, 0), [1, 1, 1]);
+    }
+
+    #[test]
+    fn hurried_work_leaves_a_thread_to_the_rest_until_it_is_waited_for() {
+        let (mut jobs, works) = queued(2, 1);
+        (0..3).for_each(|_| jobs.push(works[1].clone(), 1));
+        works[1].is_hurried.store(true, Relaxed);
+        jobs.promote(&works[1]);
+        assert_eq!(started(&mut jobs, 0), [1, 1, 1, 0]);
+        jobs.finish(Class::Hurried);
+        assert_eq!(started(&mut jobs, 0), [1]);
+        works[1].followers.store(1, Relaxed);
+        jobs.promote(&works[1]);
+        assert_eq!(started(&mut jobs, 0), [1, 1]);
     }
 }

@@ -46,7 +46,8 @@ impl<Key> InFlight<Key> {
         super::timeout(timeout, self.wait()).await.is_some()
     }
 
-    async fn wait(mut self) {
+    /// Waits for the turn to end, however long it takes.
+    pub async fn wait(mut self) {
         let _inheritance = self.holder.map(PriorityInheritance::to);
         let _fails_at_the_end = self.ended.changed().await;
     }

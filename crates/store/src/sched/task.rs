@@ -5,13 +5,22 @@ use super::single_flight::PriorityInheritance;
 use super::work::{Job, Share, Work};
 use futures::FutureExt;
 use futures::future::Shared;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 /// A job on the bulk threads. It is cancelled when the last clone is dropped.
 #[derive(Clone)]
 pub(crate) struct Background<T> {
     work: Arc<Work>,
     outcome: Shared<async_task::Task<T>>,
+}
+
+impl Background<()> {
+    /// Starts hurried work that the current request does not wait for, at its client's expense.
+    pub fn detach_hurried(job: impl Job<()>) {
+        let work = Work::new(Some(Share::current()), true);
+        work.is_hurried.store(true, Relaxed);
+        work.start(job);
+    }
 }
 
 impl<T: Clone + Send + 'static> Background<T> {
@@ -21,9 +30,9 @@ impl<T: Clone + Send + 'static> Background<T> {
         Self { outcome: bulk::spawn(work.clone(), job).shared(), work }
     }
 
-    /// Gives the job, to its end, the priority of work that others wait for.
+    /// Gives the job, to its end, most of the bulk threads however full the machine is.
     pub fn hurry(&self) {
-        bulk::add_follower(&self.work);
+        bulk::hurry(&self.work);
     }
 
     /// Meanwhile the job has the priority of work that others wait for.

@@ -88,14 +88,16 @@ pub(super) struct Work {
     share: Option<Share>,
     used_ns: AtomicU64,
     is_bulk: AtomicBool,
+    /// Nobody waits for it yet, but many soon will.
+    pub is_hurried: AtomicBool,
     /// Other requests that cannot go on until this one has done its part.
     pub followers: AtomicU32,
 }
 
 impl Work {
     pub fn new(share: Option<Share>, is_bulk: bool) -> Arc<Self> {
-        let (used_ns, followers) = Default::default();
-        Arc::new(Self { is_bulk: is_bulk.into(), share, used_ns, followers })
+        let (used_ns, is_hurried, followers) = Default::default();
+        Arc::new(Self { is_bulk: is_bulk.into(), share, used_ns, is_hurried, followers })
     }
 
     pub fn current() -> Option<Arc<Self>> {

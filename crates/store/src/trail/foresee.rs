@@ -6,12 +6,13 @@
 use super::points::NEAR;
 use super::{Cursor, Effect};
 use crate::block::Block;
-use crate::sched;
+use crate::sched::Background;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-/// Enough to stay ahead through a few slow turns on a full machine.
-const POINTS_AHEAD: usize = 4;
+/// The next job starts when a fork has passed half of these. The rest last it through some tens of
+/// milliseconds in which that job gets no core.
+const POINTS_PER_JOB: usize = 16;
 
 /// How many steps a fork's last two writes took in one tree, the newer first.
 #[derive(Clone, Copy, Default)]
@@ -28,25 +29,33 @@ impl Strides {
 }
 
 impl Cursor {
-    /// If this is the first fork to come this far, and its writes are of one size, starts hashing
-    /// where its next few will end.
+    /// If this fork is near the last point that was foreseen, and its writes are of one size, starts
+    /// hashing where its next ones will end. One job at a time does that, so each point is made
+    /// from the one before it.
     pub(super) fn foresee_points(&self, block: &Arc<Block>) {
         let Some(steps) = self.strides.steady() else { return };
-        let foreseen_from = &self.segment.foreseen_from;
-        if foreseen_from.load(Relaxed) >= self.count
-            || foreseen_from.fetch_max(self.count, Relaxed) >= self.count
+        let foresee_at = &self.segment.foresee_at;
+        let claim = |due| (due <= self.count).then_some(u32::MAX);
+        if foresee_at.load(Relaxed) > self.count
             || !block.storage.has_memory_to_spare()
+            || foresee_at.fetch_update(Relaxed, Relaxed, claim).is_err()
         {
             return;
         }
         let (mut cursor, block) = (self.clone(), block.clone());
-        sched::spawn(async move {
-            for _ in 0..POINTS_AHEAD {
+        Background::detach_hurried(async move {
+            let mut due = cursor.count + 1;
+            for point in 0..POINTS_PER_JOB {
                 // The segment keeps the point. A fork meets any error again when it asks.
                 if !cursor.skip_steps(steps) || cursor.hash(&block).await.is_err() {
+                    due = due.max(cursor.count);
                     break;
                 }
+                if point < POINTS_PER_JOB / 2 {
+                    due = cursor.count;
+                }
             }
+            cursor.segment.foresee_at.store(due, Relaxed);
         });
     }
 

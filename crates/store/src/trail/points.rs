@@ -12,15 +12,14 @@ use super::versions::LastVersions;
 use super::{Cursor, TrailedBlock};
 use crate::block::Block;
 use crate::record::top_level;
-use crate::sched;
+use crate::sched::{self, SingleFlight};
 use forkwood_trees::{Error, Field, Result, TreeState};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
-use tokio::sync::OnceCell;
 
 /// Changes that take a few milliseconds to hash.
 pub(super) const NEAR: u32 = 768;
@@ -34,7 +33,8 @@ const AHEAD_TIMEOUT: Duration = Duration::from_millis(250);
 /// with it, since they need the same records.
 pub(super) struct Hashed {
     pub count: u32,
-    overlay: OnceCell<Overlay>,
+    overlay: OnceLock<Overlay>,
+    making: SingleFlight<()>,
     /// Of all the nodes that were made for this point, and for those that it was made from.
     made_bytes: AtomicU64,
     failure: Mutex<Option<(Instant, Error)>>,
@@ -42,7 +42,29 @@ pub(super) struct Hashed {
 
 impl Hashed {
     fn new(count: u32) -> Self {
-        Self { count, overlay: OnceCell::new(), made_bytes: 0.into(), failure: Mutex::default() }
+        Self {
+            count,
+            overlay: OnceLock::new(),
+            making: SingleFlight::new(),
+            made_bytes: 0.into(),
+            failure: Mutex::default(),
+        }
+    }
+
+    /// Has the overlay on return. Whoever waits for another's `make` lends that its priority.
+    async fn ensure(&self, make: impl Future<Output = Result<Overlay>>) -> Result<()> {
+        while self.overlay().is_none() {
+            match self.making.take(()) {
+                Ok(_turn) if self.overlay().is_none() => {
+                    let overlay = make.await?;
+                    self.overlay.get_or_init(|| overlay);
+                    break;
+                }
+                Ok(_turn) => {}
+                Err(other) => other.wait().await,
+            }
+        }
+        Ok(())
     }
 
     pub fn overlay(&self) -> Option<&Overlay> {
@@ -79,7 +101,7 @@ impl Hashes {
 fn first_ready<'a>(
     points: impl Iterator<Item = (&'a u32, &'a Weak<Hashed>)>,
 ) -> Option<Arc<Hashed>> {
-    points.filter_map(|(_, point)| point.upgrade()).find(|point| point.overlay.initialized())
+    points.filter_map(|(_, point)| point.upgrade()).find(|point| point.overlay().is_some())
 }
 
 impl Cursor {
@@ -110,6 +132,16 @@ impl Cursor {
         self.count == 0 || self.overlay().is_some()
     }
 
+    /// Whether it is hashed, once it has taken any point that another fork has finished here.
+    pub fn take_finished_point(&mut self) -> bool {
+        if !self.is_hashed() && self.is_shared() {
+            let here =
+                first_ready(self.segment.hashes.lock().points.range(self.count..=self.count));
+            self.hashed = here.or(self.hashed.take());
+        }
+        self.is_hashed()
+    }
+
     pub async fn hash(&mut self, block: &Arc<Block>) -> Result<()> {
         self.hash_in(block, &Lanes::alone(block)).await
     }
@@ -135,7 +167,7 @@ impl Cursor {
             let lanes = Lanes::alone(block);
             let made = self.make_overlay(block, &lanes, &point, Some(donor.clone())).boxed();
             // The fork meets any error again when it asks for a hash.
-            if point.overlay.get_or_try_init(|| made).await.is_ok() {
+            if point.ensure(made).await.is_ok() {
                 self.hashed = Some(point);
             }
         }
@@ -173,7 +205,8 @@ impl Cursor {
     /// in narrow batches. So one at a time does it, as far as the segment goes if that is near.
     async fn hash_ahead(&mut self, block: &Arc<Block>, lanes: &Lanes<'_>) -> Result<Option<Self>> {
         let asked = Instant::now();
-        while self.is_at_front() {
+        // A published segment is hashed ahead of its forks, and from its end as well.
+        while !self.segment.is_published && self.is_at_front() {
             let mut ahead = self.clone();
             ahead.skip_to_end_within(NEAR);
             match self.segment.advancing.take(ahead.count) {
@@ -204,14 +237,14 @@ impl Cursor {
         point: Arc<Hashed>,
         asked: Instant,
     ) -> Result<()> {
-        let make = async || {
+        let make = async {
             if let Some((_, error)) = point.failure.lock().clone().filter(|(at, _)| *at >= asked) {
                 return Err(error);
             }
             let made = self.make_overlay(block, lanes, &point, None).boxed().await;
             made.inspect_err(|error| *point.failure.lock() = Some((Instant::now(), error.clone())))
         };
-        point.overlay.get_or_try_init(make).await?;
+        point.ensure(make).await?;
         self.hashed = Some(point);
         Ok(())
     }
@@ -267,7 +300,7 @@ impl Cursor {
             let source = Source { known: Some(Arc::new(versions)), ..self.source(block) };
             let (lanes, before) = (Lanes::alone(block), start.hashed.clone());
             let made = self.overlay_between(before, None, changes, source, &lanes, &point).boxed();
-            point.overlay.get_or_try_init(|| made).await?;
+            point.ensure(made).await?;
             self.hashed = Some(point);
         }
         Ok(())

@@ -99,7 +99,7 @@ impl Cursor {
 
     /// Lets every fork follow this cursor's segment, for as long as something holds it.
     pub fn open_to_all(&self, block: &TrailedBlock) {
-        assert!(self.segment.is_published && self.is_hashed());
+        assert!(self.segment.is_published);
         let trail = &block.trails[self.tree.at()];
         let mut trie = trail.trie.lock();
         if !trail.has_discarded(self) {
@@ -147,6 +147,10 @@ impl Cursor {
         let Some(&first) = steps.first() else { return false };
         (self.segment.is_published && self.clone().follow(&[first]) == 1)
             || self.may_join_published(block, first)
+    }
+
+    pub fn is_on_published(&self) -> bool {
+        self.segment.is_published
     }
 
     /// Whether all its steps, if it has any, are those of a publication that was proved here.

@@ -73,8 +73,8 @@ pub(super) struct Segment {
     pub hashes: Mutex<Hashes>,
     /// For hashing past every hashed point, up to the count that is its aim.
     pub advancing: SingleFlight<u32>,
-    /// The furthest count from which the next point has been hashed early.
-    pub foreseen_from: AtomicU32,
+    /// A fork that gets this far has the next points foreseen. Out of reach while some are.
+    pub foresee_at: AtomicU32,
     followed: AtomicBool,
     pub meter: Arc<AtomicU64>,
     charged_bytes: AtomicU64,
@@ -95,7 +95,7 @@ impl Segment {
             branching: SingleFlight::new(),
             hashes: Mutex::default(),
             advancing: SingleFlight::new(),
-            foreseen_from: AtomicU32::new(0),
+            foresee_at: AtomicU32::new(0),
             followed: AtomicBool::new(false),
             meter: meter.clone(),
             charged_bytes: AtomicU64::new(0),
