@@ -5,11 +5,15 @@ use crate::record::{NodeAt, group_leaves, group_level};
 use crate::sched::TimeSlice;
 use crate::storage::group_hashes::{Below, Needed, place_of};
 use forkwood_trees::{Field, Result, TreeId};
+use smallvec::{SmallVec, smallvec};
 use std::sync::atomic::Ordering::Relaxed;
 
 /// About half a slice of hashing.
 const LEAVES_PER_STEP: usize = 128;
 const GROUPS_PER_READ: usize = 256;
+
+/// The [`Below`] of some groups in turn. One group of any tree fits inline.
+type Belows = SmallVec<[Field; 32]>;
 
 impl Block {
     /// Visits what is below each group, in any order. Only its needed nodes may be read.
@@ -109,32 +113,30 @@ impl Block {
         }
     }
 
-    /// The [`Below`] of each group in turn, with the roots and what is not needed left zero.
-    /// `leaves` are the hashes of their leaves.
-    fn hash_groups(&self, tree: TreeId, groups: &[&Needed], leaves: &[Field]) -> Vec<Field> {
+    /// Leaves the roots zero, and the nodes that are not needed. `leaves` are the hashes of the
+    /// groups' leaves.
+    fn hash_groups(&self, tree: TreeId, groups: &[&Needed], leaves: &[Field]) -> Belows {
         let hasher = self.hasher(tree);
         let width = group_leaves(hasher.kind());
         let size = 2 * width - 1;
-        let mut hashed = vec![Field::ZERO; groups.len() * size];
+        let mut hashed: Belows = smallvec![Field::ZERO; groups.len() * size];
+        for (below, leaves) in hashed.chunks_mut(size).zip(leaves.chunks(width)) {
+            below[..width].copy_from_slice(leaves);
+        }
         // Each needed node of a level, as its group and its place there.
-        let mut row = Vec::with_capacity(leaves.len());
-        for level in 0..group_level(hasher.kind()) {
+        let mut row = SmallVec::<[_; 8]>::new();
+        for level in 1..group_level(hasher.kind()) {
             let first = place_of(width, NodeAt { level, position: 0 });
             row.clear();
             for (group, needed) in groups.iter().enumerate() {
                 let places = (first..first + (width >> level)).filter(|&place| needed.has(place));
                 row.extend(places.map(|place| (group, place)));
             }
-            let hashes = if level == 0 {
-                let leaf = |&(group, place): &(usize, usize)| leaves[group * width + place];
-                row.iter().map(leaf).collect()
-            } else {
-                let children = |&(group, place): &(usize, usize)| {
-                    [0, 1].map(|side| hashed[group * size + 2 * (place - width) + side])
-                };
-                hasher.nodes_above(level - 1, &row.iter().map(children).collect::<Vec<_>>())
+            let children = |&(group, place): &(usize, usize)| {
+                [0, 1].map(|side| hashed[group * size + 2 * (place - width) + side])
             };
-            for (&(group, place), hash) in row.iter().zip(hashes) {
+            let pairs: SmallVec<[_; 8]> = row.iter().map(children).collect();
+            for (&(group, place), hash) in row.iter().zip(hasher.nodes_above(level - 1, &pairs)) {
                 hashed[group * size + place] = hash;
             }
         }

@@ -11,6 +11,7 @@ use crate::sched::{Background, Share, TimeSlice};
 use crate::trail::{Cursor, Holding};
 use crate::view::{Deferred, MAX_CHANGES, View};
 use forkwood_trees::{Answer, Code, MAX_PROPOSAL_DEPTH, Op, Read, Result, TreeState, Write};
+use smallvec::SmallVec;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
@@ -157,7 +158,7 @@ impl State {
                     continue;
                 }
             }
-            let reads: Vec<&Read> = ops[done..].iter().map_while(as_read).collect();
+            let reads: SmallVec<[&Read; 16]> = ops[done..].iter().map_while(as_read).collect();
             let mut deferred = Deferred::default();
             if reads.is_empty() {
                 self.change_or_refuse(op, &mut deferred, answers).await?;
@@ -181,13 +182,8 @@ impl State {
         deferred: &mut Deferred,
         answers: &mut Vec<Result<Answer>>,
     ) -> Result<()> {
-        let cursors = self.view.cursors.clone();
         match self.change(op, answers.len(), deferred).await {
             Err(error) if !error.code.is_about_content() => return Err(error),
-            Err(refusal) => {
-                self.go_back(cursors);
-                answers.push(Err(refusal));
-            }
             answer => answers.push(answer),
         }
         Ok(())
@@ -202,6 +198,7 @@ impl State {
         self.view.check_not_revoked()
     }
 
+    /// After an error the cursors are where they were.
     async fn change(&mut self, op: &Op, place: usize, deferred: &mut Deferred) -> Result<Answer> {
         if matches!(op, Op::Write(_) | Op::Insert { .. } | Op::Revert) {
             self.drafting = Weak::new();
@@ -210,7 +207,11 @@ impl State {
         match op {
             Op::Write(write) => {
                 self.check_budget(write.item_count())?;
-                self.view.write(write).await?;
+                if !self.view.follow_published(write) {
+                    let saved = self.view.cursors.clone();
+                    let written = Box::pin(self.view.write(write)).await;
+                    written.inspect_err(|_| self.go_back(saved))?;
+                }
                 if self.owner.publisher().is_some() {
                     self.writes.push(write);
                 }
@@ -218,8 +219,9 @@ impl State {
             }
             Op::Insert { tree, items, witness } => {
                 self.check_budget(items.len())?;
-                let answer =
-                    Box::pin(self.view.insert(*tree, items, *witness, place, deferred)).await?;
+                let saved = self.view.cursors.clone();
+                let inserting = self.view.insert(*tree, items, *witness, place, deferred);
+                let answer = Box::pin(inserting).await.inspect_err(|_| self.go_back(saved))?;
                 self.check_budget(0).map(|()| answer)
             }
             Op::Checkpoint => {

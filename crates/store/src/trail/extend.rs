@@ -25,6 +25,14 @@ const LOOK_UP_TIMEOUT: Duration = Duration::from_millis(20);
 /// quicker, and hundreds of those would slow the holders that all are waiting for.
 const SAME_LOOK_UP_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A place on a cursor's segment, with the fields of the same names.
+#[derive(Clone, Copy)]
+pub(crate) struct Position {
+    count: u32,
+    padding: u32,
+    size: u64,
+}
+
 impl Cursor {
     /// Moves over `steps`. After an error the cursor is part of the way, and must be thrown away.
     pub async fn extend(&mut self, block: &Arc<TrailedBlock>, mut steps: &[Item]) -> Result<()> {
@@ -70,32 +78,56 @@ impl Cursor {
 
     /// Moves over the first steps that this segment already has next, and counts them.
     pub(super) fn follow(&mut self, steps: &[Item]) -> usize {
+        let (followed, end) = self.walk(steps);
+        if followed > 0 {
+            self.move_to(end);
+        }
+        followed
+    }
+
+    /// Where `steps` end, if there are at most [`CHANGES_PER_STEP`] and this segment has all next.
+    pub fn end_of_known(&self, steps: &[Item]) -> Option<Position> {
+        let (followed, end) = self.walk(steps);
+        (followed == steps.len()).then_some(end)
+    }
+
+    /// [`Cursor::extend`] by this many steps, given their [`Cursor::end_of_known`].
+    pub fn extend_to(&mut self, end: Position, steps: usize) {
+        self.strides.note(steps);
+        self.move_to(end);
+    }
+
+    fn move_to(&mut self, end: Position) {
+        Position { count: self.count, padding: self.padding, size: self.size } = end;
+        self.segment.note_follower();
+    }
+
+    /// How many of the first steps this segment already has next, and where those end.
+    fn walk(&self, steps: &[Item]) -> (usize, Position) {
         let log = self.segment.log.read();
         let mut ahead = log.changes[log.place(self.count)..].iter().peekable();
+        let mut end = Position { count: self.count, padding: self.padding, size: self.size };
         let mut followed = 0;
         for step in steps.iter().take(CHANGES_PER_STEP as usize) {
-            let next = match ahead.next_if(|change| change.number == self.count) {
+            let next = match ahead.next_if(|change| change.number == end.count) {
                 Some(change) if change.effect == Effect::Link => ahead.next(),
                 next => next,
             };
             match next {
                 Some(change) if change.leaf.key == step.key && change.leaf.value == step.value => {
-                    self.count = change.number + 1;
-                    self.size += u64::from(change.effect == Effect::Add);
+                    end.count = change.number + 1;
+                    end.size += u64::from(change.effect == Effect::Add);
                 }
-                None if step.is_empty() && self.count < log.end() => {
-                    self.count += 1;
-                    self.padding += 1;
-                    self.size += 1;
+                None if step.is_empty() && end.count < log.end() => {
+                    end.count += 1;
+                    end.padding += 1;
+                    end.size += 1;
                 }
                 _ => break,
             }
             followed += 1;
         }
-        if followed > 0 {
-            self.segment.note_follower();
-        }
-        followed
+        (followed, end)
     }
 
     /// Moves to the end of the segment, if that is at most `changes` away.

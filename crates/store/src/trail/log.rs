@@ -121,6 +121,11 @@ impl<'a> Logs<'a> {
         Self(logs)
     }
 
+    /// Starts loading what a search for `key` will touch.
+    pub fn prefetch(&self, key: &Field) {
+        self.0.iter().for_each(|(log, _)| log.keys.prefetch(key));
+    }
+
     /// The leaf, if these changes wrote it and it is not padding.
     pub fn leaf(&self, index: u64) -> Option<Leaf> {
         self.0.iter().find_map(|(log, count)| log.leaf(index, *count))

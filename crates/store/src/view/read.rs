@@ -163,8 +163,12 @@ impl View {
                 |read: &Read| matches!(read, Read::Path { tree, .. } if *tree == cursor.tree);
             reads.iter().zip(answers).any(|(read, answer)| is_path(read) && is_open(answer))
         };
-        let unhashed = self.cursors.iter_mut().filter(|it| !it.is_hashed() && has_paths(it));
-        let hashing: Vec<_> = unhashed.map(|cursor| cursor.hash(&self.block).boxed()).collect();
+        let mut hashing = Vec::new();
+        for cursor in self.cursors.iter_mut().filter(|cursor| has_paths(cursor)) {
+            if !cursor.take_finished_point() {
+                hashing.push(cursor.hash(&self.block).boxed());
+            }
+        }
         try_join_all(hashing).await.map(drop)
     }
 

@@ -7,6 +7,7 @@ use crate::trail::{Change, Cursor};
 use bytes::{Buf, BufMut, Bytes};
 use forkwood_trees::{Code, Field, Genesis, Item, Result, TreeId, TreeKind, TreeSpec, Write};
 use futures::future::try_join_all;
+use smallvec::SmallVec;
 use std::sync::Arc;
 
 /// The most items in one write, over all its trees.
@@ -44,6 +45,31 @@ impl Steps {
 }
 
 impl View {
+    /// Does [`View::write`] if that only follows a published block, as nearly all of a validator's
+    /// writes do. Otherwise it changes nothing, and returns false.
+    pub fn follow_published(&mut self, write: &Write) -> bool {
+        let lists = || write.trees.iter().filter(|(_, items)| !items.is_empty());
+        let end_of = |(tree, items): &(TreeId, Vec<Item>)| {
+            let cursor = self.cursors.get(tree.at()).filter(|it| it.is_on_published())?;
+            // A map skips the empty items, where a trail would take them for padding.
+            let is_map = self.block.hasher(*tree).kind() == TreeKind::IndexedMap;
+            cursor.end_of_known(items).filter(|_| !(is_map && items.contains(&Item::EMPTY)))
+        };
+        // A second list of one tree would start where the first has ended.
+        let has_each_tree_once = write.trees.is_sorted_by(|a, b| a.0 < b.0)
+            && write.trees.last().is_none_or(|(tree, _)| tree.at() < self.cursors.len());
+        if !has_each_tree_once || write.item_count() >= PARALLEL_STEPS {
+            return false;
+        }
+        let Some(ends) = lists().map(end_of).collect::<Option<SmallVec<[_; 8]>>>() else {
+            return false;
+        };
+        for ((tree, items), end) in lists().zip(ends) {
+            self.cursors[tree.at()].extend_to(end, items.len());
+        }
+        true
+    }
+
     /// After an error the view is part of the way, and must be thrown away.
     pub async fn write(&mut self, write: &Arc<Write>) -> Result<()> {
         if write.item_count() > MAX_WRITE_ITEMS {

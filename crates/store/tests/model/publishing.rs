@@ -6,7 +6,9 @@ use crate::net::{Net, eventually};
 use crate::seeds;
 use crate::world::{Pair, World};
 use forkwood_store::{Command, NoPeers, Owner};
-use forkwood_trees::{AttemptId, Field, Genesis, Item, Op, Read, ServerId, TreeId, Write};
+use forkwood_trees::{
+    AttemptId, Field, Genesis, Item, Op, Read, ServerId, TreeId, WitnessKind, Write,
+};
 
 const TREES: [TreeId; 3] = [TreeId::NOTES, TreeId::NULLIFIERS, TreeId::PUBLIC_DATA];
 const ITEMS: usize = 600;
@@ -117,6 +119,34 @@ async fn any_fork_can_be_published_with_its_padding_and_reverts() {
         }
         worlds[1].read_all_blocks().await;
         net.dissolve().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_that_only_resembles_a_published_block_keeps_its_own_meaning() {
+    let world = World::new(&Genesis::default(), 2);
+    let [notes, keys, slots] = TREES;
+    let item = |key| Item { key: Field::from_noise(key), value: Field::ZERO };
+    let write = |lists: &[(TreeId, &[Item])]| {
+        Op::from(Write { trees: lists.iter().map(|(tree, it)| (*tree, it.to_vec())).collect() })
+    };
+    let start = write(&[(notes, &[item(1)]), (keys, &[item(1)]), (slots, &[item(1)])]);
+    // A batch can pad a map, and a write cannot.
+    let witness = WitnessKind::Batch { subtree_height: 0 };
+    let padding = Op::Insert { tree: slots, items: vec![Item::EMPTY], witness };
+    let rest = write(&[(notes, &[item(2), item(3)]), (keys, &[item(2)])]);
+    let mut builder = fork_of(&world, committer("builder"));
+    builder.run(&[start.clone(), padding, rest, Op::Publish]).await;
+
+    for next in [
+        write(&[(slots, &[Item::EMPTY])]),
+        write(&[(notes, &[item(2)]), (notes, &[item(2)])]),
+        write(&[(notes, &[item(2)]), (keys, &[item(1)])]),
+        write(&[(notes, &[Item { value: 1.into(), ..item(2) }])]),
+        write(&[(notes, &[item(2)]), (TreeId(9), &[])]),
+    ] {
+        let mut validator = fork_of(&world, reader());
+        validator.run(&[start.clone(), next, Read::Roots.into()]).await;
     }
 }
 

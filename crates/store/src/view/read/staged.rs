@@ -9,7 +9,7 @@ use crate::block::{Block, Content, Want, low_of};
 use crate::keys::Search;
 use crate::record::{NodeAt, group_leaves, top_level};
 use crate::storage::group_hashes::Needed;
-use crate::trail::Beneath;
+use crate::trail::{Beneath, Logs};
 use crate::view::View;
 use crate::view::tree::Tree;
 use forkwood_trees::{Answer, Field, LeafIndex, LowLeaf, Read, Result, TreeId};
@@ -73,11 +73,7 @@ pub(super) async fn answer(
     let wants = Vec::with_capacity(48);
     let block = proposals.last().map_or(&*view.block, |lowest| lowest.block());
     let mut pass = Pass { view, proposals, block, answers, keys, paths, wants };
-    for (place, read) in reads.iter().enumerate() {
-        if super::is_open(&pass.answers[place]) {
-            pass.ask_trail(place, read);
-        }
-    }
+    pass.ask_trails(reads);
     pass.search_indexes().await?;
     pass.read_records().await?;
     // Most keys are old, so the window is asked only for the low leaves that the base lacked.
@@ -95,25 +91,51 @@ impl<'a> Pass<'a> {
         std::iter::once(self.view.tree(tree)).chain(older)
     }
 
-    fn ask_trail(&mut self, place: usize, read: &'a Read) {
+    /// Goes tree by tree. All validators share a trail's lock, so taking it is a cache miss.
+    fn ask_trails(&mut self, reads: &[&'a Read]) {
+        for tree in self.view.cursors.iter().map(|cursor| cursor.tree) {
+            let is_own = |place: &usize| tree_of(reads[*place]) == Some(tree);
+            let is_open = |place: &usize| super::is_open(&self.answers[*place]);
+            let places: SmallVec<[_; 16]> =
+                (0..reads.len()).filter(is_own).filter(is_open).collect();
+            if places.is_empty() {
+                continue;
+            }
+            let trails: SmallVec<[_; 1]> =
+                self.trees(tree).map(|it| (it, it.cursor.logs())).collect();
+            for key in places.iter().filter_map(|&place| key_of(reads[place])) {
+                trails.iter().for_each(|(_, logs)| logs.prefetch(key));
+            }
+            places.into_iter().for_each(|place| self.ask_trail(&trails, place, reads[place]));
+        }
+    }
+
+    fn ask_trail(&mut self, trails: &[(Tree, Logs)], place: usize, read: &'a Read) {
         match *read {
             Read::Leaf { tree, index: LeafIndex(index) } => {
-                match self.trees(tree).find_map(|it| it.own_leaf(&it.cursor.logs(), index)) {
+                match trails.iter().find_map(|(it, logs)| it.own_leaf(logs, index)) {
                     Some(leaf) => self.answers[place] = Ok(Answer::Leaf(leaf)),
                     None => self.want_leaf(tree, index, Purpose::Leaf { place, index }),
                 }
             }
             Read::Path { tree, index } => self.start_path(place, tree, index.0),
-            Read::LowLeaf { tree, ref key } => self.start_key(place, tree, key, None),
+            Read::LowLeaf { tree, ref key } => self.start_key(trails, place, tree, key, None),
             Read::Find { tree, ref values, from } if values.len() == 1 && !values[0].is_zero() => {
-                self.start_key(place, tree, &values[0], Some(from));
+                self.start_key(trails, place, tree, &values[0], Some(from));
             }
             _ => {}
         }
     }
 
-    fn start_key(&mut self, place: usize, tree: TreeId, key: &'a Field, from: Option<LeafIndex>) {
-        let mut logs = self.trees(tree).map(|it| it.cursor.logs());
+    fn start_key(
+        &mut self,
+        trails: &[(Tree, Logs)],
+        place: usize,
+        tree: TreeId,
+        key: &'a Field,
+        from: Option<LeafIndex>,
+    ) {
+        let mut logs = trails.iter().map(|(_, logs)| logs);
         let mut read =
             KeyRead { place, tree, key, search: Search::Low, find_from: from, found: None };
         if let Some(from) = from.filter(|_| !self.block.hasher(tree).kind().is_indexed()) {
@@ -283,6 +305,24 @@ impl PathRead {
         let (levels, index) = (self.unstored_levels, self.index);
         let sibling = move |level| NodeAt { level, position: index >> level ^ 1 };
         (0..8).filter(move |level| levels >> level & 1 == 1).map(sibling)
+    }
+}
+
+fn tree_of(read: &Read) -> Option<TreeId> {
+    match *read {
+        Read::Leaf { tree, .. }
+        | Read::Path { tree, .. }
+        | Read::LowLeaf { tree, .. }
+        | Read::Find { tree, .. } => Some(tree),
+        _ => None,
+    }
+}
+
+fn key_of(read: &Read) -> Option<&Field> {
+    match read {
+        Read::LowLeaf { key, .. } => Some(key),
+        Read::Find { values, .. } => values.first(),
+        _ => None,
     }
 }
 
