@@ -28,7 +28,8 @@ pub struct RecordedFork {
 
 impl History {
     pub fn new(process: u32, slot_period: Duration) -> anyhow::Result<Arc<Self>> {
-        let (recorder, meter) = (Recorder::new(Vec::new(), process)?, Meter::new(slot_period));
+        let recorder = Recorder::new(Vec::new(), process)?;
+        let meter = Meter::new(slot_period);
         Ok(Arc::new(Self { recorder, meter }))
     }
 
@@ -152,7 +153,8 @@ impl RecordedFork {
         meter
             .measure(Kind::Publish, recorder.track(None, client.publish_proposal(id), call))
             .await?;
-        let (parent, height) = (self.base.number, Height(self.base.height.0 + 1));
+        let parent = self.base.number;
+        let height = Height(self.base.height.0 + 1);
         let header = Header { number: BlockNumber(parent.0 + 1), parent, height, trees, metadata };
         Ok(Pending { id, header })
     }

@@ -52,8 +52,10 @@ impl Team {
     ) -> Result<BTreeMap<u32, Connection>> {
         let listener =
             self.listen().await.with_context(|| format!("listening on {}", self.meet))?;
-        let (mut deadline, expected) = (Instant::now() + RENDEZVOUS_TIMEOUT, workload.to_toml());
-        let (mut connections, mut greeting) = (BTreeMap::new(), FuturesUnordered::new());
+        let mut deadline = Instant::now() + RENDEZVOUS_TIMEOUT;
+        let expected = workload.to_toml();
+        let mut connections = BTreeMap::new();
+        let mut greeting = FuturesUnordered::new();
         let enough = |others: usize| (others + 1) * 10 >= self.processes as usize * 9;
         while connections.len() + 1 < self.processes as usize {
             let (mut connection, hello) = tokio::select! {
@@ -110,8 +112,8 @@ impl Team {
         workload: &Workload,
         options: &Options,
     ) -> Result<(Connection, Assignment)> {
-        let (deadline, mut pause) =
-            (Instant::now() + RENDEZVOUS_TIMEOUT, Duration::from_millis(50));
+        let deadline = Instant::now() + RENDEZVOUS_TIMEOUT;
+        let mut pause = Duration::from_millis(50);
         let socket = loop {
             match TcpStream::connect(&self.meet).await {
                 Ok(socket) => break socket,
@@ -124,7 +126,8 @@ impl Team {
         };
         let mut connection = Connection::new(socket, MAX_MESSAGE_BYTES)?;
         let (process, processes) = (self.process, self.processes);
-        let (workload, has_identities) = (workload.to_toml(), options.identities.is_some());
+        let workload = workload.to_toml();
+        let has_identities = options.identities.is_some();
         connection.send(&Hello { process, processes, workload, has_identities }).await?;
         let welcome: Welcome = connection.receive().await.context("the coordinator gave up")?;
         let refused = |fault| anyhow!("the coordinator says that this process {fault}");

@@ -71,7 +71,8 @@ pub struct SlotTimes {
 
 impl fmt::Display for SlotTimes {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let (build, validate) = (millis(self.build), millis(self.slot - self.build));
+        let build = millis(self.build);
+        let validate = millis(self.slot - self.build);
         write!(f, "{:.0} ms (build {build:.0}, validate {validate:.0}", millis(self.slot))?;
         match self.commit.filter(|_| self.block.is_some()) {
             Some(commit) => write!(f, ", commit {:.0})", millis(commit))?,

@@ -70,7 +70,9 @@ impl SeededRng {
             return self.below(count);
         }
         // The inverse of the continuous distribution. `libm` rounds alike on every host.
-        let (end, unit, power) = (count as f64 + 1.0, self.unit(), 1.0 - exponent);
+        let end = count as f64 + 1.0;
+        let unit = self.unit();
+        let power = 1.0 - exponent;
         let rank = if power.abs() < 1e-9 {
             libm::pow(end, unit)
         } else {

@@ -51,7 +51,8 @@ split! {
 impl Split {
     pub(crate) fn new(total: Duration, open: Duration, times: RequestTimes) -> Self {
         let RequestTimes { requests, round_trips, server } = times;
-        let (ms, of_ns) = (|time: Duration| time.as_secs_f64() * 1e3, |ns: u64| ns as f64 / 1e6);
+        let ms = |time: Duration| time.as_secs_f64() * 1e3;
+        let of_ns = |ns: u64| ns as f64 / 1e6;
         let [to_leave_ms, in_flight_ms, at_holder_ms] = server.holder_parts_ns().map(of_ns);
         Self {
             requests: requests as f64,

@@ -60,7 +60,8 @@ impl Targets<'_> {
 
     /// A filled index, if the tree has any.
     fn index(&self, tree: TreeId, txs: u64, rng: &mut SeededRng) -> Option<LeafIndex> {
-        let (inherited, own) = (self.inherited(tree), self.recipe.leaves_before(tree, txs));
+        let inherited = self.inherited(tree);
+        let own = self.recipe.leaves_before(tree, txs);
         let seeded = self.origin.seeded(tree).size();
         Some(LeafIndex(
             if own > 0 && (inherited == 0 || rng.chance(self.workload.read_own_share)) {

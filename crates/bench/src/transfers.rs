@@ -100,7 +100,8 @@ impl Block {
             let spent = self.origin.seeded(TreeId::NULLIFIERS);
             spent.key(LeafIndex(rng.below(spent.size())))
         };
-        let (nullifiers, sender) = ([nullifier(2 * tx), second], self.existing_slot(&mut rng));
+        let nullifiers = [nullifier(2 * tx), second];
+        let sender = self.existing_slot(&mut rng);
         Transfer { nullifiers, sender, input: rng.word() }
     }
 

@@ -45,7 +45,8 @@ impl Updates {
 
     /// The value of a public slot in the last of these consecutive blocks, if it is known.
     pub fn value(&self, origin: &Origin, links: &[Link], index: LeafIndex) -> Option<Field> {
-        let (tree, seeded) = (TreeId::PUBLIC_DATA, origin.seeded(TreeId::PUBLIC_DATA));
+        let tree = TreeId::PUBLIC_DATA;
+        let seeded = origin.seeded(TreeId::PUBLIC_DATA);
         if links.is_empty() {
             return None;
         }

@@ -47,7 +47,8 @@ pub async fn start(probe: &Probe) -> anyhow::Result<Start> {
         let ready = statuses.flatten().find(|status| status.ready);
         ready.ok_or_else(|| Code::Unavailable.because("no server is ready"))
     };
-    let (block, history_blocks) = (header.number, eventually(status).await?.history_blocks);
+    let block = header.number;
+    let history_blocks = eventually(status).await?.history_blocks;
     probe.recorder().note(Call::Start { genesis, history_blocks, header, leaves: Some(leaves) });
     Ok(Start { block, history_blocks, archives: probe.archives().await })
 }

@@ -58,7 +58,8 @@ impl Target<'_> {
                 let (name, bytes) = self.choose_file(rng, has_content)?;
                 // Preallocated space holds nothing that could be served.
                 let used = bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0);
-                let (offset, bit) = (rng.random_range(0..=used), rng.random_range(0..8));
+                let offset = rng.random_range(0..=used);
+                let bit = rng.random_range(0..8);
                 self.overwrite(&name, offset, &[bytes[offset] ^ 1 << bit])?;
                 Ok(format!("bit {bit} of byte {offset} of {}", name.display()))
             }

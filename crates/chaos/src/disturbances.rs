@@ -62,7 +62,9 @@ impl Disturbances {
 pub async fn watch_for_stalls(recorder: Arc<Recorder>, file: File) -> io::Result<()> {
     let file = Arc::new(file);
     loop {
-        let (since_us, started, file) = (recorder.now_us(), Instant::now(), file.clone());
+        let since_us = recorder.now_us();
+        let started = Instant::now();
+        let file = file.clone();
         tokio::time::sleep(WATCH_PERIOD).await;
         let sync = move || file.write_all_at(&since_us.to_le_bytes(), 0).and(file.sync_data());
         tokio::task::spawn_blocking(sync).await??;

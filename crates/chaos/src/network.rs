@@ -80,7 +80,8 @@ impl Network {
             for to in (1..=servers.0).map(ServerId).filter(|&to| from != Party::Server(to)) {
                 let listener = TcpListener::bind("127.0.0.1:0").await?;
                 let (conditions, watched) = watch::channel(Conditions::default());
-                let (address, bytes) = (listener.local_addr()?, Arc::<AtomicU64>::default());
+                let address = listener.local_addr()?;
+                let bytes = Arc::<AtomicU64>::default();
                 links.insert((from, to), Link { address, conditions, bytes: bytes.clone() });
                 listeners.spawn(accept(listener, watched, bytes));
             }

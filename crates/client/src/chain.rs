@@ -120,7 +120,8 @@ impl TipSubscription {
                 Some(call) => call.expect().await,
                 None => {
                     let watch = |turn: Turn| async move {
-                        let (path, request) = (path_of("WatchTip"), wire::frame(&proto::Empty {}));
+                        let path = path_of("WatchTip");
+                        let request = wire::frame(&proto::Empty {});
                         let mut call = turn.connection().await?.call(&path, request, true).await?;
                         Ok((call.expect().await?, call))
                     };

@@ -79,7 +79,8 @@ impl Client {
         roots: ExpectedRoots,
     ) -> Result<Header> {
         // The attempt stays noted if this future is dropped, when its outcome is just as unknown.
-        let (in_doubt, new) = (&self.cluster.proposals.in_doubt, AttemptId(rand::random()));
+        let in_doubt = &self.cluster.proposals.in_doubt;
+        let new = AttemptId(rand::random());
         let attempt = *in_doubt.lock().entry(id).or_insert(new);
         let verdict = self.attempt_commit(attempt, attempt != new, id, metadata, roots).await;
         if !verdict.as_ref().is_err_and(|error| error.code == Code::OutcomeUnknown) {

@@ -74,7 +74,8 @@ impl Authority {
         let key = new_key().map_err(in_file(dir))?;
         let certificate = params.signed_by(&key, &self.issuer).map_err(in_file(dir))?;
 
-        let (cert, key_file) = (format!("{name}.pem").into(), format!("{name}.key").into());
+        let cert = format!("{name}.pem").into();
+        let key_file = format!("{name}.key").into();
         let files = TlsFiles { ca: "ca.pem".into(), cert, key: key_file };
         let ca = dir.join(&files.ca);
         if fs::read_to_string(&ca).is_ok_and(|other| other != self.certificate_pem) {

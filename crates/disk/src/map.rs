@@ -194,7 +194,8 @@ impl Map {
     /// One bit for each of up to a span of pages, from the lowest. The first must be mapped.
     fn cached_pages(&self, pages: Range<usize>) -> u64 {
         assert!(pages.len() <= SPAN_PAGES);
-        let (wanted, system_page_bytes) = (self.bytes_of(&pages), system_page_bytes());
+        let wanted = self.bytes_of(&pages);
+        let system_page_bytes = system_page_bytes();
         let start = wanted.start - wanted.start % system_page_bytes;
         let bytes = &self[start..wanted.end];
         let mut cached = [0_u8; SPAN_PAGES + 1];

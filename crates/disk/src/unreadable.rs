@@ -95,7 +95,8 @@ pub(crate) fn retry(file: &fs::File) -> io::Result<()> {
         let zeroed = slot.zeroed_pages.load(SeqCst);
         if zeroed > 0 {
             let start = ptr::with_exposed_provenance_mut(slot.start.load(SeqCst));
-            let (len, flags) = (slot.len.load(SeqCst), libc::MAP_SHARED | libc::MAP_FIXED);
+            let len = slot.len.load(SeqCst);
+            let flags = libc::MAP_SHARED | libc::MAP_FIXED;
             // SAFETY: the range is a live mapping of this same file from its start, and the lock
             // keeps it so. Its readers already allow for bytes that change under them.
             unsafe {

@@ -41,8 +41,10 @@ pub fn outlive_hangups() -> Result<()> {
 
 fn handle_stop_signals() -> Result<()> {
     static STARTED: Once = Once::new();
-    let (interrupt, terminate) = (SignalKind::interrupt(), SignalKind::terminate());
-    let (mut interrupts, mut terminations) = (signal(interrupt)?, signal(terminate)?);
+    let interrupt = SignalKind::interrupt();
+    let terminate = SignalKind::terminate();
+    let mut interrupts = signal(interrupt)?;
+    let mut terminations = signal(terminate)?;
     STARTED.call_once(|| {
         tokio::spawn(async move {
             let kind = tokio::select! {

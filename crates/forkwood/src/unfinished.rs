@@ -14,7 +14,8 @@ pub struct Unfinished {
 impl Unfinished {
     pub fn new(destination: &Path) -> Result<Self> {
         let destination = std::path::absolute(destination)?;
-        let (name, parent) = (destination.display(), destination.parent().context("bad path")?);
+        let name = destination.display();
+        let parent = destination.parent().context("bad path")?;
         // What could not be replaced at the end, such as a mount point, fails now.
         if destination.exists() {
             fs::remove_dir(&destination).with_context(|| format!("cannot replace {name}"))?;

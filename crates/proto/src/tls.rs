@@ -61,7 +61,9 @@ impl TlsFiles {
 
     /// The settings of a listener that demands a certificate from `ca`. The files are read once.
     pub fn for_server(&self) -> Result<rustls::ServerConfig> {
-        let (roots, chain, key) = (self.roots()?, certificates(&self.cert)?, self.private_key()?);
+        let roots = self.roots()?;
+        let chain = certificates(&self.cert)?;
+        let key = self.private_key()?;
         let clients = WebPkiClientVerifier::builder_with_provider(roots, provider()).build();
         let clients = clients.map_err(in_file(&self.ca))?;
         let mut config = rustls::ServerConfig::builder_with_provider(provider())

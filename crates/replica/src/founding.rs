@@ -12,7 +12,9 @@ pub fn found(
     history_blocks: u64,
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<()> {
-    let (role, dir, files) = (config.me()?.role, &config.data_dir, Files::new(config));
+    let role = config.me()?.role;
+    let dir = &config.data_dir;
+    let files = Files::new(config);
     let refuse = |why| Err(Code::InvalidArgument.because(format!("{} {why}", dir.display())));
     if files.exist() {
         return refuse("belongs to a voter already");

@@ -40,10 +40,8 @@ fn entries() -> Vec<Entry> {
 
 #[test]
 fn messages_and_stamps() {
-    let (vote, last) = (
-        Vote::new(1, ServerId(1)),
-        Some(LogId::new(Leadership { term: 1, node_id: ServerId(1) }, 9)),
-    );
+    let vote = Vote::new(1, ServerId(1));
+    let last = Some(LogId::new(Leadership { term: 1, node_id: ServerId(1) }, 9));
     let append =
         AppendEntriesRequest { vote, prev_log_id: last, entries: entries(), leader_commit: last };
     let new = Member { id: ServerId(4), address: "b:2".into(), role: Role::Voter };
@@ -79,7 +77,8 @@ async fn log_records_with_good_checksums() {
     let dir = tempfile::TempDir::new().unwrap();
     let simulator = forkwood_disk::Simulator::new(dir.path()).unwrap();
     for round in 0..2000 {
-        let (mut records, path) = (log::records(entries()), dir.path().join(round.to_string()));
+        let mut records = log::records(entries());
+        let path = dir.path().join(round.to_string());
         let victim = rng.random_range(0..records.len());
         records[victim] = mutate(&records[victim], &mut rng);
         log::write_segment(&simulator.disk(), &path, &records);

@@ -58,7 +58,9 @@ async fn a_segment_with_every_kind_of_record() {
     let segment = dir.path().join("000000000001");
     let (mut journal, _) = Journal::open(&disk, &segment, *b"FWRAFLOG", 1).unwrap();
     let entries = ["0003020000", "0003020100", "0003020200"];
-    let (vote, truncate_after_1, purge_through_0) = ("01030201", "0201030201", "03030200");
+    let vote = "01030201";
+    let truncate_after_1 = "0201030201";
+    let purge_through_0 = "03030200";
     for record in entries.into_iter().chain([vote, truncate_after_1, purge_through_0]) {
         journal.append(&hex::decode(record).unwrap()).unwrap();
     }
@@ -73,7 +75,9 @@ async fn a_segment_with_every_kind_of_record() {
 
 #[test]
 fn a_stamp() {
-    let (last, cluster, founding) = ("01030209", "0163", "02f1f2");
+    let last = "01030209";
+    let cluster = "0163";
+    let founding = "02f1f2";
     // One era, which began at index 8 in term 1,000,000,000.
     let eras = "018094ebdc030208";
     let (voters, followers) = ("0103020701010101010161", "01040164");

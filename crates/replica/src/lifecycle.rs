@@ -100,7 +100,8 @@ pub async fn shut_down(node: &Host) {
 
 /// Marks the server as serving once it has all that was acknowledged, and is listed to clients.
 async fn become_current(node: Arc<Host>) {
-    let (mut stores, mut listed) = (node.applier.store.subscribe(), node.me.role == Role::Voter);
+    let mut stores = node.applier.store.subscribe();
+    let mut listed = node.me.role == Role::Voter;
     loop {
         node.progress.lock().current = false;
         node.applier.reach(1).await;
@@ -137,7 +138,9 @@ async fn wait_for_holders(node: &Node) {
 
 /// A follower joins by being started. Once removed, it stays out until it is started again.
 async fn enlist(node: &Host) -> bool {
-    let (id, address, position) = (node.me.id, node.me.address.clone(), node.applier.position());
+    let id = node.me.id;
+    let address = node.me.address.clone();
+    let position = node.applier.position();
     if position.voters.get_node(&id).is_some() {
         let why = format!("it is set up as a follower, but the cluster has a voter with id {id}");
         node.halt(Code::InvalidArgument.because(why));

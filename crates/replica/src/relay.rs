@@ -53,7 +53,8 @@ fn rank(
     let mut place = followers.binary_search(&me).unwrap_or(me.0 as usize % first_level);
     while place >= first_level {
         // Orphans go to different neighbours, so that no one relay takes them all.
-        let (parent, birth) = ((place - first_level) / FAN_OUT, place % FAN_OUT);
+        let parent = (place - first_level) / FAN_OUT;
+        let birth = place % FAN_OUT;
         let neighbour = (parent + 1 + birth) % place;
         order.push(followers[parent]);
         order.extend((neighbour != parent).then(|| followers[neighbour]));
@@ -68,7 +69,8 @@ fn rank(
 /// The ready servers, those with the fewest clients first. A server that is catching up turns to
 /// these, so that it takes no time from the slot.
 pub fn idlest(node: &Node) -> Vec<ServerId> {
-    let (position, gossip_table) = (node.applier.position(), node.load_reports.gossip_table());
+    let position = node.applier.position();
+    let gossip_table = node.load_reports.gossip_table();
     let is_usable = |id: &ServerId| *id != node.me.id && !node.links.is_suspect(*id);
     let members = position.members().map(|member| member.id).chain(node.config.voter_ids());
     let load_reports =
@@ -89,7 +91,8 @@ fn rank_idlest(me: ServerId, mut load_reports: BTreeMap<ServerId, LoadReport>) -
 /// Whom to ask for the layer of a block from `origin`, if some servers take no clients. Only the
 /// others can have it from a fork of their own, so it comes from them and not down the tree.
 pub fn layer_sources(node: &Node, origin: ServerId) -> Option<Vec<ServerId>> {
-    let (position, gossip_table) = (node.applier.position(), node.load_reports.gossip_table());
+    let position = node.applier.position();
+    let gossip_table = node.load_reports.gossip_table();
     let members = position.voters.voter_ids().chain(position.followers.keys().copied());
     let takes_clients =
         |id: &ServerId| gossip_table.get(id).is_some_and(|(_, offer)| offer.cores > 0);

@@ -76,7 +76,8 @@ impl Router {
                 .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
         };
         let valid = "the descriptors come from the build";
-        let (v1, v1alpha) = (reflection().build_v1(), reflection().build_v1alpha());
+        let v1 = reflection().build_v1();
+        let v1alpha = reflection().build_v1alpha();
         let service = ForkwoodServer::new(Service(node.clone()));
         let routes = (node.replica.peer_routes())
             .add_service(service.max_decoding_message_size(SMALL_REQUEST_BYTES))
@@ -106,7 +107,8 @@ impl Router {
                 return drop(Outbox::open(&mut respond, head, true, request.body().entry.clone()));
             }
         };
-        let (is_fork, is_read) = (path == wire::FORK_PATH, path == wire::READ_PATH);
+        let is_fork = path == wire::FORK_PATH;
+        let is_read = path == wire::READ_PATH;
         if is_fork || is_read {
             let max_lag = MaxLag::of(request.headers());
             let omission = Omission::of(request.headers());

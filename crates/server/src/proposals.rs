@@ -49,8 +49,8 @@ impl Node {
         let started = Instant::now();
         let id = ProposalId(id_from_bytes(&request.proposal)?);
         let commit = request.commit.unwrap_or_default();
-        let (attempt, roots) =
-            (AttemptId(id_from_bytes(&commit.attempt)?), commit.expected_roots()?);
+        let attempt = AttemptId(id_from_bytes(&commit.attempt)?);
+        let roots = commit.expected_roots()?;
         self.check_lag(max_lag)?;
         let proposal = self.proposal(id, caller, max_lag).await?;
         let (trees, extent) = (proposal.describe().trees, proposal.extent());

@@ -50,7 +50,8 @@ pub(crate) async fn tree_body(
     state: TreeState,
     old: Arc<Groups>,
 ) -> TreeBody {
-    let (kind, old_size) = (block.hasher(cursor.tree).kind(), block.size(cursor.tree));
+    let kind = block.hasher(cursor.tree).kind();
+    let old_size = block.size(cursor.tree);
     assert_eq!(cursor.size, state.size, "a layer is built from a cursor with its state");
     let changes = Arc::new(cursor.net_changes(0).await);
     let hashes = Arc::new({
@@ -98,7 +99,8 @@ fn changed_groups(
     new_hashes: &[Field],
 ) -> (Vec<u64>, Bytes) {
     let mut new_hashes = new_hashes.iter().copied();
-    let (width, group_bytes) = (record::group_leaves(kind), record::group_bytes(kind));
+    let width = record::group_leaves(kind);
+    let group_bytes = record::group_bytes(kind);
     let mut positions = Vec::new();
     let mut records = Vec::with_capacity(changes.len().min(GROUPS_PER_JOB) * group_bytes);
     let mut leaves = vec![Leaf::EMPTY; width];

@@ -73,7 +73,8 @@ pub async fn audit(
         kinds[kind].entry((base, id, detour)).or_default().push(sample);
     }
     let mut kinds = kinds.map(|views| views.into_values().collect::<Vec<_>>());
-    let (mut audited, mut leaves) = (Audited { least_answers, ..Audited::default() }, 0);
+    let mut audited = Audited { least_answers, ..Audited::default() };
+    let mut leaves = 0;
     for views in &mut kinds {
         let pruned = views.extract_if(.., |view| view[0].recipe.base < oldest_readable);
         audited.views_unreadable += pruned.count() as u64;

@@ -24,7 +24,8 @@ pub async fn spot_check(
     mut rng: SeededRng,
 ) -> u64 {
     let asked = STATE_TREES.map(|tree| {
-        let (old, new) = (parent.trees[tree.at()].size, block.trees[tree.at()].size);
+        let old = parent.trees[tree.at()].size;
+        let new = block.trees[tree.at()].size;
         let pair = |_| [rng.below(new), old + rng.below(new.saturating_sub(old))];
         (tree, (0..LEAVES_PER_TREE).flat_map(pair).collect::<BTreeSet<_>>())
     });
@@ -48,8 +49,9 @@ pub async fn spot_check(
         if proved.as_ref() == Some(&given) {
             continue;
         }
-        let (specs, states, trees) =
-            (origin.genesis.trees.clone(), block.trees.clone(), given.clone());
+        let specs = origin.genesis.trees.clone();
+        let states = block.trees.clone();
+        let trees = given.clone();
         let prove = move || {
             let mut trees = specs.iter().zip(states).zip(trees);
             trees.try_for_each(|((spec, state), evidence)| {

@@ -151,7 +151,8 @@ impl PartialTree {
             return hash(self.spec.node_separator, &children);
         }
         let leaf @ Leaf { key, value, next_key, next_index } = self.leaves[&at];
-        let (separator, next_index) = (self.spec.leaf_separator, Field::from(next_index.0));
+        let separator = self.spec.leaf_separator;
+        let next_index = Field::from(next_index.0);
         match self.spec.kind {
             TreeKind::AppendOnly => key,
             _ if leaf == Leaf::EMPTY => Field::ZERO,

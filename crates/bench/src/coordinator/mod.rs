@@ -132,7 +132,8 @@ impl Coordinator {
             .context("the generator's clients did not connect")??;
         let lost = membership.borrow().lost.iter().filter(|of| of.0 == Role::Validator).count();
         ensure!(3 * lost <= self.workload.validators as usize, "{lost} validators did not connect");
-        let (genesis, header) = (self.origin.genesis.clone(), self.client.tip().await?);
+        let genesis = self.origin.genesis.clone();
+        let header = self.client.tip().await?;
         let history_blocks = self.history_blocks;
         self.history.recorder.note(Call::Start { genesis, history_blocks, header, leaves: None });
         self.follow_tip().await.context("reading the chain")?;
@@ -159,12 +160,13 @@ impl Coordinator {
 
         self.say("checking sampled answers against the reference");
         let mut results = std::mem::take(&mut *self.results.lock());
-        let (samples, rng) =
-            (results.take_samples(), SeededRng::new(self.workload.seed).named("audit"));
+        let samples = results.take_samples();
+        let rng = SeededRng::new(self.workload.seed).named("audit");
         let oldest = readings.last().map_or(0, |last| last.max(|status| status.oldest_readable));
         let (committed, tally) = (&results.committed, &mut results.unmeasured);
-        let (client, given, oldest) =
-            (&self.client, (&self.workload, &self.origin), BlockNumber(oldest));
+        let client = &self.client;
+        let given = (&self.workload, &self.origin);
+        let oldest = BlockNumber(oldest);
         let mut audited = audit(client, given, samples, committed, oldest, rng, tally).await;
         audited.spot_checked_leaves = results.spot_checked;
         let run = Run {
@@ -183,7 +185,8 @@ impl Coordinator {
     /// Gives the servers' status at the edges of the measured slots, and how long those took.
     async fn run_slots(self: &Arc<Self>) -> Result<(Vec<Reading>, Duration)> {
         let workload = &self.workload;
-        let (mut slots, mut readings) = (FuturesOrdered::new(), FuturesOrdered::new());
+        let mut slots = FuturesOrdered::new();
+        let mut readings = FuturesOrdered::new();
         let read_status =
             || AbortOnDropHandle::new(tokio::spawn(Reading::take(self.client.clone())));
         let mut due = Instant::now();

@@ -68,7 +68,8 @@ impl Coordinator {
         let (sender, mut news) = mpsc::channel((1 + validators + racers) as usize);
         self.rounds.lock().insert(round, sender);
         let mut open = OpenRound { coordinator: self, round, complete: false };
-        let (mut tip, epoch) = (self.tip.subscribe(), self.rewind_epoch.load(SeqCst));
+        let mut tip = self.tip.subscribe();
+        let epoch = self.rewind_epoch.load(SeqCst);
         self.announce(Notice::Build(round));
 
         let mut state = RoundState { yet_to_vote: (0..validators).collect(), ..<_>::default() };

@@ -165,7 +165,8 @@ impl Report {
         let blocks_committed = times().filter(|times| times.block.is_some()).count() as u64;
         let unfinished_slots = times().filter(|times| !times.finished).count() as u64;
         // A slot that is dropped half done costs less, so dividing by all would reward overload.
-        let (slots, seconds) = (blocks_committed.max(1) as f64, run.measured.as_secs_f64());
+        let slots = blocks_committed.max(1) as f64;
+        let seconds = run.measured.as_secs_f64();
         let of_slots = |time: fn(&SlotTimes) -> Option<Duration>| {
             Percentiles::of(times().filter_map(time)).lower_bound_if(unfinished_slots > 0)
         };
@@ -310,7 +311,8 @@ fn rows(readings: &[Reading], results: &Results) -> Vec<SlotRow> {
     let bytes_sent = growth(readings, |status| status.bytes_sent as f64);
     let nothing = Tally::default();
     let row = |(slot, times): (&u32, &SlotTimes)| {
-        let (place, tally) = ((slot - WARM_UP_SLOTS) as usize, results.tallies.get(slot));
+        let place = (slot - WARM_UP_SLOTS) as usize;
+        let tally = results.tallies.get(slot);
         let (after, tally) = (&readings[place + 1], tally.unwrap_or(&nothing));
         SlotRow {
             slot_ms: millis(times.slot),

@@ -16,7 +16,8 @@ pub fn figure(title: &str, series: &[(&str, Vec<f64>)]) -> String {
     let series: Vec<_> = series.iter().filter(|(_, ys)| ys.iter().any(|y| *y > 0.0)).collect();
     let Some(slots) = series.iter().map(|(_, ys)| ys.len()).max() else { return String::new() };
     let highest = series.iter().flat_map(|(_, ys)| ys).fold(0.0, |most, y| y.max(most));
-    let (y_step, x_step) = (round_step(highest / 4.0), round_step(slots as f64 / 8.0).max(1.0));
+    let y_step = round_step(highest / 4.0);
+    let x_step = round_step(slots as f64 / 8.0).max(1.0);
     let y_steps = (highest / y_step).ceil();
     let x_of = |slot: usize| LEFT + (RIGHT - LEFT) * (slot as f64 - 0.5) / slots as f64;
     let y_of = |value: f64| BOTTOM - (BOTTOM - TOP) * value / (y_steps * y_step);

@@ -179,7 +179,8 @@ impl Worker {
     }
 
     fn open(&mut self, round: Round) {
-        let (racers, stop) = (watch::Sender::new(None), self.shared.ending.child_token());
+        let racers = watch::Sender::new(None);
+        let stop = self.shared.ending.child_token();
         self.rounds.insert(round, OpenRound { since: Instant::now(), racers, stop });
         self.take_turns(round, Role::Builder, Turn::build);
         if round.attempt == 0 {
@@ -193,8 +194,9 @@ impl Worker {
     {
         let Some(open) = self.rounds.get(&round) else { return };
         for (_, number, client) in self.clients.iter().filter(|(plays, ..)| *plays == role) {
-            let (shared, client, racers) =
-                (self.shared.clone(), client.clone(), open.racers.subscribe());
+            let shared = self.shared.clone();
+            let client = client.clone();
+            let racers = open.racers.subscribe();
             let turn = Turn { shared, client, number: *number, round, racers };
             spawn(&self.shared.turns, &open.stop, act(turn));
         }

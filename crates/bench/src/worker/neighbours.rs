@@ -22,7 +22,8 @@ pub async fn write_in_bulk(shared: Arc<Shared>, client: Client, number: u32) {
     let workload = &shared.workload;
     let mut rng = SeededRng::new(workload.seed).named("bulk").numbered(number);
     loop {
-        let (leaves, content) = (rng.whole(workload.bulk_leaves), SeededRng::new(rng.word()));
+        let leaves = rng.whole(workload.bulk_leaves);
+        let content = SeededRng::new(rng.word());
         let recipe_on = |base| Recipe::bulk(workload, base, leaves, &mut content.clone());
         let options = ExecutionOptions {
             txs_per_write: u64::MAX,

@@ -77,7 +77,8 @@ impl<'a> Script<'a> {
     /// Operations that may be in flight together: a write waits for the reads before it.
     pub fn next_batch(&mut self) -> (Vec<Op>, Vec<Check>) {
         let limit = self.targets.workload.pipeline;
-        let (mut ops, mut checks) = (Vec::with_capacity(16), Vec::with_capacity(16));
+        let mut ops = Vec::with_capacity(16);
+        let mut checks = Vec::with_capacity(16);
         while limit == 0 || ops.len() < limit {
             if self.ready.is_empty() && (limit > 0 || ops.is_empty()) {
                 self.make_write();

@@ -31,7 +31,8 @@ pub async fn run(shared: Arc<Shared>) {
     if execute(&mut builder, &transfers).await.is_none() || !builder.publish().await {
         return;
     }
-    let (base, keys) = (builder.unrecorded().base().number, builder.unrecorded().keys_read());
+    let base = builder.unrecorded().base().number;
+    let keys = builder.unrecorded().keys_read();
     let reader = shared.probe.as_reader(rng);
     let pause = shared.workload.slot_period * rng.random_range(0..8);
     let validation = async {

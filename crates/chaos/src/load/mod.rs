@@ -92,7 +92,8 @@ pub struct Load {
 impl Load {
     pub fn start(probe: &Probe, start: &Start, workload: Workload) -> Self {
         let period = workload.slot_period;
-        let (reorgs, held_forks) = (workload.slots_per_reorg, workload.held_forks as u32);
+        let reorgs = workload.slots_per_reorg;
+        let held_forks = workload.held_forks as u32;
         let shared = Arc::new(Shared {
             probe: probe.clone(),
             workload,
@@ -154,9 +155,11 @@ impl Load {
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let (shared, stopping) = (self.shared.clone(), self.stopping.subscribe());
+        let shared = self.shared.clone();
+        let stopping = self.stopping.subscribe();
         self.actors.spawn(async move {
-            let (mut clock, mut rounds) = (tokio::time::interval(period), JoinSet::new());
+            let mut clock = tokio::time::interval(period);
+            let mut rounds = JoinSet::new();
             clock.set_missed_tick_behavior(MissedTickBehavior::Delay);
             while !*stopping.borrow() {
                 while rounds.try_join_next().is_some() {}

@@ -70,7 +70,8 @@ impl Merkle {
     }
 
     fn hash_leaf(&self, leaf: &Leaf) -> Field {
-        let (separator, next_index) = (self.spec.leaf_separator, Field::from(leaf.next_index.0));
+        let separator = self.spec.leaf_separator;
+        let next_index = Field::from(leaf.next_index.0);
         match self.spec.kind {
             _ if leaf.is_empty() => Field::ZERO,
             TreeKind::AppendOnly => leaf.key,

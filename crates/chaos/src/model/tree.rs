@@ -18,7 +18,8 @@ pub struct Tree {
 
 impl Tree {
     pub fn new(spec: &TreeSpec, leaves: &[Leaf]) -> Self {
-        let (merkle, keys) = (Merkle::new(spec), RedBlackTreeSetSync::new_sync());
+        let merkle = Merkle::new(spec);
+        let keys = RedBlackTreeSetSync::new_sync();
         let mut tree = Self { merkle, keys, size: 0 };
         leaves.iter().for_each(|&leaf| tree.push(leaf));
         tree
@@ -94,7 +95,8 @@ impl Tree {
     pub fn insert_batch(&mut self, items: &[Item], subtree: u8) -> Result<BatchWitness, Code> {
         let mut order: Vec<usize> = (0..items.len()).collect();
         order.sort_by_key(|&at| Reverse(items[at].key));
-        let (mut low_leaves, mut leaves) = (Vec::new(), vec![Leaf::EMPTY; items.len()]);
+        let mut low_leaves = Vec::new();
+        let mut leaves = vec![Leaf::EMPTY; items.len()];
         let mut previous = None;
         for &at in order.iter().filter(|&&at| !items[at].is_empty()) {
             if previous.replace(items[at].key) == Some(items[at].key) {

@@ -66,7 +66,9 @@ impl RecordedFork {
 
     /// Submits at the call. The future records the answers, and says whether the fork still lives.
     pub fn submit(&mut self, ops: Vec<Op>) -> impl Future<Output = bool> + use<> {
-        let (fork, turn, sent) = (self.label, self.turn(), ops.clone());
+        let fork = self.label;
+        let turn = self.turn();
+        let sent = ops.clone();
         let describe = move |got: Result<&Vec<Result<Got>>>| Call::Ops {
             fork,
             turn,
@@ -91,14 +93,16 @@ impl RecordedFork {
     /// Asks until the verdict is known. Some attempts are also asked about elsewhere, after the
     /// commit or in a race with it.
     pub async fn commit(&mut self) -> Result<Header> {
-        let (attempt, id) = (self.probe.recorder().label(), self.fork.attempt());
+        let attempt = self.probe.recorder().label();
+        let id = self.fork.attempt();
         let sent = self.send_commit(attempt);
         self.await_verdict(attempt, id, sent).await
     }
 
     /// Commits without waiting for the answer to a last write.
     pub async fn commit_behind(&mut self, write: Op) -> Result<Header> {
-        let (attempt, id) = (self.probe.recorder().label(), self.fork.attempt());
+        let attempt = self.probe.recorder().label();
+        let id = self.fork.attempt();
         let mut written = pin!(maybe_done(self.submit(vec![write])));
         let turn = self.turns;
         let sent = self.send_commit(attempt);

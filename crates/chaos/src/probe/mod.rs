@@ -229,7 +229,8 @@ impl Probe {
 
     /// Asks until the verdict is known.
     pub async fn rewind(&self, from: BlockNumber, to: BlockNumber) -> Result<Header> {
-        let (attempt, id) = (self.recorder().label(), AttemptId(rand::random()));
+        let attempt = self.recorder().label();
+        let id = AttemptId(rand::random());
         let asked = self.client.rewind_as(id, from, to);
         let describe = |got| Call::Rewind { attempt, from, to, got };
         let verdict = self.to_verdict(attempt, id, self.track_header(asked, describe).await).await;

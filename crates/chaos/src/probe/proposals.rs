@@ -43,7 +43,8 @@ impl Probe {
 
     /// Asks until the verdict is known.
     pub async fn commit_proposal(&self, proposal: ProposalId) -> Result<Header> {
-        let (attempt, id) = (self.recorder().label(), AttemptId(rand::random()));
+        let attempt = self.recorder().label();
+        let id = AttemptId(rand::random());
         let asked = self.client.commit_proposal_as(id, proposal, metadata_of(attempt));
         let describe = |got| Call::CommitProposal { attempt, proposal, got };
         self.to_verdict(attempt, id, self.track_header(asked, describe).await).await

@@ -26,7 +26,8 @@ impl Probe {
         &self,
         block: Option<BlockNumber>,
     ) -> Result<(ReplayableFork, Self, Label)> {
-        let (probe, label) = (self.on_any_as(&self.identity), self.recorder().label());
+        let probe = self.on_any_as(&self.identity);
+        let label = self.recorder().label();
         let describe = |got: Result<&ReplayableFork>| {
             // It has no lasting id.
             let got = got.map(|fork| (format!("replayable {label}"), fork.base().clone()));

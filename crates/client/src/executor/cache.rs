@@ -181,7 +181,8 @@ fn holds(lists: &[List], position: u32, key: &Key) -> bool {
 
 #[test]
 fn a_value_that_a_block_has_replaced_is_never_read_again() {
-    let (mut cache, keys) = (Cache::new(10), Arc::from([1, 2].map(Field::from)));
+    let mut cache = Cache::new(10);
+    let keys = Arc::from([1, 2].map(Field::from));
     cache.add(TreeId(1), &keys, &[None, None].into());
     cache.add(TreeId(1), &keys[..1].into(), &[Some(Field::from(7))].into());
     cache.start_block();

@@ -111,7 +111,9 @@ impl KeySet {
 
 #[test]
 fn keys_with_equal_hashes_keep_their_own_positions() {
-    let (mut index, hash, keys) = (Index::default(), KeyHash(7), ['a', 'b', 'a']);
+    let mut index = Index::default();
+    let hash = KeyHash(7);
+    let keys = ['a', 'b', 'a'];
     let is = |key| move |position: u32| keys[position as usize] == key;
     assert_eq!([0, 1, 2].map(|at| index.set(hash, is(keys[at]), at as u32)), [None, None, Some(0)]);
     assert_eq!(['a', 'b', 'c'].map(|key| index.find(hash, is(key))), [Some(2), Some(1), None]);

@@ -23,7 +23,9 @@ impl Pipeline {
 
     pub(super) fn send_seal(&mut self) {
         if self.seal.is_some() {
-            let (seq, acked, seal) = (self.acked + 1, self.acked, Some(proto::Empty {}));
+            let seq = self.acked + 1;
+            let acked = self.acked;
+            let seal = Some(proto::Empty {});
             self.call.send(wire::frame(&proto::ForkRequest { seq, acked, seal, ..<_>::default() }));
         }
     }

@@ -194,7 +194,8 @@ impl ReplayableFork {
         own: impl Future<Output = Vec<Result<Answer>>>,
         ops: &[Op],
     ) -> (Vec<Result<Answer>>, Option<Fork>) {
-        let (mut own, mut rebuilt) = (pin!(own), pin!(self.run_on_new_fork(ops)));
+        let mut own = pin!(own);
+        let mut rebuilt = pin!(self.run_on_new_fork(ops));
         tokio::select! {
             biased;
             answers = &mut own => {

@@ -68,7 +68,8 @@ struct Ignored {
 impl Command {
     pub async fn run(self) -> Result<()> {
         let Self::Run(args) = self;
-        let (parent, stop) = (process::getppid(), crate::signals::stop_request()?);
+        let parent = process::getppid();
+        let stop = crate::signals::stop_request()?;
         let genesis = args.genesis.derive()?;
         // First, since Aztec waits only briefly for the socket. Its connections queue meanwhile.
         let listener = listen(&args.input)?;

@@ -23,7 +23,8 @@ impl Reader<'_> {
     pub async fn answer(&mut self, question: Question) -> Result<Value> {
         Ok(match question {
             Question::TreeInfo(tree) => {
-                let (state, depth) = (self.state(tree).await?, self.backend.spec(tree).height);
+                let state = self.state(tree).await?;
+                let depth = self.backend.spec(tree).height;
                 map! { "treeId": tree as u64, "root": state.root, "size": state.size, "depth": u64::from(depth) }
             }
             Question::StateReference => {

@@ -134,7 +134,8 @@ impl Args {
 
 /// After the state, so that the history reaches it.
 async fn copy_history(to: &Path, archive: Donors, bar: ProgressBar) -> Result<()> {
-    let (options, fetched) = (Options::default(), move |bytes| bar.inc(bytes));
+    let options = Options::default();
+    let fetched = move |bytes| bar.inc(bytes);
     let has_history = copy_archive(to, &options, Arc::new(archive), fetched).await?;
     ensure!(has_history, "the server no longer has an archive");
     // Opening joins the two, which a backup that is write-protected later could not do.

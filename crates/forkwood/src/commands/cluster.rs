@@ -150,7 +150,9 @@ async fn add(dir: &Path, voter: bool, holding: HoldingArgs) -> Result<()> {
     cluster.detach();
     let client = connect(&cluster.client_config_path()).await?;
     let member = cluster.add(if voter { Role::Voter } else { Role::Follower }, &holding.into())?;
-    let (id, role, joining) = (member.id, member.role, progress::spinner("Joining"));
+    let id = member.id;
+    let role = member.role;
+    let joining = progress::spinner("Joining");
     cluster.start(id)?;
     if voter {
         let command = AdminCommand::AddVoter(Server { id: id.0, address: member.address, voter });

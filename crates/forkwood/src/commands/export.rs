@@ -51,7 +51,8 @@ impl Args {
             (_, dir) => Target::embedded(dir.as_ref().expect("clap requires one"))?,
         };
         let snapshot = target.fork(self.block.map(BlockNumber)).await?;
-        let (block, out) = (snapshot.base().clone(), Unfinished::new(&self.to)?);
+        let block = snapshot.base().clone();
+        let out = Unfinished::new(&self.to)?;
         let write = leaves::export::write(&snapshot, &block, target.genesis(), out.path());
         signals::until_stopped(write).await?;
         snapshot.close().await;
@@ -79,8 +80,9 @@ impl ImportArgs {
         let scratch = Scratch::new(data, "import");
         let scratch = scratch.with_context(|| format!("cannot create {}", data.display()))?;
         let import = {
-            let (data, genesis, scratch) =
-                (data.clone(), genesis.clone(), scratch.path().to_owned());
+            let data = data.clone();
+            let genesis = genesis.clone();
+            let scratch = scratch.path().to_owned();
             move || {
                 create_store(
                     &self.from,

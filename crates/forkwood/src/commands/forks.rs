@@ -51,7 +51,8 @@ impl Args {
 
 fn show_forks(rows: Vec<Row>) -> Result<()> {
     let cells = |Row { server, fork }| {
-        let (memory, base) = (HumanBytes(fork.bytes).to_string(), fork.base.to_string());
+        let memory = HumanBytes(fork.bytes).to_string();
+        let base = fork.base.to_string();
         let (age, idle) = (seconds(fork.age_ms), seconds(fork.idle_ms));
         vec![base, server.to_string(), fork.owner, memory, age, idle, fork.id]
     };

@@ -45,7 +45,8 @@ impl Args {
             let known = StripeRoots::from_bytes(&std::fs::read(&roots)?, &genesis);
             let source =
                 Seeded::new(&genesis)?.knowing(known.with_context(|| roots.display().to_string())?);
-            let (options, spread) = (config.store_options(), config.spread.as_ref());
+            let options = config.store_options();
+            let spread = config.spread.as_ref();
             Store::create_with(&config.data_dir, &genesis, history_blocks, &options, |base| {
                 load_spread(&options.disk, base, &genesis, &source, spread, &progress)
             })?;

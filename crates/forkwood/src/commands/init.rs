@@ -52,7 +52,8 @@ impl Args {
         for Member { address, .. } in &members {
             ensure!(seen.insert(address), "{address} is given twice");
         }
-        let (layout, genesis) = (Layout::new(&self.dir)?, self.genesis.seeded(self.leaves)?);
+        let layout = Layout::new(&self.dir)?;
+        let genesis = self.genesis.seeded(self.leaves)?;
         layout.write_servers(&members, Spreading { parts: self.parts }, &genesis, |config| {
             config.data_dir = self.data_dir.clone();
             listen_where_reachable(config)
@@ -96,7 +97,8 @@ impl std::str::FromStr for Address {
     fn from_str(text: &str) -> Result<Self> {
         let form = "must be HOST or HOST:PORT, with an IPv6 address in brackets";
         let parsed: http::uri::Authority = text.trim().parse().ok().context(form)?;
-        let (host, port) = (parsed.host(), parsed.port_u16().unwrap_or(DEFAULT_PORT));
+        let host = parsed.host();
+        let port = parsed.port_u16().unwrap_or(DEFAULT_PORT);
         let address = format!("{host}:{port}");
         ensure!(!host.is_empty() && port > 0 && [host, &address].contains(&text.trim()), form);
         Ok(Self(address))

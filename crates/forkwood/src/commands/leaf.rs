@@ -43,7 +43,8 @@ impl Args {
         if let Some(key) = absent {
             anyhow::bail!("{} lacks {key} at block {block}; its low leaf is {index}", spec.name);
         }
-        let (leaf, added_in) = (LeafJson::new(leaf, spec.kind), added_in?.pop().flatten());
+        let leaf = LeafJson::new(leaf, spec.kind);
+        let added_in = added_in?.pop().flatten();
         let shown = json!({"block": block, "index": index, "added_in": added_in, "leaf": leaf});
         output::line(format_args!("{shown:#}"))
     }

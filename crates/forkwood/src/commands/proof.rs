@@ -53,7 +53,8 @@ impl Command {
 }
 
 async fn get(Found { snapshot, tree, spec, index, leaf, absent }: Found) -> Result<()> {
-    let (block, path) = (snapshot.base().number, snapshot.path(tree, index).await?);
+    let block = snapshot.base().number;
+    let path = snapshot.path(tree, index).await?;
     snapshot.close().await;
     let witness = WitnessJson::new(Witness { index, leaf, path }, spec.kind);
     output::line(serde_json::to_string_pretty(&Proof { tree: spec.name, block, absent, witness })?)
@@ -74,7 +75,8 @@ impl Check {
                 let client = connect(config).await?;
                 self.genesis.check(client.genesis())?;
                 let tree = client.genesis().tree_named(&name)?;
-                let (header, tip) = (client.header(block).await?, client.tip().await?.number);
+                let header = client.header(block).await?;
+                let tip = client.tip().await?.number;
                 ensure!(
                     is_canonical(&client, &header).await?,
                     "the proof is of block {block}, which a rewind has dropped from the chain"

@@ -33,7 +33,8 @@ pub struct FinalizeArgs {
 impl Args {
     pub async fn run(self) -> Result<()> {
         let client = self.cluster.connect().await?;
-        let (tip, target) = (client.tip().await?, client.header(BlockNumber(self.to)).await?);
+        let tip = client.tip().await?;
+        let target = client.header(BlockNumber(self.to)).await?;
         let (from, to) = (tip.number, target.number);
         ensure!(self.from.is_none_or(|asked| asked == from.0), "the tip is now block {from}");
         ensure!(is_canonical(&client, &target).await?, "block {to} is not an ancestor of the tip");
@@ -57,7 +58,8 @@ impl Args {
 
 impl FinalizeArgs {
     pub async fn run(self) -> Result<()> {
-        let (client, block) = (self.cluster.connect().await?, BlockNumber(self.block));
+        let client = self.cluster.connect().await?;
+        let block = BlockNumber(self.block);
         let consequence = format!("No rewind will ever be able to go below block {block}.");
         self.confirmation.ask(&consequence, "finalize")?;
         client.finalize(block).await?;

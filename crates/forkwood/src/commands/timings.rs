@@ -73,8 +73,8 @@ enum Suite {
 impl Args {
     pub async fn run(self) -> Result<()> {
         let Self { leaves, txs, repeats, .. } = self;
-        let (setup, dir) =
-            (Setup { leaves, txs, repeats }, tempfile::TempDir::with_prefix("forkwood-")?);
+        let setup = Setup { leaves, txs, repeats };
+        let dir = tempfile::TempDir::with_prefix("forkwood-")?;
         let dir = dir.path();
         match self.suite {
             Suite::Aztec { duration_ms } => {

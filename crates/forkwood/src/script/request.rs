@@ -119,7 +119,8 @@ impl<'a> Object<'a> {
     fn change(&self, op: &str, genesis: &Genesis) -> Result<Option<Op>> {
         Ok(Some(match op {
             "write" => {
-                let (leaves, mut write) = (self.get::<Object>("leaves")?, Write::default());
+                let leaves = self.get::<Object>("leaves")?;
+                let mut write = Write::default();
                 for (name, _) in &leaves.entries {
                     let tree =
                         genesis.tree_named(name).map_err(|e| invalid("leaves", e.message))?;

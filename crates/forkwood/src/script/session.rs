@@ -83,7 +83,8 @@ impl Session {
     async fn read_block(&self, block: BlockNumber, reads: Vec<(u64, Read)>) -> Pending {
         let shown = |read: &Read| tree_shown(&read.clone().into());
         let lines = reads.iter().map(|(line, read)| (*line, shown(read))).collect();
-        let (target, turn) = (self.target.clone(), self.block_reads.clone().acquire_owned().await);
+        let target = self.target.clone();
+        let turn = self.block_reads.clone().acquire_owned().await;
         let reading = tokio::spawn(async move {
             let _turn = turn;
             target.read(block, reads.into_iter().map(|(_, read)| read).collect()).await

@@ -44,7 +44,8 @@ async fn measure(setup: &Setup, config: &Path, blocks: u64) -> Result<Vec<Figure
     let status = caught_up(&client, archive.id, tip.number.0).await?;
     ensure!(status.archived.len() == 1, "{}", status.waiting_for);
     let oldest = client.header(BlockNumber(status.archived[0].first)).await?;
-    let (first, pruned) = (oldest.height.0, tip.height.0.saturating_sub(status.history_blocks));
+    let first = oldest.height.0;
+    let pruned = tip.height.0.saturating_sub(status.history_blocks);
     ensure!(pruned > first + 1, "too few blocks have left the window");
     let history_bytes = status.counters["archive_bytes"] - archive.counters["archive_bytes"];
     let added = status.folded.saturating_sub(archive.folded);
@@ -88,8 +89,8 @@ async fn fill(setup: &Setup, client: &Client, archive: u64, height: u64) -> Resu
     let setup = Setup { leaves: seed.leaves, ..setup.clone() };
     let mut blocks = Blocks::new(&setup, Workload::default(), &format!("archive {}", tip.number))?;
     while tip.height.0 < height {
-        let (fork, recipe) =
-            (client.fork(Some(tip.number)).await?, blocks.next(tip.number, setup.txs));
+        let fork = client.fork(Some(tip.number)).await?;
+        let recipe = blocks.next(tip.number, setup.txs);
         accepted(fork.submit(vec![recipe.write(&blocks.origin, 0..setup.txs).into()]).await)?;
         tip = fork.commit(recipe.to_metadata(Execution::Batches)).await?;
         if tip.height.0.is_multiple_of(MOST_LAG_BLOCKS) {

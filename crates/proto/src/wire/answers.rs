@@ -70,14 +70,16 @@ fn decode_leaf(message: &[u8]) -> Result<Leaf> {
 
 fn decode_entry(message: &[u8]) -> Result<Entry> {
     let [index, leaf, path, present] = parse(message)?;
-    let (index, leaf) = (LeafIndex(index.uint()?), decode_leaf(leaf.bytes()?)?);
+    let index = LeafIndex(index.uint()?);
+    let leaf = decode_leaf(leaf.bytes()?)?;
     Ok(Entry { index, present: present.uint()? != 0, leaf, path: path.fields()? })
 }
 
 fn decode_witnesses(message: &[u8], tag: u64) -> Result<Vec<Witness>> {
     list(message, tag, MAX_WITNESSED_ITEMS, |witness| {
         let [index, leaf, path] = parse(witness)?;
-        let (index, leaf) = (LeafIndex(index.uint()?), decode_leaf(leaf.bytes()?)?);
+        let index = LeafIndex(index.uint()?);
+        let leaf = decode_leaf(leaf.bytes()?)?;
         Ok(Witness { index, leaf, path: path.fields()? })
     })
 }

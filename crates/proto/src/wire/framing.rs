@@ -86,7 +86,8 @@ impl<S: Source> Inbox<S> {
             self.prefix_filled += count;
         }
         let [compressed, length @ ..] = self.prefix;
-        let (length, limit) = (u32::from_be_bytes(length) as usize, self.limit_bytes);
+        let length = u32::from_be_bytes(length) as usize;
+        let limit = self.limit_bytes;
         if compressed != 0 {
             Err(Broken::Protocol("compressed messages are not supported".into()))
         } else if length > limit {

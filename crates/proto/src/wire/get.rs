@@ -12,7 +12,9 @@ const SHARED_VALUES: u64 = 3;
 
 pub(super) fn decode_get(message: &[u8]) -> Result<Read> {
     let [tree, keys, form, known] = parse_exactly(message)?;
-    let (tree, keys, form) = (TreeId(small(tree, "tree")?), keys.fields()?, form.uint()?);
+    let tree = TreeId(small(tree, "tree")?);
+    let keys = keys.fields()?;
+    let form = form.uint()?;
     if known.is_present() {
         if form != SHARED_VALUES || !keys.is_empty() {
             return Err(malformed("`known_keys` replaces `keys`, and only in SHARED_VALUES"));

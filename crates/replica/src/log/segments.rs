@@ -54,7 +54,10 @@ impl Segments {
         let (journal, records) = Journal::open(disk, &path(dir, newest), MAGIC, VERSION)?;
         let active = replay(&mut index, newest, records)?;
         check_no_gap(&index, dir)?;
-        let (disk, dir, vote, purged) = (disk.clone(), dir.to_owned(), index.vote, index.purged);
+        let disk = disk.clone();
+        let dir = dir.to_owned();
+        let vote = index.vote;
+        let purged = index.purged;
         let must_seal = false;
         Ok((
             Self { disk, dir, segment_bytes, sealed, active, journal, vote, purged, must_seal },

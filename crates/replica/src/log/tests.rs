@@ -99,7 +99,8 @@ pub fn entry(term: u64, index: u64) -> Entry {
 
 /// The entries, and one record of each other kind, encoded.
 pub fn records(entries: Vec<Entry>) -> Vec<Vec<u8>> {
-    let (first, last) = (entries[0].log_id, entries.last().map(|entry| entry.log_id));
+    let first = entries[0].log_id;
+    let last = entries.last().map(|entry| entry.log_id);
     let others = [
         Record::Vote(Vote::new(1, ServerId(1))),
         Record::TruncateAfter(last),

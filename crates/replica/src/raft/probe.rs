@@ -33,7 +33,8 @@ pub struct Answer {
 pub type Answers = HashMap<ServerId, Answer>;
 
 pub async fn run<T>(node: &Node, run: &Incarnation) -> T {
-    let (mut asking, mut probes) = (BTreeSet::new(), FuturesUnordered::new());
+    let mut asking = BTreeSet::new();
+    let mut probes = FuturesUnordered::new();
     loop {
         let targets = targets(node, run);
         run.answers.lock().retain(|id, _| targets.contains(id));
@@ -90,7 +91,8 @@ pub async fn probe(
     id: ServerId,
     timeout: Duration,
 ) -> Result<Standing> {
-    let (asked, surveyor) = (Instant::now(), run.floor().is_none().then_some(run.id));
+    let asked = Instant::now();
+    let surveyor = run.floor().is_none().then_some(run.id);
     let standing: Standing =
         node.links.call(id, Lane::Control, &Request::Probe { surveyor }, timeout).await?;
     run.learn_ticket(id, standing.ticket);

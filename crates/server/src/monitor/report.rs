@@ -132,7 +132,8 @@ impl Monitor {
 
         let mut pins = BTreeMap::new();
         for fork in self.node.forks.all() {
-            let (base, age_ms) = (fork.watcher.base(), fork.opened.elapsed().as_millis());
+            let base = fork.watcher.base();
+            let age_ms = fork.opened.elapsed().as_millis();
             let pin = pins.entry(base.number).or_insert_with(|| Pin {
                 block: base.number.0,
                 standing: standing(base),
@@ -141,7 +142,8 @@ impl Monitor {
             });
             pin.forks += 1;
             pin.oldest_ms = pin.oldest_ms.max(age_ms);
-            let (idle_ms, bytes) = (fork.watcher.idle().as_millis(), fork.watcher.bytes());
+            let idle_ms = fork.watcher.idle().as_millis();
+            let bytes = fork.watcher.bytes();
             report.forks.push(Fork { base: base.number.0, age_ms, idle_ms, bytes });
         }
         report.pins = pins.into_values().take(ROWS).collect();

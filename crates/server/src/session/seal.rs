@@ -10,7 +10,8 @@ impl Session {
         &mut self,
         acked: u64,
     ) -> Result<(Result<Proposal>, Reserved), Stop> {
-        let (place, hashing) = (self.place.clone(), self.fork.cost_of(&[Read::Roots.into()]));
+        let place = self.place.clone();
+        let hashing = self.fork.cost_of(&[Read::Roots.into()]);
         let work = place.reserve_work(HEADER_RESPONSE_BYTES, hashing.scratch_bytes, 0);
         let memory = self.wait_for_memory(work).await?;
         let had_no_refusal = self.last_refusal == 0;

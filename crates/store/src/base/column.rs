@@ -39,7 +39,9 @@ impl<'a> LastMap<'a> {
 /// Writes a long stretch of a file of records that is being loaded or copied, where nothing has
 /// been written yet. Pages of zeros stay holes.
 pub fn write_stretch(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
-    let (offset, mut start, mut end) = (offset as usize, 0, 0);
+    let offset = offset as usize;
+    let mut start = 0;
+    let mut end = 0;
     while end < bytes.len() {
         let page = end..bytes.len().min((offset + end + 1).next_multiple_of(PAGE_BYTES) - offset);
         end = page.end;

@@ -189,7 +189,8 @@ impl Fetched {
         own_folded: BlockNumber,
         read: impl FnOnce(&[u8]) -> T,
     ) -> Option<T> {
-        let (at, lowest) = (record.subtree(layout.kind), group_level(layout.kind));
+        let at = record.subtree(layout.kind);
+        let lowest = group_level(layout.kind);
         let stripe = (layout.tree, at.first_leaf() >> STRIPE_LEVEL);
         let shard = self.shard(stripe).lock();
         let groups = shard.groups.get(&stripe)?;
@@ -268,7 +269,8 @@ mod tests {
                 bytes.resize(record.bytes(kind), 0);
                 bytes
             };
-            let (fetched, groups) = (Arc::new(Fetched::default()), [201, 7, 6, 100]);
+            let fetched = Arc::new(Fetched::default());
+            let groups = [201, 7, 6, 100];
             let queries = groups
                 .map(|at| Query { with_path: true, ..Query::record(tree, Record::Group(at)) });
             let found = groups.iter().enumerate().map(|(query, &at)| {

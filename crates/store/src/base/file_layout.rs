@@ -32,7 +32,8 @@ impl FileLayout {
         let (offset, kind) = (offset as u64, self.layout.kind);
         match self.column {
             Column::Leaves => {
-                let (groups, half_bytes) = (self.layout.half_groups(), self.layout.half_bytes());
+                let groups = self.layout.half_groups();
+                let half_bytes = self.layout.half_bytes();
                 let in_half = offset % half_bytes / self.layout.cell_bytes();
                 offset / half_bytes * groups + in_half.min(groups - 1)
             }
@@ -106,7 +107,8 @@ mod tests {
     #[test]
     fn each_record_is_listed_once_for_the_page_in_which_it_ends() {
         for kind in [TreeKind::AppendOnly, TreeKind::IndexedSet, TreeKind::IndexedMap] {
-            let (layout, size) = (Layout { tree: TreeId(4), kind, parts: 3 }, 5 * 4096);
+            let layout = Layout { tree: TreeId(4), kind, parts: 3 };
+            let size = 5 * 4096;
             let stripes = layout::stripes(size);
             let records = stripes.flat_map(|stripe| layout::stripe_records(kind, stripe, size));
             for record in records.chain(layout::top_records(size)) {

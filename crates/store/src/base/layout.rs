@@ -206,7 +206,8 @@ mod tests {
     #[test]
     fn records_never_overlap_and_leave_little_unused() {
         for (kind, parts) in [(TreeKind::AppendOnly, 1), (TreeKind::IndexedMap, 3)] {
-            let (layout, size) = (Layout { tree: TreeId(2), kind, parts }, 11 * STRIPE_LEAVES - 77);
+            let layout = Layout { tree: TreeId(2), kind, parts };
+            let size = 11 * STRIPE_LEAVES - 77;
             let records = stripes(size).flat_map(|stripe| stripe_records(kind, stripe, size));
             let records: Vec<_> = records.chain(top_records(size)).collect();
             assert!(records.iter().all(|record| record.is_stored(kind, size)));

@@ -207,7 +207,8 @@ impl Part {
     /// Writes the manifest and the log of ages again if the disk no longer has them as they are
     /// here, and returns whether it did. Otherwise only the next start would read them.
     pub(super) fn mend_manifest(&self) -> Result<bool> {
-        let (mut log, mut sector) = (self.age_log.lock(), self.manifest().encode());
+        let mut log = self.age_log.lock();
+        let mut sector = self.manifest().encode();
         let expected = sector;
         let is_sound = self.manifest_file.read_at(&mut sector, 0).is_ok() && sector == expected;
         if is_sound && log.is_sound() {

@@ -32,7 +32,8 @@ impl Spread {
     /// The place of server `id` in a new cluster that has `holders` servers for each copy. From
     /// id 1 on, servers join the copies in turn, and those that are left over hold nothing.
     pub fn dealt(id: u64, copies: u16, holders: u16) -> Self {
-        let (turn, copies_wide) = (id.saturating_sub(1), u64::from(copies.max(1)));
+        let turn = id.saturating_sub(1);
+        let copies_wide = u64::from(copies.max(1));
         let parts = holders.saturating_mul(PARTS_PER_HOLDER);
         let holds =
             (1..=parts).filter(|part| u64::from((part - 1) % holders) == turn / copies_wide);

@@ -55,7 +55,8 @@ pub fn locate(layout: &Layout, record: Record) -> Option<Range<usize>> {
     if first >= kept_leaves(kind) {
         return None;
     }
-    let (in_row, group_bytes) = ((first >> at.level) as usize, record::group_bytes(kind));
+    let in_row = (first >> at.level) as usize;
+    let group_bytes = record::group_bytes(kind);
     let offset = if matches!(record, Record::Group(_)) {
         in_row * group_bytes
     } else {

@@ -105,9 +105,10 @@ impl Block {
 
 impl Search<'_, '_> {
     fn use_latest_writers(&mut self, block: &Block) -> Result<()> {
-        let (wants, latest_writers) =
-            (self.wants, block.storage.latest_writers(self.tree).reader());
-        let (lowest, top) = (latest_writers.lowest(), top_level(block.size(self.tree)));
+        let wants = self.wants;
+        let latest_writers = block.storage.latest_writers(self.tree).reader();
+        let lowest = latest_writers.lowest();
+        let top = top_level(block.size(self.tree));
         wants.iter().for_each(|at| latest_writers.hint(*at));
         let (mut from_root, mut from_latest_writers) = (Vec::new(), Vec::new());
         self.located.in_base.reserve(wants.len());

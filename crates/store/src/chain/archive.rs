@@ -132,8 +132,8 @@ impl Archive {
 
     /// The first final block after which the tree's size is past `index`.
     pub(super) fn filled_by(&self, tree: usize, index: u64) -> Result<Option<BlockNumber>> {
-        let (start, end) =
-            (size_key(tree, index + 1, Height(0)), size_key(tree, 1 << 53, Height(0)));
+        let start = size_key(tree, index + 1, Height(0));
+        let end = size_key(tree, 1 << 53, Height(0));
         Ok(self.first_in(start, |key| key < end)?.map(BlockNumber))
     }
 

@@ -55,8 +55,11 @@ impl Replay {
     }
 
     fn rest_on(&mut self, journal: &Bytes, runs: Vec<Arc<SortedRun>>, before: &Archive) {
-        let (journal, chain) = (journal.slice(..self.end() as usize), &mut self.chain);
-        let (events, number, height) = (chain.events, chain.numbering.next(), chain.oldest);
+        let journal = journal.slice(..self.end() as usize);
+        let chain = &mut self.chain;
+        let events = chain.events;
+        let number = chain.numbering.next();
+        let height = chain.oldest;
         let is_damaged = before.is_damaged.clone();
         let archive =
             Archive { reach: Reach { events, number, height }, journal, runs, is_damaged };

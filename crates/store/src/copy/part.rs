@@ -106,7 +106,8 @@ impl PartCopy<'_> {
         while !progress.is_complete() {
             let tree = TreeId(progress.trees_done);
             let spec = self.genesis.tree(tree)?;
-            let (layout, hasher) = (Layout { tree, kind: spec.kind, parts }, TreeHasher::new(spec));
+            let layout = Layout { tree, kind: spec.kind, parts };
+            let hasher = TreeHasher::new(spec);
             let files = self.open_files(dir, tree, progress)?;
             let mut left = Piece::all_in(&layout, id, progress.manifest.sizes[tree.at()]);
             left.truncate(left.len() - progress.pieces_done);
@@ -208,7 +209,8 @@ impl PartCopy<'_> {
 
 /// Leaves out what the manifest's block did not have yet, since folding will write that.
 fn stripe_image<'a>(layout: &'a Layout, proved: &Proved, manifest: &Manifest) -> StripeImage<'a> {
-    let (stripe, size) = (proved.piece.index, manifest.sizes[layout.tree.at()]);
+    let stripe = proved.piece.index;
+    let size = manifest.sizes[layout.tree.at()];
     let mut image = StripeImage::new(layout, manifest.salt, stripe);
     let tiles = proved.leaves.chunks_exact(short::TILE_LEAVES as usize);
     for (tile, leaves) in (stripe * STRIPE_TILES..size / short::TILE_LEAVES).zip(tiles) {

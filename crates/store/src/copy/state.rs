@@ -157,7 +157,8 @@ impl StateCopy<'_> {
         let is_lent = |saved: &Progress| self.borrower.folded_layers(saved.layers_through);
         let is_lent = saved.as_ref().map(is_lent).transpose()?.flatten().is_some();
         let fits = |saved: &Progress| {
-            let (has_parts, parts) = (saved.parts.len() - 1, saved.parts[0].manifest.parts);
+            let has_parts = saved.parts.len() - 1;
+            let parts = saved.parts[0].manifest.parts;
             self.options.spread.as_ref().map_or(has_parts == parts.into(), |it| it.parts == parts)
         };
         let progress = match saved.filter(fits) {
@@ -246,7 +247,8 @@ impl StateCopy<'_> {
         progress: &RefCell<Progress>,
         save: &dyn Fn() -> Result<()>,
     ) -> Result<BlockNumber> {
-        let (disk, genesis) = (&self.options.disk, progress.borrow().genesis.clone());
+        let disk = &self.options.disk;
+        let genesis = progress.borrow().genesis.clone();
         // There is no chain here yet, so the roots are compared with it at the end.
         let roots = Mutex::new(progress.borrow().roots.clone());
         let is_usable = |proved: &Proved| {
@@ -366,8 +368,8 @@ impl StateCopy<'_> {
 
     /// A layer that fails costs one repair, not another copy.
     fn check(&self, progress: &Progress) -> Result<Stopped> {
-        let (link, store) =
-            (self.borrower.link, Stopped::open_at(&self.options.disk, &self.staging.new)?);
+        let link = self.borrower.link;
+        let store = Stopped::open_at(&self.options.disk, &self.staging.new)?;
         store.verify_chain()?;
         for (&(block, tree), &state) in &progress.roots {
             let header = store.chain.read().if_canonical(block)?;

@@ -53,7 +53,8 @@ impl State {
     }
 
     async fn run_together(&mut self, ops: &[Op], answers: &mut Vec<Result<Answer>>) -> Result<()> {
-        let (mut deferred, mut time_slice) = (Deferred::default(), TimeSlice::new());
+        let mut deferred = Deferred::default();
+        let mut time_slice = TimeSlice::new();
         while let Some(op) = ops.get(answers.len()) {
             time_slice.yield_if_due().await;
             let done = answers.len();

@@ -61,7 +61,8 @@ impl Fences {
     #[inline]
     fn words_below(&self, word: u64) -> usize {
         let (guess, words) = (self.guess(word), &self.words[..]);
-        let (start, end) = (guess.saturating_sub(NEAR), words.len().min(guess + 1 + NEAR));
+        let start = guess.saturating_sub(NEAR);
+        let end = words.len().min(guess + 1 + NEAR);
         if (start > 0 && words[start] >= word) || words[end - 1] < word {
             return words.partition_point(|&other| other < word);
         }

@@ -124,7 +124,8 @@ fn plan(from: &Level, to: &Level, home: usize) -> Step {
     let first = start.map_or(0, |start| from.segments.partition_point(|s| s.last() < start));
     let past = end.map_or(from.segments.len(), |end| from.firsts.rank(end));
     let sources = first..past.min(first + MAX_SOURCES);
-    let (mut moved, mut written) = (0, to.segments.get(home).map_or(1, |home| home.len()));
+    let mut moved = 0;
+    let mut written = to.segments.get(home).map_or(1, |home| home.len());
     for source in &from.segments[sources.clone()] {
         // A fence that might lie on either side of `start` is left out of the count.
         let before = |start: &Entry| {

@@ -108,7 +108,8 @@ impl<'a> Page<'a> {
             below += u32::from(signpost < wanted);
             up_to += u32::from(signpost <= wanted);
         }
-        let (mut low, mut high) = (below as usize, (up_to as usize).min(cells_in_use(slots) - 1));
+        let mut low = below as usize;
+        let mut high = (up_to as usize).min(cells_in_use(slots) - 1);
         while low < high {
             let middle = (low + high).div_ceil(2);
             if self.cell(middle)?.next().is_some_and(|first| first < *probe) {
@@ -184,7 +185,9 @@ impl Iterator for Cell<'_> {
         if head == 0 || self.at + HEAD_BYTES > self.end {
             return None;
         }
-        let (shared, known, index_bytes) = (head & 63, head >> 6 & 63, head >> 12 & 7);
+        let shared = head & 63;
+        let known = head >> 6 & 63;
+        let index_bytes = head >> 12 & 7;
         // Where the key would start if its shared bytes were stored too.
         let key_at = self.at + HEAD_BYTES - shared;
         let tail = words(self.page[key_at..].first_chunk()?);

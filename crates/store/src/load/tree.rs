@@ -114,15 +114,16 @@ impl<'a> TreeLoader<'a> {
         let Some(files) = self.files.get(&self.layout.part_of(stripe)) else {
             return Ok(subtree::hash_stripe(&self.hasher, self.size, stripe, leaves, |_, _| ()));
         };
-        let (kind, mut image) =
-            (self.layout.kind, StripeImage::new(&self.layout, self.salt, stripe));
+        let kind = self.layout.kind;
+        let mut image = StripeImage::new(&self.layout, self.salt, stripe);
         let tiles = (stripe * STRIPE_TILES..).zip(leaves.chunks_exact(short::TILE_LEAVES as usize));
         for (tile, leaves) in tiles {
             if leaves[short::kept_leaves(kind) as usize..].iter().all(Leaf::is_empty) {
                 image.shorten(tile);
             }
         }
-        let (hashes, width) = (self.hasher.leaves(leaves), record::group_leaves(kind));
+        let hashes = self.hasher.leaves(leaves);
+        let width = record::group_leaves(kind);
         let groups = layout::groups_of(kind, &layout::stripe_leaves(stripe, self.size));
         for (group, (leaves, hashes)) in groups.zip(leaves.chunks(width).zip(hashes.chunks(width)))
         {

@@ -49,7 +49,9 @@ impl Link {
         peer: ServerId,
         request: &Request,
     ) -> impl Future<Output = Result<Bytes>> + Send + use<> {
-        let (peers, lane, deadline) = (self.peers.clone(), request.lane(), request.deadline());
+        let peers = self.peers.clone();
+        let lane = request.lane();
+        let deadline = request.deadline();
         let request = encode(request);
         async move {
             let late = |_| Code::Unavailable.because(format!("server {peer} did not answer"));

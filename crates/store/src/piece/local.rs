@@ -33,7 +33,8 @@ impl StoredState<'_> {
     /// The piece as at `block`, or if that is past, at the oldest block that can be read. `None` if
     /// a fold began meanwhile.
     pub fn lend_piece(&self, piece: Piece, block: BlockNumber) -> Result<Option<Packed>> {
-        let (layout, started) = (self.base.layout(piece.tree)?, self.base.started());
+        let layout = self.base.layout(piece.tree)?;
+        let started = self.base.started();
         self.base.part(piece.part(layout.parts))?;
         self.chain.read().check_exists(block)?;
         let block = if self.can_read(block) { block } else { started };
@@ -80,7 +81,9 @@ impl Stored<'_> {
     /// only where no later layer replaces it.
     pub fn faults(&self, proved: &Proved) -> Result<Faults> {
         assert_eq!((proved.block, proved.state), (self.block, self.state));
-        let (layout, mut faults, mut failure) = (self.layout, Faults::default(), Ok(()));
+        let layout = self.layout;
+        let mut faults = Faults::default();
+        let mut failure = Ok(());
         let parts = self.base.held();
         let manifests: Vec<_> = parts.iter().map(|part| part.manifest()).collect();
         proved.for_each_record(self.state.size, |record, right| {

@@ -66,7 +66,8 @@ async fn a_multiproof_with_any_field_changed_added_or_missing_is_refused() {
     let block = blocks.block(|slot| slot).await.block;
     let read = async || block.read_multiproof(TREE, vec![3, 33, 34, 42]).await.unwrap();
     let (sound, wrong) = (read().await, Field::from(12_345));
-    let (leaves, siblings) = (sound.groups.leaves.len(), sound.siblings.len());
+    let leaves = sound.groups.leaves.len();
+    let siblings = sound.siblings.len();
     assert!(sound.verify(&block, TREE).await.is_some());
     for change in 0..2 * leaves + siblings + 3 {
         let mut proof = read().await;

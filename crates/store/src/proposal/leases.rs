@@ -68,7 +68,8 @@ impl Proposals {
         if sealed.is_committed() {
             return;
         }
-        let (lease, mut ended) = (Lease { sealed: sealed.clone(), last_use: Instant::now() }, None);
+        let lease = Lease { sealed: sealed.clone(), last_use: Instant::now() };
+        let mut ended = None;
         let mut leases = self.leases.lock();
         let own = leases.entry(owner.clone()).or_default();
         own.insert(sealed.id(), lease);

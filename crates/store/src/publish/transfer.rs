@@ -143,7 +143,8 @@ impl Transfer {
 
 #[test]
 fn slices_are_dealt_evenly_and_each_has_two_relays_before_the_origin() {
-    let (origin, relays) = (ServerId(1), Vec::from_iter((2..=48).map(ServerId)));
+    let origin = ServerId(1);
+    let relays = Vec::from_iter((2..=48).map(ServerId));
     let slice = |number| SliceId { publication: 7, content: Content::Layer, number };
     let sources = Vec::from_iter((0..94).map(|number| slice(number).sources(origin, &relays)));
     for relay in &relays {

@@ -98,7 +98,8 @@ impl State {
     /// The deadlines of the oldest message in flight, as if it had left no earlier than `since`.
     fn deadlines(&self, lane: usize, since: Option<Instant>) -> Option<Deadlines> {
         let sent_at = self.queues[lane].sent_at.iter().min().copied().max(since)?;
-        let (delay, heard_at) = (self.hedge_delay(lane), self.replied_at.unwrap_or(sent_at));
+        let delay = self.hedge_delay(lane);
+        let heard_at = self.replied_at.unwrap_or(sent_at);
         let down_at = sent_at.max(heard_at) + delay + SILENCE_TIMEOUT;
         Some(Deadlines { overdue_at: sent_at + delay, down_at })
     }

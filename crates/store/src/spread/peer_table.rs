@@ -148,7 +148,8 @@ mod tests {
 
     #[test]
     fn servers_without_parts_trade_only_with_holders_which_seek_out_the_silent() {
-        let (now, peers) = (Instant::now(), Vec::from_iter((2..=100).map(ServerId)));
+        let now = Instant::now();
+        let peers = Vec::from_iter((2..=100).map(ServerId));
         let mut peer_table = PeerTable::new(3, 30 * SECOND, 60 * SECOND, now);
         let holder = |server| report(server, 1, 0, 0);
         let partless = |server| Report { folded: BTreeMap::new(), ..holder(server) };

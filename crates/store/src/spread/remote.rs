@@ -37,8 +37,8 @@ struct Known {
 impl Remote {
     pub fn new(spread: Spread, options: &Options) -> Self {
         // A pin ends by its own server's deadline, so only a stuck server outlasts this timeout.
-        let (silence, lag_timeout) =
-            ((options.lease / 2).max(SHORTEST_SILENCE), options.pin_deadline + options.lease);
+        let silence = (options.lease / 2).max(SHORTEST_SILENCE);
+        let lag_timeout = options.pin_deadline + options.lease;
         let peer_table = PeerTable::new(spread.copies, silence, lag_timeout, Instant::now());
         let known = RwLock::new(Known { peer_table, batchers: BTreeMap::new() });
         Self {

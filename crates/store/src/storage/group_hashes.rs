@@ -96,8 +96,8 @@ impl GroupHashes {
     #[inline]
     fn find(&self, tree: TreeId, kind: TreeKind, group: u64) -> Option<(&Table, usize, u16)> {
         let table = if kind.is_indexed() { &self.indexed } else { &self.append_only };
-        let (place, slots) =
-            (group as usize + table.slots.len() * tree.at() * 9 / 16, table.slots.len());
+        let place = group as usize + table.slots.len() * tree.at() * 9 / 16;
+        let slots = table.slots.len();
         let name = place.checked_div(slots)? * 257 + tree.at() + 1;
         Some((table, place % slots, name as u16))
     }

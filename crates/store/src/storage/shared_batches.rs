@@ -101,7 +101,8 @@ impl Kept {
 
 #[tokio::test]
 async fn the_oldest_batches_give_way_to_the_budget() {
-    let (batches, values) = (SharedBatches::new(100_000), Values::from([None; 1000]));
+    let batches = SharedBatches::new(100_000);
+    let values = Values::from([None; 1000]);
     let digest = KeysDigest::of(&[]);
     let id = |block| BatchId {
         block: forkwood_trees::BlockNumber(block).into(),

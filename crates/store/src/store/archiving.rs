@@ -29,7 +29,8 @@ impl Inner {
         let mut indexer = self.chain_log.indexer.lock();
         let was_damaged = indexer.forget_if_damaged()?;
         let is_due = {
-            let (chain, every) = (self.chain.read(), self.storage.options.archive_every_events);
+            let chain = self.chain.read();
+            let every = self.storage.options.archive_every_events;
             chain.unarchived_events() >= every.min(MOST_UNARCHIVED)
                 || !Arc::ptr_eq(chain.archive(), indexer.archive())
         };

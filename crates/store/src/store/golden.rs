@@ -122,7 +122,9 @@ fn a_record_with_its_stamp() {
 #[test]
 fn what_names_a_proposal() {
     let (trees, stored_trees) = trees();
-    let (attempt, proposal, base) = (ATTEMPT, ProposalId(0x41), BlockNumber(5));
+    let attempt = ATTEMPT;
+    let proposal = ProposalId(0x41);
+    let base = BlockNumber(5);
     let (metadata, steps) = (vec![0xaa], vec![0xbb].into());
     let candidate = Candidate { attempt, base, trees: trees.clone(), metadata, steps };
     let links = Links { id: Some(proposal), parent: Some(ProposalId(0x42)) };
@@ -132,7 +134,9 @@ fn what_names_a_proposal() {
     assert_stored_as(Refusal::ParentUncommitted { tip: BlockNumber(7) }, "0707");
     assert_stored_as(Refusal::ProposalDropped(BlockNumber(7)), "0807");
 
-    let (number, height, metadata) = (BlockNumber(7), Height(4), vec![]);
+    let number = BlockNumber(7);
+    let height = Height(4);
+    let metadata = vec![];
     let header = std::sync::Arc::new(Header { number, parent: base, height, trees, metadata });
     let committed = Event::ProposalCommitted { attempt, header: header.clone(), proposal };
     assert_stored_as(committed, &format!("09b424070504{stored_trees}0041"));

@@ -178,8 +178,8 @@ impl Inner {
         let mut peers = link.peers.ids();
         peers.sort_unstable_by_key(|peer| peer.0.wrapping_sub(me.0));
         peers.truncate(SPARE_COPIES);
-        let (request, drafting) =
-            (Request::KeepProposal(sealed.id(), publisher), sealed.drafting());
+        let request = Request::KeepProposal(sealed.id(), publisher);
+        let drafting = sealed.drafting();
         link.runtime.clone().spawn(async move {
             if let Some(drafting) = drafting {
                 let _ = drafting.job.until_done().await;

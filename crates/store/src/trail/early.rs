@@ -53,7 +53,8 @@ impl Cursor {
         }
         // A point that waits in a queue could not be updated in place.
         let last = Arc::downgrade(last);
-        let (cursor, block) = (Self { hashed: None, ..self.clone() }, block.clone());
+        let cursor = Self { hashed: None, ..self.clone() };
+        let block = block.clone();
         sched::spawn(async move {
             let Ok(_turn) = cursor.segment.advancing.take(cursor.count) else { return };
             if let Some(last) = last.upgrade()

@@ -139,8 +139,8 @@ impl Moments {
         lanes: &Lanes<'_>,
     ) -> Result<Vec<Field>> {
         let (tree, hasher) = (self.end.tree, block.hasher(self.end.tree));
-        let (mut events, leaves) =
-            (std::mem::take(&mut self.events), std::mem::take(&mut self.leaves));
+        let mut events = std::mem::take(&mut self.events);
+        let leaves = std::mem::take(&mut self.leaves);
         let (events, leaves, changes) = sched::run_by_cost(events.len(), move || {
             events.sort_by_key(|event| event.position);
             assert_edits_end_as(&changes, &events, &leaves);
@@ -204,7 +204,8 @@ async fn hash_pairs(
     if pairs.len() > WIDE_LEVEL {
         return block.hash_row(tree, pairs, TreeHasher::nodes).await.1;
     }
-    let (mut parents, mut time_slice) = (Vec::with_capacity(pairs.len()), TimeSlice::new());
+    let mut parents = Vec::with_capacity(pairs.len());
+    let mut time_slice = TimeSlice::new();
     for pairs in pairs.chunks(HASHES_PER_STEP) {
         time_slice.yield_if_due().await;
         parents.extend(lanes.nodes(tree, pairs).await);
@@ -226,7 +227,9 @@ impl Cursor {
         let paths: Vec<(u64, u8)> =
             indices.iter().copied().zip([top].into_iter().chain(apart)).collect();
         let job = |paths: &[(u64, u8)]| {
-            let (cursor, block, paths) = (self.clone(), block.clone(), paths.to_vec());
+            let cursor = self.clone();
+            let block = block.clone();
+            let paths = paths.to_vec();
             async move {
                 let (mut siblings, mut time_slice) = (Vec::new(), TimeSlice::new());
                 for paths in paths.chunks(PATHS_PER_READ) {
@@ -237,7 +240,8 @@ impl Cursor {
             }
         };
         let read = sched::in_parallel(paths.chunks(PATHS_PER_JOB).map(job).collect()).await?;
-        let (mut levels, mut time_slice) = (vec![Vec::new(); top.into()], TimeSlice::new());
+        let mut levels = vec![Vec::new(); top.into()];
+        let mut time_slice = TimeSlice::new();
         for (paths, siblings) in paths.chunks(PATHS_PER_JOB).zip(read) {
             time_slice.yield_if_due().await;
             let places = paths.iter().flat_map(|&(_, levels)| 0..usize::from(levels));

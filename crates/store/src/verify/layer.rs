@@ -64,8 +64,9 @@ impl StoredState<'_> {
 
 /// Checks that each node that `layer` changes is, in `stored`, the hash of what is below it.
 fn verify_hashes(stored: &Stored, layer: &Layer) -> Result<()> {
-    let (tree, hasher, lowest) =
-        (stored.layout.tree, stored.hasher, group_level(stored.layout.kind));
+    let tree = stored.layout.tree;
+    let hasher = stored.hasher;
+    let lowest = group_level(stored.layout.kind);
     for positions in layer.positions(tree)?.chunks(NODES_PER_BATCH >> lowest) {
         let mut found: (Vec<Leaf>, Vec<Field>) = Default::default();
         for &position in positions {

@@ -82,7 +82,8 @@ impl View {
         items: &[Item],
         deferred: &mut Deferred,
     ) -> Result<BatchWitness> {
-        let (block, before) = (self.block.clone(), self.cursors[tree.at()].clone());
+        let block = self.block.clone();
+        let before = self.cursors[tree.at()].clone();
         let (spec, size) = (block.storage.genesis.tree(tree)?, before.size);
         if size + items.len().max(1) as u64 > spec.capacity() {
             return Err(Code::TreeFull.because(format!("{} has no room for the batch", spec.name)));

@@ -97,8 +97,9 @@ impl Chain {
             read => Some(serde_json::from_slice(&read?)?),
         };
         let tip = marks.as_ref().map_or(BlockNumber(0), |marks| marks.tip);
-        let (mut headers, mut wanted, mut blocks) =
-            (self.headers_down(tip, BlockNumber(0)), tip, Vec::new());
+        let mut headers = self.headers_down(tip, BlockNumber(0));
+        let mut wanted = tip;
+        let mut blocks = Vec::new();
         while let Some(header) = headers.try_next().await? {
             if header.number == wanted {
                 wanted = header.parent;
@@ -141,7 +142,9 @@ impl Chain {
 
     fn save(&self) -> Result<()> {
         let own = self.own.read();
-        let (tip, finalized, oldest) = (own.tip(), own.finalized, own.oldest);
+        let tip = own.tip();
+        let finalized = own.finalized;
+        let oldest = own.oldest;
         drop(own);
         let marks = Marks { tip: tip.number, tip_hash: tip.hash, finalized, oldest };
         let json = serde_json::to_vec(&marks).expect("it has only plain fields");

@@ -30,7 +30,8 @@ impl Chain {
         let summary = self.summary();
         let own = self.own.read();
         let meta = TREES.map(|(tree, name, _, key)| {
-            let (now, first) = (own.tip().trees[tree as usize], own.blocks[0].trees[tree as usize]);
+            let now = own.tip().trees[tree as usize];
+            let first = own.blocks[0].trees[tree as usize];
             let meta = map! {
                 "name": name,
                 "depth": u64::from(self.backend.spec(tree).height),

@@ -59,7 +59,8 @@ pub async fn grow_local(dir: &Path, holders: u64) -> Result<()> {
 }
 
 async fn grow(dir: &Path, count: u64, hosts: Hosts) -> Result<()> {
-    let (layout, client) = (Layout::new(dir)?, connect(&dir.join(CLIENT_FILE)).await?);
+    let layout = Layout::new(dir)?;
+    let client = connect(&dir.join(CLIENT_FILE)).await?;
     let members = client.members().await;
     let growth = Growth { layout, client, hosts };
     let unfinished = dir.join(UNFINISHED_FILE);
@@ -216,7 +217,8 @@ impl Growth {
             cluster.start(id)?;
             return cluster.serving(id).await;
         }
-        let (config, address) = (self.config_path(id), self.config(id)?.member()?.address.clone());
+        let config = self.config_path(id);
+        let address = self.config(id)?.member()?.address.clone();
         let config = config.display();
         bar.suspend(|| {
             output::line(format_args!("Now copy {config} to {address}, and restart it."))

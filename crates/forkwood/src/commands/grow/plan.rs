@@ -14,7 +14,8 @@ pub fn first_holders(count: u64, voters: u64) -> Result<Vec<Spread>> {
         count > 0 && count.is_multiple_of(voters),
         "each of the {voters} copies needs the same number of holders, so give a multiple of {voters}"
     );
-    let (copies, per_copy) = (voters.try_into()?, (count / voters).try_into()?);
+    let copies = voters.try_into()?;
+    let per_copy = (count / voters).try_into()?;
     let place = |turn| Spread { from_whole_base: true, ..Spread::dealt(turn, copies, per_copy) };
     let places: Vec<Spread> = (1..=count).map(place).collect();
     places[0].validate()?;

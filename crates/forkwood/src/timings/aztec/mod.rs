@@ -123,7 +123,9 @@ impl Suite<'_> {
     }
 
     async fn chain(&mut self) -> Result<()> {
-        let (mut commits, mut wholes, mut rewinds) = (Vec::new(), Vec::new(), Vec::new());
+        let mut commits = Vec::new();
+        let mut wholes = Vec::new();
+        let mut rewinds = Vec::new();
         let mut chain = vec![BlockNumber(0)];
         for _ in 0..DEEP_REWIND + self.setup.repeats {
             let block = [self.block_at_once(chain[chain.len() - 1])];

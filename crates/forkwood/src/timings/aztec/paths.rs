@@ -26,7 +26,8 @@ impl Suite<'_> {
                 let client = Client::connect(&self.cluster.client_config()?).await?;
                 let fork = Arc::new(client.on(SERVER).fork(None).await?);
                 for _ in 0..2 {
-                    let (fork, mut rng) = (fork.clone(), SeededRng::new(self.blocks.rng.word()));
+                    let fork = fork.clone();
+                    let mut rng = SeededRng::new(self.blocks.rng.word());
                     readers.spawn(async move {
                         let mut read = 0;
                         while Instant::now() < end {

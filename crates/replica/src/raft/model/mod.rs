@@ -94,7 +94,8 @@ impl Cluster {
             state.note_catching_up();
         }
         self.ids().any(|candidate| {
-            let (log, phase) = (state.servers[candidate].log, state.servers[candidate].phase);
+            let log = state.servers[candidate].log;
+            let phase = state.servers[candidate].phase;
             let grants = self.ids().filter(|id| state.servers[*id].may_vote_for(log));
             phase == Phase::CaughtUp
                 && self.is_voter(state.config(log), candidate)

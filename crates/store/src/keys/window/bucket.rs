@@ -78,8 +78,8 @@ impl Bucket {
     ) -> Result<()> {
         let (first, last) = (&arrivals[0].0, &arrivals[arrivals.len() - 1].0);
         let shared = |entry: &Entry| shared_bytes(&self.fence.ceiling, &entry.ceiling);
-        let (shared, fence) =
-            (self.shared.min(shared(first)).min(shared(last)), self.fence.min(*first));
+        let shared = self.shared.min(shared(first)).min(shared(last));
+        let fence = self.fence.min(*first);
         let (new, whole) = (place(arrivals, shared), is_whole(shared));
         if shared < self.shared {
             let old = self.widened(self.slots(table)?, shared);
@@ -91,7 +91,8 @@ impl Bucket {
             let slots = run::merge(&self.settled.slots, &recent, whole, table)?;
             return Self::settle(fence, shared, &slots, table, out);
         }
-        let (span, recent) = (self.span.join(table.span_of(&new)), Run::new(&recent, table));
+        let span = self.span.join(table.span_of(&new));
+        let recent = Run::new(&recent, table);
         out.push(Self { fence, span, recent, settled: self.settled.clone(), ..*self });
         Ok(())
     }

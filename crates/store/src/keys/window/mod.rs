@@ -107,7 +107,8 @@ impl<L: SortedKeys> WindowKeys<L> {
             arrivals.par_sort_unstable_by(|a, b| a.0.cmp(&b.0));
         }
 
-        let (mut buckets, mut rest) = (Vec::with_capacity(old.buckets.len()), &arrivals[..]);
+        let mut buckets = Vec::with_capacity(old.buckets.len());
+        let mut rest = &arrivals[..];
         for (at, bucket) in old.buckets.iter().enumerate() {
             let before = |next| rest.iter().take_while(|(entry, _)| entry < next).count();
             let share;
@@ -150,7 +151,8 @@ impl<L: SortedKeys> WindowKeys<L> {
         newest: BlockNumber,
     ) -> Result<Candidates> {
         let (version, mut found) = (self.current.load(), Candidates::new());
-        let (probe, table) = (Entry::whole(key, LeafIndex(MAX_TREE_SIZE)), &version.table);
+        let probe = Entry::whole(key, LeafIndex(MAX_TREE_SIZE));
+        let table = &version.table;
         let view = View { table, visible, newest };
         for bucket in version.buckets[..version.fences.rank(&probe)].iter().rev() {
             if view.may_see(bucket.span) && bucket.low(&probe, table, &view, &mut found)? {

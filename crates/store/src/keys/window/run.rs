@@ -152,7 +152,8 @@ pub fn merge<L: SortedKeys>(
     whole: bool,
     table: &Table<L>,
 ) -> Result<Vec<Slot>> {
-    let (mut merged, mut copied) = (Vec::with_capacity(many.len() + few.len()), 0);
+    let mut merged = Vec::with_capacity(many.len() + few.len());
+    let mut copied = 0;
     let held = |slot: &&Slot| table.holds(**slot);
     for &slot in few.iter().filter(held) {
         let tied = ties_from(many, copied, slot.fragment());

@@ -116,8 +116,8 @@ impl<'a> OldPart<'a> {
 
 /// The top's records lie where they did.
 fn convert_top<'l>(layout: &'l Layout, size: u64, salt: Salt, file: &File) -> Result<TopImage<'l>> {
-    let (bytes, mut image) =
-        (read_or_zeros(file, 0..file.len()? as usize)?, TopImage::new(layout, salt));
+    let bytes = read_or_zeros(file, 0..file.len()? as usize)?;
+    let mut image = TopImage::new(layout, salt);
     for record in layout::top_records(size) {
         let found = bytes.get(layout.locate(record).bytes).unwrap_or_default();
         if old::is_sound(layout.kind, record, found) {
@@ -147,8 +147,8 @@ impl<'a> OldStripe<'a> {
     }
 
     fn convert(&self, hasher: &TreeHasher, size: u64, salt: Salt) -> StripeImage<'a> {
-        let (kind, mut image) =
-            (self.layout.kind, StripeImage::new(self.layout, salt, self.stripe));
+        let kind = self.layout.kind;
+        let mut image = StripeImage::new(self.layout, salt, self.stripe);
         let tiles = self.stripe * STRIPE_TILES..(self.stripe + 1) * STRIPE_TILES;
         tiles.filter(|&tile| self.is_short(tile)).for_each(|tile| image.shorten(tile));
         let zeros: Vec<_> = (0..TILE_LEVEL).map(|level| hasher.zero(level)).collect();
@@ -186,7 +186,8 @@ impl<'a> OldStripe<'a> {
         let (tile, lowest) = (short::tile_of(kind, record), group_level(kind));
         let pair = |lowest: u8| (((at.position | 1) << (at.level - lowest)) - 1) as usize;
         let side = (at.position & 1) as usize * NODE_BYTES;
-        let (group_bytes, is_group) = (old::group_bytes(kind), matches!(record, Record::Group(_)));
+        let group_bytes = old::group_bytes(kind);
+        let is_group = matches!(record, Record::Group(_));
         let (bytes, offset) = if at.level >= TILE_LEVEL {
             assert!(at.level < STRIPE_LEVEL, "{record:?} is not in a stripe");
             let slot = pair(TILE_LEVEL) % STRIPE_TILES as usize;
@@ -203,8 +204,8 @@ impl<'a> OldStripe<'a> {
             };
             (self.tile(tile, Column::Short), offset)
         } else {
-            let (cell_bytes, cells) =
-                (group_bytes + PAIR_BYTES as usize, 1 << (TILE_LEVEL - lowest));
+            let cell_bytes = group_bytes + PAIR_BYTES as usize;
+            let cells = 1 << (TILE_LEVEL - lowest);
             let offset = match is_group {
                 true => at.position as usize % cells * cell_bytes,
                 false => pair(lowest) % cells * cell_bytes + group_bytes + side,
@@ -217,7 +218,8 @@ impl<'a> OldStripe<'a> {
 
 /// A tile's share of a column.
 fn tile_bytes(kind: TreeKind, column: Column) -> usize {
-    let (groups, pair_bytes) = (1 << (TILE_LEVEL - group_level(kind)), PAIR_BYTES as usize);
+    let groups = 1 << (TILE_LEVEL - group_level(kind));
+    let pair_bytes = PAIR_BYTES as usize;
     match column {
         Column::Leaves => groups * (old::group_bytes(kind) + pair_bytes) - pair_bytes,
         Column::Nodes => pair_bytes,

@@ -22,7 +22,8 @@ fn look_up_timeout(keys: usize) -> Duration {
 impl View {
     /// The keys' values as of the block, whatever this view has written.
     pub(super) async fn shared_values(&self, tree: TreeId, keys: &SharedKeys) -> Result<Answer> {
-        let (batches, block) = (&self.block.storage.shared_batches, self.block.name());
+        let batches = &self.block.storage.shared_batches;
+        let block = self.block.name();
         match keys {
             SharedKeys::Named(digest) => {
                 let (batch, is_new) = batches.find_or_add(BatchId { block, tree, digest: *digest });
