@@ -58,8 +58,7 @@ fn stage(from: &Path, genesis: &Genesis, scratch: &Path) -> Result<Staged> {
     let bytes = files.iter().flat_map(|file| file.metadata()).map(|file| file.len()).sum();
     let bar = progress::bytes("Reading", bytes);
     let trees = genesis.trees.par_iter().zip(&files).enumerate().map(|(at, (spec, file))| {
-        let staged = StagedTree::read(spec, file, &scratch.join(at.to_string()), &bar);
-        staged.with_context(|| file.display().to_string())
+        StagedTree::read(spec, file, &scratch.join(at.to_string()), &bar)
     });
     trees.collect::<Result<_>>().map(Staged)
 }

@@ -21,8 +21,22 @@ pub struct StagedTree {
 impl StagedTree {
     /// `scratch` is a file to create, which is about half the size of `csv`.
     pub fn read(spec: &TreeSpec, csv: &Path, scratch: &Path, bar: &ProgressBar) -> Result<Self> {
-        convert(spec, csv, scratch, bar)?;
-        let cells = Disk::default().open(scratch)?.map()?;
+        let (in_csv, in_scratch) =
+            (|| csv.display().to_string(), || format!("cannot write {}", scratch.display()));
+        let mut out =
+            BufWriter::with_capacity(1 << 20, File::create(scratch).with_context(in_scratch)?);
+        // A full disk is no fault of the line that was being read.
+        let mut written = Ok(());
+        let converted = convert(spec, csv, bar, |field| {
+            written = out.write_all(field.as_bytes());
+            written.is_ok().then_some(()).context("the scratch file failed")
+        });
+        written.and_then(|()| out.flush()).with_context(in_scratch)?;
+        converted.with_context(in_csv)?;
+        Self::linked(spec, Disk::default().open(scratch)?.map()?).with_context(in_csv)
+    }
+
+    fn linked(spec: &TreeSpec, cells: Map) -> Result<Self> {
         let mut tree = Self { cells, row_cells: columns(spec.kind).len(), next: Vec::new() };
         let (size, capacity) = (tree.size(), spec.capacity());
         ensure!(size <= capacity, "it has {size} leaves, but the tree holds at most {capacity}");
@@ -82,9 +96,14 @@ impl StagedTree {
     }
 }
 
-fn convert(spec: &TreeSpec, csv: &Path, scratch: &Path, bar: &ProgressBar) -> Result<()> {
+/// Gives `put` the cells of every leaf, in order.
+fn convert(
+    spec: &TreeSpec,
+    csv: &Path,
+    bar: &ProgressBar,
+    mut put: impl FnMut(Field) -> Result<()>,
+) -> Result<()> {
     let file = BufReader::with_capacity(1 << 20, bar.wrap_read(File::open(csv)?));
-    let mut out = BufWriter::with_capacity(1 << 20, File::create(scratch)?);
     let (wanted, mut header, mut leaves) = (columns(spec.kind), None::<Header>, 0u64);
     for_each_row(file, |cells| {
         let Some(header) = &header else {
@@ -99,15 +118,16 @@ fn convert(spec: &TreeSpec, csv: &Path, scratch: &Path, bar: &ProgressBar) -> Re
         }
         for (column, &place) in wanted.iter().zip(&header.wanted) {
             match cells[place].parse::<Field>() {
-                Ok(field) => out.write_all(field.as_bytes())?,
+                Ok(field) => put(field)?,
                 Err(error) => bail!("{column}: {}", error.message),
             }
         }
         leaves += 1;
         Ok(())
     })?;
-    header.with_context(|| format!("line 1: the header `{}` is missing", wanted.join(",")))?;
-    Ok(out.flush()?)
+    header
+        .map(drop)
+        .with_context(|| format!("line 1: the header `{}` is missing", wanted.join(",")))
 }
 
 /// Where the columns are. Those with other names are remarks.
@@ -140,5 +160,24 @@ impl Header {
             ensure!(place(name)?.is_none(), "this tree's leaves have a {expected} and no {name}");
         }
         Ok(Self { width: cells.len(), wanted: places, index: place("index")? })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_disk_is_not_blamed_on_the_file_that_is_read() {
+        let dir = tempfile::tempdir().unwrap();
+        let (csv, genesis) = (dir.path().join("notes.csv"), forkwood_trees::Genesis::default());
+        // The second is longer than the buffer, so it fails in the middle of a row.
+        for rows in [1, 40_000] {
+            std::fs::write(&csv, format!("value\n{}", "0x1\n".repeat(rows))).unwrap();
+            let full = Path::new("/dev/full");
+            let read = StagedTree::read(&genesis.trees[0], &csv, full, &ProgressBar::hidden());
+            let error = format!("{:#}", read.err().unwrap());
+            assert!(error.starts_with("cannot write /dev/full: No space left"), "{error}");
+        }
     }
 }
