@@ -82,6 +82,20 @@ impl Layout {
         Ok(ids)
     }
 
+    /// The newest server that has this address in its config.
+    pub fn server_at(&self, address: &str) -> Result<Option<ServerId>> {
+        for id in self.server_ids()?.into_iter().rev() {
+            if self.server_config(id)?.member()?.address.eq_ignore_ascii_case(address) {
+                return Ok(Some(id));
+            }
+        }
+        Ok(None)
+    }
+
+    fn server_config(&self, id: ServerId) -> Result<ServerConfig> {
+        Ok(read_settings(&self.server_dir(id).join(SERVER_FILE), ServerConfig::validate)?)
+    }
+
     pub fn check_unused(&self) -> Result<()> {
         for name in ["authority", "node-1", CLIENT_FILE] {
             let path = self.dir.join(name);
@@ -141,9 +155,7 @@ impl Layout {
         adjust: impl FnOnce(&mut ServerConfig) -> Result<()>,
     ) -> Result<Member> {
         let newest = self.server_ids()?.pop().expect("the list is never empty");
-        let read =
-            |id| read_settings(&self.server_dir(id).join(SERVER_FILE), ServerConfig::validate);
-        let mut configs = self.server_ids()?.into_iter().rev().map(read);
+        let mut configs = self.server_ids()?.into_iter().rev().map(|id| self.server_config(id));
         let template = configs.find(|config| !config.as_ref().is_ok_and(|config| config.archive));
         let mut config = template.context("the directory has only archives")??;
         let member = Member { id: ServerId(newest.0 + 1), address, role };
@@ -175,8 +187,7 @@ impl Layout {
         ensure!(!path.exists(), "{} exists already", path.display());
         let mut servers = Vec::new();
         for id in self.server_ids()? {
-            let config =
-                read_settings(&self.server_dir(id).join(SERVER_FILE), ServerConfig::validate)?;
+            let config = self.server_config(id)?;
             let member = config.member()?;
             servers.extend((member.role == Role::Voter).then(|| member.address.clone()));
         }

@@ -59,3 +59,13 @@ fn a_revoked_client_loses_its_connection_and_is_told_why_until_it_has_a_new_iden
     }
     eventually("the client has its new certificate", || tip().is_ok());
 }
+
+#[test]
+fn a_second_server_gets_an_address_only_on_purpose() {
+    let shell = Shell::new();
+    shell.ok("init --dir c --voters a.example,b.example,c.example");
+    shell.fails("issue server B.example:7400 --dir c", &["server 2's", "issue renewal"]);
+    assert!(!shell.path("c/node-4").exists());
+    shell.ok("issue server b.example --reuse-address --dir c");
+    shell.fails("issue server b.example --dir c", &["server 4's"]);
+}

@@ -2,7 +2,7 @@
 
 use super::init::{Address, listen_where_reachable};
 use crate::{arguments::HoldingArgs, output};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use forkwood_cluster::DEFAULT_DAYS;
 use forkwood_cluster::layout::Layout;
 use forkwood_server::credentials::Access;
@@ -35,6 +35,9 @@ pub enum Command {
         /// Make it a voter, not a follower
         #[arg(long)]
         voter: bool,
+        /// Take the address of a server that is gone for good, under a new id
+        #[arg(long)]
+        reuse_address: bool,
         #[command(flatten)]
         holding: HoldingArgs,
         /// The directory that `init` wrote
@@ -63,9 +66,15 @@ impl Command {
                 let config = config.display();
                 output::line(format_args!("Wrote {config}. Give {name} its whole directory."))
             }
-            Self::Server { address: Address(address), voter, holding, dir } => {
+            Self::Server { address: Address(address), voter, reuse_address, holding, dir } => {
                 let role = if voter { Role::Voter } else { Role::Follower };
                 let layout = Layout::new(&dir)?;
+                if !reuse_address && let Some(id) = layout.server_at(&address)? {
+                    bail!(
+                        "{address} is server {id}'s. To renew its certificate, use `forkwood issue \
+                         renewal`. If it is gone for good, give --reuse-address"
+                    );
+                }
                 let Member { id, address, .. } =
                     layout.add_server(address, role, &holding.into(), listen_where_reachable)?;
                 output::line(format_args!(
