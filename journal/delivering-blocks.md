@@ -87,4 +87,4 @@ that each apply a block before they pass its layer on. Learners, and fan-outs ot
 A test that adds two voters under load once never ended, on a starved machine. The leader was at block 6,062 and the other four at 1,125, gaining 6.5 blocks a second against its 37. With a window of 4 blocks the leader had
 pruned each layer that they wanted. So each asked the other three in turn, gave each 50 ms to apply the block first, and only then hashed it again: 150 ms a block, for good. We found the cause from that rate and the code.
 
-Now, once one peer has said that the block is pruned, the rest are asked with no wait. The stall needs a majority to fall a window behind together, and no test builds that yet.
+Now, once one peer has said that the block is pruned, the rest are asked with no wait. The stall needs a majority to fall a window behind together, and shows only as a rate. So the test, in `layers.rs`, scripts the peers and compares the wait that each is given.

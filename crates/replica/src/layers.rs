@@ -51,44 +51,55 @@ impl<'a> Peers<'a> {
         Self { node, sources, idle, wait: (WAIT + per_mib) * hops }
     }
 
-    /// A block `is_old` once a peer has pruned it. A peer that has yet to apply such a block is a
-    /// whole window behind, like this server, and if each waited for the other neither would catch up.
-    async fn ask(&self, peer: ServerId, block: BlockNumber, is_old: bool) -> Result<Incoming> {
-        let wait = match (is_old, self.sources.contains(&peer)) {
-            (true, _) => Duration::ZERO,
-            (false, true) => self.wait,
-            (false, false) => BRIEF_WAIT,
-        };
-        let request = Request::StoreAfter { block, wait, request: layer_request(block) };
-        self.node.links.fetch(peer, Lane::Layers, &request, wait + SLACK).await
-    }
-
     async fn download(&self, block: BlockNumber) -> Option<Bytes> {
-        let others = relay::upstream(self.node).into_iter();
-        let others = others.filter(|id| !self.node.links.is_suspect(*id));
+        let links = &self.node.links;
+        let others = relay::upstream(self.node).into_iter().filter(|id| !links.is_suspect(*id));
         let peers = self.idle.iter().chain(&self.sources).copied().chain(others).unique();
-        let peers = Vec::from_iter(peers.take(self.idle.len() + MOST_PEERS));
-        let mut peers = peers.into_iter().peekable();
-        let mut asked = FuturesUnordered::new();
-        let mut is_old = false;
-        loop {
-            let peer = peers.next();
-            asked.extend(peer.map(|peer| self.ask(peer, block, is_old)));
+        let wait_for = |peer| if self.sources.contains(&peer) { self.wait } else { BRIEF_WAIT };
+        let peers = peers.take(self.idle.len() + MOST_PEERS).map(|peer| (peer, wait_for(peer)));
+        let ask = |peer, wait| async move {
+            let request = Request::StoreAfter { block, wait, request: layer_request(block) };
+            links.fetch(peer, Lane::Layers, &request, wait + SLACK).await.map(Incoming::bytes)
+        };
+        first_layer(block, peers.collect(), |peer| links.is_suspect(peer), ask).await
+    }
+}
+
+/// Asks the peers in turn, each with how long it may take to apply the block first. `ask` ends when
+/// the reply begins, and gives the future of its bytes.
+async fn first_layer<Begun, Whole>(
+    block: BlockNumber,
+    peers: Vec<(ServerId, Duration)>,
+    is_suspect: impl Fn(ServerId) -> bool,
+    ask: impl Fn(ServerId, Duration) -> Begun,
+) -> Option<Bytes>
+where
+    Begun: Future<Output = Result<Whole>>,
+    Whole: Future<Output = Result<Bytes>>,
+{
+    let mut peers = peers.into_iter().peekable();
+    let mut asked = FuturesUnordered::new();
+    let mut is_pruned = false;
+    loop {
+        if let Some((peer, wait)) = peers.next() {
+            // A peer that has yet to apply a block that another has pruned is a whole window behind,
+            // like this server. If each waited for the other, neither would catch up.
+            asked.push(ask(peer, if is_pruned { Duration::ZERO } else { wait }));
             // A suspect may be the only one with the layer, and well again, but is not waited for.
-            if peer.is_some_and(|peer| self.node.links.is_suspect(peer)) {
+            if is_suspect(peer) {
                 continue;
             }
-            let timeout = if peers.peek().is_some() { HEDGE_AFTER } else { Duration::MAX };
-            let Ok(begun) = tokio::time::timeout(timeout, asked.next()).await else { continue };
-            is_old |= matches!(&begun, Some(Err(error)) if error.code == Code::BlockPruned);
-            match begun.and_then(Result::ok) {
-                Some(incoming) => match incoming.bytes().await {
-                    Ok(layer) => return Some(layer),
-                    Err(error) => tracing::warn!(%block, %error, "a layer did not arrive whole"),
-                },
-                None if asked.is_empty() && peers.peek().is_none() => return None,
-                None => {}
-            }
+        }
+        let timeout = if peers.peek().is_some() { HEDGE_AFTER } else { Duration::MAX };
+        let Ok(begun) = tokio::time::timeout(timeout, asked.next()).await else { continue };
+        is_pruned |= matches!(&begun, Some(Err(error)) if error.code == Code::BlockPruned);
+        match begun.and_then(Result::ok) {
+            Some(whole) => match whole.await {
+                Ok(layer) => return Some(layer),
+                Err(error) => tracing::warn!(%block, %error, "a layer did not arrive whole"),
+            },
+            None if asked.is_empty() && peers.peek().is_none() => return None,
+            None => {}
         }
     }
 }
@@ -96,5 +107,37 @@ impl<'a> Peers<'a> {
 impl LayerSource for Peers<'_> {
     fn pull(&self, block: BlockNumber) -> BoxFuture<'_, Option<Bytes>> {
         Box::pin(self.download(block))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::{cell::RefCell, future::ready};
+
+    const LAYER: Bytes = Bytes::from_static(b"layer");
+
+    /// What comes of peers that refuse with these codes or have the layer, and the wait of each.
+    async fn outcome(refusals: &[Option<Code>]) -> (Option<Bytes>, Vec<Duration>) {
+        let peers = (0..refusals.len() as u64).map(|id| (ServerId(id), BRIEF_WAIT)).collect();
+        let waits = RefCell::new(Vec::new());
+        let ask = |peer: ServerId, wait| {
+            waits.borrow_mut().push(wait);
+            let refusal = refusals[peer.0 as usize];
+            ready(refusal.map_or(Ok(ready(Ok(LAYER))), |code| Err(code.because("a test"))))
+        };
+        (first_layer(BlockNumber(7), peers, |_| false, ask).await, waits.into_inner())
+    }
+
+    #[tokio::test]
+    async fn no_peer_is_waited_for_once_another_has_pruned_the_block() {
+        let [behind, pruned] = [Code::BlockNotFound, Code::BlockPruned].map(Some);
+        let (wait, no_wait) = (BRIEF_WAIT, Duration::ZERO);
+        assert_eq!(outcome(&[behind; 3]).await, (None, vec![wait; 3]));
+        assert_eq!(
+            outcome(&[behind, pruned, behind, behind]).await,
+            (None, vec![wait, wait, no_wait, no_wait])
+        );
+        assert_eq!(outcome(&[pruned, None, behind]).await, (Some(LAYER), vec![wait, no_wait]));
     }
 }
