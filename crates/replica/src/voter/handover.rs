@@ -1,12 +1,15 @@
 //! The leader passes the leadership to a voter that is fit for it.
 
-use crate::raft::{CLOSE_BEHIND_ENTRIES, Host, Incarnation, probe::probe, stopped};
+use crate::raft::{
+    CLOSE_BEHIND_ENTRIES, Host, Incarnation,
+    probe::{self, probe},
+    stopped,
+};
 use forkwood_trees::{Code, Result, ServerId};
 use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::LogIdOptionExt;
 use std::time::Duration;
 
-const SUCCESSOR_TIMEOUT: Duration = Duration::from_millis(300);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns once another voter leads.
@@ -17,7 +20,7 @@ pub async fn hand_over(node: &Host) -> Result<ServerId> {
 /// Asks the first fit voter that is `eligible` to take over, and returns whichever then leads.
 pub async fn hand_over_to(node: &Host, eligible: impl Fn(ServerId) -> bool) -> Result<ServerId> {
     let (run, leader) = (&*node.run()?, *node.leader.borrow());
-    let fit = |id| async move { (id, is_fit(node, run, id, SUCCESSOR_TIMEOUT).await) };
+    let fit = |id| async move { (id, is_fit(node, run, id, probe::TIMEOUT).await) };
     let voters = run.voters(node);
     let others = voters.voter_ids().filter(|id| *id != node.me.id && eligible(*id));
     let mut asked: FuturesUnordered<_> = others.map(fit).collect();

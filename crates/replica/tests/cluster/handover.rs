@@ -3,6 +3,7 @@
 use crate::harness::Cluster;
 use forkwood_replica::AdminCommand;
 use forkwood_trees::{Code, ServerId};
+use std::time::Duration;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn any_server_hands_the_leadership_to_any_voter_under_load() {
@@ -50,4 +51,19 @@ async fn a_leader_that_can_call_but_cannot_be_called_hands_over() {
     assert_ne!(cluster.status(others[0]).leader, Some(leader));
     cluster.wire.heal();
     cluster.assert_all_at(&header).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_that_is_slow_to_answer_is_not_taken_for_unfit() {
+    let cluster = Cluster::of(3).await;
+    let (leader, others) = cluster.leader().await;
+    cluster.wire.cut_calls(&[leader], &others[..1]);
+    // Well short of the silence after which a peer counts as down.
+    let answers_late = async {
+        tokio::time::sleep(Duration::from_millis(450)).await;
+        cluster.wire.heal();
+    };
+    let hand_over = cluster.admin(leader, AdminCommand::HandOver { to: Some(others[0]) });
+    tokio::join!(hand_over, answers_late).0.unwrap();
+    assert_eq!(cluster.leader().await.0, others[0]);
 }
