@@ -42,6 +42,7 @@ pub async fn run(node: Arc<Node>) {
         let store = node.applier.store().ok();
         let need = store.as_ref().and_then(Store::needs_copy);
         needed_since = need.as_ref().and(needed_since.or(Some(Instant::now())));
+        let has_store = store.is_some();
         let is_needed = match (store, &need) {
             (None, _) => *node.applier.wanted.borrow() > 0,
             (_, Some(NeedsCopy::LeftBehind(_))) => true,
@@ -53,6 +54,12 @@ pub async fn run(node: Arc<Node>) {
                 abandon_unfinished_copy(&node).await;
             }
             continue;
+        }
+        if has_store && last_failure.is_none() {
+            tracing::warn!(
+                why = cause(need.as_ref()),
+                "this server must copy the state from a peer"
+            );
         }
         // A copy that lacks the same block would not help.
         let must_be_ahead = matches!(need, Some(NeedsCopy::NoLayer(_) | NeedsCopy::LeftBehind(_)));
@@ -78,6 +85,15 @@ pub async fn run(node: Arc<Node>) {
                 }
             }
         }
+    }
+}
+
+/// Why a server that has a store gives it up.
+fn cause(need: Option<&NeedsCopy>) -> &str {
+    use NeedsCopy::*;
+    match need {
+        Some(Chain(why) | PeersMovedOn(why) | NoLayer(why) | LeftBehind(why)) => &why.message,
+        None => "it is further behind than the voters' logs reach, which `log_keep_bytes` sets",
     }
 }
 

@@ -24,6 +24,8 @@ pub struct LoadReport {
     pub stolen_percent: u32,
     /// Whether the server loses much more time to its host than the others do.
     pub is_slow: bool,
+    /// The first entry that a follower has yet to apply, which the voters keep for it.
+    pub next_entry: Option<u64>,
 }
 
 /// Each load report with its version. The greater pair is the newer.
@@ -55,6 +57,13 @@ impl LoadReports {
 
     pub fn of(&self, id: ServerId, max_age: Duration) -> Option<LoadReport> {
         self.0.lock().get(&id).filter(|it| it.heard.elapsed() < max_age).map(|it| it.load_report)
+    }
+
+    /// The oldest entry that is needed by a server that was heard within `max_age`.
+    pub fn oldest_needed_entry(&self, max_age: Duration) -> Option<u64> {
+        let gossip_table = self.0.lock();
+        let live = gossip_table.values().filter(|it| it.heard.elapsed() < max_age);
+        live.filter_map(|it| it.load_report.next_entry).min()
     }
 
     pub fn merge(&self, me: ServerId, heard: GossipTable) {

@@ -1,7 +1,7 @@
 //! The handle through which a server uses its replica.
 
 use crate::{
-    AdminCommand, LoadReport, Member, ReplicaConfig, ReplicaStatus, admin, lifecycle,
+    AdminCommand, LoadReport, Member, ReplicaConfig, ReplicaStatus, Role, admin, lifecycle,
     node::{Node, joined},
     raft::Host,
     service, submit,
@@ -132,6 +132,13 @@ impl Replica {
     /// Reaches the other servers within a few seconds.
     pub fn report_load(&self, load_report: LoadReport) {
         self.node.load_reports.post(self.node.me.id, load_report);
+    }
+
+    /// For [`LoadReport::next_entry`]. A follower that cannot apply entries has no use for them.
+    pub fn next_entry(&self) -> Option<u64> {
+        let Node { me, applier, .. } = &*self.node.shared;
+        let can_follow = me.role == Role::Follower && applier.trouble().is_none();
+        Some(applier.applied()).filter(|&applied| can_follow && applied > 0)
     }
 
     /// The last load report of each member that this server has heard anew within `max_age`.

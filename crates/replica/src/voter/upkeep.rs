@@ -17,6 +17,9 @@ const CHORES_EVERY: Duration = Duration::from_millis(500);
 const ROUNDS_BEFORE_HANDING_OVER: u64 = 2;
 /// The most that peers can make a voter keep besides its usual log.
 const HELD_BYTES: u64 = 2 << 30;
+/// The log is kept for a follower until it has been unheard for this long. Reports are passed on
+/// once a second.
+const FOLLOWER_SILENCE: Duration = Duration::from_secs(4);
 
 /// Returns only why Raft must start again.
 pub async fn run(node: &Host, run: &Incarnation, raft: &Raft) -> Result<Infallible> {
@@ -123,11 +126,16 @@ async fn trim(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     if applied > snapshot {
         raft.trigger().snapshot().await.map_err(stopped)?;
     }
-    let held = *run.held_until.lock() > std::time::Instant::now();
-    let keep_bytes = node.config.log_keep_bytes.saturating_add(if held { HELD_BYTES } else { 0 });
+    // A follower that only lags would otherwise end its forks and copy the whole state.
+    let needed = node.load_reports.oldest_needed_entry(FOLLOWER_SILENCE);
+    let has_room = !node.is_short_of_disk.load(Ordering::SeqCst);
+    let needed = needed.filter(|_| has_room).unwrap_or(u64::MAX);
+    let needed = if *run.held_until.lock() > std::time::Instant::now() { 0 } else { needed };
     let (first_kept, purged) = {
         let index = run.log.index();
-        (index.tail_within(keep_bytes).max(run.log.condemned()), index.purged)
+        let [usual, utmost] = [0, HELD_BYTES]
+            .map(|extra| index.tail_within(node.config.log_keep_bytes.saturating_add(extra)));
+        (needed.clamp(utmost, usual).max(run.log.condemned()), index.purged)
     };
     // Raft itself stops at the snapshot, which is what the store has synced.
     if first_kept > purged.next_index() {

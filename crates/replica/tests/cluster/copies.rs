@@ -1,8 +1,9 @@
 //! A server that is empty, or further behind than the log reaches, copies the state once.
 
 use crate::harness::{Cluster, dir_bytes};
-use forkwood_replica::Phase;
+use forkwood_replica::{LoadReport, Phase};
 use forkwood_trees::ServerId;
+use std::{cell::Cell, time::Duration};
 
 async fn with_a_short_log() -> Cluster {
     let cluster = Cluster::founded(3, 0, |config| config.log_keep_bytes = 16 << 10).await;
@@ -102,4 +103,40 @@ async fn a_follower_keeps_its_state_while_the_voters_are_opening_their_logs() {
     cluster.start_all(1..=3).await;
     cluster.assert_all_at(&header).await;
     assert_eq!(cluster.status(ServerId(4)).copied_bytes, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_is_kept_for_a_follower_that_lags_until_it_falls_silent() {
+    let cluster = Cluster::founded(1, 1, |config| config.log_keep_bytes = 1).await;
+    cluster.start_all(1..=2).await;
+    let (voter, follower) = (cluster.replica(ServerId(1)), cluster.replica(ServerId(2)));
+    assert_eq!(voter.next_entry(), None);
+    let next_entry = Cell::new(follower.next_entry());
+    let reports = async {
+        loop {
+            follower.report_load(LoadReport { next_entry: next_entry.get(), ..<_>::default() });
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    // Each block's entry has 64,000 bytes of leaves.
+    let blocks_in_log = || voter.status().log_bytes / 64_000;
+    let lags = async {
+        let is_heard = || voter.load_reports(Duration::MAX).contains_key(&ServerId(2));
+        cluster.until("the voter has the report", is_heard).await;
+        let mut applied = Vec::new();
+        for _ in 0..5 {
+            cluster.commit_leaves(ServerId(1), 1000).await;
+            applied.push(voter.status().applied_entries);
+        }
+        next_entry.set(Some(applied[1]));
+        cluster.until("the log is trimmed", || blocks_in_log() < 4).await;
+        // Had it gone by `log_keep_bytes`, this would be time enough to trim it all.
+        tokio::time::sleep(Duration::from_millis(1500)).await;
+        assert_eq!(blocks_in_log(), 3);
+    };
+    tokio::select! {
+        () = reports => {}
+        () = lags => {}
+    }
+    cluster.until("the log is trimmed in full", || blocks_in_log() == 0).await;
 }
