@@ -400,5 +400,22 @@ it had acknowledged any block.
 - TypeScript, the Aztec socket, backups, stalls and limits rest on their own tests, as before.
 
 **Still open.** An archive that must copy the state asks the other archives once. If none answers just then, it leaves a gap, or starts without a history, and never tries again.
-Seed 211 once failed `no_needless_errors` at 74f6ff8, on a machine at a load of 100, when two followers copied the state after slow links. Two runs on quieter machines did not repeat that. With slow links alone, two runs copied 0 and
-26 MB, against 3 and 0 MB at 4e6e3b3, which is too few to rule out a regression.
+
+## Failures that were seen once
+
+None came back when it was merely repeated on a machine at a load of 100: 9 runs of seed 211, and about 100 of each test, some frozen for up to 0.7 s at a time. The first failures' logs were gone.
+So each cause below was found by reading, and then shown to give that failure. That it was the cause on the day is likely, and not proved.
+
+| Failure | Cause | Shown by | Fix |
+|---|---|---|---|
+| Seed 211 on a spread base broke `no_needless_errors` when two followers copied the state | The runs keep 256 KiB of log, less than one slot of 1,000 transactions. A follower that lagged for a few seconds, with no fault, was overtaken by the purge and ended its forks | With hand-overs as the only fault, on three busy cores, two followers did so | The voters keep the log for a follower that still reports |
+| A test of hand-overs | The leader gave a successor 300 ms to answer, and then refused for good, or stopped without one | A link that stalls for 450 ms | It waits 1.5 s, as for any peer |
+
+The first guess for seed 211 was that the holders had passed the followers over. But those copied at block 8 of a window of 40, when nothing was pruned. No log line said why a server gave up its state, and now one does.
+
+| To keep a lagging follower in the log | Verdict |
+|---|---|
+| A longer log in the harness | It would only hide the case, which four of the largest blocks also make with the default log |
+| Keep the last 10 s of entries | It holds the log for the dead too, so short faults would no longer reach the copy |
+| The relay keeps what it was last asked for | A follower that lags also turns to other voters, which have purged it |
+| **The follower's load report names its next entry** | Kept. It reaches every voter with no new message, and lapses 4 s after the last |
