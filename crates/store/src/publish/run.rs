@@ -13,6 +13,7 @@ use crate::trail::{Cursor, TrailedBlock};
 use crate::view::{View, decode_steps};
 use forkwood_trees::{Code, Error, Item, Result, TreeId, TreeState};
 use futures::{FutureExt, future::BoxFuture, future::Shared};
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -35,7 +36,7 @@ pub(super) async fn run(
         decode.await.map(Arc::new)
     };
     let steps = steps.boxed().shared();
-    let run_tree = |tree: TreeId| {
+    let open_tree = |tree: TreeId| {
         let run = TreeRun {
             block: block.clone(),
             tree,
@@ -44,9 +45,12 @@ pub(super) async fn run(
             publication: publication.clone(),
             transfer: transfer.clone(),
         };
-        run.body()
+        async move { Ok::<_, Infallible>((run.open_on_own_base().await, run)) }
     };
-    let bodies = sched::in_parallel(block.storage.trees().map(run_tree).collect()).await;
+    // Validators repeat the look-ups and the hashing until their trees are open, so that goes first.
+    let Ok(opened) = sched::in_parallel(block.storage.trees().map(open_tree).collect()).await;
+    let bodies = opened.into_iter().map(|(end, run)| run.body(end)).collect();
+    let bodies = sched::in_parallel(bodies).await;
     let bodies = bodies.inspect_err(|error| {
         tracing::warn!(%error, base = %block.header.number, "a published block was not run");
     })?;
@@ -68,12 +72,31 @@ struct TreeRun {
 }
 
 impl TreeRun {
-    async fn body(self) -> Result<TreeBody> {
+    fn is_unchanged(&self) -> bool {
+        self.state == self.block.header.trees[self.tree.at()]
+    }
+
+    /// Takes the steps on a whole base, lets forks follow them, and gives their end.
+    ///
+    /// It takes nothing but the steps from the origin, so forks that follow get what they would have
+    /// worked out themselves from this disk, and need not wait for the root.
+    async fn open_on_own_base(&self) -> Option<Cursor> {
+        if self.is_unchanged() || !self.block.storage.base.searches_alone() {
+            return None;
+        }
+        let steps = self.steps.clone().await.ok()?;
+        let end =
+            Cursor::run_on_block(&self.block, self.tree, &steps[self.tree.at()]).await.ok()?;
+        end.open_to_all(&self.block);
+        Some(end)
+    }
+
+    async fn body(self, opened: Option<Cursor>) -> Result<TreeBody> {
         let Self { ref block, tree, state, .. } = self;
-        let (end, old) = if state == block.header.trees[tree.at()] {
+        let (end, old) = if self.is_unchanged() {
             (Cursor::start(block, tree), Arc::default())
-        } else if block.storage.base.searches_alone()
-            && let Ok(run) = self.on_own_base().await
+        } else if let Some(end) = opened
+            && let Ok(run) = self.on_own_base(end).await
         {
             run
         } else {
@@ -82,15 +105,12 @@ impl TreeRun {
         Ok(tree_body(block, end, state, old).await)
     }
 
-    /// Gives the end of the steps, and the groups that they touch as the block has them.
+    /// Gives the hashed end of the steps, and the groups that they touch as the block has them.
     ///
-    /// It takes nothing but the steps from the origin, so forks that follow get what they would have
-    /// worked out themselves from this disk, and need not wait for the root. If that differs, a
-    /// proof tells whether the disk is to blame, and then those forks are lost like all the block's.
-    async fn on_own_base(&self) -> Result<(Cursor, Arc<Groups>)> {
-        let (block, steps) = (&self.block, self.steps.clone().await?);
-        let mut end = Cursor::run_on_block(block, self.tree, &steps[self.tree.at()]).await?;
-        end.open_to_all(block);
+    /// If the root differs, a proof tells whether this disk is to blame. All the block's forks here
+    /// are then lost, whether they followed or not.
+    async fn on_own_base(&self, mut end: Cursor) -> Result<(Cursor, Arc<Groups>)> {
+        let block = &self.block;
         if end.state(block).await? != self.state {
             prove_trail(block, &end, end.read_multiproof(block).await?).await?;
             return Err(unsound("steps that do not give its root"));

@@ -8,6 +8,7 @@ use super::node::Node;
 use super::overlay::Overlay;
 use super::plan::{Source, Subtree};
 use super::rehash::rehash;
+use super::segment::Segment;
 use super::versions::LastVersions;
 use super::{Cursor, TrailedBlock};
 use crate::block::Block;
@@ -194,6 +195,21 @@ impl Cursor {
         let mut hashes = self.segment.hashes.lock();
         hashes.points.insert(self.count, Arc::downgrade(point));
         hashes.kept.push(point.clone());
+    }
+
+    /// Gives `published`, which has this cursor's changes, the points just behind this cursor.
+    /// The forks that shared those move over too, and would otherwise all hash them again at once.
+    pub(super) fn hand_points_to(&self, published: &Segment) {
+        let near = self.count.saturating_sub(2 * NEAR)..=self.count;
+        let own = self.segment.hashes.lock();
+        let mut points: Vec<_> =
+            own.points.range(near).filter_map(|(_, it)| it.upgrade()).collect();
+        drop(own);
+        let mut hashes = published.hashes.lock();
+        points.retain(|it| hashes.points.get(&it.count).is_none_or(|it| it.strong_count() == 0));
+        published.charge(points.iter().map(|it| it.made_bytes.load(Relaxed)).max().unwrap_or(0));
+        hashes.points.extend(points.iter().map(|point| (point.count, Arc::downgrade(point))));
+        hashes.kept.extend(points);
     }
 
     /// Whether nothing on this segment has been hashed this far.

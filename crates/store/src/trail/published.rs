@@ -124,6 +124,9 @@ impl Cursor {
         for segment in segments.into_iter().rev() {
             let there = Self { segment, ..self.clone() };
             if there.clone().follow(&[step]) == 1 && self.has_the_changes_of(&there).await {
+                if self.segment.is_followed() && block.storage.has_memory_to_spare() {
+                    self.hand_points_to(&there.segment);
+                }
                 *self = there;
                 return true;
             }
