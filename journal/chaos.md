@@ -409,6 +409,7 @@ So each cause below was found by reading, and then shown to give that failure. T
 | Failure | Cause | Shown by | Fix |
 |---|---|---|---|
 | Seed 211 on a spread base broke `no_needless_errors` when two followers copied the state | The runs keep 256 KiB of log, less than one slot of 1,000 transactions. A follower that lagged for a few seconds, with no fault, was overtaken by the purge and ended its forks | With hand-overs as the only fault, on three busy cores, two followers did so | The voters keep the log for a follower that still reports |
+| A test of a state copy beside a busy donor | The thread that ends leases held every readable block while it swept their trails. If it lost its core, it pinned a block that left the window, and the donor folded late | With a pause of 30 ms planted in the sweep, 3 of 3 runs failed as "pruning stalled", and with the fix 0 of 4 | It holds only the trails |
 | A test of hand-overs | The leader gave a successor 300 ms to answer, and then refused for good, or stopped without one | A link that stalls for 450 ms | It waits 1.5 s, as for any peer |
 
 The first guess for seed 211 was that the holders had passed the followers over. But those copied at block 8 of a window of 40, when nothing was pruned. No log line said why a server gave up its state, and now one does.

@@ -3,6 +3,7 @@
 use super::Inner;
 use super::past::Archived;
 use crate::directory::DirectoryLock;
+use crate::trail::{Trail, TrailedBlock};
 use forkwood_trees::Result;
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -116,8 +117,11 @@ impl Inner {
         forks.retain(|fork| fork.sweep(self.storage.options.lease));
         // Only this thread removes forks, so the first `swept` are still the same ones.
         self.forks.lock().splice(..swept, forks);
-        let mut blocks: Vec<_> = self.blocks.read().readable.values().cloned().collect();
-        blocks.extend(self.archived.iter().flat_map(Archived::open_blocks));
-        blocks.iter().flat_map(|block| block.trails.iter()).for_each(crate::trail::Trail::sweep);
+        // To hold the blocks themselves would pin one that leaves the window meanwhile.
+        let trails_of = |block: &Arc<TrailedBlock>| block.trails.clone();
+        let mut trails = Vec::from_iter(self.blocks.read().readable.values().map(trails_of));
+        trails
+            .extend(self.archived.iter().flat_map(Archived::open_blocks).map(|it| trails_of(&it)));
+        trails.iter().flat_map(|trails| trails.iter()).for_each(Trail::sweep);
     }
 }
