@@ -1,32 +1,23 @@
 //! Reading a view's base, a block or a proposal: from the cache, or else in batches from any server.
 //!
-//! Misses name the base and not the fork, so they never wait behind the fork's writes. A key list
-//! goes to the fork, since the servers that take validators' forks are the ones that have its answer.
+//! Misses name the base and not the fork, so they never wait behind the fork's writes.
 
-use super::{cache::Cache, index::Key, items::Items, writer::Writer};
+use super::{cache::Cache, index::Key, items::Items};
 use crate::Client;
-use crate::servers::{self, Link, Purpose};
 use forkwood_trees::{
-    Answer, Code, Error, Field, Header, KeysDigest, Op, Parent, Read, Result, SharedKeys, TreeId,
-    TreeKind, Values,
+    Answer, Code, Error, Field, Header, Parent, Read, Result, TreeId, TreeKind, Values,
 };
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::Arc;
 use tokio::sync::{Semaphore, SetOnce};
 
 /// The keys of one read, which are well within what a request may hold.
-const KEYS_PER_READ: usize = 1 << 16;
+pub(super) const KEYS_PER_READ: usize = 1 << 16;
 /// Later misses gather in one batch until one of these is answered.
 const BATCHES_IN_FLIGHT: usize = 4;
-/// A genesis has at most this many trees, and a list of the default size this many reads for each.
-const MAX_LISTS: usize = 64;
-/// A list is about a megabyte, so the validators on any further servers send it themselves.
-const MAX_SERVERS_TOLD: usize = 8;
 
-/// Keys by tree, with nothing about their values. A proposal can carry it for the validators.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeyList(pub Vec<(TreeId, Arc<[Field]>)>);
+/// Some keys of one tree.
+pub(super) type TreeKeys = (TreeId, Arc<[Field]>);
 
 /// What an executor's view has asked of the servers in order to read its base.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -39,10 +30,11 @@ pub struct Fetches {
     pub misses: u64,
 }
 
-pub(super) struct Base {
+/// Reads and caches the state that a view's writes are on top of.
+pub(super) struct BaseReader {
     pub header: Header,
     pub cached_keys: usize,
-    client: Client,
+    pub client: Client,
     state: Mutex<State>,
     room_in_flight: Semaphore,
 }
@@ -76,14 +68,7 @@ impl Drop for PendingParent {
 
 type Answered = SetOnce<Result<Vec<Option<Field>>>>;
 
-impl KeyList {
-    /// The number of keys over all trees.
-    pub fn key_count(&self) -> usize {
-        self.0.iter().map(|(_, keys)| keys.len()).sum()
-    }
-}
-
-impl Base {
+impl BaseReader {
     pub fn new(client: Client, header: Header, parent: Parent, cached_keys: usize) -> Arc<Self> {
         let cache = Cache::new(cached_keys);
         let parent = Arc::new(SetOnce::new_with(Some(Some(parent))));
@@ -125,8 +110,13 @@ impl Base {
         PendingParent(state.parent.clone())
     }
 
-    /// Waits for a seal that is under way.
-    async fn parent(&self) -> Result<Parent> {
+    /// What the view reads, unless a seal is under way or has failed.
+    pub fn parent_now(&self) -> Option<Parent> {
+        self.state.lock().parent.get().copied().flatten()
+    }
+
+    /// What the view reads. It waits for a seal that is under way.
+    pub async fn parent(&self) -> Result<Parent> {
         let cell = self.state.lock().parent.clone();
         cell.wait().await.ok_or_else(|| Code::ForkNotFound.because("the view's last seal failed"))
     }
@@ -135,11 +125,11 @@ impl Base {
         self.state.lock().fetches
     }
 
-    pub fn keys_read(&self) -> KeyList {
-        KeyList(by_tree(self.state.lock().cache.keys_read()))
+    pub fn keys_read(&self) -> Vec<TreeKeys> {
+        by_tree(self.state.lock().cache.keys_read())
     }
 
-    /// The outer `None` is a miss.
+    /// A cached value. The outer `None` is a miss.
     pub fn peek(&self, key: &Key) -> Option<Option<Field>> {
         self.state.lock().cache.peek(key)
     }
@@ -149,7 +139,7 @@ impl Base {
         self.state.lock().cache.rewind();
     }
 
-    /// [`Base::peek`] that counts as a read if it hits.
+    /// [`BaseReader::peek`] that counts as a read if it hits.
     #[inline]
     pub fn read_cached(&self, key: &Key) -> Option<Option<Field>> {
         self.state.lock().cache.read(key)
@@ -185,10 +175,7 @@ impl Base {
     /// Reads the keys in one round trip, and caches them.
     pub async fn fetch(&self, keys: &[Key]) -> Result<Vec<Option<Field>>> {
         let lists = by_tree(keys.iter().map(|key| (key.tree, key.field)));
-        let read = |(tree, keys): &(TreeId, Arc<[Field]>)| Read::Values {
-            tree: *tree,
-            keys: keys.to_vec(),
-        };
+        let read = |(tree, keys): &TreeKeys| Read::Values { tree: *tree, keys: keys.to_vec() };
         let parent = self.parent().await?;
         self.count_round_trip(keys.len());
         let answers = read_at(&self.client, parent, lists.iter().map(read).collect()).await;
@@ -200,70 +187,8 @@ impl Base {
         Ok(keys.iter().flat_map(|key| by_tree[key.tree.at()].next()).collect())
     }
 
-    /// Sends a key list to the servers. Nobody waits for this, since a server that misses it is
-    /// sent the list by a validator.
-    pub fn announce(&self, list: &KeyList) {
-        let read = |(tree, keys): &(TreeId, Arc<[Field]>)| Read::SharedValues {
-            tree: *tree,
-            keys: SharedKeys::Listed(keys.clone()),
-        };
-        let reads = Vec::from_iter(list.0.iter().map(read));
-        let Some(parent) = self.state.lock().parent.get().copied().flatten() else { return };
-        let mut links = self.client.links();
-        servers::rank(&mut links, Purpose::Fork);
-        let class = |link: &Arc<Link>| (link.tier(), link.is_for_validators.load(Relaxed));
-        let best = links.first().map(class);
-        for link in links.iter().filter(|link| Some(class(link)) == best).take(MAX_SERVERS_TOLD) {
-            let (client, reads) = (self.client.on(link.server.id), reads.clone());
-            tokio::spawn(async move { read_at(&client, parent, reads).await });
-        }
-    }
-
-    pub async fn load(&self, fork: &Writer, list: &KeyList) {
-        let (mut lists, mut room) = (Vec::new(), self.cached_keys);
-        for (tree, keys) in list.0.iter().take(MAX_LISTS) {
-            let count = keys.len().min(room).min(KEYS_PER_READ);
-            let is_indexed = self.client.genesis().tree(*tree).is_ok_and(|t| t.kind.is_indexed());
-            if is_indexed && count > 0 {
-                room -= count;
-                lists.push((
-                    *tree,
-                    if count < keys.len() { keys[..count].into() } else { keys.clone() },
-                ));
-            }
-        }
-        // After a refused seal, the fork would answer for the base before it.
-        let Ok(parent) = self.parent().await else { return };
-        let by_digest = |keys: &Arc<[Field]>| SharedKeys::Named(KeysDigest::of(keys));
-        let unknown = self.load_shared(fork, parent, lists, by_digest).await;
-        self.load_shared(fork, parent, unknown, |keys| SharedKeys::Listed(keys.clone())).await;
-    }
-
-    /// Loads key lists by their digests, and gives back those that it could not load.
-    async fn load_shared(
-        &self,
-        fork: &Writer,
-        parent: Parent,
-        mut lists: Vec<(TreeId, Arc<[Field]>)>,
-        form: impl Fn(&Arc<[Field]>) -> SharedKeys,
-    ) -> Vec<(TreeId, Arc<[Field]>)> {
-        if lists.is_empty() {
-            return lists;
-        }
-        let read = |(tree, keys): &(TreeId, _)| {
-            Op::Read(Read::SharedValues { tree: *tree, keys: form(keys) })
-        };
-        let reads = lists.iter().map(read).collect();
-        self.count_round_trip(0);
-        let mut answers = fork.ask(reads, (0..lists.len()).collect()).await.into_iter();
-        lists.retain(|(tree, keys)| {
-            let answer = answers.next().expect("each read has a result");
-            let is_loaded =
-                answer.and_then(|answer| self.remember(parent, *tree, keys, answer)).is_ok();
-            self.state.lock().fetches.keys += if is_loaded { keys.len() as u64 } else { 0 };
-            !is_loaded
-        });
-        lists
+    pub fn count_loaded(&self, keys: usize) {
+        self.state.lock().fetches.keys += keys as u64;
     }
 
     pub fn count_round_trip(&self, keys: usize) {
@@ -273,7 +198,7 @@ impl Base {
     }
 
     /// Caches an answer about `parent`, unless a seal has been called since it was asked for.
-    fn remember(
+    pub fn remember(
         &self,
         parent: Parent,
         tree: TreeId,
@@ -293,7 +218,11 @@ impl Base {
     }
 }
 
-async fn read_at(client: &Client, parent: Parent, reads: Vec<Read>) -> Vec<Result<Answer>> {
+pub(super) async fn read_at(
+    client: &Client,
+    parent: Parent,
+    reads: Vec<Read>,
+) -> Vec<Result<Answer>> {
     match parent {
         Parent::Block(block) => client.read(block, reads).await,
         Parent::Proposal(proposal) => client.read_proposal(proposal, reads).await,
@@ -306,7 +235,7 @@ pub(super) fn is_out_of_reach(error: &Error) -> bool {
 }
 
 /// Each tree's keys in their order, in lists that one read can hold.
-fn by_tree(keys: impl Iterator<Item = (TreeId, Field)>) -> Vec<(TreeId, Arc<[Field]>)> {
+fn by_tree(keys: impl Iterator<Item = (TreeId, Field)>) -> Vec<TreeKeys> {
     let mut lists: Vec<(TreeId, Vec<Field>)> = Vec::new();
     for (tree, key) in keys {
         match lists.iter_mut().find(|(id, keys)| *id == tree && keys.len() < KEYS_PER_READ) {

@@ -5,18 +5,21 @@
 
 mod base;
 mod cache;
+mod dry_run;
 mod index;
 mod items;
+mod key_list;
 mod known;
 mod overlay;
 mod proposals;
 mod submit;
 mod writer;
 
-pub use base::{Fetches, KeyList};
+pub use base::Fetches;
+pub use key_list::KeyList;
 
 use crate::{Client, ReplayableFork};
-use base::{Base, is_out_of_reach};
+use base::{BaseReader, is_out_of_reach};
 use forkwood_trees::{
     Answer, BlockNumber, Code, ExpectedRoots, Field, Header, Item, Op, Read, Result, TreeId,
     TreeKind, TreeState,
@@ -28,9 +31,6 @@ use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use submit::misfit;
 use writer::Writer;
-
-/// A dry run that still finds new keys after this many passes leaves the rest to the real run.
-const MAX_DRY_PASSES: usize = 8;
 
 /// How much an [`ExecutorView`] caches, and how it batches its writes.
 #[derive(Clone, Copy, Debug)]
@@ -61,7 +61,7 @@ impl Default for ViewOptions {
 pub struct ExecutorView(Arc<Inner>);
 
 struct Inner {
-    base: Arc<Base>,
+    base: Arc<BaseReader>,
     /// Whatever is handed to the writer under this lock keeps the order of the view's calls.
     local: Mutex<Local>,
     mode: Mode,
@@ -96,13 +96,13 @@ impl ExecutorView {
             Some(proposal) => (proposal.id.into(), Overlay::new(&proposal.trees)),
             None => (header.number.into(), Overlay::new(&header.trees)),
         };
-        let base = Base::new(client.clone(), header, parent, options.cached_keys.max(1));
+        let base = BaseReader::new(client.clone(), header, parent, options.cached_keys.max(1));
         let writer = Writer::spawn(fork.rebuilding_when_lost(), options.retry_timeout);
         let items_per_write = options.items_per_write.max(1);
         Self::new(base, overlay, Mode::Real { writer, items_per_write })
     }
 
-    fn new(base: Arc<Base>, overlay: Overlay, mode: Mode) -> Self {
+    fn new(base: Arc<BaseReader>, overlay: Overlay, mode: Mode) -> Self {
         let local = Mutex::new(Local { overlay, commits_called: 0, is_frozen: false });
         Self(Arc::new(Inner { base, local, mode }))
     }
@@ -228,76 +228,6 @@ impl ExecutorView {
             local.is_frozen = verdict.as_ref().err().is_none_or(|e| e.code == Code::OutcomeUnknown);
         }
         verdict
-    }
-
-    /// Fetches what these transactions will read, in a few round trips however many they are.
-    ///
-    /// It executes them in order on a scratch copy of this view, where a key that is not at hand
-    /// reads as absent. It fetches those keys together, and repeats until none is missing. So
-    /// `execute` must tolerate any value and have no effect outside the view that it is given. What
-    /// it returns is ignored, and the checkpoints that it leaves open are reverted.
-    pub async fn dry_run<'a, T, F: Future>(
-        &self,
-        transactions: &'a [T],
-        execute: impl Fn(Self, &'a T) -> F,
-    ) -> Result<()> {
-        let (base, mut room) = (&self.0.base, self.0.base.cached_keys);
-        for _ in 0..MAX_DRY_PASSES {
-            self.check_sound()?;
-            base.rewind_cache();
-            let overlay = self.0.local.lock().overlay.scratch_copy();
-            let scratch = Self::new(base.clone(), overlay, Mode::Dry(Mutex::default()));
-            for transaction in transactions {
-                execute(scratch.clone(), transaction).await;
-                scratch.0.local.lock().overlay.revert_all();
-            }
-            let Mode::Dry(missed) = &scratch.0.mode else { unreachable!("it was made so") };
-            let mut missed = std::mem::take(&mut missed.lock().keys);
-            drop(scratch);
-            // More would push out what the first transactions need.
-            missed.truncate(room);
-            if missed.is_empty() {
-                break;
-            }
-            room -= missed.len();
-            match base.fetch(&missed).await {
-                // Only the fork can still read the base, and its answers are not cached.
-                Err(error) if is_out_of_reach(&error) => break,
-                fetched => fetched?,
-            };
-        }
-        base.rewind_cache();
-        if let Ok(writer) = self.writer() {
-            writer.note_wait();
-        }
-        Ok(())
-    }
-
-    /// The keys that real reads have needed from the base, for a proposal to carry.
-    pub fn keys_read(&self) -> KeyList {
-        self.0.base.keys_read()
-    }
-
-    /// [`keys_read`](Self::keys_read) for a proposer, whose keys are no secret any more. It also
-    /// sends them, in the background, to the servers that take validators. Those look them up while
-    /// the proposal travels, and no validator has to send them.
-    pub fn publish_keys(&self) -> KeyList {
-        let keys = self.keys_read();
-        self.0.base.announce(&keys);
-        keys
-    }
-
-    /// Fetches the keys of a **public** list, such as a proposal's. A server looks each such list up
-    /// once, and a client takes a second round trip to send it only if the server lacks it. The view
-    /// then expects its writes to be the proposer's, and names them by their digests.
-    ///
-    /// A list that is wrong, partial or too long, or that cannot be fetched, costs only time.
-    pub async fn load(&self, keys: &KeyList) {
-        if let Ok(writer) = self.writer() {
-            writer.expect_known_writes();
-            self.0.base.load(writer, keys).await;
-            writer.note_wait();
-        }
     }
 
     /// What the reads have cost so far.

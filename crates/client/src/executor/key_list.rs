@@ -1,0 +1,125 @@
+//! Key lists: what a builder has read, which its validators then fetch in one round trip.
+//!
+//! A list is asked for on the fork, since the servers that take validators' forks are the ones that
+//! have its answer.
+
+use super::ExecutorView;
+use super::base::{BaseReader, KEYS_PER_READ, TreeKeys, read_at};
+use super::writer::Writer;
+use crate::servers::{self, Link, Purpose};
+use forkwood_trees::{Field, KeysDigest, Op, Parent, Read, SharedKeys, TreeId};
+use serde::{Deserialize, Serialize};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+/// A genesis has at most this many trees, and a list of the default size this many reads for each.
+const MAX_LISTS: usize = 64;
+/// A list is about a megabyte, so the validators on any further servers send it themselves.
+const MAX_SERVERS_TOLD: usize = 8;
+
+/// Keys by tree, with nothing about their values. A proposal can carry it for the validators.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyList(pub Vec<(TreeId, Arc<[Field]>)>);
+
+impl KeyList {
+    /// The number of keys over all trees.
+    pub fn key_count(&self) -> usize {
+        self.0.iter().map(|(_, keys)| keys.len()).sum()
+    }
+}
+
+impl ExecutorView {
+    /// The keys that real reads have needed from the base, for a proposal to carry.
+    pub fn keys_read(&self) -> KeyList {
+        KeyList(self.0.base.keys_read())
+    }
+
+    /// [`keys_read`](Self::keys_read) for a proposer, whose keys are no secret any more. It also
+    /// sends them, in the background, to the servers that take validators. Those look them up while
+    /// the proposal travels, and no validator has to send them.
+    pub fn publish_keys(&self) -> KeyList {
+        let keys = self.keys_read();
+        self.0.base.announce(&keys);
+        keys
+    }
+
+    /// Fetches the keys of a **public** list, such as a proposal's. A server looks each such list up
+    /// once, and a client takes a second round trip to send it only if the server lacks it. The view
+    /// then expects its writes to be the proposer's, and names them by their digests.
+    ///
+    /// A list that is wrong, partial or too long, or that cannot be fetched, costs only time.
+    pub async fn load(&self, keys: &KeyList) {
+        if let Ok(writer) = self.writer() {
+            writer.expect_known_writes();
+            self.0.base.load(writer, keys).await;
+            writer.note_wait();
+        }
+    }
+}
+
+impl BaseReader {
+    /// Sends a key list to the servers. Nobody waits for this, since a server that misses it is
+    /// sent the list by a validator.
+    fn announce(&self, list: &KeyList) {
+        let read = |(tree, keys): &TreeKeys| Read::SharedValues {
+            tree: *tree,
+            keys: SharedKeys::Listed(keys.clone()),
+        };
+        let reads = Vec::from_iter(list.0.iter().map(read));
+        let Some(parent) = self.parent_now() else { return };
+        let mut links = self.client.links();
+        servers::rank(&mut links, Purpose::Fork);
+        let class = |link: &Arc<Link>| (link.tier(), link.is_for_validators.load(Relaxed));
+        let best = links.first().map(class);
+        for link in links.iter().filter(|link| Some(class(link)) == best).take(MAX_SERVERS_TOLD) {
+            let (client, reads) = (self.client.on(link.server.id), reads.clone());
+            tokio::spawn(async move { read_at(&client, parent, reads).await });
+        }
+    }
+
+    async fn load(&self, writer: &Writer, list: &KeyList) {
+        let (mut lists, mut room) = (Vec::new(), self.cached_keys);
+        for (tree, keys) in list.0.iter().take(MAX_LISTS) {
+            let count = keys.len().min(room).min(KEYS_PER_READ);
+            let is_indexed = self.client.genesis().tree(*tree).is_ok_and(|t| t.kind.is_indexed());
+            if is_indexed && count > 0 {
+                room -= count;
+                let keys = if count < keys.len() { keys[..count].into() } else { keys.clone() };
+                lists.push((*tree, keys));
+            }
+        }
+        // After a refused seal, the fork would answer for the base before it.
+        let Ok(parent) = self.parent().await else { return };
+        let by_digest = |keys: &Arc<[Field]>| SharedKeys::Named(KeysDigest::of(keys));
+        let unknown = self.load_shared(writer, parent, lists, by_digest).await;
+        self.load_shared(writer, parent, unknown, |keys| SharedKeys::Listed(keys.clone())).await;
+    }
+
+    /// Asks for key lists in the given `form`, and gives back those that it could not load.
+    async fn load_shared(
+        &self,
+        writer: &Writer,
+        parent: Parent,
+        mut lists: Vec<TreeKeys>,
+        form: impl Fn(&Arc<[Field]>) -> SharedKeys,
+    ) -> Vec<TreeKeys> {
+        if lists.is_empty() {
+            return lists;
+        }
+        let read = |(tree, keys): &(TreeId, _)| {
+            Op::Read(Read::SharedValues { tree: *tree, keys: form(keys) })
+        };
+        let reads = lists.iter().map(read).collect();
+        self.count_round_trip(0);
+        let mut answers = writer.ask(reads, (0..lists.len()).collect()).await.into_iter();
+        lists.retain(|(tree, keys)| {
+            let answer = answers.next().expect("each read has a result");
+            let is_loaded =
+                answer.and_then(|answer| self.remember(parent, *tree, keys, answer)).is_ok();
+            if is_loaded {
+                self.count_loaded(keys.len());
+            }
+            !is_loaded
+        });
+        lists
+    }
+}
