@@ -26,7 +26,6 @@ pub use map::{Map, PAGE_BYTES, is_churning, read_ahead};
 pub use prefetch::Prefetch;
 pub use scratch::Scratch;
 pub use sim::{Harm, Moment, Simulator, WriteFault};
-pub use unreadable::unreadable_pages;
 
 use std::{io, path::Path};
 

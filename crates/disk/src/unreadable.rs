@@ -12,7 +12,7 @@ use std::{
     os::{fd::AsRawFd, unix::fs::MetadataExt},
     ptr,
     sync::OnceLock,
-    sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst},
+    sync::atomic::{AtomicUsize, Ordering::SeqCst},
 };
 
 /// The slots for mappings, which are more than the kernel allows a process by default.
@@ -41,14 +41,8 @@ static SLOTS: [Slot; MAX_MAPPINGS] = [const {
 static REGISTRY: Mutex<Registry> = Mutex::new(Registry { files: Vec::new(), free: Vec::new() });
 /// The sum of `zeroed_pages`.
 static ZEROED_NOW: AtomicUsize = AtomicUsize::new(0);
-static ZEROED_EVER: AtomicU64 = AtomicU64::new(0);
 /// The handler that was installed before, and the system's page size.
 static INSTALLED: OnceLock<(libc::sigaction, usize)> = OnceLock::new();
-
-/// How often this process has touched a mapped page that could not be read.
-pub fn unreadable_pages() -> u64 {
-    ZEROED_EVER.load(SeqCst)
-}
 
 /// Covers one mapping. It must be dropped before the mapping is.
 #[derive(Debug)]
@@ -160,6 +154,5 @@ fn zero(slot: &Slot, address: usize, page_bytes: usize) -> bool {
     // SAFETY: the range lies in a read-only mapping, which the faulting thread keeps alive.
     let mapped = unsafe { libc::mmap(start, len, libc::PROT_READ, flags, -1, 0) };
     count();
-    ZEROED_EVER.fetch_add(1, SeqCst);
     mapped == start
 }
