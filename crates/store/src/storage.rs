@@ -1,5 +1,6 @@
 //! The stored trees that all views of one store share: the base, the layers and their indexes.
 
+pub(crate) mod charge;
 pub(crate) mod group_hashes;
 pub(crate) mod latest_writers;
 pub(crate) mod shared_batches;
@@ -11,6 +12,7 @@ use crate::layer::set::LayerSet;
 use crate::layer::{Layer, files::LayerFiles};
 use crate::options::Options;
 use arc_swap::ArcSwap;
+use charge::Charge;
 use forkwood_trees::{Code, Genesis, Result, TreeHasher, TreeId, TreeSpec};
 use group_hashes::GroupHashes;
 use latest_writers::LatestWriters;
@@ -122,6 +124,11 @@ impl Storage {
             change(&mut layer_set);
             layer_set
         });
+    }
+
+    /// Counts `bytes` against the budget for forks, whether or not they fit.
+    pub fn charge(&self, bytes: u64) -> Charge {
+        Charge::new(&self.fork_bytes, bytes)
     }
 
     pub fn check_room_for_forks(&self) -> Result<()> {

@@ -8,11 +8,11 @@ use crate::owner::Owner;
 use crate::proposal::{Proposals, Sealed};
 use crate::publish::{Publications, WriteLog};
 use crate::sched::{Background, Share, TimeSlice};
+use crate::storage::charge::Charge;
 use crate::trail::{Cursor, Holding};
 use crate::view::{Deferred, MAX_CHANGES, View};
 use forkwood_trees::{Answer, Code, MAX_PROPOSAL_DEPTH, Op, Read, Result, TreeState, Write};
 use smallvec::SmallVec;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 pub(super) struct State {
@@ -38,9 +38,8 @@ struct Checkpoint {
     cursors: Vec<Cursor>,
     /// The length of the fork's [`WriteLog`].
     writes: usize,
-    meter: Arc<AtomicU64>,
-    bytes: u64,
-    /// With those of the checkpoints before it.
+    _charge: Charge,
+    /// The charges of this checkpoint and of all before it.
     stack_bytes: u64,
 }
 
@@ -53,20 +52,12 @@ impl Checkpoint {
         let replaced =
             pairs.map(|(new, old)| new.bytes_replaced_since(old, view.block.size(new.tree)));
         let bytes = CHECKPOINT_BYTES + replaced.sum::<u64>();
-        storage.fork_bytes.fetch_add(bytes, Relaxed);
         Ok(Self {
             cursors: view.cursors.clone(),
             writes,
-            meter: storage.fork_bytes.clone(),
-            bytes,
+            _charge: storage.charge(bytes),
             stack_bytes: bytes + previous.map_or(0, |it| it.stack_bytes),
         })
-    }
-}
-
-impl Drop for Checkpoint {
-    fn drop(&mut self) {
-        self.meter.fetch_sub(self.bytes, Relaxed);
     }
 }
 

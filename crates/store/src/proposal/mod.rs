@@ -1,6 +1,6 @@
 //! Proposals: a fork's writes under an id, which can be forked before they are committed.
 //!
-//! A proposal is the hashed cursors at which a fork was sealed, behind a [`Block`] of its own. So
+//! A proposal is the hashed cursors at which a fork was sealed, behind a [`TrailedBlock`] of its own. So
 //! its forks have trails, publications and proofs like those of any block. When it commits, the
 //! new block takes over those trails and answers its reads, and its cursors and its parent are
 //! freed. A pipeline therefore holds only the writes that are not committed.
@@ -14,11 +14,11 @@ mod leases;
 pub use leases::ProposalLease;
 pub(crate) use leases::Proposals;
 
-use crate::block::Block;
 use crate::drafts::Drafting;
 use crate::owner::Owner;
 use crate::publish::Publications;
 use crate::sched::{self, Background, Share};
+use crate::storage::charge::Charge;
 use crate::trail::{Cursor, Holding, TrailedBlock};
 use crate::view::View;
 use arc_swap::ArcSwap;
@@ -26,7 +26,6 @@ use content::{Content, Source};
 use forkwood_trees::{Code, Error, Parent, Proposal, ProposalId, Result, TreeState};
 use parking_lot::Mutex;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// What a proposal is charged besides its writes, which also bounds their number.
 const PROPOSAL_BYTES: u64 = 32 << 10;
@@ -51,29 +50,6 @@ struct KeptLayer {
     charge: Charge,
 }
 
-/// Bytes that count against the budget for all forks until this is dropped.
-struct Charge {
-    meter: Arc<AtomicU64>,
-    bytes: u64,
-}
-
-impl Charge {
-    fn new(block: &Block, bytes: u64) -> Self {
-        block.storage.fork_bytes.fetch_add(bytes, Relaxed);
-        Self { meter: block.storage.fork_bytes.clone(), bytes }
-    }
-
-    fn holding(&self) -> Holding {
-        Holding { id: std::ptr::from_ref(self).addr(), bytes: self.bytes }
-    }
-}
-
-impl Drop for Charge {
-    fn drop(&mut self) {
-        self.meter.fetch_sub(self.bytes, Relaxed);
-    }
-}
-
 impl Sealed {
     /// `view` is hashed, has these `trees`, and is on the block of `parent` if there is one.
     /// Without a `maker` the proposal is published already.
@@ -96,7 +72,7 @@ impl Sealed {
             parent: beneath.name(),
             maker: Mutex::new(maker),
             layer: Mutex::default(),
-            charge: Charge::new(&beneath, PROPOSAL_BYTES),
+            charge: beneath.storage.charge(PROPOSAL_BYTES),
         })
     }
 
@@ -192,7 +168,7 @@ impl Sealed {
         // The lock comes first, so that a commit either is seen here or takes the layer away.
         let mut layer = self.layer.lock();
         if let Source::Sealed { view, .. } = &**self.content.source.load() {
-            let charge = Charge::new(&self.block, view.extent().proof_bytes);
+            let charge = self.block.storage.charge(view.extent().proof_bytes);
             // A layer on a block was staged as it was made.
             let is_staged = view.block.pending.is_none();
             *layer = Some(KeptLayer { drafting, ends, is_staged, charge });
@@ -227,16 +203,20 @@ impl Sealed {
     pub fn holdings(self: &Arc<Self>) -> Vec<Holding> {
         let mut holdings = Vec::new();
         for sealed in self.uncommitted() {
-            holdings.push(sealed.charge.holding());
+            holdings.push(holding_of(&sealed.charge));
             let source = sealed.content.source.load();
             holdings.extend(source.view().cursors.iter().flat_map(Cursor::holdings));
             if let Some(layer) = &*sealed.layer.lock() {
-                holdings.push(layer.charge.holding());
+                holdings.push(holding_of(&layer.charge));
                 holdings.extend(layer.ends.iter().flat_map(Cursor::holdings));
             }
         }
         holdings
     }
+}
+
+fn holding_of(charge: &Charge) -> Holding {
+    Holding { id: std::ptr::from_ref(charge).addr(), bytes: charge.bytes() }
 }
 
 pub(crate) fn lost(id: ProposalId, reason: &str) -> Error {

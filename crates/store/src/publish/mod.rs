@@ -27,6 +27,7 @@ use crate::peers::Link;
 use crate::peers::publication::{Announcement, Content, Offer, SliceId};
 use crate::sched::{self, Background, Share};
 use crate::storage::Storage;
+use crate::storage::charge::Charge;
 use crate::trail::Cursor;
 use crate::view::View;
 use bytes::Bytes;
@@ -71,8 +72,7 @@ struct Publication {
     running: Mutex<Weak<Drafting>>,
     /// Set once it has started to fetch the origin's layer.
     fetching_layer: OnceLock<Weak<Drafting>>,
-    /// The store's meter for forks, which it counts against.
-    meter: Arc<AtomicU64>,
+    _charge: Charge,
 }
 
 enum Source {
@@ -89,8 +89,8 @@ impl Publication {
         source: Source,
         steps: Option<Background<Result<Bytes>>>,
     ) -> Arc<Self> {
-        storage.fork_bytes.fetch_add(announcement.bytes, Relaxed);
         Arc::new(Self {
+            _charge: storage.charge(announcement.bytes),
             announcement,
             since: Instant::now(),
             share,
@@ -99,14 +99,7 @@ impl Publication {
             ends: watch::Sender::default(),
             running: Mutex::default(),
             fetching_layer: OnceLock::new(),
-            meter: storage.fork_bytes.clone(),
         })
-    }
-}
-
-impl Drop for Publication {
-    fn drop(&mut self) {
-        self.meter.fetch_sub(self.announcement.bytes, Relaxed);
     }
 }
 

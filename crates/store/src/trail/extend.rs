@@ -3,7 +3,7 @@
 use super::log::{Change, Effect, Log, Logs, added};
 use super::segment::{RunId, Segment, Turnoff};
 use super::{CHANGES_PER_STEP, Cursor, TrailedBlock};
-use crate::block::Block;
+use crate::block::{Block, low_leaf_after};
 use crate::sched::{self, TimeSlice};
 use forkwood_trees::{Code, Field, Item, Leaf, LeafIndex, Result, TreeKind, TreeSpec};
 use std::sync::Arc;
@@ -334,11 +334,10 @@ impl<'a> End<'a> {
         let (index, low) = self.low_leaf(step.key, block_low);
         if low.key != step.key {
             self.check_room(spec)?;
-            let link = Leaf { next_key: step.key, next_index: LeafIndex(self.size), ..low };
-            self.push(Effect::Link, index, link);
+            self.push(Effect::Link, index, low_leaf_after(low, step, LeafIndex(self.size)));
             self.push(Effect::Add, self.size, Leaf { key: step.key, value: step.value, ..low });
         } else if spec.kind == TreeKind::IndexedMap {
-            self.push(Effect::Update, index, Leaf { value: step.value, ..low });
+            self.push(Effect::Update, index, low_leaf_after(low, step, LeafIndex(self.size)));
         } else {
             let message = format!("{} is already in {}", step.key, spec.name);
             return Err(Code::DuplicateKey.because(message));

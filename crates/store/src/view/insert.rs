@@ -4,6 +4,7 @@ use super::View;
 use super::deferred::{Deferred, OpenAnswer};
 use super::tree::Tree;
 use super::write::check_items;
+use crate::block::low_leaf_after;
 use crate::sched::{self, TimeSlice};
 use crate::trail::{Cursor, Effect, Moments};
 use forkwood_trees::{Answer, BatchWitness, Code, Field, Item, Leaf, LeafIndex, Result};
@@ -114,10 +115,8 @@ impl View {
                 positions.iter().zip(self.tree(tree).low_leaves(&keys).await?)
             {
                 let low = changes.last().filter(|last| last.0 == index).map_or(low, |last| last.1);
-                let (Item { key, value }, next_index) = (items[at], LeafIndex(size + at as u64));
-                is_update[at] = low.key == key && spec.kind == TreeKind::IndexedMap;
-                let link = Leaf { next_key: key, next_index, ..low };
-                changes.push((index, if is_update[at] { Leaf { value, ..low } } else { link }));
+                is_update[at] = low.key == items[at].key && spec.kind == TreeKind::IndexedMap;
+                changes.push((index, low_leaf_after(low, items[at], LeafIndex(size + at as u64))));
             }
         }
         // An update takes no position, so padding takes it.
