@@ -9,12 +9,13 @@ use super::part_fold::PartFold;
 use super::records::Changes;
 use super::short::Padding;
 use super::{Base, PartId, Record};
-use crate::layer::Layer;
+use crate::layer::{Layer, Sweep};
 use crate::record::Mask;
 use forkwood_trees::{BlockNumber, Code, Result};
 use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 /// The top's changes, and the new keys, are gathered in memory for this many layers at a time.
@@ -42,6 +43,34 @@ struct Progress<'a> {
 impl Progress<'_> {
     fn give_way(&mut self) -> Result<()> {
         (self.throttle)(self.done as f64 / self.total.max(1) as f64)
+    }
+}
+
+/// What one layer has yet to give to a fold of one tree.
+struct LayerRecords<'a> {
+    block: BlockNumber,
+    stored: Sweep<'a>,
+    /// The records of padding, which a layer leaves out, with their first leaves. The leftmost is last.
+    padding: Vec<(u64, Record)>,
+    /// The tiles that the layer's padding makes short.
+    short_tiles: Vec<u64>,
+}
+
+impl<'a> LayerRecords<'a> {
+    fn new(layer: &'a Layer, layout: &Layout, levels: Range<u8>) -> Result<Self> {
+        let (tree, kind) = (layout.tree, layout.kind);
+        let Padding { short_tiles, records } =
+            Padding::of(kind, layer.added(tree), &layer.positions(tree)?);
+        let within = records.into_iter().filter(|it| levels.contains(&it.subtree(kind).level));
+        let mut padding: Vec<_> = within.map(|it| (it.subtree(kind).first_leaf(), it)).collect();
+        padding.sort_unstable_by_key(|(first_leaf, _)| Reverse(*first_leaf));
+        Ok(Self { block: layer.number(), stored: layer.sweep(tree, levels)?, padding, short_tiles })
+    }
+
+    /// The first leaf of its leftmost record.
+    fn next_leaf(&self) -> Option<u64> {
+        let padding = self.padding.last().map(|(first_leaf, _)| *first_leaf);
+        self.stored.next_leaf().into_iter().chain(padding).min()
     }
 }
 
@@ -93,8 +122,7 @@ impl Base {
         between(layers, least_folded(&self.held()[1..]), self.horizon()).len()
     }
 
-    /// Folds `step` into those of `parts` that lack it. No two
-    /// of them have the same id.
+    /// Folds `step` into those of `parts` that lack it. No two of them have the same id.
     fn fold_parts<'a>(
         &self,
         parts: impl IntoIterator<Item = &'a Arc<Part>>,
@@ -140,24 +168,12 @@ impl Base {
         } else {
             (0..STRIPE_LEVEL, ALIGNED_STRIPES * STRIPE_LEAVES * u64::from(layout.parts))
         };
-        let (tree, kind) = (layout.tree, layout.kind);
-        let first_leaf = |record: &Record| record.subtree(kind).first_leaf();
-        let lacks = |part: &Part, layer: &Layer| part.folding().folded < layer.number();
-
-        // For each layer its records, and those that it leaves out, the leftmost last.
-        let (mut sources, mut new_short_tiles) = (Vec::new(), Vec::new());
-        for layer in step {
-            let Padding { short_tiles, mut records } =
-                Padding::of(kind, layer.added(tree), &layer.positions(tree)?);
-            new_short_tiles.push(short_tiles);
-            records.retain(|record| levels.contains(&record.subtree(kind).level));
-            records.sort_unstable_by_key(|record| Reverse(first_leaf(record)));
-            sources.push((layer.sweep(tree, levels.clone())?, records));
-        }
+        let read = |layer: &'a Arc<Layer>| LayerRecords::new(layer, layout, levels.clone());
+        let mut sources = step.iter().map(read).collect::<Result<Vec<_>>>()?;
         for fold in folds.iter_mut() {
             let part = fold.part;
-            let lacking = step.iter().zip(&new_short_tiles).filter(|(layer, _)| lacks(part, layer));
-            let tiles = lacking.flat_map(|(_, tiles)| tiles.iter().copied());
+            let lacking = sources.iter().filter(|source| part.folding().folded < source.block);
+            let tiles = lacking.flat_map(|source| source.short_tiles.iter().copied());
             let is_here = |tile: &u64| layout.part_of(tile / STRIPE_TILES) == part.id;
             fold.shorten(layout, tiles.filter(is_here));
         }
@@ -167,24 +183,20 @@ impl Base {
         };
         let mut changes: ChangesByPart = folds.iter().map(of_part).collect();
         let mut gathered = 0;
-        loop {
-            let next = sources
-                .iter()
-                .map(|(own, padding)| [own.next_leaf(), padding.last().map(first_leaf)]);
-            let Some(leaf) = next.flatten().flatten().min() else { break };
+        while let Some(leaf) = sources.iter().filter_map(LayerRecords::next_leaf).min() {
             let end = (leaf + 1).next_multiple_of(stretch_leaves);
-            for (layer, (own, padding)) in step.iter().zip(&mut sources) {
+            for LayerRecords { block, stored, padding, .. } in &mut sources {
                 let mut add = |record, bytes: Cow<'a, [u8]>, mask| {
                     gathered += 1;
                     if let Some((folded, changes)) = changes.get_mut(&layout.locate(record).part)
-                        && *folded < layer.number()
+                        && *folded < *block
                     {
                         changes.add(record, bytes, mask);
                     }
                 };
                 progress.done +=
-                    own.take_before(end, |record, it| add(record, it.bytes.into(), it.mask))?;
-                while let Some(record) = padding.pop_if(|record| first_leaf(record) < end) {
+                    stored.take_before(end, |record, it| add(record, it.bytes.into(), it.mask))?;
+                while let Some((_, record)) = padding.pop_if(|(first_leaf, _)| *first_leaf < end) {
                     add(record, self.top.padding(layout, record).into(), Mask::NONE);
                 }
             }

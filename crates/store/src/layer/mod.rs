@@ -19,6 +19,8 @@ mod records;
 pub(crate) mod set;
 pub(crate) mod write;
 
+pub(crate) use records::Sweep;
+
 use crate::record::{
     self, CHECKSUM_BYTES, Group, Mask, Masked, NODE_BYTES, NodeAt, damaged, group_level,
 };

@@ -3,10 +3,10 @@
 use super::payload::encode_proof;
 use super::{Announcement, Content, Publication, Publications, Source, admit, gone, writes};
 use crate::block::MultiProof;
-use crate::drafts::Drafting;
+use crate::drafts::{Draft, Drafting};
 use crate::layer::write;
-use crate::peers::Request;
 use crate::peers::publication::Sketch;
+use crate::peers::{Link, Request};
 use crate::sched::{self, Background, Share};
 use crate::trail::Cursor;
 use crate::view::{View, encode_steps};
@@ -43,20 +43,8 @@ impl Publications {
         }
         let link = self.link.get();
         let link = link.filter(|_| extent.changes + extent.padding / 4 <= MAX_SENT_CHANGES);
-        let steps = link.map(|_| {
-            let view = view.clone();
-            let encode =
-                async move { Ok(encode_steps(&view.block, &view.cursors, Vec::new()).await) };
-            Background::start(Some(share.clone()), encode)
-        });
-        let read = |cursor: &Cursor| {
-            let (block, cursor) = (block.clone(), cursor.clone());
-            Background::start(
-                Some(share.clone()),
-                async move { cursor.read_multiproof(&block).await },
-            )
-        };
-        let proofs: Vec<_> = view.cursors.iter().map(read).collect();
+        let steps = link.map(|_| start_encoding_steps(view, &share));
+        let proofs = start_reading_proofs(view, &share);
         let peers = link.map(|(_, link)| link.peers.ids()).unwrap_or_default();
         let holders = storage.base.holders.as_ref();
         let announcement = Announcement {
@@ -79,40 +67,75 @@ impl Publications {
         let replaced = admit(&mut self.live.lock(), publication.clone());
         storage.drafts.forget(&replaced);
         if let Some((_, link)) = link {
-            let (request, asker) = (Request::Announce(announcement), link.clone());
-            link.runtime.spawn(async move {
-                join_all(peers.into_iter().map(|peer| asker.ask::<()>(peer, &request))).await
-            });
+            announce(link, peers, announcement);
         }
 
-        let copy_tree = |cursor: &Cursor| {
-            let (block, cursor) = (block.clone(), cursor.clone());
-            async move { Ok::<_, Infallible>(cursor.copy_to_publish(&block).await) }
-        };
-        let Ok(ends) = sched::in_parallel(view.cursors.iter().map(copy_tree).collect()).await;
-        for end in ends.iter().filter(|end| end.count > 0) {
-            end.open_to_all(block);
-        }
+        let ends = open_copy(view).await;
         publication.ends.send_replace(ends.clone());
         let mut copy = view.clone();
         copy.cursors.clone_from(&ends);
-        let states = trees.clone();
-        let job = self.start(view, share, async move {
-            let proofs = try_join_all(proofs.iter().map(Background::wait)).await?;
-            let mut draft = copy.prove_with(&states, proofs).await?;
-            // Each server gives the layer a head of its own, so these numbers mean nothing.
-            let body = write::body_of(BlockNumber(0), BlockNumber(0), &draft.bodies);
-            let digest = Bytes::from(draft.digest.preamble());
-            if let Some(steps) = steps {
-                draft.logged_steps = Some([digest.clone(), steps.wait().await?].concat().into());
-            }
-            let _none_may_want_it = has_proved.send([digest].into_iter().chain(body).collect());
-            Ok(Arc::new(draft))
-        });
+        let job = self.start(view, share, prove(copy, trees.clone(), proofs, steps, has_proved));
         let drafting = storage.drafts.add(Drafting { base, trees, job });
         *publication.running.lock() = Arc::downgrade(&drafting);
         Some((drafting, ends))
     }
+}
+
+fn start_encoding_steps(view: &View, share: &Share) -> Background<Result<Bytes>> {
+    let view = view.clone();
+    let encode = async move { Ok(encode_steps(&view.block, &view.cursors, Vec::new()).await) };
+    Background::start(Some(share.clone()), encode)
+}
+
+/// One multiproof for each tree.
+fn start_reading_proofs(view: &View, share: &Share) -> Vec<Background<Result<MultiProof>>> {
+    let start = |cursor: &Cursor| {
+        let (block, cursor) = (view.block.clone(), cursor.clone());
+        let read = async move { cursor.read_multiproof(&block).await };
+        Background::start(Some(share.clone()), read)
+    };
+    view.cursors.iter().map(start).collect()
+}
+
+/// Tells `peers` of a publication, and does not wait for them.
+fn announce(link: &Link, peers: Vec<ServerId>, announcement: Announcement) {
+    let (request, asker) = (Request::Announce(announcement), link.clone());
+    link.runtime.spawn(async move {
+        join_all(peers.into_iter().map(|peer| asker.ask::<()>(peer, &request))).await
+    });
+}
+
+/// Copies the view's trails into segments that any fork can follow, and gives their ends.
+async fn open_copy(view: &View) -> Vec<Cursor> {
+    let copy_tree = |cursor: &Cursor| {
+        let (block, cursor) = (view.block.clone(), cursor.clone());
+        async move { Ok::<_, Infallible>(cursor.copy_to_publish(&block).await) }
+    };
+    let Ok(ends) = sched::in_parallel(view.cursors.iter().map(copy_tree).collect()).await;
+    for end in ends.iter().filter(|end| end.count > 0) {
+        end.open_to_all(&view.block);
+    }
+    ends
+}
+
+/// Proves the published `copy`, and then sends its layer's pieces to `layer`.
+async fn prove(
+    copy: View,
+    trees: Vec<TreeState>,
+    proofs: Vec<Background<Result<MultiProof>>>,
+    steps: Option<Background<Result<Bytes>>>,
+    layer: oneshot::Sender<Vec<Bytes>>,
+) -> Result<Arc<Draft>> {
+    let proofs = try_join_all(proofs.iter().map(Background::wait)).await?;
+    let mut draft = copy.prove_with(&trees, proofs).await?;
+    // Each server gives the layer a head of its own, so these numbers mean nothing.
+    let body = write::body_of(BlockNumber(0), BlockNumber(0), &draft.bodies);
+    let digest = Bytes::from(draft.digest.preamble());
+    if let Some(steps) = steps {
+        draft.logged_steps = Some([digest.clone(), steps.wait().await?].concat().into());
+    }
+    let _none_may_want_it = layer.send([digest].into_iter().chain(body).collect());
+    Ok(Arc::new(draft))
 }
 
 /// What other servers can fetch. `layer` gives that in pieces. Each is encoded when it is first

@@ -5,7 +5,7 @@ use super::upkeep::Upkeep;
 use super::{Blocks, Inner, Store};
 use crate::archive::{Archive, outside_runtime};
 use crate::block::Block;
-use crate::chain::{Event, check_history};
+use crate::chain::{Chain, Event, check_history};
 use crate::chain_log::ChainLog;
 use crate::copy::CopySessions;
 use crate::directory::{
@@ -148,17 +148,7 @@ impl Store {
         let storage =
             Arc::new(Storage::new(genesis, options, base, layer_files.clone(), &all_layers)?);
 
-        let mut blocks = Blocks::default();
-        let pruned = chain.lineage(chain.oldest().number).skip(1);
-        let is_needed = |block| archived.as_ref().is_some_and(|it| it.needs(&chain, block));
-        let needed = pruned.take_while(|header| is_needed(header.number));
-        for number in chain.readable().chain(needed).map(|header| header.number) {
-            let root =
-                |tree| layers.get(&number).map_or(Ok(NodePointer::BASE), |layer| layer.root(tree));
-            let roots = storage.trees().map(root).collect::<Result<_>>()?;
-            let block = Block::new(storage.clone(), &chain, number, roots);
-            blocks.readable.insert(number, Arc::new(TrailedBlock::new(block)));
-        }
+        let blocks = readable_blocks(&storage, &chain, archived.as_ref())?;
         archived.iter().for_each(|archived| archived.follow(&blocks));
         let inner = Arc::new(Inner {
             archived,
@@ -193,4 +183,25 @@ impl Store {
         });
         Ok(Self { _upkeep: Arc::new(Upkeep::start(inner.clone(), lock)?), inner })
     }
+}
+
+/// The blocks of the window, and the older ones that an archive has yet to take.
+fn readable_blocks(
+    storage: &Arc<Storage>,
+    chain: &Chain,
+    archived: Option<&Archived>,
+) -> Result<Blocks> {
+    let layers = &storage.layer_set.load_full().layers;
+    let mut blocks = Blocks::default();
+    let pruned = chain.lineage(chain.oldest().number).skip(1);
+    let is_needed = |block| archived.is_some_and(|it| it.needs(chain, block));
+    let needed = pruned.take_while(|header| is_needed(header.number));
+    for number in chain.readable().chain(needed).map(|header| header.number) {
+        let root =
+            |tree| layers.get(&number).map_or(Ok(NodePointer::BASE), |layer| layer.root(tree));
+        let roots = storage.trees().map(root).collect::<Result<_>>()?;
+        let block = Block::new(storage.clone(), chain, number, roots);
+        blocks.readable.insert(number, Arc::new(TrailedBlock::new(block)));
+    }
+    Ok(blocks)
 }
