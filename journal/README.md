@@ -16,7 +16,6 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [proposals](proposals.md) | How a chain builds on blocks that are not committed |
 | | [proving-commits](proving-commits.md) | How one server's bad disk is kept out of the chain |
 | | [commit-path](commit-path.md) | Why a commit sends no steps, and what it still waits for |
-| | [commit-path](commit-path.md) | Why a commit sends no steps, and what it still waits for |
 | | [scheduling](scheduling.md) | How bulk work gives way to reads |
 | | [memory-budgets](memory-budgets.md), [one-account](one-account.md) | How no client can run a server out of memory, or hold up another |
 | | [request-time](request-time.md) | How a server tells where a request's time went |
