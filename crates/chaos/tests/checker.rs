@@ -2,7 +2,7 @@
 
 use forkwood_chaos::{
     check::{Promise, Report, check},
-    history::{Call, Calm, Ending, Event, Got, Recorder, metadata_of},
+    history::{Call, Caller, Calm, Ending, Event, Got, Recorder, metadata_of},
     model::View,
 };
 use forkwood_trees::{
@@ -322,14 +322,14 @@ fn a_rebuilt_fork_has_its_acknowledged_writes_and_no_others() {
 
 #[tokio::test]
 async fn every_call_ends_as_answered_refused_or_abandoned() -> anyhow::Result<()> {
-    let recorder = Recorder::new(Vec::new(), 0)?;
-    let describe = |got: Result<&()>| Call::Finalize { block: BlockNumber(0), got: got.copied() };
-    recorder.track(None, async { Ok(()) }, describe).await?;
-    recorder.track(None, async { refused(Code::Storage) }, describe).await.unwrap_err();
-    let never = recorder.track(None, std::future::pending(), describe);
+    let caller = Caller { recorder: Recorder::in_memory(0)?.into(), server: None };
+    let describe = |got: Result<()>| Call::Finalize { block: BlockNumber(0), got };
+    caller.track(async { Ok(()) }, describe).await?;
+    caller.track(async { refused(Code::Storage) }, describe).await.unwrap_err();
+    let never = caller.track(std::future::pending(), describe);
     tokio::time::timeout(Duration::from_millis(1), never).await.unwrap_err();
 
-    let lines = String::from_utf8(recorder.take())?;
+    let lines = String::from_utf8(caller.recorder.take())?;
     let events = lines.lines().map(serde_json::from_str::<Event>).collect::<Result<Vec<_>, _>>()?;
     let endings: Vec<_> = events.iter().filter_map(Event::ending).collect();
     assert_eq!(endings, [Ending::Answered, Ending::Refused(Code::Storage), Ending::Abandoned]);

@@ -13,35 +13,45 @@ use std::{
 };
 
 /// Appends one host's events to a file, or to memory.
-pub struct Recorder<W = BufWriter<File>> {
+pub struct Recorder {
     host: u32,
     labels: AtomicU64,
     /// The wall clock is read once, so that a step in it cannot reorder this host's events.
     origin: (Instant, u64),
-    /// The first failure to write is kept for [`Recorder::flush`].
-    file: Mutex<std::io::Result<W>>,
+    sink: Mutex<Sink>,
+}
+
+enum Sink {
+    Memory(Vec<u8>),
+    File(BufWriter<File>),
+    /// The first failure to write, which is kept for [`Recorder::flush`].
+    Failed(std::io::Error),
 }
 
 impl Recorder {
     pub fn create(path: &Path, host: u32) -> anyhow::Result<Self> {
         let file =
             File::create_new(path).with_context(|| format!("creating {}", path.display()))?;
-        Self::new(BufWriter::new(file), host)
+        Self::new(Sink::File(BufWriter::new(file)), host)
     }
-}
 
-impl Recorder<Vec<u8>> {
-    /// The lines since the last call.
-    pub fn take(&self) -> Vec<u8> {
-        self.file.lock().as_mut().map(std::mem::take).unwrap_or_default()
+    /// Keeps its lines until they are [taken](Self::take).
+    pub fn in_memory(host: u32) -> anyhow::Result<Self> {
+        Self::new(Sink::Memory(Vec::new()), host)
     }
-}
 
-impl<W: Write> Recorder<W> {
-    pub fn new(file: W, host: u32) -> anyhow::Result<Self> {
+    fn new(sink: Sink, host: u32) -> anyhow::Result<Self> {
         let origin = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64);
         let labels = (u64::from(host) << 32).into();
-        Ok(Self { host, labels, origin, file: Mutex::new(Ok(file)) })
+        Ok(Self { host, labels, origin, sink: Mutex::new(sink) })
+    }
+
+    /// The lines that are in memory, which are those since the last call.
+    pub fn take(&self) -> Vec<u8> {
+        match &mut *self.sink.lock() {
+            Sink::Memory(lines) => std::mem::take(lines),
+            Sink::File(_) | Sink::Failed(_) => Vec::new(),
+        }
     }
 
     pub fn host(&self) -> u32 {
@@ -57,7 +67,7 @@ impl<W: Write> Recorder<W> {
         self.origin.1 + self.origin.0.elapsed().as_micros() as u64
     }
 
-    /// Records something that began at `sent_us` and has just ended. Calls use [`Self::track`].
+    /// Records something that began at `sent_us` and has just ended. Calls use a [`Caller`](super::Caller).
     pub fn record(&self, sent_us: u64, server: Option<ServerId>, call: Call) {
         let got_us = self.now_us();
         self.write(&Event { host: self.host, sent_us, got_us, server, abandoned: false, call });
@@ -66,9 +76,15 @@ impl<W: Write> Recorder<W> {
     pub(super) fn write(&self, event: &Event) {
         let mut line = serde_json::to_vec(event).expect("an event has no map with odd keys");
         line.push(b'\n');
-        let mut file = self.file.lock();
-        if let Ok(Err(error)) = file.as_mut().map(|file| file.write_all(&line)) {
-            *file = Err(error);
+        let mut sink = self.sink.lock();
+        match &mut *sink {
+            Sink::Memory(lines) => lines.append(&mut line),
+            Sink::File(file) => {
+                if let Err(error) = file.write_all(&line) {
+                    *sink = Sink::Failed(error);
+                }
+            }
+            Sink::Failed(_) => {}
         }
     }
 
@@ -77,9 +93,10 @@ impl<W: Write> Recorder<W> {
     }
 
     pub fn flush(&self) -> anyhow::Result<()> {
-        match &mut *self.file.lock() {
-            Ok(file) => Ok(file.flush()?),
-            Err(error) => anyhow::bail!("writing the history: {error}"),
+        match &mut *self.sink.lock() {
+            Sink::Memory(_) => Ok(()),
+            Sink::File(file) => Ok(file.flush()?),
+            Sink::Failed(error) => anyhow::bail!("writing the history: {error}"),
         }
     }
 }

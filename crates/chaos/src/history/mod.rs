@@ -1,10 +1,13 @@
 //! The record of what clients sent and got: one JSON event a line.
 
+mod caller;
 mod file;
 mod pending;
 
+pub use caller::{Caller, ForkCaller, Opened};
+pub(crate) use caller::{digests, each};
 pub use file::{Recorder, read_histories};
-pub use pending::Pending;
+pub use pending::{Describe, Pending};
 
 use forkwood_trees::{
     Answer, BlockNumber, Code, Error, EventCursor, EventKind, Genesis, Header, Height, Leaf,

@@ -16,7 +16,7 @@ impl Probe {
     /// archive.
     pub async fn archived_blocks(&self) -> Result<Vec<RangeInclusive<BlockNumber>>> {
         let server =
-            self.server.ok_or_else(|| Code::InvalidArgument.because("it needs a server"))?;
+            self.caller.server.ok_or_else(|| Code::InvalidArgument.because("it needs a server"))?;
         let sent_us = self.recorder().now_us();
         let status = self.client.status_of(server.0).await?;
         // Those that are still in its window would go if it had to copy a state.
@@ -24,7 +24,11 @@ impl Probe {
         let blocks =
             Vec::from_iter(ranges.map(|(first, last)| BlockNumber(first)..=BlockNumber(last)));
         if !blocks.is_empty() {
-            self.recorder().record(sent_us, self.server, Call::Archived { blocks: blocks.clone() });
+            self.recorder().record(
+                sent_us,
+                self.caller.server,
+                Call::Archived { blocks: blocks.clone() },
+            );
         }
         Ok(blocks)
     }

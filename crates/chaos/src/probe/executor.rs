@@ -1,8 +1,8 @@
 //! An executor's view whose calls are written to the history, as the fork operations that they
 //! stand for. The checker then holds the view to the same model as any fork.
 
-use super::{Probe, RETRY_PAUSE, digests, each, is_unknown, lives};
-use crate::history::{Call, Label, metadata_of};
+use super::{Probe, must_ask_again};
+use crate::history::{ForkCaller, metadata_of};
 use forkwood_client::{ExecutorView, ViewOptions};
 use forkwood_trees::{Answer, BlockNumber, Field, Header, Item, Op, Read, Result, TreeId, Write};
 
@@ -10,8 +10,7 @@ use forkwood_trees::{Answer, BlockNumber, Field, Header, Item, Op, Read, Result,
 pub struct RecordedView {
     view: ExecutorView,
     probe: Probe,
-    label: Label,
-    turns: u32,
+    calls: ForkCaller,
 }
 
 impl Probe {
@@ -20,9 +19,9 @@ impl Probe {
         block: Option<BlockNumber>,
         options: ViewOptions,
     ) -> Result<RecordedView> {
-        let (fork, probe, label) = self.open_replayable(block).await?;
+        let (fork, probe, calls) = self.open_replayable(block).await?;
         let view = ExecutorView::of(&probe.client, fork, options);
-        Ok(RecordedView { view, probe, label, turns: 0 })
+        Ok(RecordedView { view, probe, calls })
     }
 }
 
@@ -88,26 +87,15 @@ impl RecordedView {
     pub async fn commit(&mut self) -> Result<Header> {
         let attempt = self.probe.recorder().label();
         loop {
-            let (fork, turn) = (self.label, self.turn());
-            let asked = self.view.commit(metadata_of(attempt));
-            let describe = |got| Call::Commit { fork, turn, attempt, got };
-            let verdict = self.probe.track_header(asked, describe).await;
-            if !is_unknown(&verdict) {
-                return verdict;
+            let answer =
+                self.calls.commit(attempt).wait(self.view.commit(metadata_of(attempt))).await;
+            if !must_ask_again(&answer).await {
+                return answer.inspect(|header| self.probe.saw(header));
             }
-            tokio::time::sleep(RETRY_PAUSE).await;
         }
     }
 
     async fn record(&mut self, op: Op, answer: impl Future<Output = Result<Answer>>) -> bool {
-        let (fork, turn) = (self.label, self.turn());
-        let asked = async { Ok(digests(vec![answer.await])) };
-        let describe = |got| Call::Ops { fork, turn, ops: vec![op.clone()], got: each(got, 1) };
-        self.probe.track(asked, describe).await.is_ok_and(|got| lives(&got))
-    }
-
-    fn turn(&mut self) -> u32 {
-        self.turns += 1;
-        self.turns
+        self.calls.ops(vec![op]).lives_after(async { vec![answer.await] }).await
     }
 }

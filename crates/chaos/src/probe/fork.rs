@@ -1,7 +1,7 @@
 //! A fork whose operations and commits are written to the history.
 
-use super::{Probe, RETRY_PAUSE, digests, each, is_unknown, lives};
-use crate::history::{Call, Got, Label, Pending, metadata_of};
+use super::{Probe, RETRY_PAUSE, is_unknown};
+use crate::history::{ForkCaller, Label, metadata_of};
 use crate::traffic::Traffic;
 use forkwood_client::Fork;
 use forkwood_trees::{AttemptId, BlockNumber, Header, Op, Proposal, Result, ServerId, TreeState};
@@ -11,39 +11,16 @@ use std::{pin::pin, time::Duration};
 pub struct RecordedFork {
     fork: Fork,
     probe: Probe,
-    label: Label,
-    turns: u32,
+    calls: ForkCaller,
 }
 
 impl Probe {
     pub async fn fork(&self, block: Option<BlockNumber>) -> Result<RecordedFork> {
-        let describe = |fork, got: Result<&Fork>| {
-            let got = got.map(|fork| (fork.id().to_string(), fork.base().clone()));
-            Call::Fork { fork, block, got }
-        };
-        self.open(self.client.fork(block), describe).await
+        Ok(self.recorded(self.caller.fork(block, self.client.fork(block)).await?))
     }
 
-    /// `opening` must not be sent before it is first polled.
-    pub(super) async fn open(
-        &self,
-        opening: impl Future<Output = Result<Fork>>,
-        describe: impl Fn(Label, Result<&Fork>) -> Call,
-    ) -> Result<RecordedFork> {
-        let label = self.recorder().label();
-        let describe = |got: Result<&Fork>| describe(label, got);
-        let mut pending = Pending::begin(self.recorder().clone(), self.server, describe);
-        let fork = opening.await;
-        if let Ok(fork) = &fork {
-            pending.taken_by(fork.server());
-        }
-        pending.end(&fork);
-        fork.map(|fork| RecordedFork {
-            probe: self.on(ServerId(fork.server())),
-            fork,
-            label,
-            turns: 0,
-        })
+    pub(super) fn recorded(&self, (fork, calls): (Fork, ForkCaller)) -> RecordedFork {
+        RecordedFork { probe: self.on(ServerId(fork.server())), fork, calls }
     }
 }
 
@@ -59,30 +36,12 @@ impl RecordedFork {
 
     /// Call it once every earlier answer has arrived.
     pub async fn seal(&mut self) -> Result<Proposal> {
-        let (fork, turn) = (self.label, self.turn());
-        let asked = async { self.fork.seal().await };
-        self.probe.track(asked, |got| Call::Seal { fork, turn, got }).await
+        self.calls.seal(async { self.fork.seal().await }).await
     }
 
     /// Submits at the call. The future records the answers, and says whether the fork still lives.
     pub fn submit(&mut self, ops: Vec<Op>) -> impl Future<Output = bool> + use<> {
-        let fork = self.label;
-        let turn = self.turn();
-        let sent = ops.clone();
-        let describe = move |got: Result<&Vec<Result<Got>>>| Call::Ops {
-            fork,
-            turn,
-            ops: sent.clone(),
-            got: each(got.cloned(), sent.len()),
-        };
-        let pending = Pending::begin(self.probe.recorder().clone(), self.probe.server, describe);
-        let answers = self.fork.submit(ops);
-        async move {
-            let got = digests(answers.await);
-            let lives = lives(&got);
-            pending.end(&Ok(got));
-            lives
-        }
+        self.calls.ops(ops.clone()).lives_after(self.fork.submit(ops))
     }
 
     pub async fn read_some(&mut self, traffic: &mut Traffic) -> bool {
@@ -104,11 +63,10 @@ impl RecordedFork {
         let attempt = self.probe.recorder().label();
         let id = self.fork.attempt();
         let mut written = pin!(maybe_done(self.submit(vec![write])));
-        let turn = self.turns;
         let sent = self.send_commit(attempt);
         // Tokio's budget could make an answer that has arrived look as if it had not.
         if futures::poll!(tokio::task::unconstrained(written.as_mut())).is_pending() {
-            self.probe.recorder().note(Call::CommitRanAhead { fork: self.label, turn });
+            self.calls.note_commit_ran_ahead();
         }
         tokio::join!(self.await_verdict(attempt, id, sent), written).0
     }
@@ -141,20 +99,6 @@ impl RecordedFork {
 
     /// Sends at the call.
     fn send_commit(&mut self, attempt: Label) -> impl Future<Output = Result<Header>> + use<> {
-        let (fork, turn) = (self.label, self.turn());
-        let describe =
-            move |got: Result<&Header>| Call::Commit { fork, turn, attempt, got: got.cloned() };
-        let pending = Pending::begin(self.probe.recorder().clone(), self.probe.server, describe);
-        let verdict = self.fork.commit(metadata_of(attempt));
-        async move {
-            let verdict = verdict.await;
-            pending.end(&verdict);
-            verdict
-        }
-    }
-
-    fn turn(&mut self) -> u32 {
-        self.turns += 1;
-        self.turns
+        self.calls.commit(attempt).wait(self.fork.commit(metadata_of(attempt)))
     }
 }

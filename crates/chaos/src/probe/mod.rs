@@ -10,11 +10,11 @@ pub use executor::RecordedView;
 pub use fork::RecordedFork;
 pub use replayable::RecordedReplayable;
 
-use crate::history::{Call, Got, Label, Recorder, find_all};
+use crate::history::{Call, Caller, Got, Label, Recorder, digests, each, find_all};
 use forkwood_client::Client;
 use forkwood_trees::{
-    Answer, AttemptId, BlockNumber, Code, EventKind, EventsFrom, Header, Height, LeafIndex, Op,
-    Read, Result, ServerId, TreeChanges, TreeId,
+    AttemptId, BlockNumber, Code, EventKind, EventsFrom, Header, Height, LeafIndex, Op, Read,
+    Result, ServerId, TreeChanges, TreeId,
 };
 use rand::{Rng, seq::IndexedRandom};
 use std::{
@@ -36,7 +36,7 @@ pub struct Probe {
     identity: Client,
     /// `identity`, tied to `server` if there is one.
     client: Client,
-    server: Option<ServerId>,
+    caller: Caller,
     shared: Arc<Shared>,
 }
 
@@ -49,7 +49,6 @@ pub struct Identities {
 
 struct Shared {
     identities: Identities,
-    recorder: Arc<Recorder>,
     newest_seen: AtomicU64,
     rewinds_won: AtomicU64,
 }
@@ -58,8 +57,13 @@ impl Probe {
     /// The probe acts as the admin, until it is told otherwise.
     pub fn new(identities: Identities, recorder: Arc<Recorder>) -> Self {
         let admin = identities.admin.clone();
-        let shared = Shared { identities, recorder, newest_seen: 0.into(), rewinds_won: 0.into() };
-        Self { identity: admin.clone(), client: admin, server: None, shared: Arc::new(shared) }
+        let shared = Shared { identities, newest_seen: 0.into(), rewinds_won: 0.into() };
+        Self {
+            identity: admin.clone(),
+            client: admin,
+            caller: Caller { recorder, server: None },
+            shared: Arc::new(shared),
+        }
     }
 
     /// For calls that the history does not hold, such as status and administration.
@@ -68,7 +72,7 @@ impl Probe {
     }
 
     pub fn recorder(&self) -> &Arc<Recorder> {
-        &self.shared.recorder
+        &self.caller.recorder
     }
 
     pub fn as_committer(&self, rng: &mut impl Rng) -> Self {
@@ -84,8 +88,13 @@ impl Probe {
     }
 
     fn on_any_as(&self, identity: &Client) -> Self {
-        let shared = self.shared.clone();
-        Self { identity: identity.clone(), client: identity.clone(), server: None, shared }
+        let caller = Caller { server: None, ..self.caller.clone() };
+        Self {
+            identity: identity.clone(),
+            client: identity.clone(),
+            caller,
+            shared: self.shared.clone(),
+        }
     }
 
     /// Has every identity learn of the servers that have joined or left.
@@ -98,7 +107,8 @@ impl Probe {
     }
 
     pub fn on(&self, server: ServerId) -> Self {
-        Self { client: self.identity.on(server.0), server: Some(server), ..self.clone() }
+        let caller = Caller { server: Some(server), ..self.caller.clone() };
+        Self { client: self.identity.on(server.0), caller, ..self.clone() }
     }
 
     pub fn each_server(&self) -> Vec<Self> {
@@ -126,27 +136,36 @@ impl Probe {
     }
 
     pub async fn tip(&self) -> Result<Header> {
-        self.track_header(self.client.tip(), |got| Call::Tip { got }).await
+        self.caller.tip(&self.client).await.inspect(|header| self.saw(header))
     }
 
     pub async fn header(&self, block: BlockNumber) -> Result<Header> {
-        self.track_header(self.client.header(block), |got| Call::Header { block, got }).await
+        self.caller.header(&self.client, block).await.inspect(|header| self.saw(header))
     }
 
     /// Records the tips of a subscription, for as long as its server is a member. They may lag, so
     /// each says only that its block exists, with that header.
     pub async fn follow_tips(&self) {
         let mut tips = self.client.subscribe_tip();
-        while self.client.servers().iter().any(|listed| self.server == Some(ServerId(listed.id))) {
+        while self
+            .client
+            .servers()
+            .iter()
+            .any(|listed| self.caller.server == Some(ServerId(listed.id)))
+        {
             // The wait for a block that may never come is no call, so it cannot be abandoned.
             let sent_us = self.recorder().now_us();
             match tips.next().await {
                 Ok(tip) => {
                     let call = Call::Header { block: tip.number, got: Ok(tip) };
-                    self.recorder().record(sent_us, self.server, call);
+                    self.recorder().record(sent_us, self.caller.server, call);
                 }
                 Err(error) => {
-                    self.recorder().record(sent_us, self.server, Call::Tip { got: Err(error) });
+                    self.recorder().record(
+                        sent_us,
+                        self.caller.server,
+                        Call::Tip { got: Err(error) },
+                    );
                     tokio::time::sleep(RETRY_PAUSE).await;
                 }
             }
@@ -169,7 +188,7 @@ impl Probe {
             let got: Result<_> = next.await;
             self.recorder().record(
                 sent_us,
-                self.server,
+                self.caller.server,
                 Call::ChainEvent { after, got: got.clone() },
             );
             match got {
@@ -187,7 +206,7 @@ impl Probe {
     }
 
     async fn changes(&self, block: BlockNumber) -> Result<Vec<TreeChanges>> {
-        self.track(self.client.changes(block), |got| Call::Changes { block, got }).await
+        self.caller.track(self.client.changes(block), |got| Call::Changes { block, got }).await
     }
 
     pub async fn canonical_at(&self, height: Height) -> Result<Option<Header>> {
@@ -197,14 +216,14 @@ impl Probe {
                 got => got.map(Some),
             }
         };
-        self.track(asked, |got| Call::CanonicalAt { height, got }).await
+        self.caller.track(asked, |got| Call::CanonicalAt { height, got }).await
     }
 
     pub async fn read(&self, block: BlockNumber, reads: Vec<Read>) -> Result<()> {
         let asked = async { Ok(digests(self.client.read(block, reads.clone()).await)) };
         let describe =
             |got| Call::Read { block, reads: reads.clone(), got: each(got, reads.len()) };
-        self.track(asked, describe).await?.into_iter().try_for_each(|got| got.map(drop))
+        self.caller.track(asked, describe).await?.into_iter().try_for_each(|got| got.map(drop))
     }
 
     pub async fn scan(&self, block: BlockNumber, tree: TreeId, run: Range<u64>) -> Result<Got> {
@@ -217,7 +236,7 @@ impl Probe {
             answers.extend(read(vec![find_all(tree, &answers)]).await?);
             Ok(Got::digest(&answers))
         };
-        self.track(asked, |got| Call::Scan { block, tree, indices: run.clone(), got }).await
+        self.caller.track(asked, |got| Call::Scan { block, tree, indices: run.clone(), got }).await
     }
 
     /// Tries once to commit a block of these changes on the tip.
@@ -248,8 +267,7 @@ impl Probe {
         if attempt.is_multiple_of(4) {
             drop(self.outcome(attempt, id).await);
         }
-        while is_unknown(&verdict) {
-            tokio::time::sleep(RETRY_PAUSE).await;
+        while must_ask_again(&verdict).await {
             verdict = self.outcome(attempt, id).await;
         }
         verdict
@@ -261,7 +279,7 @@ impl Probe {
     }
 
     pub async fn finalize(&self, block: BlockNumber) -> Result<()> {
-        self.track(self.client.finalize(block), |got| Call::Finalize { block, got }).await
+        self.caller.finalize(&self.client, block).await
     }
 
     /// Asks any server.
@@ -270,21 +288,12 @@ impl Probe {
         other.track_header(other.client.outcome(id), |got| Call::Outcome { attempt, got }).await
     }
 
-    /// `asked` must not be sent before it is first polled.
-    async fn track<T: Clone>(
-        &self,
-        asked: impl Future<Output = Result<T>>,
-        describe: impl Fn(Result<T>) -> Call,
-    ) -> Result<T> {
-        self.recorder().track(self.server, asked, |got| describe(got.cloned())).await
-    }
-
     async fn track_header(
         &self,
         asked: impl Future<Output = Result<Header>>,
         describe: impl Fn(Result<Header>) -> Call,
     ) -> Result<Header> {
-        self.track(asked, describe).await.inspect(|header| self.saw(header))
+        self.caller.track(asked, describe).await.inspect(|header| self.saw(header))
     }
 
     fn saw(&self, header: &Header) {
@@ -292,22 +301,17 @@ impl Probe {
     }
 }
 
+/// Whether `answer` leaves the outcome unknown, in which case this first waits for a moment.
+async fn must_ask_again(answer: &Result<Header>) -> bool {
+    let is_unknown = is_unknown(answer);
+    if is_unknown {
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+    is_unknown
+}
+
 fn is_unknown(verdict: &Result<Header>) -> bool {
     verdict.as_ref().is_err_and(|error| error.code == Code::OutcomeUnknown)
-}
-
-fn digests(answers: Vec<Result<Answer>>) -> Vec<Result<Got>> {
-    answers.into_iter().map(|answer| answer.map(Got::from)).collect()
-}
-
-/// One result for each of a batch's operations, also if the batch was abandoned.
-fn each(got: Result<Vec<Result<Got>>>, count: usize) -> Vec<Result<Got>> {
-    got.unwrap_or_else(|error| vec![Err(error); count])
-}
-
-/// Whether these answers leave their fork usable.
-fn lives(got: &[Result<Got>]) -> bool {
-    got.iter().all(|got| got.as_ref().err().is_none_or(|error| error.code.is_about_content()))
 }
 
 /// Repeats a call until it succeeds, or gives its last error after [`TIMEOUT`].

@@ -1,8 +1,7 @@
 //! The calls that name a proposal, written to the history.
 
-use super::{Probe, RecordedFork, digests, each};
-use crate::history::{Call, metadata_of};
-use forkwood_client::Fork;
+use super::{Probe, RecordedFork};
+use crate::history::{Call, digests, each, metadata_of};
 use forkwood_trees::{AttemptId, Header, ProposalId, Read, Result};
 
 impl Probe {
@@ -16,17 +15,12 @@ impl Probe {
         proposal: ProposalId,
         by_stranger: bool,
     ) -> Result<RecordedFork> {
-        let describe = |fork, got: Result<&Fork>| {
-            let told = |fork: &Fork| fork.proposal().expect("it was opened on one");
-            let got = got.map(|fork| (fork.id().to_string(), fork.base().clone(), told(fork)));
-            Call::ForkProposal { fork, proposal, by_stranger, got }
-        };
-        self.open(self.client.fork_proposal(proposal), describe).await
+        let opening = self.client.fork_proposal(proposal);
+        Ok(self.recorded(self.caller.fork_proposal(proposal, by_stranger, opening).await?))
     }
 
     pub async fn publish_proposal(&self, proposal: ProposalId) -> Result<()> {
-        let asked = self.client.publish_proposal(proposal);
-        self.track(asked, |got| Call::Publish { proposal, got }).await
+        self.caller.publish_proposal(&self.client, proposal).await
     }
 
     pub async fn read_proposal(&self, proposal: ProposalId, mut reads: Vec<Read>) {
@@ -38,7 +32,7 @@ impl Probe {
             reads: reads.clone(),
             got: each(got, reads.len()),
         };
-        drop(self.track(asked, describe).await);
+        drop(self.caller.track(asked, describe).await);
     }
 
     /// Asks until the verdict is known.
