@@ -109,6 +109,26 @@ fn modules_import_one_way() {
     assert!(faults.is_empty(), "{faults:#?}");
 }
 
+/// The store and the server list their modules in groups, with an empty line between two groups.
+#[test]
+fn no_module_imports_from_a_later_group() {
+    let mut faults = Vec::new();
+    for name in ["store", "server"] {
+        let src = Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name(name).join("src");
+        let root = fs::read_to_string(src.join("lib.rs")).unwrap();
+        let group_of = |module: &str| {
+            let declared = format!("mod {module};");
+            root.split("\n\n").position(|group| group.contains(&declared)).unwrap()
+        };
+        for (module, imported) in imports(&src) {
+            let later = imported.iter().filter(|it| group_of(it) > group_of(&module));
+            faults
+                .extend(later.map(|it| format!("in {name}'s lib.rs, {module} comes before {it}")));
+        }
+    }
+    assert!(faults.is_empty(), "{faults:#?}");
+}
+
 #[test]
 fn grouped_and_exported_names_count_as_imports() {
     assert_eq!(first_names("{a::{b, c}, d,\n    E};\nuse x::{y}"), ["a", "d", "E"]);
