@@ -2,7 +2,7 @@
 
 ## Problem
 
-A review found 17 of the store's 25 modules in one cycle, and standard ideas under invented names. A test now fails on any new cycle, with a list of exceptions that may only shrink. That list had 43 lines.
+A review found 17 of the store's 25 modules in one cycle, and standard ideas under invented names. A test now fails on any cycle. It began with a list of 43 exceptions, and has none.
 
 ## What cut them
 
@@ -14,8 +14,32 @@ Thirty went by moving code, with no change of logic. There were three kinds.
 | State and the task that drives it in one file | The server's lag, load reports and counters, each with an `impl Node` | The state stays below `Node`, and the task goes above it |
 | A whole `&Node` passed for two of its fields | Decoding a request | Pass a struct of those fields |
 
-The 13 that remain are cycles of ownership. A block owns its trails, and `Storage` owns the publications and drafts, so each would need a new owner above the block that every view carries. `Store` starts the jobs
-for copies, repairs and rebuilds, which in turn open stores. Moving files cannot mend those, and they were left rather than hidden by nesting one module inside another.
+The other 13 were cycles of ownership, or of messages.
+
+| Cycle | Option | Verdict |
+|---|---|---|
+| A block owned the trails that read it | A cursor holds its trail | A trail keeps some cursors, so the pointer must be weak, and each write would upgrade it on a contended line |
+| | A view passes the block and the trail to every call | Two arguments through about twenty functions, and two clones for each job |
+| | **`TrailedBlock` owns both, and reads as its block** | Kept. Pins still count the bare block, since a job may hold only that |
+| `Storage` owned the publications, which hold views | **The store owns them, and hands them to each fork** | Kept. It also showed an upward call that the test cannot see: a view's prefetch waited for a publication. The fork now does |
+| `Storage` owned drafts and two caches, which were defined above it | Move the data down, and leave the work above | None of the three needed a block |
+| Copies, repairs and checks imported `store` | `directory`, `chain_log` and `stopped` go below them | They needed only a stopped store. What needs a running one, such as lending, moved up into `store` |
+| `peers` imported every feature for its messages | The messages are plain data in `peers` | |
+| Admission evicted forks, and ran as a task of the `Node` | A trait of four methods, and the task above the node | |
+
+The test reads imports, so it misses a call to a method that a higher module adds to a lower one's type. The audit was one such, and is now a method of `Storage`.
+The store's and the server's `lib.rs` list their modules in groups, lowest first, and a second test holds them to that.
+
+## Logic that was written more than once
+
+| Logic | Now |
+|---|---|
+| Recording calls, in the probe and in the load generator | One `Caller` describes each call, and one `ForkCaller` numbers a fork's. That added about 130 lines, most of them a trait over the kinds of fork. The two keep their own loops to a verdict: the generator takes a refusal as a new attempt, and the probe asks other servers on purpose |
+| The rule for a low leaf | `low_leaf_after`. The reference trees keep their own, on purpose |
+| Memory that counts against the budget for forks | `Charge`, in place of three destructors |
+| Magic, version and checksum | `record::open_versioned` for the two manifests that read a version. The others only compare a prefix |
+| Wrappers for `spawn_blocking` | One in each of `store`, `replica` and `proto`. The replica's must fail at shutdown, where the others wait to be dropped |
+| Hedging, and trees of relays | Left. The two hedgers and the two trees choose by different facts, and share only a timer or a division |
 
 ## Server ids
 
