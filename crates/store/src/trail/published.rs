@@ -112,7 +112,8 @@ impl Cursor {
     /// Moves onto a published segment that has this cursor's changes and then `step`, if any has.
     pub(super) async fn join_published(&mut self, block: &TrailedBlock, step: Item) -> bool {
         let trail = &block.trails[self.tree.at()];
-        if trail.publications.load(Relaxed) == self.ruled_out {
+        // A discarded cursor's hashes may rest on damaged records, and must not reach other forks.
+        if trail.publications.load(Relaxed) == self.ruled_out || trail.has_discarded(self) {
             return false;
         }
         let (newest, segments) = {
@@ -174,5 +175,78 @@ impl Cursor {
             }
         }
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::view::View;
+    use crate::{Options, Store};
+    use forkwood_trees::{Field, Genesis, Seed, Write};
+
+    const TREE: TreeId = TreeId::NULLIFIERS;
+    const STEPS_PER_WRITE: usize = 40;
+
+    fn open_store(dir: &std::path::Path) -> Store {
+        let genesis =
+            Genesis { seed: Some(Seed { seed: 1, leaves: 20_000 }), ..Genesis::default() };
+        Store::create(dir, &genesis, 2, &Options::default(), &|_| ()).unwrap();
+        Store::open(dir, Options::default()).unwrap()
+    }
+
+    fn steps() -> Vec<Item> {
+        (0..10 * STEPS_PER_WRITE as u64).map(|key| Field::from_noise(key).into()).collect()
+    }
+
+    /// Takes the `nth` write of [`steps`], and gives the root after it.
+    async fn write(view: &mut View, nth: usize) -> Field {
+        let items = steps().chunks(STEPS_PER_WRITE).nth(nth).unwrap().to_vec();
+        view.write(&Arc::new(Write { trees: vec![(TREE, items)] })).await.unwrap();
+        view.roots().await.unwrap()[TREE.at()].root
+    }
+
+    // A server hashes a publication as soon as it has opened it, so this does the two by hand.
+    #[tokio::test]
+    async fn forks_follow_a_segment_before_it_is_hashed_and_bring_their_points() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = open_store(dir.path());
+        let start = store.snapshot(store.tip().number).unwrap().0;
+        let (mut alone, mut roots) = (start.clone(), Vec::new());
+        alone.cursors[TREE.at()].audience = Audience::of("another");
+        for nth in 0..10 {
+            roots.push(write(&mut alone, nth).await);
+        }
+        let (mut ahead, mut behind) = (start.clone(), start.clone());
+        write(&mut ahead, 0).await;
+        write(&mut behind, 0).await;
+        write(&mut ahead, 1).await;
+        let point = Arc::downgrade(ahead.cursors[TREE.at()].hashed.as_ref().unwrap());
+
+        let mut end = Cursor::run_on_block(&start.block, TREE, &steps()).await.unwrap();
+        end.open_to_all(&start.block);
+        assert_eq!(write(&mut ahead, 2).await, roots[2]);
+        assert_eq!(write(&mut behind, 1).await, roots[1]);
+        let cursor = &behind.cursors[TREE.at()];
+        assert!(cursor.shares_segment_with(&end));
+        assert_eq!(Arc::as_ptr(cursor.hashed.as_ref().unwrap()), point.as_ptr());
+
+        assert_eq!(end.state(&start.block).await.unwrap().root, roots[9]);
+        for (nth, root) in roots.into_iter().enumerate().skip(2) {
+            assert_eq!(write(&mut behind, nth).await, root);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_fork_from_before_a_failed_proof_joins_no_later_publication() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = open_store(dir.path());
+        let mut view = store.snapshot(store.tip().number).unwrap().0;
+        write(&mut view, 0).await;
+        view.block.trails[TREE.at()].discard();
+        let end = Cursor::run_on_block(&view.block, TREE, &steps()).await.unwrap();
+        end.open_to_all(&view.block);
+        let next = steps()[STEPS_PER_WRITE];
+        assert!(!view.cursors[TREE.at()].join_published(&view.block, next).await);
     }
 }
