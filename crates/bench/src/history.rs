@@ -150,7 +150,8 @@ impl RecordedFork {
         let Proposal { id, trees, .. } =
             meter.measure(Kind::Seal, self.calls.seal(self.seal())).await?;
         meter.measure(Kind::Publish, caller.publish_proposal(client, id)).await?;
-        let (parent, height) = (self.base.number, Height(self.base.height.0 + 1));
+        let parent = self.base.number;
+        let height = Height(self.base.height.0 + 1);
         let header = Header { number: BlockNumber(parent.0 + 1), parent, height, trees, metadata };
         Ok(Pending { id, header })
     }

@@ -107,7 +107,8 @@ impl Network {
         own.map(|(_, link)| link.bytes.load(Relaxed)).sum()
     }
 
-    /// Also holds the port without listening, so that no stranger takes it while the server is down.
+    /// Also holds the port without listening, so that no stranger takes it while the server is
+    /// down.
     pub fn route(&mut self, server: ServerId, listens_at: SocketAddr) -> io::Result<()> {
         let holder = TcpSocket::new_v4()?;
         holder.set_reuseaddr(true)?;

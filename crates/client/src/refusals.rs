@@ -41,8 +41,8 @@ impl Refusals {
         ledger.unheard.first().copied().unwrap_or(ledger.count)
     }
 
-    /// The refusal of a commit or seal that was called when [`Self::first_unheard`] gave this, if it needs
-    /// one. Ask once all ops before the commit are answered.
+    /// The refusal of a commit or seal that was called when [`Self::first_unheard`] gave this, if
+    /// it needs one. Ask once all ops before the commit are answered.
     pub fn refuse_commit<T>(&self, first_unheard: u64) -> Option<Report<Result<T>>> {
         let ledger = self.0.lock();
         let last = ledger.last.as_ref().filter(|_| ledger.count > first_unheard)?;

@@ -76,7 +76,8 @@ impl Link {
         }
         let (dialer, health) = (self.dialer.clone(), self.health.clone());
         let address = self.server.address.clone();
-        // Callers with short deadlines would otherwise never finish a dial, nor learn that it fails.
+        // Callers with short deadlines would otherwise never finish a dial, nor learn that it
+        // fails.
         run_to_end(async move {
             let result = dialer.dial(&address, timeout_factor, health).await;
             *dialled = Some((Instant::now(), result.clone()));

@@ -207,7 +207,8 @@ impl Layout {
     }
 
     fn write_server(&self, authority: &Authority, mut config: ServerConfig) -> Result<()> {
-        let (dir, name) = (self.server_dir(config.id), format!("node-{}", config.id));
+        let dir = self.server_dir(config.id);
+        let name = format!("node-{}", config.id);
         let (host, _port) = config.member()?.address.rsplit_once(':').context("no port")?;
         config.tls =
             Some(authority.issue(&dir, &name, Access::Peer, &[host.into()], DEFAULT_DAYS)?);

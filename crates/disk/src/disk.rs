@@ -29,7 +29,8 @@ impl Disk {
         Self { is_read_only: true, ..Self::default() }
     }
 
-    /// The same disk, whose [`crate::File::keep_resident`] may lock this much memory in all. By default, none.
+    /// The same disk, whose [`crate::File::keep_resident`] may lock this much memory in all. By
+    /// default, none.
     pub fn with_resident_bytes(self, bytes: u64) -> Self {
         Self { resident: ResidentBudget::new(bytes), ..self }
     }

@@ -42,8 +42,9 @@ impl Gather {
         self.add(file, None, bytes);
     }
 
-    /// [`Gather::want`] with a mapping of the file. Without one, the only way to learn that bytes are
-    /// cold is to queue their read, so a wait queues its first cold read on the caller's thread.
+    /// [`Gather::want`] with a mapping of the file. Without one, the only way to learn that bytes
+    /// are cold is to queue their read, so a wait queues its first cold read on the caller's
+    /// thread.
     pub fn want_mapped(&mut self, file: &File, map: &Map, bytes: Range<usize>) {
         self.add(file, Some(map), bytes);
     }

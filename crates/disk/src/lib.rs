@@ -4,7 +4,8 @@
 //! directory is, and a 512-byte sector is written whole or not at all. Until the sync, writes
 //! may be lost, reordered or torn between sectors. [`Simulator`] does all of that.
 //!
-//! A disk may also break those rules. [`WriteFault`] and [`Harm`] do so, to show that it is noticed.
+//! A disk may also break those rules. [`WriteFault`] and [`Harm`] do so, to show that it is
+//! noticed.
 
 mod disk;
 mod file;

@@ -265,7 +265,8 @@ pub(crate) fn hint<T>(address: *const T) {
     let _ = address;
 }
 
-/// Queues reads of whichever of `bytes` are mapped and cold. A copy would wait for each page in turn.
+/// Queues reads of whichever of `bytes` are mapped and cold. A copy would wait for each page in
+/// turn.
 pub fn read_ahead(bytes: &[u8]) {
     let system_page_bytes = system_page_bytes();
     for run in bytes.chunks(MAX_READ_PAGES * PAGE_BYTES) {

@@ -22,7 +22,7 @@ use tokio::time::sleep;
 const CHECK_EVERY: Duration = Duration::from_millis(200);
 /// The store gets this long to repair damage in place, which is far cheaper.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(15);
-/// So many of the servers with the fewest clients are asked before the nearest.
+/// This many of the servers with the fewest clients are asked before the nearest.
 const IDLE_DONORS: usize = 2;
 const PING_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long after its copy a server may go on asking, if it cannot catch up.
@@ -97,7 +97,7 @@ fn cause(need: Option<&NeedsCopy>) -> &str {
     }
 }
 
-/// One that a restart interrupted, after which the old store caught up or was repaired.
+/// Deletes a copy that a restart interrupted, after which the old store caught up or was repaired.
 async fn abandon_unfinished_copy(node: &Node) {
     let config = node.config.clone();
     if is_being_copied(&config.data_dir) {
@@ -110,7 +110,7 @@ async fn abandon_unfinished_copy(node: &Node) {
 
 struct Copier {
     node: Arc<Node>,
-    /// Since the last copy that ended, oldest first.
+    /// The donors that have failed since the last copy that ended, oldest first.
     failed_donors: Vec<ServerId>,
     /// Whether the store on the disk was open until this closed it for a copy.
     was_sound: bool,
@@ -172,9 +172,9 @@ impl Copier {
     }
 }
 
-/// An idle or near peer that is current, or else the one that is furthest. One that has failed comes
-/// after those that have not, and a damaged one never: two servers might each close their store for
-/// the other's.
+/// An idle or near peer that is current, or else the one that is furthest. One that has failed
+/// comes after those that have not, and a damaged one never: two servers might each close their
+/// store for the other's.
 async fn choose_donor(node: &Node, least_applied: u64, failed: &[ServerId]) -> Result<ServerId> {
     let ask = |id| async move {
         let health = node.links.call(id, Lane::Control, &Request::Ping, PING_TIMEOUT).await;
@@ -195,7 +195,8 @@ async fn choose_donor(node: &Node, least_applied: u64, failed: &[ServerId]) -> R
     })
 }
 
-/// Without this, a copy that took longer than the log lasts would be followed by another.
+/// Keeps asking the voters to keep their logs. Without this, a copy that took longer than the log
+/// lasts would be followed by another.
 async fn hold_logs<T>(node: &Node) -> T {
     loop {
         let position = node.applier.position();

@@ -1,7 +1,7 @@
 //! Tells every server what each of the others offers to clients.
 //!
-//! Load reports only steer clients, so they stay out of the log. A follower swaps all that it knows with
-//! its relay, and a voter with the other voters, which needs no connection that blocks do not.
+//! Load reports only steer clients, so they stay out of the log. A follower swaps all that it knows
+//! with its relay, and a voter with the other voters, which needs no connection that blocks do not.
 //! A server that gets no entries also asks who the members are.
 
 use crate::{

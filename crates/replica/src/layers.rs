@@ -28,9 +28,10 @@ const IDLE_PEERS: usize = 2;
 /// The source of one entry's layer.
 pub struct Peers<'a> {
     node: &'a Node,
-    /// Those that will have the layer without waiting for this server, best first.
+    /// The servers that will have the layer without waiting for this server, best first.
     sources: Vec<ServerId>,
-    /// Asked before those, while this server is catching up and so in no hurry.
+    /// Servers that are asked before `sources`, while this server is catching up and so in no
+    /// hurry.
     idle: Vec<ServerId>,
     wait: Duration,
 }
@@ -82,8 +83,8 @@ where
     let mut is_pruned = false;
     loop {
         if let Some((peer, wait)) = peers.next() {
-            // A peer that has yet to apply a block that another has pruned is a whole window behind,
-            // like this server. If each waited for the other, neither would catch up.
+            // A peer that has yet to apply a block that another has pruned is a whole window
+            // behind, like this server. If each waited for the other, neither would catch up.
             asked.push(ask(peer, if is_pruned { Duration::ZERO } else { wait }));
             // A suspect may be the only one with the layer, and well again, but is not waited for.
             if is_suspect(peer) {

@@ -63,7 +63,8 @@ pub async fn submit_for_client(node: &Host, command: Command) -> Verdict {
 
 /// Any server that has a verdict has the final one.
 async fn ask_peers(node: &Host, attempt: AttemptId) -> Option<Verdict> {
-    let (request, position) = (Request::Verdict(attempt), node.applier.position());
+    let request = Request::Verdict(attempt);
+    let position = node.applier.position();
     let ask = |id| node.links.call::<Option<Verdict>>(id, Lane::Control, &request, ASK_PEERS_EVERY);
     let voters = position.voters.voter_ids().filter(|id| *id != node.me.id);
     let mut replies: FuturesUnordered<_> = voters.map(ask).collect();

@@ -16,7 +16,8 @@ use tokio::io::{AsyncRead, AsyncWrite, BufWriter, ReadBuf};
 /// Larger writes are not copied.
 const HELD_BYTES: usize = 8 << 10;
 
-/// A socket that flushes only when told to through [`Corked::poll_uncork`]. One task has all clones.
+/// A socket that flushes only when told to through [`Corked::poll_uncork`]. One task has all
+/// clones.
 #[derive(Clone)]
 pub(crate) struct Corked(Arc<Mutex<BufWriter<Box<dyn Socket>>>>);
 

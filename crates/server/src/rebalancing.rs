@@ -6,8 +6,8 @@
 //!
 //! On a spread base each server that takes validators sends every holder of its copy a stream of
 //! messages, which cost far more than the queries in them. So there the validators *gather* on as
-//! few servers as can carry them, and not on [slow](crate::steal) ones. Every server works out which
-//! from the same load reports.
+//! few servers as can carry them, and not on [slow](crate::steal) ones. Every server works out
+//! which from the same load reports.
 
 use crate::{
     credentials::Identity,

@@ -48,8 +48,8 @@ pub struct Options {
     /// Gets the writes of each block that is published here or run here, cut as its builder cut
     /// them. Only those are sent that someone still held, and only if the channel has room.
     pub published_writes: Option<mpsc::Sender<Vec<Arc<Write>>>>,
-    /// Whether to begin an archive, which keeps every canonical block from then on readable. It needs
-    /// a whole base. A store that has begun one goes on with it, whatever this says.
+    /// Whether to begin an archive, which keeps every canonical block from then on readable. It
+    /// needs a whole base. A store that has begun one goes on with it, whatever this says.
     pub archive: bool,
 }
 
@@ -59,8 +59,8 @@ pub fn memory_bytes() -> u64 {
     system.refresh_memory();
     // A container may see the host's whole tree of cgroups, or only its own as the root.
     let own = sysinfo::Pid::from_u32(std::process::id());
-    let (only_own, no_details) =
-        (ProcessesToUpdate::Some(&[own]), ProcessRefreshKind::nothing().without_tasks());
+    let only_own = ProcessesToUpdate::Some(&[own]);
+    let no_details = ProcessRefreshKind::nothing().without_tasks();
     system.refresh_processes_specifics(only_own, false, no_details);
     let cgroups = [system.process(own).and_then(Process::cgroup_limits), system.cgroup_limits()];
     cgroups.into_iter().flatten().map(|it| it.total_memory).fold(system.total_memory(), u64::min)

@@ -8,8 +8,8 @@ pub enum Owner {
     /// The program that embeds the store. It keeps no secrets from itself or from readers.
     #[default]
     Local,
-    /// An identity that cannot commit. Readers share their work with each other, so there is nothing
-    /// for them to publish.
+    /// An identity that cannot commit. Readers share their work with each other, so there is
+    /// nothing for them to publish.
     Reader(String),
     /// An identity that can commit. No other shares its work until it publishes or commits that.
     Committer(String),

@@ -85,7 +85,8 @@ impl Record {
 
 /// The lowest stored level. The nodes below it are recomputed from the hashes in a group of leaves.
 /// Every write to an indexed tree does that for an old group, so those are small; an append-only
-/// tree's old groups are never written, so they are large, which saves the disk that the others spend.
+/// tree's old groups are never written, so they are large, which saves the disk that the others
+/// spend.
 #[inline]
 pub const fn group_level(kind: TreeKind) -> u8 {
     if matches!(kind, TreeKind::AppendOnly) { 4 } else { 2 }

@@ -1,5 +1,6 @@
 //! Staging: linking, writing and indexing a published block's layer before its commit, which then
-//! only renames the file and swaps the window's index. The block's number is a guess, and a wrong one only wastes the file.
+//! only renames the file and swaps the window's index. The block's number is a guess, and a wrong
+//! one only wastes the file.
 
 use crate::block::Block;
 use crate::drafts::{Draft, Staged};

@@ -94,7 +94,8 @@ impl Coordinator {
                                }
                            },
                            forkable = &mut settling, if !settling.is_terminated() => state.forkable = Some(forkable),
-                           // Once the commit is on its way, only its verdict tells whose block the tip is.
+                           // Once the commit is on its way, only its verdict tells whose block the
+                           // tip is.
                            Ok(()) = tip.changed(), if state.racers.is_none() => {
                                let base = state.proposal.as_ref().map(|(_, proposal)| proposal.recipe.base);
                                if base != Some(*tip.borrow()) {

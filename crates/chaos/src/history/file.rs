@@ -67,7 +67,8 @@ impl Recorder {
         self.origin.1 + self.origin.0.elapsed().as_micros() as u64
     }
 
-    /// Records something that began at `sent_us` and has just ended. Calls use a [`Caller`](super::Caller).
+    /// Records something that began at `sent_us` and has just ended. Calls use a
+    /// [`Caller`](super::Caller).
     pub fn record(&self, sent_us: u64, server: Option<ServerId>, call: Call) {
         let got_us = self.now_us();
         self.write(&Event { host: self.host, sent_us, got_us, server, abandoned: false, call });

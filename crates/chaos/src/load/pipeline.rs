@@ -108,7 +108,8 @@ async fn validate(shared: &Shared, parent: ProposalId, changes: Vec<Op>) {
     }
 }
 
-/// Mostly in order. Without a `maker`, which alone can commit a secret, any committer on any server.
+/// Mostly in order. Without a `maker`, which alone can commit a secret, any committer on any
+/// server.
 async fn commit_in_turn(
     shared: &Shared,
     traffic: &mut Traffic,

@@ -123,7 +123,8 @@ impl Testbed {
     }
 
     /// Leaves the change in the log of a minority. If the majority then goes on, one of its voters
-    /// loses its disk and comes back on the minority's side. `others[0]` is the voter to be removed.
+    /// loses its disk and comes back on the minority's side. `others[0]` is the voter to be
+    /// removed.
     async fn split_during_change(
         &self,
         change: Change,

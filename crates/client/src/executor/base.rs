@@ -1,4 +1,5 @@
-//! Reading a view's base, a block or a proposal: from the cache, or else in batches from any server.
+//! Reading a view's base, a block or a proposal: from the cache, or else in batches from any
+//! server.
 //!
 //! Misses name the base and not the fork, so they never wait behind the fork's writes.
 

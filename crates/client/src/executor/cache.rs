@@ -1,7 +1,7 @@
 //! A bounded cache of the base's values, which also notes the keys that were really read.
 //!
-//! It keeps each list of keys and the server's answer to it as they are, behind an [`Index`].
-//! An execution mostly reads a list in its order, so the key after the last one read is tried first,
+//! It keeps each list of keys and the server's answer to it as they are, behind an [`Index`]. An
+//! execution mostly reads a list in its order, so the key after the last one read is tried first,
 //! which spares the index's cache miss.
 
 use super::index::{Index, Key};
@@ -65,7 +65,8 @@ impl Cache {
         Some(value)
     }
 
-    /// A key that is here already must come with the same value, unless [`Cache::start_block`] follows.
+    /// A key that is here already must come with the same value, unless [`Cache::start_block`]
+    /// follows.
     pub fn add(&mut self, tree: TreeId, keys: &Arc<[Field]>, values: &Values) {
         assert_eq!(keys.len(), values.len());
         let mut skipped = 0;

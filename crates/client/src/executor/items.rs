@@ -1,4 +1,5 @@
-//! The items that a view has written to one tree: in order for the server, and by key for its reads.
+//! The items that a view has written to one tree: in order for the server, and by key for its
+//! reads.
 
 use super::index::{Index, Key, KeyHash};
 use forkwood_trees::{Field, Item, Write};

@@ -42,9 +42,9 @@ impl ExecutorView {
         keys
     }
 
-    /// Fetches the keys of a **public** list, such as a proposal's. A server looks each such list up
-    /// once, and a client takes a second round trip to send it only if the server lacks it. The view
-    /// then expects its writes to be the proposer's, and names them by their digests.
+    /// Fetches the keys of a **public** list, such as a proposal's. A server looks each such list
+    /// up once, and a client takes a second round trip to send it only if the server lacks it. The
+    /// view then expects its writes to be the proposer's, and names them by their digests.
     ///
     /// A list that is wrong, partial or too long, or that cannot be fetched, costs only time.
     pub async fn load(&self, keys: &KeyList) {

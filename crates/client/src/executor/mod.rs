@@ -1,7 +1,8 @@
 //! An executor's view of a fork: state that lives beside the code that reads and writes it.
 //!
 //! A fork's base never changes, and only this client writes to the fork. So whatever the view has
-//! read or written stays true, and nothing is ever invalidated. The server still checks every write.
+//! read or written stays true, and nothing is ever invalidated. The server still checks every
+//! write.
 
 mod base;
 mod cache;
@@ -107,7 +108,8 @@ impl ExecutorView {
         Self(Arc::new(Inner { base, local, mode }))
     }
 
-    /// The block that the view was forked from, or the newest committed one under its first proposal.
+    /// The block that the view was forked from, or the newest committed one under its first
+    /// proposal.
     pub fn base(&self) -> &Header {
         &self.0.base.header
     }
@@ -243,7 +245,8 @@ impl ExecutorView {
         }
     }
 
-    /// Fails if the fork lacks a change that the view has reported as done. So does every other call.
+    /// Fails if the fork lacks a change that the view has reported as done. So does every other
+    /// call.
     #[inline]
     pub fn check_sound(&self) -> Result<()> {
         match &self.0.mode {

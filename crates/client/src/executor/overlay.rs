@@ -155,8 +155,8 @@ impl Overlay {
         assert_eq!(self.fresh_items, 0);
     }
 
-    /// Queues each tree's fresh items but the last `kept`, as one write. A tree's state depends only
-    /// on the order of its own items.
+    /// Queues each tree's fresh items but the last `kept`, as one write. A tree's state depends
+    /// only on the order of its own items.
     fn queue_items(&mut self, kept: &[usize]) {
         let lists = self.trees.iter_mut().zip(kept).map(|(items, kept)| items.take_fresh(*kept));
         let trees = (0..).map(TreeId).zip(lists).filter(|(_, items)| !items.is_empty());

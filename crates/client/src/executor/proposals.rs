@@ -16,8 +16,8 @@ impl ExecutorView {
         self.writer().ok()?.proposal()
     }
 
-    /// Like [`ReplayableFork::seal`], and it takes effect when it is called. The view goes on with the
-    /// next block at once: its writes move into its bounded cache, and
+    /// Like [`ReplayableFork::seal`], and it takes effect when it is called. The view goes on with
+    /// the next block at once: its writes move into its bounded cache, and
     /// [`keys_read`](Self::keys_read) starts again.
     pub fn seal(&self) -> impl Future<Output = Result<Proposal>> + Send + use<> {
         let sealed = self.start_seal();

@@ -1,8 +1,8 @@
 //! Waiting for a server to learn a published block's writes, in place of uploading them.
 //!
-//! Validators start together. If the publication is late, all would miss before the first upload has
-//! arrived, and each would send the whole block. So each asks again a random number of times, and
-//! the few that give up first upload it for the rest.
+//! Validators start together. If the publication is late, all would miss before the first upload
+//! has arrived, and each would send the whole block. So each asks again a random number of times,
+//! and the few that give up first upload it for the rest.
 
 use super::Pipeline;
 use std::time::Duration;

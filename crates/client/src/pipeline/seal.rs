@@ -7,7 +7,8 @@ use forkwood_trees::{Code, Proposal, Result};
 use tokio::sync::oneshot;
 
 pub(crate) struct Seal {
-    /// As [`Refusals::first_unheard`](crate::refusals::Refusals::first_unheard) gave it at the call.
+    /// As [`Refusals::first_unheard`](crate::refusals::Refusals::first_unheard) gave it at the
+    /// call.
     pub first_unheard: u64,
     pub reply: oneshot::Sender<Report<Result<Proposal>>>,
 }

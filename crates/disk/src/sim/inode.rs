@@ -10,8 +10,8 @@ pub enum Pending {
     SetLen(u64),
     /// Each name's new inode, or none if it is removed.
     Names(BTreeMap<OsString, Option<usize>>),
-    /// The old name of what was moved to another directory. It stays until this one is synced, since
-    /// no power cut leaves a renamed file with neither name.
+    /// The old name of what was moved to another directory. It stays until this one is synced,
+    /// since no power cut leaves a renamed file with neither name.
     MovedAway(OsString),
 }
 

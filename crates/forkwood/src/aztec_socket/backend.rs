@@ -24,7 +24,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 pub struct Backend {
     pub target: Target,
     ids: [TreeId; 5],
-    /// Aztec reads and forks block 0 for good, so a store of just that block stands in once it is pruned.
+    /// Aztec reads and forks block 0 for good, so a store of just that block stands in once it is
+    /// pruned.
     block_0: OnceCell<Target>,
     block_0_dir: PathBuf,
 }

@@ -1,7 +1,7 @@
 //! A fork in an embedded store or on a cluster.
 //!
-//! Aztec asks one thing at a time, mostly for roots. On a cluster the fork is therefore an executor's
-//! view, which answers most of that without a round trip.
+//! Aztec asks one thing at a time, mostly for roots. On a cluster the fork is therefore an
+//! executor's view, which answers most of that without a round trip.
 
 use crate::target::Target;
 use forkwood_client::{ExecutorView, ReplayableFork, ViewOptions};

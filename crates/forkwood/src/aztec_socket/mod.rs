@@ -1,4 +1,5 @@
-//! `forkwood msgpack run`: the socket through which Aztec's node and C++ VM reach their world state.
+//! `forkwood msgpack run`: the socket through which Aztec's node and C++ VM reach their world
+//! state.
 //!
 //! Aztec blames a transaction for any error that it gets while running one. So a failure that may
 //! pass is retried, and one that does not ends the fork, which aborts the whole block.

@@ -32,7 +32,8 @@ pub struct Args {
     /// A new directory, or that of a backup that was cut short
     #[arg(long, value_name = "DIR")]
     to: PathBuf,
-    /// The server to copy from; an archive's history is copied too [default: a ready one that is no archive and does not lead]
+    /// The server to copy from; an archive's history is copied too [default: a ready one that is no
+    /// archive and does not lead]
     #[arg(long, value_name = "ID")]
     server: Option<u64>,
 }

@@ -1,4 +1,5 @@
-//! `forkwood issue`: the config and certificate of a client, or of a server that is to join, and renewals.
+//! `forkwood issue`: the config and certificate of a client, or of a server that is to join, and
+//! renewals.
 
 use super::init::{Address, listen_where_reachable};
 use crate::{arguments::HoldingArgs, output};

@@ -38,7 +38,8 @@ enum Suite {
     },
     /// Every operation through the library, the client and `run`, with every key shape
     Operations,
-    /// A small fork's slowest answers beside large inserts, a frozen or greedy client, a dead holder
+    /// A small fork's slowest answers beside large inserts, a frozen or greedy client, a dead
+    /// holder
     Neighbours {
         /// How long the probe runs beside each
         #[arg(long, default_value_t = 5000, value_parser = clap::value_parser!(u64).range(1..=60_000))]

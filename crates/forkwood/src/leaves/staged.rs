@@ -21,8 +21,8 @@ pub struct StagedTree {
 impl StagedTree {
     /// `scratch` is a file to create, which is about half the size of `csv`.
     pub fn read(spec: &TreeSpec, csv: &Path, scratch: &Path, bar: &ProgressBar) -> Result<Self> {
-        let (in_csv, in_scratch) =
-            (|| csv.display().to_string(), || format!("cannot write {}", scratch.display()));
+        let in_csv = || csv.display().to_string();
+        let in_scratch = || format!("cannot write {}", scratch.display());
         let mut out =
             BufWriter::with_capacity(1 << 20, File::create(scratch).with_context(in_scratch)?);
         // A full disk is no fault of the line that was being read.
@@ -104,7 +104,9 @@ fn convert(
     mut put: impl FnMut(Field) -> Result<()>,
 ) -> Result<()> {
     let file = BufReader::with_capacity(1 << 20, bar.wrap_read(File::open(csv)?));
-    let (wanted, mut header, mut leaves) = (columns(spec.kind), None::<Header>, 0u64);
+    let wanted = columns(spec.kind);
+    let mut header = None::<Header>;
+    let mut leaves = 0u64;
     for_each_row(file, |cells| {
         let Some(header) = &header else {
             header = Some(Header::new(cells, wanted)?);
@@ -170,7 +172,8 @@ mod tests {
     #[test]
     fn a_full_disk_is_not_blamed_on_the_file_that_is_read() {
         let dir = tempfile::tempdir().unwrap();
-        let (csv, genesis) = (dir.path().join("notes.csv"), forkwood_trees::Genesis::default());
+        let csv = dir.path().join("notes.csv");
+        let genesis = forkwood_trees::Genesis::default();
         // The second is longer than the buffer, so it fails in the middle of a row.
         for rows in [1, 40_000] {
             std::fs::write(&csv, format!("value\n{}", "0x1\n".repeat(rows))).unwrap();

@@ -44,7 +44,8 @@ pub const MAX_REQUEST_BYTES: usize = 128 << 20;
 pub const MAX_RESPONSE_BYTES: usize = 255 << 20;
 /// The most operations in one request.
 pub const MAX_OPS: usize = 1024;
-/// Items in one request's inserts, and keys whose paths it gets, whose answers are a hundred times their size.
+/// Items in one request's inserts, and keys whose paths it gets, whose answers are a hundred times
+/// their size.
 pub const MAX_WITNESSED_ITEMS: usize = 1 << 16;
 /// Values and indices in one request's `find` and `leaf_block` reads. Each takes 8 bytes to answer.
 pub const MAX_LOOKUPS: usize = 1 << 21;

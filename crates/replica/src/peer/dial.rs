@@ -12,7 +12,8 @@ use tokio_rustls::{TlsConnector, rustls};
 use tonic::transport::{Channel, Endpoint};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// No keep-alive covers TLS, and a lane whose peer loses power in mid-handshake would wait for ever.
+/// No keep-alive covers TLS, and a lane whose peer loses power in mid-handshake would wait for
+/// ever.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}

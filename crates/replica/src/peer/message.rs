@@ -52,7 +52,8 @@ pub enum Request {
     Admin(Order),
     /// Committed entries, waiting briefly for the first: [`Feed`].
     Entries { from: u64 },
-    /// All the load reports that the sender knows: those that the receiver does, as a [`GossipTable`].
+    /// All the load reports that the sender knows: those that the receiver does, as a
+    /// [`GossipTable`].
     LoadReports(GossipTable),
     /// The receiver's newest digest for at most that many entries: `Option<Digest>`.
     Digest { applied: u64 },

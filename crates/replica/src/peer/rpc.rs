@@ -22,8 +22,8 @@ const REQUESTS_AT_ONCE: usize = 64;
 const MAX_FRAME_BYTES: usize = 64 << 20;
 /// The caller hangs up after this long without a response, and so notices a dead peer too.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
-/// An idle caller sends an empty request this often, which is refused. It would otherwise hang up on
-/// a peer that is well, failing what it had just asked and making the next wait for a handshake.
+/// An idle caller sends an empty request this often, which is refused. It would otherwise hang up
+/// on a peer that is well, failing what it had just asked and making the next wait for a handshake.
 const KEEP_ALIVE: Duration = Duration::from_secs(5);
 
 /// The connection ends when it breaks, or when the last clone is dropped.

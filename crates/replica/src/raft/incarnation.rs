@@ -222,7 +222,8 @@ impl Incarnation {
         request: AppendEntriesRequest<Types>,
     ) -> Result<StreamAppendResult<Types>> {
         let raft = self.raft()?;
-        let (applied, committed) = (node.applier.applied(), request.leader_commit.next_index());
+        let applied = node.applier.applied();
+        let committed = request.leader_commit.next_index();
         // A voter that is copying a state must go on counting towards the majority.
         if applied > 0 && !request.entries.is_empty() {
             let backlog: u64 = self.log.index().slots(applied..committed).map(|s| s.bytes).sum();

@@ -1,4 +1,5 @@
-//! Counts what each client's forks and proposals hold, and takes memory back from the client that must give way.
+//! Counts what each client's forks and proposals hold, and takes memory back from the client that
+//! must give way.
 
 use super::{
     Account, Admission, EVICTION_REASON, Holder, Level,
@@ -29,8 +30,8 @@ pub(crate) trait Evictable {
 /// Each fork with its holdings: their ids, which forks may share, and their bytes.
 type Forks<F> = [(Arc<F>, Vec<(usize, u64)>)];
 
-/// One round of counting and evicting. It gives the leases that it charged, whose accounts must stay
-/// open until the next round. It blocks.
+/// One round of counting and evicting. It gives the leases that it charged, whose accounts must
+/// stay open until the next round. It blocks.
 pub(crate) fn round<F: Evictable>(
     admission: &Arc<Admission>,
     memory: &Memory,

@@ -96,7 +96,8 @@ pub struct Limits {
     pub window_budget_bytes: Option<u64>,
     /// Memory for the hashes below the lowest stored level.
     pub hash_cache_bytes: Option<u64>,
-    /// Memory in which the key index and the upper levels are locked, so that leaves cannot evict them.
+    /// Memory in which the key index and the upper levels are locked, so that leaves cannot evict
+    /// them.
     pub resident_bytes: Option<u64>,
     /// Disk for pruned layers that wait to be folded together. 0 folds each at once.
     pub fold_batch_bytes: Option<u64>,
@@ -215,7 +216,8 @@ impl ServerConfig {
     }
 
     pub fn store_options(&self) -> Options {
-        let (limits, default) = (&self.limits, Options::for_memory(self.memory_bytes()));
+        let limits = &self.limits;
+        let default = Options::for_memory(self.memory_bytes());
         Options {
             disk: self.disk.clone().with_resident_bytes(self.sizes().resident_bytes),
             lease: duration(limits.lease_ms, default.lease),

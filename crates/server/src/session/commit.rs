@@ -6,7 +6,8 @@ use forkwood_proto::wire::verdict_or_unknown;
 use forkwood_store::Verdict;
 use forkwood_trees::{AttemptId, Code, Error, ExpectedRoots, Header, Op, Result};
 
-/// A commit that may or may not be in the log. The fork is frozen, so it can propose the same again.
+/// A commit that may or may not be in the log. The fork is frozen, so it can propose the same
+/// again.
 pub(super) struct InDoubt {
     attempt: AttemptId,
     metadata: Vec<u8>,
@@ -72,7 +73,8 @@ impl Session {
         verdict.map(|block| Header::clone(&block))
     }
 
-    /// Refuses a commit or a seal that was sent before the refusal of an earlier change had arrived.
+    /// Refuses a commit or a seal that was sent before the refusal of an earlier change had
+    /// arrived.
     pub(super) fn check_refusals_arrived(&mut self, acked: u64) -> Result<()> {
         let seq = self.last_refusal;
         if acked >= seq {

@@ -70,8 +70,8 @@ impl Base {
         error
     }
 
-    /// Notes that some of these groups, or of the siblings on their paths, are not as they should be
-    /// at `block`, although their checksums hold.
+    /// Notes that some of these groups, or of the siblings on their paths, are not as they should
+    /// be at `block`, although their checksums hold.
     #[cold]
     pub(crate) fn proof_failed(&self, block: BlockNumber, tree: TreeId, groups: Vec<u64>) {
         let shift = STRIPE_LEVEL - group_level(self.layouts[tree.at()].kind);
@@ -89,8 +89,8 @@ impl Base {
         error
     }
 
-    /// Checks the checksums of a stripe, if it is here, and notes it if one fails. Returns the bytes
-    /// of its records if all hold. It blocks.
+    /// Checks the checksums of a stripe, if it is here, and notes it if one fails. Returns the
+    /// bytes of its records if all hold. It blocks.
     pub(crate) fn check_stripe(&self, layout: &Layout, stripe: u64) -> Option<u64> {
         let part = self.part(layout.part_of(stripe)).ok()?;
         let size = part.size(layout.tree);

@@ -181,7 +181,8 @@ impl Fetched {
         (found.folded >= own_folded).then(|| found.candidates.clone())
     }
 
-    /// Shows `read` the unchecked bytes of a record below the top, if a usable group or path has it.
+    /// Shows `read` the unchecked bytes of a record below the top, if a usable group or path has
+    /// it.
     pub fn with_record<T>(
         &self,
         layout: &Layout,

@@ -21,7 +21,8 @@ pub struct FileLayout {
 }
 
 impl FileLayout {
-    /// Every record whose last byte has its place in `bytes`, ascending, whether it is there or not.
+    /// Every record whose last byte has its place in `bytes`, ascending, whether it is there or
+    /// not.
     pub fn ending_in(self, bytes: Range<usize>) -> impl Iterator<Item = Placed> {
         let cells = self.cell_at(bytes.start)..self.cell_at(bytes.end.saturating_sub(1)) + 1;
         let records = cells.flat_map(move |cell| self.cell(cell));

@@ -50,7 +50,8 @@ impl Progress<'_> {
 struct LayerRecords<'a> {
     block: BlockNumber,
     stored: Sweep<'a>,
-    /// The records of padding, which a layer leaves out, with their first leaves. The leftmost is last.
+    /// The records of padding, which a layer leaves out, with their first leaves. The leftmost is
+    /// last.
     padding: Vec<(u64, Record)>,
     /// The tiles that the layer's padding makes short.
     short_tiles: Vec<u64>,

@@ -112,7 +112,7 @@ impl Base {
         self.parts.load().iter().flatten().map(|part| part.id).collect()
     }
 
-    /// Those of them that every tree's index covers.
+    /// The held parts that every tree's index covers.
     pub(crate) fn indexed_parts(&self) -> PartSet {
         self.indexes.iter().fold(self.held_parts(), |parts, index| {
             index.load().as_ref().map_or(PartSet::default(), |it| parts.intersection(&it.parts))
@@ -152,8 +152,8 @@ impl Base {
         Some(Code::Corrupt.because(message))
     }
 
-    /// Loads what is locked in memory, in a few large reads, so that forks need not fetch it page by
-    /// page after a start. It blocks, for as long as `go_on` says.
+    /// Loads what is locked in memory, in a few large reads, so that forks need not fetch it page
+    /// by page after a start. It blocks, for as long as `go_on` says.
     pub(crate) fn load_resident(&self, go_on: &dyn Fn() -> bool) {
         for part in self.held() {
             for file in part.files() {

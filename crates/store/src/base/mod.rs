@@ -57,9 +57,10 @@ pub struct Base {
     pub(crate) layouts: Arc<[Layout]>,
     /// By tree.
     pub(crate) hashers: Vec<TreeHasher>,
-    /// Its manifest speaks for the whole base: no part is folded less, or read if started further.
+    /// The top part, whose manifest speaks for the whole base: no part is folded less, or read if
+    /// started further.
     top: Arc<Part>,
-    /// By id, those that can be read here, the top included.
+    /// By id, the parts that can be read here, the top included.
     parts: ArcSwap<Vec<Option<Arc<Part>>>>,
     indexes: Indexes,
     /// Why an index could not be opened. It is built again, but a check must still report it.

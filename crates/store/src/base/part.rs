@@ -155,7 +155,8 @@ impl Part {
         self.manifest.lock().folding
     }
 
-    /// Changes the manifest on the disk, and returns it. Only the one writer of the part calls this.
+    /// Changes the manifest on the disk, and returns it. Only the one writer of the part calls
+    /// this.
     fn save(&self, change: impl FnOnce(&mut Manifest)) -> Result<Manifest> {
         let mut manifest = self.manifest();
         change(&mut manifest);

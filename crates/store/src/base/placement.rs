@@ -22,8 +22,8 @@ pub struct Spread {
     /// of one copy have a part, the one with the lower id gives it up.
     #[serde(default)]
     pub holds: BTreeSet<PartId>,
-    /// Whether the cluster began with a whole base. Then this server may join while that is still so,
-    /// and gives up a whole base of its own once the holders have every part.
+    /// Whether the cluster began with a whole base. Then this server may join while that is still
+    /// so, and gives up a whole base of its own once the holders have every part.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub from_whole_base: bool,
 }

@@ -181,7 +181,8 @@ impl Base {
     /// The candidates of each query by key, or none at all if an index is missing or damaged.
     /// Sets the parts that were searched.
     async fn search_own(&self, queries: &[Query], reply: &mut Reply) -> Vec<Candidates> {
-        let (mut searched, mut indexes) = (reply.held, Vec::<Arc<FoldedKeys>>::new());
+        let mut searched = reply.held;
+        let mut indexes = Vec::<Arc<FoldedKeys>>::new();
         for layout in self.layouts.iter() {
             let Some(index) = self.index(layout.tree) else { return Vec::new() };
             searched = searched.intersection(&index.parts);
@@ -225,7 +226,8 @@ impl Base {
                 }
                 _ => first.check(layout.kind, bytes).map(|()| None),
             };
-            // A group that is torn, or older than the index, decides nothing. The asker's layers will.
+            // A group that is torn, or older than the index, decides nothing. The asker's layers
+            // will.
             match sound {
                 Ok(Some((search, key, group))) if !group.leaf(leaf.0).is_empty() => {
                     let found = group.leaf(leaf.0);

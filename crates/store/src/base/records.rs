@@ -119,7 +119,7 @@ impl Part {
 #[derive(Default)]
 pub struct RecordBatch<'a> {
     maps: Maps<'a>,
-    /// Made by the first want, since it reads the clock.
+    /// Made only for the first want, since making one reads the clock.
     mapped: Option<Prefetch>,
     /// Leaves that are not in memory. They are seldom read twice, so they are not worth mapping.
     copied: Gather,
@@ -130,7 +130,8 @@ impl<'a> RecordBatch<'a> {
     #[inline]
     pub fn want(&mut self, part: &'a Part, layout: &Layout, record: Record, spot: Spot) {
         let Found::At(column, bytes) = part.find(layout, record, spot) else { return };
-        let (file, mapped) = (part.file(layout.tree, column), self.mapped.get_or_insert_default());
+        let file = part.file(layout.tree, column);
+        let mapped = self.mapped.get_or_insert_default();
         let map = self.maps[column as usize].of(file);
         file.ages.hint(last_page(&bytes));
         if column == Column::Nodes {
@@ -154,7 +155,7 @@ impl<'a> RecordBatch<'a> {
         .await
     }
 
-    /// Instead of waiting: has the disk start on the leaves, which a later batch will want.
+    /// Has the disk start on the leaves without waiting for them, which a later batch will want.
     pub fn read_ahead(self) {
         self.copied.read_ahead();
     }
@@ -218,7 +219,8 @@ impl<'a> Changes<'a> {
         }
     }
 
-    /// Writes one file's share, each record with the age of its page, and returns the pages written.
+    /// Writes one file's share, each record with the age of its page, and returns the pages
+    /// written.
     pub fn write(
         &mut self,
         column: Column,

@@ -8,7 +8,7 @@ use forkwood_trees::{Field, Result, TreeId};
 use smallvec::{SmallVec, smallvec};
 use std::sync::atomic::Ordering::Relaxed;
 
-/// About half a slice of hashing.
+/// The leaves hashed between two yields, which take about half a slice.
 const LEAVES_PER_STEP: usize = 128;
 const GROUPS_PER_READ: usize = 256;
 
@@ -25,7 +25,8 @@ impl Block {
     ) -> Result<()> {
         let mut missing = Vec::with_capacity(groups.len());
         missing.extend(self.visit_cached(tree, groups, &mut visit));
-        let (width, mut time_slice) = (group_leaves(self.hasher(tree).kind()), TimeSlice::new());
+        let width = group_leaves(self.hasher(tree).kind());
+        let mut time_slice = TimeSlice::new();
         for missing in missing.chunks(GROUPS_PER_READ) {
             let positions: Vec<u64> = missing.iter().map(|&want| groups[want].group).collect();
             let mut leaves = vec![Field::ZERO; missing.len() * width];
@@ -93,7 +94,8 @@ impl Block {
         if wants.is_empty() {
             return;
         }
-        let (kind, cache) = (self.hasher(tree).kind(), &self.storage.group_hashes);
+        let kind = self.hasher(tree).kind();
+        let cache = &self.storage.group_hashes;
         let size = 2 * group_leaves(kind) - 1;
         let needed: Few<&Needed> = wants.iter().map(|&want| &groups[want]).collect();
         let mut hashed = self.hash_groups(tree, &needed, leaves);

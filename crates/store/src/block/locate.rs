@@ -22,7 +22,8 @@ pub(super) struct Located<'a> {
 pub(super) enum Start {
     Base,
     Root,
-    /// At the node, or if the latest writers do not reach that low, at its lowest ancestor that they do.
+    /// At the node, or if the latest writers do not reach that low, at its lowest ancestor that
+    /// they do.
     LatestWriter(NodePointer),
 }
 

@@ -39,7 +39,8 @@ pub(crate) struct Block {
     /// This block and its unfolded ancestors, newest first. Only rewinds leave gaps.
     lineage: Vec<RangeInclusive<BlockNumber>>,
     revoked: OnceLock<String>,
-    /// Set if only the archive has the block. It then has no roots and no lineage, and pins nothing.
+    /// Set if only the archive has the block. It then has no roots and no lineage, and pins
+    /// nothing.
     pub past: Option<Past>,
 }
 

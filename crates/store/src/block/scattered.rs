@@ -31,7 +31,7 @@ pub(crate) enum Content<'a> {
 #[derive(Clone, Copy)]
 enum Progress<'a> {
     InBase,
-    /// It is all padding.
+    /// The record is all padding.
     Empty,
     /// At the node of this level, which is the record's own or an ancestor.
     InLayer {

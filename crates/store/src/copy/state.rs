@@ -78,12 +78,13 @@ impl CopyError {
 }
 
 /// Replaces any store in `dir` with a copy of the donor's, checked against its roots. Other files
-/// in `dir` stay, and so do a holder's parts. What the donor has damaged comes from the other peers.
+/// in `dir` stay, and so do a holder's parts. What the donor has damaged comes from the other
+/// peers.
 ///
-/// The old store stays as it is until the copy is checked. Only if the disk cannot hold both does it
-/// go earlier, one stripe for each checked one. After an error, a crash or a dropped future, call
-/// it again, with any donor: it resumes if the layers since its start can still be had. `fetched` is
-/// told the bytes of each reply.
+/// The old store stays as it is until the copy is checked. Only if the disk cannot hold both does
+/// it go earlier, one stripe for each checked one. After an error, a crash or a dropped future,
+/// call it again, with any donor: it resumes if the layers since its start can still be had.
+/// `fetched` is told the bytes of each reply.
 pub async fn copy_state(
     dir: &Path,
     options: &Options,
@@ -177,7 +178,8 @@ impl StateCopy<'_> {
         let session = self.borrower.session;
         let Start { genesis, folded, parts: donors_parts } =
             self.borrower.ask(CopyRequest::Start(session))?;
-        // Without settings it keeps the donor's cut, so that the copy can still be dealt to holders.
+        // Without settings it keeps the donor's cut, so that the copy can still be dealt to
+        // holders.
         let parts = self.options.spread.as_ref().map_or(donors_parts, |spread| spread.parts);
         let held = match (&self.options.spread, purpose) {
             (None, _) => (1..=parts).map(PartId).collect(),

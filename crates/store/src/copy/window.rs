@@ -1,4 +1,5 @@
-//! The borrower's side of a session: fetching the layers and the chain, and linking the layers here.
+//! The borrower's side of a session: fetching the layers and the chain, and linking the layers
+//! here.
 
 use super::CHUNK_BYTES;
 use crate::layer::Layer;
@@ -50,8 +51,8 @@ impl Borrower<'_> {
         Ok(content)
     }
 
-    /// Adds a lent layer to `files` and `layer_set`, unless it is there already or its parent is not.
-    /// That is so only for a dropped block that nobody can read.
+    /// Adds a lent layer to `files` and `layer_set`, unless it is there already or its parent is
+    /// not. That is so only for a dropped block that nobody can read.
     pub fn add_layer(
         &self,
         files: &LayerFiles,

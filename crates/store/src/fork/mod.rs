@@ -25,10 +25,11 @@ use state::State;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
-/// More items than this are bulk work from the start.
+/// A request with more items than this is bulk work from the start.
 const LONG_REQUEST_ITEMS: usize = 8192;
 
-/// Its base and its own writes, and nothing else. Dropping it closes it.
+/// A private, writable view: it sees its base and its own writes, and nothing else. Dropping it
+/// closes it.
 pub struct Fork {
     watcher: ForkWatcher,
     storage: Weak<Storage>,

@@ -23,7 +23,8 @@ pub(super) struct State {
     checkpoints: Vec<Checkpoint>,
     /// Empty unless the owner can publish.
     writes: WriteLog,
-    /// Of writes that were reverted or refused, and that the trails keep for as long as this fork.
+    /// The memory of writes that were reverted or refused, and that the trails keep for as long as
+    /// this fork.
     pub undone_bytes: u64,
     owner: Owner,
     /// The proof of the fork as it now stands, if one was started and is still kept.
@@ -33,7 +34,8 @@ pub(super) struct State {
     is_published: bool,
 }
 
-/// Counts against the budget for all forks for as long as it is open.
+/// The saved cursors of a fork. It counts against the budget for all forks for as long as it is
+/// open.
 struct Checkpoint {
     cursors: Vec<Cursor>,
     /// The length of the fork's [`WriteLog`].
@@ -44,7 +46,8 @@ struct Checkpoint {
 }
 
 impl Checkpoint {
-    /// It answers for the old hashes that the checkpoint before it keeps alive.
+    /// A checkpoint at `view`. It is charged for the old hashes that the checkpoint before it keeps
+    /// alive.
     fn of(view: &View, writes: usize, previous: Option<&Self>) -> Result<Self> {
         let storage = &view.block.storage;
         storage.check_room_for_forks()?;
@@ -93,7 +96,7 @@ impl State {
         Ok(())
     }
 
-    /// Using a fork is a use of the proposal that it builds on.
+    /// Renews the lease on the proposal that the fork builds on, as every use of the fork does.
     pub fn renew_lease(&self, proposals: &Proposals) {
         if let Some(parent) = &self.parent {
             proposals.renew(parent, &self.owner);

@@ -144,7 +144,8 @@ impl Entry {
     }
 }
 
-/// Sorts entries from several sources, joins those of one leaf, and completes those that are not apart.
+/// Sorts entries from several sources, joins those of one leaf, and completes those that are not
+/// apart.
 pub fn settle(entries: &mut Vec<Entry>, leaves: &dyn Leaves) -> Result<()> {
     loop {
         // The stable sort finds the sorted stretches, so this costs only a merge.

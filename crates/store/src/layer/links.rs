@@ -91,9 +91,10 @@ impl Layer {
         [Ok(self.body())].into_iter().chain(links).collect()
     }
 
-    /// Locks the lower nodes and their links in memory. A path needs several of them, each in a page
-    /// of its own, and yet each is read too seldom for the kernel to prefer it to a page of leaves.
-    /// Of the upper half, what is not read often has been replaced by a later layer. It blocks.
+    /// Locks the lower nodes and their links in memory. A path needs several of them, each in a
+    /// page of its own, and yet each is read too seldom for the kernel to prefer it to a page of
+    /// leaves. Of the upper half, what is not read often has been replaced by a later layer. It
+    /// blocks.
     pub(crate) fn keep_resident(&self, disk: &Disk) {
         let lower_halves = self.sections.iter().flat_map(|section| {
             let links = (section.counts.nodes - section.counts.groups) as usize * RECORD_BYTES;

@@ -8,8 +8,8 @@
 //! New groups that are all padding are left out, and so are the nodes above only such groups. The
 //! group of the first new position is always there.
 //!
-//! A tree's checksums have a mask that follows from its root, its sizes and its changed groups, so no
-//! page of another layer or tree passes for one of its own.
+//! A tree's checksums have a mask that follows from its root, its sizes and its changed groups, so
+//! no page of another layer or tree passes for one of its own.
 
 pub(crate) mod digest;
 pub(crate) mod files;

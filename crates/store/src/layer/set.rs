@@ -5,7 +5,8 @@ use forkwood_trees::{BlockNumber, Code, Result, TreeId};
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
 
-/// The layers at one moment. An old layer set stays good for a view for as long as the view is valid.
+/// The layers at one moment. An old layer set stays good for a view for as long as the view is
+/// valid.
 #[derive(Clone)]
 pub(crate) struct LayerSet {
     pub folded: BlockNumber,

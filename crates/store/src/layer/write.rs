@@ -14,8 +14,9 @@ pub(crate) struct TreeBody {
 }
 
 impl TreeBody {
-    /// `groups` are the portable records at `positions`, in pieces. `hashes` is given one ascending row of
-    /// positions for each stored level, lowest first, and returns the nodes in the same shape.
+    /// `groups` are the portable records at `positions`, in pieces. `hashes` is given one ascending
+    /// row of positions for each stored level, lowest first, and returns the nodes in the same
+    /// shape.
     pub fn new(
         kind: TreeKind,
         parent_size: u64,

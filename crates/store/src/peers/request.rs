@@ -24,7 +24,8 @@ pub(crate) enum Request {
         piece: Piece,
         block: BlockNumber,
     },
-    /// The receiver sent this piece damaged, or with `None` a layer, and should check its own: `()`.
+    /// The receiver sent this piece damaged, or with `None` a layer, and should check its own:
+    /// `()`.
     Suspect(Option<Suspect>),
     /// What a layer's body has of these bytes, as they are.
     Layer {

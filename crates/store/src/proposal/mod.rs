@@ -1,8 +1,8 @@
 //! Proposals: a fork's writes under an id, which can be forked before they are committed.
 //!
-//! A proposal is the hashed cursors at which a fork was sealed, behind a [`TrailedBlock`] of its own. So
-//! its forks have trails, publications and proofs like those of any block. When it commits, the
-//! new block takes over those trails and answers its reads, and its cursors and its parent are
+//! A proposal is the hashed cursors at which a fork was sealed, behind a [`TrailedBlock`] of its
+//! own. So its forks have trails, publications and proofs like those of any block. When it commits,
+//! the new block takes over those trails and answers its reads, and its cursors and its parent are
 //! freed. A pipeline therefore holds only the writes that are not committed.
 //!
 //! A proposal lives while someone has a [lease](Proposals) on it or something builds on it. It

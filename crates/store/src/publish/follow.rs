@@ -13,7 +13,7 @@ use std::time::Duration;
 /// A request with this many of the block's keys waits for the publication. A shorter one looks its
 /// keys up with its reads, and moves onto the publication later.
 const KEYS_WORTH_WAITING_FOR: usize = 512;
-/// After this long a fork waits only for a publication that is still coming, and checks that so often.
+/// After this long, a fork waits only for a publication that is still coming.
 const ORIGIN_TIMEOUT: Duration = Duration::from_secs(2);
 const RECHECK_PERIOD: Duration = Duration::from_millis(250);
 /// A server runs this many further publications unasked after a fork here has retraced one.

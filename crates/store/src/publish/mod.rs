@@ -41,17 +41,18 @@ use std::time::{Duration, Instant};
 use tokio::sync::watch;
 use transfer::Transfer;
 
-/// Two slots. A segment that forks are on lives for as long as they do.
+/// A publication is kept for two slots. A segment that forks are on lives for as long as they do.
 const LIFETIME: Duration = Duration::from_secs(12);
-/// A newer one replaces the oldest, which bounds what one identity makes every server hold.
+/// A publisher's next publication replaces its oldest, which bounds what one identity makes every
+/// server hold.
 const PUBLICATIONS_PER_PUBLISHER: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct Publications {
     link: OnceLock<(ServerId, Link)>,
-    /// This server's and the others', oldest first.
+    /// The publications of this server and of others, oldest first.
     live: Mutex<Vec<Arc<Publication>>>,
-    /// The tip when the last one was hurried.
+    /// The last tip on which a publication was given priority.
     hurried: Mutex<Option<BlockNumber>>,
     /// How many more publications a server of a spread base runs before any fork here needs them.
     runs_in_demand: AtomicU32,
@@ -64,13 +65,13 @@ struct Publication {
     since: Instant,
     share: Share,
     source: Source,
-    /// Those of every tree, as a log entry has them. `None` if the block is too large to send.
+    /// The steps of every tree, as a log entry has them. `None` if the block is too large to send.
     steps: Option<Background<Result<Bytes>>>,
     /// The ends of its published segments, which keep them alive.
     ends: watch::Sender<Vec<Cursor>>,
     /// Set once this server has started to prove or run the block, and to make its layer.
     running: Mutex<Weak<Drafting>>,
-    /// Set once it has started to fetch the origin's layer.
+    /// Set once this server has started to fetch the origin's layer.
     fetching_layer: OnceLock<Weak<Drafting>>,
     _charge: Charge,
 }

@@ -47,7 +47,8 @@ pub(super) async fn run(
         };
         async move { Ok::<_, Infallible>((run.open_on_own_base().await, run)) }
     };
-    // Validators repeat the look-ups and the hashing until their trees are open, so that goes first.
+    // Validators repeat the look-ups and the hashing until their trees are open, so that goes
+    // first.
     let Ok(opened) = sched::in_parallel(block.storage.trees().map(open_tree).collect()).await;
     let bodies = opened.into_iter().map(|(end, run)| run.body(end)).collect();
     let bodies = sched::in_parallel(bodies).await;
@@ -78,8 +79,8 @@ impl TreeRun {
 
     /// Takes the steps on a whole base, lets forks follow them, and gives their end.
     ///
-    /// It takes nothing but the steps from the origin, so forks that follow get what they would have
-    /// worked out themselves from this disk, and need not wait for the root.
+    /// It takes nothing but the steps from the origin, so forks that follow get what they would
+    /// have worked out themselves from this disk, and need not wait for the root.
     async fn open_on_own_base(&self) -> Option<Cursor> {
         if self.is_unchanged() || !self.block.storage.base.searches_alone() {
             return None;
@@ -120,8 +121,8 @@ impl TreeRun {
         Ok((end, old))
     }
 
-    /// The same without reading the base. No fork here can follow the steps before they have led
-    /// from the base's root to the announced one.
+    /// [`TreeRun::on_own_base`] from the origin's multiproof, without reading the base. No fork
+    /// here can follow the steps before they have led from the base's root to the announced one.
     async fn on_proof(&self) -> Result<(Cursor, Arc<Groups>)> {
         let Self { ref block, tree, .. } = *self;
         let bytes = self.transfer.clone().fetch(Content::Proof(tree)).await?;

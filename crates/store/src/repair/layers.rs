@@ -70,8 +70,8 @@ impl Repair<'_> {
     }
 }
 
-/// Writes a peer's copy of a layer whose file is lost or cannot be opened. `layer_set` has the earlier
-/// layers. The caller checks it against the roots. It blocks.
+/// Writes a peer's copy of a layer whose file is lost or cannot be opened. `layer_set` has the
+/// earlier layers. The caller checks it against the roots. It blocks.
 pub(crate) fn fetch_missing_layer(
     link: &Link,
     files: &LayerFiles,
@@ -92,7 +92,8 @@ pub(crate) fn fetch_missing_layer(
     Err(failure)
 }
 
-/// A peer's body of a layer, whose checksums hold. A peer that sends a damaged one is told. It blocks.
+/// A peer's body of a layer, whose checksums hold. A peer that sends a damaged one is told. It
+/// blocks.
 pub(crate) fn pull_layer(link: &Link, peer: ServerId, block: BlockNumber) -> Result<Layer> {
     let mut body = Vec::new();
     loop {

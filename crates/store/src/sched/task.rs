@@ -35,7 +35,7 @@ impl<T: Clone + Send + 'static> Background<T> {
         bulk::hurry(&self.work);
     }
 
-    /// Meanwhile the job has the priority of work that others wait for.
+    /// Waits for the result. Meanwhile the job has the priority of work that others wait for.
     pub async fn wait(&self) -> T {
         let _inheritance = PriorityInheritance::to(self.work.clone());
         self.outcome.clone().await

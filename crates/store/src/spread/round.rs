@@ -127,8 +127,8 @@ impl Round {
     }
 
     /// Takes the reply of a holder that was asked for `parts`, or with `None` this server's own.
-    /// This round's queries start at `first_query` among those that it answers. Returns false if the
-    /// holder has failed.
+    /// This round's queries start at `first_query` among those that it answers. Returns false if
+    /// the holder has failed.
     pub fn deliver(
         &self,
         holder: Option<ServerId>,

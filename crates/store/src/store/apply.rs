@@ -179,7 +179,8 @@ impl Inner {
         Ok(assemble(&draft))
     }
 
-    /// The candidate's layer, if it was made here and is proved, or can be adopted from a fork here.
+    /// The candidate's layer, if it was made here and is proved, or can be adopted from a fork
+    /// here.
     async fn local_draft(&self, candidate: &Candidate, links: Links) -> Option<Arc<Draft>> {
         let kept = links.id.and_then(|id| self.proposals.get(id)?.drafting());
         let mut bases = links.parent.map(Parent::from).into_iter().chain([candidate.base.into()]);
@@ -208,7 +209,8 @@ impl Inner {
         let mut prepared = self.prepared.lock();
         if !prepared.as_ref().is_some_and(|p| p.base == base && p.trees == *trees) {
             view.find_content(trees).then_some(())?;
-            let (states, digest) = (trees.clone(), LayerDigest::split_off(&candidate.steps).0);
+            let states = trees.clone();
+            let digest = LayerDigest::split_off(&candidate.steps).0;
             let adopt = async move { view.adopt(&states, digest).await.map(Arc::new) };
             let job = Background::start(None, adopt);
             *prepared = Some(Arc::new(Prepared { base, trees: trees.clone(), job }));

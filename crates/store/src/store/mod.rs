@@ -55,7 +55,8 @@ use tokio::sync::watch;
 /// New forks are refused past this share of the budget, which leaves room for those at work.
 const ADMISSION_SHARE: f64 = 0.8;
 
-/// Clones share one store, which closes with the last of them. Async calls need a tokio runtime.
+/// An open store. Clones share one store, which closes with the last of them. Async calls need a
+/// tokio runtime.
 #[derive(Clone)]
 pub struct Store {
     pub(crate) inner: Arc<Inner>,
@@ -101,7 +102,7 @@ pub(crate) struct Inner {
 
 #[derive(Default)]
 struct Blocks {
-    /// Those of the window, and with an archive the canonical ones from its last block on.
+    /// The blocks of the window, and with an archive the canonical ones from its last block on.
     readable: BTreeMap<BlockNumber, Arc<TrailedBlock>>,
     /// Pruned blocks that something may still pin, with when each was pruned. Oldest first.
     pruned: Vec<(Weak<Block>, Instant)>,
@@ -128,7 +129,7 @@ pub struct Stats {
     pub hash_cache_bytes: u64,
     /// The disk space of the base.
     pub base_bytes: u64,
-    /// Written to the base since the store was opened.
+    /// The bytes written to the base since the store was opened.
     pub folded_bytes: u64,
     /// The newest block that has been folded into the base.
     pub folded: BlockNumber,
@@ -156,7 +157,7 @@ pub struct Stats {
     pub scrubs: u64,
     /// Finished passes of the scrub that hashed the base against the roots.
     pub audits: u64,
-    /// Received for parts of a spread base since the store was opened.
+    /// The bytes received for parts of a spread base since the store was opened.
     pub fetched_part_bytes: u64,
     /// The parts of the base that this store serves. A whole base is one part.
     pub parts: Vec<u16>,
@@ -192,7 +193,8 @@ impl Store {
         self.inner.look_up(|chain| chain.header(block)).read()
     }
 
-    /// `None` above the tip. For a pruned block this reads the disk.
+    /// The canonical block at `height`, or `None` above the tip. For a pruned block this reads the
+    /// disk.
     pub fn canonical_at(&self, height: Height) -> Result<Option<Arc<Header>>> {
         self.inner.canonical_at(height)
     }
@@ -202,13 +204,13 @@ impl Store {
         self.inner.chain.read().summary()
     }
 
-    /// `None` if the attempt has none yet.
+    /// The attempt's verdict, or `None` if it has none yet.
     pub async fn verdict(&self, attempt: AttemptId) -> Result<Option<Verdict>> {
         self.inner.look_up(|chain| chain.verdict(attempt)).fetch().await
     }
 
-    /// Pins `block` for reading. It fails as `block_pruned` if the block has left the window, and no
-    /// archive here has it.
+    /// Pins `block` for reading. It fails as `block_pruned` if the block has left the window, and
+    /// no archive here has it.
     pub fn snapshot(&self, block: BlockNumber) -> Result<Snapshot> {
         self.inner.view(Some(block)).map(Snapshot)
     }

@@ -11,9 +11,9 @@ use futures::future::BoxFuture;
 use std::path::Path;
 use std::sync::Arc;
 
-/// [`crate::copy_state`] from an open store, such as a backup. With [`Options::spread`] it makes only that
-/// server's share, and with [`Options::archive`] it copies any archive too. After an error in the
-/// state it leaves nothing of the copy behind.
+/// [`crate::copy_state`] from an open store, such as a backup. With [`Options::spread`] it makes
+/// only that server's share, and with [`Options::archive`] it copies any archive too. After an
+/// error in the state it leaves nothing of the copy behind.
 pub async fn restore_state(
     dir: &Path,
     options: &Options,

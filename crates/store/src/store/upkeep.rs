@@ -12,7 +12,8 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 const TICK: Duration = Duration::from_millis(100);
-/// Each has several locked ranges, and the kernel limits a process to 65,530 ranges in all.
+/// The most layers that are locked in memory. Each has several locked ranges, and the kernel limits
+/// a process to 65,530 ranges in all.
 const MAX_LOCKED_LAYERS: usize = 1024;
 
 pub(super) struct Upkeep {

@@ -21,8 +21,8 @@ const FREE_DEPTH: u32 = 4;
 /// After this a fork looks its steps up itself. The one that it waits for may be stuck on a disk
 /// or a holder, perhaps for steps that only that one takes.
 const LOOK_UP_TIMEOUT: Duration = Duration::from_millis(20);
-/// The same for a fork that is about to take the very same steps. Its own look-up would be no
-/// quicker, and hundreds of those would slow the holders that all are waiting for.
+/// [`LOOK_UP_TIMEOUT`] for a fork that is about to take the very same steps. Its own look-up would
+/// be no quicker, and hundreds of those would slow the holders that all are waiting for.
 const SAME_LOOK_UP_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A place on a cursor's segment, with the fields of the same names.
@@ -233,7 +233,8 @@ impl Cursor {
         mut block_lows: impl Iterator<Item = (u64, Leaf)>,
     ) -> Result<usize> {
         let spec = &block.storage.genesis.trees[self.tree.at()];
-        let (segment, base_size) = (self.segment.clone(), block.size(self.tree));
+        let segment = self.segment.clone();
+        let base_size = block.size(self.tree);
         let (mut time_slice, mut appended) = (TimeSlice::new(), 0);
         for steps in steps.chunks(STEPS_PER_SLICE) {
             time_slice.yield_if_due().await;
@@ -268,7 +269,9 @@ impl Cursor {
         }
         let keys: Vec<Field> = steps.iter().filter(|s| !s.is_empty()).map(|s| s.key).collect();
         let job = |keys: &[Field]| {
-            let (block, tree, keys) = (block.clone(), self.tree, keys.to_vec());
+            let block = block.clone();
+            let tree = self.tree;
+            let keys = keys.to_vec();
             let segment = self.segment.clone();
             async move {
                 let (lows, paths) = block.low_leaves_to_change(tree, &keys).await?;

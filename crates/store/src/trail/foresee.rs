@@ -29,9 +29,9 @@ impl Strides {
 }
 
 impl Cursor {
-    /// If this fork is near the last point that was foreseen, and its writes are of one size, starts
-    /// hashing where its next ones will end. One job at a time does that, so each point is made
-    /// from the one before it.
+    /// If this fork is near the last point that was foreseen, and its writes are of one size,
+    /// starts hashing where its next ones will end. One job at a time does that, so each point is
+    /// made from the one before it.
     pub(super) fn foresee_points(&self, block: &Arc<Block>) {
         let Some(steps) = self.strides.steady() else { return };
         let foresee_at = &self.segment.foresee_at;

@@ -36,7 +36,8 @@ pub(super) struct Hashed {
     pub count: u32,
     overlay: OnceLock<Overlay>,
     making: SingleFlight<()>,
-    /// Of all the nodes that were made for this point, and for those that it was made from.
+    /// The memory of all the nodes that were made for this point, and for those that it was made
+    /// from.
     made_bytes: AtomicU64,
     failure: Mutex<Option<(Instant, Error)>>,
 }
@@ -79,7 +80,7 @@ pub(super) struct Hashes {
     points: BTreeMap<u32, Weak<Hashed>>,
     /// Points are kept for forks further back, but only on a segment that is being followed.
     kept: Vec<Arc<Hashed>>,
-    /// For the next point at the front.
+    /// Leaves that were hashed early for the next point at the front.
     pub early: EarlyLeaves,
 }
 
@@ -123,7 +124,7 @@ impl Cursor {
         made_bytes.saturating_sub(grown_bytes).min(hash_bytes(earlier))
     }
 
-    /// Of the nodes that were made for this cursor's hashes since those of `earlier`.
+    /// The memory of the nodes that were made for this cursor's hashes since those of `earlier`.
     pub(super) fn bytes_made_since(&self, earlier: &Self) -> u64 {
         let made = |at: &Self| at.hashed.as_ref().map_or(0, |it| it.made_bytes.load(Relaxed));
         made(self).saturating_sub(made(earlier))

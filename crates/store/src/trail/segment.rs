@@ -31,7 +31,7 @@ pub(super) struct Turnoff {
     pub audience: Audience,
     /// Where it leaves.
     pub count: u32,
-    /// Its first step.
+    /// The branch's first step.
     pub step: Item,
 }
 
@@ -57,7 +57,7 @@ pub(super) struct Segment {
     pub first: u32,
     pub depth: u32,
     pub log: RwLock<Log>,
-    /// Then every audience may follow it, and no fork may extend it.
+    /// Every audience may follow a published segment, and no fork may extend it.
     pub is_published: bool,
     /// On a published segment, all that hashing any of its points needs from the block.
     pub proved: OnceLock<Arc<PartialTree>>,
@@ -66,12 +66,12 @@ pub(super) struct Segment {
     /// A branch lives while a fork uses it. Each may be followed by merged copies, which take its
     /// place once it is freed.
     branches: Mutex<HashMap<Turnoff, SmallVec<[Weak<Segment>; 1]>>>,
-    /// For resolving one run of steps at the end.
+    /// Held while resolving one run of steps at the end.
     pub extending: SingleFlight<RunId>,
-    /// For starting a branch, so that forks that all start the same one resolve it once.
+    /// Held while starting a branch, so that forks that all start the same one resolve it once.
     pub branching: SingleFlight<RunId>,
     pub hashes: Mutex<Hashes>,
-    /// For hashing past every hashed point, up to the count that is its aim.
+    /// Held while hashing past every hashed point. Its key is the count being hashed to.
     pub advancing: SingleFlight<u32>,
     /// A fork that gets this far has the next points foreseen. Out of reach while some are.
     pub foresee_at: AtomicU32,

@@ -18,7 +18,8 @@ const READS_PER_STEP: usize = 128;
 
 impl View {
     /// The answer, which will be at `place` among the request's, has its paths left to `deferred`.
-    /// After an error the view is part of the way, and must be thrown away. A refusal defers nothing.
+    /// After an error the view is part of the way, and must be thrown away. A refusal defers
+    /// nothing.
     pub async fn insert(
         &mut self,
         tree: TreeId,

@@ -19,8 +19,8 @@ const MAX_READ_AHEAD: usize = 512;
 /// The operations that are prefetched together.
 pub(super) const OPS_PER_PREFETCH: usize = 2048;
 
-/// Cuts `ops` into the runs that are prefetched together. Each write that one prefetch left out would
-/// wait for the holders by itself.
+/// Cuts `ops` into the runs that are prefetched together. Each write that one prefetch left out
+/// would wait for the holders by itself.
 pub(crate) fn stretches(mut ops: &[Op]) -> impl Iterator<Item = &[Op]> {
     std::iter::from_fn(move || {
         let mut items = 0;
@@ -55,7 +55,8 @@ impl View {
         let to_change =
             |(tree, key)| Query { with_path: true, ..Query::key(tree, Search::Low, key) };
         queries.extend(written.map(to_change).take(MAX_WRITTEN_ITEMS));
-        // Hashing new leaves needs the nodes beside the tree's end. Only the base's last stripe has any.
+        // Hashing new leaves needs the nodes beside the tree's end. Only the base's last stripe has
+        // any.
         for cursor in &self.cursors {
             let mut lists = writes.clone().flat_map(|write| &write.trees);
             if let Some(end) = base.position_query(cursor.tree, self.block.size(cursor.tree), true)

@@ -13,7 +13,7 @@ pub(crate) struct Tree<'a> {
 }
 
 impl Tree<'_> {
-    /// `None` past the size.
+    /// The leaves at `indices`, with `None` for those past the size.
     pub async fn leaves(self, indices: &[u64]) -> Result<Vec<Option<Leaf>>> {
         if indices.is_empty() {
             return Ok(Vec::new());
@@ -132,7 +132,8 @@ impl Tree<'_> {
         Self::path_through(std::iter::once(self), self.block, index, want)
     }
 
-    /// [`Tree::own_path`] of one or more trees that lie on each other, newest first, and on `block`.
+    /// [`Tree::own_path`] of one or more trees that lie on each other, newest first, and on
+    /// `block`.
     pub fn path_through(
         trees: impl Iterator<Item = Self>,
         block: &Block,

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 /// The most items in one write, over all its trees.
 pub const MAX_WRITE_ITEMS: usize = 1 << 22;
-/// In one tree of one fork. It keeps a layer's ordinals within 32 bits.
+/// The most changes in one tree of one fork. It keeps a layer's ordinals within 32 bits.
 pub(crate) const MAX_CHANGES: u32 = 1 << 25;
 const ITEMS_PER_STEP: usize = 16_384;
 /// With this many steps, each tree takes them on a core of its own.
@@ -70,7 +70,7 @@ impl View {
         true
     }
 
-    /// After an error the view is part of the way, and must be thrown away.
+    /// Applies a write. After an error the view is part of the way, and must be thrown away.
     pub async fn write(&mut self, write: &Arc<Write>) -> Result<()> {
         if write.item_count() > MAX_WRITE_ITEMS {
             let message = format!("a write holds at most {MAX_WRITE_ITEMS} items");
@@ -115,7 +115,7 @@ impl View {
         })
     }
 
-    /// One list for each tree. After an error the view must be thrown away.
+    /// Takes one list of steps for each tree. After an error the view must be thrown away.
     pub async fn take_steps(&mut self, steps: Vec<Steps>) -> Result<()> {
         let extended = if steps.iter().map(|s| s.items().len()).sum::<usize>() < PARALLEL_STEPS {
             let trees = self.cursors.iter_mut().zip(&steps).filter(|(_, s)| !s.items().is_empty());

@@ -264,7 +264,8 @@ impl Chain {
         }
     }
 
-    /// The cluster's canonical block with the same content. The archive's root covers all ancestors.
+    /// The cluster's canonical block with the same content. The archive's root covers all
+    /// ancestors.
     async fn shared_twin_of(&self, block: &Synced) -> Result<Option<BlockNumber>> {
         let shared = self.backend.canonical_at(block.height).await?;
         Ok(shared.filter(|it| self.backend.states(&it.trees) == block.trees).map(|it| it.number))

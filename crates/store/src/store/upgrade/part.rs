@@ -71,7 +71,8 @@ impl<'a> OldPart<'a> {
         self.trees().map(of_tree).sum()
     }
 
-    /// Makes the directory `to`, durably but for its own name. `advance` is told each stripe's leaves.
+    /// Makes the directory `to`, durably but for its own name. `advance` is told each stripe's
+    /// leaves.
     pub fn convert(&self, disk: &Disk, to: &Path, advance: &(dyn Fn(u64) + Sync)) -> Result<()> {
         let (id, salt) = (self.id(), Salt::random());
         disk.create_dir(to)?;

@@ -1,8 +1,8 @@
 //! Answering a few reads in one pass over all their trees and kinds, on a base that is all here.
 //!
-//! Each stage runs for every read before the next begins, so their cache misses overlap: the trails,
-//! the key indexes, and then the records. The pass answers what the likeliest candidates prove, and
-//! leaves any other read to [`super::batch`].
+//! Each stage runs for every read before the next begins, so their cache misses overlap: the
+//! trails, the key indexes, and then the records. The pass answers what the likeliest candidates
+//! prove, and leaves any other read to [`super::batch`].
 
 use crate::base::Record;
 use crate::block::{Block, Content, Want, low_of};

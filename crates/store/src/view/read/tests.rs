@@ -1,4 +1,5 @@
-//! The batch answers whatever the staged pass fails at, so only a direct test notices such a failure.
+//! The batch answers whatever the staged pass fails at, so only a direct test notices such a
+//! failure.
 
 use super::{OPEN, is_open, staged};
 use crate::{Options, Store};
@@ -12,7 +13,8 @@ fn write_of(block: u64) -> Write {
     Write::default().with(TREES[0], keys()).with(TREES[1], keys()).with(TREES[2], slots)
 }
 
-/// Leaves of the base, of layers, of proposals and of the fork, and keys that are present and absent in each.
+/// Leaves of the base, of layers, of proposals and of the fork, and keys that are present and
+/// absent in each.
 fn reads_of(tree: TreeId, size: u64, nth: u64) -> Vec<Read> {
     let (index, key) = (LeafIndex(size + 5 - nth), Field::from_noise(nth));
     let scattered = LeafIndex(nth * 7919 % size);
