@@ -1,7 +1,7 @@
 // Follows the chain's events, and asks what a block changed.
 
 import { ForkwoodError } from './errors.js';
-import { FIELD_BYTES } from './field.js';
+import { FIELD_BYTES, type Field } from './field.js';
 import * as proto from './generated/forkwood.js';
 import type { Genesis } from './genesis.js';
 import { options, whole } from './input.js';
@@ -67,33 +67,42 @@ export async function* events(
 }
 
 export async function changes(cluster: Cluster, genesis: Genesis, block: number): Promise<Changes> {
+  const ask = (tree: number, from: number): Promise<proto.ChangesPage> => {
+    const request = [encode(proto.ChangesRequest, { block, tree, from })];
+    return cluster.onFirst(
+      (link, maxLagMs) => link.unary('Changes', request, proto.ChangesPage, maxLagMs),
+      { block },
+    );
+  };
   const ofTree = async (_: unknown, tree: number): Promise<Changes[string]> => {
     const leaves: Changes[string] = [];
     for (let from: number | undefined = 0; from !== undefined; ) {
-      const request = [encode(proto.ChangesRequest, { block, tree, from })];
-      const page: proto.ChangesPage = await cluster.onFirst(
-        (link, maxLagMs) => link.unary('Changes', request, proto.ChangesPage, maxLagMs),
-        { block },
-      );
-      // The protocol leaves out a list that is all zero.
-      const orZeros = (packed: Buffer) =>
-        packed.length > 0 ? packed : Buffer.alloc(page.indices.length * FIELD_BYTES);
-      const keys = orZeros(page.keys);
-      const values = orZeros(page.values);
-      const nextKeys = orZeros(page.nextKeys);
-      for (const [at, index] of page.indices.entries()) {
-        const part = (packed: Buffer) => packed.subarray(at * FIELD_BYTES, (at + 1) * FIELD_BYTES);
-        const leaf = {
-          key: part(keys),
-          value: part(values),
-          nextKey: part(nextKeys),
-          nextIndex: page.nextIndices[at] ?? 0,
-        };
-        leaves.push({ index, leaf });
-      }
+      const page: proto.ChangesPage = await ask(tree, from);
+      addLeaves(leaves, page);
       from = page.next;
     }
     return leaves;
   };
   return genesis.byName(await Promise.all(genesis.trees.map(ofTree)));
+}
+
+function addLeaves(leaves: Changes[string], page: proto.ChangesPage): void {
+  const key = fieldsOf(page.keys);
+  const value = fieldsOf(page.values);
+  const nextKey = fieldsOf(page.nextKeys);
+  page.indices.forEach((index, at) => {
+    const nextIndex = page.nextIndices[at] ?? 0;
+    leaves.push({
+      index,
+      leaf: { key: key(at), value: value(at), nextKey: nextKey(at), nextIndex },
+    });
+  });
+}
+
+/** Making buffers is most of the work, so the fields of a list that was left out share one zero. */
+function fieldsOf(packed: Buffer): (at: number) => Field {
+  const zero = Buffer.alloc(FIELD_BYTES);
+  const { buffer, byteOffset } = packed;
+  if (packed.length === 0) return () => zero;
+  return (at) => Buffer.from(buffer, byteOffset + at * FIELD_BYTES, FIELD_BYTES);
 }
