@@ -95,12 +95,23 @@ impl FromStr for Field {
     }
 }
 
-impl fmt::Display for Field {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+impl Field {
+    /// Gives `show` the `0x` and 64 hex digits.
+    fn with_text<T>(&self, show: impl FnOnce(&str) -> T) -> T {
         let mut text = [b'0'; 66];
         text[1] = b'x';
-        hex::encode_to_slice(self.0, &mut text[2..]).expect("64 digits hold 32 bytes");
-        f.write_str(str::from_utf8(&text).expect("hex digits are ASCII"))
+        // Without a table or a branch, this compiles to vector instructions.
+        let digit = |nibble: u8| nibble + if nibble < 10 { b'0' } else { b'a' - 10 };
+        for (digits, byte) in text[2..].as_chunks_mut().0.iter_mut().zip(self.0) {
+            *digits = [digit(byte >> 4), digit(byte & 15)];
+        }
+        show(str::from_utf8(&text).expect("hex digits are ASCII"))
+    }
+}
+
+impl fmt::Display for Field {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.with_text(|text| f.write_str(text))
     }
 }
 
@@ -113,7 +124,7 @@ impl fmt::Debug for Field {
 impl Serialize for Field {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if serializer.is_human_readable() {
-            serializer.collect_str(self)
+            self.with_text(|text| serializer.serialize_str(text))
         } else {
             self.0.serialize(serializer)
         }
