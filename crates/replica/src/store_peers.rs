@@ -23,8 +23,6 @@ use std::{
 /// The store sets its own, shorter deadlines.
 const TIMEOUT: Duration = Duration::from_secs(600);
 const ROSTER_TIMEOUT: Duration = Duration::from_secs(1);
-const HISTORY_TRIES: u32 = 10;
-const HISTORY_RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
     if lacks_history(node).await {
@@ -55,20 +53,15 @@ pub async fn learn_members(node: &Node, from: impl IntoIterator<Item = ServerId>
     rosters.into_iter().flatten().for_each(|roster| node.roster.note(roster, &node.links));
 }
 
-/// Takes what the other archives have of it. Without them, the archive starts from its own store.
+/// This spares the archive a second copy of the base. The open store asks again for what is left.
 async fn copy_history(node: &Arc<Node>) {
     learn_members(node, relay::upstream(node)).await;
     node.progress.lock().copying = Some("it is copying the history from another archive".into());
-    for tries in 1..=HISTORY_TRIES {
-        let (config, counter) = (&node.config, node.clone());
-        let fetched = move |bytes| counter.progress.lock().copied_bytes += bytes;
-        match copy_archive(&config.data_dir, &config.store, StorePeers::new(node), fetched).await {
-            // After a failure, the source may only be restarting.
-            Ok(has_source) if has_source || tries == 1 => break,
-            Ok(_) => {}
-            Err(error) => tracing::warn!(%error, tries, "the history could not be copied"),
-        }
-        tokio::time::sleep(HISTORY_RETRY_PAUSE).await;
+    let (config, counter) = (&node.config, node.clone());
+    let fetched = move |bytes| counter.progress.lock().copied_bytes += bytes;
+    let copied = copy_archive(&config.data_dir, &config.store, StorePeers::new(node), fetched);
+    if let Err(error) = copied.await {
+        tracing::warn!(%error, "the history could not be copied yet");
     }
     node.progress.lock().copying = Some("it is starting its archive".into());
 }

@@ -1,6 +1,6 @@
 //! Starting a span: copying a base's files as they are, from this store or from another's archive.
 
-use super::span::{BASE, Span};
+use super::span::{BASE, GoOn, NEW_BASE, Span};
 use crate::base::Base;
 use crate::layer::Layer;
 use forkwood_disk::{Disk, PAGE_BYTES};
@@ -8,7 +8,7 @@ use forkwood_trees::{Code, Genesis, Header, Result};
 use serde::{Deserialize, Serialize};
 use std::path::{Component, Path};
 
-/// Where a span is made, in the archive's directory. A start removes it.
+/// Where a span is made or deleted, in the archive's directory. A start removes it.
 pub(super) const UNFINISHED: &str = "unfinished";
 pub(crate) const CHUNK_BYTES: u64 = 1 << 20;
 
@@ -30,6 +30,7 @@ pub(crate) struct Seed<'a> {
     pub read: &'a dyn Fn(&BaseFile, u64) -> Result<Vec<u8>>,
     /// The canonical layers from the base's last finished fold up to `first`.
     pub layers: &'a [&'a Layer],
+    pub go_on: GoOn<'a>,
 }
 
 pub(crate) fn files_of(base: &Base) -> Result<Vec<BaseFile>> {
@@ -67,9 +68,9 @@ impl BaseFile {
 }
 
 impl Span {
-    /// Makes a span in the archive's directory `dir`, once it hashes to its first block's roots.
+    /// Makes a span aside in the archive's directory `dir`, and hashes it to its first block's roots.
     /// It blocks.
-    pub(super) fn create(disk: &Disk, dir: &Path, seed: &Seed) -> Result<Self> {
+    pub(super) fn draft(disk: &Disk, dir: &Path, seed: &Seed) -> Result<Self> {
         let draft = dir.join(UNFINISHED);
         let make = || {
             disk.remove_all(&draft)?;
@@ -79,30 +80,36 @@ impl Span {
             if span.blocks() != (seed.first.number..=seed.first.number) {
                 return Err(Code::Corrupt.because("an archive's base is not of its first block"));
             }
-            span.verify_first(seed.first)?;
-            span.commit(span.last()).map(|()| span.origin())
+            span.verify_state(seed.first, seed.go_on)?;
+            span.commit(span.last()).map(|()| span)
         };
         // Half a base would keep a full disk full.
-        let origin = make().inspect_err(|_| drop(disk.remove_all(&draft)))?;
-        let path = dir.join(origin.to_string());
-        // Only a span that could not be opened has this name.
+        make().inspect_err(|_| drop(disk.remove_all(&draft)))
+    }
+
+    /// Moves a draft to `path`. If a span is there, only its base is replaced. It blocks.
+    pub(super) fn install(self, path: &Path, seed: &Seed) -> Result<Self> {
+        let (disk, draft) = (self.disk.clone(), self.dir.clone());
+        drop(self);
         if path.exists() {
-            disk.rename(
-                &path,
-                &path.with_extension(format!("damaged-{:x}", rand::random::<u32>())),
-            )?;
+            disk.remove_all(&path.join(NEW_BASE))?;
+            disk.rename(&draft.join(BASE), &path.join(NEW_BASE))?;
+            disk.sync_dir(path)?;
+            disk.remove_all(&draft)?;
+        } else {
+            disk.rename(&draft, path)?;
         }
-        disk.rename(&draft, &path)?;
-        disk.sync_dir(dir)?;
-        Self::open(disk, &path, seed.genesis)
+        disk.sync_dir(path.parent().expect("a span is in the archive's directory"))?;
+        let span = Self::open(&disk, path, seed.genesis)?;
+        span.append(seed.layers, || Ok(())).map(|()| span)
     }
 
     pub fn base_files(&self) -> Result<Vec<BaseFile>> {
-        files_of(&self.base)
+        self.base_damage().map_or_else(|| files_of(&self.base), Err)
     }
 
     pub fn read_base_file(&self, file: &BaseFile, offset: u64) -> Result<Vec<u8>> {
-        file.read(&self.dir.join(BASE), offset)
+        file.read(&self.base_dir, offset)
     }
 }
 
@@ -114,6 +121,7 @@ fn copy(disk: &Disk, base_dir: &Path, from: &BaseFile, seed: &Seed) -> Result<()
     let file = disk.create(&dir.join(&from.name))?;
     file.set_len(from.bytes)?;
     for start in (0..from.bytes).step_by(CHUNK_BYTES as usize) {
+        (seed.go_on)()?;
         let chunk = (seed.read)(from, start)?;
         let is_hole = |page: &[u8]| page == &[0; PAGE_BYTES][..page.len()];
         let holes: Vec<bool> = chunk.chunks(PAGE_BYTES).map(is_hole).collect();

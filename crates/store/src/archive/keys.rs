@@ -1,52 +1,80 @@
-//! Looking keys up at a span's last block, once the store has left that block behind.
+//! Looking keys up in a span that the store has left behind.
 //!
 //! While a span grows, the store's own indexes serve it. After a gap they have leaves that the span
 //! never saw, so it gets indexes of its own.
 
 use super::read::TreeAt;
-use super::span::Span;
+use super::span::{GoOn, Span};
 use crate::keys::{Candidates, FoldedKeys, KeysBuilder, Scope, Search};
 use crate::record::group_level;
-use forkwood_trees::{Code, Field, Header, Leaf, LeafIndex, Result, TreeId};
+use forkwood_trees::{BlockNumber, Code, Field, Header, Leaf, LeafIndex, Result, TreeId};
 use futures::executor::block_on;
 use rayon::prelude::*;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 const KEYS: &str = "keys";
 const LEAVES_PER_STEP: u64 = 1 << 14;
 
+/// All the keys at one block of a span, which serve that block and the older ones.
+pub(crate) struct SpanKeys {
+    last: Header,
+    /// By tree.
+    indexes: Vec<FoldedKeys>,
+    is_suspect: AtomicBool,
+}
+
 impl Span {
-    /// Opens or builds the indexes of a span whose last block is `last` for good. It blocks.
-    pub(super) fn end_at(&self, last: &Header) {
-        let trees = self.base.layouts.iter().map(|layout| self.tree_at(last, layout.tree));
-        self.keys.get_or_init(|| trees.map(TreeAt::open_or_build_keys).collect());
-    }
-
-    pub fn has_ended(&self) -> bool {
-        self.keys.get().is_some()
-    }
-
     /// Takes each of `indices`, a key's low leaf at a block of this span, back to an older `size`.
     pub async fn go_back(&self, tree: TreeId, indices: &mut [u64], size: u64) -> Result<()> {
         let lows = self.lows[tree.at()].as_ref().expect("only an indexed tree has low leaves");
         lows.go_back(indices, size).await
     }
 
-    /// For each key, the leaf that `search` finds at the last block of a span that has ended.
-    pub async fn search_last(
+    /// Indexes that are open go on working. It blocks.
+    pub(super) fn remove_keys(&self) -> Result<()> {
+        Ok(self.disk.remove_all(&self.dir.join(KEYS))?)
+    }
+}
+
+impl SpanKeys {
+    /// It blocks.
+    pub(super) fn open_or_build(span: &Span, last: &Header, go_on: GoOn) -> Result<Arc<Self>> {
+        let trees = span.base.layouts.iter().map(|layout| span.tree_at(last, layout.tree));
+        let indexes = trees.map(|tree| tree.open_or_build_keys(go_on)).collect::<Result<_>>()?;
+        Ok(Arc::new(Self { last: last.clone(), indexes, is_suspect: false.into() }))
+    }
+
+    pub fn last(&self) -> BlockNumber {
+        self.last.number
+    }
+
+    /// Whether a search or a scrub has met damage to the indexes.
+    pub fn is_suspect(&self) -> bool {
+        self.is_suspect.load(Relaxed)
+    }
+
+    pub(super) fn disk_bytes(&self) -> u64 {
+        self.indexes.iter().map(FoldedKeys::disk_bytes).sum()
+    }
+
+    /// `throttle` is told the bytes read, and its error ends the pass. It blocks.
+    pub fn scrub(&self, throttle: &mut dyn FnMut(u64) -> Result<()>) -> Result<()> {
+        self.noting_damage(self.indexes.iter().try_for_each(|index| index.scrub(throttle)))
+    }
+
+    /// For each key, the leaf of `span` that `search` finds at the indexes' block.
+    pub async fn search(
         &self,
+        span: &Span,
         tree: TreeId,
         search: Search,
         keys: &[Field],
     ) -> Result<Vec<Option<u64>>> {
-        let indexes =
-            self.keys.get().expect("the span has ended").as_ref().map_err(Clone::clone)?;
-        let candidates: Vec<Candidates> = indexes[tree.at()].candidates(search, keys).await?;
-        let size = match self.last() > self.origin() {
-            true => self.layer(self.last()).await?.outline.head().size(tree),
-            false => self.base.size(tree),
-        };
+        let candidates: Vec<Candidates> =
+            self.noting_damage(self.indexes[tree.at()].candidates(search, keys).await)?;
         let indices: Vec<u64> = candidates.iter().flatten().map(|index| index.0).collect();
-        let last = TreeAt { span: self, block: self.last(), tree, size, root: None };
+        let last = span.tree_at(&self.last, tree);
         let mut leaves = indices.iter().zip(last.leaves(&indices).await?);
         let answer = |(key, candidates): (&Field, &Candidates)| {
             let is_answer = |(index, leaf): &(&u64, Leaf)| match search {
@@ -56,6 +84,13 @@ impl Span {
             leaves.by_ref().take(candidates.len()).filter(is_answer).map(|(index, _)| *index).min()
         };
         Ok(keys.iter().zip(&candidates).map(answer).collect())
+    }
+
+    fn noting_damage<T>(&self, outcome: Result<T>) -> Result<T> {
+        if outcome.as_ref().is_err_and(|error| error.code == Code::Corrupt) {
+            self.is_suspect.store(true, Relaxed);
+        }
+        outcome
     }
 }
 
@@ -71,7 +106,7 @@ impl TreeAt<'_> {
         Ok(leaves)
     }
 
-    fn open_or_build_keys(self) -> Result<FoldedKeys> {
+    fn open_or_build_keys(self, go_on: GoOn) -> Result<FoldedKeys> {
         let Self { span, block, tree, size, .. } = self;
         let path = span.dir.join(KEYS).join(tree.to_string());
         let scope = Scope { base: span.origin().0, tree, parts: [1].into() };
@@ -86,6 +121,7 @@ impl TreeAt<'_> {
         span.disk.remove_all(&path)?;
         let builder = KeysBuilder::new(&span.disk, &path)?;
         (0..size.div_ceil(LEAVES_PER_STEP)).into_par_iter().try_for_each(|step| {
+            go_on()?;
             let indices = step * LEAVES_PER_STEP..size.min((step + 1) * LEAVES_PER_STEP);
             let leaves = block_on(self.leaves(&Vec::from_iter(indices.clone())))?;
             let filled = leaves.iter().zip(indices).filter(|(leaf, _)| !leaf.is_empty());

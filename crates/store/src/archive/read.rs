@@ -43,12 +43,7 @@ impl Span {
         layer.outline.positions(tree, &bytes).map_err(|error| self.damaged_block(block, error))
     }
 
-    /// The length of the body of a block after the origin.
-    pub async fn body_bytes(&self, block: BlockNumber) -> Result<u64> {
-        Ok(self.layer(block).await?.outline.body_bytes())
-    }
-
-    /// What that body has of `range`, unchecked.
+    /// What the body of a block after the origin has of `range`, unchecked.
     pub async fn read_body(&self, block: BlockNumber, range: Range<u64>) -> Result<Bytes> {
         let layer = self.layer(block).await?;
         let [start, end] = [range.start, range.end].map(|at| at.min(layer.outline.body_bytes()));
@@ -56,7 +51,7 @@ impl Span {
     }
 
     /// A block's layer with its links, as the disk has it now and with every checksum checked.
-    pub(super) async fn read_checked(&self, block: BlockNumber) -> Result<Layer> {
+    pub async fn read_checked(&self, block: BlockNumber) -> Result<Layer> {
         let located = self.read_heads(&[block]).await?.remove(0);
         let bytes = self.layers.read_one(located.address..located.end()).await?;
         let layer = Layer::parse_checked(bytes.into());

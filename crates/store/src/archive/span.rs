@@ -6,20 +6,22 @@
 use super::lows::Lows;
 use super::tape::Tape;
 use crate::base::Base;
-use crate::keys::FoldedKeys;
 use crate::layer::outline::Outline;
 use crate::record::{self, CHECKSUM_BYTES};
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Code, Error, Genesis, Result, TreeId, TreeSpec};
 use futures::executor::block_on;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 
 pub(super) const BASE: &str = "base";
+/// A checked base that is to take the place of a damaged one.
+pub(super) const NEW_BASE: &str = "base.new";
+const LAYERS: &str = "layers";
 const MANIFEST: &str = "manifest";
 const MAGIC: &[u8; 12] = b"FKWDSPAN\x01\0\0\0";
 /// A layer's address, and the length of its head.
@@ -29,21 +31,23 @@ const CACHED_LAYERS: usize = 4096;
 /// What is left out is found again later.
 const MAX_DAMAGED_BLOCKS: usize = 4096;
 
+/// Long work calls this between its steps, and ends with its error.
+pub(crate) type GoOn<'a> = &'a (dyn Fn() -> Result<()> + Sync);
+
 pub(crate) struct Span {
     pub(super) disk: Disk,
     pub(super) dir: PathBuf,
     pub(super) base: Base,
+    pub(super) base_dir: PathBuf,
     pub(super) layers: Tape,
     pub(super) addresses: Tape,
     /// By tree, for the indexed ones.
     pub(super) lows: Vec<Option<Lows>>,
-    /// By tree, all the keys at the last block. Only a span that has ended has them.
-    pub(super) keys: OnceLock<Result<Vec<FoldedKeys>>>,
-    /// Held by whoever writes to the tapes.
-    pub(super) writer: Mutex<()>,
+    /// Locked by whoever writes to the tapes.
+    is_retired: Mutex<bool>,
     /// Blocks with a record that failed its checksum.
     pub(super) damaged: Mutex<BTreeSet<BlockNumber>>,
-    pub(super) base_damage: Mutex<Option<Error>>,
+    base_damage: Mutex<Option<Error>>,
     last: AtomicU64,
     /// Direct-mapped by number.
     cached: Vec<Mutex<Option<Arc<Located>>>>,
@@ -73,10 +77,15 @@ impl Located {
 impl Span {
     /// It blocks.
     pub(super) fn open(disk: &Disk, dir: &Path, genesis: &Genesis) -> Result<Self> {
-        let base = Base::open(&Disk::read_only(), &dir.join(BASE), genesis)?;
-        if !base.is_complete() {
-            return Err(Code::Corrupt.because(format!("{} lacks a part", dir.display())));
+        let (mut base_dir, new_base) = (dir.join(BASE), dir.join(NEW_BASE));
+        if new_base.exists() && disk.is_read_only() {
+            base_dir = new_base;
+        } else if new_base.exists() {
+            disk.remove_all(&base_dir)?;
+            disk.rename(&new_base, &base_dir)?;
+            disk.sync_dir(dir)?;
         }
+        let base = open_base(&base_dir, genesis)?;
         let tape = |name: String| Tape::new(disk, dir.into(), name);
         let lows = |(tree, spec): (TreeId, &TreeSpec)| {
             spec.kind.is_indexed().then(|| Lows {
@@ -90,16 +99,16 @@ impl Span {
         let span = Self {
             disk: disk.clone(),
             dir: dir.into(),
-            layers: tape("layers".into()),
+            layers: tape(LAYERS.into()),
             addresses: tape("addresses".into()),
             lows: genesis.iter().map(lows).collect(),
-            keys: OnceLock::new(),
-            writer: Mutex::default(),
+            is_retired: Mutex::default(),
             damaged: Mutex::default(),
             base_damage: Mutex::default(),
             last: base.folded().0.into(),
             cached: (0..CACHED_LAYERS).map(|_| Mutex::default()).collect(),
             base,
+            base_dir,
         };
         let last = match span.read_manifest()? {
             Some(last) => last,
@@ -119,10 +128,20 @@ impl Span {
         BlockNumber(self.last.load(Ordering::Acquire))
     }
 
-    /// The canonical blocks among these can be read. A base that was frozen in the middle of a fold
-    /// is whole only under that fold's layers.
+    /// The oldest block that can be read. A base that was frozen in the middle of a fold is whole
+    /// only under that fold's layers.
+    pub fn first(&self) -> BlockNumber {
+        self.base.started()
+    }
+
+    /// The canonical blocks among these can be read.
     pub fn blocks(&self) -> RangeInclusive<BlockNumber> {
-        self.base.started()..=self.last()
+        self.first()..=self.last()
+    }
+
+    /// Whether it has the layer of `block`, if that is canonical.
+    pub fn has_layer(&self, block: BlockNumber) -> bool {
+        self.origin() < block && block <= self.last()
     }
 
     pub fn disk_bytes(&self) -> u64 {
@@ -130,8 +149,56 @@ impl Span {
         let bytes = files.filter_map(|name| {
             self.disk.open(&self.dir.join(name)).and_then(|file| file.allocated_bytes()).ok()
         });
-        let keys = self.keys.get().into_iter().flatten().flatten().map(FoldedKeys::disk_bytes);
-        self.base.disk_bytes() + bytes.chain(keys).sum::<u64>()
+        self.base.disk_bytes() + bytes.sum::<u64>()
+    }
+
+    pub fn base_damage(&self) -> Option<Error> {
+        self.base_damage.lock().clone()
+    }
+
+    /// Whether no damage is known.
+    pub fn is_sound(&self) -> bool {
+        let mut lows = self.lows.iter().flatten();
+        self.base_damage().is_none()
+            && self.damaged.lock().is_empty()
+            && lows.all(|lows| lows.damaged.lock().is_none())
+    }
+
+    /// The right to write to the tapes.
+    pub(super) fn writer(&self) -> Result<MutexGuard<'_, bool>> {
+        let retired = || Code::Unavailable.because("that span of the archive has been replaced");
+        Some(self.is_retired.lock()).filter(|is_retired| !**is_retired).ok_or_else(retired)
+    }
+
+    /// Whether another span has taken this one's place. It may block.
+    pub fn is_retired(&self) -> bool {
+        *self.is_retired.lock()
+    }
+
+    /// Ends all writing to the tapes. Reads go on.
+    pub(super) fn retire(&self) {
+        *self.is_retired.lock() = true;
+    }
+
+    /// Leaves the tapes to the span that `reopen` opens over them. It blocks.
+    pub(super) fn hand_over(&self, reopen: impl FnOnce() -> Result<Self>) -> Result<Self> {
+        let mut is_retired = self.writer()?;
+        // The manifest may be older than this span.
+        self.commit(self.last())?;
+        reopen().inspect(|_| *is_retired = true)
+    }
+
+    /// Checks what only a start reads: writes a bad manifest again, and notes a base that would not
+    /// open. It blocks.
+    pub fn scrub_start(&self, genesis: &Genesis) -> Result<()> {
+        if let Err(error) = open_base(&self.base_dir, genesis) {
+            self.damaged_base(error);
+        }
+        let _writer = self.writer()?;
+        match self.read_manifest() {
+            Ok(Some(last)) if last == self.last() => Ok(()),
+            _ => self.commit(self.last()),
+        }
     }
 
     /// Syncs the tapes, which have every layer up to `last`, and then lets those be read. It blocks.
@@ -261,4 +328,22 @@ impl Span {
         }
         error
     }
+}
+
+fn open_base(dir: &Path, genesis: &Genesis) -> Result<Base> {
+    let base = Base::open(&Disk::read_only(), dir, genesis)?;
+    let lacking = || Code::Corrupt.because(format!("{} lacks a part", dir.display()));
+    base.is_complete().then_some(base).ok_or_else(lacking)
+}
+
+/// The head of the layer at `address`. It does without the tape of addresses.
+pub(super) async fn outline_at(layers: &Tape, address: u64) -> Result<Outline> {
+    let read = async |bytes| layers.read_one(address..address + bytes).await;
+    let head_bytes = Outline::head_bytes(&read(Outline::PREAMBLE_BYTES).await?);
+    Outline::parse(read(head_bytes).await?)
+}
+
+/// The head of the first layer of the span in `dir`, even if its base is lost. It blocks.
+pub(super) fn first_layer(disk: &Disk, dir: &Path) -> Option<Outline> {
+    block_on(outline_at(&Tape::new(disk, dir.into(), LAYERS.into()), 0)).ok()
 }

@@ -1,7 +1,7 @@
 //! Checking a span: its checksums, and that each block's records hash to that block's roots.
 
 use super::read::TreeAt;
-use super::span::Span;
+use super::span::{GoOn, Span};
 use crate::layer::{Layer, levels};
 use crate::record::{NodeAt, group_leaves, group_level, top_level};
 use forkwood_trees::{BlockNumber, Code, Error, Field, Header, Leaf, Result, TreeState};
@@ -21,10 +21,11 @@ struct Paths {
 }
 
 impl Span {
-    /// Hashes the whole state at the span's first block, on every core. It blocks.
-    pub fn verify_first(&self, first: &Header) -> Result<()> {
-        self.steps_of_all_groups(first).into_par_iter().try_for_each(|(tree, groups)| {
-            tree.verify(first.trees[tree.tree.at()].root, groups.collect())
+    /// Hashes the whole state at one of the span's blocks, on every core. It blocks.
+    pub fn verify_state(&self, header: &Header, go_on: GoOn) -> Result<()> {
+        self.steps_of_all_groups(header).into_par_iter().try_for_each(|(tree, groups)| {
+            go_on()?;
+            tree.verify(header.trees[tree.tree.at()].root, groups.collect())
         })
     }
 
@@ -32,7 +33,7 @@ impl Span {
     pub fn verify_block(&self, block: BlockNumber) -> Result<Layer> {
         let layer = self.scrub_block(block)?;
         // Before the first block, the base may have records of later ones.
-        for tree in layer.trees().filter(|_| block > *self.blocks().start()) {
+        for tree in layer.trees().filter(|_| block > self.first()) {
             let TreeState { root, size } = layer.state(tree);
             let at = TreeAt { span: self, block, tree, size, root: None };
             let positions = layer.positions(tree)?;

@@ -2,7 +2,7 @@
 //! crash cut short, or that was damaged later, is simply written again.
 
 use super::read::TreeAt;
-use super::span::Span;
+use super::span::{Span, outline_at};
 use crate::layer::Layer;
 use crate::layer::links::{self, NodePointer, ParentTree};
 use crate::layer::outline::Outline;
@@ -15,7 +15,7 @@ impl Span {
     /// Adds those of the consecutive canonical `layers` that are new. `check` is called before they
     /// count. It blocks, and is durable on return.
     pub fn append(&self, layers: &[&Layer], check: impl FnOnce() -> Result<()>) -> Result<()> {
-        let _writer = self.writer.lock();
+        let _writer = self.writer()?;
         let mut last = self.last();
         for layer in layers.iter().filter(|layer| layer.number() > self.last()) {
             if layer.parent() != last {
@@ -30,14 +30,32 @@ impl Span {
         if last > self.last() { check().and_then(|()| self.commit(last)) } else { Ok(()) }
     }
 
+    /// The oldest block that is known to be damaged, except for `skipped`. `filled_by` names the
+    /// block that added a leaf.
+    pub fn next_to_mend(
+        &self,
+        skipped: &[BlockNumber],
+        filled_by: impl Fn(TreeId, u64) -> Option<BlockNumber>,
+    ) -> Option<BlockNumber> {
+        for lows in self.lows.iter().flatten() {
+            let index = lows.damaged.lock().take();
+            let block = index.and_then(|index| filled_by(lows.tree, index));
+            self.damaged.lock().extend(block);
+        }
+        let mut damaged = self.damaged.lock();
+        // A block that failed before it counted is written again by the next append.
+        damaged.retain(|block| self.has_layer(*block));
+        damaged.iter().copied().find(|block| !skipped.contains(block))
+    }
+
     /// Writes a damaged block again, from its own body if that is sound, and otherwise from the one
-    /// that `fetch` gives. The blocks before it must be sound. It blocks.
+    /// that `fetch` gives. It fails if it needs an older block that is damaged. It blocks.
     pub fn mend(&self, header: &Header, fetch: impl FnOnce() -> Result<Layer>) -> Result<()> {
         let own = block_on(self.body_after(header.parent));
         let own = own.and_then(|layer| layer.check_belongs_to(header).map(|()| layer));
         let layer = own.or_else(|_| fetch())?;
         layer.check_belongs_to(header)?;
-        let _writer = self.writer.lock();
+        let _writer = self.writer()?;
         block_on(self.write(&layer))?;
         self.commit(self.last())?;
         self.damaged.lock().remove(&header.number);
@@ -47,10 +65,8 @@ impl Span {
     /// The body that follows the layer of `parent`. It does without that body's address.
     async fn body_after(&self, parent: BlockNumber) -> Result<Layer> {
         let address = self.address_after(parent).await?;
-        let read = async |bytes| self.layers.read_one(address..address + bytes).await;
-        let head_bytes = Outline::head_bytes(&read(Outline::PREAMBLE_BYTES).await?);
-        let body_bytes = Outline::parse(read(head_bytes).await?)?.body_bytes();
-        Layer::parse_checked(read(body_bytes).await?.into())
+        let body_bytes = outline_at(&self.layers, address).await?.body_bytes();
+        Layer::parse_checked(self.layers.read_one(address..address + body_bytes).await?.into())
     }
 
     async fn address_after(&self, parent: BlockNumber) -> Result<u64> {

@@ -4,7 +4,7 @@
 //! indexes, and the answers are then taken back in time.
 
 use super::Block;
-use crate::archive::Span;
+use crate::archive::{Archive, Held};
 use crate::keys::Search;
 use arc_swap::ArcSwapOption;
 use forkwood_trees::{Code, Error, Field, Leaf, LeafIndex, Result, TreeId};
@@ -12,12 +12,17 @@ use futures::future::BoxFuture;
 use std::sync::Arc;
 
 pub(crate) struct Past {
-    pub span: Arc<Span>,
+    pub archive: Arc<Archive>,
     /// The store's oldest block that is not in the past. The archive has all its leaves.
     pub present: Arc<ArcSwapOption<Block>>,
 }
 
 impl Past {
+    /// It is looked up for each read, since one span can take another's place.
+    pub(super) fn reader_of(&self, block: &Block) -> Held {
+        self.archive.reader_of(block.header.number).expect("an archive never gives up a block")
+    }
+
     pub(super) fn low_leaves<'a>(
         &'a self,
         block: &'a Block,
@@ -44,15 +49,19 @@ impl Past {
         keys: &[Field],
     ) -> Result<Vec<(u64, Leaf)>> {
         let lacking = || Code::Corrupt.because("the archive has no low leaf for a key");
-        let mut indices: Vec<u64> = if self.span.has_ended() {
-            let found = self.span.search_last(tree, Search::Low, keys).await?;
-            found.into_iter().collect::<Option<_>>().ok_or_else(lacking)?
-        } else {
-            let present = self.present()?;
-            let found = present.if_still_valid(present.low_leaves(tree, keys).await);
-            found.map_err(as_passing)?.into_iter().map(|(index, _)| index).collect()
+        let (present, Held { span, keys: index }) = self.present_and_reader_of(block)?;
+        let mut indices: Vec<u64> = match index.own()? {
+            Some(index) => {
+                let found = index.search(&span, tree, Search::Low, keys).await?;
+                found.into_iter().collect::<Option<_>>().ok_or_else(lacking)?
+            }
+            None => {
+                let found = present.if_still_valid(present.low_leaves(tree, keys).await);
+                found.map_err(as_passing)?.into_iter().map(|(index, _)| index).collect()
+            }
         };
-        self.span.go_back(tree, &mut indices, block.size(tree)).await?;
+        drop(present);
+        span.go_back(tree, &mut indices, block.size(tree)).await?;
         let leaves = block.leaves(tree, &indices).await?;
         let are_low = leaves.iter().zip(keys).all(|(leaf, key)| leaf.is_low_leaf_of(key));
         are_low.then(|| indices.into_iter().zip(leaves).collect()).ok_or_else(lacking)
@@ -66,18 +75,23 @@ impl Past {
         values: &[Field],
         from: u64,
     ) -> Result<Vec<Option<u64>>> {
-        let found = if self.span.has_ended() {
-            self.span.search_last(tree, Search::Find { from: LeafIndex(from) }, values).await?
-        } else {
-            let present = self.present()?;
-            let found = present.find(tree, values, from).await;
-            present.if_still_valid(found).map_err(as_passing)?
+        let (present, Held { span, keys: index }) = self.present_and_reader_of(block)?;
+        let found = match index.own()? {
+            Some(index) => {
+                index.search(&span, tree, Search::Find { from: LeafIndex(from) }, values).await?
+            }
+            None => {
+                let found = present.find(tree, values, from).await;
+                present.if_still_valid(found).map_err(as_passing)?
+            }
         };
         Ok(found.into_iter().map(|at| at.filter(|index| *index < block.size(tree))).collect())
     }
 
-    fn present(&self) -> Result<Arc<Block>> {
-        self.present.load_full().ok_or_else(|| Code::Unavailable.because("the store was closed"))
+    /// In this order, so that a span that still grows has all the leaves of that present.
+    fn present_and_reader_of(&self, block: &Block) -> Result<(Arc<Block>, Held)> {
+        let closed = || Code::Unavailable.because("the store was closed");
+        Ok((self.present.load_full().ok_or_else(closed)?, self.reader_of(block)))
     }
 }
 

@@ -80,7 +80,8 @@ impl Block {
             return Ok(());
         }
         if let Some(past) = &self.past {
-            return Box::pin(past.span.tree_at(&self.header, tree).groups(groups, visit)).await;
+            let span = past.reader_of(self).span;
+            return Box::pin(span.tree_at(&self.header, tree).groups(groups, visit)).await;
         }
         let layer_set = self.storage.layer_set.load();
         let at = |&position| NodeAt { level: self.group_level(tree), position };
@@ -107,7 +108,8 @@ impl Block {
             return Ok(hashes);
         }
         if let Some(past) = &self.past {
-            return Box::pin(past.span.tree_at(&self.header, tree).stored_nodes(wants)).await;
+            let span = past.reader_of(self).span;
+            return Box::pin(span.tree_at(&self.header, tree).stored_nodes(wants)).await;
         }
         let layer_set = self.storage.layer_set.load();
         let Located { in_layers, in_base, empty } =

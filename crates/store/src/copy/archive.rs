@@ -1,10 +1,11 @@
-//! Copying an archive from other stores: a span's first state as files, and then its layers' bodies.
+//! Filling an archive from others: a span's first state as files, and then its layers' bodies.
 //!
 //! Everything is hashed to its roots before it counts, and a copy goes on from what is here. So the
-//! same steps make a backup, start a second archive, and spare an archive that fell behind a gap.
+//! same steps make a backup, start a second archive, close a gap and replace a damaged first state.
 
 use crate::Options;
-use crate::archive::{Archive, BaseFile, Seed};
+use crate::archive::{Archive, BaseFile, GoOn, Held, Seed, Span};
+use crate::chain::Chain;
 use crate::directory::lock_store;
 use crate::layer::Layer;
 use crate::peers::copy::{ArchiveRequest, LentSpan};
@@ -12,11 +13,19 @@ use crate::peers::{Link, Peers, Request, with_link};
 use crate::repair::pull_layer;
 use crate::stopped::Stopped;
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Code, Header, Result, ServerId};
+use forkwood_trees::{BlockNumber, Code, Header, Height, Result, ServerId};
+use futures::executor::block_on;
 use futures::future::join_all;
+use parking_lot::RwLock;
 use rayon::prelude::*;
 use std::path::Path;
 use std::sync::Arc;
+
+/// A batch of layers shares one sync. It ends once it has passed either.
+const LAYERS_PER_BATCH: usize = 256;
+const BYTES_PER_BATCH: u64 = 64 << 20;
+/// So many layers are fetched at once.
+const PARALLEL_PULLS: usize = 8;
 
 /// Whether the store in `dir`, which is not open, would have to begin its archive or leave a gap in
 /// it. It blocks.
@@ -27,12 +36,14 @@ pub fn lacks_archive(dir: &Path, options: &Options) -> Result<bool> {
     let _lock = lock_store(dir)?;
     let store = Stopped::open(&options.disk, dir)?;
     let archive = Archive::open(&options.disk, dir, store.chain.read().genesis()?)?;
-    Ok(!archive.reaches(store.base.folded())?)
+    Ok(archive.span_reaching(store.base.folded())?.is_none())
 }
 
-/// Adds to the archive of the store in `dir`, which is not open, all that the peers' archives have
-/// after its end. Returns whether any peer has an archive. After an error or a crash, call it again.
+/// Adds to the archive of the store in `dir`, which is not open, all that it lacks and the peers'
+/// archives have. Returns whether any peer has an archive. After an error or a crash, call it again.
 /// `fetched` is told the bytes of each reply.
+///
+/// An open store does the same by itself, once it [has peers](crate::Store::connect).
 pub async fn copy_archive(
     dir: &Path,
     options: &Options,
@@ -41,9 +52,36 @@ pub async fn copy_archive(
 ) -> Result<bool> {
     let (dir, disk) = (dir.to_owned(), options.disk.clone());
     with_link(peers, move |link| {
-        let ask = |peer| {
-            let spans = link.ask::<Vec<LentSpan>>(peer, &Request::Archive(ArchiveRequest::Spans));
-            async move { spans.await.map(|all| Vec::from_iter(all.into_iter().map(|it| (peer, it)))) }
+        let offers = Offer::ask_all(link)?;
+        if offers.is_empty() {
+            return Ok(false);
+        }
+        let _lock = lock_store(&dir)?;
+        let store = Stopped::open(&disk, &dir)?;
+        let archive = &Archive::open(&disk, &dir, store.chain.read().genesis()?)?;
+        archive.check_is_of_chain(|block| store.state().header_if_had(block))?;
+        let (chain, fetched, go_on) = (&store.chain, &fetched, &|| link.check_open());
+        let oldest = chain.read().oldest().number;
+        ArchiveCopy { archive, chain, offers, fetched, go_on }.fill(&|_| oldest).map(|()| true)
+    })
+    .await
+}
+
+/// A span of a peer's.
+pub(crate) struct Offer {
+    link: Link,
+    donor: ServerId,
+    span: LentSpan,
+}
+
+impl Offer {
+    /// Those of the peers that answer, by origin. It fails only if there is one peer. It blocks.
+    pub fn ask_all(link: &Link) -> Result<Vec<Self>> {
+        let ask = |donor| {
+            let spans = link.ask::<Vec<LentSpan>>(donor, &Request::Archive(ArchiveRequest::Spans));
+            let link = link.clone();
+            let offer = move |span| Self { link: link.clone(), donor, span };
+            async move { spans.await.map(|spans| Vec::from_iter(spans.into_iter().map(offer))) }
         };
         let asked = join_all(link.peers.ids().into_iter().map(ask));
         let answers = link.wait(async { Ok(asked.await) })?;
@@ -51,98 +89,153 @@ pub async fn copy_archive(
             return Err(error.clone());
         }
         let mut offers: Vec<_> = answers.into_iter().flatten().flatten().collect();
-        if offers.is_empty() {
-            return Ok(false);
-        }
-        offers.sort_by_key(|(_, span)| span.origin);
+        offers.sort_by_key(|offer| (offer.span.origin, offer.span.first));
+        Ok(offers)
+    }
 
-        let _lock = lock_store(&dir)?;
-        let store = Stopped::open(&disk, &dir)?;
-        let mut archive = Archive::open(&disk, &dir, store.chain.read().genesis()?)?;
-        // One that another archive can go on from would otherwise be left with a gap.
-        let mut failure = None;
-        for (donor, span) in offers {
-            let last = archive.spans.last().map(|own| own.last());
-            if failure.is_some() && last < Some(span.origin) {
-                break;
-            }
-            if last < Some(span.last) {
-                let copy = ArchiveCopy { link, donor, store: &store, fetched: &fetched };
-                failure = copy.run(&mut archive, &span).err();
-            }
-        }
-        failure.map_or(Ok(true), Err)
-    })
-    .await
+    fn has_layer(&self, block: BlockNumber) -> bool {
+        self.span.origin < block && block <= self.span.last
+    }
 }
 
-struct ArchiveCopy<'a> {
-    link: &'a Link,
-    donor: ServerId,
-    store: &'a Stopped,
-    fetched: &'a (dyn Fn(u64) + Sync),
+/// All its calls block.
+pub(crate) struct ArchiveCopy<'a> {
+    pub archive: &'a Archive,
+    /// It alone says which blocks are canonical, and what their roots are.
+    pub chain: &'a RwLock<Chain>,
+    pub offers: Vec<Offer>,
+    pub fetched: &'a (dyn Fn(u64) + Sync),
+    pub go_on: GoOn<'a>,
 }
 
 impl ArchiveCopy<'_> {
-    fn run(&self, archive: &mut Archive, lent: &LentSpan) -> Result<()> {
-        if archive.spans.last().is_none_or(|own| own.last() < lent.origin) {
-            self.start_span(archive, lent)?;
+    /// Takes each sound span that does not grow as far as anyone has layers, and starts spans for
+    /// the blocks that none reaches. `until` gives the last block that is wanted of a span with some
+    /// first block. One failure does not stop the rest.
+    pub fn fill(&self, until: &dyn Fn(BlockNumber) -> BlockNumber) -> Result<()> {
+        let extend = |Held { span, .. }: &Held| self.extend(span, until(span.first()));
+        let is_due = |held: &Held| !held.is_growing() && held.span.is_sound();
+        let mut outcome = Ok(());
+        for held in self.archive.held().into_iter().filter(is_due) {
+            outcome = outcome.and(extend(&held));
         }
-        let span = archive.growing();
-        while span.last() < lent.last {
-            let layers = self.layers_after(span.last(), lent.last)?;
-            let verify = |layer: &Layer| span.verify_block(layer.number()).map(drop);
-            span.append(&Vec::from_iter(&layers), || layers.par_iter().try_for_each(verify))?;
+        for offer in &self.offers {
+            if offer.span.first <= until(offer.span.first) && self.wants_base_of(&offer.span) {
+                let taken = self.take_base(offer);
+                let extended = taken.and_then(|it| if is_due(&it) { extend(&it) } else { Ok(()) });
+                outcome = outcome.and(extended);
+            }
         }
-        Ok(())
+        outcome
     }
 
-    fn start_span(&self, archive: &mut Archive, lent: &LentSpan) -> Result<()> {
-        self.check_is_of_this_chain(&lent.first)?;
+    fn wants_base_of(&self, lent: &LentSpan) -> bool {
+        let held = self.archive.held();
+        if let Some(own) = held.iter().find(|held| held.span.origin() == lent.origin) {
+            let is_damaged = own.span.base_damage().is_some();
+            return lent.first < own.span.first() || is_damaged && lent.first == own.span.first();
+        }
+        // Otherwise a span that has the first block gets the rest as layers, unless it is damaged.
+        !held.iter().any(|own| {
+            own.span.blocks().contains(&lent.first)
+                && (own.is_growing() || own.span.is_sound() || own.span.last() >= lent.last)
+        })
+    }
+
+    fn take_base(&self, Offer { link, donor, span: lent }: &Offer) -> Result<Held> {
+        let files = lent.files.as_ref().map_err(Clone::clone)?;
         let mut layers: Vec<Layer> = Vec::new();
         let last = |layers: &[Layer]| layers.last().map_or(lent.origin, Layer::number);
-        while last(&layers) < lent.first.number {
-            layers.append(&mut self.layers_after(last(&layers), lent.first.number)?);
+        while last(&layers) < lent.first {
+            let batch = self.layers_after(last(&layers), lent.first)?;
+            if batch.is_empty() {
+                let why = format!("the archive of server {donor} is of another chain");
+                return Err(Code::Corrupt.because(why));
+            }
+            layers.extend(batch);
         }
         let read = |file: &BaseFile, offset| {
             let request =
                 ArchiveRequest::BaseFile { origin: lent.origin, file: file.clone(), offset };
-            let chunk: Bytes = self.link.ask_blocking(self.donor, &Request::Archive(request))?;
+            let chunk: Bytes = link.ask_blocking(*donor, &Request::Archive(request))?;
             (self.fetched)(chunk.len() as u64);
             Ok(chunk.into())
         };
-        let genesis = self.store.chain.read().genesis()?.clone();
-        let layers = Vec::from_iter(&layers);
-        let (first, files) = (&lent.first, &lent.files);
-        archive.start_span(&Seed { genesis: &genesis, first, files, read: &read, layers: &layers })
+        let (genesis, first) = (self.chain.read().genesis()?.clone(), self.header(lent.first)?);
+        let held = self.archive.start_span(&Seed {
+            genesis: &genesis,
+            first: &first,
+            files,
+            read: &read,
+            layers: &Vec::from_iter(&layers),
+            go_on: self.go_on,
+        })?;
+        tracing::info!(donor = donor.0, "the archive has copied the state at block {}", lent.first);
+        Ok(held)
     }
 
-    /// At least one, and none after `until`.
-    fn layers_after(&self, block: BlockNumber, until: BlockNumber) -> Result<Vec<Layer>> {
-        let request = Request::Archive(ArchiveRequest::BlocksAfter(block));
-        let mut headers: Vec<Header> = self.link.ask_blocking(self.donor, &request)?;
-        headers.retain(|header| block < header.number && header.number <= until);
-        if headers.is_empty() {
-            let why = format!("the archive of server {} ends with block {block}", self.donor);
-            return Err(Code::Unavailable.because(why));
-        }
-        let pull = |header: &Header| {
-            self.check_is_of_this_chain(header)?;
-            let layer = pull_layer(self.link, self.donor, header.number)?;
-            (self.fetched)(layer.disk_bytes());
-            layer.check_belongs_to(header).map(|()| layer)
-        };
-        headers.par_iter().map(pull).collect()
-    }
-
-    /// The donor may be ahead of the store. Such a block is compared when it is read.
-    fn check_is_of_this_chain(&self, header: &Header) -> Result<()> {
-        match self.store.state().header(header.number) {
-            Ok(own) if *own != *header => {
-                Err(Code::Corrupt.because(format!("the donors differ on block {}", header.number)))
+    /// Appends the layers up to `until`, for as long as this archive or a peer has the next.
+    pub fn extend(&self, span: &Span, until: BlockNumber) -> Result<()> {
+        loop {
+            let layers = self.layers_after(span.last(), until)?;
+            if layers.is_empty() {
+                return Ok(());
             }
-            Err(error) if error.code != Code::BlockNotFound => Err(error),
-            _ => Ok(()),
+            let verify = |layer: &Layer| span.verify_block(layer.number()).map(drop);
+            span.append(&Vec::from_iter(&layers), || layers.par_iter().try_for_each(verify))?;
         }
+    }
+
+    /// The next batch, and none after `until`. It fails only if the first cannot be fetched.
+    fn layers_after(&self, block: BlockNumber, until: BlockNumber) -> Result<Vec<Layer>> {
+        let (mut layers, mut bytes) = (Vec::<Layer>::new(), 0);
+        if block >= until {
+            return Ok(layers);
+        }
+        let next_height = self.header(block)?.height.0 + 1;
+        let fetch = |at: usize| {
+            let lookup = self.chain.read().canonical_at(Height(next_height + at as u64));
+            let header = lookup.read()?.filter(|header| header.number <= until);
+            header.map_or(Ok(None), |header| self.fetch(&header))
+        };
+        while layers.len() < LAYERS_PER_BATCH && bytes < BYTES_PER_BATCH {
+            (self.go_on)()?;
+            let next = layers.len()..layers.len() + PARALLEL_PULLS;
+            for fetched in next.into_par_iter().map(fetch).collect::<Vec<_>>() {
+                match fetched {
+                    Ok(Some(layer)) => {
+                        bytes += layer.disk_bytes();
+                        layers.push(layer);
+                    }
+                    Err(error) if layers.is_empty() => return Err(error),
+                    Ok(None) | Err(_) => return Ok(layers),
+                }
+            }
+        }
+        Ok(layers)
+    }
+
+    /// From another span here, or else from any peer. `None` if none says that it has the layer.
+    fn fetch(&self, header: &Header) -> Result<Option<Layer>> {
+        let (block, spans) = (header.number, self.archive.spans());
+        let own = spans.iter().filter(|span| span.has_layer(block));
+        let own = own.map(|span| block_on(span.read_checked(block)));
+        let lent = self.offers.iter().filter(|offer| offer.has_layer(block)).map(|offer| {
+            let pulled = pull_layer(&offer.link, offer.donor, block);
+            pulled.inspect(|layer| (self.fetched)(layer.disk_bytes()))
+        });
+        let mut outcome = Ok(None);
+        for layer in own.chain(lent) {
+            match layer.and_then(|layer| layer.check_belongs_to(header).map(|()| layer)) {
+                Ok(layer) => return Ok(Some(layer)),
+                Err(error) => outcome = Err(error),
+            }
+        }
+        outcome
+    }
+
+    pub fn header(&self, block: BlockNumber) -> Result<Arc<Header>> {
+        let lookup = self.chain.read().header(block);
+        lookup.read()
     }
 }

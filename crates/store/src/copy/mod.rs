@@ -15,6 +15,7 @@ mod staging;
 mod state;
 mod window;
 
+pub(crate) use archive::{ArchiveCopy, Offer};
 pub use archive::{copy_archive, lacks_archive};
 pub(crate) use donor::CopySessions;
 pub use mend::mend_store;

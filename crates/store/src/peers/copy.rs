@@ -1,7 +1,7 @@
 //! The requests and replies with which a store copies another's state or archive.
 
 use crate::archive::BaseFile;
-use forkwood_trees::{BlockNumber, Genesis, Header};
+use forkwood_trees::{BlockNumber, Genesis, Header, Result};
 use serde::{Deserialize, Serialize};
 
 /// A random name for what one store keeps for another's copy.
@@ -53,14 +53,13 @@ pub(crate) enum ArchiveRequest {
     Spans,
     /// A chunk of a file of the base of the span with that origin: `Bytes`.
     BaseFile { origin: BlockNumber, file: BaseFile, offset: u64 },
-    /// The next batch of canonical blocks whose layers the archive has: `Vec<Header>`.
-    BlocksAfter(BlockNumber),
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct LentSpan {
     pub origin: BlockNumber,
-    pub first: Header,
+    pub first: BlockNumber,
     pub last: BlockNumber,
-    pub files: Vec<BaseFile>,
+    /// The layers are lent even if the base is damaged.
+    pub files: Result<Vec<BaseFile>>,
 }

@@ -11,16 +11,12 @@ use crate::sched;
 use crate::stored::StoredState;
 use bytes::Bytes;
 use forkwood_disk::PAGE_BYTES;
-use forkwood_trees::{BlockNumber, Code, Header, Height, Result};
-use futures::executor::block_on;
+use forkwood_trees::{BlockNumber, Code, Header, Result};
 use std::ops::Range;
 use std::sync::Arc;
 
 /// How often a piece is read before giving up, if a fold begins under each read.
 const PIECE_READS: usize = 8;
-/// A batch of layers ends with the first that passes either.
-const LAYERS_PER_BATCH: usize = 256;
-const BYTES_PER_BATCH: u64 = 64 << 20;
 
 impl Inner {
     /// One step of a peer's copy of the state. It blocks.
@@ -68,7 +64,7 @@ impl Inner {
             Err(error) => {
                 let archive = self.archived.as_ref().map(|archived| &archived.archive);
                 let span = archive.and_then(|it| it.span_with_layer(block)).ok_or(error)?;
-                return self.archived_bytes(span, block, bytes).await;
+                return self.archived_bytes(&span, block, bytes).await;
             }
         };
         let end = bytes.end.min(body.len() as u64);
@@ -122,36 +118,19 @@ impl Inner {
 
     /// One step of a peer's copy of the archive. It blocks.
     pub(super) fn lend_archive(&self, request: ArchiveRequest) -> Result<Bytes> {
-        let spans = self.archived.as_ref().map_or(&[][..], |archived| &archived.archive.spans);
-        let header = |block| self.look_up(|chain| chain.header(block)).read();
+        let spans = self.archived.as_ref().map(|it| it.archive.spans()).unwrap_or_default();
         let lacking = || Code::BlockPruned.because("this server's archive does not have that");
         Ok(match request {
             ArchiveRequest::Spans => {
                 let lend = |span: &Arc<Span>| {
-                    let first = Header::clone(&*header(*span.blocks().start())?);
-                    // An archive from a copy can be ahead of its own store.
-                    let last = span.last().min(self.chain.read().oldest().number);
-                    Ok(LentSpan { origin: span.origin(), first, last, files: span.base_files()? })
+                    let (origin, first, last) = (span.origin(), span.first(), span.last());
+                    LentSpan { origin, first, last, files: span.base_files() }
                 };
-                encode(&spans.iter().map(lend).collect::<Result<Vec<_>>>()?)
+                encode(&Vec::from_iter(spans.iter().map(lend)))
             }
             ArchiveRequest::BaseFile { origin, file, offset } => {
                 let span = spans.iter().find(|span| span.origin() == origin).ok_or_else(lacking)?;
                 encode(&Bytes::from(span.read_base_file(&file, offset)?))
-            }
-            ArchiveRequest::BlocksAfter(block) => {
-                let goes_on = |span: &&Arc<Span>| (span.origin()..span.last()).contains(&block);
-                let span = spans.iter().find(goes_on).ok_or_else(lacking)?;
-                let (mut headers, mut bytes) = (Vec::new(), 0);
-                for height in (header(block)?.height.0 + 1..).take(LAYERS_PER_BATCH) {
-                    let next = self.canonical_at(Height(height))?;
-                    let is_lent =
-                        |it: &Arc<Header>| it.number <= span.last() && bytes < BYTES_PER_BATCH;
-                    let Some(next) = next.filter(is_lent) else { break };
-                    bytes += block_on(span.body_bytes(next.number))?;
-                    headers.push(next);
-                }
-                encode(&headers)
             }
         })
     }

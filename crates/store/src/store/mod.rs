@@ -7,6 +7,7 @@ mod changes;
 mod embedded;
 #[cfg(test)]
 mod golden;
+mod healing;
 mod lending;
 mod open;
 mod past;

@@ -1,7 +1,7 @@
 //! A store with an archive: starting it, feeding it, reading it, and keeping it sound.
 
 use super::{Blocks, Inner, Store};
-use crate::archive::{Archive, ArchiveSummary, Seed, Span, files_of};
+use crate::archive::{Archive, ArchiveSummary, BaseFile, Held, Keys, Seed, Span, files_of};
 use crate::block::{Block, Past};
 use crate::chain::Chain;
 use crate::directory::BASE;
@@ -15,7 +15,6 @@ use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Code, Error, Header, Height, Result, TreeId};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -24,14 +23,18 @@ use std::sync::atomic::Ordering::Relaxed;
 const OPEN_BLOCKS: usize = 64;
 /// One sync covers layers until they pass this. After a failure they are all written again.
 const BYTES_PER_APPEND: u64 = 32 << 20;
+/// A round of repairs ends after so many blocks that no peer has.
+const MAX_UNMENDED_BLOCKS: usize = 16;
 
 pub(crate) struct Archived {
-    pub archive: Archive,
+    pub archive: Arc<Archive>,
     present: Arc<ArcSwapOption<Block>>,
     /// The least recently opened comes first.
     open: Mutex<VecDeque<Arc<TrailedBlock>>>,
     /// Why a damaged block could not be written again.
     unmended: Mutex<Option<Error>>,
+    /// Why the last round of healing failed.
+    pub(super) unhealed: Mutex<Option<Error>>,
 }
 
 impl Archived {
@@ -39,40 +42,41 @@ impl Archived {
     /// there, a new span starts from the base. No fold may run. It blocks.
     pub(super) fn open(disk: &Disk, dir: &Path, state: StoredState) -> Result<Self> {
         let (base, genesis) = (state.base, state.chain.read().genesis()?.clone());
-        let mut archive = Archive::open(disk, dir, &genesis)?;
+        let archive = Archive::open(disk, dir, &genesis)?;
         let mut begun: Vec<&Layer> = state.layer_set.layers.values().map(Arc::as_ref).collect();
         begun.retain(|it| {
             it.number() <= base.started() && state.chain.read().is_canonical(it.number())
         });
         begun.sort_by_key(|layer| layer.number());
-        let header = |block| {
-            let exists = state.chain.read().check_exists(block).is_ok();
-            exists.then(|| state.header(block)).transpose()
-        };
+        let go_on = &|| Ok(());
 
-        let goes_on = archive.reaches(base.folded())?;
-        archive.attach(header)?;
-        if goes_on {
-            archive.growing().append(&begun, || Ok(()))?;
-        } else {
-            let (first, base_dir) = (state.header(base.started())?, dir.join(BASE));
-            if let Some(last) = archive.spans.last().map(|span| span.last()) {
-                tracing::error!(
-                    "the archive has a gap: it ends with block {last}, and goes on from block {}",
-                    first.number
-                );
+        let reaching = archive.span_reaching(base.folded())?;
+        archive.check_is_of_chain(|block| state.header_if_had(block))?;
+        let growing = match reaching {
+            Some(span) => span.append(&begun, || Ok(())).map(|()| span)?,
+            None => {
+                let (first, base_dir) = (state.header(base.started())?, dir.join(BASE));
+                if let Some(last) = archive.spans().iter().map(|span| span.last()).max() {
+                    tracing::error!(
+                        "the archive lacks the blocks between {last} and {}, until another has them",
+                        first.number
+                    );
+                }
+                let (files, read) =
+                    (&files_of(base)?, &|file: &_, at| BaseFile::read(file, &base_dir, at));
+                let seed =
+                    Seed { genesis: &genesis, first: &first, files, read, layers: &begun, go_on };
+                archive.start_span(&seed)?.span
             }
-            archive.start_span(&Seed {
-                genesis: &genesis,
-                first: &first,
-                files: &files_of(base)?,
-                read: &|file, offset| file.read(&base_dir, offset),
-                layers: &begun,
-            })?;
-            archive.attach(header)?;
+        };
+        archive.grow(growing.clone());
+        for held in archive.held().iter().filter(|held| held.span.first() < growing.first()) {
+            if let Some(last) = state.header_if_had(held.span.last())? {
+                let _the_status_shows_it = archive.index(held, &last, go_on);
+            }
         }
-        let (present, open, unmended) = Default::default();
-        Ok(Self { archive, present, open, unmended })
+        let (present, open, unmended, unhealed) = Default::default();
+        Ok(Self { archive: Arc::new(archive), present, open, unmended, unhealed })
     }
 
     pub(super) fn last(&self) -> BlockNumber {
@@ -100,13 +104,6 @@ impl Archived {
     fn opened(&self, number: BlockNumber) -> Option<Arc<TrailedBlock>> {
         self.open.lock().iter().rfind(|block| block.header.number == number).cloned()
     }
-
-    fn ranges(&self, tip: BlockNumber) -> Vec<RangeInclusive<BlockNumber>> {
-        let mut ranges: Vec<_> = self.archive.spans.iter().map(|span| span.blocks()).collect();
-        let growing = ranges.pop().expect("an open store's archive has a span");
-        ranges.push(*growing.start()..=tip);
-        ranges
-    }
 }
 
 impl Store {
@@ -120,10 +117,11 @@ impl Store {
         let archived = self.inner.archived.as_ref()?;
         let fault = (self.inner.pruning_error.lock().clone())
             .or_else(|| archived.unmended.lock().clone())
-            .or_else(|| archived.archive.lasting_damage());
+            .or_else(|| archived.archive.lasting_damage())
+            .or_else(|| archived.unhealed.lock().clone().filter(|it| it.code == Code::Storage));
         Some(ArchiveSummary {
-            blocks: archived.ranges(self.tip().number),
-            disk_bytes: archived.archive.spans.iter().map(|span| span.disk_bytes()).sum(),
+            blocks: archived.archive.ranges(self.tip().number),
+            disk_bytes: archived.archive.held().iter().map(Held::disk_bytes).sum(),
             fault,
         })
     }
@@ -157,16 +155,16 @@ impl Inner {
                 ": a rewind dropped it, and an archive keeps only the canonical chain",
             ));
         }
-        let Some(span) = archived.archive.span_with(number) else {
-            let ranges = archived.ranges(self.chain.read().tip().number);
+        if archived.archive.reader_of(number).is_none() {
+            let ranges = archived.archive.ranges(self.chain.read().tip().number);
             let ranges: Vec<_> =
                 ranges.iter().map(|it| format!("{} to {}", it.start(), it.end())).collect();
             return Err(pruned(&format!(
                 ", and this archive has only blocks {}",
                 ranges.join(", ")
             )));
-        };
-        let past = Past { span: span.clone(), present: archived.present.clone() };
+        }
+        let past = Past { archive: archived.archive.clone(), present: archived.present.clone() };
         let block = Arc::new(TrailedBlock::new(Block::past(self.storage.clone(), header, past)));
         let mut open = archived.open.lock();
         open.push_back(block.clone());
@@ -199,7 +197,7 @@ impl Inner {
                 break;
             }
         }
-        let appended = archived.archive.growing().append(&layers, || Ok(()));
+        let appended = archived.archive.append(&layers);
         appended.map_err(|error| self.storage.base.record_corruption(error))?;
         let _freed_after_the_locks =
             self.retire_blocks(&mut self.blocks.write(), &self.chain.read());
@@ -216,13 +214,17 @@ impl Inner {
             self.look_up(filler).read().ok()?[0]
         };
         let mut outcome = Ok(());
-        for span in &archived.archive.spans {
-            while let Some(block) = span.next_to_mend(filled_by).filter(|_| go_on()) {
-                let mended = self.mend_block(span, block);
+        for span in archived.archive.spans() {
+            let mut failed = Vec::new();
+            while let Some(block) = span.next_to_mend(&failed, filled_by)
+                && failed.len() < MAX_UNMENDED_BLOCKS
+                && go_on()
+            {
+                let mended = self.mend_block(&span, block);
                 // It may have met damage in an older block, which then comes first.
-                if mended.is_err() && span.next_to_mend(filled_by) >= Some(block) {
+                if mended.is_err() && span.next_to_mend(&failed, filled_by) >= Some(block) {
                     outcome = outcome.and(mended);
-                    break;
+                    failed.push(block);
                 }
             }
         }
@@ -250,20 +252,31 @@ impl Inner {
     /// One pass over the archive's checksums. `throttle` is told the bytes read, and its error ends the
     /// pass. It blocks.
     pub(super) fn scrub_archive(&self, throttle: &mut dyn FnMut(u64) -> Result<()>) -> Result<()> {
-        let header = |block| self.look_up(|chain| chain.header(block)).read();
-        for span in self.archived.iter().flat_map(|archived| &archived.archive.spans) {
-            // An archive from a copy can be ahead of its store, whose chain then lacks the rest.
-            let last = span.last().min(self.chain.read().oldest().number).max(span.origin());
-            let (origin, last) = (header(span.origin())?.height.0, header(last)?.height.0);
-            // It starts anywhere, so that a server that restarts often still covers all.
-            let start = rand::random_range(origin..=last);
-            for height in (start + 1..=last).chain(origin + 1..=start) {
-                let Some(block) = self.canonical_at(Height(height))? else { continue };
-                throttle(span.scrub_block(block.number).map_or(0, |layer| layer.disk_bytes()))?;
-            }
-            span.scrub_first(&*header(*span.blocks().start())?, throttle)?;
+        for held in self.archived.iter().flat_map(|archived| archived.archive.held()) {
+            let replaced = || Code::Unavailable.because("the span has been replaced");
+            let scrubbed = self.scrub_span(&held, &mut |bytes| match held.span.is_retired() {
+                true => Err(replaced()),
+                false => throttle(bytes),
+            });
+            scrubbed.or_else(|error| if held.span.is_retired() { Ok(()) } else { Err(error) })?;
         }
         Ok(())
+    }
+
+    fn scrub_span(&self, held: &Held, throttle: &mut dyn FnMut(u64) -> Result<()>) -> Result<()> {
+        let (span, header) = (&held.span, |block| self.look_up(|it| it.header(block)).read());
+        span.scrub_start(&self.storage.genesis)?;
+        // An archive can be ahead of a store that was replaced, whose chain then lacks the rest.
+        let last = span.last().min(self.chain.read().oldest().number).max(span.origin());
+        let (origin, last) = (header(span.origin())?.height.0, header(last)?.height.0);
+        // It starts anywhere, so that a server that restarts often still covers all.
+        let start = rand::random_range(origin..=last);
+        for height in (start + 1..=last).chain(origin + 1..=start) {
+            let Some(block) = self.canonical_at(Height(height))? else { continue };
+            throttle(span.scrub_block(block.number).map_or(0, |layer| layer.disk_bytes()))?;
+        }
+        span.scrub_first(&*header(span.first())?, throttle)?;
+        if let Keys::Own(keys) = &held.keys { keys.scrub(throttle) } else { Ok(()) }
     }
 
     pub(crate) fn canonical_at(&self, height: Height) -> Result<Option<Arc<Header>>> {

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const MAX_HEALING_PAUSE: Duration = Duration::from_secs(600);
 const BLOCKS_BEFORE_DUE: u64 = 8;
 /// The pause between two passes of the scrub, as the bytes that it could have read meanwhile.
 const PAUSE_BYTES: u64 = 8 << 20;
@@ -141,6 +142,24 @@ impl Inner {
     pub(super) fn repair_archive(&self, open: &AtomicBool) {
         if self.mend_archive(|| open.load(Relaxed)).is_err() {
             drop(rest(RETRY_PAUSE, open));
+        }
+    }
+
+    pub(super) fn keep_healing_archive(&self, open: &AtomicBool) {
+        let Some(archived) = self.archived.as_ref() else { return };
+        let (began, go_on) = (Instant::now(), || rest(Duration::ZERO, open));
+        let failure = self.heal_archive(&archived.archive, &go_on).err();
+        let before = std::mem::replace(&mut *archived.unhealed.lock(), failure.clone());
+        match failure {
+            Some(error) => {
+                if before.as_ref() != Some(&error) && go_on().is_ok() {
+                    tracing::warn!(%error, "the archive is not whole yet, and will try again");
+                }
+                // A round that fails late must not take most of the time.
+                drop(rest(began.elapsed().clamp(RETRY_PAUSE, MAX_HEALING_PAUSE), open));
+            }
+            None if archived.archive.is_whole() => {}
+            None => drop(rest(RETRY_PAUSE, open)),
         }
     }
 

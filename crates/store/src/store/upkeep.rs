@@ -50,6 +50,7 @@ impl Upkeep {
         }
         if upkeep.inner.archived.is_some() {
             upkeep.every_tick("archive-repair", Inner::repair_archive)?;
+            upkeep.every_tick("archive-healing", Inner::keep_healing_archive)?;
             if options.scrub_bytes_per_s > 0 {
                 upkeep.every_tick("archive-scrub", Inner::keep_scrubbing_archive)?;
             }

@@ -20,15 +20,15 @@ impl Stopped {
             return Ok(Vec::new());
         }
         let archive = Archive::open(&Disk::read_only(), dir, self.chain.read().genesis()?)?;
-        archive.span_fault.clone().map_or(Ok(()), Err)?;
-        archive.reaches(self.base.folded())?;
+        archive.lasting_damage().map_or(Ok(()), Err)?;
+        archive.span_reaching(self.base.folded())?;
         let oldest = self.chain.read().oldest().number;
         let mut checked = Vec::new();
-        // A copied archive can be ahead of its store, whose chain then cannot vouch for the rest.
-        for span in archive.spans.iter().filter(|span| *span.blocks().start() <= oldest) {
+        // An archive can be ahead of a store that was replaced, whose chain then cannot vouch for the rest.
+        for span in archive.spans().iter().filter(|span| span.first() <= oldest) {
             let header = |block| self.state().header(block);
-            let (first, last) = (header(*span.blocks().start())?, header(span.last().min(oldest))?);
-            span.verify_first(&first)?;
+            let (first, last) = (header(span.first())?, header(span.last().min(oldest))?);
+            span.verify_state(&first, &|| Ok(()))?;
             let (origin, done) = (header(span.origin())?.height.0, AtomicU64::new(0));
             (origin + 1..=last.height.0).into_par_iter().try_for_each(|height| {
                 let lookup = self.chain.read().canonical_at(Height(height));

@@ -7,7 +7,7 @@ use forkwood_store::{Options, Share, Store, copy_archive, copy_state, lacks_arch
 use forkwood_trees::{AttemptId, BlockNumber, ChangesPage, Code, Field, Item, Op, Read, Result};
 use forkwood_trees::{LeafIndex, ServerId, TreeId, Write};
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 use tempfile::tempdir;
 
@@ -270,6 +270,189 @@ async fn an_archive_that_skips_blocks_keeps_both_sides_of_the_gap_and_can_be_cop
     net.dissolve().await;
 }
 
+/// An archive that is away for each of `absences`, in commands, and finds no other when it is back.
+async fn with_gaps(history: &History, dir: &Path, absences: &[Range<usize>]) {
+    drop(history.create(dir, &archive(quick_options(dir))).unwrap());
+    let (plain, net, donor) = (tempdir().unwrap(), Net::default(), ServerId(1));
+    let donor_store = history.create(plain.path(), &quick_options(plain.path())).unwrap();
+    net.join(donor, &donor_store);
+    for absence in absences {
+        history.run_to(&open(dir), absence.start).await;
+        history.run_to(&donor_store, absence.end).await;
+        let peers = net.peers_of(ServerId(9));
+        copy_state(dir, &archive(quick_options(dir)), peers, donor, |_| ()).await.unwrap();
+    }
+    net.dissolve().await;
+}
+
+fn spans(dir: &Path) -> Vec<String> {
+    Disk::default().list(&dir.join("archive")).unwrap()
+}
+
+async fn until_whole(store: &Store, dir: &Path) {
+    let is_whole = async || {
+        ranges(store) == [0..=store.tip().number.0]
+            && store.archive().unwrap().fault.is_none()
+            && spans(dir) == ["0"]
+    };
+    eventually("the archive is one sound span", is_whole).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn archives_with_different_gaps_close_them_while_they_take_blocks_and_serve() {
+    let history = History::new(15, 200, 90, 6, Field::from_noise).await;
+    let (dirs, net) = ([(); 2].map(|()| tempdir().unwrap()), Net::default());
+    with_gaps(&history, dirs[0].path(), &[8..18, 42..52]).await;
+    with_gaps(&history, dirs[1].path(), std::slice::from_ref(&(25..35))).await;
+    let stores = dirs.each_ref().map(|dir| open(dir.path()));
+    let mut snapshots = Vec::new();
+    for (store, range_count) in stores.iter().zip([3, 2]) {
+        history.run_to(store, 62).await;
+        assert_eq!(ranges(store).len(), range_count);
+        let first_of = |range: RangeInclusive<u64>| store.snapshot(BlockNumber(*range.start()));
+        snapshots.extend(ranges(store).into_iter().flat_map(first_of));
+    }
+
+    stores.iter().zip(1..).for_each(|(store, id)| net.join(ServerId(id), store));
+    for end in 63..=90 {
+        for store in &stores {
+            history.run_to(store, end).await;
+            history.check(store, 97).await;
+        }
+    }
+    for (store, dir) in stores.iter().zip(&dirs) {
+        until_whole(store, dir.path()).await;
+        check(&history, store, 3).await;
+    }
+    for snapshot in snapshots {
+        let (reads, expected) = history.expected(snapshot.header().number, 3).await;
+        assert_eq!(snapshot.read(&reads).await, expected, "its span has been replaced");
+    }
+    net.dissolve().await;
+    drop(stores);
+    dirs.iter().for_each(|dir| drop(Store::verify(dir.path(), &|_, _| ()).unwrap()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_no_archive_has_stays_a_gap_and_all_else_is_shared() {
+    let history = History::new(16, 100, 60, 4, Field::from_noise).await;
+    let (dirs, net) = ([(); 2].map(|()| tempdir().unwrap()), Net::default());
+    with_gaps(&history, dirs[0].path(), std::slice::from_ref(&(10..35))).await;
+    with_gaps(&history, dirs[1].path(), std::slice::from_ref(&(22..48))).await;
+    let stores = dirs.each_ref().map(|dir| open(dir.path()));
+    for store in &stores {
+        history.run_to(store, usize::MAX).await;
+    }
+    let union = [ranges(&stores[1])[0].clone(), ranges(&stores[0])[1].clone()];
+    stores.iter().zip(1..).for_each(|(store, id)| net.join(ServerId(id), store));
+    for (store, dir) in stores.iter().zip(&dirs) {
+        let has_it = async || ranges(store) == union && spans(dir.path()).len() == 2;
+        eventually("it has the other's blocks", has_it).await;
+        check(&history, store, 3).await;
+    }
+    net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_damaged_first_state_stays_until_an_archive_with_a_sound_one_answers() {
+    let history = History::new(17, 200, 30, 4, Field::from_noise).await;
+    let whole = tempdir().unwrap();
+    let harms: [fn(&Path); 3] = [
+        |part| flip(&part.join("1.leaves"), 40),
+        |part| flip(&part.join("manifest"), 20),
+        |part| std::fs::remove_dir_all(part).unwrap(),
+    ];
+    drop(archived(&history, whole.path()).await);
+    for (harm, has_a_gap) in harms.into_iter().flat_map(|harm| [(harm, false), (harm, true)]) {
+        let (dir, net) = (tempdir().unwrap(), Net::default());
+        with_gaps(&history, dir.path(), &Vec::from_iter(has_a_gap.then_some(5..15))).await;
+        history.run_to(&open(dir.path()), 24).await;
+        let span = spans(dir.path()).pop().unwrap();
+        harm(&dir.path().join("archive").join(&span).join("base/part-1"));
+
+        let scrubbing = Options { scrub_bytes_per_s: 1 << 30, ..quick_options(dir.path()) };
+        let store = Store::open(dir.path(), scrubbing).unwrap();
+        net.join(ServerId(1), &store);
+        history.run_to(&store, usize::MAX).await;
+        eventually("it says so", async || store.archive().unwrap().fault.is_some()).await;
+        assert!(spans(dir.path()).contains(&span));
+        net.join(ServerId(2), &open(whole.path()));
+        until_whole(&store, dir.path()).await;
+        check(&history, &store, 3).await;
+        net.dissolve().await;
+        drop(store);
+        Store::verify(dir.path(), &|_, _| ()).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_span_is_not_given_up_for_one_whose_damage_nobody_has_noticed() {
+    let history = History::new(18, 2000, 40, 2, Field::from_noise).await;
+    let ([dir, other], net) = ([(); 2].map(|()| tempdir().unwrap()), Net::default());
+    with_gaps(&history, dir.path(), std::slice::from_ref(&(8..20))).await;
+    drop(archived(&history, other.path()).await);
+    history.run_to(&open(dir.path()), usize::MAX).await;
+    for dir in [&dir, &other] {
+        flip(&dir.path().join("archive/0/base/part-1/0.leaves"), 40);
+    }
+    let store = open(dir.path());
+    let resumed = *ranges(&store)[1].start();
+    net.join(ServerId(2), &open(other.path()));
+    net.join(ServerId(1), &store);
+    eventually("it meets the damage", async || store.archive().unwrap().fault.is_some()).await;
+    assert!(spans(dir.path()).contains(&resumed.to_string()));
+    for block in canonical(&store).into_iter().filter(|block| block.0 >= resumed) {
+        let (reads, expected) =
+            history.expected(block, 1 + 15 * usize::from(block.0 > resumed)).await;
+        assert_eq!(store.snapshot(block).unwrap().read(&reads).await, expected);
+    }
+    net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn power_cuts_while_it_heals_lose_no_block() {
+    /// Returns the disk once the archive is whole, or once its power is cut after `calls`.
+    async fn heal(dir: &Path, donor: &Store, calls: u64) -> Simulator {
+        let (simulator, net) = (Simulator::new(dir).unwrap(), Net::default());
+        let scrubbing = Options { scrub_bytes_per_s: 1 << 30, ..options(simulator.disk()) };
+        let store = Store::open(dir, scrubbing).unwrap();
+        let cut_at = simulator.calls() + calls;
+        simulator.cut_power_after(calls);
+        net.join(ServerId(2), donor);
+        net.join(ServerId(1), &store);
+        eventually("it ends", async || simulator.calls() >= cut_at || spans(dir) == ["0"]).await;
+        net.dissolve().await;
+        simulator
+    }
+    let image = |simulator: &Simulator, seed| {
+        let dir = tempdir().unwrap();
+        simulator.crash_image(dir.path(), seed).map(|()| dir).unwrap()
+    };
+    let history = History::new(19, 100, 30, 4, Field::from_noise).await;
+    let [whole, harmed] = [(); 2].map(|()| tempdir().unwrap());
+    let donor = archived(&history, whole.path()).await;
+    with_gaps(&history, harmed.path(), std::slice::from_ref(&(8..18))).await;
+    history.run_to(&open(harmed.path()), usize::MAX).await;
+    let had = ranges(&open(harmed.path()));
+    flip(&harmed.path().join("archive/0/base/part-1/1.leaves"), 40);
+    let harmed = Simulator::new(harmed.path()).unwrap();
+
+    const NO_CUT: u64 = 1 << 40;
+    let all_calls = heal(image(&harmed, 0).path(), &donor, NO_CUT).await.calls();
+    for calls in (0..all_calls).step_by(all_calls as usize / 24) {
+        let before = image(&harmed, 0);
+        let after = image(&heal(before.path(), &donor, calls).await, calls);
+        let left = ranges(&open(after.path()));
+        for block in had.iter().flat_map(|range| [range.start(), range.end()]) {
+            assert!(left.iter().any(|range| range.contains(block)), "after {calls} calls");
+        }
+        heal(after.path(), &donor, NO_CUT).await;
+        let store = open(after.path());
+        assert_eq!(ranges(&store), [0..=store.tip().number.0]);
+        check(&history, &store, 31).await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_archive_of_another_chain_is_refused() {
     let [dir, other] = [(); 2].map(|()| tempdir().unwrap());
@@ -278,6 +461,9 @@ async fn an_archive_of_another_chain_is_refused() {
     }
     std::fs::remove_dir_all(dir.path().join("archive")).unwrap();
     std::fs::rename(other.path().join("archive"), dir.path().join("archive")).unwrap();
+    let refusal = Store::open(dir.path(), quick_options(dir.path())).err().unwrap();
+    assert!(refusal.message.contains("another chain"), "{refusal}");
+    flip(&dir.path().join("archive/0/base/part-1/manifest"), 20);
     let refusal = Store::open(dir.path(), quick_options(dir.path())).err().unwrap();
     assert!(refusal.message.contains("another chain"), "{refusal}");
 }
