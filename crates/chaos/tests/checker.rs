@@ -471,5 +471,7 @@ fn an_archive_keeps_its_blocks_unless_it_loses_its_disk() {
     assert_eq!(story().read_fails(1, pruned).broken(), [Promise::Archive]);
     assert_eq!(story().then(claim(&[[2, 3]])).on(2).broken(), [Promise::Archive]);
     assert_eq!(story().then(claim(&[[1, 2], [4, 5]])).on(2).broken(), [Promise::Archive]);
+    assert_eq!(story().then(claim(&[[1, 1]])).on(2).broken(), [Promise::Archive]);
+    assert_eq!(story().then(claim(&[[0, 3]])).on(2).broken(), []);
     assert_eq!(story().then(Call::Emptied {}).on(2).read_fails(1, pruned).on(2).broken(), []);
 }

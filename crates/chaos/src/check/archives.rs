@@ -29,11 +29,18 @@ pub fn check(
             let is_earlier =
                 |claim: &Event| claim.server == event.server && is_before(claim, event);
             if let Some((claim, before)) = claims.iter().rfind(|(claim, _)| is_earlier(claim)) {
-                let is_kept =
-                    |old: &RangeInclusive<_>| blocks.iter().any(|it| it.start() == old.start());
+                let is_kept = |old: &RangeInclusive<_>| {
+                    old.is_empty()
+                        || blocks
+                            .iter()
+                            .any(|it| it.contains(old.start()) && it.contains(old.end()))
+                };
                 let has_lost = !before.iter().all(is_kept) && !has_lost_its_disk(claim, event);
-                let has_skipped =
-                    blocks.len() > before.len() && !disturbances.any(claim.sent_us, event);
+                // Older blocks may come from another archive at any time.
+                let newest_start =
+                    |ranges: &[RangeInclusive<_>]| ranges.last().map(|it| *it.start());
+                let has_skipped = newest_start(blocks) > newest_start(before)
+                    && !disturbances.any(claim.sent_us, event);
                 if has_lost || has_skipped {
                     let what = format!("nothing explains that {before:?} became {blocks:?}");
                     violations.push(Promise::Archive.broken(event, what));

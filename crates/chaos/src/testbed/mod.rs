@@ -44,7 +44,8 @@ const IDENTITIES_PER_ROLE: u32 = 2;
 const MOST_EXITS: u32 = 3;
 const COVERAGE_PERIOD: Duration = Duration::from_millis(250);
 /// The servers' counters that show which of their code a run has reached.
-const COVERAGE_COUNTERS: [&str; 10] = [
+const COVERAGE_COUNTERS: [&str; 11] = [
+    "archive_gaps",
     "blocks_adopted",
     "blocks_pulled",
     "blocks_rehashed",
@@ -281,9 +282,42 @@ impl Testbed {
     }
 
     async fn asks_to_be_emptied(&self, id: ServerId) -> bool {
-        let says_so = |status: ServerStatus| servers::names_the_cure(&status.waiting_for);
-        self.cluster.has_given_up(id)
-            || self.cluster.damaged().contains(&id) && self.status(id).await.is_ok_and(says_so)
+        if !self.cluster.damaged().contains(&id) {
+            return self.cluster.has_given_up(id);
+        }
+        let Ok(status) = self.status(id).await else { return self.cluster.has_given_up(id) };
+        let has_a_fault = status.counters.get("archive_faults").is_some_and(|count| *count > 0);
+        servers::names_the_cure(&status.waiting_for)
+            || has_a_fault && self.no_archive_is_whole().await
+    }
+
+    /// Whether each archive is known to lack blocks, or may be damaged. An operator without a backup
+    /// then has to give a damaged one up.
+    async fn no_archive_is_whole(&self) -> bool {
+        let damaged = self.cluster.damaged();
+        for &id in self.start.archives.iter().filter(|id| !damaged.contains(id)) {
+            let lacks_blocks = |it: ServerStatus| it.archived.last().is_some_and(|it| it.first > 0);
+            if !self.status(id).await.is_ok_and(lacks_blocks) {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Waits until each archive has every block that another has.
+    pub async fn archives_agree(&self) -> Result<()> {
+        let gaps = async |&id| {
+            let ranges = self.status(id).await?.archived;
+            let ends = ranges.iter().flat_map(|range| [range.first, range.last]);
+            // The last end is the tip, which moves.
+            let count = (2 * ranges.len()).saturating_sub(1);
+            Ok::<_, forkwood_trees::Error>(Vec::from_iter(ends.take(count)))
+        };
+        let agree = async || match try_join_all(self.start.archives.iter().map(gaps)).await? {
+            all if all.is_sorted_by(|a, b| a == b) => Ok(()),
+            all => Err(Code::Unavailable.because(format!("their ranges end with {all:?}"))),
+        };
+        eventually(agree).await.context("waiting for the archives to copy each other's blocks")
     }
 
     fn calm(&self, servers: Vec<ServerId>) -> Result<Calm> {
@@ -299,10 +333,11 @@ impl Testbed {
         })
     }
 
-    /// Waits until every member has caught up and has a sound disk.
+    /// Waits until every member has caught up and has a sound disk, and the archives agree.
     pub async fn become_whole(&self) -> Result<()> {
         self.damage_is_repaired().await?;
-        self.settle().await
+        self.settle().await?;
+        self.archives_agree().await
     }
 
     /// Heals, audits every server, stops them, verifies their disks and checks the history.

@@ -35,6 +35,8 @@ pub struct Trials {
     pub dir: PathBuf,
     pub seeds: Range<u64>,
     pub damages: Vec<Damage>,
+    /// With any, each cluster has so many archives, and the damage hits the history of one.
+    pub archives: u64,
     /// How many clusters run at once.
     pub at_once: usize,
 }
@@ -78,7 +80,8 @@ impl Trials {
         dir: &std::path::Path,
         seeds: Range<u64>,
     ) -> Result<Vec<Record>> {
-        let layout = layout_of(seeds.start / SERIES_LENGTH);
+        let layout =
+            LocalOptions { archives: self.archives, ..layout_of(seeds.start / SERIES_LENGTH) };
         let testbed = Testbed::start(&self.program, dir, &layout, configure).await?;
         let (mut records, mut is_stuck) = (Vec::new(), false);
         for seed in seeds {

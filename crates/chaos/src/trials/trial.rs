@@ -8,9 +8,11 @@ use crate::{
     testbed::Testbed,
     traffic::Traffic,
 };
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use forkwood_cluster::local::LocalOptions;
-use forkwood_trees::{Field, Item, LeafIndex, Op, Read, ServerId, TreeId, Write};
+use forkwood_trees::{
+    BlockNumber, Field, Header, Item, LeafIndex, Op, Read, ServerId, TreeId, Write,
+};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use std::time::Duration;
 
@@ -26,6 +28,7 @@ pub struct Trial<'a> {
     pub record: Record,
     testbed: &'a Testbed,
     is_spread: bool,
+    is_an_archive: bool,
     rng: StdRng,
     /// Nullifiers that a server with older content would take for unspent.
     spent: Vec<Field>,
@@ -40,10 +43,13 @@ impl<'a> Trial<'a> {
     ) -> Self {
         let (mut rng, members) = (StdRng::seed_from_u64(seed), testbed.members());
         let candidates = if rng.random() { members.voters } else { members.others };
+        let is_an_archive = layout.archives > 0;
+        let candidates = if is_an_archive { &testbed.start.archives } else { &candidates };
         let victim = *candidates.choose(&mut rng).expect("every layout has both");
         let damage = *damages.choose(&mut rng).expect("the caller names some damage");
         let is_spread = layout.parts > 1;
         let victim_kind = match (is_spread, victim <= ServerId(layout.voters)) {
+            _ if is_an_archive => "archive",
             (false, true) => "voter",
             (false, false) => "follower",
             (true, true) => "spread voter",
@@ -62,7 +68,7 @@ impl<'a> Trial<'a> {
             answers: 0,
             failure: None,
         };
-        Self { record, testbed, is_spread, rng, spent: Vec::new() }
+        Self { record, testbed, is_spread, is_an_archive, rng, spent: Vec::new() }
     }
 
     /// Fails if the cluster does not recover. The answers are left to the checker.
@@ -98,15 +104,19 @@ impl<'a> Trial<'a> {
             self.use_server(other).await;
         }
         testbed.become_whole().await?;
-        self.note_cures_since(before).await
+        self.note_cures_since(before).await?;
+        let had_a_donor = testbed.start.archives.len() > 1;
+        ensure!(!had_a_donor || self.record.cure != Cure::Named, "the archive was given up");
+        Ok(())
     }
 
     async fn inflict(&mut self) -> Result<()> {
         let Record { victim, damage, .. } = self.record;
-        let mut done = self.testbed.damage(victim, damage, "", &mut self.rng).await;
+        let place = if self.is_an_archive { "archive" } else { "" };
+        let mut done = self.testbed.damage(victim, damage, place, &mut self.rng).await;
         for _ in 1..DRAWS_OF_DAMAGE {
             if done.is_err() {
-                done = self.testbed.damage(victim, damage, "", &mut self.rng).await;
+                done = self.testbed.damage(victim, damage, place, &mut self.rng).await;
             }
         }
         self.record.damage_done = done?;
@@ -161,17 +171,32 @@ impl<'a> Trial<'a> {
 
     async fn read_everything(&mut self, server: &Probe) {
         let Ok(tip) = server.tip().await else { return };
-        for (tree, state) in (0..).map(TreeId).zip(&tip.trees) {
+        if self.is_an_archive {
+            drop(server.archived_blocks().await);
+            let mut traffic = Traffic::new(self.rng.random::<u32>().into(), 0);
+            for block in (0..=tip.number.0).map(BlockNumber) {
+                drop(server.read_old_block(block, &mut traffic).await);
+            }
+            for block in [0, self.rng.random_range(0..=tip.number.0)].map(BlockNumber) {
+                let Ok(header) = server.header(block).await else { continue };
+                self.read_whole_block(server, &header).await;
+            }
+        }
+        self.read_whole_block(server, &tip).await;
+    }
+
+    async fn read_whole_block(&mut self, server: &Probe, block: &Header) {
+        for (tree, state) in (0..).map(TreeId).zip(&block.trees) {
             for first in (0..state.size).step_by(LEAVES_PER_SCAN as usize) {
-                drop(server.scan(tip.number, tree, first..first + LEAVES_PER_SCAN).await);
+                drop(server.scan(block.number, tree, first..first + LEAVES_PER_SCAN).await);
             }
             let first = self.rng.random_range(0..LEAVES_PER_PATH);
             let indices = (first..state.size).step_by(LEAVES_PER_PATH as usize).map(LeafIndex);
             let paths = indices.map(|index| Read::Path { tree, index });
-            drop(server.read(tip.number, paths.collect()).await);
+            drop(server.read(block.number, paths.collect()).await);
         }
         let lows = self.spent.iter().map(|&key| Read::LowLeaf { tree: TreeId::NULLIFIERS, key });
-        drop(server.read(tip.number, lows.collect()).await);
+        drop(server.read(block.number, lows.collect()).await);
     }
 
     async fn cures_so_far(&self) -> Result<Cures> {

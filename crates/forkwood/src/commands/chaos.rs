@@ -56,6 +56,7 @@ struct Local {
     voters: Option<u64>,
     #[arg(long)]
     followers: Option<u64>,
+    /// With --trials, each trial damages the history of one of them
     #[arg(long)]
     archives: Option<u64>,
     /// How many servers share one copy of the base
@@ -76,7 +77,7 @@ struct Local {
 struct Disks {
     /// Run this many short trials, with seeds from --seed on. Each damages one server's disk
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..), conflicts_with_all = [
-        "cluster", "check", "seconds", "slot_ms", "txs_per_block", "voters", "followers", "parts", "archives",
+        "cluster", "check", "seconds", "slot_ms", "txs_per_block", "voters", "followers", "parts",
         "history_blocks", "leaves", "faults",
     ])]
     trials: Option<u64>,
@@ -189,6 +190,7 @@ impl Args {
                 dir: dir.into(),
                 seeds: self.seed..self.seed.saturating_add(count),
                 damages: self.disks.damage.clone(),
+                archives: self.local.archives.unwrap_or(0),
                 at_once: self.disks.at_once.map_or(cores, NonZeroUsize::get),
             };
             trials.run(log).await

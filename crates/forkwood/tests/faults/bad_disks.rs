@@ -6,13 +6,13 @@ use forkwood_chaos::{damage::Damage, trials::Trials};
 use std::ops::Range;
 use tempfile::TempDir;
 
-async fn trials(seeds: Range<u64>) -> Result<()> {
+async fn trials(seeds: Range<u64>, archives: u64) -> Result<()> {
     let _turn = CLUSTERS.acquire().await?;
     let mut dir = TempDir::with_prefix("forkwood-faults-")?;
     dir.disable_cleanup(true);
     println!("the logs and the history are in {}", dir.path().display());
     let (program, damages, count) = (PROGRAM.into(), Damage::ALL.into(), seeds.end - seeds.start);
-    let trials = Trials { program, dir: dir.path().into(), seeds, damages, at_once: 1 };
+    let trials = Trials { program, dir: dir.path().into(), seeds, damages, archives, at_once: 1 };
     let summary = trials.run(|_| ()).await?;
     ensure!(summary.passed() && summary.trials == count, "{summary}");
     dir.disable_cleanup(false);
@@ -21,10 +21,15 @@ async fn trials(seeds: Range<u64>) -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn with_a_whole_base() -> Result<()> {
-    trials(0..20).await
+    trials(0..20, 0).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn with_a_spread_base() -> Result<()> {
-    trials(25..40).await
+    trials(25..40, 0).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn in_the_history_of_one_of_two_archives() -> Result<()> {
+    trials(0..12, 2).await
 }

@@ -1,6 +1,7 @@
 //! Real clusters under faults. Besides its own assertions, each test ends by auditing every server
 //! and checking all that its clients saw against the guarantees.
 
+mod archives;
 mod bad_disks;
 mod disk_faults;
 mod flipped_bits;
