@@ -120,9 +120,7 @@ fn add_archive(status: &mut ServerStatus, archive: ArchiveSummary) {
     status.disk_bytes += archive.disk_bytes;
     let gap = status.archived.last_chunk().map(|[before, after]| {
         let (last, first) = (before.last, after.first);
-        format!(
-            "it fell too far behind, and its archive lacks the blocks between {last} and {first}"
-        )
+        format!("its archive lacks the blocks between {last} and {first}, until another has them")
     });
     if status.waiting_for.is_empty() {
         status.waiting_for = archive.fault.map(with_cure).or(gap).unwrap_or_default();
@@ -132,8 +130,7 @@ fn add_archive(status: &mut ServerStatus, archive: ArchiveSummary) {
 fn with_cure(fault: Error) -> String {
     match fault.code {
         Code::Corrupt => format!(
-            "{}; if that lasts, restore a backup, or empty its data directory so that it copies \
-             another archive",
+            "{}; that is copied from any archive that has it, and a restored backup will do",
             fault.message
         ),
         _ => fault.message,
