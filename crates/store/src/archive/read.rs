@@ -136,16 +136,42 @@ impl TreeAt<'_> {
         Ok(())
     }
 
-    pub(super) async fn root_place(self) -> Result<NodePointer> {
-        if self.block == self.span.origin() {
-            return Ok(NodePointer::BASE);
+    /// [`TreeAt::groups`] for adjacent ones of the block's [positions](Span::positions), from the
+    /// one at `first`. They lie end to end in its layer, so no link is read.
+    pub async fn written_groups(
+        self,
+        first: u32,
+        groups: &[u64],
+        mut visit: impl FnMut(usize, Group<'_>) + Send,
+    ) -> Result<()> {
+        let Self { span, block, tree, .. } = self;
+        let layer = self.own_layer().await?;
+        let one = layer.on_tape(layer.outline.group_range(tree, first));
+        let record_bytes = one.end - one.start;
+        let all = one.start..one.start + groups.len() as u64 * record_bytes;
+        for (at, bytes) in
+            span.layers.read_one(all).await?.chunks(record_bytes as usize).enumerate()
+        {
+            let group = layer.outline.group(tree, groups[at], bytes);
+            visit(at, group.map_err(|error| span.damaged_block(block, error))?);
         }
+        Ok(())
+    }
+
+    async fn own_layer(self) -> Result<Arc<Located>> {
         let layer = self.span.layer(self.block).await?;
         if self.root.is_some_and(|root| root != layer.outline.head().state(self.tree).root) {
             let why = format!("block {} of the archive is that of another chain", self.block);
             return Err(Code::Corrupt.because(why));
         }
-        let ordinal = layer.outline.above_root(self.tree);
+        Ok(layer)
+    }
+
+    pub(super) async fn root_place(self) -> Result<NodePointer> {
+        if self.block == self.span.origin() {
+            return Ok(NodePointer::BASE);
+        }
+        let ordinal = self.own_layer().await?.outline.above_root(self.tree);
         Ok(self.span.children(self.tree, &[NodePointer { block: self.block, ordinal }]).await?[0]
             [0])
     }

@@ -40,15 +40,20 @@ impl Tape {
     /// the runtime.
     pub async fn read(&self, ranges: impl IntoIterator<Item = Range<u64>>) -> Result<Vec<u8>> {
         let (mut gather, mut wanted) = (Gather::default(), Vec::new());
+        // A batch has thousands of ranges, and nearly always one file.
+        let mut files: Vec<(u64, Option<Arc<File>>)> = Vec::new();
         for (number, in_file) in ranges.into_iter().flat_map(|range| self.pieces(range)) {
-            let file = self.file(number)?;
-            file.iter().for_each(|file| gather.want(file, in_file.clone()));
-            wanted.push((file, in_file));
+            let at = files.iter().position(|(known, _)| *known == number).unwrap_or(files.len());
+            if at == files.len() {
+                files.push((number, self.file(number)?));
+            }
+            files[at].1.iter().for_each(|file| gather.want(file, in_file.clone()));
+            wanted.push((at, in_file));
         }
         gather.wait().await?;
         let mut bytes = Vec::with_capacity(wanted.iter().map(|(_, range)| range.len()).sum());
-        for (file, in_file) in wanted {
-            match file.and_then(|file| gather.get(&file, in_file.clone())) {
+        for (at, in_file) in wanted {
+            match files[at].1.as_ref().and_then(|file| gather.get(file, in_file.clone())) {
                 Some(found) => bytes.extend_from_slice(found),
                 None => bytes.resize(bytes.len() + in_file.len(), 0),
             }
