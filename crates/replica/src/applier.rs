@@ -8,7 +8,7 @@ use crate::{
     position::Position,
     recent::Recent,
 };
-use forkwood_store::{Candidate, LayerSource, Store, Verdict};
+use forkwood_store::{Candidate, Command, LayerSource, Store, Verdict};
 use forkwood_trees::{Code, Error, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -181,11 +181,18 @@ impl Applier {
             return Err(Code::Corrupt.because(format!("entry {id} cannot follow entry {last:?}")));
         }
         self.busy_since.lock().get_or_insert_with(Instant::now);
+        let (store, submission) = (self.store()?, consensus::submission(entry));
         // Followers further out start on the entry while this server is still applying it.
         if self.recent.borrow().committed() != entry.log_id.index + 1 {
-            self.recent.send_modify(|recent| recent.push(entry, self.log_keep_bytes));
+            let mut relayed = entry.clone();
+            // A race leaves a whole block's steps in the log for each loser.
+            if let Some(Action::Chain(Command::Commit(candidate))) = submission.map(|it| &it.action)
+                && candidate.base != store.tip().number
+            {
+                consensus::drop_steps(&mut relayed);
+            }
+            self.recent.send_modify(|recent| recent.push(relayed, self.log_keep_bytes));
         }
-        let (store, submission) = (self.store()?, consensus::submission(entry));
         let is_repeat = match submission.map(|submission| &submission.action) {
             Some(Action::ChangeMembers { attempt, .. }) => store.verdict(*attempt).await?.is_some(),
             _ => false,

@@ -1,5 +1,6 @@
 //! The types that Raft is built over, and what a log entry holds.
 
+use bytes::Bytes;
 use forkwood_store::{Candidate, Command};
 use forkwood_trees::{AttemptId, ServerId};
 use openraft::{BasicNode, EntryPayload, alias};
@@ -93,6 +94,16 @@ pub fn submission(entry: &Entry) -> Option<&Submission> {
     match &entry.payload {
         EntryPayload::Normal(submission) => Some(submission),
         _ => None,
+    }
+}
+
+/// Empties the steps of a commit. One that is refused has the same effect without them.
+pub fn drop_steps(entry: &mut Entry) {
+    if let EntryPayload::Normal(Submission { action: Action::Chain(command), .. }) =
+        &mut entry.payload
+        && let Some(candidate) = command.candidate_mut()
+    {
+        candidate.steps = Bytes::new();
     }
 }
 

@@ -2,6 +2,7 @@
 
 use crate::{
     Role, codec,
+    consensus::{self, Entry},
     layers::Peers,
     peer::{Feed, Lane, Request},
     raft::Host,
@@ -107,6 +108,21 @@ pub async fn answer(node: &Host, from: u64) -> Result<Feed> {
     // A voter's `None` makes the asker give up its state, so only the log itself may say it.
     if entries.is_none() && node.me.role == Role::Voter {
         entries = node.run()?.committed_entries(from).await?;
+        drop_refused_steps(node, entries.as_deref_mut().unwrap_or_default()).await?;
     }
     Ok(Feed { entries, committed, in_touch: node.in_touch(), leader: *node.leader.borrow() })
+}
+
+/// An attempt keeps its first verdict, so one that this server has refused makes no block anywhere.
+async fn drop_refused_steps(node: &Host, entries: &mut [Entry]) -> Result<()> {
+    let store = node.applier.store()?;
+    for entry in entries {
+        let candidate = consensus::submission(entry).and_then(|it| it.action.candidate());
+        if let Some(attempt) = candidate.map(|candidate| candidate.attempt)
+            && let Ok(Some(Err(_refusal))) = store.verdict(attempt).await
+        {
+            consensus::drop_steps(entry);
+        }
+    }
+    Ok(())
 }

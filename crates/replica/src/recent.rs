@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 const MOST_BYTES: u64 = 32 << 20;
 /// A follower that is further behind gets its entries from a voter's log.
-const MOST_ENTRIES: usize = 256;
+const MOST_ENTRIES: usize = 1024;
 
 #[derive(Default)]
 pub struct Recent {
@@ -25,13 +25,13 @@ impl Recent {
         self.committed
     }
 
-    pub fn push(&mut self, entry: &Entry, keep_bytes: u64) {
+    pub fn push(&mut self, entry: Entry, keep_bytes: u64) {
         if entry.log_id.index != self.committed {
             *self = Self::after(entry.log_id.index);
         }
         self.committed += 1;
-        self.bytes += consensus::weight_bytes(entry);
-        self.entries.push_back(entry.clone());
+        self.bytes += consensus::weight_bytes(&entry);
+        self.entries.push_back(entry);
         let most_bytes = keep_bytes.min(MOST_BYTES);
         while self.entries.len() > if self.bytes > most_bytes { 1 } else { MOST_ENTRIES } {
             self.bytes -= self.entries.pop_front().as_ref().map_or(0, consensus::weight_bytes);

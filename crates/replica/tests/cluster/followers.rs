@@ -60,3 +60,37 @@ async fn blocks_go_round_a_dead_relay_and_one_that_is_cut_off() {
     let header = cluster.commit(ServerId(12)).await;
     cluster.assert_all_at(&header).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_is_not_sent_the_steps_of_commits_that_lost_their_race() {
+    const RACERS: u64 = 30;
+    let (voter, follower) = (ServerId(1), ServerId(2));
+    // A voter that has restarted has them only in its log.
+    for restarts in [false, true] {
+        let cluster = Cluster::founded(1, 1, |config| config.log_keep_bytes = 64 << 20).await;
+        cluster.start_all(1..=2).await;
+        cluster.shut_down(follower).await;
+        let mut racers = Vec::new();
+        for _ in 0..RACERS {
+            racers.push(cluster.propose(voter, 1000).await);
+        }
+        let steps_bytes = racers[0].1.candidate().unwrap().steps.len() as u64;
+        let mut verdicts = Vec::new();
+        for (_fork, command) in racers {
+            verdicts.push(cluster.settle(voter, command.clone()).await.map(|_| ()));
+        }
+        assert_eq!(verdicts.iter().flatten().count(), 1);
+        if restarts {
+            cluster.shut_down(voter).await;
+            cluster.start_all([voter]).await;
+        }
+
+        let before = cluster.status(voter).peer_bytes_sent;
+        cluster.start_all([follower]).await;
+        cluster.assert_all_at(&cluster.current(voter).await.tip()).await;
+        let sent = cluster.status(voter).peer_bytes_sent - before;
+        // The winner's steps and its layer.
+        assert!(sent < RACERS / 2 * steps_bytes, "{sent} bytes for steps of {steps_bytes}");
+        assert_eq!(cluster.status(follower).copied_bytes, 0);
+    }
+}
