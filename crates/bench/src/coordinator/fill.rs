@@ -4,7 +4,7 @@ use super::Coordinator;
 use crate::{Execution, fork::ForkKind, recipe::Recipe, rng::SeededRng};
 use crate::{chain::Pending, history::RecordedFork};
 use anyhow::Result;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 /// Blocks beyond the window, so that the first fold is already behind the servers.
 pub const FOLDED_BLOCKS: u64 = 8;
@@ -22,8 +22,11 @@ impl Coordinator {
         for filled in 1..=missing {
             let (fork, recipe) = self.write_block(None, &mut rng).await?;
             let committed = fork.commit_to_verdict(recipe.to_metadata(Execution::Batches));
-            tokio::time::timeout(self.workload.slot_timeout(), committed).await??;
+            let block = timeout(self.workload.slot_timeout(), committed).await??.number;
             if filled % 16 == 0 || filled == missing {
+                // A commit waits only for its own server, so the others fall behind, and those
+                // that are behind send their clients to the few that are not.
+                _ = timeout(self.workload.slot_timeout(), self.forkable_everywhere(block)).await;
                 let seconds = started.elapsed().as_secs();
                 self.say(&format!(
                     "filling the window: block {filled}/{missing} after {seconds} s"

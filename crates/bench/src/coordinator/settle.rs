@@ -14,11 +14,16 @@ impl Coordinator {
             self.follow_tip().await?;
             self.finalize().await
         };
+        // The meter has counted a failure to advance, and the next slot tries again.
+        let (forked, _) = tokio::join!(self.forkable_everywhere(block), advance);
+        forked.unwrap_or(acknowledged)
+    }
+
+    /// `None` if no server is live.
+    pub(super) async fn forkable_everywhere(&self, block: BlockNumber) -> Option<Instant> {
         let servers = self.client.servers();
         let forks = join_all(servers.iter().map(|server| self.forkable_on(server.id, block)));
-        // The meter has counted a failure to advance, and the next slot tries again.
-        let (forked, _) = tokio::join!(forks, advance);
-        forked.into_iter().flatten().max().unwrap_or(acknowledged)
+        forks.await.into_iter().flatten().max()
     }
 
     /// Asks until the server has the block. `None` if it is not live: it does not answer, is being
