@@ -254,15 +254,26 @@ export class Client implements AsyncDisposable {
   }
 
   async #open(parent: Parent, server?: number): Promise<Pipeline> {
-    const open = async (link: Link, maxLagMs?: number): Promise<Pipeline> => {
-      const pipeline = await Pipeline.open(link, parent, this.#spares, maxLagMs);
-      if (pipeline.isCrowded) this.#cluster.chooseFavouriteAnew(link);
-      return pipeline;
+    const tried: Promise<Pipeline>[] = [];
+    const open = (link: Link, maxLagMs?: number): Promise<Pipeline> => {
+      const opening = Pipeline.open(link, parent, this.#spares, maxLagMs);
+      tried.push(opening);
+      return opening;
     };
     const routing = { forFork: true, server, block: parent.block };
-    return parent.proposal
-      ? this.#proposals.onReader(parent.proposal, open, routing)
-      : this.#cluster.onFirst(open, routing);
+    let taken: Pipeline | undefined;
+    try {
+      taken = await (parent.proposal
+        ? this.#proposals.onReader(parent.proposal, open, routing)
+        : this.#cluster.onFirst(open, routing));
+      if (taken.isCrowded) this.#cluster.chooseFavouriteAnew(taken.link);
+      return taken;
+    } finally {
+      // A silent server that lost the race may still open its fork.
+      for (const opening of tried) {
+        opening.then((fork) => (fork === taken ? undefined : fork.close())).catch(() => {});
+      }
+    }
   }
 
   #outcome(id: Buffer, isQuestion = false): Promise<proto.Header> {

@@ -3,8 +3,8 @@
 import assert from 'node:assert/strict';
 import { after, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
-import { field } from '../src/index.js';
-import { LocalCluster } from './support/cluster.js';
+import { field, type Server } from '../src/index.js';
+import { LocalCluster, until } from './support/cluster.js';
 import { Network } from './support/proxy.js';
 import { Random } from './support/random.js';
 
@@ -48,6 +48,27 @@ test('a replayable fork leaves silent and dead servers, and applies each write o
   assert.deepEqual(await fork.roots(), await plain.roots());
   assert.equal(await fork.revert(), 0);
   assert.equal((await fork.commit()).trees.notes?.size, (fork.base.trees.notes?.size ?? 0) + 1);
+});
+
+test('a fork that is opening on a silent server opens elsewhere, and only there', async () => {
+  const [{ id, address }] = direct.servers as [Server];
+  await using client = await cluster.connect({ prefer: address, livenessMs: 8000 });
+  await using there = await client.fork();
+  assert.equal(there.server, id);
+  const before = await direct.status(id);
+  await cluster.signal(id, 'SIGSTOP');
+  const opened = await client.fork().finally(() => cluster.signal(id, 'SIGCONT'));
+  assert.notEqual(opened.server, id);
+  await opened.close();
+  await there.sizes();
+  // The connection was never given up, and the fork that opened on it too late is closed.
+  assert.equal((await direct.status(id)).counters.forks_resumed, before.counters.forks_resumed);
+  await until(async () => {
+    const { counters, forks } = await direct.status(id);
+    return (
+      counters.forks_opened === Number(before.counters.forks_opened) + 1 && forks <= before.forks
+    );
+  });
 });
 
 for (const fault of ['loseReplies', 'loseRequests'] as const) {

@@ -114,7 +114,12 @@ impl Client {
                 continue;
             }
             let turn = Turn::after_detours(link, 0);
-            match self.offer(&turn, parent, Some(too_busy_percent)).await {
+            let offered = tokio::select! {
+                biased;
+                offered = self.offer(&turn, parent, Some(too_busy_percent)) => offered,
+                () = link.health.falls_silent() => Err(Failure::Cut("it is silent".into())),
+            };
+            match offered {
                 Ok(Offer::Taken(fork)) => {
                     link.favour();
                     return Some(fork);

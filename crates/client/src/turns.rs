@@ -7,7 +7,9 @@ use crate::{
     wire::verdict_or_unknown,
 };
 use forkwood_trees::{Code, Error};
+use futures::future::select_all;
 use std::{
+    pin::Pin,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -78,6 +80,24 @@ pub(crate) enum Round {
     Again,
 }
 
+/// The tries of one call that are under way. There is a second only while the first's server is
+/// silent: in a rush of connections all seem so, and more dials would make that worse.
+struct Tries<F>(Vec<(Turn, Pin<Box<F>>)>);
+
+impl<F: Future> Tries<F> {
+    /// The first try to end, or `None` when it is time to start one.
+    async fn next(&mut self, may_race: bool) -> Option<(Turn, F::Output)> {
+        let first = self.0.first()?.0.link.clone();
+        let may_race = may_race && self.0.len() == 1;
+        let (outcome, place, _) = tokio::select! {
+            biased;
+            ended = select_all(self.0.iter_mut().map(|(_, call)| call)) => ended,
+            () = first.health.falls_silent(), if may_race => return None,
+        };
+        Some((self.0.remove(place).0, outcome))
+    }
+}
+
 /// Goes round the servers until `timeout` runs out, but never ends on a round in which one might
 /// have answered had the call waited.
 pub(crate) async fn first_answer<T, F: Future<Output = Result<T, Failure>>>(
@@ -98,17 +118,23 @@ pub(crate) async fn first_answer<T, F: Future<Output = Result<T, Failure>>>(
         let may_move_on = links.len() > 1 && purpose != Purpose::Admin;
         let (mut worth_repeating, detours_before) = (false, detours);
         let mut reached_none = true;
-        for link in &links {
-            let turn = match may_move_on {
-                true => Turn::after_detours(link, detours),
-                false => Turn::patient(link),
+        let (mut untried, mut tries) = (links.iter(), Tries(Vec::new()));
+        loop {
+            let Some(ended) = tries.next(may_move_on && untried.len() > 0).await else {
+                let Some(link) = untried.next() else { break };
+                let turn = match may_move_on {
+                    true => Turn::after_detours(link, detours),
+                    false => Turn::patient(link),
+                };
+                tries.0.push((turn.clone(), Box::pin(call(Turn { dial_timeout_factor, ..turn }))));
+                continue;
             };
-            let failure = match call(Turn { dial_timeout_factor, ..turn.clone() }).await {
-                Ok(answer) => {
-                    link.health.forgive();
+            let (turn, failure) = match ended {
+                (turn, Ok(answer)) => {
+                    turn.link.health.forgive();
                     return Ok(answer);
                 }
-                Err(failure) => failure,
+                (turn, Err(failure)) => (turn, failure),
             };
             let kind = turn.failed(&failure);
             let rule = kind.rule();
@@ -120,7 +146,10 @@ pub(crate) async fn first_answer<T, F: Future<Output = Result<T, Failure>>>(
                 failed.error = failure.into();
             }
             match rule.retry {
-                Retry::Never => return Err(failed),
+                Retry::Never => {
+                    failed.may_have_happened |= !tries.0.is_empty();
+                    return Err(failed);
+                }
                 Retry::Elsewhere => {}
                 Retry::Later => worth_repeating = true,
             }

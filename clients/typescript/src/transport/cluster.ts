@@ -8,6 +8,7 @@ import { Archives, type CallOn } from './archives.js';
 import { kindOf, ruleFor, verdictOrUnknown } from './failure.js';
 import { type ClusterFacts, Link } from './link.js';
 import { rank } from './ranking.js';
+import { Tries } from './tries.js';
 
 /** A call that finds the list of servers older than this has it fetched again, without waiting. */
 const SERVER_LIST_LIFE_MS = 30_000;
@@ -167,24 +168,31 @@ export class Cluster {
       let worthRepeating = false;
       const detoursBefore = detours;
       const links = rankedLinks(round);
-      for (const link of links) {
-        const maxLagMs = links.length > 1 ? this.#maxLagMs(detours) : undefined;
-        try {
-          const answer = await call(link, maxLagMs);
-          link.health.forgive();
-          return answer;
-        } catch (error) {
-          if (!(error instanceof ForkwoodError)) throw error;
-          const isSentOn = kindOf(error) === 'unavailable' && maxLagMs !== undefined;
-          const rule = ruleFor(isSentOn ? 'sent_on' : kindOf(error));
-          link.health.shun(rule.shun);
-          detours += Number(isSentOn);
-          mayHaveHappened ||= rule.mayHaveHappened;
-          // One server's own fault must not hide that the others are worth trying later.
-          if (rule.retry !== 'elsewhere' || !worthRepeating) last = error;
-          if (rule.retry === 'never') throw failure();
-          worthRepeating ||= rule.retry === 'later';
+      const [untried, tries] = [[...links], new Tries<T>()];
+      while (untried.length + tries.size > 0) {
+        const ended = tries.size > 0 ? await tries.next(untried.length > 0) : undefined;
+        if (!ended) {
+          const link = untried.shift() as Link;
+          const maxLagMs = links.length > 1 ? this.#maxLagMs(detours) : undefined;
+          tries.start(link, maxLagMs, call);
+          continue;
         }
+        const { link, maxLagMs, outcome } = ended;
+        if (outcome.status === 'fulfilled') {
+          link.health.forgive();
+          return outcome.value;
+        }
+        const error: unknown = outcome.reason;
+        if (!(error instanceof ForkwoodError)) throw error;
+        const isSentOn = kindOf(error) === 'unavailable' && maxLagMs !== undefined;
+        const rule = ruleFor(isSentOn ? 'sent_on' : kindOf(error));
+        link.health.shun(rule.shun);
+        detours += Number(isSentOn);
+        mayHaveHappened ||= rule.mayHaveHappened || (rule.retry === 'never' && tries.size > 0);
+        // One server's own fault must not hide that the others are worth trying later.
+        if (rule.retry !== 'elsewhere' || !worthRepeating) last = error;
+        if (rule.retry === 'never') throw failure();
+        worthRepeating ||= rule.retry === 'later';
       }
       if (!worthRepeating || (performance.now() >= deadlineMs && detours === detoursBefore)) break;
       await sleep((Math.min(20 << Math.min(round, 5), 400) * (1 + Math.random())) / 2);

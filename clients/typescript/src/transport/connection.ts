@@ -26,6 +26,11 @@ const SLOW_UPLINK_BYTES_PER_MS = 128;
 const MAX_DOUBLINGS = 4;
 /** A dial needs two round trips before its first byte, and a distant server must fit. */
 const DIAL_TICKS_AFTER_SILENCE = 2 * TICKS;
+/**
+ * TCP notices a lost packet that is the last one only after 200 ms, and Node.js cannot shorten that.
+ * So an answer that is this much later than a round trip is followed by a ping, which shows the gap.
+ */
+const LOSS_PROBE_MS = 15;
 /** A server keeps this much of a fork's responses for a resume, so no more may be on its way. */
 const STREAM_WINDOW_BYTES = 256 << 10;
 const CONNECTION_WINDOW_BYTES = 1 << 30;
@@ -40,17 +45,23 @@ export class Connection {
   #failGreeting: (error: ForkwoodError) => void = () => {};
   #ended: ForkwoodError | undefined;
   #timer: NodeJS.Timeout | undefined;
+  #lossProbe: NodeJS.Timeout | undefined;
+  #bytesReadAtWait = 0;
   /** The shortest that a ping has taken. */
   #roundTripMs = Number.POSITIVE_INFINITY;
   /** What the present silence was given at its start. */
   #graceTicks = 0;
   #secondOpinion: Connection | undefined;
+  /** The silence after which the dial is given up. */
+  readonly #dialTicks: number;
 
   constructor(
     private readonly address: string,
     private readonly settings: Settings,
     private readonly health: Health,
   ) {
+    // A tick may have passed unseen before the silence began, hence one fewer.
+    this.#dialTicks = health.isSilent ? DIAL_TICKS_AFTER_SILENCE : TICKS - 1;
     this.#socket = openSocket(address, settings).setNoDelay();
     this.#session = connectHttp2(`http://${address}`, {
       createConnection: () => shielded(this.#socket),
@@ -101,6 +112,7 @@ export class Connection {
     const watch = (waiting: boolean) => {
       if (waiting) this.#waiting.add(call);
       else this.#waiting.delete(call);
+      if (waiting) this.#probeIfUnanswered();
       this.#watch();
     };
     const call: Call = new Call(stream, watch, (error) => this.#ended ?? this.#explain(error));
@@ -118,6 +130,7 @@ export class Connection {
     this.#failGreeting(why);
     this.#waiting.clear();
     clearInterval(this.#timer);
+    clearTimeout(this.#lossProbe);
     this.#secondOpinion?.close(why);
     // The socket goes first, so that the server sees broken streams and keeps their forks.
     this.#socket.destroy();
@@ -135,6 +148,17 @@ export class Connection {
       error?.code === 'ECONNREFUSED' && !Object.hasOwn(this.settings.via, this.address);
     if (isDown) return new Unreachable('down', why);
     return new Unreachable(greeting ? 'not_sent' : 'cut', why);
+  }
+
+  #probeIfUnanswered(): void {
+    this.#bytesReadAtWait = this.#socket.bytesRead;
+    if (this.#lossProbe) return void this.#lossProbe.refresh();
+    const probe = () => {
+      const isUnanswered = this.#socket.bytesRead === this.#bytesReadAtWait;
+      if (isUnanswered && this.#waiting.size > 0 && this.isOpen) this.#ping(() => {});
+    };
+    const roundTripMs = Math.min(this.#roundTripMs, this.settings.livenessMs);
+    this.#lossProbe = setTimeout(probe, LOSS_PROBE_MS + roundTripMs).unref();
   }
 
   #watch(): void {
@@ -170,8 +194,8 @@ export class Connection {
 
   #afterSilence(silentTicks: number, stillSilent: () => boolean): void {
     if (this.#waiting.has(this)) {
-      // A tick may have passed unseen before the silence began, hence one fewer.
-      if (silentTicks < (this.health.isSilent ? DIAL_TICKS_AFTER_SILENCE : TICKS - 1)) return;
+      if (silentTicks === SUSPECT_TICKS) this.health.noteSilence();
+      if (silentTicks < this.#dialTicks) return;
       this.health.noteSilence();
       this.close(new Unreachable('not_sent', `${this.address} is silent`));
       return;

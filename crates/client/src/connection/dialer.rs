@@ -3,7 +3,7 @@
 use super::{
     Connection, Failure, Health,
     driver::{Driver, Http2},
-    liveness::{TICKS, Watch, Watchdog},
+    liveness::{SUSPECT_TICKS, TICKS, Watch, Watchdog},
 };
 use crate::{
     ClientConfig,
@@ -69,6 +69,12 @@ impl Dialer {
         // its work would go to handshakes that are never finished.
         let silence = async {
             let (received, ticks) = (&watch.traffic.bytes_received, timeout_factor * TICKS);
+            if watch.stays_at(0, SUSPECT_TICKS, self.tick()).await {
+                health.note_silence();
+                if watch.stays_at(0, ticks - SUSPECT_TICKS, self.tick()).await {
+                    return;
+                }
+            }
             while !watch.stays_at(received.load(Relaxed), ticks, self.tick()).await {}
         };
         let greeted = tokio::select! {

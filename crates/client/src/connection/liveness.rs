@@ -18,7 +18,7 @@ use tokio::{sync::Notify, time::sleep};
 /// was itself paused or starved does not blame the server. So many make up `liveness_ms`.
 pub(super) const TICKS: u32 = 8;
 /// After this many ticks of silence the server is passed over, and replayable forks start anew.
-const SUSPECT_TICKS: u32 = 3;
+pub(super) const SUSPECT_TICKS: u32 = 3;
 /// A ping waits behind the requests before it, which are given the time that this rate needs.
 const SLOW_UPLINK_BYTES_PER_S: f64 = 128e3;
 const MAX_DOUBLINGS: u32 = 4;

@@ -103,6 +103,29 @@ async fn calls_with_a_short_deadline_leave_a_silent_server() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_fork_that_is_opening_on_a_silent_server_opens_elsewhere_before_that_is_given_up() {
+    for (builds, is_connected) in [(true, true), (false, true), (false, false)] {
+        let cluster = Cluster::of(3).await;
+        let config = cluster.client_config("a", Access::Admin);
+        let (prefer, servers) = (Some(config.servers[0].clone()), config.servers[1..].to_vec());
+        let config = ClientConfig { prefer, servers, liveness_ms: 8000, ..config };
+        let client = Client::connect(&config).await.unwrap();
+        if !builds {
+            client.expect_no_building();
+        }
+        if is_connected {
+            client.on(1).tip().await.unwrap();
+        }
+        cluster.proxy(1).freeze();
+        let only_there = client.on(1);
+        tokio::select! {
+            fork = client.fork(None) => assert_ne!(fork.unwrap().server(), 1),
+            _ = only_there.tip() => panic!("it waited until the connection was given up"),
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_fork_whose_caller_gives_up_while_it_opens_is_closed() {
     let cluster = Cluster::of(1).await;
     let client = cluster.admin().await;
