@@ -14,7 +14,8 @@ use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 /// A private copy of a block's state on one server. Dropping the handle closes the fork, once the
-/// operations already submitted have run.
+/// operations already submitted have run. If their futures are dropped too, the server stops those
+/// operations at once, unless they lead up to a `publish`, a seal or a commit.
 ///
 /// Every method submits its operation **when it is called**, not when its future is awaited, and
 /// operations take effect in that order. Dropping a future does not take its operation back.
@@ -72,8 +73,12 @@ impl Fork {
             self.send(Job::Ops { ops, weight, reply });
             (count, replied)
         };
+        let publishes = ops.iter().any(|op| matches!(op, Op::Publish));
         let parts: SmallVec<[_; 1]> = cut_into_requests(ops).into_iter().map(send).collect();
-        async move {
+        if publishes {
+            self.finish_earlier_jobs();
+        }
+        self.0.interest.in_answer(async move {
             let mut reports = SmallVec::<[_; 1]>::new();
             for (count, replied) in parts {
                 reports.push(replied.await.unwrap_or_else(|_| vec![Err(stopped()); count].into()));
@@ -83,13 +88,18 @@ impl Fork {
                 if all.is_empty() { all = answers } else { all.extend(answers) }
             }
             all
-        }
+        })
     }
 
     /// Says that the next writes are those of a published block, so that even the first are named by
     /// their digests. If the server lacks one, the fork waits up to 180 ms for it to learn of it.
     pub fn expect_known_writes(&self) {
         self.send(Job::ExpectKnownWrites);
+    }
+
+    /// For jobs that others can see the effect of.
+    fn finish_earlier_jobs(&self) {
+        self.send(Job::Finish(self.0.interest.clone()));
     }
 
     fn send(&self, job: Job) {
@@ -175,6 +185,7 @@ impl Fork {
     ) -> impl Future<Output = Result<Proposal>> + Send + use<> {
         let (reply, replied) = oneshot::channel();
         self.send(Job::Seal(Seal { first_unheard, reply }));
+        self.finish_earlier_jobs();
         async { replied.await.map_or_else(|_| Err(stopped()), Report::deliver) }
     }
 
@@ -216,6 +227,7 @@ impl Fork {
     ) -> impl Future<Output = Result<Header>> + Send + use<> {
         let (reply, replied) = oneshot::channel();
         self.send(Job::Commit(Commit { metadata, roots, first_unheard, reply }));
+        self.finish_earlier_jobs();
         async {
             let unknown = |_| Err(Code::OutcomeUnknown.because(stopped().message));
             replied.await.map_or_else(unknown, Report::deliver)

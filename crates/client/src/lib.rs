@@ -28,6 +28,7 @@ mod distance;
 mod events;
 mod executor;
 mod fork;
+mod interest;
 mod pipeline;
 mod placement;
 mod proposals;

@@ -10,7 +10,7 @@ use crate::{
 use forkwood_proto::wire::{Request, RequestBody, Response, ResponseBody};
 use forkwood_trees::{BlockNumber, Code, Op, Parent, Result};
 use std::{
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 use tokio::time::sleep;
@@ -67,7 +67,14 @@ async fn answer(
         Parent::Block(block) => node.replica.store()?.snapshot(block)?,
         Parent::Proposal(id) => node.proposal(id, caller, max_lag).await?.snapshot()?,
     };
-    let mut answers = snapshot.read_as(&caller.cpu, reads).await;
+    let mut answers = tokio::select! {
+        biased;
+        answers = snapshot.read_as(&caller.cpu, reads) => answers,
+        () = stream.until_broken() => {
+            node.counters.requests_stopped.fetch_add(1, Relaxed);
+            return Ok(());
+        }
+    };
     for error in answers.iter_mut().filter_map(|answer| answer.as_mut().err()) {
         if proposal.is_some() && error.code == Code::BlockPruned {
             error.code = Code::ForkNotFound;

@@ -17,6 +17,7 @@ use forkwood_replica::Replica;
 use forkwood_trees::{Code, Error, Result, TreeId, TreeKind};
 use h2::server::SendResponse;
 use std::{
+    future::poll_fn,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -123,6 +124,11 @@ impl Stream {
         self.outbox.send(message).await?;
         self.is_in_mid_message = false;
         Ok(())
+    }
+
+    /// Returns once the client has cancelled the call, or its connection has ended.
+    pub async fn until_broken(&mut self) {
+        let _reason = poll_fn(|cx| self.outbox.stream.poll_reset(cx)).await;
     }
 
     /// Ends the call in order, behind what has been sent. If a response was cut short, it resets

@@ -2,6 +2,7 @@
 
 use super::base::PendingParent;
 use crate::ReplayableFork;
+use crate::interest::Interest;
 use crate::refusals::{Refusals, Report};
 use forkwood_trees::{Answer, Code, Error, ExpectedRoots, Header, Op, Proposal, Result};
 use parking_lot::Mutex;
@@ -22,6 +23,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 pub(super) struct Writer {
     jobs: mpsc::UnboundedSender<Job>,
     progress: Arc<Progress>,
+    interest: Interest,
     runtime: Handle,
     running_since: Mutex<Instant>,
     is_starved: AtomicBool,
@@ -67,10 +69,19 @@ impl Writer {
         let (jobs, queue) = mpsc::unbounded_channel();
         let progress =
             Arc::new(Progress { proposal: fork.proposal().cloned().into(), ..Progress::default() });
-        tokio::spawn(Task { fork, retry_timeout, progress: progress.clone() }.run(queue));
+        let (interest, unwanted) = Interest::new();
+        let task = Task { fork, retry_timeout, progress: progress.clone() };
+        tokio::spawn(async {
+            tokio::select! {
+                biased;
+                () = unwanted => {}
+                () = task.run(queue) => {}
+            }
+        });
         Self {
             jobs,
             progress,
+            interest,
             runtime: Handle::current(),
             running_since: Mutex::new(Instant::now()),
             is_starved: false.into(),
@@ -123,14 +134,16 @@ impl Writer {
         let count = awaited.len();
         self.send(Job::Ops(Ops { ops, awaited, reply: Some(reply) }));
         let lost = move |_| vec![Err(stopped(Code::ForkNotFound)); count];
-        async move { replied.await.map_or_else(lost, Report::deliver) }
+        self.interest.in_answer(async move { replied.await.map_or_else(lost, Report::deliver) })
     }
 
     pub fn seal(&self, parent: PendingParent) -> impl Future<Output = Result<Proposal>> + use<> {
         let (reply, replied) = oneshot::channel();
         let first_unheard = self.progress.refusals.first_unheard();
         self.send(Job::Seal { parent, first_unheard, reply });
-        async { replied.await.map_or_else(|_| Err(stopped(Code::ForkNotFound)), Report::deliver) }
+        self.interest.in_answer(async {
+            replied.await.map_or_else(|_| Err(stopped(Code::ForkNotFound)), Report::deliver)
+        })
     }
 
     pub fn commit(
@@ -141,7 +154,9 @@ impl Writer {
         let (reply, replied) = oneshot::channel();
         let first_unheard = self.progress.refusals.first_unheard();
         self.send(Job::Commit { metadata, roots, first_unheard, reply });
-        async { replied.await.map_or_else(|_| Err(stopped(Code::OutcomeUnknown)), Report::deliver) }
+        self.interest.in_answer(async {
+            replied.await.map_or_else(|_| Err(stopped(Code::OutcomeUnknown)), Report::deliver)
+        })
     }
 
     fn send(&self, job: Job) {

@@ -9,6 +9,7 @@ pub(crate) use seal::Seal;
 use crate::{
     Client,
     connection::{Call, Failure},
+    interest::Interest,
     proto,
     refusals::{Refusals, Report},
     servers::{Link, Seat},
@@ -53,6 +54,8 @@ pub(crate) enum Job {
     Commit(Commit),
     Seal(Seal),
     ExpectKnownWrites,
+    /// Kept until the jobs before it are answered, so that they run even if nobody waits for them.
+    Finish(Interest),
     /// Answered by being dropped.
     Close {
         _done: oneshot::Sender<()>,
@@ -66,6 +69,7 @@ struct Unanswered {
     sent: Instant,
     /// Each with the number of answers that it takes.
     replies: SmallVec<[(usize, Reply); 1]>,
+    interest: Option<Interest>,
 }
 
 pub(crate) struct Pipeline {
@@ -106,6 +110,7 @@ pub(crate) struct Handle {
     pub attempt: Arc<Mutex<AttemptId>>,
     pub refusals: Refusals,
     pub jobs: mpsc::UnboundedSender<Job>,
+    pub interest: Interest,
 }
 
 /// How a fork came to its end.
@@ -120,8 +125,16 @@ enum End {
 struct Running(Option<Pipeline>);
 
 impl Running {
-    async fn run(mut self) {
-        let end = self.0.as_mut().expect("it runs once").serve().await;
+    async fn run(mut self, unwanted: impl Future<Output = ()>) {
+        let pipeline = self.0.as_mut().expect("it runs once");
+        let end = tokio::select! {
+            biased;
+            () = unwanted => pipeline.abandon().await,
+            end = pipeline.serve() => end,
+        };
+        if pipeline.known_lead != 0 {
+            pipeline.client.cluster.builds.store(pipeline.known_lead < 0, Relaxed);
+        }
         self.0.take().expect("it runs once").answer_for_good(end).await;
     }
 }
@@ -172,12 +185,13 @@ impl Pipeline {
             digest_retries: 0,
             known_lead: 0,
         };
-        tokio::spawn(Running(Some(pipeline)).run());
-        Handle { id, base, proposal, link, attempt, refusals, jobs: sender }
+        let (interest, unwanted) = Interest::new();
+        tokio::spawn(Running(Some(pipeline)).run(unwanted));
+        Handle { id, base, proposal, link, attempt, refusals, jobs: sender, interest }
     }
 
     async fn serve(&mut self) -> End {
-        let end = loop {
+        loop {
             let failure = match self.step().await {
                 Ok(None) => continue,
                 Ok(Some(end)) => break end,
@@ -186,11 +200,7 @@ impl Pipeline {
             if let Err(error) = self.resume(failure).await {
                 break End::Lost(error);
             }
-        };
-        if self.known_lead != 0 {
-            self.client.cluster.builds.store(self.known_lead < 0, Relaxed);
         }
-        end
     }
 
     /// Starts one job or takes one response.
@@ -219,10 +229,14 @@ impl Pipeline {
             Some(Job::Seal(seal)) => self.start_seal(seal),
             Some(Job::Commit(commit)) => self.start_commit(commit),
             Some(Job::ExpectKnownWrites) => self.expect_known_writes(),
+            Some(Job::Finish(interest)) => {
+                if let Some(last) = self.unanswered.back_mut() {
+                    last.interest = Some(interest);
+                }
+            }
             Some(Job::Close { .. }) | None => {
-                let closing = self.close().await;
                 self.next_job = job;
-                return closing;
+                return self.close().await;
             }
         }
         Ok(None)
@@ -266,6 +280,7 @@ impl Pipeline {
             bytes,
             sent: Instant::now(),
             replies,
+            interest: None,
         });
         self.send(self.unanswered.len() - 1).await;
     }

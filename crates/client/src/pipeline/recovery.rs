@@ -16,7 +16,31 @@ const RESUME_PAUSE_MS: std::ops::Range<u64> = 25..100;
 
 impl Pipeline {
     /// Takes the fork up on a new stream, or says why it is lost.
-    pub(super) async fn resume(&mut self, mut failure: Failure) -> Result<()> {
+    pub(super) async fn resume(&mut self, failure: Failure) -> Result<()> {
+        let last_run = self.reattach(failure, false).await?;
+        self.resend_after(last_run).await;
+        Ok(())
+    }
+
+    /// Closes a fork whose answers nobody waits for. The end of its stream would queue behind the
+    /// unanswered requests, so with any of those the server is told on another.
+    pub(super) async fn abandon(&mut self) -> End {
+        let closed = match self.unanswered.is_empty() {
+            true => self.close().await,
+            false => Err(Failure::Cut("it was abandoned".into())),
+        };
+        if let Err(failure) = closed
+            && self.reattach(failure, true).await.is_ok()
+        {
+            // A server of release 0.1 has only resumed it.
+            self.call.finish_sending();
+            while let Ok(Some(_missed)) = self.call.receive().await {}
+        }
+        End::Closed
+    }
+
+    /// Gives the last request that has run. With `close` the server ends the fork, and says so.
+    async fn reattach(&mut self, mut failure: Failure, close: bool) -> Result<u64> {
         let dialer = self.client.cluster.dialer.clone();
         let limit = Duration::from_millis(dialer.config.resume_ms);
         let mut waited = Duration::ZERO;
@@ -28,13 +52,13 @@ impl Pipeline {
             let resume = Some(proto::Resume {
                 fork: self.id.0.to_be_bytes().into(),
                 resume_token: self.resume_token.to_be_bytes().into(),
+                close,
             });
             let request = proto::ForkRequest { acked: self.acked, resume, ..<_>::default() };
             match attach(&Turn::patient(&self.seat.0), request).await {
                 Ok((call, Response { seq: last_run, body: ResponseBody::Opened { .. } })) => {
                     self.call = call;
-                    self.resend_after(last_run).await;
-                    return Ok(());
+                    return Ok(last_run);
                 }
                 Ok(_) => failure = misfit(),
                 Err(again) => failure = again,
@@ -106,7 +130,7 @@ impl Pipeline {
                     in_doubt = verdict.as_ref().is_err_and(|e| e.code == Code::OutcomeUnknown);
                     drop(reply.send(if never { Err(lost.clone()) } else { verdict }.into()));
                 }
-                Some(Job::ExpectKnownWrites) => {}
+                Some(Job::ExpectKnownWrites | Job::Finish(_)) => {}
                 Some(Job::Close { .. }) | None => return,
             }
         }

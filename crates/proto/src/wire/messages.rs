@@ -98,6 +98,8 @@ pub enum RequestBody<T> {
         fork: ForkId,
         /// The token that the fork was opened with.
         resume_token: Option<u128>,
+        /// The fork is to be closed instead, without running what it has been sent.
+        close: bool,
     },
     /// Operations to run in order. With none, the request only renews the lease.
     Ops(T),
@@ -135,9 +137,13 @@ impl<T> Request<T> {
                 is_timed: timed.uint()? != 0,
             }
         } else if resume.is_present() {
-            let [fork, token] = parse_exactly(resume.bytes()?)?;
+            let [fork, token, close] = parse_exactly(resume.bytes()?)?;
             let fork = ForkId(id_from_bytes(fork.bytes()?)?);
-            RequestBody::Resume { fork, resume_token: optional_id(token)? }
+            RequestBody::Resume {
+                fork,
+                resume_token: optional_id(token)?,
+                close: close.uint()? != 0,
+            }
         } else if commit.is_present() {
             decode_commit(commit.bytes()?)?
         } else if seal.is_present() {

@@ -23,6 +23,7 @@ const COUNTED: &[(&str, MetricType, &str, &str)] = &[
     ("writes", Counter, "writes", "Operations that change a fork"),
     ("digests_missed", Counter, "digests_missed", "Writes named by a digest that was not known"),
     ("forks_opened", Counter, "forks_opened", "Forks that were opened"),
+    ("requests_stopped", Counter, "requests_stopped", "Requests whose client left half way"),
     ("forks_resumed", Counter, "forks_resumed", "Forks that were taken up on a new stream"),
     ("forks_lost", Counter, "forks_lost", "Forks ended by a lease, a budget or a fault"),
     ("calls_sent_on", Counter, "calls_sent_on", "Calls refused because this server was behind"),

@@ -100,7 +100,7 @@ impl Session {
                 None => self.await_resume().await,
             };
             match stop {
-                Stop::Closed => break (self.fork.revoke("it was closed"), true),
+                Stop::Closed => break (self.fork.close(), true),
                 Stop::Broken(Broken::Protocol(why)) => break (self.fork.revoke(&why), false),
                 Stop::Broken(Broken::Transport(why)) => {
                     if let Some(unlogged) = self.node.counters.lost_fork_lines.admit() {
@@ -109,7 +109,7 @@ impl Session {
                     }
                     stream = None;
                 }
-                Stop::Signal(Signal::Lost(why)) => break (why, false),
+                Stop::Signal(Signal::Lost(why)) => break (why, self.fork.is_closed()),
                 Stop::Signal(Signal::Resume { stream: new, acked: now_acked }) => {
                     self.node.counters.forks_resumed.fetch_add(1, Relaxed);
                     (stream, acked) = (Some(*new), now_acked);
@@ -209,7 +209,7 @@ impl Session {
 
         let (body, memory, timing) = match body {
             RequestBody::Ops(Some(batch)) => {
-                let (body, memory, timing) = self.serve_batch(batch, stages).await?;
+                let (body, memory, timing) = self.serve_batch(stream, batch, stages).await?;
                 (body, memory, self.is_timed.then_some(timing))
             }
             RequestBody::Ops(None) => {

@@ -23,7 +23,7 @@ const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 enum Start {
     Open(Box<Session>),
-    Resume { fork: ForkId, resume_token: Option<u128>, acked: u64 },
+    Resume { fork: ForkId, resume_token: Option<u128>, acked: u64, close: bool },
     Busy { load_percent: u64 },
 }
 
@@ -40,11 +40,21 @@ pub(crate) async fn serve(
             drop(call);
             session.run(stream).await;
         }
-        Ok(Start::Resume { fork, resume_token, acked }) => {
+        Ok(Start::Resume { fork, resume_token, acked, close }) => {
             let live = match node.forks.find(fork, resume_token, &caller.account) {
                 Ok(live) => live,
                 Err(why) => return stream.finish(Err(why)),
             };
+            if close {
+                let why = live.watcher.close();
+                // This fails only if the session has ended already.
+                let _ = live.signals.send(Signal::Lost(why.clone())).await;
+                let signals = live.signals.clone();
+                // The fork's place is free by the time that the client hears of the end.
+                drop(live);
+                signals.closed().await;
+                return stream.finish(Err(why));
+            }
             match live.signals.reserve().await {
                 Ok(turn) => turn.send(Signal::Resume { stream: Box::new(stream), acked }),
                 Err(_) => stream.finish(Err(node.forks.why_gone(fork, &caller.account))),
@@ -88,9 +98,9 @@ async fn start(
                 Err(load_percent) => Ok(Start::Busy { load_percent }),
             }
         }
-        Some(Request { body: RequestBody::Resume { fork, resume_token }, acked, .. }) => {
-            Ok(Start::Resume { fork, resume_token, acked })
-        }
+        Some(Request {
+            body: RequestBody::Resume { fork, resume_token, close }, acked, ..
+        }) => Ok(Start::Resume { fork, resume_token, acked, close }),
         _ => Err(Code::InvalidArgument.because("a fork's stream starts with `open` or `resume`")),
     }
 }

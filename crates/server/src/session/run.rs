@@ -1,22 +1,32 @@
 //! Running one request's ops on the fork, and accounting for their memory and their time.
 
-use super::{Session, Stop};
+use super::{Session, Stop, lost};
 use crate::{
     admission::Reserved,
     batch::Batch,
+    forks::LiveFork,
     stats::{Kinds, Stages},
+    stream::Stream,
 };
 use forkwood_proto::{proto::Timing, wire::ResponseBody};
 use forkwood_store::Share;
 use forkwood_trees::{Answer, Code, Op, Read, Result};
-use std::time::{Duration, Instant};
+use std::{
+    future::pending,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+use tokio::time::sleep;
 
 /// A small request that takes this long is logged, with where its time went.
 const SLOW_REQUEST: Duration = Duration::from_millis(100);
+/// A client that waits for an answer resumes at once, and by default gives up after 6 s.
+const RESUME_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Session {
     pub(super) async fn serve_batch(
         &mut self,
+        stream: &mut Stream,
         batch: Batch,
         mut stages: Stages,
     ) -> Result<(ResponseBody, Reserved, Timing), Stop> {
@@ -32,7 +42,7 @@ impl Session {
         let (cpu, timeline) = self.caller.cpu.timed(started);
         let write_was_known = batch.write_was_known;
         let kinds = Kinds::of(&batch.ops);
-        let answers = self.run_batch(batch, &cpu).await;
+        let answers = self.run_while_wanted(stream, batch, &cpu).await?;
         self.last_ended = Instant::now();
 
         let timing = stages.timing(&timeline, self.last_ended);
@@ -43,6 +53,36 @@ impl Session {
             self.log_slow(answers.len(), &timing);
         }
         Ok((ResponseBody::Answers { answers, write_was_known }, memory, timing))
+    }
+
+    /// Stops half way if the fork ends, or its client has gone. Under overload a request can queue
+    /// for a long time, and would keep the server overloaded for nobody.
+    async fn run_while_wanted(
+        &mut self,
+        stream: &mut Stream,
+        batch: Batch,
+        cpu: &Share,
+    ) -> Result<Vec<Result<Answer>>, Stop> {
+        let (fork, node) = (self.fork.watcher(), self.node.clone());
+        let deserted = async {
+            stream.until_broken().await;
+            Box::pin(sleep(RESUME_TIMEOUT.min(node.lease))).await;
+            // A new stream waits in the session's mailbox until the request has ended.
+            let is_resumed =
+                |it: &Arc<LiveFork>| it.watcher.id() == fork.id() && it.signals.capacity() == 0;
+            if node.forks.all().iter().any(is_resumed) {
+                pending::<()>().await;
+            }
+            fork.revoke("its stream broke under a running request, and was not resumed")
+        };
+        let why = tokio::select! {
+            biased;
+            answers = self.run_batch(batch, cpu) => return Ok(answers),
+            why = fork.until_ended() => why,
+            why = deserted => why,
+        };
+        node.counters.requests_stopped.fetch_add(1, Relaxed);
+        Err(lost(why))
     }
 
     async fn run_batch(&mut self, mut batch: Batch, cpu: &Share) -> Vec<Result<Answer>> {

@@ -23,6 +23,8 @@ pub(crate) struct Counters {
     pub forks_opened: AtomicU64,
     pub forks_resumed: AtomicU64,
     pub forks_lost: AtomicU64,
+    /// Dropped half way, since nobody would get their answers.
+    pub requests_stopped: AtomicU64,
     /// Refused because this server was behind.
     pub calls_sent_on: AtomicU64,
     pub refusals: Arc<Refusals>,

@@ -6,9 +6,11 @@ use forkwood_trees::{Code, Error, ForkId, Header, Result};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tokio::sync::Notify;
 
 /// A request that adds this much has its holdings counted before the next can take them away.
 const MUCH_GROWTH_BYTES: u64 = 1 << 20;
+const CLOSED: &str = "it was closed";
 
 /// Observes a fork, or ends it, while something else is running it.
 #[derive(Clone)]
@@ -18,6 +20,7 @@ struct Shared {
     id: ForkId,
     base: Arc<Header>,
     slot: Mutex<Slot>,
+    ended: Notify,
 }
 
 struct Slot {
@@ -42,7 +45,7 @@ impl ForkWatcher {
             holdings: Vec::new(),
             holdings_are_wanted: false,
         });
-        Self(Arc::new(Shared { id: ForkId(rand::random()), base, slot }))
+        Self(Arc::new(Shared { id: ForkId(rand::random()), base, slot, ended: Notify::new() }))
     }
 
     /// The random name that the fork got when it was made.
@@ -98,7 +101,29 @@ impl ForkWatcher {
 
     /// Ends the fork, and returns what it answers from now on. The first reason stays.
     pub fn revoke(&self, reason: &str) -> Error {
-        self.end(Code::ForkNotFound.because(format!("the fork is gone: {reason}")))
+        self.end(gone(reason))
+    }
+
+    /// [`ForkWatcher::revoke`] at its owner's wish.
+    pub fn close(&self) -> Error {
+        self.revoke(CLOSED)
+    }
+
+    /// Whether it ended by [`ForkWatcher::close`].
+    pub fn is_closed(&self) -> bool {
+        self.lost() == Some(gone(CLOSED))
+    }
+
+    /// Returns once the fork has ended, with what it answers from then on. Whoever runs operations
+    /// on it can stop them then, by dropping their future.
+    pub async fn until_ended(&self) -> Error {
+        loop {
+            let ended = self.0.ended.notified();
+            if let Some(lost) = self.0.slot.lock().lost.clone() {
+                return lost;
+            }
+            ended.await;
+        }
     }
 
     /// Ends the fork if its lease has run out. Returns whether it is still alive.
@@ -121,6 +146,7 @@ impl ForkWatcher {
         slot.holdings.clear();
         let (_state, lost) = (slot.state.take(), slot.lost.get_or_insert(cause).clone());
         drop(slot);
+        self.0.ended.notify_waiters();
         lost
     }
 
@@ -141,4 +167,8 @@ impl ForkWatcher {
             slot.state = Some(state);
         }
     }
+}
+
+fn gone(reason: &str) -> Error {
+    Code::ForkNotFound.because(format!("the fork is gone: {reason}"))
 }

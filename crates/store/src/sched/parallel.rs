@@ -75,10 +75,16 @@ async fn help(list: Weak<List>) {
     }
 }
 
-/// Parts a job from its result, or its panic.
+/// Parts a job from its result, or its panic. The job stops once nobody waits for that.
 fn with_result<T: Send + 'static>(job: impl Job<T>) -> (BoxFuture<'static, ()>, impl Job<T>) {
-    let (done, result) = oneshot::channel();
-    let job = AssertUnwindSafe(job).catch_unwind().map(|outcome| drop(done.send(outcome)));
+    let (mut done, result) = oneshot::channel();
+    let job = async move {
+        tokio::select! {
+            biased;
+            () = done.closed() => {}
+            outcome = AssertUnwindSafe(job).catch_unwind() => drop(done.send(outcome)),
+        }
+    };
     let result = async {
         match result.await {
             Ok(outcome) => outcome.unwrap_or_else(|panic| resume_unwind(panic)),
@@ -109,6 +115,20 @@ mod tests {
     async fn an_error_ends_the_wait_for_the_other_jobs() {
         let job = |fails| async move { if fails { Err(7) } else { std::future::pending().await } };
         assert_eq!(in_parallel::<(), _>(vec![job(false), job(true)]).await, Err(7));
+    }
+
+    #[tokio::test]
+    async fn jobs_that_helpers_have_begun_stop_with_their_request() {
+        let (begun, mut jobs) = tokio::sync::mpsc::unbounded_channel();
+        let endless = |begun: tokio::sync::mpsc::UnboundedSender<()>| async move {
+            begun.send(()).unwrap();
+            std::future::pending::<Result<(), ()>>().await
+        };
+        tokio::select! {
+            _ = in_parallel(vec![endless(begun.clone()), endless(begun)]) => unreachable!(),
+            _ = async { (jobs.recv().await, jobs.recv().await) } => {}
+        }
+        assert_eq!(jobs.recv().await, None);
     }
 
     #[tokio::test]
