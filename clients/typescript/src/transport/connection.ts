@@ -24,6 +24,8 @@ const SUSPECT_TICKS = 3;
 /** A ping waits behind the requests before it, which are given the time that this rate needs. */
 const SLOW_UPLINK_BYTES_PER_MS = 128;
 const MAX_DOUBLINGS = 4;
+/** Any kernel takes this much at once, so a client that has sent less has no more waiting. */
+const SMALL_UPLOAD_BYTES = 4 << 10;
 /** A dial needs two round trips before its first byte, and a distant server must fit. */
 const DIAL_TICKS_AFTER_SILENCE = 2 * TICKS;
 /**
@@ -47,6 +49,8 @@ export class Connection {
   #timer: NodeJS.Timeout | undefined;
   #lossProbe: NodeJS.Timeout | undefined;
   #bytesReadAtWait = 0;
+  /** The bytes sent before the last ping that was answered, which have therefore all arrived. */
+  #arrivedBytes = 0;
   /** The shortest that a ping has taken. */
   #roundTripMs = Number.POSITIVE_INFINITY;
   /** What the present silence was given at its start. */
@@ -227,8 +231,10 @@ export class Connection {
   /** The silence that distance and this client's own upload explain. */
   #explainedTicks(): number {
     const unanswered = [...this.#calls].reduce((sum, call) => sum + call.unansweredBytes, 0);
+    // A request that has arrived explains no silence, however long it runs.
+    const hasArrived = this.#socket.bytesWritten - this.#arrivedBytes < SMALL_UPLOAD_BYTES;
     // Flow control lets no more than a window be on its way.
-    const bytes = Math.min(unanswered, STREAM_WINDOW_BYTES);
+    const bytes = hasArrived ? 0 : Math.min(unanswered, STREAM_WINDOW_BYTES);
     const uploadMs =
       (bytes << Math.min(this.health.replacements, MAX_DOUBLINGS)) / SLOW_UPLINK_BYTES_PER_MS;
     const { livenessMs } = this.settings;
@@ -237,8 +243,10 @@ export class Connection {
 
   #ping(onPong: () => void): void {
     const isGreeting = this.#waiting.has(this);
+    const sentBytes = this.#socket.bytesWritten;
     this.#session.ping((error, roundTripMs) => {
       if (error) return;
+      this.#arrivedBytes = sentBytes;
       this.#roundTripMs = Math.min(this.#roundTripMs, roundTripMs);
       if (!isGreeting && roundTripMs < this.settings.livenessMs / TICKS)
         this.health.replacements = 0;

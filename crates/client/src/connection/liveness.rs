@@ -22,6 +22,8 @@ pub(super) const SUSPECT_TICKS: u32 = 3;
 /// A ping waits behind the requests before it, which are given the time that this rate needs.
 const SLOW_UPLINK_BYTES_PER_S: f64 = 128e3;
 const MAX_DOUBLINGS: u32 = 4;
+/// Any kernel takes this much at once, so a client that has sent less has no more waiting.
+const SMALL_UPLOAD_BYTES: u64 = 4 << 10;
 
 /// What a connection's calls tell its watch.
 #[derive(Default)]
@@ -31,6 +33,8 @@ pub(super) struct Watch {
     waiting: AtomicUsize,
     /// What those calls have sent and had no answer to.
     unanswered_bytes: AtomicUsize,
+    /// The bytes sent before the last ping that was answered, which have therefore all arrived.
+    arrived_bytes: AtomicU64,
     /// The bytes received when a call last began to wait. While that is all, an answer is owed,
     /// even if its caller has given up.
     received_before_call: AtomicU64,
@@ -70,6 +74,19 @@ impl Watch {
 
     fn received(&self) -> u64 {
         self.traffic.bytes_received.load(Relaxed)
+    }
+
+    fn sent(&self) -> u64 {
+        self.traffic.bytes_sent.load(Relaxed)
+    }
+
+    /// What a ping may have to wait behind. A request that has arrived explains no silence,
+    /// however long it runs.
+    fn bytes_on_their_way(&self) -> usize {
+        if self.sent() - self.arrived_bytes.load(Relaxed) < SMALL_UPLOAD_BYTES {
+            return 0;
+        }
+        self.unanswered_bytes.load(Relaxed).min(STREAM_WINDOW_BYTES as usize)
     }
 
     fn is_owed_an_answer(&self) -> bool {
@@ -114,11 +131,13 @@ impl Watchdog<'_> {
             }
             // Only one ping can be under way, and any bytes at all count as its answer.
             let _ = futures::poll!(poll_fn(|cx| pings.poll_pong(cx)));
+            let sent = self.watch.sent();
             let pinged = pings.send_ping(Ping::opaque()).map(|()| Instant::now());
             tokio::select! {
                 biased;
                 Ok(_) = poll_fn(|cx| pings.poll_pong(cx)) => if let Ok(pinged) = pinged {
                     self.note_round_trip(pinged.elapsed());
+                    self.watch.arrived_bytes.store(sent, Relaxed);
                 },
                 is_dead = self.stays_silent(before) => if is_dead { return },
             }
@@ -159,7 +178,7 @@ impl Watchdog<'_> {
     /// The silence that distance and this client's own upload explain.
     fn grace_ticks(&self) -> u32 {
         let doublings = self.health.replacements.load(Relaxed).min(MAX_DOUBLINGS);
-        let bytes = self.watch.unanswered_bytes.load(Relaxed).min(STREAM_WINDOW_BYTES as usize);
+        let bytes = self.watch.bytes_on_their_way();
         let upload = Duration::from_secs_f64((bytes << doublings) as f64 / SLOW_UPLINK_BYTES_PER_S);
         (self.round_trip + upload).div_duration_f64(self.dialer.tick()) as u32
     }
@@ -167,4 +186,17 @@ impl Watchdog<'_> {
     async fn stays_at(&self, before: u64, ticks: u32) -> bool {
         self.watch.stays_at(before, ticks, self.dialer.tick()).await
     }
+}
+
+#[test]
+fn an_upload_explains_a_silence_only_until_a_ping_behind_it_is_answered() {
+    let watch = Watch::default();
+    let _waiting = watch.waiting(100_000);
+    watch.traffic.bytes_sent.store(60_000, Relaxed);
+    assert_eq!(watch.bytes_on_their_way(), 100_000);
+    watch.arrived_bytes.store(60_000, Relaxed);
+    watch.traffic.bytes_sent.store(60_040, Relaxed);
+    assert_eq!(watch.bytes_on_their_way(), 0);
+    watch.traffic.bytes_sent.store(100_000, Relaxed);
+    assert_eq!(watch.bytes_on_their_way(), 100_000);
 }

@@ -66,6 +66,8 @@ pub(crate) enum Job {
 struct Unanswered {
     ops: Arc<Vec<Op>>,
     bytes: usize,
+    /// Far fewer, if its writes went as digests.
+    sent_bytes: usize,
     sent: Instant,
     /// Each with the number of answers that it takes.
     replies: SmallVec<[(usize, Reply); 1]>,
@@ -214,7 +216,7 @@ impl Pipeline {
             && !commit_waits
             && self.unanswered.len() < WINDOW_REQUESTS
             && self.unanswered_bytes < WINDOW_BYTES;
-        self.call.unanswered_bytes = self.unanswered_bytes;
+        self.call.unanswered_bytes = self.unanswered.iter().map(|it| it.sent_bytes).sum();
         let job = match self.next_job.take_if(|_| has_room) {
             Some(job) => Some(job),
             None => tokio::select! {
@@ -278,6 +280,7 @@ impl Pipeline {
         self.unanswered.push_back(Unanswered {
             ops: Arc::new(ops),
             bytes,
+            sent_bytes: 0,
             sent: Instant::now(),
             replies,
             interest: None,
@@ -320,6 +323,7 @@ impl Pipeline {
         let (acked, by_digest) = (self.acked, self.by_digest);
         let encode = move || wire::encode_ops(acked + 1 + at as u64, acked, &ops, bytes, by_digest);
         let request = wire::off_thread_if_large(bytes, encode).await;
+        self.unanswered[at].sent_bytes = request.len();
         if self.unanswered.len() == 1 {
             self.call.send_alone(request)
         } else {
