@@ -134,7 +134,12 @@ impl Writer {
         let count = awaited.len();
         self.send(Job::Ops(Ops { ops, awaited, reply: Some(reply) }));
         let lost = move |_| vec![Err(stopped(Code::ForkNotFound)); count];
-        self.interest.in_answer(async move { replied.await.map_or_else(lost, Report::deliver) })
+        self.interest.in_answer(async move {
+            // A view's calls start when they are first polled. If this one could end then, a commit
+            // that is joined behind it would start as if its caller had heard of a refusal.
+            let (replied, ()) = futures::join!(replied, tokio::task::yield_now());
+            replied.map_or_else(lost, Report::deliver)
+        })
     }
 
     pub fn seal(&self, parent: PendingParent) -> impl Future<Output = Result<Proposal>> + use<> {
