@@ -63,3 +63,47 @@ Before the pass, a request cost 99 µs on a busy 4-core server with 400 validato
 | **All** | **99** | **35** | |
 
 The rest of the profile is flat: outside hashing and cache misses no function has 3%.
+
+## The whole request, again
+
+A second profile, at `2ad9f51`: two servers and the generator on loopback, with 160 validators and one builder, over 237,000 requests. The machine was full, which about doubles every figure.
+Samples are sorted by symbol, so the rows are good to a few µs. Those of the store include the one builder's share.
+
+| µs a request | Server | Least, on such a core | Client and generator | |
+|---|---|---|---|---|
+| Kernel | 29 | 20 | 18 | 1.04 `writev`, 1.04 `recvfrom`, and 0.2 each of `futex` and `epoll_wait` |
+| The levels inside a path's group | 14 | 12 | | 1.1 rounds of dependent hashes |
+| Records and their checksums | 16 | 8 | | Misses of the cache and the TLB |
+| Key index | 9 | 5 | | Three levels, two cells each |
+| Following the write, the trail's indexes, the overlay | 12 | 6 | | |
+| Allocator and copies | 11 | 2 | 7 | 42 allocations in the server |
+| HTTP/2; TLS | 6; 4 | 5; 4 | 6; 3 | |
+| Codec, with the client's digest | 5 | 3 | 10 | |
+| Session and admission, or the client and the generator's checks | 7 | 2 | 9 | |
+| Tokio, clocks, futures and the rest | 20 | 4 | 13 | |
+| **All** | **133** | **71** | **66** | Hashing the cuts adds about 14 with 80 validators a server |
+
+The least figures are estimates. No row has a factor to give that would show in the slot, so the change (`0909a44`) removes work that a validator never needed:
+
+- A write that only follows a published block no longer copies the cursors to undo itself, or makes a future for each tree. The copy was 20 changes to reference counts that all validators share.
+- A path takes a finished point without entering the code that hashes one.
+- The reads take each trail's lock once, and prefetch its index for all their keys.
+- A group is hashed with its lists inline.
+
+| | Before | After |
+|---|---|---|
+| Allocations in the server for each further request | 42 | 29 |
+| `writev`; `recvfrom` | 1.04; 1.04 | 1.05; 1.05 |
+| CPU of three slots with 100 validators and a builder, s | 15.3; 15.8; 15.2; 15.7 | 13.7; 14.6; 13.7; 14.9 |
+
+Allocations were counted with a breakpoint on the allocator, as the difference between 10 and 60 validators. For the CPU two servers ran at once on the same six cores, and swapped their data between pairs. The builds had no LTO.
+That is 5 to 11% less, or 14 µs a request, and includes the [changes to publishing](publishing.md#validators-that-arrive-while-it-is-hashed). Without those, two pairs on a full machine gave 9 and 21%. The four parts were not measured apart.
+
+**Reads still allocate.** A path's answer, a `find`'s values and its answer are lists in the public types, and a path has one more for its group's leaves and one for each round of hashes. That is about 6 of the 29.
+
+| Not built | Why |
+|---|---|
+| Sharing vector lanes between a request's paths in different trees | By arithmetic it takes the rounds from 1.11 to 0.99 |
+| Sharing them between requests | Up to 11 µs, but each request would wait for others, and a slot is bound by latency |
+| Remembering where a known write ends on a published trail | Comparing its steps takes 2 to 3 µs, and this would be one more index |
+| A runtime for each core, without wake-ups between them | Those are 0.2 a request already, and builders need work stealing |

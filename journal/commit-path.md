@@ -54,6 +54,32 @@ The same marks showed that validators on other servers could follow the block on
 
 Staging takes 200 ms on these machines, mostly in the kernel, which has to find fresh pages for a 35 MB file. It matters only where the commit follows within 0.6 s, as with transfers.
 
+## What is left of 28 ms
+
+In the run of 200 slots a commit took 28 ms at p50, against the target of 20. A `finalize`, whose entry is a few bytes, took 17 in the same run. So the log itself is most of the target:
+unless the fork's server leads, a commit is six one-way trips, or 9 ms, and a sync.
+
+The stages were marked again, on three voters on loopback. The machine was full, so these are the least times of nine commits, which is about their CPU:
+
+| | ms |
+|---|---|
+| From the request to its offer to the leader | 0.3 |
+| Until a voter has put the steps back and starts to write, for each hop | 0.5 to 0.7 |
+| Encoding the entry, and writing it to the page cache | 0.8 |
+| Deciding, renaming the layer, swapping the index | 0.5 |
+| The table of newest writers | 0.6 |
+| Making the block visible, and the verdict | 0.2 |
+
+That is under 4 ms in all, of which about 1 is copies of the steps that could be avoided. It was left, as no run here could have shown it. The larger part is the sync:
+
+| `fdatasync` on ext4 without a journal, median of 25 in three runs | ms |
+|---|---|
+| Appending 200 bytes | 2.1; 1.2; 1.0 |
+| Appending 1.5 MB | 5.7; 4.8; 5.2 |
+| Writing 1.5 MB over zeros that were synced before | 5.6; 6.0; 4.0 |
+
+So filling the log's files in advance gains nothing on such a disk. Only syncing the steps when they are published would save those 4 ms, and that changes what a log stores. **The target stays missed.**
+
 ## Rewinds
 
 A rewind takes about 1.5 ms more on loopback than in 0.1.0: 4.3 against 3.0 ms on three voters. The 9 ms that one run once showed did not come back, and a quiet machine gave 3.4 to 4.7. The log's part is the same. The server now first confirms with the leader that it is current, so that one which is cut off

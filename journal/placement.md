@@ -102,7 +102,16 @@ Under load a validator's request took 4.6 to 5.6 ms where the idle round trip wa
 On the next set of machines each server had 76 to 85 validators and 5.8 to 6.3 builders a slot.
 
 **Even counts are still not even times.** There a build took 1.9 s on one server and 3.3 s on another, and a validation 1.4 and 2.3 s, in the order of the time that their hosts stole. Shares that follow each server's
-recent times are the next thing to try. Weights by hash speed no longer exist, and crowding was not measured without it: it is all that moves a validator.
+recent times are the next thing to try. Weights by hash speed no longer exist.
+
+**Crowding, alone.** Five local servers and 200 validators, so 40 each is even. A build that was not committed never called itself crowded. The figure is the mean over 30 slots of one server's validators, in three runs:
+
+| That server | With crowding | Without |
+|---|---|---|
+| Starts after the validators have chosen | 26; 29; 24 | 0; 2; 1 |
+| Is killed, and back after 4 s | 35; 37; 31 | 30; 29; 36 |
+
+After a restart its old clients mostly come back by themselves. A server that is new gets no validator without crowding, so it stays. The machine was overloaded in one pair of each row, which missed most of its slots.
 
 ## Gathering validators on a spread base
 

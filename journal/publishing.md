@@ -75,6 +75,48 @@ machine without IFMA.
 It gains 6% where requests are a round trip apart, as it did on separate machines, and so it stays. On loopback it gains nothing and may lose: the run
 with it always came first, and its builds were slower too, so the two effects were not told apart.
 
+## Validators that arrive while it is hashed
+
+**Problem.** On five machines every slot had reads of over 50 ms, 0.2 to 0.4 s after the proposal, and they [waited for hashes](slot-on-separate-machines.md#the-tail-over-200-slots).
+
+**Cause.** A throwaway build logged each point that was hashed, with the point that it started from. The long waits were nearly all on the server that was not the origin, and had two causes:
+
+- Until the publication had its root, validators hashed the same block on a trail of their own. The publication had every core, so a cut of 2.3 ms of CPU took 10 to 25 ms, and all waited for it.
+- Then they moved over together, and left that trail's points behind. They were spread over ten cuts, so ten points were hashed at once, each from three to five cuts back, in 25 to 44 ms.
+
+**Wrong guess:** that requests which had become bulk work starved in the queue behind the publication. The code allowed it, but in a trace none waited there for 15 ms.
+
+| Option | Verdict |
+|---|---|
+| Hash only cut by cut, so that the last cut gives the root | Only reasoned. By the traces it takes 1.0 s of CPU where the end and the cuts together take 1.1. The root would come at the pace of one core, after which the layer must still be staged, and validators that ask for no path would wait for cuts that nobody needs |
+| Send the origin's hashes at the cuts | Only reasoned. About 9 MB to each server, which would have to prove them |
+| Have validators wait for the publication, as long requests do | That wait is the long read |
+| **Open the segment before it is hashed, hash the cuts in order, and leave them some cores** | Kept (`76f29c6`, `e2461c9`) |
+
+Opening early takes nothing on trust. A whole base gets only the steps, a fork follows only steps that it has sent itself, and the leaves and hashes come from the disk that it would have read alone.
+If that disk is damaged, the proof ends all the block's forks as before. What comes with a multiproof is still followed only once it is proved.
+
+**Each part alone.** Two servers with 3 cores each and 12 million leaves, 40 validators on each, and a relay that adds 2.8 ms to the round trip. A build that was not committed switched one part off by the tip's number,
+so the variants took turns slot by slot, in two runs. Times are of validators' requests inside the store, of which each server has 11,800 a slot. The rest of the machine was busy.
+
+| | Slots | Median slot's mean, µs: origin; other | Requests over 50 ms | Longest, ms | Until the other server has staged, ms |
+|---|---|---|---|---|---|
+| **As it is** | 16 | 73; 130 | 2 | 56 | 542 |
+| The publication has all threads, and never yields | 12 | 143; 405 | 224 | 229 | 426 |
+| The segment opens only with its root | 11 | 75; 357 | 20 | 83 | 557 |
+| A fork that moves over brings no points | 11 | 78; 144 | 13 | 75 | 620 |
+| Waiting for a point lends no priority | 12 | 81; 131 | 40 | 129 | 492 |
+| All four, which is nearly as it was | 12 | 204; 357 | 120 | 191 | 481 |
+| No points are hashed ahead | 11 | 197; 483 | 154 | 143 | 470 |
+
+The third and fourth parts show only in the tail, in three or four of their slots. The CPU of a slot is the same in all rows, within 9%. The last row is the [prediction of the next write](#predicting-the-next-write), which so still pays.
+It is now one job on the bulk threads that hashes 16 points in order, where each validator in front used to start one for 4 among the requests.
+
+Whole runs of five slots, with their audits, gave the clients' side: the longest read took 112 ms before, and 51 after. The mean validator's wait for hashes fell from 41 ms to 6. **Validation was no shorter,**
+at 1.8 s before and 1.7 to 2.0 after, as the relay and the generator set its time there. None of this has been measured on separate machines, where that wait was 97 ms of 1,519.
+
+Staging ends about 0.1 s later, which could have delayed the early commit of transfers. It did not. In ten slots each, validation took 0.46 s at the median against 0.53 with all threads, and the commit 28 ms against 50.
+
 ## Waiting for another fork
 
 Forks that made the same write took turns, so with a holder paused six of them failed after 6, 12, 18 s and so on. Giving the waiters

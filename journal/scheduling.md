@@ -171,4 +171,6 @@ from another machine 2.7 ms away. Medians of six slots at `8a11ed7`, which repea
 A builder's own early hashing cost 14% of its CPU and gained no time with six builders on eight cores, and gained 0.2 s for one alone. Foreseeing points whether or not a core is idle took validation
 from 1.54 to 1.46 s. Both have since been rebuilt in that direction, in `5266321`: early hashing does only the levels that later writes will not redo, and foreseeing no longer asks for an idle core.
 
+Foreseeing was [measured again](publishing.md#validators-that-arrive-while-it-is-hashed) with the rule for hurried work, and so was [crowding](placement.md#near-against-even). Both stay.
+
 **Not measured alone:** longer slices for work that others wait for, and the rule that makes a client on more than two cores bulk work. The first needs a full server and the second a greedy client.

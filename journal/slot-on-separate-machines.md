@@ -60,7 +60,7 @@ clients sent one of the floor's pings to each server every 20 ms.
 
 **Every slot has reads of over 50 ms that the pings did not see.** Of 881 validators' requests that servers logged as taking over 100 ms, eight in ten ended 0.17 to 0.37 s after the proposal, and 841 spent most of
 their time waiting for hashes. That is when each server hashes the whole published block on all its cores, ahead of other work. Our guess is that the validator in front then waits for its own cut, and the rest wait for it.
-Running the publication at a lower priority, or cut by cut with the validators, was not tried.
+[publishing.md](publishing.md#validators-that-arrive-while-it-is-hashed) has the cause and the cure.
 
 **The machines are slow under load.** In a profile of one server the hash kernel took 7.4 s a slot, a third of the server's CPU. By the count of hashes that is about 1.9 µs each, where an idle machine takes 0.7.
 
