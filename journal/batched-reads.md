@@ -94,10 +94,10 @@ The least figures are estimates. No row has a factor to give that would show in 
 |---|---|---|
 | Allocations in the server for each further request | 42 | 29 |
 | `writev`; `recvfrom` | 1.04; 1.04 | 1.05; 1.05 |
-| CPU of three slots with 100 validators and a builder, s | 15.3; 15.8; 15.2; 15.7 | 13.7; 14.6; 13.7; 14.9 |
+| CPU of three slots with 100 validators and a builder, s | 15.3; 15.8; 15.2; 15.7; 17.5; 16.8 | 13.7; 14.6; 13.7; 14.9; 15.2; 15.0 |
 
 Allocations were counted with a breakpoint on the allocator, as the difference between 10 and 60 validators. For the CPU two servers ran at once on the same six cores, and swapped their data between pairs. The builds had no LTO.
-That is 5 to 11% less, or 14 µs a request, and includes the [changes to publishing](publishing.md#validators-that-arrive-while-it-is-hashed). Without those, two pairs on a full machine gave 9 and 21%. The four parts were not measured apart.
+That is 5 to 13% less, or 17 µs a request, and includes the [changes to publishing](publishing.md#validators-that-arrive-while-it-is-hashed). Without those, two pairs on a full machine gave 9 and 21%. The four parts were not measured apart.
 
 **Reads still allocate.** A path's answer, a `find`'s values and its answer are lists in the public types, and a path has one more for its group's leaves and one for each round of hashes. That is about 6 of the 29.
 

@@ -79,7 +79,7 @@ with it always came first, and its builds were slower too, so the two effects we
 
 **Problem.** On five machines every slot had reads of over 50 ms, 0.2 to 0.4 s after the proposal, and they [waited for hashes](slot-on-separate-machines.md#the-tail-over-200-slots).
 
-**Cause.** A throwaway build logged each point that was hashed, with the point that it started from. The long waits were nearly all on the server that was not the origin, and had two causes:
+**Cause.** A throwaway build logged each point that was hashed, with the point that it started from. In that trace the long waits were nearly all on the server that was not the origin, and had two causes:
 
 - Until the publication had its root, validators hashed the same block on a trail of their own. The publication had every core, so a cut of 2.3 ms of CPU took 10 to 25 ms, and all waited for it.
 - Then they moved over together, and left that trail's points behind. They were spread over ten cuts, so ten points were hashed at once, each from three to five cuts back, in 25 to 44 ms.
@@ -112,8 +112,8 @@ so the variants took turns slot by slot, in two runs. Times are of validators' r
 The third and fourth parts show only in the tail, in three or four of their slots. The CPU of a slot is the same in all rows, within 9%. The last row is the [prediction of the next write](#predicting-the-next-write), which so still pays.
 It is now one job on the bulk threads that hashes 16 points in order, where each validator in front used to start one for 4 among the requests.
 
-Whole runs of five slots, with their audits, gave the clients' side: the longest read took 112 ms before, and 51 after. The mean validator's wait for hashes fell from 41 ms to 6. **Validation was no shorter,**
-at 1.8 s before and 1.7 to 2.0 after, as the relay and the generator set its time there. None of this has been measured on separate machines, where that wait was 97 ms of 1,519.
+One whole run of five slots for each, with its audit, gave the clients' side: the longest read took 112 ms before, and 51 after. The mean validator's wait for hashes fell from 41 ms to 6. **Validation was no shorter,**
+at 1.8 s before and 2.0 after, as the relay and the generator set its time there. None of this has been measured on separate machines, where that wait was 97 ms of 1,519.
 
 Staging ends about 0.1 s later, which could have delayed the early commit of transfers. It did not. In ten slots each, validation took 0.46 s at the median against 0.53 with all threads, and the commit 28 ms against 50.
 
