@@ -60,3 +60,4 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [live-servers](live-servers.md) | Whether a slot waits for a server that is still copying |
 | | [baseline](baseline.md), [figures-0.1.0](figures-0.1.0.md) | What the first version did, and the first release |
 | | [slot-on-separate-machines](slot-on-separate-machines.md), [scaling-out](scaling-out.md) | Where a slot's time goes on five machines, and on many |
+| | [overload](overload.md) | What slows the slots during and after a fault or an overrun |

@@ -22,3 +22,9 @@ was frozen. Now an answer stays owed when its caller leaves, and dials and openi
 
 **Replay.** It sent a whole block's inserts as one request, which a 4 GiB server refused every time. It now keeps the original batches. It used to add a `sizes` op to
 each request and check every root that was read; it now adds nothing, and checks the last roots alone, since a root covers all before it and each costs a round of hashing.
+
+**Opening.** A fork that was opening on a frozen server waited until its connection was given up. Now any call that could go elsewhere also tries the next server after 0.34 s, and a dial counts as silent by then too. Three opens took 0.35 to 0.36 s
+in place of 0.80. Only two tries run at once, since in a rush of connections every server seems silent. A fork that opens too late is closed.
+
+**An upload that has arrived.** The allowance for a slow uplink lasted until the request was answered, and counted writes that had gone as digests in full. So a server that froze while it ran a large write kept a TypeScript client for 2.34 to 2.37 s in three runs.
+An answered ping proves that all before it has arrived, and with that rule it was 0.34 to 0.38 s. The Rust client has the same rule. A server that freezes during the upload still costs up to 2.3 s.

@@ -64,7 +64,7 @@ Validators that race may commit, so each has branches of its own, and they share
 | Those forks took the server past its spare memory, where it refused every publication. So each later slot did the same | It still holds publications up to a quarter of that memory |
 | Each racer proved the block again, at the commit path's priority, on the servers with validators | One that has only retraced a proved publication takes its proof |
 
-Two tests count the rounds in these four cases, and find none. **The stall itself was not reproduced,** and the run was not repeated. Still open: a request runs to its end after its client has gone, which is what made the queue so long.
+Two tests count the rounds in these four cases, and find none. **The stall itself was not reproduced,** and the run was not repeated. A request also ran to its end after its client had gone, which is what made the queue so long. [It now stops](overload.md#work-that-nobody-waits-for).
 
 **Afterwards** the same workload ran on three copies of 6 servers, with 8 million leaves, a window that was not full, and 5 generator machines. The leader lost power for 14 s, and a copy was frozen for 25 s. Slots took 1.6 to 2.2 s
 outside the freeze, 2.6 to 3.9 s within it, and 10.7 and 7.0 s just after, presumably while the woken copy caught up. None was missed, no validator was late, and the largest server needed 2.7 GB. The old code was not run on
@@ -72,6 +72,6 @@ that cluster, so this is no proof that the smaller set-up would have stalled.
 
 ## Next
 
-1. A holder needs only its own share of a layer, and not until it folds. Taking [outlines](lazy-layers.md) for new blocks would shorten the slot's tail, and the slot after a partition.
+1. A holder needs only its own share of a layer, and not until it folds. Taking [outlines](lazy-layers.md) for new blocks would shorten the slot's tail. The slot after a partition [had another cause](overload.md).
 2. A round to the holders takes twice as long as the network needs, and we do not know why.
 3. A slot that overruns should not make the next one build twice. That is the rollup's rule and not the database's, but it turns a miss of 20% into one of 80%.

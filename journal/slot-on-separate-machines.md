@@ -66,7 +66,7 @@ their time waiting for hashes. That is when each server hashes the whole publish
 
 **Lateness feeds on itself.** Once a slot passes 6 s, the next one's builders run on the old tip beside its validators, and then start again. One run with faults stayed at 8 to 12 s for seven slots, and 0.1.0 took ten slots to recover
 from its window's filling. So faults were measured again with `pace=flat`. A freeze that began in the build cost 0.9 s, though the proposer was elsewhere: by the code, a fork that is *opening* on a silent server waits the whole
-`liveness_ms`, where an open one turns away after 0.34 s. Racing the opening against the silence should save about 0.5 s, and was not built.
+`liveness_ms`, where an open one turns away after 0.34 s. Racing the opening against the silence [now saves 0.45 s](client-failover.md). [overload.md](overload.md#an-overrun) has what an overrun does.
 
 **Filling the window leaves a large cluster behind.** On 16 servers the first slot after it had all its builders on one server, by the machines' CPU, and did not commit. The others were probably still pulling the unpublished blocks.
 
