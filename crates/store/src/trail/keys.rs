@@ -3,6 +3,7 @@
 //! It holds only places in the segment's changes, each with the top bits of its key. Those settle
 //! nearly every comparison, in a few cache lines that load side by side.
 
+use super::gaps::Gaps;
 use super::log::Change;
 use forkwood_disk::Prefetch;
 use forkwood_trees::Field;
@@ -29,11 +30,13 @@ pub(super) struct Keys {
     fence_tops: Vec<u32>,
     #[expect(clippy::vec_box, reason = "a split moves the chunks after it")]
     chunks: Vec<Box<Chunk>>,
+    gaps: Gaps,
 }
 
 impl Keys {
     /// Enters the last of `changes`.
     pub fn add(&mut self, changes: &[Change]) {
+        self.gaps.add(changes);
         let place = changes.len() as u32 - 1;
         if self.chunks.is_empty() {
             self.chunks.push(Chunk::new(&[], &[]));
@@ -59,6 +62,7 @@ impl Keys {
     /// Starts loading the chunk where `key` is likely to go.
     #[inline]
     pub fn prefetch(&self, key: &Field) {
+        self.gaps.prefetch(key);
         let at = self.fence_tops.partition_point(|&other| other < top(key));
         let Some(chunk) = self.chunks.get(at) else { return };
         let start = std::ptr::from_ref::<Chunk>(chunk).cast::<u8>();
@@ -67,9 +71,10 @@ impl Keys {
         }
     }
 
-    /// Among the first `seen` changes, the one that added the largest key at most `key`.
+    /// Among the first `seen` changes, the one that added the largest key at most `key`. It may be
+    /// left out if it has never been that key's low leaf.
     pub fn low<'a>(&self, changes: &'a [Change], key: Field, seen: u32) -> Option<&'a Change> {
-        self.chunks.first()?;
+        self.chunks.first().filter(|_| self.gaps.may_cover(&key))?;
         let (at, within) = self.seek(changes, (key, u64::MAX));
         let earlier = self.chunks[..at].iter().rev().filter(|chunk| chunk.oldest < seen);
         let places = self.chunks[at].places[..within].iter().rev();
@@ -79,7 +84,7 @@ impl Keys {
 
     /// The lowest index at or after `from` with this key, among the first `seen` changes.
     pub fn find(&self, changes: &[Change], key: Field, from: u64, seen: u32) -> Option<u64> {
-        self.chunks.first()?;
+        self.chunks.first().filter(|_| self.gaps.may_have(&key))?;
         let (at, within) = self.seek(changes, (key, from));
         let (at, within) = if within < self.chunks[at].len { (at, within) } else { (at + 1, 0) };
         let chunk = self.chunks.get(at)?;

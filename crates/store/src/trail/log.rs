@@ -102,7 +102,7 @@ impl Log {
         steps.iter().filter(|step| !step.is_empty()).for_each(|step| self.keys.prefetch(&step.key));
     }
 
-    /// The change that added the largest key at most `key`.
+    /// The change that added the largest key at most `key`, if that can be its low leaf.
     pub fn low(&self, key: Field, count: u32) -> Option<&Change> {
         self.keys.low(&self.changes, key, self.place(count) as u32)
     }

@@ -14,6 +14,7 @@ mod circuit;
 mod early;
 mod extend;
 mod foresee;
+mod gaps;
 mod keys;
 mod lanes;
 mod log;
