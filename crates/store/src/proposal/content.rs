@@ -118,8 +118,7 @@ async fn nodes(view: &View, tree: TreeId, wants: &[NodeAt]) -> Result<Vec<Field>
     if cursor.count == 0 {
         return view.block.nodes(tree, wants).await;
     }
-    let overlay = cursor.overlay().expect("a proposal is hashed");
-    let changed = overlay.changed_nodes(view.block.hasher(tree), wants);
+    let changed = cursor.changed_nodes(view.block.hasher(tree), wants).await;
     let unchanged = wants.iter().zip(&changed).filter(|(_, hash)| hash.is_none());
     let unchanged: Vec<NodeAt> = unchanged.map(|(at, _)| *at).collect();
     let mut older = view.block.nodes(tree, &unchanged).await?.into_iter();

@@ -5,6 +5,8 @@
 
 mod wanted;
 
+pub(super) use wanted::NodeTable;
+
 use crate::record::NodeAt;
 use forkwood_disk::Prefetch;
 use forkwood_trees::Field;

@@ -2,12 +2,13 @@
 
 use super::lanes::Lanes;
 use super::log::Change;
-use super::node::Node;
+use super::node::{Node, NodeTable};
 use super::points::Hashed;
 use super::segment::MANY_CHANGES;
 use crate::sched;
 use forkwood_trees::{Field, TreeHasher, TreeId};
 use std::sync::{OnceLock, Weak};
+use tokio::sync::OnceCell;
 
 /// A block's overlay takes about 10 ms to free, so it is cut this far below its top.
 const LEVELS_OF_PIECES: u32 = 6;
@@ -15,16 +16,19 @@ const LEVELS_OF_PIECES: u32 = 6;
 pub(crate) struct Overlay {
     /// Has the hashes up to `level`, the top stored one. Taken only with the overlay.
     top: Option<Node>,
-    level: u8,
+    pub(super) level: u8,
     count: u32,
     root: OnceLock<Field>,
     /// A point made from this one that shares all but a few of its nodes.
     pub(super) heir: OnceLock<Weak<Hashed>>,
+    /// Only for a proposal, once one of its forks has asked for many nodes.
+    pub(super) table: OnceCell<NodeTable>,
 }
 
 impl Overlay {
     pub(super) fn new(top: Node, level: u8, count: u32) -> Self {
-        Self { top: Some(top), level, count, root: OnceLock::new(), heir: OnceLock::new() }
+        let (root, heir, table) = Default::default();
+        Self { top: Some(top), level, count, root, heir, table }
     }
 
     pub(super) async fn root(&self, hasher: &TreeHasher, tree: TreeId, lanes: &Lanes<'_>) -> Field {
