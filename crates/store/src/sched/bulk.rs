@@ -9,6 +9,7 @@
 //! No thread's priority is lowered, and a job gives way only between slices, when it holds no lock.
 
 use super::SLICE;
+use super::fair_queue::QUANTUM_NS;
 use super::pool::Pool;
 use super::work::{Job, Work};
 use async_task::{Builder, Task};
@@ -19,8 +20,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-/// A job keeps a bulk thread, and so its caches, for this long before it queues again.
-const QUANTUM: Duration = Duration::from_millis(2);
+const QUANTUM: Duration = Duration::from_nanos(QUANTUM_NS);
 
 static POOL: LazyLock<&Pool> = LazyLock::new(Pool::start);
 

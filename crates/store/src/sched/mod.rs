@@ -23,11 +23,14 @@ pub(crate) use timeline::{Phase, enter, wait_for_pages};
 pub use work::Share;
 pub(crate) use {parallel::in_parallel, parallel::on_idle_cores, single_flight::SingleFlight};
 
+use forkwood_trees::HashKernel;
 use std::sync::{LazyLock, OnceLock};
 use std::time::{Duration, Instant};
 use work::{Job, Work};
 
 const SLICE: Duration = Duration::from_micros(200);
+/// With any kernel, this many hashes are bulk work.
+const LONG_STEP_HASHES: usize = 32_768;
 
 static CORES: OnceLock<usize> = OnceLock::new();
 static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
@@ -86,6 +89,17 @@ pub(crate) async fn timeout<T>(limit: Duration, work: impl Future<Output = T>) -
 /// Starts work that the current request does not wait for, at its client's expense.
 pub(crate) fn spawn(job: impl Job<()>) {
     Work::current_or_own().start(job);
+}
+
+/// Runs `job` with all that it starts, which is about this many `hashes`. If they are many, they
+/// go after shorter work, the request's own too, and before later steps of their size.
+pub(crate) async fn hash_in_turn<T: Send + 'static>(hashes: usize, job: impl Job<T>) -> T {
+    if hashes < LONG_STEP_HASHES {
+        return job.await;
+    }
+    // With its reads, on a busy core. A step that overruns its cost loses its turn.
+    let hash_ns = if HashKernel::in_use() == HashKernel::Ifma16 { 1500 } else { 6000 };
+    bulk::spawn(Work::current_or_own().long_step(hashes as u64 * hash_ns), job).await
 }
 
 /// Runs work that blocks, or that cannot be sliced, on a thread of its own. It starts at once.

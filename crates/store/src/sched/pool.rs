@@ -138,17 +138,18 @@ impl<T> Jobs<T> {
     }
 
     fn push(&mut self, work: Arc<Work>, job: T) {
+        let (clock_ns, step) = (work.bulk_clock_ns(), work.step());
         if work.is_awaited() {
-            self.awaited.push(work.bulk_clock_ns(), job);
-        } else if work.is_hurried.load(Relaxed) {
-            self.hurried.push(work.clone().bulk_clock_ns(), (work, job));
+            self.awaited.push(clock_ns, step, job);
+        } else if work.request().is_hurried.load(Relaxed) {
+            self.hurried.push(clock_ns, step, (work.clone(), job));
         } else {
-            self.background.push(work.clone().bulk_clock_ns(), (work, job));
+            self.background.push(clock_ns, step, (work.clone(), job));
         }
     }
 
     fn promote(&mut self, work: &Arc<Work>) {
-        let is_its = |(owner, _): &(Arc<Work>, T)| Arc::ptr_eq(owner, work);
+        let is_its = |(owner, _): &(Arc<Work>, T)| Arc::ptr_eq(owner.request(), work);
         let next = || self.hurried.pop(is_its).or_else(|| self.background.pop(is_its));
         let jobs: Vec<_> = std::iter::from_fn(next).collect();
         for (work, job) in jobs {
@@ -238,6 +239,16 @@ mod tests {
         let (mut jobs, _) = queued(2, 1);
         assert_eq!(started(&mut jobs, 4), [0, 0, 0, 1]);
         assert_eq!(started(&mut jobs, 5), [1]);
+    }
+
+    #[test]
+    fn the_long_step_of_a_request_is_promoted_with_it() {
+        let (mut jobs, request) = (Jobs::new(4), Work::new(Some(Share::default()), false));
+        (0..3).for_each(|job| jobs.push(request.long_step(1), job));
+        assert_eq!(started(&mut jobs, 0), [0]);
+        request.followers.store(1, Relaxed);
+        jobs.promote(&request);
+        assert_eq!(started(&mut jobs, 0), [1, 2]);
     }
 
     #[test]

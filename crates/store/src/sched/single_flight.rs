@@ -64,8 +64,8 @@ pub(super) struct PriorityInheritance(Arc<Work>);
 
 impl PriorityInheritance {
     pub fn to(work: Arc<Work>) -> Self {
-        super::bulk::add_follower(&work);
-        Self(work)
+        super::bulk::add_follower(work.request());
+        Self(work.request().clone())
     }
 }
 

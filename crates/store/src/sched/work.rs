@@ -1,13 +1,15 @@
 //! Accounting: whose work a thread is doing, and when that work has become bulk work.
 
 use super::bulk;
+use super::fair_queue::LongStep;
 use super::timeline::{Observed, Timeline};
 use super::{SLICE, since_epoch_ns};
+use parking_lot::Mutex;
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -83,6 +85,7 @@ pub(crate) trait Job<T>: Future<Output = T> + Send + 'static {}
 impl<T, F: Future<Output = T> + Send + 'static> Job<T> for F {}
 
 /// One request, with all its parallel jobs.
+#[derive(Default)]
 pub(super) struct Work {
     /// `None` for the store's own work, which is the commit path.
     share: Option<Share>,
@@ -92,12 +95,39 @@ pub(super) struct Work {
     pub is_hurried: AtomicBool,
     /// Other requests that cannot go on until this one has done its part.
     pub followers: AtomicU32,
+    /// For the jobs of a long step: their request, whose followers and hurry count for them.
+    part_of: Option<(Arc<Self>, LongStep)>,
+    /// The work of its long step, while it has one.
+    long_step: Mutex<Weak<Self>>,
 }
 
 impl Work {
     pub fn new(share: Option<Share>, is_bulk: bool) -> Arc<Self> {
-        let (used_ns, is_hurried, followers) = Default::default();
-        Arc::new(Self { is_bulk: is_bulk.into(), share, used_ns, is_hurried, followers })
+        Arc::new(Self { is_bulk: is_bulk.into(), share, ..Self::default() })
+    }
+
+    /// The work under which to run jobs that will take about `cost_ns`. Those that a request has
+    /// at one time are one step, since it needs them all.
+    pub fn long_step(self: &Arc<Self>, cost_ns: u64) -> Arc<Self> {
+        let request = self.request();
+        request.is_bulk.store(true, Relaxed);
+        let mut current = request.long_step.lock();
+        let work = current.upgrade().unwrap_or_else(|| {
+            let (share, part_of) =
+                (self.share.clone(), Some((request.clone(), LongStep::default())));
+            Arc::new(Self { is_bulk: true.into(), share, part_of, ..Self::default() })
+        });
+        *current = Arc::downgrade(&work);
+        work.step().expect("it was made with one").cost_ns.fetch_add(cost_ns, Relaxed);
+        work
+    }
+
+    pub fn step(&self) -> Option<&LongStep> {
+        self.part_of.as_ref().map(|(_, step)| step)
+    }
+
+    pub fn request(self: &Arc<Self>) -> &Arc<Self> {
+        self.part_of.as_ref().map_or(self, |(request, _)| request)
     }
 
     pub fn current() -> Option<Arc<Self>> {
@@ -130,12 +160,12 @@ impl Work {
     }
 
     /// Whether more than its own client waits for it.
-    pub fn is_awaited(&self) -> bool {
-        self.share.is_none() || self.followers.load(Relaxed) > 0
+    pub fn is_awaited(self: &Arc<Self>) -> bool {
+        self.share.is_none() || self.request().followers.load(Relaxed) > 0
     }
 
-    pub fn weight(&self) -> u32 {
-        1 + self.followers.load(Relaxed)
+    pub fn weight(self: &Arc<Self>) -> u32 {
+        1 + self.request().followers.load(Relaxed)
     }
 
     /// The same for all work of one client, and 0 for the store's own.

@@ -10,6 +10,8 @@ use std::sync::Arc;
 
 /// A changed old leaf takes about this many times the hashing of a new one, whose path is shared.
 const OLD_LEAF_WEIGHT: usize = 8;
+/// In a tree of a billion leaves. Smaller ones take fewer.
+const HASHES_PER_WEIGHT: usize = 3;
 /// The most in one job, which is a few milliseconds.
 const JOB_WEIGHT: usize = 256 * OLD_LEAF_WEIGHT;
 /// The least that is worth a core of its own. Fewer leaves would leave vector lanes empty.
@@ -64,7 +66,8 @@ pub(super) async fn rehash(
             plan.run(&source, &Lanes::alone(&source.block)).await
         }
     };
-    let done = sched::in_parallel(jobs.into_iter().map(start).collect()).await?;
+    let jobs = sched::in_parallel(jobs.into_iter().map(start).collect());
+    let done = sched::hash_in_turn(weight * HASHES_PER_WEIGHT, jobs).await?;
 
     let bytes_below: u64 = done.iter().map(|(_, bytes)| bytes).sum();
     let nodes = done.into_iter().flat_map(|(nodes, _)| nodes);
