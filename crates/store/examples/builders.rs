@@ -2,13 +2,15 @@
 //!
 //!     cargo run --release --example builders -- DIR JOB [FORKS] [GAP_US] [LEAVES]
 //!
-//! It fills DIR on first use. JOB is one of the names in [`requests`]. Without a gap, the forks take
+//! It fills DIR on first use. JOB is `commit`, or one of the names in [`requests`]. Without a gap, the forks take
 //! turns on one core, a request at a time, and the kernel is timed between their requests. With one,
 //! they run on all cores and each rests that long between requests, as over a network.
 
 use forkwood_store::{Fork, Options, Store};
 use forkwood_trees::seed::{SeededTree, below, mix};
-use forkwood_trees::{Field, Genesis, Item, LeafIndex, Op, Read, Seed, TreeId, WitnessKind, Write};
+use forkwood_trees::{
+    AttemptId, Field, Genesis, Item, LeafIndex, Op, Read, Seed, TreeId, WitnessKind, Write,
+};
 use rustix::time::{ClockId, clock_gettime};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -105,6 +107,13 @@ fn requests(job: &str, draw: &mut Draw, notes_size: u64, block: u64) -> Outcome<
             let request = |_| draw.then_reads([content.write(TXS_PER_WRITE)]);
             writes.map(request).collect()
         }
+        "two-paths" => {
+            let request = |_| {
+                let paths = [0, 1].map(|at| Read::Path { tree: TREES[at], index: draw.index(at) });
+                [draw.write(20)].into_iter().chain(paths.map(Op::Read)).collect()
+            };
+            (0..TXS_PER_BLOCK / 20).map(request).collect()
+        }
         "batch" => vec![vec![draw.write(TXS_PER_BLOCK)]],
         "transactions" => (0..1000).map(|_| vec![draw.write(1), roots()]).collect(),
         "witnesses" => {
@@ -178,6 +187,29 @@ async fn run_with_gaps(mut work: (Fork, Requests), gap: Duration) -> Outcome<(Fo
     Ok((work.0, waited))
 }
 
+/// Each block's roots, and then its proof and its layer, which a commit waits for unless it was
+/// published. The fork is dropped, so the state stays as it is.
+async fn measure_commits(store: &Store, blocks: u32, write: impl Fn() -> Op) -> Outcome<()> {
+    for _ in 0..blocks {
+        let (mut fork, ops) = (store.fork(None)?, [write(), Read::Roots.into()]);
+        let now = || (Instant::now(), cpu_s(ClockId::ProcessCPUTime));
+        let started = now();
+        for answer in fork.run(&ops).await {
+            answer?;
+        }
+        let hashed = now();
+        fork.propose(AttemptId(rand::random()), Vec::new()).await?;
+        for (what, from, to) in [("roots", started, hashed), ("proof", hashed, now())] {
+            let (wall_ms, cpu_ms) = ((to.0 - from.0).as_millis(), (to.1 - from.1) * 1e3);
+            print!("{what}: {wall_ms} ms, with {cpu_ms:.0} ms of CPU; ");
+        }
+        println!();
+        drop(fork);
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    Ok(())
+}
+
 struct Settings {
     dir: PathBuf,
     job: String,
@@ -200,7 +232,7 @@ fn main() -> Outcome<()> {
         leaves: number(2, 12_000_000)?,
     };
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    if settings.gap.is_zero() && Store::exists(&settings.dir) {
+    if settings.gap.is_zero() && settings.job != "commit" && Store::exists(&settings.dir) {
         forkwood_store::use_cores(1);
         runtime = tokio::runtime::Builder::new_current_thread();
     }
@@ -220,6 +252,10 @@ async fn measure(Settings { dir, job, forks, gap, leaves }: Settings) -> Outcome
         let mut fork = store.fork(None)?;
         fork.run_one(draw(rand::random()).write(TXS_PER_BLOCK)).await?;
         store.commit(&mut fork, Vec::new()).await?;
+    }
+
+    if job == "commit" {
+        return measure_commits(&store, forks, || draw(rand::random()).write(TXS_PER_BLOCK)).await;
     }
 
     // The first round maps the state's pages and grows the heap.

@@ -99,9 +99,11 @@ impl Circuit {
             time_slice.yield_if_due().await;
             // What is left over of a wide level shares a vector with the next. Near the top that
             // would lengthen the chain of dependent hashes.
-            let count = match self.ready.len() - done {
-                few if few <= 2 * WIDTH => few,
-                many => many.min(HASHES_PER_STEP) / WIDTH * WIDTH,
+            let count = match (self.ready.len() - done, lanes.taken()) {
+                (few, _) if few <= 2 * WIDTH => few,
+                (many, 0) => many.min(HASHES_PER_STEP) / WIDTH * WIDTH,
+                // Another tree goes up a level with each step, in lanes that would cost it a call.
+                (_, taken) => 2 * WIDTH - taken,
             };
             pairs.clear();
             pairs.extend(self.ready[done..][..count].iter().map(|it| self.inputs[it.0 as usize]));

@@ -39,6 +39,11 @@ impl<'a> Lanes<'a> {
         Self { block, queue: (trees > 1).then(Mutex::default) }
     }
 
+    /// The lanes of the next vector that other trees are waiting in.
+    pub fn taken(&self) -> usize {
+        self.queue.as_ref().map_or(0, |queue| queue.lock().waiting.len() % WIDTH)
+    }
+
     /// The parent of each pair of nodes.
     pub async fn nodes(&self, tree: TreeId, pairs: &[[Field; 2]]) -> Vec<Field> {
         let hasher = self.block.hasher(tree);

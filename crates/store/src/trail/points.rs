@@ -148,6 +148,12 @@ impl Cursor {
         self.hash_in(block, &Lanes::alone(block)).await
     }
 
+    /// Hashes cursors of different trees side by side.
+    pub async fn hash_all(cursors: Vec<&mut Self>, block: &Arc<Block>) -> Result<()> {
+        let lanes = Lanes::shared(block, cursors.len());
+        lanes.join(cursors.into_iter().map(|cursor| cursor.hash_in(block, &lanes))).await.map(drop)
+    }
+
     /// The states of cursors of different trees, which are hashed side by side.
     pub async fn states(cursors: &mut [Self], block: &Arc<TrailedBlock>) -> Result<Vec<TreeState>> {
         let lacks_root = |at: &&Self| at.count > 0 && !at.overlay().is_some_and(Overlay::has_root);

@@ -13,7 +13,7 @@ use crate::trail::Cursor;
 use batch::{Batch, VALUES_PER_STEP};
 use forkwood_trees::{Answer, BlockNumber, Code, Error, LeafIndex, Read, Result, TreeId};
 use futures::FutureExt;
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -163,13 +163,16 @@ impl View {
                 |read: &Read| matches!(read, Read::Path { tree, .. } if *tree == cursor.tree);
             reads.iter().zip(answers).any(|(read, answer)| is_path(read) && is_open(answer))
         };
-        let mut hashing = Vec::new();
+        let mut unhashed = Vec::new();
         for cursor in self.cursors.iter_mut().filter(|cursor| has_paths(cursor)) {
             if !cursor.take_finished_point() {
-                hashing.push(cursor.hash(&self.block).boxed());
+                unhashed.push(cursor);
             }
         }
-        try_join_all(hashing).await.map(drop)
+        if !unhashed.is_empty() {
+            Cursor::hash_all(unhashed, &self.block).boxed().await?;
+        }
+        Ok(())
     }
 
     async fn answer_alone(&mut self, read: &Read) -> Result<Answer> {
