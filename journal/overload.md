@@ -25,8 +25,8 @@ A refused commit has the same effect without its steps, so the feed now leaves t
 
 | Runs in turn | The slot in which they woke, s | The other slots, s | Sent between servers, MB in 6 slots |
 |---|---|---|---|
-| Before | 6.4; 6.1 | 1.8 to 2.9 | 3,887; 3,838 |
-| After | 3.8; 3.4 | 1.7 to 2.9 | 1,869; 1,867 |
+| Before | 6.4; 6.1; 6.3 | 1.6 to 2.9 | 3,887; 3,838; 3,869 |
+| After | 3.8; 3.4; 3.5 | 1.7 to 2.9 | 1,869; 1,867; 1,888 |
 
 | Also considered | Verdict |
 |---|---|
