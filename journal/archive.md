@@ -42,6 +42,29 @@ The price shows after a gap: today's index then has leaves without pointers. A s
 - **Clients choose the archive,** and servers do not forward. A forwarded read would hold memory on two servers under the wrong identity. A client remembers the newest block that needed an archive, which saves the refusal's round trip.
 - **It goes on without its setting.** Otherwise one start with an old config would fold blocks away for good.
 
+## Healing
+
+An archive that had to copy a state asked the other archives once, before its store opened. If none answered, the gap stayed. The same held for one that started alone, and for a damaged
+first state. The documented cure was to empty the data directory, which destroys whatever only that archive has. These were reasoned, and only the kept one was built.
+
+| Design | Verdict |
+|---|---|
+| Wait before opening until an archive answers | The only archive, or two that both have a gap, would wait for ever while the logs move on |
+| Close the store now and then, and copy as before | Ends its forks and takes no blocks for as long as a copy lasts, which can be days |
+| Fill the gap, and keep both spans for good | Needs no deletion. But each absence leaves a base and a key index behind, and no peer has a copy of that base to repair it from |
+| Repair a first state page by page | Least traffic. But it needs a writer for a base that is frozen, and does not help when a manifest is lost |
+| **Extend the earlier span over the later one while serving, then delete that** | Kept. All archives end as one span with the same origin, so a damaged first state is replaced by a peer's files and the layers stay |
+
+The price is that the later span is on the disk twice for a while. The copy before the store opens stays as one try, since it spares the second base when another archive does answer.
+
+- **A block finds its span at each read.** A fork of an old block can outlive the span that it was opened on, whose low leaves end where it stopped growing.
+- **The heir is hashed at the block where the old span began.** Hashing each new layer is not enough: damage in a part of the heir's base that no layer touches would replace a sound copy.
+- **The copier takes headers from its own chain.** It used the donor's before, and could end up ahead of its store. That removed one request.
+- **Two archives mend each other from partial damage.** One with a lost first state and 300 blocks, and one restored from a backup at block 20, both ended whole.
+
+Two of four planted bugs were missed at first, both in the archive. The load's pins kept the servers from folding, so a run of 15 s had only about 60 answers at old blocks, and no
+search looked for a key that came after its block. Pins now last 2 s in a run with archives, and readers search for the next leaves. A run of 60 s has about 3,500 such answers.
+
 ## What went wrong
 
 - `changes` failed at exactly one block, the oldest in the window. It is readable and so not in the past, but its layer is folded. The test that walks every block found it.
@@ -71,4 +94,5 @@ Memory and mappings rose with the state, by about as much as the voter's or less
 
 ## Open
 
-A new archive, or one with a gap, asks the other archives once. If none answers at that moment, it starts from its own state and never fills in the earlier blocks. The cure is to empty its directory.
+- A damaged first state is replaced only from an archive that has that block. One that began later cannot help, even where it has the same leaves.
+- A start builds the key index of a span before a gap, and waits for it. With billions of leaves that takes far longer than 10 s.

@@ -23,6 +23,9 @@ const LOG_KEEP_BYTES: u64 = 256 << 10;
 /// One pin or silent server holds back every fold of a spread base. With the default lease and
 /// deadline, the faults would come faster than those end, and would meet hardly any folds.
 const SPREAD_LEASE_MS: u64 = 4000;
+/// With the default deadline, the load's pins would stop nearly all folds. No block would then be
+/// in an archive alone, and a copy of the state would leave it no gap.
+const ARCHIVE_PIN_MS: u64 = 2000;
 /// By default only a base of several gigabytes folds in batches. This many bytes for each
 /// transaction of a block make a batch of a few layers.
 const FOLD_BATCH_BYTES_PER_TX: u64 = 32 << 10;
@@ -106,6 +109,9 @@ pub async fn run(
     let testbed = Testbed::start(program, dir, cluster, |config| {
         config.log_keep_bytes = Some(LOG_KEEP_BYTES);
         shorten_spread_leases(config);
+        if cluster.archives > 0 {
+            config.limits.pin_deadline_ms.get_or_insert(ARCHIVE_PIN_MS);
+        }
         if config.id.0.is_multiple_of(2) {
             config.limits.fold_batch_bytes = Some(FOLD_BATCH_BYTES_PER_TX * workload.txs_per_block);
         }

@@ -2,7 +2,9 @@
 
 use super::Probe;
 use crate::{history::Call, traffic::Traffic};
-use forkwood_trees::{BlockNumber, Code, Result, ServerId};
+use forkwood_trees::{
+    Answer, BlockNumber, Code, Header, LeafIndex, Read, Result, ServerId, TreeId,
+};
 use std::ops::RangeInclusive;
 
 impl Probe {
@@ -36,12 +38,30 @@ impl Probe {
     /// Reads of every kind at a block, and its changes. That it is pruned is left to the checker.
     pub async fn read_old_block(&self, block: BlockNumber, traffic: &mut Traffic) -> Result<()> {
         let header = self.header(block).await?;
-        let read = self.read(block, traffic.reads(12, &header.trees)).await;
+        let reads =
+            [traffic.reads(12, &header.trees), self.searches_for_later_leaves(&header).await];
+        let read = self.read(block, reads.concat()).await;
         // The model compares a block with its parent, and block 0 has none.
         let changes = if block.0 > 0 { self.changes(block).await.err() } else { None };
         let errors = [read.err(), changes].into_iter().flatten();
         let mut errors =
             errors.filter(|it| it.code != Code::BlockPruned && !it.code.is_about_content());
         errors.next().map_or(Ok(()), Err)
+    }
+
+    /// An archive searches with today's indexes, so the keys that came next are the likeliest to leak.
+    async fn searches_for_later_leaves(&self, header: &Header) -> Vec<Read> {
+        let trees = [TreeId::NOTES, TreeId::NULLIFIERS, TreeId::PUBLIC_DATA];
+        let next =
+            |tree: TreeId| Read::Leaf { tree, index: LeafIndex(header.trees[tree.at()].size) };
+        let leaves = self.client.read(self.newest_seen(), trees.map(next).into()).await;
+        let search = |(tree, leaf)| match leaf {
+            Ok(Answer::Leaf(Some(leaf))) if tree == TreeId::NOTES => {
+                Some(Read::Find { tree, values: vec![leaf.key], from: LeafIndex(0) })
+            }
+            Ok(Answer::Leaf(Some(leaf))) => Some(Read::LowLeaf { tree, key: leaf.key }),
+            _ => None,
+        };
+        trees.into_iter().zip(leaves).filter_map(search).collect()
     }
 }
