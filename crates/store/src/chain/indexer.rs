@@ -1,10 +1,10 @@
-//! Builds the archive's index by replaying the `chain` file, and saves where a start can resume.
+//! Builds the chain's index by replaying the `chain` file, and saves where a start can resume.
 //!
 //! All of it follows from the `chain` file, so whatever is missing or damaged is built again.
 
-use super::archive::{Reach, entries_of_event, entries_of_final};
+use super::index::{Reach, entries_of_event, entries_of_final};
 use super::run::{Entry, RunId, SortedRun};
-use super::{Archive, Chain, Record};
+use super::{Chain, ChainIndex, Record};
 use crate::record;
 use bytes::Bytes;
 use forkwood_disk::{Disk, Journal};
@@ -45,7 +45,7 @@ impl Replay {
             self.last = (place, hash(bytes));
         }
         let heights = (oldest.0..self.chain.oldest.0).map(Height);
-        let finals = heights.map(|height| self.chain.at(height).expect("not archived, so held"));
+        let finals = heights.map(|height| self.chain.at(height).expect("not indexed, so held"));
         entries.extend(finals.flat_map(|header| entries_of_final(header)));
         Ok(entries)
     }
@@ -54,16 +54,16 @@ impl Replay {
         self.last.0.end
     }
 
-    fn rest_on(&mut self, journal: &Bytes, runs: Vec<Arc<SortedRun>>, before: &Archive) {
+    fn rest_on(&mut self, journal: &Bytes, runs: Vec<Arc<SortedRun>>, before: &ChainIndex) {
         let journal = journal.slice(..self.end() as usize);
         let chain = &mut self.chain;
         let events = chain.events;
         let number = chain.numbering.next();
         let height = chain.oldest;
         let is_damaged = before.is_damaged.clone();
-        let archive =
-            Archive { reach: Reach { events, number, height }, journal, runs, is_damaged };
-        chain.rest_on(Arc::new(archive), BlockNumber(u64::MAX), |_| false);
+        let chain_index =
+            ChainIndex { reach: Reach { events, number, height }, journal, runs, is_damaged };
+        chain.rest_on(Arc::new(chain_index), BlockNumber(u64::MAX), |_| false);
     }
 }
 
@@ -75,7 +75,7 @@ fn hash(record: &[u8]) -> u64 {
 pub(crate) struct Indexer {
     disk: Disk,
     dir: PathBuf,
-    /// The state in the checkpoint. Its archive ends at the same event.
+    /// The state in the checkpoint. Its index ends at the same event.
     saved: Replay,
     /// Why the checkpoint that was found at the start could not be used.
     pub found_damaged: Option<Error>,
@@ -113,12 +113,12 @@ impl Indexer {
         }
         let runs =
             runs.into_iter().map(|id| SortedRun::open(&self.disk, &self.dir, id).map(Arc::new));
-        saved.rest_on(journal, runs.try_collect()?, self.archive());
+        saved.rest_on(journal, runs.try_collect()?, self.chain_index());
         Ok(saved)
     }
 
-    pub fn archive(&self) -> &Arc<Archive> {
-        &self.saved.chain.archive
+    pub fn chain_index(&self) -> &Arc<ChainIndex> {
+        &self.saved.chain.chain_index
     }
 
     /// Where the records that are not indexed begin.
@@ -134,14 +134,14 @@ impl Indexer {
 
     /// Forgets the index if a reader has found it or the `chain` file damaged, and says so.
     pub fn forget_if_damaged(&mut self) -> Result<bool> {
-        let is_damaged = self.archive().is_damaged.clone();
+        let is_damaged = self.chain_index().is_damaged.clone();
         if !is_damaged.load(Relaxed) {
             return Ok(false);
         }
         self.disk.remove_all(&self.dir.join(CHECKPOINT))?;
         is_damaged.store(false, Relaxed);
         self.saved = Replay::default();
-        self.saved.chain.archive = Arc::new(Archive { is_damaged, ..Archive::default() });
+        self.saved.chain.chain_index = Arc::new(ChainIndex { is_damaged, ..ChainIndex::default() });
         Ok(true)
     }
 
@@ -156,15 +156,15 @@ impl Indexer {
         loop {
             let mut next = self.saved.clone();
             let entries = next.advance(journal, EVENTS_PER_STEP)?;
-            if next.chain.unarchived_events() < least.max(1) {
+            if next.chain.unindexed_events() < least.max(1) {
                 return Ok(());
             }
             self.disk.create_dir(&self.dir)?;
             let runs = self.add_run(next.chain.events, entries, go_on);
             next.rest_on(
                 journal,
-                runs.map_err(|e| self.archive().record_corruption(e))?,
-                self.archive(),
+                runs.map_err(|e| self.chain_index().record_corruption(e))?,
+                self.chain_index(),
             );
             self.save(next)?;
         }
@@ -177,7 +177,7 @@ impl Indexer {
         mut entries: Vec<Entry>,
         go_on: &dyn Fn() -> Result<()>,
     ) -> Result<Vec<Arc<SortedRun>>> {
-        let (mut runs, mut merged) = (self.archive().runs.clone(), Vec::new());
+        let (mut runs, mut merged) = (self.chain_index().runs.clone(), Vec::new());
         let mut count = entries.len() as u64;
         while let Some(run) = runs.pop_if(|run| run.id.entries <= 2 * count) {
             count += run.id.entries;
@@ -194,7 +194,7 @@ impl Indexer {
     }
 
     fn save(&mut self, next: Replay) -> Result<()> {
-        let runs: Vec<_> = next.chain.archive.runs.iter().map(|run| run.id).collect();
+        let runs: Vec<_> = next.chain.chain_index.runs.iter().map(|run| run.id).collect();
         let body = postcard::to_extend(&(&next, &runs), MAGIC.to_vec()).expect("it is plain data");
         self.disk.write_atomic(&self.dir.join(CHECKPOINT), &record::sealed(&body))?;
         self.saved = next;

@@ -2,19 +2,19 @@
 //!
 //! [`Chain::decide`] turns a command into an [`Event`], and the state is nothing but the events so
 //! far, so every replica and every restart arrives at the same one. Headers and verdicts are kept
-//! for good, but only the recent ones in memory: the [`Archive`] finds the others on disk.
+//! for good, but only the recent ones in memory: the [`ChainIndex`] finds the others on disk.
 
-mod archive;
 mod event;
 mod history;
+mod index;
 mod indexer;
 mod numbering;
 pub(crate) mod refusal;
 mod rules;
 mod run;
 
-pub(crate) use archive::{Archive, Lookup};
 pub(crate) use event::{Event, Record};
+pub(crate) use index::{ChainIndex, Lookup};
 pub(crate) use indexer::Indexer;
 pub(crate) use rules::check_history;
 
@@ -55,7 +55,7 @@ pub(crate) struct Chain {
     /// How many have been recorded.
     events: u64,
     numbering: Numbering,
-    /// The headers of `canonical`, of `dropped` and of every layer, and all that the archive lacks.
+    /// The headers of `canonical`, of `dropped` and of every layer, and all that the index lacks.
     headers: BTreeMap<BlockNumber, Arc<Header>>,
     /// The canonical blocks by height from `first`, which is at most the oldest block's and the
     /// folded one's.
@@ -69,14 +69,14 @@ pub(crate) struct Chain {
     /// A running hash of every header, in the order of their numbers.
     headers_digest: u128,
     history: History,
-    /// The verdicts that the archive lacks, each after the count of events before it.
+    /// The verdicts that the index lacks, each after the count of events before it.
     #[serde(skip)]
     verdicts: BTreeMap<AttemptId, (u64, Accepted<Arc<Header>>)>,
-    /// The blocks that proposals became, as far as the archive lacks them, and counted alike.
+    /// The blocks that proposals became, as far as the index lacks them, and counted alike.
     #[serde(skip)]
     proposals: BTreeMap<ProposalId, (u64, Arc<Header>)>,
     #[serde(skip)]
-    archive: Arc<Archive>,
+    chain_index: Arc<ChainIndex>,
 }
 
 type Accepted<T> = std::result::Result<T, Refusal>;
@@ -112,21 +112,23 @@ impl Chain {
         match (self.check_exists(block), self.headers.get(&block)) {
             (Err(error), _) => Lookup::Held(Err(error)),
             (Ok(()), Some(header)) => Lookup::Held(Ok(header.clone())),
-            (Ok(()), None) => self.archive.later(move |archive| archive.header(block)),
+            (Ok(()), None) => self.chain_index.later(move |chain_index| chain_index.header(block)),
         }
     }
 
     pub fn canonical_at(&self, height: Height) -> Lookup<Option<Arc<Header>>> {
         match height >= self.first {
             true => Lookup::Held(Ok(self.at(height).cloned())),
-            false => self.archive.later(move |archive| archive.final_at(height).map(Some)),
+            false => {
+                self.chain_index.later(move |chain_index| chain_index.final_at(height).map(Some))
+            }
         }
     }
 
     pub fn verdict(&self, attempt: AttemptId) -> Lookup<Option<Verdict>> {
         match self.verdicts.get(&attempt) {
             Some((_, verdict)) => Lookup::Held(Ok(Some(verdict.clone().map_err(Into::into)))),
-            None => self.archive.later(move |archive| archive.verdict(attempt)),
+            None => self.chain_index.later(move |chain_index| chain_index.verdict(attempt)),
         }
     }
 
@@ -134,7 +136,7 @@ impl Chain {
     pub fn block_of(&self, proposal: ProposalId) -> Lookup<Option<Arc<Header>>> {
         match self.proposals.get(&proposal) {
             Some((_, header)) => Lookup::Held(Ok(Some(header.clone()))),
-            None => self.archive.later(move |archive| archive.block_of(proposal)),
+            None => self.chain_index.later(move |chain_index| chain_index.block_of(proposal)),
         }
     }
 
@@ -185,9 +187,9 @@ impl Chain {
         if !found.iter().any(|(_, block)| may_be_older(*block)) {
             return Lookup::Held(Ok(found.into_iter().map(|(_, block)| block).collect()));
         }
-        self.archive.later(move |archive| {
+        self.chain_index.later(move |chain_index| {
             let settle = |(index, block)| match may_be_older(block) {
-                true => Ok(archive.filled_by(tree, index)?.or(block)),
+                true => Ok(chain_index.filled_by(tree, index)?.or(block)),
                 false => Ok(block),
             };
             found.into_iter().map(settle).collect()
@@ -233,24 +235,24 @@ impl Chain {
         &self.history
     }
 
-    pub fn archive(&self) -> &Arc<Archive> {
-        &self.archive
+    pub fn chain_index(&self) -> &Arc<ChainIndex> {
+        &self.chain_index
     }
 
-    /// Counts the events that are not archived. Each holds memory until the archive has it.
-    pub fn unarchived_events(&self) -> u64 {
-        self.events.saturating_sub(self.archive.reach.events)
+    /// Counts the events that are not indexed. Each holds memory until the index has it.
+    pub fn unindexed_events(&self) -> u64 {
+        self.events.saturating_sub(self.chain_index.reach.events)
     }
 
-    /// Forgets what `archive` has, but for the canonical blocks from `folded` on, the readable
+    /// Forgets what `chain_index` has, but for the canonical blocks from `folded` on, the readable
     /// ones, and those that have a layer.
     pub fn rest_on(
         &mut self,
-        archive: Arc<Archive>,
+        chain_index: Arc<ChainIndex>,
         folded: BlockNumber,
         has_layer: impl Fn(BlockNumber) -> bool,
     ) {
-        let reach = archive.reach;
+        let reach = chain_index.reach;
         while self.first < reach.height.min(self.oldest) && self.canonical[0] < folded {
             self.canonical.pop_front();
             self.first.0 += 1;
@@ -263,10 +265,10 @@ impl Chain {
         });
         self.verdicts.retain(|_, (event, _)| *event >= reach.events);
         self.proposals.retain(|_, (event, _)| *event >= reach.events);
-        self.archive = archive;
+        self.chain_index = chain_index;
     }
 
-    /// Gets back from the archive the readable blocks' ancestors, down to `folded`.
+    /// Gets back from the index the readable blocks' ancestors, down to `folded`.
     pub fn recall(&mut self, folded: BlockNumber) -> Result<()> {
         let mut starts: Vec<_> = self.dropped.keys().copied().collect();
         while self.canonical[0] > folded {

@@ -15,7 +15,7 @@ pub(crate) fn check_history(blocks: u64) -> Accepted<()> {
 
 impl Chain {
     /// What `command` does to the chain, and what its sender is told. It may block, and fails only
-    /// if the archive cannot be read.
+    /// if the index cannot be read.
     pub fn decide(&self, command: &Command) -> Result<(Event, Verdict)> {
         let attempt = command.attempt();
         if let Some(verdict) = attempt.map_or(Ok(None), |attempt| self.verdict(attempt).read())? {

@@ -85,7 +85,7 @@ impl Inner {
     ) -> Result<Verdict> {
         let mut writer = self.writer.clone().lock_owned().await;
         writer.clone().map_or(Ok(()), Err)?;
-        self.wait_for_archiving().await?;
+        self.wait_for_indexing().await?;
         let (inner, asked) = (self.clone(), command.clone());
         let (event, verdict) = sched::off_thread(move || inner.chain.read().decide(&asked)).await?;
         let mut new_layer = None;

@@ -1,13 +1,13 @@
 //! The store: a chain of blocks on disk, and the forks and snapshots of them.
 
 mod apply;
-mod archiving;
 mod chain_file;
 mod changes;
 mod embedded;
 #[cfg(test)]
 mod golden;
 mod healing;
+mod indexing;
 mod lending;
 mod open;
 mod past;
@@ -88,7 +88,7 @@ pub(crate) struct Inner {
     pruning: Mutex<pruning::Waiting>,
     fold_waiters: pruning::FoldWaiters,
     pruning_error: Mutex<Option<Error>>,
-    archiving_error: Mutex<Option<Error>>,
+    indexing_error: Mutex<Option<Error>>,
     unrepaired: Mutex<Option<crate::repair::Unrepaired>>,
     /// Why the last block that was to be applied got no layer.
     missing_layer: Mutex<Option<Error>>,
@@ -257,7 +257,7 @@ impl Store {
     pub async fn prune(&self) -> Result<()> {
         let inner = self.inner.clone();
         let _waiter = self.inner.fold_waiters.join();
-        sched::off_thread(move || inner.prune(|| true).and_then(|()| inner.archive(&|| Ok(()))))
+        sched::off_thread(move || inner.prune(|| true).and_then(|()| inner.index_chain(&|| Ok(()))))
             .await
     }
 

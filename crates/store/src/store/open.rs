@@ -170,7 +170,7 @@ impl Store {
             pruning: Default::default(),
             fold_waiters: Default::default(),
             pruning_error: Default::default(),
-            archiving_error: Default::default(),
+            indexing_error: Default::default(),
             unrepaired: Default::default(),
             missing_layer: Default::default(),
             fetched_part_bytes: Default::default(),

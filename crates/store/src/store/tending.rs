@@ -59,9 +59,9 @@ impl Store {
 }
 
 impl Inner {
-    /// Archiving reads only this store's own `chain` file, so its `Corrupt` means nothing else.
+    /// Indexing reads only this store's own `chain` file, so its `Corrupt` means nothing else.
     fn damage_to_chain(&self) -> Option<Error> {
-        self.archiving_error.lock().clone().filter(|error| error.code == Code::Corrupt)
+        self.indexing_error.lock().clone().filter(|error| error.code == Code::Corrupt)
     }
 
     pub(super) fn repair(&self, open: &AtomicBool) {
@@ -117,9 +117,9 @@ impl Inner {
             self.pace_scrub(bytes, &mut lag, open)
         };
         while self.pause_scrub(open).is_ok() {
-            let archive = self.chain.read().archive().clone();
-            let of_chain = archive.scrub(&mut time_slice);
-            drop(archive);
+            let chain_index = self.chain.read().chain_index().clone();
+            let of_chain = chain_index.scrub(&mut time_slice);
+            drop(chain_index);
             match self.storage.scrub(&mut time_slice).and(of_chain) {
                 Ok(()) => drop(self.scrubs.fetch_add(1, Relaxed)),
                 Err(error) if open.load(Relaxed) => tracing::warn!(%error, "a scrub failed"),

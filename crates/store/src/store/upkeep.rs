@@ -41,7 +41,7 @@ impl Upkeep {
             }
         })?;
         upkeep.every_tick("resident", Inner::keep_resident)?;
-        upkeep.every_tick("archiving", Inner::keep_archiving)?;
+        upkeep.every_tick("indexing", Inner::keep_indexing)?;
         upkeep.every_tick("repair", Inner::repair)?;
         let options = upkeep.inner.storage.options.clone();
         if options.scrub_bytes_per_s > 0 {

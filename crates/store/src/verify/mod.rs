@@ -48,7 +48,7 @@ impl Stopped {
 
     pub(crate) fn verify_chain(&self) -> Result<()> {
         self.index_damage.clone().map_or(Ok(()), Err)?;
-        self.chain.read().archive().scrub(&mut |_| Ok(()))
+        self.chain.read().chain_index().scrub(&mut |_| Ok(()))
     }
 
     /// [`Stopped::verify`], but an index may be missing.

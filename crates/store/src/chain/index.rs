@@ -28,7 +28,7 @@ const SCRUBBED_PER_STEP: usize = 1024;
 #[must_use]
 pub(crate) enum Lookup<T> {
     Held(Result<T>),
-    Archived(Box<dyn FnOnce() -> Result<T> + Send>),
+    OnDisk(Box<dyn FnOnce() -> Result<T> + Send>),
 }
 
 impl<T: Send + 'static> Lookup<T> {
@@ -36,19 +36,19 @@ impl<T: Send + 'static> Lookup<T> {
     pub fn read(self) -> Result<T> {
         match self {
             Self::Held(answer) => answer,
-            Self::Archived(read) => read(),
+            Self::OnDisk(read) => read(),
         }
     }
 
     pub async fn fetch(self) -> Result<T> {
         match self {
             Self::Held(answer) => answer,
-            Self::Archived(read) => sched::off_thread(read).await,
+            Self::OnDisk(read) => sched::off_thread(read).await,
         }
     }
 }
 
-/// The archive has every event, block and final height below these.
+/// The index has every event, block and final height below these.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Reach {
     pub events: u64,
@@ -57,12 +57,12 @@ pub(super) struct Reach {
 }
 
 #[derive(Default)]
-pub(crate) struct Archive {
+pub(crate) struct ChainIndex {
     pub(super) reach: Reach,
     pub(super) journal: Bytes,
     /// Oldest first, each at least twice the size of the next.
     pub(super) runs: Vec<Arc<SortedRun>>,
-    /// Shared with the archives before and after this one.
+    /// Shared with the indexes before and after this one.
     pub(super) is_damaged: Arc<AtomicBool>,
 }
 
@@ -84,14 +84,14 @@ fn size_key(tree: usize, size: u64, height: Height) -> Key {
     (BY_SIZE, (tree as u128) << 120 | u128::from(size) << 64 | u128::from(height.0))
 }
 
-impl Archive {
+impl ChainIndex {
     pub(super) fn later<T>(
         self: &Arc<Self>,
         read: impl FnOnce(&Self) -> Result<T> + Send + 'static,
     ) -> Lookup<T> {
-        let archive = self.clone();
-        Lookup::Archived(Box::new(move || {
-            read(&archive).map_err(|error| archive.record_corruption(error))
+        let chain_index = self.clone();
+        Lookup::OnDisk(Box::new(move || {
+            read(&chain_index).map_err(|error| chain_index.record_corruption(error))
         }))
     }
 
