@@ -91,8 +91,9 @@ impl Fork {
         })
     }
 
-    /// Says that the next writes are those of a published block, so that even the first are named by
-    /// their digests. If the server lacks one, the fork waits up to 180 ms for it to learn of it.
+    /// Says that the next writes are those of a published block, so that even the first are named
+    /// by their digests. If the server lacks one, the fork waits up to 180 ms for it to learn of
+    /// it.
     pub fn expect_known_writes(&self) {
         self.send(Job::ExpectKnownWrites);
     }
@@ -191,8 +192,8 @@ impl Fork {
 
     /// Makes the fork the next block, if its base is still the tip.
     ///
-    /// It is refused as `invalid_argument` if an earlier change is refused, and the future that says
-    /// so had not finished when this was called. The fork stays usable.
+    /// It is refused as `invalid_argument` if an earlier change is refused, and the future that
+    /// says so had not finished when this was called. The fork stays usable.
     ///
     /// After `outcome_unknown` the fork is frozen, and calling this again gives the true outcome,
     /// even if the fork's server has died. Once it has succeeded it keeps giving that block.
@@ -200,7 +201,8 @@ impl Fork {
         self.commit_expecting(metadata, ExpectedRoots::default())
     }
 
-    /// Like [`commit`](Self::commit), but refused as `invalid_argument` unless the fork has `roots`.
+    /// Like [`commit`](Self::commit), but refused as `invalid_argument` unless the fork has
+    /// `roots`.
     pub fn commit_expecting(
         &self,
         metadata: Vec<u8>,

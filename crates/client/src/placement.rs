@@ -78,7 +78,7 @@ impl Client {
         said.unwrap_or_else(guess)
     }
 
-    /// In the background, so it is later forks that gain.
+    /// Measures in the background, so only later forks gain by it.
     fn measure_distances(&self, purpose: Purpose) {
         let mut links = self.links();
         servers::rank(&mut links, purpose);
@@ -108,7 +108,8 @@ impl Client {
             return None;
         }
         links.truncate(CANDIDATES);
-        let (mut too_busy_percent, mut refusals) = (FIRST_LIMIT_PERCENT, Vec::new());
+        let mut too_busy_percent = FIRST_LIMIT_PERCENT;
+        let mut refusals = Vec::new();
         for (link, offers) in links.iter().cycle().zip(1..=OFFERS) {
             if link.health.is_penalised() {
                 continue;

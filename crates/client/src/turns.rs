@@ -26,7 +26,7 @@ pub(crate) struct Turn {
     pub link: Arc<Link>,
     /// If set, a server that has been behind for this long refuses the call.
     max_lag_ms: Option<u64>,
-    /// In multiples of the client's liveness.
+    /// The timeout for dialling, in multiples of the client's liveness.
     dial_timeout_factor: u32,
 }
 

@@ -26,7 +26,7 @@ use tokio::sync::{oneshot, watch};
 const MOST_DIGESTS: usize = 4096;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
-/// `turn` is taken before any other lock.
+/// Applies the log's entries to the store. `turn` is taken before any other lock.
 #[derive(Default)]
 pub struct Applier {
     pub store: watch::Sender<Option<Store>>,
@@ -44,7 +44,7 @@ pub struct Applier {
     waiters: Mutex<HashMap<u128, oneshot::Sender<Verdict>>>,
     busy_since: Mutex<Option<Instant>>,
     trouble: Mutex<Option<Error>>,
-    /// Of the newest positions, oldest first.
+    /// The digests of the newest positions, oldest first.
     digests: Mutex<VecDeque<Digest>>,
 }
 
@@ -118,7 +118,9 @@ impl Applier {
     }
 
     fn note_digest(&self, store: &Store, position: &Position) {
-        let (applied, last, chain) = (position.applied(), position.last, store.chain_digest());
+        let applied = position.applied();
+        let last = position.last;
+        let chain = store.chain_digest();
         let mut digests = self.digests.lock();
         if digests.len() == MOST_DIGESTS {
             digests.pop_front();

@@ -43,7 +43,8 @@ async fn step(node: &Arc<Host>) -> bool {
             Ok(Feed { entries: None, .. }) => {
                 too_far_behind |= !position.followers.contains_key(&relay)
             }
-            // A peer that is just as far behind must not end the search, or each waits for the other.
+            // A peer that is just as far behind must not end the search, or each waits for the
+            // other.
             Ok(feed) => {
                 if take(node, relay, feed).await {
                     node.progress.lock().too_far_behind = false;

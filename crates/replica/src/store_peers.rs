@@ -66,7 +66,8 @@ async fn copy_history(node: &Arc<Node>) {
     node.progress.lock().copying = Some("it is starting its archive".into());
 }
 
-/// Weak, because the node owns the store that owns this.
+/// The store's way to its peers. The pointer is weak, because the node owns the store that owns
+/// this.
 pub struct StorePeers(Weak<Node>);
 
 impl StorePeers {

@@ -11,13 +11,14 @@ pub(crate) struct Batch {
     /// The others, each with its place in the request.
     refusals: Vec<(usize, Error)>,
     weight: Weight,
-    /// Of the largest write that was named by digest, which the request's own size does not cover.
+    /// The size of the largest write that was named by digest, which the request's own size does
+    /// not cover.
     known_write_bytes: usize,
     pub write_was_known: bool,
 }
 
 impl Batch {
-    /// `None` if the request names a write that is not known.
+    /// Decodes a request, or gives `None` if it names a write that is not known.
     pub fn decode(
         encoded: &[&[u8]],
         writes: &RecentWrites,

@@ -37,13 +37,15 @@ impl Node {
         Ok(store)
     }
 
-    /// Even a fork of a block that is here is better off elsewhere, as it may want to commit.
+    /// Redirects the caller if this server lags too far. Even a fork of a block that is here is
+    /// better off elsewhere, as it may want to commit.
     pub fn check_lag(&self, MaxLag(most): MaxLag) -> Result<()> {
         let too_long = self.lag.since().zip(most).filter(|(since, most)| since.elapsed() >= *most);
         too_long.map_or(Ok(()), |(since, _)| Err(self.redirect(since)))
     }
 
-    /// Once submitted, a command cannot be taken back, so a caller is sent on before that or never.
+    /// Submits a command, unless this server lags. Once submitted, a command cannot be taken back,
+    /// so a caller is sent on before that or never.
     pub async fn submit(&self, command: Command, max_lag: MaxLag) -> Verdict {
         if max_lag.0.is_some() {
             self.current(max_lag).await?;

@@ -12,7 +12,8 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
 use tonic::Response;
 
-/// Then the reply is empty, so that a server which is cut off cannot pass for a quiet chain.
+/// After this long without an event the reply is empty, so that a server which is cut off cannot
+/// pass for a quiet chain.
 const EVENT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A leaf as it is read, as a message, and encoded.
 const MEMORY_PER_LEAF: u64 = 3 * 120;

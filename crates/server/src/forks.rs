@@ -40,7 +40,7 @@ pub(crate) struct Forks {
     pub load: Load,
     pub rebalancing: Rebalancing,
     live: Mutex<HashMap<ForkId, Arc<LiveFork>>>,
-    /// Each with its owner's name.
+    /// The forks that ended lately, each with its owner's name and the reason.
     ended: Mutex<VecDeque<(ForkId, String, Error)>>,
 }
 
@@ -59,7 +59,7 @@ impl Forks {
         self.live.lock().remove(&id);
     }
 
-    /// Another identity's fork looks just like one that never was.
+    /// Finds a caller's fork. Another identity's fork looks just like one that never was.
     pub fn find(
         &self,
         id: ForkId,

@@ -21,7 +21,8 @@ const CHECK_PERIOD: Duration = Duration::from_secs(1);
 /// For this long after a certificate's end, calls can finish and new ones are told why they fail.
 const EXPIRY_GRACE: Duration = Duration::from_secs(5);
 
-/// It follows the server's TLS files, and the `revoked` list in its config file.
+/// Decides who gets in. It follows the server's TLS files, and the `revoked` list in its config
+/// file.
 pub(crate) struct Gate {
     tls: Reloading<Tls>,
     revoked: Reloading<BTreeSet<Revoked>>,

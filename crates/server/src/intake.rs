@@ -143,7 +143,7 @@ impl Wake for Notifier {
 }
 
 struct Queue {
-    /// Or how it ended: in order, or broken.
+    /// The stream, or how it ended: in order, or broken.
     stream: Result<RecvStream, Option<Broken>>,
     notifier: Waker,
     pieces: VecDeque<Vec<u8>>,

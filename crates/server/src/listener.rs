@@ -33,7 +33,8 @@ use tokio::{
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// While handshakes queue, so that strangers who say nothing keep nobody waiting for long.
+/// The time for a handshake while others queue, so that strangers who say nothing keep nobody
+/// waiting for long.
 const CROWDED_TIMEOUT: Duration = Duration::from_secs(1);
 /// For each thread, before all other tasks get a turn. A rush then waits in the kernel's queue, and
 /// not in front of the open connections, whose clients would take the server for dead.

@@ -7,10 +7,12 @@ use h2::{SendStream, server::SendResponse};
 use http::{HeaderValue, Response, header::CONTENT_TYPE};
 use std::future::poll_fn;
 
-/// However little a client's window opens by, so that it cannot have many tiny frames queued.
+/// The least that is sent at once, however little a client's window opens by, so that the client
+/// cannot have many tiny frames queued.
 const LEAST_PIECE_BYTES: usize = 16 << 10;
 
-/// Dropping it before the call has ended resets the call, and frees whatever is queued on it.
+/// The sending half of a call. Dropping it before the call has ended resets the call, and frees
+/// whatever is queued on it.
 pub(crate) struct Outbox {
     pub stream: SendStream<Bytes>,
     entry: Entry,

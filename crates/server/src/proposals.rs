@@ -12,7 +12,7 @@ use forkwood_trees::{AttemptId, Code, ProposalId, Result};
 use std::time::Instant;
 
 impl Caller {
-    /// Whose its forks and proposals are.
+    /// The owner of this caller's forks and proposals.
     pub fn owner(&self) -> Owner {
         let name = self.identity.name.clone();
         match self.identity.require(Access::Committer) {

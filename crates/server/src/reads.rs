@@ -15,7 +15,7 @@ use std::{
 };
 use tokio::time::sleep;
 
-/// For the whole call, so that a caller that stalls holds its memory no longer.
+/// The time for the whole call, so that a caller that stalls holds its memory no longer.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) async fn serve(node: Arc<Node>, caller: Caller, max_lag: MaxLag, mut stream: Stream) {

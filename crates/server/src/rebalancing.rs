@@ -28,8 +28,8 @@ use std::{
 const PERIODS: usize = 3;
 /// A server whose load report is older is taken to be gone, with its regulars.
 pub(crate) const LOAD_REPORT_LIFE: Duration = Duration::from_secs(15);
-/// Of its share by cores. The fullest server sets the slot's time, and with 120 the other four of
-/// five would hold all of the fifth's clients.
+/// The clients that a server may have, as a percentage of its share by cores. The fullest server
+/// sets the slot's time, and with 120 the other four of five would hold all of the fifth's clients.
 const ALLOWED_PERCENT: u64 = 105;
 /// Validators gather on at least this many servers of a copy, so that the clients of one that fails
 /// have another to go to at once.

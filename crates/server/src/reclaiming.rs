@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
 const PERIOD: Duration = Duration::from_millis(100);
-/// Between rounds while claims wait, so that counting takes a small part of one core.
+/// The pause between rounds while claims wait, so that counting takes a small part of one core.
 const SHORTEST_PERIOD: Duration = Duration::from_millis(10);
 
 pub(crate) async fn run(node: Arc<Node>) {

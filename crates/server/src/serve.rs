@@ -18,7 +18,7 @@ use std::{
 };
 use tokio::sync::mpsc;
 
-/// Whose writes wait to be made known by their digests.
+/// The most published blocks whose writes wait to be made known by their digests.
 const PUBLISHED_BLOCKS_QUEUED: usize = 2;
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(6);
 

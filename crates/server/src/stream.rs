@@ -31,7 +31,7 @@ const KEPT_RESPONSE_BYTES: u64 = 512;
 /// A request with the memory that it holds. Its batch is `None` if a write was not known.
 pub(crate) type Received = (Request<Option<Batch>>, RequestMemory, Stages);
 
-/// For the request's bytes, and for the list of its ops.
+/// The memory for a request's bytes, and for the list of its ops.
 pub(crate) type RequestMemory = (Reserved, Option<Permit>);
 
 /// What a request of this length takes once it is decoded.
@@ -39,7 +39,8 @@ pub(crate) fn request_bytes(length: usize) -> u64 {
     MEMORY_PER_REQUEST_BYTE * length as u64
 }
 
-/// Dropping it resets the call, and frees whatever is still queued on it.
+/// The server's end of a call. Dropping it resets the call, and frees whatever is still queued on
+/// it.
 pub(crate) struct Stream {
     inbox: Inbox<Body>,
     outbox: Outbox,

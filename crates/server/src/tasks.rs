@@ -33,7 +33,7 @@ impl Drop for ControlThreads {
     }
 }
 
-/// `None` once they have been ended.
+/// A server's tasks, or `None` once they have been ended.
 #[derive(Clone)]
 pub(crate) struct Tasks(Arc<Mutex<Option<JoinSet<()>>>>);
 

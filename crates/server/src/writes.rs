@@ -18,7 +18,7 @@ use tokio::sync::mpsc;
 
 /// Keeps the lock brief when most writes are in use.
 const MOST_PASSED_OVER: usize = 64;
-/// Several slots, so that the cache follows the load and not the server's age.
+/// A write is kept for several slots, so that the cache follows the load and not the server's age.
 const LIFE: Duration = Duration::from_secs(30);
 
 /// Who may name a write: one identity, by the hash of its name, or everyone.

@@ -22,7 +22,8 @@ pub(crate) struct StoredState<'a> {
     pub layer_set: &'a LayerSet,
 }
 
-/// Damage that it meets is noted. A fold that runs meanwhile can make it read anything.
+/// One tree of one block, read from the files. Damage that it meets is noted. A fold that runs
+/// meanwhile can make it read anything.
 pub(crate) struct Stored<'a> {
     pub base: &'a Base,
     layer_set: &'a LayerSet,
@@ -42,8 +43,8 @@ pub(crate) enum Holder<'a> {
 impl<'a> StoredState<'a> {
     /// `block` must be one that it [can read](StoredState::can_read).
     pub fn stored(self, layout: &'a Layout, block: BlockNumber) -> Result<Stored<'a>> {
-        let (tree, layer) =
-            (layout.tree, self.layer_set.holder(NodePointer { block, ordinal: 0 })?);
+        let tree = layout.tree;
+        let layer = self.layer_set.holder(NodePointer { block, ordinal: 0 })?;
         let root = layer.map_or(Ok(NodePointer::BASE), |layer| layer.root(tree));
         Ok(Stored {
             base: self.base,
@@ -79,7 +80,7 @@ impl<'a> StoredState<'a> {
 }
 
 impl Stored<'_> {
-    /// `None` if it is in a part that is not here.
+    /// A node's hash, or `None` if it is in a part that is not here.
     pub fn node(&self, at: NodeAt) -> Result<Option<Field>> {
         if at.first_leaf() >= self.state.size {
             return Ok(Some(self.hasher.zero(at.level)));
@@ -157,7 +158,8 @@ impl Stored<'_> {
     }
 
     pub fn holder(&self, at: NodeAt) -> Result<Holder<'_>> {
-        let (mut place, mut level) = (self.root, record::top_level(self.state.size));
+        let mut place = self.root;
+        let mut level = record::top_level(self.state.size);
         while let Some(layer) = self.layer_set.holder(place).map_err(|e| self.fault(e.message))? {
             if level == at.level {
                 return Ok(Holder::Layer(layer, place.ordinal));

@@ -18,7 +18,8 @@ impl Coordinator {
     /// Commits full blocks of the workload, one write each and back to back.
     pub(super) async fn fill_window(&self, window: u64) -> Result<()> {
         let missing = (window + FOLDED_BLOCKS).saturating_sub(self.full_blocks().await);
-        let (mut rng, started) = (SeededRng::new(self.workload.seed).named("fill"), Instant::now());
+        let mut rng = SeededRng::new(self.workload.seed).named("fill");
+        let started = Instant::now();
         for filled in 1..=missing {
             let (fork, recipe) = self.write_block(None, &mut rng).await?;
             let committed = fork.commit_to_verdict(recipe.to_metadata(Execution::Batches));

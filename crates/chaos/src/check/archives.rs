@@ -1,4 +1,5 @@
-//! Checks that an archive keeps the blocks that it has said it has, and misses none without a fault.
+//! Checks that an archive keeps the blocks that it has said it has, and misses none without a
+//! fault.
 
 use super::{Promise, Violation, disturbances::Disturbances, order::Order};
 use crate::history::{Call, Event};

@@ -219,8 +219,8 @@ impl Testbed {
 
     /// Waits until the load has dropped a block again.
     pub async fn another_rewind(&self) -> Result<()> {
-        let (before, none) =
-            (self.probe.rewinds_won(), || Code::Unavailable.because("no rewind won"));
+        let before = self.probe.rewinds_won();
+        let none = || Code::Unavailable.because("no rewind won");
         Ok(eventually(async || (self.probe.rewinds_won() > before).then_some(()).ok_or_else(none))
             .await?)
     }
@@ -236,7 +236,8 @@ impl Testbed {
 
     /// Waits until every member has caught up. If no fault is left, the cluster counts as calm.
     pub async fn settle(&self) -> Result<()> {
-        let (members, faults_before) = (self.members().all(), self.disturbances.count());
+        let members = self.members().all();
+        let faults_before = self.disturbances.count();
         let is_calm = self.network.is_clear() && self.cluster.are_unharmed(&members);
         let caught_up = async |&id| {
             self.status_when(id, |status| status.ready && status.missing_parts.is_empty()).await?;
@@ -291,8 +292,8 @@ impl Testbed {
             || has_a_fault && self.no_archive_is_whole().await
     }
 
-    /// Whether each archive is known to lack blocks, or may be damaged. An operator without a backup
-    /// then has to give a damaged one up.
+    /// Whether each archive is known to lack blocks, or may be damaged. An operator without a
+    /// backup then has to give a damaged one up.
     async fn no_archive_is_whole(&self) -> bool {
         let damaged = self.cluster.damaged();
         for &id in self.start.archives.iter().filter(|id| !damaged.contains(id)) {

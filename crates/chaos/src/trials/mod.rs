@@ -48,7 +48,8 @@ impl Trials {
         let Range { start, end } = this.seeds;
         let series = (start / SERIES_LENGTH..end.div_ceil(SERIES_LENGTH)).map(|series| {
             let first = series * SERIES_LENGTH;
-            let (this, seeds) = (this.clone(), first.max(start)..end.min(first + SERIES_LENGTH));
+            let this = this.clone();
+            let seeds = first.max(start)..end.min(first + SERIES_LENGTH);
             async move { tokio::spawn(async move { this.run_series(seeds, log).await }).await? }
         });
         let mut series = stream::iter(series).buffer_unordered(this.at_once);

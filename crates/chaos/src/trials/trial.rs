@@ -41,7 +41,8 @@ impl<'a> Trial<'a> {
         seed: u64,
         damages: &[Damage],
     ) -> Self {
-        let (mut rng, members) = (StdRng::seed_from_u64(seed), testbed.members());
+        let mut rng = StdRng::seed_from_u64(seed);
+        let members = testbed.members();
         let candidates = if rng.random() { members.voters } else { members.others };
         let is_an_archive = layout.archives > 0;
         let candidates = if is_an_archive { &testbed.start.archives } else { &candidates };
@@ -78,7 +79,9 @@ impl<'a> Trial<'a> {
 
     async fn steps(&mut self) -> Result<()> {
         let (testbed, Record { victim, damage, while_running, .. }) = (self.testbed, &self.record);
-        let (victim, damage, while_running) = (*victim, *damage, *while_running);
+        let victim = *victim;
+        let damage = *damage;
+        let while_running = *while_running;
         testbed.save_disk(victim).await?;
         self.fold_a_new_block().await?;
         let mut before = self.cures_so_far().await?;
@@ -126,7 +129,8 @@ impl<'a> Trial<'a> {
 
     /// Commits until the victim has one more block in its base, and sometimes drops the last.
     async fn fold_a_new_block(&mut self) -> Result<()> {
-        let (probe, changes) = (&self.testbed.probe, self.next_block(TXS_PER_BLOCK));
+        let probe = &self.testbed.probe;
+        let changes = self.next_block(TXS_PER_BLOCK);
         let due = eventually(|| probe.commit(changes.clone())).await?;
         let mut tip = due.clone();
         for _ in 0..self.testbed.start.history_blocks {

@@ -68,7 +68,8 @@ impl Dialer {
         // A server that has begun a handshake is not left in the middle of it, or in a rush all
         // its work would go to handshakes that are never finished.
         let silence = async {
-            let (received, ticks) = (&watch.traffic.bytes_received, timeout_factor * TICKS);
+            let received = &watch.traffic.bytes_received;
+            let ticks = timeout_factor * TICKS;
             if watch.stays_at(0, SUSPECT_TICKS, self.tick()).await {
                 health.note_silence();
                 if watch.stays_at(0, ticks - SUSPECT_TICKS, self.tick()).await {

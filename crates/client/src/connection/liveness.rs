@@ -93,7 +93,8 @@ impl Watch {
         self.has_waiting_calls() || self.received_before_call.load(Relaxed) == self.received()
     }
 
-    /// False as soon as a tick ends with more bytes received than `before`.
+    /// Whether nothing arrives for `ticks` ticks: false as soon as one ends with more bytes
+    /// received than `before`.
     pub async fn stays_at(&self, before: u64, ticks: u32, tick: Duration) -> bool {
         for _ in 0..ticks {
             sleep(tick).await;

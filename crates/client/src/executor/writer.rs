@@ -12,14 +12,15 @@ use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
-/// With the default size of a write, a request of about 2.5 MB.
+/// With the default size of a write, this many make a request of about 2.5 MB.
 const MAX_JOBS_PER_REQUEST: usize = 32;
-/// An execution whose reads all hit never waits, and may keep this task from its thread for so long.
-/// Yielding more often would cost a process that runs many views their place in the CPU's caches.
+/// An execution whose reads all hit never waits, and may keep this task from its thread for so
+/// long. Yielding more often would cost a process that runs many views their place in the CPU's
+/// caches.
 const STARVATION_TIMEOUT: Duration = Duration::from_millis(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
-/// Dropping it closes the fork.
+/// The handle to the task that sends a view's changes. Dropping it closes the fork.
 pub(super) struct Writer {
     jobs: mpsc::UnboundedSender<Job>,
     progress: Arc<Progress>,
@@ -33,7 +34,7 @@ pub(super) struct Writer {
 struct Progress {
     /// Why the fork lacks a change that the view has.
     failure: OnceLock<Error>,
-    /// Those of the changes that a caller waits for.
+    /// The refusals of the changes that a caller waits for.
     refusals: Refusals,
     rebuilds: AtomicU64,
     proposal: Mutex<Option<Proposal>>,
@@ -178,7 +179,8 @@ struct Task {
 
 impl Task {
     async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Job>) {
-        // Unless it is expected to be known, the first write goes alone. If the server knows it, the others follow as digests.
+        // Unless it is expected to be known, the first write goes alone. If the server knows it,
+        // the others follow as digests.
         let (mut jobs, mut limit) = (Vec::new(), 1);
         while queue.recv_many(&mut jobs, limit).await > 0 && !queue.is_closed() {
             let mut together = Vec::new();

@@ -319,7 +319,8 @@ impl Pipeline {
     }
 
     async fn send(&mut self, at: usize) {
-        let (ops, bytes) = (self.unanswered[at].ops.clone(), self.unanswered[at].bytes);
+        let ops = self.unanswered[at].ops.clone();
+        let bytes = self.unanswered[at].bytes;
         let (acked, by_digest) = (self.acked, self.by_digest);
         let encode = move || wire::encode_ops(acked + 1 + at as u64, acked, &ops, bytes, by_digest);
         let request = wire::off_thread_if_large(bytes, encode).await;

@@ -72,9 +72,10 @@ impl Pipeline {
         Err(Code::ForkNotFound.because(Error::from(failure).message))
     }
 
-    /// Gives the fork up if its server cannot tell a commit's outcome though the others can, as when
-    /// its disk hangs. To ask them bars the attempt, so a commit that is merely slow is left alone:
-    /// they are asked only once the tip has moved, or if its server is still cut off at a repeat.
+    /// Gives the fork up if its server cannot tell a commit's outcome though the others can, as
+    /// when its disk hangs. To ask them bars the attempt, so a commit that is merely slow is left
+    /// alone: they are asked only once the tip has moved, or if its server is still cut off at a
+    /// repeat.
     pub(super) async fn loss_if_stuck(&self, verdict: &Result<Header>) -> Option<Error> {
         let unknown = verdict.as_ref().err().filter(|error| error.code == Code::OutcomeUnknown)?;
         self.seat.0.health.penalise(FailureKind::Refused(unknown.code).rule().penalise);

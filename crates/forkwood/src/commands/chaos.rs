@@ -158,7 +158,9 @@ impl Args {
     }
 
     async fn run_locally(&self) -> Result<Report> {
-        let (local, drawn, workload) = (&self.local, Shape::draw(self.seed), self.workload());
+        let local = &self.local;
+        let drawn = Shape::draw(self.seed);
+        let workload = self.workload();
         let seed = Some(Seed { seed: 1, leaves: local.leaves });
         let cluster = LocalOptions {
             voters: local.voters.unwrap_or(drawn.voters),

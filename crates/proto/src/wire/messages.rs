@@ -202,7 +202,7 @@ pub enum ResponseBody {
     },
     /// The request's ops have run.
     Answers {
-        /// One for each op, in order.
+        /// One answer for each op, in order.
         answers: Vec<Result<Answer>>,
         /// The server had seen the request's last write before, so it may well know the next.
         write_was_known: bool,

@@ -39,7 +39,7 @@ const FORK_BYTES: u64 = reservation::ALLOWANCE_BYTES + (48 << 10);
 pub(crate) struct Admission {
     pub sizes: Sizes,
     ledger: Mutex<Ledger>,
-    /// By name, and by whether it may only read.
+    /// The accounts by name, and by whether it may only read.
     accounts: Mutex<HashMap<(String, bool), Weak<Account>>>,
     accounts_opened: AtomicU64,
     /// Told when a claim has to wait.
@@ -219,7 +219,7 @@ impl Holder {
         Claim { client: self.account.id, class, usage, bytes, growth_bytes }
     }
 
-    /// For bytes that the ledger has counted.
+    /// A permit for bytes that the ledger has counted.
     fn permit(self: &Arc<Self>, usage: Use, bytes: u64) -> Permit {
         let mut permit = Permit { holder: self.clone(), usage, bytes: 0 };
         permit.set(usage, bytes);

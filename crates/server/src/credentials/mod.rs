@@ -16,7 +16,7 @@ use std::{
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Access {
-    /// Reads and forks.
+    /// May read and fork.
     Reader,
     /// May read, fork and commit.
     Committer,

@@ -40,7 +40,8 @@ impl History {
         self.samples.lock().iter().cloned().collect()
     }
 
-    /// Over all the samples. Load comes in bursts, so the last second alone would mislead.
+    /// A quantile of the reads' times over all the samples. Load comes in bursts, so the last
+    /// second alone would mislead.
     pub fn read_ms(&self, node: &Node, share: f64) -> Option<f64> {
         let before = self.samples.lock().front()?.reads_before;
         node.timings.read.counts().since(&before).quantile_ms(share)

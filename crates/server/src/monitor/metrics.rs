@@ -208,7 +208,7 @@ impl Collector for Scrape {
     }
 }
 
-/// Of the server's own chain.
+/// When the server's own chain of certificates expires.
 fn expiry_unix_s(files: &TlsFiles) -> Option<i64> {
     let pem = std::fs::read(&files.cert).ok()?;
     let blocks = x509_parser::pem::Pem::iter_from_buffer(&pem).map_while(Result::ok);

@@ -89,8 +89,8 @@ async fn start(
                     let mut session =
                         open(node, caller, max_lag, parent, resume_token, busy).await?;
                     session.is_timed = is_timed;
-                    let (base, minds_load) =
-                        (session.fork.base().number, too_busy_percent.is_some());
+                    let base = session.fork.base().number;
+                    let minds_load = too_busy_percent.is_some();
                     session.is_crowded =
                         node.forks.rebalancing.admit(&caller.identity, base, minds_load);
                     Ok(Start::Open(Box::new(session)))

@@ -33,7 +33,7 @@ impl Sent {
         self.forget_while(|_, seq, _| seq <= acked);
     }
 
-    /// Forgets those that must have arrived, given how much was sent after them.
+    /// Forgets the responses that must have arrived, given how much was sent after them.
     pub fn trim(&mut self) {
         self.trim_to(MOST_IN_FLIGHT_BYTES);
     }

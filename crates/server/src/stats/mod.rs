@@ -25,7 +25,7 @@ pub(crate) struct Counters {
     pub forks_lost: AtomicU64,
     /// Dropped half way, since nobody would get their answers.
     pub requests_stopped: AtomicU64,
-    /// Refused because this server was behind.
+    /// Calls that were refused because this server was behind.
     pub calls_sent_on: AtomicU64,
     pub refusals: Arc<Refusals>,
     pub slow_request_lines: Throttle,

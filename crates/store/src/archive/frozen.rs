@@ -68,8 +68,8 @@ impl BaseFile {
 }
 
 impl Span {
-    /// Makes a span aside in the archive's directory `dir`, and hashes it to its first block's roots.
-    /// It blocks.
+    /// Makes a span aside in the archive's directory `dir`, and hashes it to its first block's
+    /// roots. It blocks.
     pub(super) fn draft(disk: &Disk, dir: &Path, seed: &Seed) -> Result<Self> {
         let draft = dir.join(UNFINISHED);
         let make = || {
@@ -113,7 +113,7 @@ impl Span {
     }
 }
 
-/// Pages of zeros stay holes.
+/// Copies one file of a base. Pages of zeros stay holes.
 fn copy(disk: &Disk, base_dir: &Path, from: &BaseFile, seed: &Seed) -> Result<()> {
     from.check_names()?;
     let dir = base_dir.join(&from.part);

@@ -1,4 +1,5 @@
-//! The archive: every canonical block from the one at which it starts, for a store that asks for it.
+//! The archive: every canonical block from the one at which it starts, for a store that asks for
+//! it.
 //!
 //! The store goes on folding as any other does, but first appends each layer to the archive's
 //! growing [span](Span). There are other spans only while blocks between them are lacking, or while
@@ -30,7 +31,8 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
-/// In the data directory. It has a directory for each span, named by the span's origin.
+/// The archive's name in the data directory. It has a directory for each span, named by the span's
+/// origin.
 pub(crate) const ARCHIVE: &str = "archive";
 
 /// Any thread may read and append. Only one at a time adds, indexes or replaces spans.
@@ -53,9 +55,9 @@ pub struct ArchiveSummary {
     /// The canonical blocks in these ranges can be read. The last ends with the tip, and there are
     /// several only if the store lacks the blocks between them.
     pub blocks: Vec<RangeInclusive<BlockNumber>>,
-    /// Its disk space, without the store's base and layers.
+    /// The archive's disk space, without the store's base and layers.
     pub disk_bytes: u64,
-    /// Damage that is not repaired, or why it cannot take more blocks.
+    /// Damage that is not repaired, or why the archive cannot take more blocks.
     pub fault: Option<Error>,
 }
 

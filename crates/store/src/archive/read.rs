@@ -187,8 +187,8 @@ impl TreeAt<'_> {
         let mut order: Vec<usize> = (0..wants.len()).collect();
         order.sort_unstable_by_key(|&want| (wants[want].first_leaf(), Reverse(wants[want].level)));
         let mut found = Found::default();
-        let (mut reached, mut level) =
-            (vec![(self.root_place().await?, &order[..])], top_level(self.size));
+        let mut reached = vec![(self.root_place().await?, &order[..])];
+        let mut level = top_level(self.size);
         loop {
             reached.retain_mut(|(place, below)| {
                 match *place {

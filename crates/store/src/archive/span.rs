@@ -26,7 +26,7 @@ const MANIFEST: &str = "manifest";
 const MAGIC: &[u8; 12] = b"FKWDSPAN\x01\0\0\0";
 /// A layer's address, and the length of its head.
 const ADDRESS_BYTES: usize = 8 + 4 + CHECKSUM_BYTES;
-/// About a kilobyte each.
+/// How many layers' heads are cached, at about a kilobyte each.
 const CACHED_LAYERS: usize = 4096;
 /// What is left out is found again later.
 const MAX_DAMAGED_BLOCKS: usize = 4096;
@@ -201,7 +201,8 @@ impl Span {
         }
     }
 
-    /// Syncs the tapes, which have every layer up to `last`, and then lets those be read. It blocks.
+    /// Syncs the tapes, which have every layer up to `last`, and then lets those be read. It
+    /// blocks.
     pub(super) fn commit(&self, last: BlockNumber) -> Result<()> {
         let lows = self.lows.iter().flatten().map(|lows| &lows.tape);
         lows.chain([&self.layers, &self.addresses]).try_for_each(Tape::sync)?;
@@ -221,7 +222,7 @@ impl Span {
         Ok(())
     }
 
-    /// `None` if it is missing or damaged.
+    /// The last block that the manifest names, or `None` if the file is missing or damaged.
     fn read_manifest(&self) -> Result<Option<BlockNumber>> {
         let bytes = self.disk.read(&self.dir.join(MANIFEST)).unwrap_or_default();
         let Some(body) = record::open(&bytes, 0) else { return Ok(None) };
@@ -262,7 +263,7 @@ impl Span {
         Ok(blocks.iter().zip(found).map(or_read).collect())
     }
 
-    /// From the disk, whatever is cached.
+    /// Reads the blocks' heads from the disk, even those that are cached.
     pub(super) async fn read_heads(&self, blocks: &[BlockNumber]) -> Result<Vec<Arc<Located>>> {
         let entries: Vec<_> = blocks.iter().map(|block| self.address_range(*block)).collect();
         let entries = self.addresses.read(entries).await?;

@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-/// Well below what any file system allows.
+/// The size of each of a tape's files, which is well below what any file system allows.
 const FILE_BYTES: u64 = 64 << 30;
 const OPEN_FILES: usize = 64;
 
@@ -29,7 +29,7 @@ pub(super) struct Tape {
 }
 
 impl Tape {
-    /// Its files are `dir/name.0`, `dir/name.1` and so on.
+    /// The tape's files are `dir/name.0`, `dir/name.1` and so on.
     pub fn new(disk: &Disk, dir: PathBuf, name: String) -> Self {
         let open = (0..OPEN_FILES).map(|_| Mutex::default()).collect();
         let unsynced = Mutex::default();
@@ -65,7 +65,7 @@ impl Tape {
         self.read(std::iter::once(range)).await
     }
 
-    /// Durable after [`Tape::sync`]. It blocks.
+    /// Writes bytes, which are durable after [`Tape::sync`]. It blocks.
     pub fn write(&self, address: u64, mut bytes: &[u8]) -> Result<()> {
         for (number, in_file) in self.pieces(address..address + bytes.len() as u64) {
             let file = match self.file(number)? {

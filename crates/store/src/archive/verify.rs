@@ -50,8 +50,8 @@ impl Span {
         Ok(layer)
     }
 
-    /// Reads the whole state at the first block, and notes damage. `throttle` is told the bytes read,
-    /// and its error ends the pass. It blocks.
+    /// Reads the whole state at the first block, and notes damage. `throttle` is told the bytes
+    /// read, and its error ends the pass. It blocks.
     pub fn scrub_first(
         &self,
         first: &Header,

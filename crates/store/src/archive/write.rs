@@ -74,7 +74,8 @@ impl Span {
     }
 
     async fn write(&self, layer: &Layer) -> Result<()> {
-        let (address, body) = (self.address_after(layer.parent()).await?, layer.body());
+        let address = self.address_after(layer.parent()).await?;
+        let body = layer.body();
         let mut links = Vec::new();
         for tree in layer.trees() {
             links.append(&mut self.link(layer, tree).await?);
@@ -88,7 +89,8 @@ impl Span {
     }
 
     async fn link(&self, layer: &Layer, tree: TreeId) -> Result<Vec<u8>> {
-        let (kind, size) = (self.base.layouts[tree.at()].kind, layer.added(tree).start);
+        let kind = self.base.layouts[tree.at()].kind;
+        let size = layer.added(tree).start;
         let parent = TreeAt { span: self, block: layer.parent(), tree, size, root: None };
         let positions = layer.positions(tree)?;
 

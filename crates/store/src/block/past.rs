@@ -95,7 +95,8 @@ impl Past {
     }
 }
 
-/// That the later block is gone says nothing about the one that is read.
+/// Makes an error from reading a later block a passing one. That the later block is gone says
+/// nothing about the one that is read.
 fn as_passing(error: Error) -> Error {
     match error.code {
         Code::BlockPruned => Code::Unavailable.because(error.message),

@@ -177,7 +177,8 @@ impl Indexer {
         mut entries: Vec<Entry>,
         go_on: &dyn Fn() -> Result<()>,
     ) -> Result<Vec<Arc<SortedRun>>> {
-        let (mut runs, mut merged) = (self.chain_index().runs.clone(), Vec::new());
+        let mut runs = self.chain_index().runs.clone();
+        let mut merged = Vec::new();
         let mut count = entries.len() as u64;
         while let Some(run) = runs.pop_if(|run| run.id.entries <= 2 * count) {
             count += run.id.entries;

@@ -40,8 +40,8 @@ pub fn lacks_archive(dir: &Path, options: &Options) -> Result<bool> {
 }
 
 /// Adds to the archive of the store in `dir`, which is not open, all that it lacks and the peers'
-/// archives have. Returns whether any peer has an archive. After an error or a crash, call it again.
-/// `fetched` is told the bytes of each reply.
+/// archives have. Returns whether any peer has an archive. After an error or a crash, call it
+/// again. `fetched` is told the bytes of each reply.
 ///
 /// An open store does the same by itself, once it [has peers](crate::Store::connect).
 pub async fn copy_archive(
@@ -60,7 +60,9 @@ pub async fn copy_archive(
         let store = Stopped::open(&disk, &dir)?;
         let archive = &Archive::open(&disk, &dir, store.chain.read().genesis()?)?;
         archive.check_is_of_chain(|block| store.state().header_if_had(block))?;
-        let (chain, fetched, go_on) = (&store.chain, &fetched, &|| link.check_open());
+        let chain = &store.chain;
+        let fetched = &fetched;
+        let go_on = &|| link.check_open();
         let oldest = chain.read().oldest().number;
         ArchiveCopy { archive, chain, offers, fetched, go_on }.fill(&|_| oldest).map(|()| true)
     })
@@ -110,8 +112,8 @@ pub(crate) struct ArchiveCopy<'a> {
 
 impl ArchiveCopy<'_> {
     /// Takes each sound span that does not grow as far as anyone has layers, and starts spans for
-    /// the blocks that none reaches. `until` gives the last block that is wanted of a span with some
-    /// first block. One failure does not stop the rest.
+    /// the blocks that none reaches. `until` gives the last block that is wanted of a span with
+    /// some first block. One failure does not stop the rest.
     pub fn fill(&self, until: &dyn Fn(BlockNumber) -> BlockNumber) -> Result<()> {
         let extend = |Held { span, .. }: &Held| self.extend(span, until(span.first()));
         let is_due = |held: &Held| !held.is_growing() && held.span.is_sound();

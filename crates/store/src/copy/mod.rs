@@ -2,7 +2,8 @@
 //!
 //! The base comes in [pieces](crate::piece), each as of the block that its donor had reached, so
 //! the copy mixes versions. But it only differs from a true base where some layer since its start
-//! has a record, which is the state that a crash in a fold leaves. Folding those layers makes it whole.
+//! has a record, which is the state that a crash in a fold leaves. Folding those layers makes it
+//! whole.
 //!
 //! A copy is made beside what it replaces, and takes its place only once it is checked.
 

@@ -29,7 +29,7 @@ struct Slot {
     lost: Option<Error>,
     last_use: Instant,
     bytes: u64,
-    /// The last that were counted, for when `state` is out.
+    /// The holdings as they were last counted, for when `state` is out.
     holdings: Vec<Holding>,
     holdings_are_wanted: bool,
 }
@@ -144,7 +144,8 @@ impl ForkWatcher {
         let mut slot = self.0.slot.lock();
         slot.bytes = 0;
         slot.holdings.clear();
-        let (_state, lost) = (slot.state.take(), slot.lost.get_or_insert(cause).clone());
+        let _state = slot.state.take();
+        let lost = slot.lost.get_or_insert(cause).clone();
         drop(slot);
         self.0.ended.notify_waiters();
         lost

@@ -53,7 +53,8 @@ where
 async fn work_through(jobs: Vec<BoxFuture<'static, ()>>) -> Infallible {
     // More than the cores, since a job may wait for a disk or another server.
     let helpers = jobs.len().min(2 * cores()) - 1;
-    let (work, list) = (Work::current_or_own(), Arc::new(Mutex::new(jobs.into_iter())));
+    let work = Work::current_or_own();
+    let list = Arc::new(Mutex::new(jobs.into_iter()));
     for _ in 0..helpers {
         work.start(help(Arc::downgrade(&list)));
     }
@@ -134,7 +135,8 @@ mod tests {
     #[tokio::test]
     #[should_panic(expected = "in a helper")]
     async fn a_helper_s_panic_reaches_the_request() {
-        let (both, caller) = (Arc::new(Barrier::new(2)), std::thread::current().id());
+        let both = Arc::new(Barrier::new(2));
+        let caller = std::thread::current().id();
         let job = |both: Arc<Barrier>| async move {
             both.wait().await;
             assert_eq!(std::thread::current().id(), caller, "in a helper");

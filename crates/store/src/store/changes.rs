@@ -70,7 +70,8 @@ impl Store {
 /// Groups that a block wrote, ascending.
 struct Written {
     groups: Vec<u64>,
-    /// If only the archive has the block's layer: its span, and the first group's place in that layer.
+    /// If only the archive has the block's layer: its span, and the first group's place in that
+    /// layer.
     archived: Option<(Arc<Span>, usize)>,
 }
 
@@ -91,8 +92,8 @@ async fn page_of(
         let after = match &written.archived {
             Some((span, first)) => {
                 let mut leaves = vec![Leaf::EMPTY; groups.len() << level];
-                let (tree, first) =
-                    (span.tree_at(&new.header, tree), first + step * groups_per_step);
+                let tree = span.tree_at(&new.header, tree);
+                let first = first + step * groups_per_step;
                 let read =
                     tree.written_groups(first as u32, groups, |at, it| it.copy_to(&mut leaves, at));
                 read.await.map(|()| leaves)?
@@ -113,7 +114,8 @@ async fn changed_in(
     groups: &[u64],
     after: Vec<Leaf>,
 ) -> Result<TreeChanges> {
-    let (level, old_size) = (new.group_level(tree), old.map_or(0, |old| old.size(tree)));
+    let level = new.group_level(tree);
+    let old_size = old.map_or(0, |old| old.size(tree));
     // Only a map's old leaves change in any other way than by being linked to a new one.
     let before = match old.filter(|_| new.hasher(tree).kind() == TreeKind::IndexedMap) {
         Some(old) => {

@@ -31,7 +31,8 @@ impl Inner {
             fetched,
             go_on: &while_there_is_room,
         };
-        let (was_damaged, free_bytes) = (archive.lasting_damage().is_some(), archive.free_bytes()?);
+        let was_damaged = archive.lasting_damage().is_some();
+        let free_bytes = archive.free_bytes()?;
         let last_wanted = |first| self.last_wanted(archive, first, free_bytes);
 
         let mut outcome = copy.fill(&last_wanted);

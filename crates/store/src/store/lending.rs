@@ -88,7 +88,7 @@ impl Inner {
         }
     }
 
-    /// Reads again if a fold began under the read. It blocks.
+    /// Encodes a piece for a peer. It reads again if a fold began under the read. It blocks.
     pub(super) fn lend_piece(&self, piece: Piece, block: BlockNumber) -> Result<Bytes> {
         for _ in 0..PIECE_READS {
             let layer_set = self.storage.layer_set.load_full();
@@ -123,7 +123,9 @@ impl Inner {
         Ok(match request {
             ArchiveRequest::Spans => {
                 let lend = |span: &Arc<Span>| {
-                    let (origin, first, last) = (span.origin(), span.first(), span.last());
+                    let origin = span.origin();
+                    let first = span.first();
+                    let last = span.last();
                     LentSpan { origin, first, last, files: span.base_files() }
                 };
                 encode(&Vec::from_iter(spans.iter().map(lend)))

@@ -19,7 +19,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-/// So many past blocks are kept open, so that their forks share work.
+/// This many past blocks are kept open, so that their forks share work.
 const OPEN_BLOCKS: usize = 64;
 /// One sync covers layers until they pass this. After a failure they are all written again.
 const BYTES_PER_APPEND: u64 = 32 << 20;
@@ -41,7 +41,8 @@ impl Archived {
     /// Opens the archive in `dir`, and brings it up to where the base can be read. If it cannot get
     /// there, a new span starts from the base. No fold may run. It blocks.
     pub(super) fn open(disk: &Disk, dir: &Path, state: StoredState) -> Result<Self> {
-        let (base, genesis) = (state.base, state.chain.read().genesis()?.clone());
+        let base = state.base;
+        let genesis = state.chain.read().genesis()?.clone();
         let archive = Archive::open(disk, dir, &genesis)?;
         let mut begun: Vec<&Layer> = state.layer_set.layers.values().map(Arc::as_ref).collect();
         begun.retain(|it| {
@@ -88,7 +89,8 @@ impl Archived {
         block >= self.last() && chain.is_canonical(block)
     }
 
-    /// Call it whenever the oldest of `blocks` may have changed, before their lock is released.
+    /// Makes past blocks read from the oldest of `blocks`. Call it whenever that may have changed,
+    /// before their lock is released.
     pub(super) fn follow(&self, blocks: &Blocks) {
         self.present.store(blocks.readable.values().next().map(|block| block.bare.clone()));
     }
@@ -126,8 +128,8 @@ impl Store {
         })
     }
 
-    /// To open a block that only the archive has reads the disk. This does so off the runtime's
-    /// threads, so that a [`Store::snapshot`] or a [`Store::fork`] soon after need not.
+    /// Opens a block that only the archive has. That reads the disk, which this does off the
+    /// runtime's threads, so that a [`Store::snapshot`] or a [`Store::fork`] soon after need not.
     pub async fn load(&self, block: BlockNumber) {
         let Some(archived) = &self.inner.archived else { return };
         if !self.inner.blocks.read().readable.contains_key(&block)
@@ -178,7 +180,8 @@ impl Inner {
     pub(super) fn extend_archive(&self) -> Result<bool> {
         let Some(archived) = &self.archived else { return Ok(false) };
         let mut due: Vec<Arc<Layer>> = {
-            let (chain, layer_set) = (self.chain.read(), self.storage.layer_set.load());
+            let chain = self.chain.read();
+            let layer_set = self.storage.layer_set.load();
             let (after, oldest) = (archived.last(), chain.oldest().number);
             let is_due = |block| after < block && block <= oldest && chain.is_canonical(block);
             layer_set.layers.values().filter(|layer| is_due(layer.number())).cloned().collect()
@@ -249,8 +252,8 @@ impl Inner {
         Ok(())
     }
 
-    /// One pass over the archive's checksums. `throttle` is told the bytes read, and its error ends the
-    /// pass. It blocks.
+    /// One pass over the archive's checksums. `throttle` is told the bytes read, and its error ends
+    /// the pass. It blocks.
     pub(super) fn scrub_archive(&self, throttle: &mut dyn FnMut(u64) -> Result<()>) -> Result<()> {
         for held in self.archived.iter().flat_map(|archived| archived.archive.held()) {
             let replaced = || Code::Unavailable.because("the span has been replaced");
@@ -264,11 +267,13 @@ impl Inner {
     }
 
     fn scrub_span(&self, held: &Held, throttle: &mut dyn FnMut(u64) -> Result<()>) -> Result<()> {
-        let (span, header) = (&held.span, |block| self.look_up(|it| it.header(block)).read());
+        let span = &held.span;
+        let header = |block| self.look_up(|it| it.header(block)).read();
         span.scrub_start(&self.storage.genesis)?;
         // An archive can be ahead of a store that was replaced, whose chain then lacks the rest.
         let last = span.last().min(self.chain.read().oldest().number).max(span.origin());
-        let (origin, last) = (header(span.origin())?.height.0, header(last)?.height.0);
+        let origin = header(span.origin())?.height.0;
+        let last = header(last)?.height.0;
         // It starts anywhere, so that a server that restarts often still covers all.
         let start = rand::random_range(origin..=last);
         for height in (start + 1..=last).chain(origin + 1..=start) {

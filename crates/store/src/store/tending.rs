@@ -15,7 +15,8 @@ const MAX_HEALING_PAUSE: Duration = Duration::from_secs(600);
 const BLOCKS_BEFORE_DUE: u64 = 8;
 /// The pause between two passes of the scrub, as the bytes that it could have read meanwhile.
 const PAUSE_BYTES: u64 = 8 << 20;
-/// How far a scrub may fall behind its rate while forks are busy: at the default rate, most of a slot.
+/// How far a scrub may fall behind its rate while forks are busy: at the default rate, most of a
+/// slot.
 const MAX_SCRUB_LAG: Duration = Duration::from_secs(5);
 const MAX_SCRUB_LAG_BYTES: u64 = 40 << 20;
 
@@ -28,7 +29,8 @@ pub enum NeedsCopy {
     PeersMovedOn(Error),
     /// The next block's layer can be neither pulled nor worked out.
     NoLayer(Error),
-    /// The same, and the holders have folded past this store, so waiting cannot help.
+    /// As [`NeedsCopy::NoLayer`], but the holders have folded past this store, so waiting cannot
+    /// help.
     LeftBehind(Error),
 }
 
@@ -39,7 +41,8 @@ impl Store {
         self.inner.damage_to_chain().or_else(unrepaired)
     }
 
-    /// All but [`NeedsCopy::LeftBehind`] may yet pass by themselves.
+    /// Why only a copy can help this store, if that is so. All reasons but
+    /// [`NeedsCopy::LeftBehind`] may yet pass by themselves.
     pub fn needs_copy(&self) -> Option<NeedsCopy> {
         let (inner, base) = (&self.inner, &self.inner.storage.base);
         if let Some(error) = inner.missing_layer.lock().clone() {
@@ -176,7 +179,8 @@ impl Inner {
         }
     }
 
-    /// `lag` is the time that the caller has lost by giving way to forks, and makes up when they rest.
+    /// Sleeps for as long as `bytes` take at the scrub's rate. `lag` is the time that the caller
+    /// has lost by giving way to forks, and makes up when they rest.
     fn pace_scrub(&self, bytes: u64, lag: &mut Duration, open: &AtomicBool) -> Result<()> {
         let due_in = self.time_to_scrub(bytes);
         rest(due_in.saturating_sub(*lag), open)?;

@@ -13,14 +13,15 @@ use forkwood_trees::{Leaf, TreeHasher, TreeKind};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-/// With their siblings, about half a millisecond of checking.
+/// The items of one job, which with their siblings are about half a millisecond of checking.
 const ITEMS_PER_JOB: usize = 1024;
 
 impl Cursor {
     /// The groups that a proof of this trail needs: the block's that it changed, and that of the
     /// first position that it filled.
     pub async fn touched_groups(&self, block: &Block) -> Vec<u64> {
-        let (level, old_size) = (block.group_level(self.tree), block.size(self.tree));
+        let level = block.group_level(self.tree);
+        let old_size = block.size(self.tree);
         let first_new = (self.size > old_size).then_some(old_size);
         let changes = self.changes(0).await;
         sched::run_by_cost(changes.len(), move || {
@@ -87,7 +88,9 @@ fn hashes_follow(node: &Node, hasher: &TreeHasher, proved: &PartialTree) -> bool
 
 /// The nodes near `top`, and the `count` or fewer subtrees below them.
 fn cut(top: Node, count: usize) -> (Vec<Node>, Vec<Node>) {
-    let (mut above, mut leaves, mut open) = (Vec::new(), Vec::new(), VecDeque::from([top]));
+    let mut above = Vec::new();
+    let mut leaves = Vec::new();
+    let mut open = VecDeque::from([top]);
     while leaves.len() + open.len() < count
         && let Some(node) = open.pop_front()
     {

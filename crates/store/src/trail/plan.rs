@@ -50,7 +50,7 @@ pub(super) struct Subtree {
     pub level: u8,
     pub before: Option<Node>,
     pub after: Option<Node>,
-    /// Its part of the net changes since `before`.
+    /// The subtree's part of the net changes since `before`.
     pub changes: Range<usize>,
 }
 
@@ -77,7 +77,7 @@ struct Draft {
     at: NodeAt,
     /// The levels at which it is hashed with the block's nodes. It ends at the node's top hash.
     run: Range<u8>,
-    /// That of the run's highest level. The others follow it.
+    /// The gate of the run's highest level. The others follow it.
     first_gate: Gate,
     below: Below,
     /// The node that it replaces, whose memory may do for it.
@@ -109,10 +109,10 @@ pub(super) struct Plan {
     /// Subtrees with at most this many changes are left to other plans.
     cut: usize,
     pub left_out: Vec<(Target, Subtree)>,
-    /// Of the subtrees that the plan was made for.
+    /// The targets of the subtrees that the plan was made for.
     results: Vec<Target>,
     circuit: Circuit,
-    /// Each with its last change, so that its parent need not load it again.
+    /// The finished nodes, each with its last change, so that its parent need not load it again.
     nodes: Vec<Option<(Node, u32)>>,
     /// Parents come before their children.
     drafts: Vec<Draft>,
@@ -255,7 +255,8 @@ impl Plan {
         let first_gate = self.circuit.next_gate();
         let mut wire = target.hash;
         for level in run.clone().rev() {
-            let (gate, position) = (self.circuit.add(wire), at.first_leaf() >> level);
+            let gate = self.circuit.add(wire);
+            let position = at.first_leaf() >> level;
             self.siblings.0.push(NodeAt { level, position: position ^ 1 });
             self.siblings.1.push(gate.input(position ^ 1));
             wire = gate.input(position);
@@ -303,7 +304,8 @@ impl Plan {
         let mut set = |wires: &[Wire], hashes: Vec<Field>| {
             wires.iter().zip(hashes).for_each(|(&wire, hash)| circuit.set(wire, hash));
         };
-        let (hasher, mut time_slice) = (source.block.hasher(source.tree), TimeSlice::new());
+        let hasher = source.block.hasher(source.tree);
+        let mut time_slice = TimeSlice::new();
         for (siblings, wires) in
             siblings.0.chunks(SIBLINGS_PER_READ).zip(siblings.1.chunks(SIBLINGS_PER_READ))
         {

@@ -33,8 +33,8 @@ pub(super) struct Published {
 }
 
 impl Cursor {
-    /// The same point on a segment of its own, which has nothing that this fork reverted or will
-    /// write later. The cursor must be hashed.
+    /// Copies this cursor's point onto a segment of its own, which has nothing that this fork
+    /// reverted or will write later. The cursor must be hashed.
     pub async fn copy_to_publish(&self, block: &TrailedBlock) -> Self {
         let segment = Arc::new(Self::start(block, self.tree).segment.published_child());
         segment.copy_in(&self.changes(0).await, self.count).await;

@@ -24,12 +24,15 @@ impl Stopped {
         archive.span_reaching(self.base.folded())?;
         let oldest = self.chain.read().oldest().number;
         let mut checked = Vec::new();
-        // An archive can be ahead of a store that was replaced, whose chain then cannot vouch for the rest.
+        // An archive can be ahead of a store that was replaced, whose chain then cannot vouch for
+        // the rest.
         for span in archive.spans().iter().filter(|span| span.first() <= oldest) {
             let header = |block| self.state().header(block);
-            let (first, last) = (header(span.first())?, header(span.last().min(oldest))?);
+            let first = header(span.first())?;
+            let last = header(span.last().min(oldest))?;
             span.verify_state(&first, &|| Ok(()))?;
-            let (origin, done) = (header(span.origin())?.height.0, AtomicU64::new(0));
+            let origin = header(span.origin())?.height.0;
+            let done = AtomicU64::new(0);
             (origin + 1..=last.height.0).into_par_iter().try_for_each(|height| {
                 let lookup = self.chain.read().canonical_at(Height(height));
                 let lacking = || Code::Corrupt.because(format!("the chain lacks height {height}"));
