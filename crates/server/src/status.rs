@@ -2,8 +2,8 @@
 
 use crate::node::Node;
 use forkwood_proto::proto::{BlockRange, ServerStatus};
-use forkwood_replica::Phase;
-use forkwood_store::ArchiveSummary;
+use forkwood_replica::{Phase, ReplicaStatus};
+use forkwood_store::{ArchiveSummary, Store};
 use forkwood_trees::{BlockNumber, Code, Error};
 use rustix::time::{ClockId, clock_gettime};
 use std::{collections::HashSet, ops::RangeInclusive, sync::atomic::Ordering::Relaxed};
@@ -18,20 +18,7 @@ impl Node {
         let pins: HashSet<_> = forks.iter().map(|fork| fork.watcher.base().number).collect();
         let leads = replica.leader == Some(replica.id);
         let cpu = clock_gettime(ClockId::ProcessCPUTime);
-        let mut counters = vec![
-            ("reads", self.counters.reads.load(Relaxed)),
-            ("writes", self.counters.writes.load(Relaxed)),
-            ("digests_missed", self.counters.digests_missed.load(Relaxed)),
-            ("forks_opened", self.counters.forks_opened.load(Relaxed)),
-            ("requests_stopped", self.counters.requests_stopped.load(Relaxed)),
-            ("forks_resumed", self.counters.forks_resumed.load(Relaxed)),
-            ("forks_lost", self.counters.forks_lost.load(Relaxed)),
-            ("calls_sent_on", self.counters.calls_sent_on.load(Relaxed)),
-            ("regulars", self.forks.rebalancing.regulars()),
-            ("log_bytes", replica.log_bytes),
-            ("peer_bytes_sent", replica.peer_bytes_sent),
-            ("copied_bytes", replica.copied_bytes),
-        ];
+        let counters = self.own_counters(&replica);
         let mut status = ServerStatus {
             id: replica.id.0,
             role: match (replica.is_member, leads) {
@@ -62,56 +49,90 @@ impl Node {
             version: self.config.build.unwrap_or(env!("CARGO_PKG_VERSION")).into(),
             ..ServerStatus::default()
         };
+        add_counters(&mut status, counters);
         if let Ok(store) = self.replica.store() {
-            let (chain, stats) = (store.chain(), store.stats());
-            status.tip = chain.tip.number.0;
-            status.tip_height = chain.tip.height.0;
-            status.finalized = chain.finalized.number.0;
-            status.oldest_readable = chain.oldest.number.0;
-            status.history_blocks = chain.history_blocks;
-            status.fork_bytes = stats.fork_bytes;
-            status.base_bytes = stats.base_bytes;
-            status.folded = stats.folded.0;
-            status.parts = stats.parts.iter().copied().map(u32::from).collect();
-            status.disk_bytes = stats.base_bytes + stats.layer_bytes;
-            status.missing_parts = stats.missing_parts.into_iter().map(u32::from).collect();
-            if status.waiting_for.is_empty() && !status.missing_parts.is_empty() {
-                status.waiting_for = format!("it is fetching parts {:?}", status.missing_parts);
-            }
-            if let Some(archive) = store.archive() {
-                counters.extend([
-                    ("archive_bytes", archive.disk_bytes),
-                    ("archive_gaps", archive.blocks.len() as u64 - 1),
-                    ("archive_faults", archive.fault.is_some().into()),
-                ]);
-                add_archive(&mut status, archive);
-            }
-            counters.extend([
-                ("layers", stats.layers),
-                ("window_keys", stats.window_keys),
-                ("hash_cache_bytes", stats.hash_cache_bytes),
-                ("repairs", stats.repairs),
-                ("key_merges", stats.key_merges),
-                ("holder_rounds", stats.holder_rounds),
-                ("keys_searched", stats.keys_searched),
-                ("leaves_suggested", stats.leaves_suggested),
-                ("scrubs", stats.scrubs),
-                ("base_parts", stats.base_parts.into()),
-                ("audits", stats.audits),
-                ("fetched_part_bytes", stats.fetched_part_bytes),
-                ("folded_bytes", stats.folded_bytes),
-                ("pruned_pins", stats.pins),
-                ("proposals", stats.proposals),
-                ("blocks_adopted", stats.blocks_adopted),
-                ("blocks_pulled", stats.blocks_pulled),
-                ("blocks_rehashed", stats.blocks_rehashed),
-                ("previews", stats.previews),
-                ("proofs_failed", stats.proofs_failed),
-            ]);
+            add_store(&mut status, &store);
         }
-        status.counters = counters.into_iter().map(|(name, count)| (name.into(), count)).collect();
         status
     }
+
+    fn own_counters(&self, replica: &ReplicaStatus) -> Vec<(&'static str, u64)> {
+        vec![
+            ("reads", self.counters.reads.load(Relaxed)),
+            ("writes", self.counters.writes.load(Relaxed)),
+            ("digests_missed", self.counters.digests_missed.load(Relaxed)),
+            ("forks_opened", self.counters.forks_opened.load(Relaxed)),
+            ("requests_stopped", self.counters.requests_stopped.load(Relaxed)),
+            ("forks_resumed", self.counters.forks_resumed.load(Relaxed)),
+            ("forks_lost", self.counters.forks_lost.load(Relaxed)),
+            ("calls_sent_on", self.counters.calls_sent_on.load(Relaxed)),
+            ("regulars", self.forks.rebalancing.regulars()),
+            ("log_bytes", replica.log_bytes),
+            ("peer_bytes_sent", replica.peer_bytes_sent),
+            ("copied_bytes", replica.copied_bytes),
+        ]
+    }
+}
+
+fn add_counters(
+    status: &mut ServerStatus,
+    counters: impl IntoIterator<Item = (&'static str, u64)>,
+) {
+    status.counters.extend(counters.into_iter().map(|(name, count)| (name.into(), count)));
+}
+
+fn add_store(status: &mut ServerStatus, store: &Store) {
+    let (chain, stats) = (store.chain(), store.stats());
+    status.tip = chain.tip.number.0;
+    status.tip_height = chain.tip.height.0;
+    status.finalized = chain.finalized.number.0;
+    status.oldest_readable = chain.oldest.number.0;
+    status.history_blocks = chain.history_blocks;
+    status.fork_bytes = stats.fork_bytes;
+    status.base_bytes = stats.base_bytes;
+    status.folded = stats.folded.0;
+    status.parts = stats.parts.iter().copied().map(u32::from).collect();
+    status.disk_bytes = stats.base_bytes + stats.layer_bytes;
+    status.missing_parts = stats.missing_parts.into_iter().map(u32::from).collect();
+    if status.waiting_for.is_empty() && !status.missing_parts.is_empty() {
+        status.waiting_for = format!("it is fetching parts {:?}", status.missing_parts);
+    }
+    if let Some(archive) = store.archive() {
+        add_counters(
+            status,
+            [
+                ("archive_bytes", archive.disk_bytes),
+                ("archive_gaps", archive.blocks.len() as u64 - 1),
+                ("archive_faults", archive.fault.is_some().into()),
+            ],
+        );
+        add_archive(status, archive);
+    }
+    add_counters(
+        status,
+        [
+            ("layers", stats.layers),
+            ("window_keys", stats.window_keys),
+            ("hash_cache_bytes", stats.hash_cache_bytes),
+            ("repairs", stats.repairs),
+            ("key_merges", stats.key_merges),
+            ("holder_rounds", stats.holder_rounds),
+            ("keys_searched", stats.keys_searched),
+            ("leaves_suggested", stats.leaves_suggested),
+            ("scrubs", stats.scrubs),
+            ("base_parts", stats.base_parts.into()),
+            ("audits", stats.audits),
+            ("fetched_part_bytes", stats.fetched_part_bytes),
+            ("folded_bytes", stats.folded_bytes),
+            ("pruned_pins", stats.pins),
+            ("proposals", stats.proposals),
+            ("blocks_adopted", stats.blocks_adopted),
+            ("blocks_pulled", stats.blocks_pulled),
+            ("blocks_rehashed", stats.blocks_rehashed),
+            ("previews", stats.previews),
+            ("proofs_failed", stats.proofs_failed),
+        ],
+    );
 }
 
 fn add_archive(status: &mut ServerStatus, archive: ArchiveSummary) {
