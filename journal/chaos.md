@@ -420,3 +420,6 @@ The first guess for seed 211 was that the holders had passed the followers over.
 | Keep the last 10 s of entries | It holds the log for the dead too, so short faults would no longer reach the copy |
 | The relay keeps what it was last asked for | A follower that lags also turns to other voters, which have purged it |
 | **The follower's load report names its next entry** | Kept. It reaches every voter with no new message, and lapses 4 s after the last |
+
+Seed 211 with slow links alone, for 50 or 60 s, made 7, 1 and 2 state copies before that change, and none in two runs after it. So a follower now copies in a run only after a longer fault, or damage.
+An archive gets no such hold, since no server keeps anything for one. With blocks of 1,000 transactions on a starved machine, it can therefore still be overtaken in a run.
