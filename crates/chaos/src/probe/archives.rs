@@ -49,7 +49,8 @@ impl Probe {
         errors.next().map_or(Ok(()), Err)
     }
 
-    /// An archive searches with today's indexes, so the keys that came next are the likeliest to leak.
+    /// An archive searches with today's indexes, so the keys that came next are the likeliest to
+    /// leak.
     async fn searches_for_later_leaves(&self, header: &Header) -> Vec<Read> {
         let trees = [TreeId::NOTES, TreeId::NULLIFIERS, TreeId::PUBLIC_DATA];
         let next =

@@ -35,15 +35,16 @@ use std::sync::{Arc, Weak};
 /// origin.
 pub(crate) const ARCHIVE: &str = "archive";
 
-/// Any thread may read and append. Only one at a time adds, indexes or replaces spans.
+/// A store's spans. Any thread may read and append. Only one at a time adds, indexes or replaces
+/// spans.
 pub(crate) struct Archive {
     disk: Disk,
     dir: PathBuf,
-    /// By origin.
+    /// The spans that are open, by origin.
     held: ArcSwap<Vec<Held>>,
     /// Locked to append to the growing span, and to put another in its place.
     appending: Mutex<()>,
-    /// By origin, why a span could not be opened. Its files stay.
+    /// Why each span that failed to open did so, by its origin. Its files stay.
     unopened: Mutex<BTreeMap<BlockNumber, Error>>,
     /// By origin, replaced spans whose files stay until nothing reads them.
     replaced: Mutex<BTreeMap<BlockNumber, Weak<Span>>>,
@@ -91,16 +92,22 @@ impl Archive {
                 Err(error) => return Err(error),
             }
         }
-        let (held, (appending, replaced)) = (ArcSwap::from_pointee(held), Default::default());
-        Ok(Self { disk: disk.clone(), dir, held, appending, unopened: unopened.into(), replaced })
+        Ok(Self {
+            disk: disk.clone(),
+            dir,
+            held: ArcSwap::from_pointee(held),
+            appending: Mutex::default(),
+            unopened: unopened.into(),
+            replaced: Mutex::default(),
+        })
     }
 
-    /// By origin.
+    /// The open spans with their key indexes, by origin.
     pub fn held(&self) -> Vec<Held> {
         self.held.load().to_vec()
     }
 
-    /// By origin.
+    /// The open spans, by origin.
     pub fn spans(&self) -> Vec<Arc<Span>> {
         self.held.load().iter().map(|held| held.span.clone()).collect()
     }
@@ -282,7 +289,7 @@ impl Archive {
         Ok(self.disk.free_bytes(&self.dir)?)
     }
 
-    /// In place of any span with the same origin, and of those with the origins `gone`.
+    /// Holds `new` in place of any span with the same origin, and of those with the origins `gone`.
     fn put(&self, new: Held, gone: &[BlockNumber]) {
         let mut held = self.held();
         held.retain(|it| {

@@ -24,7 +24,7 @@ use std::sync::Arc;
 /// A batch of layers shares one sync. It ends once it has passed either.
 const LAYERS_PER_BATCH: usize = 256;
 const BYTES_PER_BATCH: u64 = 64 << 20;
-/// So many layers are fetched at once.
+/// This many layers are fetched at once.
 const PARALLEL_PULLS: usize = 8;
 
 /// Whether the store in `dir`, which is not open, would have to begin its archive or leave a gap in
@@ -69,7 +69,7 @@ pub async fn copy_archive(
     .await
 }
 
-/// A span of a peer's.
+/// A span that a peer can lend.
 pub(crate) struct Offer {
     link: Link,
     donor: ServerId,
@@ -77,7 +77,8 @@ pub(crate) struct Offer {
 }
 
 impl Offer {
-    /// Those of the peers that answer, by origin. It fails only if there is one peer. It blocks.
+    /// The offers of the peers that answer, by origin. It fails only if there is one peer. It
+    /// blocks.
     pub fn ask_all(link: &Link) -> Result<Vec<Self>> {
         let ask = |donor| {
             let spans = link.ask::<Vec<LentSpan>>(donor, &Request::Archive(ArchiveRequest::Spans));
@@ -100,10 +101,10 @@ impl Offer {
     }
 }
 
-/// All its calls block.
+/// Fills one archive from its peers' offers. All its calls block.
 pub(crate) struct ArchiveCopy<'a> {
     pub archive: &'a Archive,
-    /// It alone says which blocks are canonical, and what their roots are.
+    /// The chain alone says which blocks are canonical, and what their roots are.
     pub chain: &'a RwLock<Chain>,
     pub offers: Vec<Offer>,
     pub fetched: &'a (dyn Fn(u64) + Sync),
@@ -188,7 +189,8 @@ impl ArchiveCopy<'_> {
         }
     }
 
-    /// The next batch, and none after `until`. It fails only if the first cannot be fetched.
+    /// The next batch of layers after `block`, with none after `until`. It fails only if the first
+    /// cannot be fetched.
     fn layers_after(&self, block: BlockNumber, until: BlockNumber) -> Result<Vec<Layer>> {
         let (mut layers, mut bytes) = (Vec::<Layer>::new(), 0);
         if block >= until {
@@ -217,7 +219,8 @@ impl ArchiveCopy<'_> {
         Ok(layers)
     }
 
-    /// From another span here, or else from any peer. `None` if none says that it has the layer.
+    /// A block's layer from another span here, or else from any peer. `None` if none says that it
+    /// has it.
     fn fetch(&self, header: &Header) -> Result<Option<Layer>> {
         let (block, spans) = (header.number, self.archive.spans());
         let own = spans.iter().filter(|span| span.has_layer(block));

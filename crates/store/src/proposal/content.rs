@@ -17,9 +17,9 @@ pub(super) struct Content {
 
 /// Where a proposal's state is read from. Its commit swaps one for another with the same answers.
 pub(super) enum Source {
-    /// Its parent, with hashed cursors at the end of its writes.
+    /// A view of the proposal's parent, with hashed cursors at the end of its writes.
     Sealed { view: View, parent: Option<Arc<Sealed>> },
-    /// The block that it became.
+    /// The block that the proposal became.
     Committed(View),
 }
 

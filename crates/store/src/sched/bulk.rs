@@ -1,4 +1,5 @@
-//! Running bulk work on threads of its own, so that it gives way to short requests and still gets on.
+//! Running bulk work on threads of its own, so that it gives way to short requests and still gets
+//! on.
 //!
 //! | Work | Threads that it may have | Gives its core up |
 //! |---|---|---|

@@ -11,7 +11,8 @@ use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::Sleep;
 
-/// On a full machine, background work has one thread for this many cores. Hurried work leaves those.
+/// On a full machine, background work has one thread for this many cores. Hurried work leaves
+/// those.
 const CORES_PER_RESERVED_THREAD: usize = 4;
 
 static BACKGROUND_THREADS: AtomicUsize = AtomicUsize::new(0);

@@ -1,4 +1,5 @@
-//! The right to do work that several forks need. Whoever waits for it lends the holder its priority.
+//! The right to do work that several forks need. Whoever waits for it lends the holder its
+//! priority.
 
 use super::work::Work;
 use parking_lot::Mutex;
@@ -6,11 +7,12 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::watch;
 
-/// Unlike a lock it has no queue. Most who wait find their work done, and in a queue each of them
-/// would have to be scheduled before the next could even look.
+/// Lets one request do a piece of work while others wait for it. Unlike a lock it has no queue.
+/// Most who wait find their work done, and in a queue each of them would have to be scheduled
+/// before the next could even look.
 pub(crate) struct SingleFlight<Key>(Mutex<Option<InFlight<Key>>>);
 
-/// Another's turn.
+/// Work that another request is doing.
 #[derive(Clone)]
 pub(crate) struct InFlight<Key> {
     /// What the holder set out to do.

@@ -15,7 +15,8 @@ use std::time::{Duration, Instant};
 
 /// A request that has used this much is bulk work. Ordinary ones never change threads.
 const BULK_AFTER_NS: u64 = 16_000_000;
-/// So is any that needs a second slice while its client uses more than this many cores.
+/// A request is also bulk work if it needs a second slice while its client uses more than this many
+/// cores.
 const CORES_PER_CLIENT: u64 = 2;
 /// A client's use is averaged over about this long.
 const AVERAGED_NS: u64 = 50_000_000;
@@ -45,12 +46,12 @@ pub struct Share {
 struct Usage {
     /// When the client's work so far would have ended on [`CORES_PER_CLIENT`] cores.
     paid_until_ns: AtomicU64,
-    /// Its place in the queue for bulk threads.
+    /// The client's place in the queue for bulk threads.
     bulk_clock_ns: AtomicU64,
 }
 
 impl Share {
-    /// The same share for one request, which from `started` on is followed by the timeline.
+    /// This share for one request, which from `started` on is followed by the timeline.
     pub fn timed(&self, started: Instant) -> (Self, Arc<Timeline>) {
         let timeline = Timeline::new(started);
         (Self { usage: self.usage.clone(), timeline: Some(timeline.clone()) }, timeline)
@@ -168,7 +169,7 @@ impl Work {
         1 + self.request().followers.load(Relaxed)
     }
 
-    /// The same for all work of one client, and 0 for the store's own.
+    /// A number that is the same for all work of one client, and 0 for the store's own.
     pub fn client_id(&self) -> usize {
         self.share.as_ref().map_or(0, |share| Arc::as_ptr(&share.usage).addr())
     }

@@ -18,7 +18,7 @@ struct Chunk {
     len: usize,
     /// Lets a cursor far behind the segment's end pass over what it cannot see.
     oldest: u32,
-    /// Past `len` these are the largest value.
+    /// The top bits of each entry's key. Past `len` they are the largest value.
     tops: [u32; CHUNK_ENTRIES],
     places: [u32; CHUNK_ENTRIES],
 }
@@ -128,7 +128,7 @@ fn name_of(changes: &[Change], place: u32) -> Name {
     (change.leaf.key, change.index)
 }
 
-/// Never the largest value, since a field has 254 bits.
+/// The top bits of a key. They are never the largest value, since a field has 254 bits.
 #[inline]
 fn top(key: &Field) -> u32 {
     (key.word(0) >> 32) as u32

@@ -50,17 +50,19 @@ use std::time::{Duration, Instant};
 
 /// Changes copied under one hold of a segment's lock.
 const CHANGES_PER_STEP: u32 = 2048;
-/// An old group's leaves, in a multiproof, in its encoding and in the layer.
+/// The memory for an old group's leaves: in a multiproof, in its encoding and in the layer.
 const PROVED_GROUP_BYTES: u64 = 1400;
-/// One level of its path: a sibling, a pair of a partial tree, and a node of the layer.
+/// The memory for one level of a proved group's path: a sibling, a pair of a partial tree, and a
+/// node of the layer.
 const PROVED_LEVEL_BYTES: u64 = 160;
-/// A new leaf's record, key and share of the nodes.
+/// The memory for a new leaf's record, key and share of the nodes.
 const LAYER_LEAF_BYTES: u64 = 200;
 /// The reverted tries that a trail keeps for other forks, of at most [`points::NEAR`] changes each.
 const MAX_TRIES: usize = 4096;
 const MAX_ROOTED: usize = 1024;
 const MAX_LINGERING: usize = 8;
-/// Long enough for a slot's commit to arrive after the validators here have closed their forks.
+/// How long cursors are kept for other forks: long enough for a slot's commit to arrive after the
+/// validators here have closed their forks.
 const LINGER: Duration = Duration::from_secs(6);
 
 /// Memory that one or more forks keep alive. Among live holdings, equal ids are the same memory.
@@ -79,11 +81,11 @@ pub(crate) struct Trail {
 }
 
 struct Trie {
-    /// Has branches and no changes of its own.
+    /// The first segment, which has branches and no changes of its own.
     start: Arc<Segment>,
     /// Cursors whose roots were asked for, so that a commit can adopt their hashes. Newest last.
     rooted: VecDeque<Rooted>,
-    /// Keeps the last few of those that several forks shared.
+    /// Keeps alive the last few rooted cursors that several forks shared.
     lingering: VecDeque<(Instant, Cursor)>,
     /// Keeps the ends of writes that a fork reverted while it was following others. Oldest first.
     tries: VecDeque<(Instant, Cursor)>,
@@ -108,12 +110,13 @@ pub(crate) struct Cursor {
     pub count: u32,
     /// The part of `count` that is padding.
     padding: u32,
-    /// A fork's may grow only within the budget for forks. A commit's must always be able to.
+    /// A fork's cursor may grow only within the budget for forks. A commit's must always be able
+    /// to.
     pub is_budgeted: bool,
     pub audience: Audience,
-    /// It cannot move onto any of the first this many published segments.
+    /// How many of the published segments, oldest first, this cursor is known not to fit.
     ruled_out: u32,
-    /// The trail's when this cursor started.
+    /// The trail's generation when this cursor started.
     generation: u32,
     segment: Arc<Segment>,
     /// The nearest point at or before this one that the fork has hashed.
@@ -240,7 +243,7 @@ impl Cursor {
         }
     }
 
-    /// Without the padding.
+    /// The changes from the base to here, without the padding.
     pub fn change_count(&self) -> u32 {
         self.count - self.padding
     }

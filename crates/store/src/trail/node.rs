@@ -84,7 +84,7 @@ impl Node {
         }
     }
 
-    /// From its own level up.
+    /// The node's hashes, from its own level up.
     #[inline]
     pub fn hashes(&self) -> &[Field] {
         &self.0.slice

@@ -72,8 +72,8 @@ impl Overlay {
         }
     }
 
-    /// For each index, the level of its highest ancestor that has no other changed leaf. All go down
-    /// in step, so that their cache misses overlap.
+    /// For each index, the level of its highest ancestor that has no other changed leaf. All go
+    /// down in step, so that their cache misses overlap.
     pub(super) fn free_levels(&self, indices: impl Iterator<Item = u64>) -> Vec<u8> {
         let mut paths: Vec<_> =
             indices.enumerate().map(|(at, index)| (at, index, self.top())).collect();

@@ -17,7 +17,7 @@ use futures::future::join_all;
 use std::convert::Infallible;
 use std::time::Duration;
 
-/// About a slice, if all are path reads that miss the cache.
+/// The reads between two yields. They take about a slice if all are path reads that miss the cache.
 const READS_PER_STEP: usize = 32;
 /// The fewest paths that are worth waking a core for.
 const PATHS_PER_PIECE: usize = 16;
