@@ -38,8 +38,9 @@ The store's and the server's `lib.rs` list their modules in groups, lowest first
 | The rule for a low leaf | `low_leaf_after`. The reference trees keep their own, on purpose |
 | Memory that counts against the budget for forks | `Charge`, in place of three destructors |
 | Magic, version and checksum | `record::open_versioned` for the two manifests that read a version. The others only compare a prefix |
-| Wrappers for `spawn_blocking` | One in each of `store`, `replica` and `proto`. The replica's must fail at shutdown, where the others wait to be dropped |
+| Wrappers for `spawn_blocking` | One in each of `store`, `replica` and `proto`. The replica's gives an error at shutdown, where the others wait to be dropped |
 | Hedging, and trees of relays | Left. The two hedgers and the two trees choose by different facts, and share only a timer or a division |
+| Logging a first failure and trying again | Left. It is two lines in each job, and each keeps its error for another reader |
 
 ## Server ids
 
@@ -52,3 +53,7 @@ The public client keeps `u64`, as released.
 
 The renames were a script over identifiers and comments that leaves string literals alone, so no metric, message or file name could change. `era`, `regulars`, `stamp` and `Share` stay, since the manual, a metric or the embedded
 store's interface shows them.
+
+"Archive" had come to mean both the chain's index and a follower that keeps every block. The first is now `ChainIndex`, and only the released option `archive_every_events` keeps the old word.
+
+`LeafIndex` is the type of the public interface and of the key indexes. Inside the store, trails and blocks still pass leaf indices as `u64`, beside positions and sizes.
