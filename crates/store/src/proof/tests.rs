@@ -1,10 +1,12 @@
 //! A record may be stale when a fork reads it and sound again when the proof does. Sibling blocks
 //! stand for the two moments.
 
+use crate::record::NodeAt;
 use crate::view::View;
 use crate::{Options, Store};
 use forkwood_disk::Simulator;
-use forkwood_trees::{BlockNumber, Field, Genesis, Item, TreeId, Write};
+use forkwood_trees::{BlockNumber, Field, Genesis, Item, Seed, TreeId, Write};
+use std::sync::Arc;
 
 const TREE: TreeId = TreeId::PUBLIC_DATA;
 
@@ -71,8 +73,8 @@ async fn a_multiproof_with_any_field_changed_added_or_missing_is_refused() {
     assert!(sound.verify(&block, TREE).await.is_some());
     for change in 0..2 * leaves + siblings + 3 {
         let mut proof = read().await;
-        let groups = std::sync::Arc::make_mut(&mut proof.groups);
-        let beside = std::sync::Arc::make_mut(&mut proof.siblings);
+        let groups = Arc::make_mut(&mut proof.groups);
+        let beside = Arc::make_mut(&mut proof.siblings);
         // As from a peer, so that the leaves are judged by the root alone.
         groups.hashes.clear();
         match change.checked_sub(2 * leaves) {
@@ -84,5 +86,41 @@ async fn a_multiproof_with_any_field_changed_added_or_missing_is_refused() {
             Some(sibling) => beside[sibling - 3] = wrong,
         }
         assert!(proof.verify(&block, TREE).await.is_none(), "change {change}");
+    }
+}
+
+#[tokio::test]
+async fn a_large_multiproof_has_the_block_s_nodes_and_a_change_anywhere_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let genesis = Genesis { seed: Some(Seed { seed: 1, leaves: 100_000 }), ..Genesis::default() };
+    Store::create(dir.path(), &genesis, 2, &Options::default(), &|_| ()).unwrap();
+    let store = Store::open(dir.path(), Options::default()).unwrap();
+    let block = store.snapshot(store.tip().number).unwrap().0.block;
+    let (hasher, last) = (block.hasher(TREE), block.size(TREE) / 4);
+    let scattered = Vec::from_iter((0..last).filter(|group| group * group % 23 == 2).chain([last]));
+    let crowded = (0..2000).step_by(9).chain(2000..2500).chain((2500..last).step_by(301)).collect();
+
+    for positions in [scattered, crowded] {
+        let sound = block.read_multiproof(TREE, positions.clone()).await.unwrap();
+        let proved = sound.clone().verify(&block, TREE).await.unwrap();
+        let path = |group: &u64| {
+            let index = 4 * group;
+            (0..15).map(move |level| NodeAt { level, position: index >> level ^ 1 })
+        };
+        let wants: Vec<NodeAt> = positions.iter().flat_map(path).collect();
+        let found = wants.iter().map(|&at| proved.node(hasher, at).unwrap());
+        assert_eq!(Vec::from_iter(found), block.nodes(TREE, &wants).await.unwrap());
+        let untouched = (0..last).find(|group| !positions.contains(group)).unwrap();
+        assert_eq!(proved.node(hasher, NodeAt { level: 0, position: 4 * untouched }), None);
+
+        for tenth in 0..10 {
+            let (mut with_leaf, mut with_sibling) = (sound.clone(), sound.clone());
+            let groups = Arc::make_mut(&mut with_leaf.groups);
+            groups.hashes.clear();
+            groups.leaves[4 * positions.len() * tenth / 10].value = 12_345.into();
+            Arc::make_mut(&mut with_sibling.siblings)[sound.siblings.len() * tenth / 10] = 1.into();
+            assert!(with_leaf.verify(&block, TREE).await.is_none());
+            assert!(with_sibling.verify(&block, TREE).await.is_none());
+        }
     }
 }

@@ -156,9 +156,9 @@ mod tests {
     fn the_commit_path_goes_before_every_client_and_its_long_steps_last() {
         let mut queue = FairQueue::default();
         queue.push(Some(&AtomicU64::new(0)), None, "client");
-        queue.push(None, Some(&step(1)), "proof");
-        queue.push(None, None, "layer");
+        queue.push(None, Some(&step(1)), "long");
+        queue.push(None, None, "short");
         let popped = [(); 4].map(|()| queue.pop(|_| true));
-        assert_eq!(popped, [Some("layer"), Some("proof"), Some("client"), None]);
+        assert_eq!(popped, [Some("short"), Some("long"), Some("client"), None]);
     }
 }
