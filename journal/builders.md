@@ -73,6 +73,43 @@ will end. 80 validators, as above:
 The last two rows are equal within the noise there. On a busy Zen 5, two rounds each gave 80 and 106 ms against 41 and 62. The work is sure to be needed, so it no longer
 waits for an idle core. It now runs on published segments only, where the whole block is known.
 
+## Counting again, in a server
+
+Breakpoint counters on the three IFMA kernels, in one server with 13 million leaves, as the difference between `bench` with six builders and with one. The least is from a model that hashes
+each changed node once at each point where its tree is asked for a path or a root, at 12 million leaves.
+
+| A builder's hashes | Calls for sixteen; eight; one | Lanes paid for | The least | With the level that is not stored |
+|---|---|---|---|---|
+| Default | 28,800; 2,200; 4,200 | 482,000 | 445,000 | 469,000 |
+| Transfers, which ask only for roots | 19,100; 1,100; 800 | 316,000 | Not modelled. A default block's roots alone need 292,000 | 316,000 for that block |
+
+So within 3% nothing is hashed that no answer needs, and the lanes are full. The wide kernel is [at the multiplier's limit](hash-kernel.md#fewer-products-more-additions). Without IFMA hashing is
+four fifths of the CPU, so there the build cannot gain much more.
+
+What is left with IFMA, in the embedded store on a busy Zen 5, for each 1,000 samples in the vector kernels' rounds:
+
+| Samples | |
+|---|---|
+| 105 | Prefetch instructions that wait, for the overlay's nodes, the block's records and the key indexes |
+| 48 | The allocator |
+| 38 | Lone hashes |
+| 30 | Converting the kernel's inputs and outputs |
+| 300 | All else outside the operating system. No line has over 16 |
+
+No row is over 7% of a builder, and none can be removed whole. On paper, keeping a node's hash in its parent would spare the visit to each unchanged sibling, for 1% and 64 more bytes a branch. It was not built.
+
+## Paths in two trees
+
+A path in an append-only tree needs some 20 hashes, each waiting for the last. If the request also has a path in an indexed tree, that tree now leaves room for one of them in every second vector.
+In the example's job `two-paths`, which asks for both after each write as the comparison with Aztec does, three runs each:
+
+| Share of the profile | Each tree alone | **Together** |
+|---|---|---|
+| The one-lane kernel | 6.8; 6.6; 6.8% | 2.0; 2.2; 1.6% |
+| The eight-lane kernel's partial rounds | 3.6; 3.8; 4.0% | 3.2; 3.1; 2.9% |
+
+The hashes that moved cost about 1.3% in the wide kernel, so the gain is about 4%. A ninth of the default workload's requests have both paths, which on paper gains 0.3%.
+
 ## Where it stands
 
 | Thousands of hash-times | 0.1.0 | Now | Ratio |

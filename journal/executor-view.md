@@ -102,6 +102,6 @@ One 8-core server of 60 million leaves with six builders, which is a fifth of th
 On five such servers, on a day when a hash took 1.9 µs under load, hashing alone allowed 0.63 s, and the build took 1.53 s of a slot of 2.29. Validators then took 261 ms on average and the servers received 99 MB, against
 450 ms and 664 MB before they knew a publication's writes.
 
-On the one server the build took 0.73 s at p50, with the cores about 88% busy, so no order of the work helps: every builder finishes near the end, and nobody knows the proposer sooner. To reach 0.5 s, all that is not
+On the one server the build took 0.73 s at p50, with the cores about 88% busy, and every builder finished near the end. They now [end one after another](scheduling.md#long-steps-one-after-another). For the last to reach 0.5 s, all that is not
 hashing would have to shrink to a third. The one piece of that which is done twice is the look-up of each key, for its value and again for its write. Keeping the first for the second would save about 5%
 of the server's CPU by the profile. It was not built, since a miss may go to another server than the fork's, and the kept answers would be a builder's secret.

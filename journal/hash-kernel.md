@@ -141,3 +141,21 @@ products, for one to eight more states a call. On paper that gains up to a quart
 
 Nothing was found on paper for the IFMA kernel either. A partial round has four independent constants, so no change of basis leaves fewer than four products. The direct form
 of the recurrence saves 10 IFMA of 490 a round, and loses them in converting to it and back.
+
+## Fewer products, more additions
+
+On a Zen 5 at its quickest, a bare loop takes 154 ps an IFMA, which makes 688 ns for a hash's share of 35,760. The kernel took 700 in the same minutes. So only fewer products can help,
+and the same loop kept its speed with one addition beside each product. Two ways to trade the one for the other were built together, and gave the old kernel's hashes on 64 inputs:
+
+- The sum of the last three words follows a recurrence in its last three values and S-boxes. Winograd's filter F(2, 3) gives two rounds of that for eight products with constants, with one reduction a round.
+- Each product then takes six 44-bit digits, which leaves room for Winograd's inner product: 36 IFMA in place of 50.
+
+A partial round falls from 490 IFMA to 414, and a hash by 10%. Its other vector instructions rise from about 220 to 360. Each variant took turns with the old kernel 4,000 times on a busy machine:
+
+| Median time, over the old kernel's | Two vectors | One |
+|---|---|---|
+| As intrinsics, which LLVM reordered and spilled | 1.44 | 1.28 |
+| The inner products in assembly, in the best of seven orders | 1.02 | 0.98 |
+| The old rounds, with bytes converted in vectors and no product for constant inputs | 0.99 | 0.99 |
+
+None was committed. **Wrong guess:** that the adders' spare time was free. A round then needs all four vector pipes for over nine tenths of its cycles, which the compiled code did not reach.

@@ -42,7 +42,19 @@ holders a copy, two to a VM. Times are medians from `cargo run --release --examp
 
 The aim was 1.05. A read or a hash asks each pending proposal before the block, where a committed block has one shortcut table and one key index for all its layers. In a
 profile on one machine, where the ratio was 1.17 to 1.24, finding siblings in the proposals' overlays took 4% of the time, and their keys and leaves 2%. Sharing the way down between
-neighbouring siblings saved little. A table of changed nodes and a filter of keys for each proposal are the next things to try.
+neighbouring siblings saved little. Two things were then added:
+
+- **A table of changed nodes** for a proposal's upper levels: a bit for each node, and the hashes in order. Its lowest row is sparse, so it rules out most lower nodes too. It is made when a fork first asks for many.
+- **A filter of gaps** for each segment of a trail: one bit for each range of keys whose low leaf the segment may have added. A filter of keys would not do, since most keys that are looked up are absent.
+
+| Samples that `ahead=2` adds, for each 1,000 in the hash kernel's rounds | Before | After, two runs |
+|---|---|---|
+| Finding siblings in proposals | 134 | 57; 46 |
+| Searching their keys | 78 | 9; under 12 |
+| Their leaves, and the paths of reads | 29 | 27; 22 |
+
+That is one server with 4 builders and 50 validators on a busy machine, whose whole profile has 2,000 to 2,600 samples on this scale. So the two save about 6% of its CPU with `ahead=2`. The table's hashes have been
+prefetched since. Runs of five slots differed by more than that: their CPU gave ratios of 1.08 and 1.19. The separate machines were not measured again.
 
 Over 1,000 blocks with `ahead=2`, a server's forks and proposals held 478, 438, 446 and 459 MiB in the four quarters. Its resident memory went from 1,497 to 1,662 MiB as the
 state grew more than fourfold; 91 MiB of that is the hash cache filling.

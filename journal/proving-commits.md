@@ -52,6 +52,20 @@ A proof is about 415,000 hashes in full lanes, so only fewer hashes or fewer pro
 The second and third rows together, with any other change between `4e6e3b3` and `2dfcd60`, took the commit of an unpublished default block from 214 to 382 ms down to 90 to 98 ms. That is three runs of seven blocks each,
 on three voters with 6 million leaves on a quiet 32-core machine without IFMA. The CPU is the same. Version 0.1.0, which proves nothing, took about 41 ms on such a machine.
 
+Two more ways to shorten an unpublished commit were built, and neither was committed. The times are of the proof and the layer of a default block, from the `builders` example's job `commit`: embedded,
+8 million leaves, 8 cores of a busy Zen 5. Each is the median of a run of 7 or 9 blocks.
+
+| | ms |
+|---|---|
+| As it is | 77; 76; 81 |
+| Subtrees hashed from leaf to top in one job, with no wait at each level | 86; 95; 92 |
+| That, with the layer's steps ahead of the proof's jobs in the queue | 83; 123; 76 |
+| As it is, in later runs | 79; 78; 136 |
+| Only the order, in turn with those | 118; 86; 115 |
+
+The work is 530 ms of CPU, so 8 cores need 66 ms whatever the order. The slow runs waited for fresh pages. Neither idea was measured on more cores, where the layer's chain of steps is the longer one.
+On paper, trusting the upper levels from memory saves 9% of the hashes. Starting the proof when a committer asks for roots gains nothing if the commit follows at once, and 29 builders would pay for it.
+
 ## Other servers
 
 The log entry carries a 128-bit digest of the layer's records, key lists included. A layer is the same bytes on every server, so a

@@ -174,3 +174,29 @@ from 1.54 to 1.46 s. Both have since been rebuilt in that direction, in `5266321
 Foreseeing was [measured again](publishing.md#validators-that-arrive-while-it-is-hashed) with the rule for hurried work, and so was [crowding](placement.md#near-against-even). Both stay.
 
 **Not measured alone:** longer slices for work that others wait for, and the rule that makes a client on more than two cores bulk work. The first needs a full server and the second a greedy client.
+
+## Long steps, one after another
+
+Builders on an executor's view each hash a whole block at the same moment. With even shares they all end when the last does, and so does the proposer. The server cannot know which one that is,
+but if they end in turn, a random one is done in little over half the time.
+
+| Option | |
+|---|---|
+| Hash behind the execution | The execution is a fifth of the build or less, and the cores are full after it. Only reasoned |
+| A lock or a first-come queue for large hashings | One that waits for a disk, or is huge, stalls the others. Only reasoned |
+| Order by the client's clock plus the work that is left | A step that has waited starts its wait again after each quantum. A stream of new clients starved it in a model of the queue |
+| **Order by a finish time that is fixed when the step starts, and by the clock once that is passed** | Kept. Shorter work still goes first, and a wrong estimate only brings back even shares |
+
+One server with 9 to 18 million leaves and the generator on 8 cores of a busy Zen 5, with a fifth of `execution=transfers key_skew=1`: 6 builders and 80 validators, 13 slots on a clock of 1.4 s.
+One binary did both, with the machine's count of idle cores ignored. Five pairs of runs, in ms:
+
+| | Even shares | **In turn** |
+|---|---|---|
+| Build p50 | 522; 498; 519; 520; 587 | 342; 403; 386; 415; 470 |
+| Validate p50 | 228; 416; 222; 238; 232 | 311; 517; 243; 276; 274 |
+| Slot p50 | 756; 943; 746; 775; 837 | 674; 894; 604; 676; 727 |
+| Worst slot | 833; 1,222; 961; 854; 990 | 761; 1,170; 858; 733; 776 |
+| Slowest builder | 590; 758; 717; 586; 700 | 807; 918; 995; 786; 795 |
+
+The builders that lose now run beside the validators and give way to them, so both take longer. A proposer that is last in turn gains nothing, so a long run's p99 should not change. With `pace=flat` the cores are
+always full, and the slot did not change either. In a sixth pair the run in turn had one commit wait 29 s while the server logged nothing. The machine's disk was about full, which is the likely cause.
