@@ -48,7 +48,8 @@ A request ran to its end whatever became of its fork, and a client sent all that
 | A reset of the stream | A proxy sends the same when a link breaks, and that must lose no fork |
 | Pause a request while its stream is broken | Other forks may be waiting for its look-ups or hashes |
 | **`resume` with `close`, on a new stream** | Kept. It also works after a break, and a server of 0.1.0 takes it for a resume and a close |
-| **A stream that has been broken for 10 s under a running request** | Kept, for clients that crash |
+| A stream that has been broken for 10 s under a running request | The run above had this. It broke the promise that a fork lives for its lease |
+| **The same after a lease** | Kept, for clients that crash. Their queued requests never start |
 
 Stopping needed no new rule on the trails, since whoever waits for abandoned work already takes it over. In the run above 22 requests were stopped, so it owes little to this. The stall that it guards against was not reproduced.
 A TypeScript client cannot tell that a promise has been dropped, so its `close` still waits for the calls before it.

@@ -17,6 +17,7 @@ import { watchTip } from './tip-watch.js';
 import { Cluster, type Routing } from './transport/cluster.js';
 import { encode } from './transport/codec.js';
 import type { Link } from './transport/link.js';
+import { releasingLosers } from './transport/tries.js';
 import type { ChainSummary, ExpectedRoots, Header, Proposal } from './types.js';
 import type { View } from './view.js';
 
@@ -254,26 +255,17 @@ export class Client implements AsyncDisposable {
   }
 
   async #open(parent: Parent, server?: number): Promise<Pipeline> {
-    const tried: Promise<Pipeline>[] = [];
-    const open = (link: Link, maxLagMs?: number): Promise<Pipeline> => {
-      const opening = Pipeline.open(link, parent, this.#spares, maxLagMs);
-      tried.push(opening);
-      return opening;
-    };
     const routing = { forFork: true, server, block: parent.block };
-    let taken: Pipeline | undefined;
-    try {
-      taken = await (parent.proposal
-        ? this.#proposals.onReader(parent.proposal, open, routing)
-        : this.#cluster.onFirst(open, routing));
-      if (taken.isCrowded) this.#cluster.chooseFavouriteAnew(taken.link);
-      return taken;
-    } finally {
-      // A silent server that lost the race may still open its fork.
-      for (const opening of tried) {
-        opening.then((fork) => (fork === taken ? undefined : fork.close())).catch(() => {});
-      }
-    }
+    const pipeline = await releasingLosers(
+      (link, maxLagMs) => Pipeline.open(link, parent, this.#spares, maxLagMs),
+      (open) =>
+        parent.proposal
+          ? this.#proposals.onReader(parent.proposal, open, routing)
+          : this.#cluster.onFirst(open, routing),
+      (late) => late.close(),
+    );
+    if (pipeline.isCrowded) this.#cluster.chooseFavouriteAnew(pipeline.link);
+    return pipeline;
   }
 
   #outcome(id: Buffer, isQuestion = false): Promise<proto.Header> {

@@ -4,6 +4,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import * as proto from './generated/forkwood.js';
 import type { Cluster } from './transport/cluster.js';
 import { decode } from './transport/codec.js';
+import { releasingLosers } from './transport/tries.js';
 
 /** Keeps a server that ends each watch at once from being asked in a tight loop. */
 const REWATCH_PAUSE_MS = 20;
@@ -14,11 +15,15 @@ export async function* watchTip(
 ): AsyncGenerator<proto.Header> {
   let last: number | undefined;
   while (!signal?.aborted) {
-    const { call, first } = await cluster.onFirst(async (link, maxLagMs) => {
-      const call = await link.call('WatchTip', maxLagMs);
-      call.send([], true);
-      return { call, first: await call.expect() };
-    });
+    const { call, first } = await releasingLosers(
+      async (link, maxLagMs) => {
+        const call = await link.call('WatchTip', maxLagMs);
+        call.send([], true);
+        return { call, first: await call.expect() };
+      },
+      (watch) => cluster.onFirst(watch),
+      (late) => late.call.cancel(),
+    );
     const cancel = () => call.cancel();
     signal?.addEventListener('abort', cancel);
     try {

@@ -42,3 +42,26 @@ export class Tries<T> {
     return ended;
   }
 }
+
+/**
+ * For a `call` whose answer must be closed. `route` may race it on two servers, and what the silent
+ * one gives too late is passed to `release`.
+ */
+export async function releasingLosers<T>(
+  call: CallOn<T>,
+  route: (call: CallOn<T>) => Promise<T>,
+  release: (late: T) => unknown,
+): Promise<T> {
+  const tried: Promise<T>[] = [];
+  let taken: T | undefined;
+  try {
+    taken = await route((link, maxLagMs) => {
+      const answer = call(link, maxLagMs);
+      tried.push(answer);
+      return answer;
+    });
+    return taken;
+  } finally {
+    for (const answer of tried) answer.then((it) => it === taken || release(it)).catch(() => {});
+  }
+}

@@ -20,8 +20,6 @@ use tokio::time::sleep;
 
 /// A small request that takes this long is logged, with where its time went.
 const SLOW_REQUEST: Duration = Duration::from_millis(100);
-/// A client that waits for an answer resumes at once, and by default gives up after 6 s.
-const RESUME_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Session {
     pub(super) async fn serve_batch(
@@ -66,14 +64,14 @@ impl Session {
         let (fork, node) = (self.fork.watcher(), self.node.clone());
         let deserted = async {
             stream.until_broken().await;
-            Box::pin(sleep(RESUME_TIMEOUT.min(node.lease))).await;
+            Box::pin(sleep(node.lease)).await;
             // A new stream waits in the session's mailbox until the request has ended.
             let is_resumed =
                 |it: &Arc<LiveFork>| it.watcher.id() == fork.id() && it.signals.capacity() == 0;
             if node.forks.all().iter().any(is_resumed) {
                 pending::<()>().await;
             }
-            fork.revoke("its stream broke under a running request, and was not resumed")
+            fork.revoke("its lease ran out after its stream broke")
         };
         let why = tokio::select! {
             biased;
