@@ -255,7 +255,11 @@ impl Inner {
     /// One pass over the archive's checksums. `throttle` is told the bytes read, and its error ends
     /// the pass. It blocks.
     pub(super) fn scrub_archive(&self, throttle: &mut dyn FnMut(u64) -> Result<()>) -> Result<()> {
-        for held in self.archived.iter().flat_map(|archived| archived.archive.held()) {
+        let Some(Archived { archive, .. }) = &self.archived else { return Ok(()) };
+        // A pass can take days, and a replaced span's files stay for as long as it is held.
+        let origins = Vec::from_iter(archive.spans().iter().map(|span| span.origin()));
+        let with_origin = |origin| archive.held().into_iter().find(|it| it.span.origin() == origin);
+        for held in origins.into_iter().filter_map(with_origin) {
             let replaced = || Code::Unavailable.because("the span has been replaced");
             let scrubbed = self.scrub_span(&held, &mut |bytes| match held.span.is_retired() {
                 true => Err(replaced()),
