@@ -22,7 +22,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-/// For how long a server may go on giving the same reason for not serving.
+/// For how long a server may go on giving the same reason for not serving, if its data does not grow.
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// A cluster of local processes. Dropping it kills the servers that it started, unless it was
@@ -125,18 +125,23 @@ impl LocalCluster {
         self.process(id).start(&self.program, self.detached)
     }
 
-    /// Waits until this server is caught up and can tell the tip.
+    /// Waits until this server is caught up and can tell the tip, for as long as it makes progress.
     pub async fn serving(&self, id: ServerId) -> Result<()> {
         let config = self.direct_config(id)?;
         let (mut last_reason, mut since) = (String::new(), Instant::now());
-        let mut pause = Duration::from_millis(10);
+        let (mut pause, mut copied_bytes) = (Duration::from_millis(10), None);
         while let Err(reason) = probe(&config, id).await {
             let (reason, process) = (reason.to_string(), self.process(id));
             ensure!(process.pid()?.is_some(), "server {id} has stopped; {}", process.log_tail());
             if reason != last_reason {
                 (last_reason, since) = (reason, Instant::now());
-            } else if since.elapsed() > START_TIMEOUT {
-                bail!("server {id} does not serve: {reason}; {}", process.log_tail());
+            } else if since.elapsed() > START_TIMEOUT / 2 {
+                // A server without a state cannot be asked how its copy is going.
+                let bytes = Some(bytes_under(&self.data_dir(id)));
+                if bytes <= copied_bytes {
+                    bail!("server {id} does not serve: {reason}; {}", process.log_tail());
+                }
+                (copied_bytes, since) = (bytes, Instant::now());
             }
             tokio::time::sleep(pause).await;
             pause = (pause * 3 / 2).min(Duration::from_millis(200));
@@ -189,6 +194,16 @@ async fn probe(config: &ClientConfig, id: ServerId) -> Result<()> {
     ensure!(status.ready, "{}", status.waiting_for);
     server.tip().await?;
     Ok(())
+}
+
+/// The disk space of the files at or under `path`.
+fn bytes_under(path: &Path) -> u64 {
+    match std::fs::read_dir(path) {
+        Ok(entries) => entries.flatten().map(|entry| bytes_under(&entry.path())).sum(),
+        Err(_) => {
+            path.metadata().map_or(0, |file| std::os::unix::fs::MetadataExt::blocks(&file) * 512)
+        }
+    }
 }
 
 impl Drop for LocalCluster {
