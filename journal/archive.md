@@ -92,7 +92,11 @@ The oldest block is the cheap one, as most of its path lies in the frozen base. 
 
 Memory and mappings rose with the state, by about as much as the voter's or less: 269 MiB at block 10,000, 384 MiB at block 100,000, and 238 MiB after a restart there.
 
+Copies were timed on 22,000 such blocks, for want of disk for three copies of 100,000: see [performance.md](../docs/performance.md#archives-and-changes). About a quarter of a backup's CPU is hashing. Its rate
+of 50 to 330 blocks a second varied with the machine's load. That run showed two faults: `cluster add` gave up after two minutes of a copy that was going well, and the scrub held a replaced span, and so its files, for a whole pass.
+
 ## Open
 
 - A damaged first state is replaced only from an archive that has that block. One that began later cannot help, even where it has the same leaves.
+- The copy before a store opens has no deadline, and the voters keep more of their logs meanwhile, as for any state copy.
 - A start builds the key index of a span before a gap, and waits for it. With billions of leaves that takes far longer than 10 s.

@@ -44,7 +44,8 @@ One voter and one archive on 8 cores that were set apart on a busy machine, with
 A process's first call takes 120 to 160 ms, as it took 180 to 200, since nothing is compiled yet.
 
 An archive found each changed group by following links from the root, and looked its file up under a lock for each of those reads. It now reads the block's own groups in one piece, and looks a file up
-once a batch. The two were measured together: on tmpfs, where every read goes to another thread, a call's CPU fell from 464 to 565 ms to 176 to 192 ms. The parent's leaves of a map are still found by links.
+once a batch. The two were measured together: on tmpfs, where every read goes to another thread, a call's CPU fell from 464 to 565 ms to 176 to 192 ms. On a disk, a call from Rust fell from 39, 49 and 46 ms to 32, 28 and 28.
+The parent's leaves of a map are still found by links, so a long history will be slower than this one of 46 blocks.
 
 The command line writes its 12 MB of JSON as it makes them. That lowered its peak memory from 101 to 107 MB to 74 to 86 MB. Its time did not change beyond the noise: 55 to 63 ms in most runs, before and after.
 Of that, a start and a handshake take about 20 ms of CPU.
