@@ -145,10 +145,12 @@ async fn damage_in_old_records_of_every_voter_is_mended_while_they_run() {
         cluster.current(ServerId(id)).await.sync().await.unwrap();
         sound.push(chain(ServerId(id)));
         for place in ["chain", "raft/log/000000000000"] {
-            let file = std::fs::File::options()
-                .write(true)
-                .open(cluster.data_dir(ServerId(id)).join(place));
-            file.unwrap().write_all_at(&vec![0; 1 << (4 * id)], 10_000 * id).unwrap();
+            let path = cluster.data_dir(ServerId(id)).join(place);
+            // Small leaves are mostly zeros, and to zero those would be no damage.
+            let bytes = std::fs::read(&path).unwrap();
+            let offset = (10_000 * id..).find(|&at| bytes[at as usize] != 0).unwrap();
+            let file = std::fs::File::options().write(true).open(path).unwrap();
+            file.write_all_at(&vec![0; 1 << (4 * id)], offset).unwrap();
         }
         assert!(verify_log(&cluster.data_dir(ServerId(id))).is_err());
     }
