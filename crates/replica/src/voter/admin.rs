@@ -22,6 +22,8 @@ use std::time::{Duration, Instant};
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// A new server that was started a moment ago gets this long to begin to listen.
 const START_TIMEOUT: Duration = Duration::from_secs(5);
+/// A refusal is final, and a busy voter is unfit to lead for a moment now and then.
+const FITNESS_TIMEOUT: Duration = Duration::from_secs(5);
 /// A leader whose store is stuck cannot look a verdict up, and must still be able to hand over.
 const VERDICT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -92,18 +94,28 @@ async fn move_leadership(
     to: Option<ServerId>,
     leader_before: ServerId,
 ) -> Verdict {
-    if let Ok(found) = tokio::time::timeout(VERDICT_TIMEOUT, verdict(node, run, attempt)).await
-        && let Some(verdict) = found?
-    {
-        return verdict;
-    }
-    if to.map_or(leader_before != node.me.id, |to| to == node.me.id) {
-        let done = Command::Administer { attempt, setting: Setting::Members };
-        return submit(node, Action::Chain(done)).await;
-    }
-    match hand_over_to(node, |id| to.is_none_or(|to| to == id)).await {
-        Ok(id) => Err(Code::OutcomeUnknown.because(format!("server {id} leads now"))),
-        Err(error) => refuse(node, attempt, error).await,
+    let start = Instant::now();
+    let is_eligible = |id| id != node.me.id && to.is_none_or(|to| to == id);
+    loop {
+        if let Ok(found) = tokio::time::timeout(VERDICT_TIMEOUT, verdict(node, run, attempt)).await
+            && let Some(verdict) = found?
+        {
+            return verdict;
+        }
+        if to.map_or(leader_before != node.me.id, |to| to == node.me.id) {
+            let done = Command::Administer { attempt, setting: Setting::Members };
+            return submit(node, Action::Chain(done)).await;
+        }
+        let error = match hand_over_to(node, is_eligible).await {
+            Ok(id) => return Err(Code::OutcomeUnknown.because(format!("server {id} leads now"))),
+            Err(error) => error,
+        };
+        let may_get_fit =
+            error.code == Code::InvalidArgument && run.voters(node).voter_ids().any(is_eligible);
+        if !may_get_fit || start.elapsed() > FITNESS_TIMEOUT {
+            return refuse(node, attempt, error).await;
+        }
+        tokio::time::sleep(CHECK_EVERY).await;
     }
 }
 

@@ -13,7 +13,12 @@ async fn any_server_hands_the_leadership_to_any_voter_under_load() {
             cluster
                 .admin(ServerId(2), AdminCommand::HandOver { to: Some(ServerId(to)) })
                 .await
-                .unwrap();
+                .unwrap_or_else(|error| {
+                    panic!(
+                        "to {to}: {error}\n{:#?}",
+                        [1, 2, 3].map(|id| cluster.status(ServerId(id)))
+                    )
+                });
             assert_eq!(cluster.leader().await.0, ServerId(to));
         }
         cluster.admin(ServerId(3), AdminCommand::HandOver { to: None }).await.unwrap();
@@ -54,16 +59,18 @@ async fn a_leader_that_can_call_but_cannot_be_called_hands_over() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_voter_that_is_slow_to_answer_is_not_taken_for_unfit() {
+async fn a_voter_that_is_slow_or_out_of_touch_for_a_moment_still_takes_over() {
     let cluster = Cluster::of(3).await;
-    let (leader, others) = cluster.leader().await;
-    cluster.wire.cut_calls(&[leader], &others[..1]);
-    // Well short of the silence after which a peer counts as down.
-    let answers_late = async {
-        tokio::time::sleep(Duration::from_millis(450)).await;
-        cluster.wire.heal();
-    };
-    let hand_over = cluster.admin(leader, AdminCommand::HandOver { to: Some(others[0]) });
-    tokio::join!(hand_over, answers_late).0.unwrap();
-    assert_eq!(cluster.leader().await.0, others[0]);
+    // Less and more than the silence after which a peer counts as down.
+    for silence_ms in [450, 2000] {
+        let (leader, others) = cluster.leader().await;
+        cluster.wire.cut_calls(&[leader], &others[..1]);
+        let answers_late = async {
+            tokio::time::sleep(Duration::from_millis(silence_ms)).await;
+            cluster.wire.heal();
+        };
+        let hand_over = cluster.admin(leader, AdminCommand::HandOver { to: Some(others[0]) });
+        tokio::join!(hand_over, answers_late).0.unwrap();
+        assert_eq!(cluster.leader().await.0, others[0]);
+    }
 }
