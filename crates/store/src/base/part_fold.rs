@@ -45,7 +45,6 @@ impl<'a> PartFold<'a> {
                     all.last().is_none_or(|&(last, _)| last < first),
                     "page {first} is written twice"
                 );
-                self.part.file(tree, column).file.start_writeback();
             }
             all.extend(written.into_iter().map(|page| (page, age)));
         }

@@ -4,11 +4,9 @@ use super::ages::{Age, Unsettled};
 use super::column::{ColumnFile, MAX_WRITE_BYTES};
 use super::layout::Record;
 use crate::record::Mask;
+use crate::sched;
 use forkwood_disk::{Gather, PAGE_BYTES};
 use std::{borrow::Cow, io, ops::Range};
-
-/// Writes whose pages are fetched together.
-const WRITES_AT_ONCE: usize = 1024;
 
 /// Bytes for an offset. Their last four are written with `mask` applied.
 pub struct Patch<'a> {
@@ -44,7 +42,7 @@ impl ColumnFile {
         let file_end = old_end.max(last.place().end);
         let runs = runs_of_pages(patches);
         let mut buffer = Vec::new();
-        for runs in runs.chunks(WRITES_AT_ONCE) {
+        for runs in runs.chunks(sched::pages_at_once()) {
             // Left to itself, the kernel would read each cold page only when it is written.
             let mut old = Gather::default();
             let held = |window: &Range<usize>| window.start..window.end.min(old_end);
@@ -84,6 +82,8 @@ impl ColumnFile {
                 }
                 self.file.write_at(pages, run.start as u64)?;
             }
+            // The next reads queue behind these writes, so neither pile up in the disk.
+            self.file.start_writeback();
         }
         self.remap()?;
         Ok(runs.iter().flat_map(|run| run.start / PAGE_BYTES..run.end / PAGE_BYTES).collect())

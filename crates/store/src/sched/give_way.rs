@@ -9,6 +9,14 @@ const SAMPLES: usize = 4;
 const BUSY_SAMPLES: usize = 2;
 const SAMPLE_PERIOD: Duration = Duration::from_micros(100);
 const PAUSE: Duration = Duration::from_millis(10);
+/// Pages that the store's own threads keep in the disk's queue, alone and beside forks.
+const QUEUED_PAGES_ALONE: usize = 1024;
+const QUEUED_PAGES_BESIDE_FORKS: usize = 32;
+
+/// How many scattered pages to read or write at once. A fork's read waits behind all of them.
+pub(crate) fn pages_at_once() -> usize {
+    if Work::are_short_requests_coming() { QUEUED_PAGES_BESIDE_FORKS } else { QUEUED_PAGES_ALONE }
+}
 
 /// Sleeps for as long as forks are busy and `may_wait` says so.
 pub(crate) fn give_way(mut may_wait: impl FnMut() -> bool) {

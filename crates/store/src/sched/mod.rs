@@ -16,7 +16,7 @@ mod timeline;
 mod work;
 
 pub(crate) use discard::{discard, discard_in_pieces};
-pub(crate) use give_way::give_way;
+pub(crate) use give_way::{give_way, pages_at_once};
 pub(crate) use task::Background;
 pub use timeline::{HolderRounds, TimeSplit, Timeline};
 pub(crate) use timeline::{Phase, enter, wait_for_pages};
