@@ -8,7 +8,7 @@ use super::View;
 use crate::base::fetched::Retained;
 use crate::base::query::Query;
 use crate::keys::Search;
-use forkwood_trees::{Field, Op, Read, TreeId, TreeKind, Write};
+use forkwood_trees::{Field, Op, Read, TreeId, Write};
 
 /// Bounds what a request's reads keep at hand, to about 4 MB. The rest is fetched as it is needed.
 const MAX_QUERIES: usize = 4096;
@@ -43,7 +43,7 @@ impl View {
     ) -> Retained {
         let base = &self.block.storage.base;
         if base.searches_alone() {
-            if forkwood_disk::is_churning() {
+            if forkwood_disk::is_churning() && writes.clone().nth(1).is_some() {
                 Box::pin(self.read_ahead(writes, reads)).await;
             }
             return Retained::default();
@@ -69,14 +69,13 @@ impl View {
         Box::pin(base.prefetch(&queries)).await
     }
 
-    /// Starts what would otherwise reach the disk only after the first write's own wait: the reads,
-    /// later writes, and the rest of a map's paths, which may lie in the page after their leaf.
+    /// Starts the reads of several writes, which would otherwise wait for the disk one after
+    /// another. For a single write, the second search of the index costs more than it saves.
     async fn read_ahead<'a>(
         &self,
         writes: impl Iterator<Item = &'a Write> + Clone,
         reads: impl Iterator<Item = &'a Read>,
     ) {
-        let has_one_write = writes.clone().nth(1).is_none();
         let written: Vec<_> = self.keys_to_look_up(writes).take(MAX_READ_AHEAD).collect();
         if written.is_empty() {
             return;
@@ -84,9 +83,7 @@ impl View {
         let mut queries = Vec::new();
         reads.take(MAX_READ_AHEAD).for_each(|read| self.add_queries(read, &mut queries));
         for (tree, key) in written {
-            if !has_one_write || self.block.hasher(tree).kind() == TreeKind::IndexedMap {
-                queries.push(Query { with_path: true, ..Query::key(tree, Search::Low, key) });
-            }
+            queries.push(Query { with_path: true, ..Query::key(tree, Search::Low, key) });
         }
         queries.truncate(MAX_READ_AHEAD);
         self.block.storage.base.read_ahead(&queries).await;
