@@ -1,7 +1,7 @@
 //! Operations on names: renaming, removing and syncing directories.
 
 use crate::parent;
-use crate::{Simulator, at, resident::ResidentBudget, sim::Change};
+use crate::{Simulator, at, direct::RecentPages, resident::ResidentBudget, sim::Change};
 use std::{
     fs, io,
     path::Path,
@@ -16,7 +16,9 @@ pub struct Disk {
     /// next sync as a success, so nothing more is written or synced through this handle.
     failed_sync: Arc<OnceLock<String>>,
     pub(crate) is_read_only: bool,
+    resident_bytes: u64,
     pub(crate) resident: ResidentBudget,
+    pub(crate) recent_pages: Arc<RecentPages>,
 }
 
 impl Disk {
@@ -32,11 +34,21 @@ impl Disk {
     /// The same disk, whose [`crate::File::keep_resident`] may lock this much memory in all. By
     /// default, none.
     pub fn with_resident_bytes(self, bytes: u64) -> Self {
-        Self { resident: ResidentBudget::new(bytes), ..self }
+        Self { resident_bytes: bytes, resident: ResidentBudget::new(bytes), ..self }
     }
 
     pub fn resident_bytes_left(&self) -> u64 {
         self.resident.left_bytes()
+    }
+
+    pub fn locked_bytes(&self) -> u64 {
+        self.resident_bytes - self.resident_bytes_left()
+    }
+
+    /// From now on [`crate::Gather::want_mapped`] reads cold pages past the page cache, and keeps the
+    /// newest `recent_bytes` of them. 0 ends that. Returns whether the system allows it. It blocks.
+    pub fn bypass_page_cache(&self, recent_bytes: u64) -> bool {
+        self.recent_pages.resize(recent_bytes)
     }
 
     pub fn is_read_only(&self) -> bool {

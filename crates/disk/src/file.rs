@@ -1,7 +1,7 @@
 //! An open file, read and written by offset.
 
 use crate::parent;
-use crate::{Disk, Map, at, pressure::Pressure, sim::Change, unreadable};
+use crate::{Disk, Map, at, direct::DirectFile, pressure::Pressure, sim::Change, unreadable};
 use std::{
     fs, io,
     os::unix::fs::{FileExt, MetadataExt},
@@ -18,6 +18,7 @@ pub struct File {
     path: PathBuf,
     pub(crate) file: Arc<fs::File>,
     pub(crate) pressure: Arc<Pressure>,
+    pub(crate) direct: Arc<DirectFile>,
     /// The simulator's name for the file, which outlives renames.
     inode: Option<usize>,
 }
@@ -30,6 +31,7 @@ impl File {
             path: path.into(),
             file: file.into(),
             pressure: Arc::default(),
+            direct: DirectFile::new(&disk.recent_pages).into(),
             inode,
         }
     }
@@ -42,8 +44,10 @@ impl File {
     /// Writes all of `bytes`. After an error, any part of them may have been written.
     pub fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         let change = Change::Write { inode: self.inode, offset, bytes };
-        self.disk.change(&self.path, change, || self.file.write_all_at(bytes, offset))?;
-        self.retry_unreadable()
+        let written =
+            self.disk.change(&self.path, change, || self.file.write_all_at(bytes, offset));
+        self.direct.forget(offset as usize..offset as usize + bytes.len());
+        written.and_then(|()| self.retry_unreadable())
     }
 
     /// Makes the file's mappings try again to read the pages that they show as zeros.

@@ -5,10 +5,16 @@
 //!
 //! Even queueing a read blocks once the disk's queue is full. So the caller's thread only copies
 //! what is cached, and a batch with anything else goes to a thread that may block.
+//!
+//! While the disk bypasses the page cache, cold pages are [read directly](crate::direct) instead.
+//! Whatever fails there is read again in the ordinary way.
 
+use crate::direct::{self, DirectFile};
+use crate::page_read::Arrival;
 use crate::pressure::Pressure;
-use crate::{File, Map, PAGE_BYTES, map::note_cold_page};
+use crate::{File, Map, PAGE_BYTES, map::note_cold_page, pages_of};
 use std::{fs, io, ops::Range, os::unix::fs::FileExt, sync::Arc};
+use tokio::runtime::Handle;
 
 /// Ranges that share a page are read in one piece, up to this length.
 const MAX_SPAN_BYTES: usize = 2 * PAGE_BYTES;
@@ -25,6 +31,7 @@ pub struct Gather {
 struct Source {
     file: Arc<fs::File>,
     pressure: Arc<Pressure>,
+    direct: Arc<DirectFile>,
     /// Only to ask the kernel what is cached.
     map: Option<Map>,
 }
@@ -36,6 +43,9 @@ struct Span {
     start: usize,
     is_read: bool,
 }
+
+/// One page of the span at this place, which is being read directly.
+type Coming = (usize, usize, Arrival);
 
 impl Gather {
     pub fn want(&mut self, file: &File, bytes: Range<usize>) {
@@ -51,8 +61,12 @@ impl Gather {
 
     fn add(&mut self, file: &File, map: Option<&Map>, bytes: Range<usize>) {
         let source = self.source_of(file).unwrap_or_else(|| {
-            let (file, pressure) = (file.file.clone(), file.pressure.clone());
-            self.sources.push(Source { file, pressure, map: map.cloned() });
+            self.sources.push(Source {
+                file: file.file.clone(),
+                pressure: file.pressure.clone(),
+                direct: file.direct.clone(),
+                map: map.cloned(),
+            });
             self.sources.len() - 1
         });
         self.spans.push(Span { source, in_file: bytes, start: 0, is_read: false });
@@ -65,10 +79,17 @@ impl Gather {
 
     /// Reads all that is wanted, without blocking a thread of the runtime.
     pub async fn wait(&mut self) -> io::Result<()> {
-        let Ok(runtime) = tokio::runtime::Handle::try_current() else {
+        let Ok(runtime) = Handle::try_current() else {
             self.wait_blocking();
             return Ok(());
         };
+        self.plan();
+        let coming = self.start_direct_reads(&runtime);
+        // The last was queued last, so the others have mostly arrived by the time that it has.
+        for (.., arrival) in coming.iter().rev() {
+            arrival.wait().await;
+        }
+        self.copy_arrived(&coming);
         if self.copy_while_cached() {
             return Ok(());
         }
@@ -82,17 +103,21 @@ impl Gather {
     }
 
     pub fn wait_blocking(&mut self) {
+        self.plan();
         self.copy_while_cached();
         self.read_rest();
     }
 
     /// Has the disk start on all that is wanted, for a later gather. Nothing waits for it.
     pub fn read_ahead(mut self) {
-        if let Ok(runtime) = tokio::runtime::Handle::try_current()
-            && !self.is_empty()
-        {
+        let Ok(runtime) = Handle::try_current() else { return };
+        self.plan();
+        for (place, ..) in self.start_direct_reads(&runtime) {
+            self.spans[place].is_read = true;
+        }
+        self.spans.retain(|span| !span.is_read);
+        if !self.is_empty() {
             runtime.spawn_blocking(move || {
-                self.plan();
                 for span in &self.spans {
                     request(&self.sources[span.source].file, &span.in_file);
                 }
@@ -136,11 +161,57 @@ impl Gather {
         self.bytes.resize(end, 0);
     }
 
+    /// In the files that bypass the page cache: copies what that has, and starts on the rest.
+    fn start_direct_reads(&mut self, runtime: &Handle) -> Vec<Coming> {
+        let (mut coming, mut reads, mut is_direct) = (Vec::new(), Vec::new(), None);
+        for (place, span) in self.spans.iter_mut().enumerate() {
+            let Source { file, pressure, direct, map } = &self.sources[span.source];
+            let Some(map) = map.as_ref().filter(|_| direct.is_on()) else { continue };
+            for page in pages_of(&span.in_file) {
+                if let Some(arrival) = direct.recent(page) {
+                    coming.push((place, page, arrival));
+                    continue;
+                }
+                let is_first = coming.last().is_none_or(|&(last, ..)| last != place);
+                if is_first && map.is_cached(&span.in_file) {
+                    pressure.note(span.try_read(file, &mut self.bytes));
+                    break;
+                }
+                if !*is_direct.get_or_insert_with(|| direct.takes_batch()) {
+                    return coming;
+                }
+                let Some(read) = direct.read(file, page) else { break };
+                pressure.note(true);
+                note_cold_page();
+                coming.push((place, page, read.arrival.clone()));
+                reads.push(read);
+            }
+        }
+        direct::submit(reads, runtime);
+        coming
+    }
+
+    /// A span is read if all its pages have come.
+    fn copy_arrived(&mut self, coming: &[Coming]) {
+        for pages in coming.chunk_by(|a, b| a.0 == b.0) {
+            let span = &mut self.spans[pages[0].0];
+            let mut copied = 0;
+            for (_, page, arrival) in pages {
+                let Some(Some(bytes)) = arrival.get() else { break };
+                let from = span.in_file.start + copied - page * PAGE_BYTES;
+                let length = (PAGE_BYTES - from).min(span.in_file.len() - copied);
+                self.bytes[span.start + copied..][..length]
+                    .copy_from_slice(&bytes.0[from..][..length]);
+                copied += length;
+            }
+            span.is_read = copied == span.in_file.len();
+        }
+    }
+
     /// Stops at the first span that is cold, and returns whether there was none. The spans up to
     /// there are a fair sample of how often each file misses the cache.
     fn copy_while_cached(&mut self) -> bool {
-        self.plan();
-        self.spans.iter_mut().all(|span| {
+        self.spans.iter_mut().filter(|span| !span.is_read).all(|span| {
             let source = &self.sources[span.source];
             let is_cold = source.map.as_ref().is_some_and(|map| !map.is_cached(&span.in_file));
             source.pressure.note(is_cold || span.try_read(&source.file, &mut self.bytes));

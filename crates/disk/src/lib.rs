@@ -7,11 +7,15 @@
 //! A disk may also break those rules. [`WriteFault`] and [`Harm`] do so, to show that it is
 //! noticed.
 
+#[cfg_attr(not(all(target_os = "linux", target_endian = "little")), path = "no_aio.rs")]
+mod aio;
+mod direct;
 mod disk;
 mod file;
 mod gather;
 mod journal;
 mod map;
+mod page_read;
 mod prefetch;
 mod pressure;
 mod resident;
@@ -28,7 +32,12 @@ pub use prefetch::Prefetch;
 pub use scratch::Scratch;
 pub use sim::{Harm, Moment, Simulator, WriteFault};
 
-use std::{io, path::Path};
+use std::{io, ops::Range, path::Path};
+
+#[inline]
+fn pages_of(bytes: &Range<usize>) -> Range<usize> {
+    bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES)
+}
 
 /// Names the path in an error.
 fn at<T>(path: &Path, result: io::Result<T>) -> io::Result<T> {

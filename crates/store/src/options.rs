@@ -1,11 +1,11 @@
 //! One store's own settings. The history window is not among them: it belongs to the chain.
 
 use crate::base::Spread;
-use forkwood_disk::Disk;
+use forkwood_disk::{Disk, is_churning};
 use forkwood_trees::Write;
 use std::sync::Arc;
 use std::time::Duration;
-use sysinfo::{Process, ProcessRefreshKind, ProcessesToUpdate};
+use sysinfo::{CGroupLimits, Process, ProcessRefreshKind, ProcessesToUpdate, System};
 use tokio::sync::mpsc;
 
 /// What a key takes in the window's index.
@@ -37,10 +37,15 @@ pub struct Options {
     /// How fast the background scrub reads the disk. 0 turns it off.
     pub scrub_bytes_per_s: u64,
     /// On a whole base, pruned layers wait until they take this much, and are then folded together.
-    /// `None` follows the size of the base, up to `max_fold_batch_bytes`.
+    /// `None` follows the size of the base, up to `max_fold_batch_bytes` and a quarter of the page cache.
     pub fold_batch_bytes: Option<u64>,
     /// Layers that wait are still read, so they compete for the page cache.
     pub max_fold_batch_bytes: u64,
+    /// The page cache to count on. `None` follows what the machine or the container has left.
+    pub page_cache_bytes: Option<u64>,
+    /// Memory for the newest pages that were read past a page cache that is too small for the base.
+    /// With 0, all reads go through that cache.
+    pub direct_read_bytes: u64,
     /// Old headers and verdicts leave memory after this many commands.
     pub archive_every_events: u64,
     /// This server's place in a spread base, or `None` if it holds a whole one.
@@ -55,7 +60,12 @@ pub struct Options {
 
 /// The memory of the machine or the container, from which default budgets are cut.
 pub fn memory_bytes() -> u64 {
-    let mut system = sysinfo::System::new();
+    let (system, cgroups) = read_memory();
+    cgroups.map(|it| it.total_memory).fold(system.total_memory(), u64::min)
+}
+
+fn read_memory() -> (System, impl Iterator<Item = CGroupLimits> + Clone) {
+    let mut system = System::new();
     system.refresh_memory();
     // A container may see the host's whole tree of cgroups, or only its own as the root.
     let own = sysinfo::Pid::from_u32(std::process::id());
@@ -63,7 +73,23 @@ pub fn memory_bytes() -> u64 {
     let no_details = ProcessRefreshKind::nothing().without_tasks();
     system.refresh_processes_specifics(only_own, false, no_details);
     let cgroups = [system.process(own).and_then(Process::cgroup_limits), system.cgroup_limits()];
-    cgroups.into_iter().flatten().map(|it| it.total_memory).fold(system.total_memory(), u64::min)
+    (system, cgroups.into_iter().flatten())
+}
+
+/// The memory that programs leave for caching files just now, besides what is locked.
+#[derive(Clone, Copy)]
+pub(crate) struct PageCache {
+    pub room_bytes: u64,
+    /// The part of that which holds nothing yet.
+    pub unused_bytes: u64,
+}
+
+impl PageCache {
+    /// Whether to read past it. While its unused part could still take an eighth of the files, as
+    /// after a start, filling that saves more.
+    pub fn is_too_small_for(self, files_bytes: u64) -> bool {
+        self.room_bytes < files_bytes / 3 * 2 && self.unused_bytes < files_bytes / 8
+    }
 }
 
 impl Default for Options {
@@ -87,6 +113,8 @@ impl Options {
             scrub_bytes_per_s: 8 << 20,
             fold_batch_bytes: None,
             max_fold_batch_bytes: memory / 8,
+            page_cache_bytes: None,
+            direct_read_bytes: 0,
             archive_every_events: 256,
             spread: None,
             published_writes: None,
@@ -96,4 +124,36 @@ impl Options {
             shortcut_bytes: (memory / 128).min(64 << 20),
         }
     }
+
+    /// Reads past the page cache while that is turning over, and is far too small for the base.
+    pub(crate) fn choose_reads(&self, base_bytes: impl FnOnce() -> u64) {
+        if self.direct_read_bytes > 0 {
+            let unlocked_bytes = || base_bytes().saturating_sub(self.disk.locked_bytes());
+            let is_direct = is_churning() && self.page_cache().is_too_small_for(unlocked_bytes());
+            self.disk.bypass_page_cache(if is_direct { self.direct_read_bytes } else { 0 });
+        }
+    }
+
+    /// It reads a few files of the kernel's.
+    pub(crate) fn page_cache(&self) -> PageCache {
+        if let Some(room_bytes) = self.page_cache_bytes {
+            return PageCache { room_bytes, unused_bytes: 0 };
+        }
+        let (system, cgroups) = read_memory();
+        let locked_bytes = self.disk.locked_bytes();
+        let room = |it: CGroupLimits| it.total_memory.saturating_sub(it.rss + locked_bytes);
+        PageCache {
+            room_bytes: cgroups.clone().map(room).fold(system.available_memory(), u64::min),
+            unused_bytes: cgroups.map(|it| it.free_memory).fold(system.free_memory(), u64::min),
+        }
+    }
+}
+
+#[test]
+fn only_a_full_page_cache_that_is_far_too_small_is_bypassed() {
+    let bypasses =
+        |room_bytes, unused_bytes| PageCache { room_bytes, unused_bytes }.is_too_small_for(120);
+    assert!(bypasses(30, 1));
+    assert!(!bypasses(30, 30));
+    assert!(!bypasses(100, 1));
 }

@@ -19,6 +19,8 @@ use std::{
 
 /// A fork that was used this recently is taken to be in mid-slot.
 const BUSY_SPAN: Duration = Duration::from_secs(1);
+/// Holds the pages of two blocks at the peak load.
+const MAX_DIRECT_READ_BYTES: u64 = 256 << 20;
 
 /// The content of `server.toml`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -99,6 +101,8 @@ pub struct Limits {
     /// Memory in which the key index and the upper levels are locked, so that leaves cannot evict
     /// them.
     pub resident_bytes: Option<u64>,
+    /// The page cache to count on, if not all that the machine has left.
+    pub page_cache_bytes: Option<u64>,
     /// Disk for pruned layers that wait to be folded together. 0 folds each at once.
     pub fold_batch_bytes: Option<u64>,
     /// How fast the background scrub reads the disk. 0 turns it off.
@@ -218,8 +222,12 @@ impl ServerConfig {
     pub fn store_options(&self) -> Options {
         let limits = &self.limits;
         let default = Options::for_memory(self.memory_bytes());
+        let resident_bytes = self.sizes().resident_bytes;
+        let direct_read_bytes = (resident_bytes / 8).min(MAX_DIRECT_READ_BYTES);
         Options {
-            disk: self.disk.clone().with_resident_bytes(self.sizes().resident_bytes),
+            disk: self.disk.clone().with_resident_bytes(resident_bytes - direct_read_bytes),
+            direct_read_bytes,
+            page_cache_bytes: limits.page_cache_bytes,
             lease: duration(limits.lease_ms, default.lease),
             pin_deadline: duration(limits.pin_deadline_ms, default.pin_deadline),
             pin_budget_bytes: limits.pin_budget_bytes.unwrap_or(default.pin_budget_bytes),

@@ -97,6 +97,7 @@ impl Drop for Upkeep {
 impl Inner {
     /// Layers are locked only while the page cache is turning over, the newest first.
     fn keep_resident(&self, open: &AtomicBool) {
+        self.storage.options.choose_reads(|| self.storage.base.disk_bytes());
         self.storage.base.load_resident(&|| open.load(Relaxed));
         if forkwood_disk::is_churning() {
             let mut layers: Vec<_> =

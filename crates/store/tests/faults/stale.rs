@@ -177,6 +177,20 @@ async fn reads_of_a_page_stay_right_while_folds_change_its_age() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn pages_that_come_from_the_disk_are_checked_like_those_in_memory() {
+    check_pages_from_the_disk(quick_options).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pages_that_are_read_past_the_page_cache_are_checked_too() {
+    check_pages_from_the_disk(|dir| {
+        let options = quick_options(dir);
+        options.disk.bypass_page_cache(1 << 20);
+        options
+    })
+    .await;
+}
+
+async fn check_pages_from_the_disk(cold_options: fn(&Path) -> Options) {
     for history in histories().await {
         let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let store = history.create(dir.path(), &quick_options(dir.path())).unwrap();
@@ -185,7 +199,7 @@ async fn pages_that_come_from_the_disk_are_checked_like_those_in_memory() {
         history.run_to(&store, COMMANDS).await;
         drop(store);
         let open_cold = || {
-            let store = Store::open(dir.path(), quick_options(dir.path())).unwrap();
+            let store = Store::open(dir.path(), cold_options(dir.path())).unwrap();
             for path in files(&dir.path().join("base/part-1")) {
                 let file = Disk::default().open(&path).unwrap();
                 file.sync().unwrap();
