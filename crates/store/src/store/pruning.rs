@@ -96,13 +96,18 @@ impl Inner {
     /// How many of the layers that are `due` to fold now.
     fn next_batch(&self, due: &[Arc<Layer>], waiting: &mut Waiting) -> usize {
         let Some(newest) = due.last().map(|layer| layer.number()) else { return 0 };
-        let (base, batch_bytes) = (&self.storage.base, self.batch_bytes());
+        let (base, options) = (&self.storage.base, &self.storage.options);
+        let mut batch_bytes = self.batch_bytes();
         if batch_bytes == 0 {
             return due.len();
         }
         let begun = due.partition_point(|layer| layer.number() <= base.started());
         if begun > 0 {
             return begun;
+        }
+        if options.fold_batch_bytes.is_none() {
+            batch_bytes =
+                schedule::batch_bytes_within(batch_bytes, options.page_cache().room_bytes);
         }
         waiting.0.take_if(|(block, _)| *block != newest);
         let (_, since) = waiting.0.get_or_insert((newest, Instant::now()));
@@ -113,7 +118,7 @@ impl Inner {
         full.unwrap_or(if is_urgent { due.len() } else { 0 })
     }
 
-    /// 0 if layers do not wait. Those of a spread base wait for other servers instead.
+    /// The most, or 0 if layers do not wait. Those of a spread base wait for other servers instead.
     fn batch_bytes(&self) -> u64 {
         let (base, options) = (&self.storage.base, &self.storage.options);
         // A state copy is lent a whole batch at once, out of the budget for pins.
