@@ -28,7 +28,9 @@ impl Memory {
     pub fn sample(&self) {
         self.measure();
         if let Some(release) = self.release
-            && (self.total_bytes < SMALL_BYTES || self.bytes_above(RELEASE_PERCENT).is_some())
+            && (self.total_bytes < SMALL_BYTES
+                || self.bytes_above(RELEASE_PERCENT).is_some()
+                || self.crowds_out_the_page_cache())
         {
             release();
             self.measure();
@@ -37,12 +39,15 @@ impl Memory {
 
     /// Stays at zero where there is no `/proc`.
     fn measure(&self) {
-        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-        let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:"));
-        let kib = line.and_then(|line| line.trim_end_matches("kB").trim().parse().ok());
-        let bytes = 1024 * kib.unwrap_or(0u64);
+        let bytes = kernel_bytes("/proc/self/status", "RssAnon:").unwrap_or(0);
         self.used_bytes.store(bytes, Relaxed);
         self.peak_bytes.fetch_max(bytes, Relaxed);
+    }
+
+    /// Under load, about half of what the process uses is free memory that the allocator keeps.
+    fn crowds_out_the_page_cache(&self) -> bool {
+        let is_small = |left| left < self.used_bytes.load(Relaxed) / 2;
+        kernel_bytes("/proc/meminfo", "MemAvailable:").is_some_and(is_small)
     }
 
     pub fn excess_bytes(&self) -> Option<u64> {
@@ -56,4 +61,11 @@ impl Memory {
     fn bytes_above(&self, percent: u64) -> Option<u64> {
         self.used_bytes.load(Relaxed).checked_sub(self.total_bytes / 100 * percent)
     }
+}
+
+/// The size on the line of a file of `/proc` that starts with `label`.
+fn kernel_bytes(path: &str, label: &str) -> Option<u64> {
+    let text = std::fs::read_to_string(path).ok()?;
+    let line = text.lines().find_map(|line| line.strip_prefix(label))?;
+    Some(1024 * line.trim_end_matches("kB").trim().parse::<u64>().ok()?)
 }
