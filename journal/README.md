@@ -49,6 +49,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [placement](placement.md) | Which server takes a fork |
 | Format 2 | [fresh-pages](fresh-pages.md) | How a read knows that a page is not stale, and mapping against reading |
 | | [cold-base](cold-base.md) | What a read from disk costs, and how to keep the index in memory |
+| | [direct-reads](direct-reads.md) | Reading cold leaves past the page cache, and where a busy server's memory goes |
 | | [batched-folds](batched-folds.md) | How to fold a large base with half the writes |
 | | [format-2](format-2.md) | Stored leaf hashes, pages for cold reads, and how to upgrade |
 | Checking | [conformance](conformance.md), [model-tests](model-tests.md) | Whether the answers are Aztec's, and a naive model's |
