@@ -159,6 +159,8 @@ async fn voters_stop_waiting_for_an_uncommitted_entry_that_its_only_holder_has_l
     let (fork, command) = cluster.propose(leader, 20).await;
     let logged = cluster.status(leader).log_bytes;
     cluster.wire.cut(&[leader], &others);
+    // Or else, while a slow disk logs the entry, they would elect a leader and have a newer log.
+    cluster.wire.cut(&others[..1], &others[1..]);
     let replica = cluster.replica(leader);
     tokio::select! {
         verdict = replica.submit(command) => panic!("a lone leader decided: {verdict:?}"),
