@@ -40,11 +40,25 @@ do not slow reads in memory. **Where memory is short they do:** they compete wit
 - **A stretch at a time.** A step gathered all its records first, which for 64 layers would be 20 million. It now goes from left to right in stretches of 8 stripes, the least that ends on a page in every file.
   So each page is still written once, which its age relies on.
 - **Writing as it goes.** Each piece of about 1,000 pages is sent to the disk at once. Otherwise the kernel would hold gigabytes of dirty pages and write them when it chose.
-- **Giving way.** Between pieces the fold sleeps while forks run, but only while it is ahead of a schedule that ends it within half a batch's blocks. Damage, a waiting commit or `prune` ends the waiting.
+- **Giving way.** Between pieces the fold sleeps while forks run, but only while it is ahead of a schedule that ends it before the next batch is full. Damage, a waiting commit or `prune` ends the waiting.
   The scrub does the same, up to 5 s behind. The gain of giving way was not measured by itself.
-- **Bounds.** A batch is an eighth of the base or of the memory, whichever is less, and must fit the pin budget, since a state copy is lent all of it at once. It is folded early after 30 s without a block,
+- **Bounds.** A batch is an eighth of the base or of the memory, or a quarter of the page cache, whichever is least, and must fit the pin budget, since a state copy is lent all of it at once. It is folded early after 30 s without a block,
   or if the disk is short.
 
-A spread base does not batch. Its holders fold when all servers permit, and batches out of step would hold each other back; that was reasoned and not tried.
+A spread base does not batch. Its holders fold when all servers permit, and batches out of step would hold each other back; that was reasoned and not tried. It would also save little: a holder of
+125 million leaves out of 2 billion changes about 3,300 pages a block, not 53,000.
 
 One cost is in repair. A layer is checked 8 blocks before it is due, and may then wait for 128 more. If it is damaged in that time and all peers have folded it, the server copies the state.
+
+## An even rate and a short queue
+
+On twelve servers, slots took 7 to 8 s while a batch was folded. The fold put a thousand reads and then a thousand writes in the disk's queue, and each fork's read waited behind them, so giving way
+between pieces only moved the delay. And it had to end within half a batch's blocks, at twice the mean rate.
+
+| Change | Gain |
+|---|---|
+| 32 pages at a time while short requests are coming | Alone, with each layer folded at once, slots of 3.31 and 3.23 s against 3.49 and 3.33 ([the runs](direct-reads.md#on-one-server)). That is close to the noise |
+| The schedule spans seven eighths of a batch's blocks | Not measured alone |
+| The default batch is at most a quarter of the page cache that is really left | Not measured alone. At 150 million leaves and 3 GB it is about 25 layers in place of 65, so the fold writes about 115 MB a block in place of 95 |
+
+With all three, and direct reads, [twelve servers](cold-base.md#twelve-servers-again) were no slower while they folded a batch than before it. So staggering their folds was not built.

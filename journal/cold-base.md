@@ -86,7 +86,7 @@ thousands of reads a second, and µs of the whole machine's CPU for each.
 | Kernel AIO, direct | 92, 88; 18, 17 µs | 67, 64; 18, 21 µs |
 
 The disk gave at most about 90,000 reads a second, and the cached methods add their 26% of hits. The direct rows stand for the misses of a cache of our own, which was not built: it would win those hits back, and
-at best a quarter of the CPU. In memory the mapping is 15 times cheaper than a system call ([fresh-pages.md](fresh-pages.md)). So neither `io_uring` nor a cache of our own is used, and nothing needs a second path.
+at best a quarter of the CPU. In memory the mapping is 15 times cheaper than a system call ([fresh-pages.md](fresh-pages.md)). So neither was built then. In the whole server direct reads did gain, and [are now used](direct-reads.md).
 
 This also sets the roofline for CPU. About 1.5 million reads must miss, at 24 µs a miss, so a cold slot costs 36 s more than the 84 s in memory: 1.43 times, if nothing else goes wrong.
 
@@ -138,7 +138,7 @@ The floor also runs its builders and validators apart, while losing builders go 
 **Why CPU is twice that in memory.** The 85 s more are 46 µs for each read, against the 24 of a bare loop. On one of twelve servers `fadvise` was 15% of the process's time, `futex` 9%, page faults 6%, and `madvise`, `mincore` and `pread` 3% each.
 
 **The process grows while it is busy,** from 2.2 to 3.5 GB over 40 cold slots, and that comes out of the page cache. It is not live data: within 50 s of the load's end it was back at 1.6 to 2.0 GB, with the same layers.
-In memory it reached 2.5 to 2.6 GB in 45 slots, and 2.0 on two servers whose allocator gave memory back after 1 s in place of 30. So the allocator explains some of it. The rest was not traced.
+In memory it reached 2.5 to 2.6 GB in 45 slots, and 2.0 on two servers whose allocator gave memory back after 1 s in place of 30. So the allocator explains some of it. The rest turned out to be [the allocator's too](direct-reads.md#where-the-processs-memory-goes).
 
 ## Twelve servers, on the clock
 
@@ -159,8 +159,22 @@ It began while the waiting layers were being folded. Why its slots then stayed a
 A probe read three cached records in turn, every 5 ms. Beside one cold server its longest read was 24 ms in 45 s, against 10 ms idle. Beside twelve, the longest in each of 11 minutes was 24 to 102 ms, and on the idle
 cluster 38 and 46. So it was within 25 ms of idle in ten minutes of the eleven. While the servers folded at full speed and their memory was being taken again, it was 201 ms.
 
+## Twelve servers again
+
+With [direct reads](direct-reads.md), the [even fold](batched-folds.md#an-even-rate-and-a-short-queue) and default settings, and 3.3 to 4.1 GB of the base in memory. The code had also changed elsewhere, and these were other machines,
+so the gain over the runs above is not that of those two alone. The cold floor, from two repeats just before, was 1.6 + 1.95 s.
+
+| Slots, of one run | Slot p50, worst, s | Missed | Late validators | CPU a slot, s |
+|---|---|---|---|---|
+| 1 to 9 | 4.95, 6.6 | 0 | 95 | 156 |
+| 10 to 21, while a batch was folded | 4.86, 5.3 | 0 | 0 | 171 |
+| 23 to 38 | 11.4, 14.3 | 0 | 560 | 167 |
+
+From slot 23 on, the host took 45 to 60% of one server's cores. Its 35 validators were late in every slot, since with a whole base they stay on a slow server. The process peaked at 2.4 GB.
+
 ## Not done
 
+- Moving validators off a slow server of a whole base.
 - **Absent keys from the indexes alone.** A quarter of the reads' look-ups are for absent keys, and the two indexes could nearly always name the low leaf without reading it: 12% of all disk reads, by arithmetic.
   But a read would then rest on the index being complete, where today the leaf's link proves the answer.
-- Linking a new layer, and a page that is evicted between the check and its use, still fault: 15 to 300 times a slot on a server's workers, and thousands once the layers do not fit.
+- Some [major faults](direct-reads.md#the-major-faults-that-are-left) are left on workers.
