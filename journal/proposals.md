@@ -53,8 +53,8 @@ neighbouring siblings saved little. Two things were then added:
 | Searching their keys | 78 | 9; under 12 |
 | Their leaves, and the paths of reads | 29 | 27; 22 |
 
-That is one server with 4 builders and 50 validators on a busy machine, whose whole profile has 2,000 to 2,600 samples on this scale. So the two save about 6% of its CPU with `ahead=2`. The table's hashes have been
-prefetched since. Runs of five slots differed by more than that: their CPU gave ratios of 1.08 and 1.19. The separate machines were not measured again.
+That is one server with 4 builders and 50 validators on a busy machine, whose whole profile has 2,000 to 2,600 samples on this scale. So the two save about 6% of its CPU with `ahead=2`. Those runs, of five slots on shared cores, gave CPU ratios of 1.08 and 1.19.
+With the table's hashes prefetched too, two pairs of ten slots on 8 cores of their own gave 1.05 and 0.96. Two runs of one kind differ by up to a seventh, so that does not show the aim to be met. The separate machines were not measured again.
 
 Over 1,000 blocks with `ahead=2`, a server's forks and proposals held 478, 438, 446 and 459 MiB in the four quarters. Its resident memory went from 1,497 to 1,662 MiB as the
 state grew more than fourfold; 91 MiB of that is the hash cache filling.
