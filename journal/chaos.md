@@ -403,14 +403,14 @@ it had acknowledged any block.
 
 ## Failures that were seen once
 
-None came back when it was merely repeated on a machine at a load of 100: 9 runs of seed 211, and about 100 of each test, some frozen for up to 0.7 s at a time. The first failures' logs were gone.
+None came back when it was repeated by itself on a machine at a load of 100: 9 runs of seed 211, and about 100 of each test, some frozen for up to 0.7 s at a time. The first failures' logs were gone.
 So each cause below was found by reading, and then shown to give that failure. That it was the cause on the day is likely, and not proved.
 
 | Failure | Cause | Shown by | Fix |
 |---|---|---|---|
 | Seed 211 on a spread base broke `no_needless_errors` when two followers copied the state | The runs keep 256 KiB of log, less than one slot of 1,000 transactions. A follower that lagged for a few seconds, with no fault, was overtaken by the purge and ended its forks | With hand-overs as the only fault, on three busy cores, two followers did so | The voters keep the log for a follower that still reports |
 | A test of a state copy beside a busy donor | The thread that ends leases held every readable block while it swept their trails. If it lost its core, it pinned a block that left the window, and the donor folded late | With a pause of 30 ms planted in the sweep, 3 of 3 runs failed as "pruning stalled", and with the fix 0 of 4 | It holds only the trails |
-| A test of hand-overs | The leader gave a successor 300 ms to answer, and then refused for good, or stopped without one | A link that stalls for 450 ms | It waits 1.5 s, as for any peer |
+| A test of hand-overs | The leader gave a successor 300 ms to answer, and then refused for good, or stopped without one | Links that stall for 450 ms and for 2 s | It waits 1.5 s, as for any peer, and an operator's command tries for 5 s. A second cause [stands](#a-load-that-outruns-the-voters) |
 
 The first guess for seed 211 was that the holders had passed the followers over. But those copied at block 8 of a window of 40, when nothing was pruned. No log line said why a server gave up its state, and now one does.
 
@@ -423,3 +423,14 @@ The first guess for seed 211 was that the holders had passed the followers over.
 
 Seed 211 with slow links alone, for 50 or 60 s, made 7, 1 and 2 state copies before that change, and none in two runs after it. So a follower now copies in a run only after a longer fault, or damage.
 An archive gets no such hold, since no server keeps anything for one. With blocks of 1,000 transactions on a starved machine, it can therefore still be overtaken in a run.
+
+### A load that outruns the voters
+
+Later the test of hand-overs under load failed in 4 of 16 runs of its whole suite, with 24 or 51 tests at a time on a machine at a load of 60 to 140. Three of those came after both fixes above.
+In the two whose statuses were printed, the server that made the blocks had applied 72 entries against the others' 24 and 25, and 312 against 192 and 201. It adopts its own forks, and only it paces the load.
+The others must pull each layer, or hash it again once they are past the window of 4. So no voter was fit to lead, and the refusal was true.
+
+**Still open.** A voter slows the leader only when its backlog is large in bytes. To do so by entries too would keep a majority close behind. That was not tried, and the test is unchanged.
+
+The same runs failed three other tests once each, in their set-up: zeros written over zeros, an election before a slow disk had logged an entry, and a disk that was filled before earlier entries were saved.
+Those causes are from reading. Each set-up now rules its cause out, and no assertion changed.

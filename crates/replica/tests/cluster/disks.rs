@@ -200,6 +200,8 @@ async fn nearly_full_disks_take_no_blocks_but_still_elect_and_shorten_the_histor
 async fn a_server_that_cannot_apply_a_commit_learns_its_verdict_from_a_peer() {
     let (cluster, disks) = simulated().await;
     let (leader, others) = cluster.leader().await;
+    // A server that met the full disk in saving earlier entries would refuse the commit at once.
+    cluster.current(others[0]).await.sync().await.unwrap();
     // Before the proof, which writes the block's layer if it can.
     disks[others[0].0 as usize - 1].set_full(true);
     let (_fork, command) = cluster.propose(others[0], 5).await;
