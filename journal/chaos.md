@@ -426,7 +426,7 @@ An archive gets no such hold, since no server keeps anything for one. With block
 
 ### A load that outruns the voters
 
-Later the test of hand-overs under load failed in 4 of 16 runs of its whole suite, with 24 or 51 tests at a time on a machine at a load of 60 to 140. Three of those came after both fixes above.
+Later the test of hand-overs under load failed in 4 of 15 runs of its whole suite, with 24 or 51 tests at a time on a machine at a load of 60 to 140. Three of those came after both fixes above.
 In the two whose statuses were printed, the server that made the blocks had applied 72 entries against the others' 24 and 25, and 312 against 192 and 201. It adopts its own forks, and only it paces the load.
 The others must pull each layer, or hash it again once they are past the window of 4. So no voter was fit to lead, and the refusal was true.
 
