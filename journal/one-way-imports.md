@@ -30,6 +30,9 @@ The other 13 were cycles of ownership, or of messages.
 The test reads imports, so it misses a call to a method that a higher module adds to a lower one's type. The audit was one such, and is now a method of `Storage`.
 The store's and the server's `lib.rs` list their modules in groups, lowest first, and a second test holds them to that.
 
+Cutting these 13 cost no CPU time. `forkwood timings operations --leaves 300000 --txs 2000 --repeats 3` ran three times beside the code before it, on a busy machine.
+It took 27.5, 26.5 and 26.6 s of user time, against 27.6, 26.6 and 26.7 s.
+
 ## Logic that was written more than once
 
 | Logic | Now |
