@@ -99,6 +99,10 @@ impl File {
         self.disk.sync(&self.path, Change::Sync { inode: self.inode }, || self.file.sync_data())
     }
 
+    pub(crate) fn has_disk_failed(&self) -> bool {
+        self.disk.failure().is_some()
+    }
+
     /// Sends what was written to the disk now, so that a later sync has little left to do. It makes
     /// nothing durable, and leaves any error for that sync to report.
     pub fn start_writeback(&self) {

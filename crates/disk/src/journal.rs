@@ -190,8 +190,9 @@ impl Journal {
         Ok([&len.to_le_bytes()[..], &checksum(record, self.header.tag, offset), record].concat())
     }
 
+    /// Fails once any sync on the disk has, even if this journal has nothing new.
     pub fn sync(&mut self) -> io::Result<()> {
-        if self.header.synced_len != self.len {
+        if self.header.synced_len != self.len || self.file.has_disk_failed() {
             self.trim()?;
             self.file.sync()?;
             let header = Header { synced_len: self.len, ..self.header };
