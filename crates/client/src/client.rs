@@ -51,8 +51,8 @@ pub(crate) struct Cluster {
     pub archived_below: AtomicU64,
     /// When the list was last fetched in search of an archive. Held meanwhile, so that others wait.
     pub sought_archives: tokio::sync::Mutex<Option<Instant>>,
-    /// `None` until the caller first asks for them.
-    pub request_times: Mutex<Option<RequestTimes>>,
+    /// When the sums began, and the sums. `None` until the caller first asks for them.
+    pub request_times: Mutex<Option<(Instant, RequestTimes)>>,
     /// By `from` and `to`, so that asking again learns the outcome and does not rewind again.
     pub rewinds_in_doubt: Mutex<BTreeMap<(BlockNumber, BlockNumber), AttemptId>>,
     pub proposals: Remembered,
@@ -204,10 +204,12 @@ impl Client {
         self.cluster.links.read().iter().filter(allowed).cloned().collect()
     }
 
-    /// Gives the sums since the last call, and starts them afresh. Servers report their part only
-    /// for forks that are opened after the first call.
+    /// Gives the sums for the requests that were sent and answered since the last call, and starts
+    /// them afresh. Servers report their part only for forks that are opened after the first call.
     pub fn take_request_times(&self) -> RequestTimes {
-        self.cluster.request_times.lock().replace(RequestTimes::default()).unwrap_or_default()
+        let afresh = (Instant::now(), RequestTimes::default());
+        let taken = self.cluster.request_times.lock().replace(afresh);
+        taken.map_or_else(RequestTimes::default, |(_, times)| times)
     }
 }
 

@@ -407,8 +407,9 @@ impl Pipeline {
     }
 
     fn note_time(&self, response: &[u8]) {
-        if let Some(times) = &mut *self.client.cluster.request_times.lock()
+        if let Some((since, times)) = &mut *self.client.cluster.request_times.lock()
             && let Some(request) = self.unanswered.front()
+            && request.sent >= *since
             && let Ok(Some(timing)) = Response::decode_timing(response)
         {
             times.add(request.sent.elapsed(), &timing);
