@@ -73,6 +73,9 @@ The same goes for a server that takes validators. On 48 servers two of the six w
 Each server decides for itself, against the median of the adverts, so all see one verdict. It keeps its peak with a half-life of five minutes, since less is stolen from a server that its clients have left. The thresholds come from the
 runs above, and were tested with made-up counters only: no run on such hosts has had this.
 
+At first only a spread base used the verdict. Then one of twelve servers with a whole base had half its time stolen, and its validators were late in 16 slots ([direct-reads.md](direct-reads.md)). Taking it off the list of
+gathering servers would have drawn every builder to it, since builders keep to the servers that are not listed. So it stays listed, and its share of validators is zero while the rest can carry them. That too has only a unit test.
+
 ## Two messages that travel together
 
 With two messages in flight a validator waited 0.7 of a round trip to leave, and with one hardly longer. A reply let the next message go, so two that once left together stayed together. A queue whose last message had several rounds now keeps

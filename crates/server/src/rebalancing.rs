@@ -142,13 +142,20 @@ pub(crate) fn gathering(load_reports: &LoadReports) -> BTreeSet<ServerId> {
 }
 
 fn allowed_regulars(me: ServerId, load_reports: &LoadReports) -> u64 {
-    let gathering = gathering(load_reports);
-    let cores = |id| u64::from(load_reports[id].cores);
+    let cores = |id: &ServerId| u64::from(load_reports[id].cores);
+    let mut takers = gathering(load_reports);
+    // A slow server of a whole base stays among the gathering ones, since builders would take any
+    // other for theirs. It only sends its validators on, if the rest can carry them.
+    let is_fast = |id: &ServerId| !load_reports[id].is_slow;
+    let fast_cores: u64 = takers.iter().filter(|id| is_fast(id)).map(cores).sum();
+    if all_regulars(load_reports) <= REGULARS_PER_CORE * fast_cores {
+        takers.retain(is_fast);
+    }
     if !load_reports.get(&me).is_some_and(is_open) {
         // It has clients only while they have nowhere else to go.
         u64::MAX
-    } else if gathering.contains(&me) {
-        let all_cores: u64 = gathering.iter().map(cores).sum();
+    } else if takers.contains(&me) {
+        let all_cores: u64 = takers.iter().map(cores).sum();
         (ALLOWED_PERCENT * all_regulars(load_reports) * cores(&me)).div_ceil(100 * all_cores)
     } else {
         0
@@ -243,6 +250,19 @@ mod tests {
         assert_eq!(allowed_regulars(ServerId(5), &load_reports), 0);
         load_reports.retain(|id, _| (4..=9).contains(&id.0));
         assert_eq!(gathering(&load_reports), (4..=9).map(ServerId).collect());
+    }
+
+    #[test]
+    fn validators_leave_a_slow_server_of_a_whole_base_if_the_rest_can_carry_them() {
+        let allowed = |servers: u64| {
+            let server =
+                |id| LoadReport { is_slow: id == 1, ..load_report(8, 400 / servers as u32) };
+            let load_reports = (1..=servers).map(|id| (ServerId(id), server(id))).collect();
+            assert_eq!(gathering(&load_reports).len() as u64, servers);
+            [1, 2].map(|id| allowed_regulars(ServerId(id), &load_reports))
+        };
+        assert_eq!(allowed(8), [0, 60]);
+        assert_eq!(allowed(4), [105, 105]);
     }
 
     #[test]
