@@ -33,7 +33,7 @@ pub(crate) fn report_load(node: &Node) {
         regulars: node.forks.rebalancing.regulars() as u32,
         stolen_percent,
         is_slow,
-        next_entry: node.replica.next_entry().filter(|_| !is_archive),
+        next_entry: node.replica.next_entry(),
     });
 }
 
