@@ -399,7 +399,7 @@ it had acknowledged any block.
 - The states are small, so reads are cold only after a restart.
 - TypeScript, the Aztec socket, backups, stalls and limits rest on their own tests, as before.
 
-**Still open.** An archive that must copy the state asks the other archives once. If none answers just then, it leaves a gap, or starts without a history, and never tries again.
+**Left open then, and [since mended](archive.md):** an archive that had to copy the state asked the other archives once. If none answered just then, it kept a gap for good.
 
 ## Failures that were seen once
 
@@ -422,7 +422,11 @@ The first guess for seed 211 was that the holders had passed the followers over.
 | **The follower's load report names its next entry** | Kept. It reaches every voter with no new message, and lapses 4 s after the last |
 
 Seed 211 with slow links alone, for 50 or 60 s, made 7, 1 and 2 state copies before that change, and none in two runs after it. So a follower now copies in a run only after a longer fault, or damage.
-An archive gets no such hold, since no server keeps anything for one. With blocks of 1,000 transactions on a starved machine, it can therefore still be overtaken in a run.
+At first an archive got no such hold, since it must not hold the others back. But in a test on a busy machine, a live archive that had just copied the state was overtaken again, and lost 51 more blocks. The hold is bounded,
+and delays no fold, so archives now have it too.
+
+That test had failed for another reason. It meant to leave the second archive behind the logs, but waited only for the voters' folds, and they still held their logs for the first archive's copy. So the second caught up with no gap.
+The test now also waits until each voter has purged what the archive lacks.
 
 ### A load that outruns the voters
 

@@ -47,6 +47,8 @@ pub struct ReplicaStatus {
     pub applied_entries: u64,
     /// The log on disk; 0 on a follower.
     pub log_bytes: u64,
+    /// Entries that the log no longer has. A peer that has applied fewer must copy the state.
+    pub purged_entries: u64,
     /// The server from which a follower gets its blocks.
     pub relay: Option<ServerId>,
     /// Payload sent to peers since the start, as requests and as replies.

@@ -68,6 +68,7 @@ impl Node {
             ("calls_sent_on", self.counters.calls_sent_on.load(Relaxed)),
             ("regulars", self.forks.rebalancing.regulars()),
             ("log_bytes", replica.log_bytes),
+            ("purged_entries", replica.purged_entries),
             ("peer_bytes_sent", replica.peer_bytes_sent),
             ("copied_bytes", replica.copied_bytes),
         ]

@@ -23,7 +23,9 @@ async fn leave_behind(rig: &Rig) -> Result<()> {
     let tip = rig.probe.newest_seen().0;
     rig.more_blocks(40).await?;
     for voter in rig.members().voters {
-        rig.status_when(voter, |status| status.folded > tip + 10).await?;
+        let entries =
+            rig.status_when(voter, |status| status.folded > tip + 10).await?.applied_entries;
+        rig.status_when(voter, |status| status.counters["purged_entries"] >= entries).await?;
     }
     Ok(())
 }

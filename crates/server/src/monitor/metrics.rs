@@ -49,6 +49,7 @@ const COUNTED: &[(&str, MetricType, &str, &str)] = &[
     ("archive_gaps", Gauge, "archive_gaps", "Stretches of blocks that an archive has missed"),
     ("archive_faults", Gauge, "archive_faults", "1 if an archive is damaged, or cannot take blocks"),
     ("log_bytes", Gauge, "log_bytes", "The replicated log on disk"),
+    ("purged_entries", Gauge, "purged_entries", "Entries that a voter's log no longer has"),
 ];
 
 type Family = (&'static str, &'static str, &'static str, Vec<(String, f64)>);
