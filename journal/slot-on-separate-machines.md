@@ -48,7 +48,17 @@ Together they took the slot's p50 from 4.8 s to about 3 s. The two chains of rou
 
 ## The tail, over 200 slots
 
-Five 8-core servers at `514b0a2`, with the figures in [performance.md](../docs/performance.md#five-servers-with-a-whole-base). Every machine sampled its kernel's counters four times a second, and each machine of
+Five 8-core servers at `514b0a2`, with these figures:
+
+| Workload, on the 6 s clock | Slots | Slot p50 / p99, s | Build / validate p50, s | Commit p50, ms | Server CPU, s a slot | Missed slots; late validators | Floor, s |
+|---|---|---|---|---|---|---|---|
+| Default, with 0.1.0 | 16 | 5.7 / 9.9 | 2.9 / 3.1 | 196 | 115 | 7; 2,659 of 6,400 | 3.5 after |
+| Default | 200 | 4.0 / 6.5 | 2.0 / 2.0 | 28 | 81 | 0; 319 of 80,000 | 3.0 before, 2.4 after |
+| `execution=transfers key_skew=1` | 10 | 2.3 / 2.8 | 1.5 / 0.7 | 87 | 54 | 0; 0 | |
+
+The hosts were busier during the first and third rows, so the gain over 0.1.0 is smaller than it looks.
+
+Every machine sampled its kernel's counters four times a second, and each machine of
 clients sent one of the floor's pings to each server every 20 ms.
 
 | Suspect | Correlation with the slot's time | Finding |
@@ -71,3 +81,15 @@ from its window's filling. So faults were measured again with `pace=flat`. A fre
 **Filling the window leaves a large cluster behind.** On 16 servers the first slot after it had all its builders on one server, by the machines' CPU, and did not commit. The others were probably still pulling the unpublished blocks.
 
 Bulk writers were last measured here at `4e6e3b3`: with `bulk_forks=8` a slot took 6.0 s and 180 s of CPU, and validation 1.0 to 1.15 times as long as without them.
+
+## The tail on quiet hosts
+
+The same run at `e6f9a50`, for 160 slots, had hosts that stole under 2% of the servers' time ([figures](../docs/performance.md#five-servers-with-a-whole-base)). The slot fell from 4.0 / 6.5 s to 3.3 / 4.4, and transfers from 2.3 / 2.8 to 1.2 / 1.8.
+The floor fell too, from 2.4 to 3.0 s to 2.3, and the older code was not run on these machines. So the run does not say how much of that is ours.
+
+**Wrong guess: that mending the publication's hashing would end the long reads.** On one machine they [nearly vanished](publishing.md#validators-that-arrive-while-it-is-hashed). Here every slot still had one over 50 ms, and the longest of a slot was 109 ms at the median.
+Validators' requests that were logged as slow fell from 4.4 a slot to 3.0, of which 2.1 were on one server.
+
+That server was slow with no time stolen: it ran 18 to 36% more ticks than the others for the same number of clients. The slot's time follows the build (correlation 0.82) more than the validation (0.46), and its builders took 2.9 s against 1.5 to 1.9.
+Each server had six of the thirty, since placement counts forks at work for each core. [Weights by hash speed](placement.md) were deleted when they did not pay. The next thing to try is a weight from each server's CPU time for the one job that all of them
+do alike, which is running the published block.
