@@ -48,7 +48,7 @@ Together they took the slot's p50 from 4.8 s to about 3 s. The two chains of rou
 
 ## The tail, over 200 slots
 
-Five 8-core servers at `514b0a2`, with these figures:
+Five 8-core servers shortly before `2e5618c`, with these figures:
 
 | Workload, on the 6 s clock | Slots | Slot p50 / p99, s | Build / validate p50, s | Commit p50, ms | Server CPU, s a slot | Missed slots; late validators | Floor, s |
 |---|---|---|---|---|---|---|---|
