@@ -438,3 +438,45 @@ The others must pull each layer, or hash it again once they are past the window 
 
 The same runs failed three other tests once each, in their set-up: zeros written over zeros, an election before a slow disk had logged an entry, and a disk that was filled before earlier entries were saved.
 Those causes are from reading. Each set-up now rules its cause out, and no assertion changed.
+
+## The last check of 0.2.0
+
+Someone who had written none of the code read the changes since 2ad9f51 and ran them. **No run failed, and none was repeated.** The commit ea4d8fa adds to e6f9a50 only that
+the voters keep the log for a lagging archive, and a counter.
+
+| On one machine | e6f9a50 | ea4d8fa |
+|---|---|---|
+| Runs of 60 s, on new seeds from 5000 and from 6000: whole, spread and with archives | 21: 376 faults, 43 million answers | 51: 988 faults, 107 million answers |
+| Trials of bad disks, and those in an archive's history | 400; 100 | 200; 100 |
+| A running cluster of 0.1.0, upgraded while its `bench` commits. Leaves and headers are compared, the old clients run, and disks and backups are verified | Whole, spread, and with all keys | Whole and spread |
+| The old `run` on upgraded clusters; five files of the old TypeScript client's tests | 14 of 14 cases; 36 of 36 tests | |
+| TypeScript forks, views and proposals race to add one to a slot, while servers are killed and frozen. Each block must have its count and its one winner | 53 faults, 2,961 blocks | |
+| `bench` with direct reads forced on, beside folds | 46 blocks, no wrong answer and no repair | |
+
+### On separate machines, with growth and an archive's gap
+
+Four clusters of ea4d8fa shared seven virtual machines of six cores, and two more recorded for 370 s. The plan had eight power losses (three on all servers, one of those on capped disks), four partitions,
+two pauses, packet loss, 30 flipped bits and stale pages on one machine, and a machine destroyed and replaced. No server crashed, and `verify` passed on all 32 disks.
+
+| Cluster | Load | Blocks | Answers compared | Violations |
+|---|---|---|---|---|
+| Five voters and two archives. A dead voter was replaced. One archive got a gap, and closed it in 5 s | `chaos` | 1,852 | 7,596,134 | None |
+| A spread base that gained three holders. Its only archive was cut off for 36 s with a log of 1 MiB, and reported its gap | `chaos` | 1,643 | 7,726,195 | None |
+| Three voters, one of them replaced as a partition began | `bench` with transfers, and then also `ahead=2` | 171 | 291,664 | None |
+| A whole base that became spread over six holders | `bench` with reorgs and racers | 198 | 11,872 | None |
+
+A record of `bench` has no reads. So three proofs were also fetched at each canonical block of those two clusters, mostly from the archives. All 1,209 held against the roots that the clients had been told.
+No commit of `bench` took over 3.6 s. Its slots took up to 32 s while an archive was cut off from its peers and not from the clients, since a slot waits for every server that it counts as live.
+
+### What the reading and the rehearsal found
+
+| Found | Then |
+|---|---|
+| A fork whose stream broke under a running request ended after 10 s, before its lease | Fixed in 5c71552 |
+| In TypeScript, a subscription that lost its race to another server stayed open | Fixed in 5c71552 |
+| `bench` with `ahead` does not recover once its proposals are lost, as when all servers are killed. It ends with an error and no report | Open. On the machines it ran only after the power losses on all servers |
+
+Every changed test and check is as strict as before, but for one. Runs with archives now end pins after 2 s, so that their servers fold, and that excuses more lost forks. Runs without archives keep their deadline.
+
+**No recorded run covers** these promises, which rest on their own tests: that forks do not stall each other, the bounds on memory and garbage, secrecy against timing, roles and certificates, full disks and failed fsyncs,
+a proposal's leases, and the Aztec adapter and socket. The planted bugs, the soak and the reproductions of 0.1.0's faults were not part of this check.
