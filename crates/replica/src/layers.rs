@@ -33,7 +33,9 @@ pub struct Peers<'a> {
     /// Servers that are asked before `sources`, while this server is catching up and so in no
     /// hurry.
     idle: Vec<ServerId>,
+    /// How long each of `sources` may take to apply the block first, and how long any other peer.
     wait: Duration,
+    brief_wait: Duration,
 }
 
 impl<'a> Peers<'a> {
@@ -49,14 +51,18 @@ impl<'a> Peers<'a> {
         let is_behind = !node.progress.lock().current || !node.in_touch();
         let mut idle = if is_behind && origin.is_some() { relay::idlest(node) } else { Vec::new() };
         idle.truncate(IDLE_PEERS);
-        Self { node, sources, idle, wait: (WAIT + per_mib) * hops }
+        // A peer that lacks a block for which this server is late is a laggard too. Waiting for it
+        // at every block would keep both behind for as long as blocks come.
+        let brief_wait = if is_behind { Duration::ZERO } else { BRIEF_WAIT };
+        Self { node, sources, idle, wait: (WAIT + per_mib) * hops, brief_wait }
     }
 
     async fn download(&self, block: BlockNumber) -> Option<Bytes> {
         let links = &self.node.links;
         let others = relay::upstream(self.node).into_iter().filter(|id| !links.is_suspect(*id));
         let peers = self.idle.iter().chain(&self.sources).copied().chain(others).unique();
-        let wait_for = |peer| if self.sources.contains(&peer) { self.wait } else { BRIEF_WAIT };
+        let wait_for =
+            |peer| if self.sources.contains(&peer) { self.wait } else { self.brief_wait };
         let peers = peers.take(self.idle.len() + MOST_PEERS).map(|peer| (peer, wait_for(peer)));
         let ask = |peer, wait| async move {
             let request = Request::StoreAfter { block, wait, request: layer_request(block) };
