@@ -434,7 +434,14 @@ Later the test of hand-overs under load failed in 4 of 15 runs of its whole suit
 In the two whose statuses were printed, the server that made the blocks had applied 72 entries against the others' 24 and 25, and 312 against 192 and 201. It adopts its own forks, and only it paces the load.
 The others must pull each layer, or hash it again once they are past the window of 4. So no voter was fit to lead, and the refusal was true.
 
-**Still open.** A voter slows the leader only when its backlog is large in bytes. To do so by entries too would keep a majority close behind. That was not tried, and the test is unchanged.
+Then three tests failed in one run, with two voters about 300 entries behind after two minutes. Two things were changed, after the [last check](#the-last-check-of-020), and the tests were not.
+
+| Cause | Fix |
+|---|---|
+| A server that is behind asks idle peers for a layer first. Two laggards so gave each other 50 ms a block, before any peer could say that it was pruned. This is from the code and the rates | Such a server waits only for the block's origin or its relay. With two suites and a build on one machine, the hand-over still failed in 2 of 3 runs, as before |
+| Starved of cores, the other voters apply more slowly than the one that makes the blocks | After 0.5 s the leader holds new blocks back until the successor has caught up, as Raft's own transfer does. It does so only for an operator's command, and a successor that answers |
+
+A voter still slows the leader only when its backlog is large in bytes. A bound in entries would keep a majority close behind, but not the voter that the operator names, and was not tried.
 
 The same runs failed three other tests once each, in their set-up: zeros written over zeros, an election before a slow disk had logged an entry, and a disk that was filled before earlier entries were saved.
 Those causes are from reading. Each set-up now rules its cause out, and no assertion changed.

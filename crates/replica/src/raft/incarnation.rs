@@ -48,6 +48,8 @@ pub struct Incarnation {
     pub committed: AtomicU64,
     /// Until then, the log is kept for a peer that is copying a state.
     pub held_until: Mutex<Instant>,
+    /// Write-locked while the leader logs no new blocks, so that its successor can catch up.
+    pub block_gate: RwLock<()>,
     raft: OnceLock<Raft>,
     floor: Mutex<Option<Floor>>,
     intact: bool,
@@ -82,6 +84,7 @@ impl Incarnation {
             answers: Mutex::default(),
             committed: AtomicU64::new(0),
             held_until: Mutex::new(Instant::now()),
+            block_gate: RwLock::default(),
             raft: OnceLock::new(),
             floor: Mutex::default(),
             caught_up: AtomicBool::new(false),
@@ -270,6 +273,7 @@ impl Incarnation {
             return Ok(false);
         };
         if submission.action.candidate().is_some() {
+            drop(self.block_gate.read().await);
             self.check_room(node)?;
         }
         node.applier.prepare(submission.action.candidate());

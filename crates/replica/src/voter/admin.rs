@@ -24,6 +24,8 @@ const CHECK_EVERY: Duration = Duration::from_millis(100);
 const START_TIMEOUT: Duration = Duration::from_secs(5);
 /// A refusal is final, and a busy voter is unfit to lead for a moment now and then.
 const FITNESS_TIMEOUT: Duration = Duration::from_secs(5);
+/// A successor that answers but still lags after this cannot keep up, so new blocks wait for it.
+const CATCH_UP_PATIENCE: Duration = Duration::from_millis(500);
 /// A leader whose store is stuck cannot look a verdict up, and must still be able to hand over.
 const VERDICT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -96,6 +98,7 @@ async fn move_leadership(
 ) -> Verdict {
     let start = Instant::now();
     let is_eligible = |id| id != node.me.id && to.is_none_or(|to| to == id);
+    let mut closed_gate = None;
     loop {
         if let Ok(found) = tokio::time::timeout(VERDICT_TIMEOUT, verdict(node, run, attempt)).await
             && let Some(verdict) = found?
@@ -113,7 +116,16 @@ async fn move_leadership(
         let may_get_fit =
             error.code == Code::InvalidArgument && run.voters(node).voter_ids().any(is_eligible);
         if !may_get_fit || start.elapsed() > FITNESS_TIMEOUT {
+            drop(closed_gate);
             return refuse(node, attempt, error).await;
+        }
+        let can_catch_up = run.answers.lock().iter().any(|(id, answer)| {
+            is_eligible(*id) && answer.standing.caught_up && !answer.standing.is_short_of_disk
+        });
+        if !can_catch_up {
+            closed_gate = None;
+        } else if closed_gate.is_none() && start.elapsed() > CATCH_UP_PATIENCE {
+            closed_gate = Some(run.block_gate.write().await);
         }
         tokio::time::sleep(CHECK_EVERY).await;
     }
