@@ -439,16 +439,17 @@ Then three tests failed in one run, with two voters about 300 entries behind aft
 | Cause | Fix |
 |---|---|
 | A server that is behind asks idle peers for a layer first. Two laggards so gave each other 50 ms a block, before any peer could say that it was pruned. This is from the code and the rates | Such a server waits only for the block's origin or its relay. With two suites and a build on one machine, the hand-over still failed in 2 of 3 runs, as before |
-| Starved of cores, the other voters apply more slowly than the one that makes the blocks | After 0.5 s the leader holds new blocks back until the successor has caught up, as Raft's own transfer does. It does so only for an operator's command, and a successor that answers |
+| Starved of cores, the other voters apply more slowly than the one that makes the blocks | After 0.5 s the leader holds new blocks back until the successor has caught up, as Raft's own transfer does. It does so only for an operator's command, and a successor that answers. With three suites and a build on one machine, all 6 runs passed |
 
 A voter still slows the leader only when its backlog is large in bytes. A bound in entries would keep a majority close behind, but not the voter that the operator names, and was not tried.
+After both changes, six `chaos` runs of 60 s at f33ceb5 (seeds 7001 to 7006; whole, spread and with archives) found no violation in 4.1 million answers. The rest of the check was not repeated.
 
 The same runs failed three other tests once each, in their set-up: zeros written over zeros, an election before a slow disk had logged an entry, and a disk that was filled before earlier entries were saved.
 Those causes are from reading. Each set-up now rules its cause out, and no assertion changed.
 
 ## The last check of 0.2.0
 
-Someone who had written none of the code read the changes since 2ad9f51 and ran them. **No run failed, and none was repeated.** The commit ea4d8fa adds to e6f9a50 only that
+A model that had written none of the code read the changes since 2ad9f51 and ran them. **No run failed, and none was repeated.** The commit ea4d8fa adds to e6f9a50 only that
 the voters keep the log for a lagging archive, and a counter.
 
 | On one machine | e6f9a50 | ea4d8fa |
