@@ -2,11 +2,13 @@
 
 mod support;
 
+use forkwood_cluster::local::LocalCluster;
+use forkwood_trees::ServerId;
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader};
 use std::process::Child;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use support::{CLUSTER, Shell, eventually, free_addresses};
+use support::{CLUSTER, FORKWOOD, Shell, eventually, free_addresses};
 
 /// Runs `command` while blocks are committed from `first` on, and returns the last of them.
 fn under_load(shell: &Shell, first: u64, command: &str) -> u64 {
@@ -153,4 +155,67 @@ fn on_real_hosts_the_command_says_what_to_start_and_a_whole_base_outlasts_an_ear
     assert_eq!(parts_held(&shell, real), [0, 4]);
     assert_true_to_a_whole_base(&shell, real, 6);
     assert!(server.wait().unwrap().success() && new_holder.wait().unwrap().success());
+}
+
+#[test]
+fn a_growth_that_was_killed_in_a_restart_starts_that_server_when_it_is_run_again() {
+    let shell = Shell::with_cluster("");
+    shell.commit_blocks(CLUSTER, 1..=1);
+    let mut grow = shell.command("cluster grow --dir c --holders 3").spawn().unwrap();
+    let is_spread = |id: &u64| shell.read(&format!("c/node-{id}/server.toml")).contains("[spread]");
+    eventually("a voter has its new config", || (1..=3).any(|id| is_spread(&id)));
+    grow.kill().unwrap();
+    grow.wait().unwrap();
+    let cluster = LocalCluster::open(&shell.path("c"), FORKWOOD.as_ref()).unwrap();
+    let restarted = ServerId((1..=3).find(is_spread).unwrap());
+    tokio::runtime::Runtime::new().unwrap().block_on(cluster.kill(restarted)).unwrap();
+
+    let mut again = shell.command("cluster grow --dir c").spawn().unwrap();
+    eventually("the growth ends", || again.try_wait().unwrap().is_some());
+    assert!(again.wait().unwrap().success());
+    assert_eq!(parts_held(&shell, CLUSTER), [0, 0, 0, 4, 4, 4]);
+}
+
+#[test]
+fn a_growth_passes_over_an_archive_that_its_config_does_not_name() {
+    let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 4");
+    shell.commit_blocks(CLUSTER, 1..=8);
+    let first_roots = || shell.script(CLUSTER, &[json!({"op": "roots", "block": 1})]);
+    let (before, config) = (first_roots(), "c/node-2/server.toml");
+    let unnamed = shell.read(config).replace("archive = true", "");
+    shell.write(config, &unnamed);
+    shell.ok("cluster grow --dir c --holders 1");
+    assert_eq!(shell.read(config), unnamed);
+    assert_eq!(parts_held(&shell, CLUSTER), [0, 1, 4]);
+
+    // Nor does the server itself give up the base that its history needs.
+    shell.kill("c/node-2/pid");
+    let spread = "[spread]\nparts = 4\ncopies = 1\ncopy = 1\nfrom_whole_base = true";
+    shell.write(config, format!("{unnamed}\n{spread}"));
+    shell.fails(&format!("serve --config {config}"), &["an archive needs a whole base"]);
+    assert!(shell.path("c/node-2/data/base/part-1").exists());
+    shell.write(config, unnamed);
+    shell.ok("cluster up --dir c");
+    eventually("the archive answers", || first_roots() == before);
+}
+
+#[test]
+fn a_whole_base_that_was_restored_from_a_spread_one_grows() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1 --parts 2 --history-blocks 4");
+    shell.commit_blocks(CLUSTER, 1..=8);
+    let before = answers(&shell, CLUSTER, 8);
+    shell.ok(&format!("backup {CLUSTER} --to b"));
+    shell.ok("cluster down --dir c");
+
+    shell.ok("cluster up --dir new --voters 1");
+    shell.ok("cluster down --dir new");
+    std::fs::remove_dir_all(shell.path("new/node-1/data")).unwrap();
+    shell.ok("restore --from b --config new/node-1/server.toml");
+    shell.ok("found --config new/node-1/server.toml");
+    shell.ok("cluster up --dir new");
+    shell.ok("cluster grow --dir new --holders 1");
+    let new = "--cluster new/client.toml";
+    assert_eq!(parts_held(&shell, new), [0, 4]);
+    assert!(!shell.path("new/node-1/data/base/part-8").exists());
+    assert_eq!(answers(&shell, new, 8), before);
 }

@@ -156,7 +156,11 @@ impl Copier {
         let peers = StorePeers::new(&node);
         let copied = copy_state(&config.data_dir, &config.store, peers, donor, fetched).await;
         self.had_donor_at = Instant::now();
-        copied?;
+        copied.map_err(|error| match error {
+            // A follower with a whole base says nothing of how the cluster's base is cut.
+            CopyError::Misfit(error) if !is_voter(&node, donor) => CopyError::Failed(error),
+            error => error,
+        })?;
         self.open().await?;
         self.failed_donors.clear();
         tracing::info!(donor = donor.0, applied = node.applier.applied(), "copied the state");
@@ -195,16 +199,19 @@ async fn choose_donor(node: &Node, least_applied: u64, failed: &[ServerId]) -> R
     })
 }
 
+/// By the store, or by the config, which is all that a server without one has.
+fn is_voter(node: &Node, id: ServerId) -> bool {
+    node.applier.position().is_voter(id) || node.config.voter_ids().any(|voter| voter == id)
+}
+
 /// Keeps asking the voters to keep their logs. Without this, a copy that took longer than the log
 /// lasts would be followed by another.
 async fn hold_logs<T>(node: &Node) -> T {
     loop {
-        let position = node.applier.position();
-        let is_voter =
-            |id: &ServerId| position.is_voter(*id) || node.config.voter_ids().any(|v| v == *id);
         // A voter that does not answer is not one to get entries from.
         let hold = |id| node.links.call::<()>(id, Lane::Control, &Request::HoldLog, PING_TIMEOUT);
-        join_all(relay::upstream(node).into_iter().filter(is_voter).map(hold)).await;
+        let voters = relay::upstream(node).into_iter().filter(|&id| is_voter(node, id));
+        join_all(voters.map(hold)).await;
         sleep(LOG_HOLD / 10).await;
     }
 }

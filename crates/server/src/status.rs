@@ -47,6 +47,7 @@ impl Node {
             monitor: self.monitor_address.to_string(),
             hash_kernel: format!("{:?}", forkwood_trees::HashKernel::in_use()),
             version: self.config.build.unwrap_or(env!("CARGO_PKG_VERSION")).into(),
+            pid: std::process::id(),
             ..ServerStatus::default()
         };
         add_counters(&mut status, counters);
@@ -98,6 +99,8 @@ fn add_store(status: &mut ServerStatus, store: &Store) {
     if status.waiting_for.is_empty() && !status.missing_parts.is_empty() {
         status.waiting_for = format!("it is fetching parts {:?}", status.missing_parts);
     }
+    add_unassigned_parts(status, &stats.unassigned_parts);
+    add_counters(status, stats.whole_base_is_spare.map(|it| ("whole_base_is_spare", it.into())));
     if let Some(archive) = store.archive() {
         add_counters(
             status,
@@ -134,6 +137,17 @@ fn add_store(status: &mut ServerStatus, store: &Store) {
             ("proofs_failed", stats.proofs_failed),
         ],
     );
+}
+
+fn add_unassigned_parts(status: &mut ServerStatus, places: &[(u16, u16)]) {
+    if let Some((copy, part)) = places.first().filter(|_| status.waiting_for.is_empty()) {
+        status.waiting_for = format!(
+            "copy {copy} has no holder of part {part}; add that to `holds` of a server there"
+        );
+    }
+    status.missing_parts.extend(places.iter().map(|&(_, part)| u32::from(part)));
+    status.missing_parts.sort_unstable();
+    status.missing_parts.dedup();
 }
 
 fn add_archive(status: &mut ServerStatus, archive: ArchiveSummary) {

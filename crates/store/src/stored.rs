@@ -59,7 +59,12 @@ impl<'a> StoredState<'a> {
 
     /// Whether `block` descends from the newest block whose fold began, and its layers are here.
     pub fn can_read(self, block: BlockNumber) -> bool {
-        let (started, chain) = (self.base.started(), self.chain.read());
+        self.can_read_over(self.base.started(), block)
+    }
+
+    /// [`StoredState::can_read`] for records into which no block after `started` was folded.
+    pub fn can_read_over(self, started: BlockNumber, block: BlockNumber) -> bool {
+        let chain = self.chain.read();
         let mut lineage = chain.lineage(block).map(|header| header.number);
         let is_here =
             |block| block == self.layer_set.folded || self.layer_set.layers.contains_key(&block);

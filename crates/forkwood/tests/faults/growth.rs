@@ -53,6 +53,21 @@ async fn grow_by_three(cluster: &LocalCluster, dir: &Path, rng: &mut StdRng) -> 
     Ok(())
 }
 
+/// The test starts each server again that it has killed, and so does the command.
+fn ensure_none_crashed(cluster: &LocalCluster) -> Result<()> {
+    for id in cluster.servers() {
+        let log = std::fs::read_to_string(cluster.log_path(id))?;
+        // A server that both of them start at once is refused the second time.
+        let is_failure = |line: &&str| {
+            line.contains("panicked")
+                || line.starts_with("error:") && !line.contains("is already running")
+        };
+        ensure!(log.lines().find(is_failure).is_none(), "server {id} has failed:\n{log}");
+        ensure!(cluster.pid(id).is_some(), "server {id} has stopped");
+    }
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_whole_base_is_spread_and_spread_further_through_kills() -> Result<()> {
     let _turn = CLUSTERS.acquire().await?;
@@ -78,6 +93,7 @@ async fn a_whole_base_is_spread_and_spread_further_through_kills() -> Result<()>
     let rng = &mut StdRng::seed_from_u64(1);
     for _ in 0..2 {
         grow_by_three(&cluster, dir, rng).await?;
+        ensure_none_crashed(&cluster)?;
         cluster.up().await?;
         probe.refresh_servers().await?;
     }

@@ -16,7 +16,8 @@ use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 /// The top's changes, and the new keys, are gathered in memory for this many layers at a time.
 const LAYERS_GATHERED: usize = 16;
@@ -101,7 +102,9 @@ impl Base {
         let elsewhere = self.holders.as_ref().map(|holders| holders.folded_by_majority(self));
         let needed = [least_folded(&parts), joining.fetching_from, elsewhere].into_iter().flatten();
         let due = between(layers, Some(self.folded()), needed.fold(last.number(), Ord::min));
-        self.fold_parts([&self.top], &due[..due.len().min(LAYERS_GATHERED)], &mut |_| Ok(()))
+        let step = &due[..due.len().min(LAYERS_GATHERED)];
+        self.top_written_to.fetch_max(step.last().map_or(0, |it| it.number().0), SeqCst);
+        self.fold_parts([&self.top], step, &mut |_| Ok(()))
     }
 
     /// The room that is left on the base's disk.

@@ -47,7 +47,7 @@ use parking_lot::Mutex;
 use part::Part;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 
 pub struct Base {
     disk: Disk,
@@ -60,6 +60,9 @@ pub struct Base {
     /// The top part, whose manifest speaks for the whole base: no part is folded less, or read if
     /// started further.
     top: Arc<Part>,
+    /// No record of the top is newer than this block. Its manifest's `started` can be much later,
+    /// since that speaks for the whole base.
+    top_written_to: AtomicU64,
     /// By id, the parts that can be read here, the top included.
     parts: ArcSwap<Vec<Option<Arc<Part>>>>,
     indexes: Indexes,
@@ -96,6 +99,7 @@ impl Base {
             genesis: genesis.clone(),
             layouts: genesis.iter().map(layout).collect(),
             hashers: genesis.trees.iter().map(TreeHasher::new).collect(),
+            top_written_to: top.folding().started.0.into(),
             top,
             parts: ArcSwap::from_pointee(slots),
             indexes: genesis.iter().map(|_| Default::default()).collect(),
@@ -169,6 +173,11 @@ impl Base {
     /// The newest block whose fold may have begun. A view must descend from it.
     pub fn started(&self) -> BlockNumber {
         self.top.folding().started
+    }
+
+    /// The oldest block whose records in `part`, and above it, have not been folded over.
+    pub(crate) fn intact_from(&self, part: &Part) -> BlockNumber {
+        part.folding().started.max(BlockNumber(self.top_written_to.load(SeqCst)))
     }
 
     /// [`Base::folded`] and [`Base::started`] at one moment.

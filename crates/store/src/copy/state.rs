@@ -9,7 +9,7 @@ use crate::chain_log::ChainLog;
 use crate::directory::lock;
 use crate::layer::files::LayerFiles;
 use crate::layer::set::LayerSet;
-use crate::peers::copy::{CopyRequest, LentFile, Rest, SessionId, Start};
+use crate::peers::copy::{CopyRequest, DonorKind, LentFile, Rest, SessionId, Start};
 use crate::peers::{Link, Peers, with_link};
 use crate::piece::{Donors, Proved};
 use crate::stopped::Stopped;
@@ -57,7 +57,7 @@ enum Purpose {
 /// Why a copy did not end.
 #[derive(Debug)]
 pub enum CopyError {
-    /// The settings cut the base otherwise than the cluster does, so no try can succeed.
+    /// The settings cut the base otherwise than the donor does, so no try with it can succeed.
     Misfit(Error),
     /// Any other failure, such as a peer's or the disk's. Another try may succeed.
     Failed(Error),
@@ -176,7 +176,7 @@ impl StateCopy<'_> {
 
     fn start(&self, purpose: Purpose) -> Result<Progress, CopyError> {
         let session = self.borrower.session;
-        let Start { genesis, folded, parts: donors_parts } =
+        let Start { genesis, folded, parts: donors_parts, donor } =
             self.borrower.ask(CopyRequest::Start(session))?;
         // Without settings it keeps the donor's cut, so that the copy can still be dealt to
         // holders.
@@ -184,11 +184,15 @@ impl StateCopy<'_> {
         let held = match (&self.options.spread, purpose) {
             (None, _) => (1..=parts).map(PartId).collect(),
             (Some(spread), Purpose::Restore) => spread.holds.iter().copied().collect(),
-            (Some(spread), Purpose::Join) if spread.from_whole_base && donors_parts == 1 => {
-                Vec::new()
-            }
             (Some(spread), Purpose::Join) => {
-                spread.check_fits(donors_parts).map_err(CopyError::Misfit)?;
+                match donor {
+                    DonorKind::Archive => {
+                        let why = "the donor is an archive, which keeps no layers for the holders";
+                        return Err(Code::Unavailable.because(why).into());
+                    }
+                    DonorKind::Whole if spread.from_whole_base => {}
+                    _ => spread.check_fits(donors_parts).map_err(CopyError::Misfit)?,
+                }
                 Vec::new()
             }
         };

@@ -37,6 +37,16 @@ pub(crate) struct Start {
     /// The newest block whose layer is gone.
     pub folded: Header,
     pub parts: u16,
+    pub donor: DonorKind,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum DonorKind {
+    Spread,
+    /// Its base may be cut all the same, if it was copied from a spread one.
+    Whole,
+    /// It folds without regard to any holder.
+    Archive,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -7,7 +7,7 @@ mod report;
 mod request;
 
 pub(crate) use link::{Link, with_link};
-pub(crate) use report::Report;
+pub(crate) use report::{Cut, Report};
 pub use request::layer_request;
 pub(crate) use request::{Request, decode, encode};
 

@@ -1,6 +1,6 @@
 //! What the servers of a spread base tell each other about their parts and their folds.
 
-use crate::base::{PartId, parts::PartSet};
+use crate::base::{Folding, PartId, parts::PartSet};
 use forkwood_trees::{BlockNumber, ServerId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,30 +9,60 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub server: ServerId,
+    pub cut: Cut,
     pub copy: u16,
     /// The parts that its settings give it.
     pub holds: BTreeSet<PartId>,
-    /// Every view of this server descends from this block.
-    pub low_water_mark: BlockNumber,
-    /// The parts that it serves, each with its last finished fold.
-    pub folded: BTreeMap<PartId, BlockNumber>,
-    /// The served parts in which it can search for keys.
+    /// The furthest that holders may fold for this server. `None` if that is all the same to it.
+    pub low_water_mark: Option<BlockNumber>,
+    /// The parts that it reads for others, each with its folds.
+    pub held: BTreeMap<PartId, Folding>,
+    /// The held parts in which it can search for keys.
     pub indexed: PartSet,
+}
+
+/// How a server's settings divide the base.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Cut {
+    pub parts: u16,
+    pub copies: u16,
 }
 
 impl Report {
     /// What a server says that has no part of a spread base, as one with a whole base has not.
-    pub fn of_no_holder(server: ServerId, low_water_mark: BlockNumber) -> Self {
-        let (holds, folded) = (BTreeSet::new(), BTreeMap::new());
-        Self { server, copy: 0, holds, low_water_mark, folded, indexed: PartSet::default() }
+    pub fn of_no_holder(server: ServerId, low_water_mark: Option<BlockNumber>) -> Self {
+        let (holds, held, indexed) = (BTreeSet::new(), BTreeMap::new(), PartSet::default());
+        Self { server, cut: Cut::default(), copy: 0, holds, low_water_mark, held, indexed }
     }
 
-    /// Whether it can answer every query about `part` for a reader whose base is `folded`.
-    pub fn serves(&self, part: PartId, folded: BlockNumber) -> bool {
-        self.folded.get(&part).is_some_and(|&own| own >= folded) && self.indexed.contains(part)
+    /// The folds of `part`, if it can answer every kind of query about that.
+    pub fn served(&self, part: PartId) -> Option<Folding> {
+        self.held.get(&part).copied().filter(|_| self.indexed.contains(part))
+    }
+
+    /// Whether it can answer every query about `part` for a reader whose base is at `reader`.
+    pub fn serves(&self, part: PartId, reader: Folding) -> bool {
+        self.served(part)
+            .is_some_and(|own| own.folded >= reader.folded && own.started <= reader.started)
     }
 
     pub fn is_of_a_holder(&self) -> bool {
-        !self.holds.is_empty() || !self.folded.is_empty()
+        !self.holds.is_empty() || !self.held.is_empty()
+    }
+}
+
+impl Cut {
+    /// The newest of `folds` that a majority of the copies has reached. Each comes with its copy.
+    pub fn reached_by_majority(
+        self,
+        folds: impl Iterator<Item = (u16, BlockNumber)>,
+    ) -> Option<BlockNumber> {
+        let mut by_copy = BTreeMap::<u16, BlockNumber>::new();
+        for (copy, folded) in folds {
+            by_copy.entry(copy).and_modify(|best| *best = folded.max(*best)).or_insert(folded);
+        }
+        let mut folds: Vec<_> = by_copy.into_values().collect();
+        folds.sort_by(|a, b| b.cmp(a));
+        folds.get(usize::from(self.copies / 2)).copied()
     }
 }

@@ -34,12 +34,13 @@ impl StoredState<'_> {
     /// a fold began meanwhile.
     pub fn lend_piece(&self, piece: Piece, block: BlockNumber) -> Result<Option<Packed>> {
         let layout = self.base.layout(piece.tree)?;
-        let started = self.base.started();
-        self.base.part(piece.part(layout.parts))?;
+        let part = self.base.part(piece.part(layout.parts))?;
+        // Another server's pin holds back the part, and the asker is to serve that pin too.
+        let started = self.base.intact_from(&part);
         self.chain.read().check_exists(block)?;
-        let block = if self.can_read(block) { block } else { started };
+        let block = if self.can_read_over(started, block) { block } else { started };
         let content = self.stored(layout, block).map(|stored| stored.content(piece));
-        if !self.can_read(block) || self.base.started() != started {
+        if !self.can_read_over(started, block) || self.base.intact_from(&part) != started {
             return Ok(None);
         }
         match content? {

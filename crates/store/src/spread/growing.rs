@@ -3,15 +3,18 @@
 //! New holders join first, and fetch their parts from the whole bases. Once they hold every part,
 //! each older server restarts with spread settings, keeps its top and layers, and drops the rest.
 
+use super::peer_table::late_after;
 use super::{Remote, Spread};
 use crate::Options;
+use crate::archive::Archive;
 use crate::base::index::KEYS;
 use crate::base::manifest::{self, Manifest};
 use crate::base::{Base, PartId};
 use crate::directory::{BASE, lock_store};
-use crate::peers::{Link, Report, Request};
+use crate::peers::{Cut, Link, Report, Request};
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
-use std::collections::BTreeSet;
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -23,8 +26,11 @@ const REPLY_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Whether the base in `dir` is whole, and the settings ask for [`give_up_whole_base`].
 pub(crate) fn is_to_be_spread(dir: &Path, options: &Options) -> bool {
-    options.spread.as_ref().is_some_and(|spread| spread.from_whole_base)
-        && top_manifest(dir, options).is_ok_and(|top| top.parts == 1)
+    // One that was restored from a spread base keeps that one's cut.
+    let is_whole = |parts| parts == 1 || (1..=parts).all(|id| part_dir(dir, PartId(id)).exists());
+    options.spread.as_ref().filter(|spread| spread.from_whole_base).is_some_and(|spread| {
+        top_manifest(dir, options).is_ok_and(|top| top.parts != spread.parts && is_whole(top.parts))
+    })
 }
 
 /// Keeps only the top of the stopped store's base, once the holders have the rest. It blocks.
@@ -37,17 +43,22 @@ pub(crate) fn give_up_whole_base(
     let _lock = lock_store(dir)?;
     let whole = || Code::InvalidArgument.because("the settings do not spread the base");
     let spread = options.spread.as_ref().ok_or_else(whole)?;
+    if options.archive || Archive::exists(dir) {
+        let why = "an archive needs a whole base, so start this server without [spread]";
+        return Err(Code::InvalidArgument.because(why));
+    }
     let top = top_manifest(dir, options)?;
-    let own = Report::of_no_holder(me, top.folding.started);
+    let own = Report::of_no_holder(me, Some(top.folding.started));
     wait_for_holders(link, spread, own, top.folding.folded)?;
 
     let (disk, base) = (&options.disk, dir.join(BASE));
     disk.remove_all(&base.join(KEYS))?;
     disk.sync_dir(&base)?;
     // The top's files are the same however the rest is cut.
+    let former_parts = top.parts;
     let top = Manifest { parts: spread.parts, ..top };
     disk.write_atomic(&top_manifest_path(dir), &top.encode())?;
-    disk.remove_all(&base.join(PartId(1).to_string()))?;
+    (1..=former_parts).try_for_each(|id| disk.remove_all(&part_dir(dir, PartId(id))))?;
     tracing::info!("the holders have every part, so this server has given up its whole base");
     Ok(())
 }
@@ -57,10 +68,39 @@ impl Remote {
         let own = self.own_report(base);
         let is_served = |part| {
             let others = self.reports_of(part);
-            others.iter().chain([&own]).any(|report| report.serves(part, base.folded()))
+            others.iter().chain([&own]).any(|report| report.serves(part, base.folding()))
         };
         (1..=self.spread.parts).filter(|&part| !is_served(PartId(part))).collect()
     }
+}
+
+/// What a server with a whole base has heard from the holders that may take over from it.
+#[derive(Default)]
+pub(crate) struct Successors(Mutex<BTreeMap<ServerId, (Instant, Report)>>);
+
+impl Successors {
+    pub fn hear(&self, report: Report) {
+        self.0.lock().insert(report.server, (Instant::now(), report));
+    }
+
+    /// The newest block that they can take over at. `None` while they lack some part, or are silent.
+    pub fn folded(&self, options: &Options) -> Option<BlockNumber> {
+        let heard = self.0.lock();
+        let silence = (options.lease / 2).max(2 * late_after(heard.len()));
+        let recent = heard.values().filter(|(at, _)| at.elapsed() < silence);
+        let reports = Vec::from_iter(recent.map(|(_, it)| it).filter(|it| it.is_of_a_holder()));
+        let of_cut = |cut: Cut| {
+            let folds = (1..=cut.parts).map(|id| served_by_majority(cut, PartId(id), &reports));
+            folds.min().flatten()
+        };
+        BTreeSet::from_iter(reports.iter().map(|it| it.cut)).into_iter().filter_map(of_cut).max()
+    }
+}
+
+/// The newest fold of `part` that a majority of the copies serves.
+fn served_by_majority(cut: Cut, part: PartId, reports: &[&Report]) -> Option<BlockNumber> {
+    let of_cut = reports.iter().filter(|report| report.cut == cut);
+    cut.reached_by_majority(of_cut.filter_map(|it| Some((it.copy, it.served(part)?.folded))))
 }
 
 fn wait_for_holders(link: &Link, spread: &Spread, own: Report, folded: BlockNumber) -> Result<()> {
@@ -72,11 +112,9 @@ fn wait_for_holders(link: &Link, spread: &Spread, own: Report, folded: BlockNumb
         };
         let replies = futures::future::join_all(link.peers.ids().into_iter().map(ask));
         let reports = link.wait(async { Ok(replies.await) })?;
-        let is_safe = |&part: &PartId| {
-            let holders = reports.iter().flatten().filter(|report| report.serves(part, folded));
-            let copies: BTreeSet<u16> = holders.map(|report| report.copy).collect();
-            2 * copies.len() > spread.copies.into()
-        };
+        let reports = Vec::from_iter(reports.iter().flatten());
+        let is_safe =
+            |&part: &PartId| served_by_majority(spread.cut(), part, &reports) >= Some(folded);
         let Some(part) = (1..=spread.parts).map(PartId).find(|part| !is_safe(part)) else {
             return Ok(());
         };
@@ -90,8 +128,12 @@ fn wait_for_holders(link: &Link, spread: &Spread, own: Report, folded: BlockNumb
     }
 }
 
+fn part_dir(dir: &Path, id: PartId) -> PathBuf {
+    dir.join(BASE).join(id.to_string())
+}
+
 fn top_manifest_path(dir: &Path) -> PathBuf {
-    dir.join(BASE).join(PartId::TOP.to_string()).join(manifest::FILE_NAME)
+    part_dir(dir, PartId::TOP).join(manifest::FILE_NAME)
 }
 
 fn top_manifest(dir: &Path, options: &Options) -> Result<Manifest> {

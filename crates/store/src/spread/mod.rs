@@ -16,9 +16,16 @@ mod remote;
 mod round;
 mod routes;
 
-pub(crate) use growing::{give_up_whole_base, is_to_be_spread};
+pub(crate) use growing::{Successors, give_up_whole_base, is_to_be_spread};
 pub(crate) use peer_table::report_period;
 pub(crate) use rebuild::PartMover;
 pub(crate) use remote::Remote;
 
 use crate::base::Spread;
+use crate::peers::Cut;
+
+impl Spread {
+    fn cut(&self) -> Cut {
+        Cut { parts: self.parts, copies: self.copies }
+    }
+}

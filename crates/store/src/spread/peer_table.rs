@@ -1,8 +1,9 @@
 //! What a server has heard from the others, and how far that lets it fold. Pure.
 
 use crate::base::PartId;
-use crate::peers::Report;
+use crate::peers::{Cut, Report};
 use forkwood_trees::{BlockNumber, ServerId};
+use itertools::Itertools;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
@@ -25,12 +26,16 @@ pub(super) fn late_after(peers: usize) -> Duration {
 }
 
 pub(super) struct PeerTable {
-    copies: u16,
+    cut: Cut,
     /// A server that is silent for this long holds back no fold.
     silence: Duration,
     /// A server holds back no fold once its low-water mark has trailed this server's for this long.
     lag_timeout: Duration,
+    /// When this server began to listen, not counting its own pauses.
     born: Instant,
+    ran_at: Instant,
+    /// For how long this server has been paused since each peer's last report.
+    deaf_for: BTreeMap<ServerId, Duration>,
     pub reports: BTreeMap<ServerId, (Instant, Report)>,
     /// The last report that each peer is known to have had from this server.
     pub told: BTreeMap<ServerId, Report>,
@@ -39,15 +44,32 @@ pub(super) struct PeerTable {
 }
 
 impl PeerTable {
-    pub fn new(copies: u16, silence: Duration, lag_timeout: Duration, now: Instant) -> Self {
+    pub fn new(cut: Cut, silence: Duration, lag_timeout: Duration, now: Instant) -> Self {
         Self {
-            copies,
+            cut,
             silence,
             lag_timeout,
             born: now,
+            ran_at: now,
+            deaf_for: BTreeMap::new(),
             reports: BTreeMap::new(),
             told: BTreeMap::new(),
             own_low_water_mark: VecDeque::new(),
+        }
+    }
+
+    pub fn hear(&mut self, report: Report, now: Instant) {
+        self.deaf_for.remove(&report.server);
+        self.reports.insert(report.server, (now, report));
+    }
+
+    /// Call this once in each period of the reports. A longer gap is this server's own pause, and
+    /// does not count towards the silence after which a peer is passed over.
+    pub fn note_running(&mut self, peers: usize, now: Instant) {
+        let gap = now - std::mem::replace(&mut self.ran_at, now);
+        if let Some(pause) = gap.checked_sub(2 * report_period(peers)) {
+            self.born += pause;
+            self.reports.keys().for_each(|&id| *self.deaf_for.entry(id).or_default() += pause);
         }
     }
 
@@ -61,7 +83,7 @@ impl PeerTable {
     /// and they seek out the silent, so servers without parts need not know of each other.
     /// Holders send each other their news, and so have no need to ask for any.
     pub fn due(&self, own: &Report, parts: u16, peers: &[ServerId], now: Instant) -> Vec<ServerId> {
-        let served: BTreeSet<_> = self.recent(now).flat_map(|r| r.folded.keys()).collect();
+        let served: BTreeSet<_> = self.recent(now).flat_map(|r| r.held.keys()).collect();
         let mut strangers = if served.len() < parts.into() { STRANGERS_AT_ONCE } else { 0 };
         let heartbeat_period = heartbeat_period(peers.len()).min(self.silence / 5);
         let mut is_due = |peer| match self.reports.get(peer) {
@@ -89,41 +111,53 @@ impl PeerTable {
         if unheard && now - self.born < self.silence {
             return BlockNumber(0);
         }
-        self.recent(now).map(|report| report.low_water_mark.max(overdue)).fold(own, Ord::min)
+        let counts = |(id, (at, _)): &(&ServerId, &(Instant, Report))| {
+            now - *at < self.silence + self.deaf_for.get(id).copied().unwrap_or_default()
+        };
+        let marks = self.reports.iter().filter(counts).filter_map(|(_, (_, it))| it.low_water_mark);
+        marks.map(|mark| mark.max(overdue)).fold(own, Ord::min)
     }
 
     /// The newest block that a majority of the copies of `part` has folded.
     pub fn folded_by_majority(&self, part: PartId, own: &Report) -> BlockNumber {
-        let mut by_copy = BTreeMap::<u16, BlockNumber>::new();
-        for report in self.reports.values().map(|(_, report)| report).chain([own]) {
-            if let Some(&folded) = report.folded.get(&part) {
-                by_copy
-                    .entry(report.copy)
-                    .and_modify(|best| *best = folded.max(*best))
-                    .or_insert(folded);
-            }
-        }
-        let mut folded: Vec<_> = by_copy.into_values().collect();
-        folded.sort_by(|a, b| b.cmp(a));
-        folded.get(usize::from(self.copies / 2)).copied().unwrap_or_default()
+        let reports = self.reports.values().map(|(_, report)| report).chain([own]);
+        let folds = reports.filter_map(|it| Some((it.copy, it.held.get(&part)?.folded)));
+        self.cut.reached_by_majority(folds).unwrap_or_default()
+    }
+
+    /// Each copy with each part that none of its servers has or is to fetch. Nothing can be told
+    /// before every peer has been heard from.
+    pub fn unassigned(&self, own: &Report, peers: &[ServerId]) -> Vec<(u16, PartId)> {
+        let reports = peers.iter().map(|peer| self.reports.get(peer).map(|(_, report)| report));
+        let Some(reports) = reports.chain([Some(own)]).collect::<Option<Vec<_>>>() else {
+            return Vec::new();
+        };
+        let parts_of = |it: &Report| {
+            Vec::from_iter(it.holds.iter().chain(it.held.keys()).map(|&part| (it.copy, part)))
+        };
+        let assigned: BTreeSet<_> = reports.into_iter().flat_map(parts_of).collect();
+        let all = (1..=self.cut.copies).cartesian_product((1..=self.cut.parts).map(PartId));
+        all.filter(|place| !assigned.contains(place)).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::base::parts::PartSet;
+    use crate::base::{Folding, parts::PartSet};
 
     const SECOND: Duration = Duration::from_secs(1);
+    const CUT: Cut = Cut { parts: 1, copies: 3 };
 
     fn report(server: ServerId, copy: u16, low_water_mark: u64, folded: u64) -> Report {
-        let folded = [(PartId(1), BlockNumber(folded))].into();
+        let folded = BlockNumber(folded);
         Report {
             server,
+            cut: CUT,
             copy,
             holds: BTreeSet::new(),
-            low_water_mark: BlockNumber(low_water_mark),
-            folded,
+            low_water_mark: Some(BlockNumber(low_water_mark)),
+            held: [(PartId(1), Folding { folded, started: folded })].into(),
             indexed: PartSet::all(1),
         }
     }
@@ -131,7 +165,7 @@ mod tests {
     #[test]
     fn a_pin_elsewhere_holds_folding_until_its_server_is_silent_or_overdue() {
         let start = Instant::now();
-        let mut peer_table = PeerTable::new(3, 10 * SECOND, 60 * SECOND, start);
+        let mut peer_table = PeerTable::new(CUT, 10 * SECOND, 60 * SECOND, start);
         let mut horizon = |heard_s: Option<u32>, own, now_s: u32| {
             if let Some(heard_s) = heard_s {
                 peer_table
@@ -147,12 +181,27 @@ mod tests {
     }
 
     #[test]
+    fn a_holders_own_pause_is_no_silence_of_its_peers() {
+        let (start, peers) = (Instant::now(), [ServerId(2)]);
+        let mut peer_table = PeerTable::new(CUT, 2 * SECOND, 60 * SECOND, start);
+        peer_table.hear(report(peers[0], 2, 5, 0), start);
+        let mut horizon = |now| {
+            peer_table.note_running(1, now);
+            peer_table.horizon(BlockNumber(9), &peers, now).0
+        };
+        let resumed = start + 10 * SECOND;
+        assert_eq!(horizon(resumed), 5);
+        let later = (1..=10).map(|tick| horizon(resumed + tick * report_period(1)));
+        assert_eq!(later.last(), Some(9), "the peer stays silent");
+    }
+
+    #[test]
     fn servers_without_parts_trade_only_with_holders_which_seek_out_the_silent() {
         let now = Instant::now();
         let peers = Vec::from_iter((2..=100).map(ServerId));
-        let mut peer_table = PeerTable::new(3, 30 * SECOND, 60 * SECOND, now);
+        let mut peer_table = PeerTable::new(CUT, 30 * SECOND, 60 * SECOND, now);
         let holder = |server| report(server, 1, 0, 0);
-        let partless = |server| Report { folded: BTreeMap::new(), ..holder(server) };
+        let partless = |server| Report { held: BTreeMap::new(), ..holder(server) };
         assert_eq!(
             peer_table.due(&partless(ServerId(1)), 1, &peers, now),
             peers[..STRANGERS_AT_ONCE]
@@ -173,7 +222,7 @@ mod tests {
     #[test]
     fn holders_trade_only_for_news_or_a_heartbeat() {
         let (now, peers) = (Instant::now(), [ServerId(2)]);
-        let mut peer_table = PeerTable::new(3, 30 * SECOND, 60 * SECOND, now);
+        let mut peer_table = PeerTable::new(CUT, 30 * SECOND, 60 * SECOND, now);
         peer_table.reports.insert(peers[0], (now, report(peers[0], 1, 5, 5)));
         let own = report(ServerId(1), 1, 5, 5);
         assert_eq!(peer_table.due(&own, 1, &peers, now), peers, "it has not been told yet");
@@ -186,7 +235,7 @@ mod tests {
     #[test]
     fn two_holders_of_one_copy_count_once() {
         let now = Instant::now();
-        let mut peer_table = PeerTable::new(3, SECOND, SECOND, now);
+        let mut peer_table = PeerTable::new(CUT, SECOND, SECOND, now);
         peer_table.reports.insert(ServerId(2), (now, report(ServerId(2), 1, 9, 9)));
         assert_eq!(peer_table.folded_by_majority(PartId(1), &report(ServerId(1), 1, 9, 9)).0, 0);
         peer_table.reports.insert(ServerId(3), (now, report(ServerId(3), 2, 9, 4)));

@@ -1,7 +1,7 @@
 //! Brings the parts on this server in line with its settings, while it serves.
 
 use super::Remote;
-use crate::base::PartId;
+use crate::base::{Folding, Holders, PartId};
 use crate::chain::Chain;
 use crate::copy::{PartCopy, PartProgress, Workers, read_progress, save_progress};
 use crate::peers::{Report, decode, encode};
@@ -35,9 +35,10 @@ impl PartMover<'_> {
         let (base, disk) = (&self.storage.base, &self.storage.options.disk);
         let Ok(link) = remote.link() else { return Ok(()) };
         let (own, peers) = (remote.own_report(base), link.peers.ids());
-        let mut settled = Ok(());
+        let (horizon, mut settled) = (remote.horizon(base), Ok(()));
         // Most parts are other servers' business, and this runs ten times a second.
         let names = disk.list(base.part_dir(PartId::TOP).parent().expect("it is in the base"))?;
+        self.remove_parts_of_a_former_cut(&names)?;
         let stems: HashSet<&str> = names.iter().filter_map(|name| name.split('.').next()).collect();
         let matters =
             |part: &PartId| own.holds.contains(part) || stems.contains(&*part.to_string());
@@ -45,28 +46,32 @@ impl PartMover<'_> {
             let wanted = own.holds.contains(&part);
             let handed_over = base.handed_over_path(part);
             let holders = remote.reports_of(part);
+            // The taker must serve every reader that this server serves, and so every live pin.
+            let own_start = own.held.get(&part).map_or(base.started(), |it| it.started);
+            let readers = Folding { folded: base.folded(), started: own_start.max(horizon) };
             let takes_over = |other: &Report| {
                 let has_the_claim =
                     other.holds.contains(&part) && (!wanted || other.server > own.server);
                 other.copy == own.copy
-                    && other.serves(part, base.folded())
+                    && other.serves(part, readers)
                     && has_the_claim
                     && peers.contains(&other.server)
             };
             let taker = holders.iter().find(|other| takes_over(other)).map(|other| other.server);
             let noted = disk.read(&handed_over).ok().map(|id| decode::<ServerId>(&id));
-            // A silent taker may yet come back or be rebuilt. One that left the cluster will not.
-            if noted
-                .as_ref()
-                .is_some_and(|id| !wanted || !id.as_ref().is_ok_and(|id| peers.contains(id)))
-            {
+            // A silent taker may yet come back or be rebuilt. One that has left the cluster, or has
+            // dropped its claim, will not.
+            let stands = |id: &ServerId| {
+                wanted && peers.contains(id) && remote.claims(*id, part) != Some(false)
+            };
+            if noted.as_ref().is_some_and(|id| !id.as_ref().is_ok_and(stands)) {
                 disk.remove(&handed_over)?;
             }
             if let Some(taker) = taker {
                 if wanted && noted != Some(Ok(taker)) {
                     disk.write_atomic(&handed_over, &encode(&taker))?;
                 }
-                if own.folded.contains_key(&part) {
+                if own.held.contains_key(&part) {
                     base.give_up(part)?;
                     tracing::info!(%part, "another server of this copy has taken over a part");
                 } else if !base.has(part) {
@@ -79,6 +84,15 @@ impl PartMover<'_> {
             }
         }
         settled
+    }
+
+    /// A whole base that was cut finer leaves these if it is given up, and a crash comes between.
+    fn remove_parts_of_a_former_cut(&self, names: &[String]) -> Result<()> {
+        let ids = names.iter().filter_map(|name| name.strip_prefix("part-")?.parse().ok());
+        for id in ids.filter(|&id| id > self.remote.spread.parts) {
+            self.storage.options.disk.remove_all(&self.storage.base.part_dir(PartId(id)))?;
+        }
+        Ok(())
     }
 
     /// An old copy of the part that could not be used stays until the new one is checked.

@@ -39,7 +39,7 @@ impl Remote {
         // A pin ends by its own server's deadline, so only a stuck server outlasts this timeout.
         let silence = (options.lease / 2).max(SHORTEST_SILENCE);
         let lag_timeout = options.pin_deadline + options.lease;
-        let peer_table = PeerTable::new(spread.copies, silence, lag_timeout, Instant::now());
+        let peer_table = PeerTable::new(spread.cut(), silence, lag_timeout, Instant::now());
         let known = RwLock::new(Known { peer_table, batchers: BTreeMap::new() });
         Self {
             spread,
@@ -64,29 +64,33 @@ impl Remote {
         let parts = base.held().into_iter().filter(|part| part.id != PartId::TOP);
         Report {
             server: self.link.get().map_or(ServerId(0), |&(me, _)| me),
+            cut: self.spread.cut(),
             copy: self.spread.copy,
             holds: self.spread.holds.clone(),
-            low_water_mark: base.started(),
-            folded: parts.map(|part| (part.id, part.folding().folded)).collect(),
+            low_water_mark: Some(base.started()),
+            held: parts.map(|part| (part.id, part.folding())).collect(),
             indexed: base.indexed_parts(),
         }
     }
 
     pub fn hear(&self, report: Report) -> Result<()> {
         self.link()?;
+        if report.is_of_a_holder() && report.cut.parts != self.spread.parts {
+            return Err(Code::InvalidArgument.because("the two servers cut the base differently"));
+        }
         let mut known = self.known.write();
-        if !report.folded.is_empty() {
+        if !report.held.is_empty() {
             let start = || Arc::new(Batcher::new(report.server));
             known.batchers.entry(report.server).or_insert_with(start);
         }
         let has_moved = match known.peer_table.reports.get(&report.server) {
             Some((_, last)) => {
                 (last.copy, last.indexed) != (report.copy, report.indexed)
-                    || !last.folded.keys().eq(report.folded.keys())
+                    || !last.held.keys().eq(report.held.keys())
             }
-            None => !report.folded.is_empty(),
+            None => !report.held.is_empty(),
         };
-        known.peer_table.reports.insert(report.server, (Instant::now(), report));
+        known.peer_table.hear(report, Instant::now());
         if has_moved {
             self.rank_holders(&known);
         }
@@ -95,7 +99,8 @@ impl Remote {
 
     pub fn due_for_reports(&self, own: &Report, peers: &[ServerId]) -> Vec<ServerId> {
         self.peer_count.store(peers.len(), Relaxed);
-        let known = self.known.write();
+        let mut known = self.known.write();
+        known.peer_table.note_running(peers.len(), Instant::now());
         note_reads(known.batchers.values().map(Arc::as_ref));
         self.rank_holders(&known);
         known.peer_table.due(own, self.spread.parts, peers, Instant::now())
@@ -126,7 +131,25 @@ impl Remote {
     pub fn reports_of(&self, part: PartId) -> Vec<Report> {
         let known = self.known.read();
         let reports = known.peer_table.recent(Instant::now());
-        reports.filter(|report| report.folded.contains_key(&part)).cloned().collect()
+        reports.filter(|report| report.held.contains_key(&part)).cloned().collect()
+    }
+
+    /// Whether the last word of `server`, however old, was that its settings give it `part`.
+    pub fn claims(&self, server: ServerId, part: PartId) -> Option<bool> {
+        let known = self.known.read();
+        let (_, report) = known.peer_table.reports.get(&server)?;
+        Some(report.copy == self.spread.copy && report.holds.contains(&part))
+    }
+
+    /// Each copy with each part that none of its servers has or is to fetch.
+    pub fn unassigned_parts(&self, base: &Base) -> Vec<(u16, PartId)> {
+        let own = self.own_report(base);
+        // Only a holder keeps in touch with every server.
+        let Some(link) = self.link().ok().filter(|_| own.is_of_a_holder()) else {
+            return Vec::new();
+        };
+        let peers = link.peers.ids();
+        self.known.read().peer_table.unassigned(&own, &peers)
     }
 }
 
@@ -154,7 +177,9 @@ impl Holders for Remote {
     fn horizon(&self, base: &Base) -> BlockNumber {
         let Ok(link) = self.link() else { return BlockNumber(0) };
         let (own, peers) = (base.started(), link.peers.ids());
-        self.known.write().peer_table.horizon(own, &peers, Instant::now())
+        let (mut known, now) = (self.known.write(), Instant::now());
+        known.peer_table.note_running(peers.len(), now);
+        known.peer_table.horizon(own, &peers, now)
     }
 
     fn folded_by_majority(&self, base: &Base) -> BlockNumber {
@@ -167,11 +192,11 @@ impl Holders for Remote {
     fn readable_from(&self, base: &Base) -> BlockNumber {
         let own = self.own_report(base);
         let (known, now) = (self.known.read(), Instant::now());
-        let least_folded = |part| {
+        let least_started = |part| {
             let reports = known.peer_table.recent(now).chain([&own]);
-            reports.filter_map(|report| report.folded.get(&part).copied()).min()
+            reports.filter_map(|report| report.held.get(&part)).map(|it| it.started).min()
         };
-        (1..=self.spread.parts).map(PartId).filter_map(least_folded).max().unwrap_or_default()
+        (1..=self.spread.parts).map(PartId).filter_map(least_started).max().unwrap_or_default()
     }
 
     fn pruned_below(&self) -> BlockNumber {
@@ -180,7 +205,7 @@ impl Holders for Remote {
             .peer_table
             .reports
             .values()
-            .map(|(_, report)| report.low_water_mark)
+            .filter_map(|(_, report)| report.low_water_mark)
             .max()
             .unwrap_or_default()
     }

@@ -42,12 +42,12 @@ impl Routes {
                 (None, _) => Duration::MAX,
             };
             let is_indexing =
-                holder.report.folded.keys().any(|&at| !holder.report.indexed.contains(at));
+                holder.report.held.keys().any(|&at| !holder.report.indexed.contains(at));
             (holder.is_late, is_indexing, distance, copies_away)
         });
         let mut routes: Vec<Route> = Vec::new();
         for part in (1..=spread.parts).map(PartId) {
-            let of_part = holders.iter().filter(|holder| holder.report.folded.contains_key(&part));
+            let of_part = holders.iter().filter(|holder| holder.report.held.contains_key(&part));
             let of_part: Vec<_> = of_part.map(|holder| holder.batcher.clone()).collect();
             let ids =
                 |batchers: &[Arc<Batcher>]| Vec::from_iter(batchers.iter().map(|it| it.holder));

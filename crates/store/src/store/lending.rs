@@ -4,7 +4,7 @@ use super::Inner;
 use crate::archive::Span;
 use crate::layer::Layer;
 use crate::layer::set::LayerSet;
-use crate::peers::copy::{ArchiveRequest, CopyRequest, LentSpan, Start};
+use crate::peers::copy::{ArchiveRequest, CopyRequest, DonorKind, LentSpan, Start};
 use crate::peers::encode;
 use crate::piece::Piece;
 use crate::sched;
@@ -30,6 +30,11 @@ impl Inner {
                     genesis: self.storage.genesis.clone(),
                     folded: Header::clone(&folded),
                     parts: self.storage.base.layouts[0].parts,
+                    donor: match (&self.remote, &self.archived) {
+                        (Some(_), _) => DonorKind::Spread,
+                        (None, None) => DonorKind::Whole,
+                        (None, Some(_)) => DonorKind::Archive,
+                    },
                 })
             }
             CopyRequest::FoldedLayers { session, after } => {

@@ -40,7 +40,7 @@ use crate::peers::Link;
 use crate::proposal::{Proposals, Sealed};
 use crate::publish::Publications;
 use crate::sched;
-use crate::spread::Remote;
+use crate::spread::{Remote, Successors};
 use crate::storage::Storage;
 use crate::trail::TrailedBlock;
 use crate::view::{Snapshot, View};
@@ -73,6 +73,7 @@ pub(crate) struct Inner {
     pub link: OnceLock<Link>,
     /// `None` with a whole base.
     pub remote: Option<Arc<Remote>>,
+    successors: Successors,
     pub sessions: CopySessions,
     pub archived: Option<past::Archived>,
     blocks: RwLock<Blocks>,
@@ -164,8 +165,13 @@ pub struct Stats {
     pub parts: Vec<u16>,
     /// The parts of a spread base that it should hold, and has yet to fetch.
     pub missing_parts: Vec<u16>,
+    /// The copies of a spread base that have no holder for a part, each with that part. Only a
+    /// holder that has heard from every server can tell.
+    pub unassigned_parts: Vec<(u16, u16)>,
     /// How many parts the base is cut into.
     pub base_parts: u16,
+    /// Whether holders could take over from this whole base now. `None` on a spread base.
+    pub whole_base_is_spare: Option<bool>,
 }
 
 impl Store {
@@ -280,6 +286,8 @@ impl Store {
             folded: layer_set.folded,
             base_parts: storage.base.layouts[0].parts,
             missing_parts: storage.base.missing().map(|part| part.0).collect(),
+            unassigned_parts: inner.unassigned_parts(),
+            whole_base_is_spare: inner.is_whole_base_spare(),
             key_merges: storage.base.key_merges.load(Relaxed),
             holder_rounds: inner.remote.as_ref().map_or(0, |it| it.rounds.load(Relaxed)),
             keys_searched: storage.base.keys_searched.load(Relaxed),

@@ -155,6 +155,7 @@ impl Store {
             sessions: CopySessions::new(layer_set.folded),
             link: Default::default(),
             remote,
+            successors: Default::default(),
             storage,
             chain_log,
             layer_files,

@@ -111,12 +111,14 @@ impl Inner {
         let base = &self.storage.base;
         match &self.remote {
             Some(remote) => remote.hear(report).map(|()| remote.own_report(base)),
-            // An archive holds nobody back, so it permits whatever the asker does.
-            None if self.archived.is_some() => {
-                Ok(Report::of_no_holder(ServerId(0), report.low_water_mark))
+            // The asker fills in the id. An archive holds nobody back.
+            None if self.archived.is_some() => Ok(Report::of_no_holder(ServerId(0), None)),
+            // This server reads from no holder, so its own pins and batches are nothing to them.
+            // It may yet give up its base, and they must then not be ahead of its window.
+            None => {
+                self.successors.hear(report);
+                Ok(Report::of_no_holder(ServerId(0), Some(self.chain.read().oldest().number)))
             }
-            // The asker fills in the id. Its holders then fold no further than this base.
-            None => Ok(Report::of_no_holder(ServerId(0), base.started())),
         }
     }
 

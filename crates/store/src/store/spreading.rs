@@ -1,6 +1,6 @@
 //! A store whose whole base becomes a spread one.
 
-use super::Store;
+use super::{Inner, Store};
 use crate::options::Options;
 use crate::peers::{Peers, with_link};
 use crate::spread;
@@ -31,5 +31,17 @@ impl Store {
         let base = &self.inner.storage.base;
         let remote = self.inner.remote.as_ref().filter(|remote| remote.spread.from_whole_base);
         remote.map_or(Vec::new(), |remote| remote.parts_without_a_holder(base))
+    }
+}
+
+impl Inner {
+    pub(super) fn is_whole_base_spare(&self) -> Option<bool> {
+        let taken_over_at = self.successors.folded(&self.storage.options);
+        self.remote.is_none().then(|| taken_over_at >= Some(self.storage.base.started()))
+    }
+
+    pub(super) fn unassigned_parts(&self) -> Vec<(u16, u16)> {
+        let places = self.remote.iter().flat_map(|it| it.unassigned_parts(&self.storage.base));
+        places.map(|(copy, part)| (copy, part.0)).collect()
     }
 }

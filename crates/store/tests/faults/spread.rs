@@ -1,6 +1,7 @@
 //! Three copies of a base, each spread over two servers, answer as a whole base does.
 
 mod keys;
+mod moves;
 mod publishing;
 mod rounds;
 

@@ -21,6 +21,8 @@ use std::time::Duration;
 
 /// In the cluster's directory until the growth has ended.
 const UNFINISHED_FILE: &str = "growing.toml";
+/// A counter of the status, which only a server with a whole base has.
+const WHOLE_BASE_IS_SPARE: &str = "whole_base_is_spare";
 const POLL_PERIOD: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
@@ -37,6 +39,9 @@ pub struct Args {
 #[derive(Serialize, Deserialize)]
 struct Unfinished {
     new_holders: Vec<ServerId>,
+    /// An interruption may have left one of these stopped.
+    #[serde(default)]
+    older: Vec<ServerId>,
 }
 
 /// Who starts and restarts the servers.
@@ -60,18 +65,25 @@ pub async fn grow_local(dir: &Path, holders: u64) -> Result<()> {
 
 async fn grow(dir: &Path, count: u64, hosts: Hosts) -> Result<()> {
     let layout = Layout::new(dir)?;
+    let unfinished = dir.join(UNFINISHED_FILE);
+    let read_unfinished = || read_settings::<Unfinished>(&unfinished, |_| Ok(()));
+    if let Hosts::Local(cluster) = &hosts
+        && unfinished.exists()
+    {
+        read_unfinished()?.older.into_iter().try_for_each(|id| cluster.start(id))?;
+    }
     let client = connect(&dir.join(CLIENT_FILE)).await?;
     let members = client.members().await;
     let growth = Growth { layout, client, hosts };
-    let unfinished = dir.join(UNFINISHED_FILE);
     if unfinished.exists() {
         output::line("Going on with the growth that was begun earlier.")?;
     } else {
         ensure!(count > 0, "no growth was begun, so give --holders");
         let new_holders = growth.add_holders(count, &members)?;
-        write(&unfinished, &toml::to_string(&Unfinished { new_holders })?)?;
+        let older = members.iter().map(|server| ServerId(server.id)).collect();
+        write(&unfinished, &toml::to_string(&Unfinished { new_holders, older })?)?;
     }
-    let Unfinished { new_holders } = read_settings(&unfinished, |_| Ok(()))?;
+    let new_holders = read_unfinished()?.new_holders;
     let listed = members.iter().map(|server| server.id);
     let ids: BTreeSet<ServerId> = listed.map(ServerId).chain(new_holders.iter().copied()).collect();
     growth.start(&new_holders)?;
@@ -162,51 +174,50 @@ impl Growth {
         }
     }
 
-    /// Has each older server give up what the new holders have taken over, one at a time.
+    /// Waits until the older servers have given up what the new holders have taken over. A holder
+    /// lets go by itself, and a server with a whole base at a restart, one at a time.
     async fn release(&self, ids: &BTreeSet<ServerId>, new_holders: &[ServerId]) -> Result<()> {
         let mut places = self.places(ids.iter().copied())?;
         plan::drop_overridden_claims(&mut places);
         let template = places.get(&new_holders[0]).context("a new holder has no [spread]")?.clone();
-        let mut older: Vec<ServerId> =
-            ids.iter().copied().filter(|id| !new_holders.contains(id)).collect();
-        // An archive keeps its whole base.
-        older.retain(|id| !self.config(*id).is_ok_and(|config| config.archive));
-        let statuses = self.statuses(&[]).await?;
-        older.sort_by_key(|id| statuses.get(id).is_some_and(|status| status.role == "leader"));
-
-        let bar = progress::bar("Freeing the older servers' disks", older.len() as u64);
-        for id in older {
-            let was_whole = !places.contains_key(&id);
-            let place = places.remove(&id).unwrap_or_else(|| {
-                let copy = Spread::dealt(id.0, template.copies, 1).copy;
-                Spread { copy, holds: BTreeSet::new(), from_whole_base: true, ..template.clone() }
-            });
-            self.set_place(id, place.clone())?;
-            let kept: Vec<u32> = place.holds.iter().map(|part| part.0.into()).collect();
-            // After an interruption the config is spread already, and only the server can tell.
-            let base_parts = statuses.get(&id).and_then(|status| status.counters.get("base_parts"));
-            if was_whole || base_parts == Some(&1) {
-                self.restart(id, &bar).await?;
+        let mut older = Places::new();
+        for &id in ids.iter().filter(|id| !new_holders.contains(id)) {
+            if let Some(place) = places.remove(&id) {
+                self.set_place(id, place.clone())?;
+                older.insert(id, place);
+            } else if !self.config(id)?.archive {
+                let (copy, holds) = (Spread::dealt(id.0, template.copies, 1).copy, BTreeSet::new());
+                older.insert(id, Spread { copy, holds, from_whole_base: true, ..template.clone() });
             }
-            self.wait_until_it_holds(id, &kept, &bar).await?;
-            bar.inc(1);
         }
-        Ok(())
-    }
 
-    /// A holder lets go by itself, and a server with a whole base at its next start.
-    async fn wait_until_it_holds(
-        &self,
-        id: ServerId,
-        kept: &[u32],
-        bar: &ProgressBar,
-    ) -> Result<()> {
+        let all = older.len();
+        let bar = progress::bar("Freeing the older servers' disks", all as u64);
+        let (mut started, mut restarting) = (new_holders.to_vec(), None);
         loop {
-            let status = self.client.status_of(id.0).await;
-            if status.as_ref().is_ok_and(|status| status.ready && status.parts == kept) {
+            let statuses = self.statuses(&started).await?;
+            older.retain(|id, place| !statuses.get(id).is_some_and(|it| has_let_go(it, place)));
+            if older.is_empty() {
                 return Ok(());
             }
-            bar.set_message(format!("Waiting for server {id}"));
+            bar.set_position((all - older.len()) as u64);
+            bar.set_message(format!("Waiting for servers {:?}", Vec::from_iter(older.keys())));
+            if let Hosts::Local(cluster) = &self.hosts {
+                for &id in older.keys().filter(|&&id| cluster.pid(id).is_none()) {
+                    if !started.contains(&id) {
+                        cluster.start(id)?;
+                        started.push(id);
+                    }
+                }
+            }
+            restarting.take_if(|id| !older.contains_key(id));
+            if restarting.is_none()
+                && let Some(id) = next_to_restart(&older, &statuses)
+            {
+                restarting = Some(id);
+                self.set_place(id, older[&id].clone())?;
+                self.restart(id, &bar).await?;
+            }
             tokio::time::sleep(POLL_PERIOD).await;
         }
     }
@@ -256,6 +267,28 @@ impl Growth {
     fn config_path(&self, id: ServerId) -> PathBuf {
         self.layout.server_dir(id).join(SERVER_FILE)
     }
+}
+
+/// An archive keeps its whole base. It is one if it has a history, whatever its config says.
+fn has_let_go(status: &ServerStatus, place: &Spread) -> bool {
+    let kept = place.holds.iter().map(|part| u32::from(part.0));
+    let is_spread = !status.counters.contains_key(WHOLE_BASE_IS_SPARE);
+    !status.archived.is_empty()
+        || status.ready && is_spread && kept.eq(status.parts.iter().copied())
+}
+
+/// A server whose whole base the holders can replace, the leader last. None while any is down.
+fn next_to_restart(
+    older: &Places,
+    statuses: &BTreeMap<ServerId, ServerStatus>,
+) -> Option<ServerId> {
+    let ready = older.keys().map(|id| statuses.get(id).filter(|status| status.ready));
+    let ready: Vec<_> = ready.collect::<Option<_>>()?;
+    let whole =
+        ready.into_iter().filter_map(|it| Some((it, *it.counters.get(WHOLE_BASE_IS_SPARE)?)));
+    let (next, is_spare) =
+        whole.min_by_key(|(it, is_spare)| (it.role == "leader", *is_spare == 0))?;
+    (is_spare == 1).then_some(ServerId(next.id))
 }
 
 fn write(path: &Path, text: &str) -> Result<()> {

@@ -1,0 +1,176 @@
+//! Parts change their holders, and no read, pin or fold is the worse for it.
+
+use super::{Cluster, HASTY, PATIENT, place};
+use crate::history::{History, quick_options};
+use crate::net::eventually;
+use forkwood_store::base::PartId;
+use forkwood_store::{CopyError, Options, Spread, copy_state};
+use forkwood_trees::{BlockNumber, Field, ServerId};
+use std::time::Duration;
+use tempfile::tempdir;
+
+impl Cluster {
+    async fn restart_holding(&mut self, id: u64, parts: &[u16]) {
+        self.stop(id).await;
+        let spread = self.disks.get_mut(&id).unwrap().1.spread.as_mut().unwrap();
+        spread.holds = parts.iter().copied().map(PartId).collect();
+        self.start(id);
+    }
+
+    /// Starts a server with a whole base at block 0.
+    fn add_whole(&mut self, id: u64, archive: bool) {
+        let dir = tempdir().unwrap();
+        let options = Options { archive, ..quick_options(dir.path()) };
+        drop(self.history.create(dir.path(), &options).unwrap());
+        self.disks.insert(id, (dir, options));
+        self.start(id);
+    }
+
+    async fn folded_to(&self, block: BlockNumber, ids: impl Iterator<Item = u64> + Clone) {
+        let is_there = |id| self.up[&id].stats().folded >= block;
+        eventually("folding gets there", async || ids.clone().all(is_there)).await;
+    }
+
+    /// Has servers 8 to 10 claim parts 1 and 2 of each copy, and waits until they have them.
+    async fn add_takers(&mut self) {
+        for id in 8..=10 {
+            self.join(id, Spread { holds: [PartId(1), PartId(2)].into(), ..place(id - 7) }).await;
+        }
+        for id in 8..=10 {
+            self.holds(id, &[1, 2]).await;
+        }
+    }
+}
+
+async fn cluster(seed: u64, lease: Duration) -> Cluster {
+    Cluster::new(History::new(seed, 20_000, 20, 50, Field::from_noise).await, lease).await
+}
+
+/// Long enough for several reports and folds, where a test shows that nothing happens.
+const A_WHILE: Duration = Duration::from_secs(3);
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_part_moves_to_an_older_server_that_is_restarted_first() {
+    let mut cluster = cluster(40, PATIENT).await;
+    cluster.run_to(8).await;
+    cluster.restart_holding(1, &[1, 2, 3, 5, 7]).await;
+    // Server 4 still claims the part, and has the higher id.
+    eventually("it leaves the part to 4", async || cluster.up[&1].stats().missing_parts.is_empty())
+        .await;
+    cluster.restart_holding(4, &[4, 6, 8]).await;
+    cluster.holds(1, &[1, 2, 3, 5, 7]).await;
+    cluster.holds(4, &[4, 6, 8]).await;
+    cluster.check().await;
+    cluster.stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_part_that_a_copy_has_no_holder_for_is_reported() {
+    let mut cluster = cluster(41, PATIENT).await;
+    cluster.stop(4).await;
+    std::fs::remove_dir_all(cluster.disks[&4].0.path().join("base/part-2")).unwrap();
+    cluster.restart_holding(4, &[4, 6, 8]).await;
+    let unheld = |cluster: &Cluster| cluster.up[&2].stats().unassigned_parts;
+    eventually("another holder tells", async || unheld(&cluster) == [(1, 2)]).await;
+    cluster.restart_holding(1, &[1, 2, 3, 5, 7]).await;
+    eventually("it is assigned", async || unheld(&cluster).is_empty()).await;
+    cluster.stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_holders_serve_a_pin_that_is_older_than_they_are() {
+    let mut cluster = cluster(42, PATIENT).await;
+    cluster.run_to(4).await;
+    let pinned = cluster.up[&7].snapshot(cluster.up[&7].tip().number).unwrap();
+    let block = pinned.header().number;
+    cluster.run_to(20).await;
+    cluster.folded_to(block, 1..=7).await;
+    cluster.add_takers().await;
+    for id in 1..=3 {
+        cluster.holds(id, &[3, 5, 7]).await;
+        cluster.holds(id + 3, &[4, 6, 8]).await;
+    }
+    let (reads, expected) = cluster.history.expected(block, 17).await;
+    assert!(pinned.read(&reads).await == expected);
+    cluster.check().await;
+    drop(pinned);
+    cluster.folded().await;
+    cluster.stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_part_is_kept_while_its_taker_cannot_serve_a_pin() {
+    let mut cluster = cluster(43, PATIENT).await;
+    cluster.run_to(4).await;
+    let pinned = cluster.up[&7].snapshot(cluster.up[&7].tip().number).unwrap();
+    let block = pinned.header().number;
+    cluster.run_to(20).await;
+    cluster.folded_to(block, 1..=7).await;
+    // A holder that has just started lends nothing from before the window.
+    for id in 1..=6 {
+        cluster.up[&id].prune().await.unwrap();
+        cluster.stop(id).await;
+        cluster.start(id);
+    }
+    cluster.add_takers().await;
+    tokio::time::sleep(A_WHILE).await;
+    let (reads, expected) = cluster.history.expected(block, 17).await;
+    assert!(pinned.read(&reads).await == expected);
+    drop(pinned);
+    cluster.holds(1, &[3, 5, 7]).await;
+    cluster.folded().await;
+    cluster.stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_whole_base_keeps_step_with_the_holders_whoever_has_a_pin() {
+    let mut cluster = cluster(44, PATIENT).await;
+    cluster.add_whole(8, false);
+    cluster.run_to(4).await;
+    let pin_on = |id: u64| cluster.up[&id].snapshot(cluster.up[&id].tip().number).unwrap();
+    let on_the_whole = pin_on(8);
+    cluster.run_to(10).await;
+    let on_another = pin_on(7);
+    let block = on_another.header().number;
+    cluster.run_to(20).await;
+    assert!(on_the_whole.header().number < block && block < cluster.up[&8].chain().oldest.number);
+
+    cluster.folded_to(block, 1..=7).await;
+    let is_spare = || cluster.up[&8].stats().whole_base_is_spare == Some(true);
+    eventually("it has heard of the holders", async || is_spare()).await;
+    drop(on_the_whole);
+    cluster.folded_to(block, 8..=8).await;
+    cluster.up[&8].prune().await.unwrap();
+    assert_eq!(cluster.up[&8].stats().folded, block);
+    assert!(is_spare());
+    drop(on_another);
+    cluster.folded().await;
+    cluster.net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dead_archive_holds_back_no_fold() {
+    let mut cluster = cluster(45, PATIENT).await;
+    cluster.add_whole(8, true);
+    cluster.run_to(10).await;
+    cluster.folded().await;
+    cluster.stop(8).await;
+    cluster.run_to(20).await;
+    cluster.folded().await;
+    cluster.stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_holder_turns_from_an_archive_to_another_donor() {
+    let mut cluster = cluster(46, HASTY).await;
+    cluster.add_whole(8, true);
+    cluster.run_to(10).await;
+    cluster.stop(4).await;
+    let (dir, options) = &cluster.disks[&4];
+    let peers = cluster.net.peers_of(ServerId(4));
+    let copied = copy_state(dir.path(), options, peers, ServerId(8), |_| ()).await;
+    assert!(matches!(copied, Err(CopyError::Failed(error)) if error.message.contains("archive")));
+    cluster.rejoin(4).await;
+    cluster.holds(4, &[2, 4, 6, 8]).await;
+    cluster.net.dissolve().await;
+}
