@@ -106,3 +106,12 @@ fn a_script_keeps_an_idle_fork_past_its_lease() {
     assert!(run.wait().unwrap().success());
     assert_eq!(shell.json(&format!("forks {CLUSTER} --json")), json!([]));
 }
+
+#[test]
+fn up_on_a_copy_does_not_take_the_originals_servers_for_its_own() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.ok("cluster down --dir c");
+    forkwood_cluster::local::copy_tree(&shell.path("c"), &shell.path("copy")).unwrap();
+    shell.ok("cluster up --dir c");
+    shell.fails("cluster up --dir copy", &["server 1 has stopped", "in use"]);
+}

@@ -130,7 +130,7 @@ impl LocalCluster {
         let config = self.direct_config(id)?;
         let (mut last_reason, mut since) = (String::new(), Instant::now());
         let (mut pause, mut copied_bytes) = (Duration::from_millis(10), None);
-        while let Err(reason) = probe(&config, id).await {
+        while let Err(reason) = self.probe(&config, id).await {
             let (reason, process) = (reason.to_string(), self.process(id));
             ensure!(process.pid()?.is_some(), "server {id} has stopped; {}", process.log_tail());
             if reason != last_reason {
@@ -177,6 +177,16 @@ impl LocalCluster {
         self.process(id).exit_status()
     }
 
+    async fn probe(&self, config: &ClientConfig, id: ServerId) -> Result<()> {
+        let server = Client::connect(config).await?.on(id.0);
+        let status = server.status_of(id.0).await?;
+        // A copy of the cluster's directory has the same addresses and certificates.
+        ensure!(self.pid(id) == Some(status.pid), "another process answers at its address");
+        ensure!(status.ready, "{}", status.waiting_for);
+        server.tip().await?;
+        Ok(())
+    }
+
     fn direct_config(&self, id: ServerId) -> Result<ClientConfig> {
         let servers = vec![self.config(id)?.member()?.address.clone()];
         Ok(ClientConfig { servers, retry_ms: 0, ..self.client_config()? })
@@ -186,14 +196,6 @@ impl LocalCluster {
         let new = || Arc::new(Process::new(&self.layout.server_dir(id)));
         self.processes.lock().entry(id).or_insert_with(new).clone()
     }
-}
-
-async fn probe(config: &ClientConfig, id: ServerId) -> Result<()> {
-    let server = Client::connect(config).await?.on(id.0);
-    let status = server.status_of(id.0).await?;
-    ensure!(status.ready, "{}", status.waiting_for);
-    server.tip().await?;
-    Ok(())
 }
 
 /// The disk space of the files at or under `path`.
