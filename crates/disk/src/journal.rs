@@ -81,16 +81,22 @@ impl Journal {
         // Not mapped: zeros in place of an unreadable record could pass for a torn tail.
         let header = Header::read(&file, magic, version)?;
         let offset = offset.max(HEADER_BYTES as u64);
-        let mut tail = vec![0; file.len()?.saturating_sub(offset) as usize];
-        file.read_at(&mut tail, offset)?;
-        let len = at(path, parse(&header, &tail, offset, visit))?;
+        let start = offset.min(header.synced_len);
+        let mut tail = vec![0; file.len()?.saturating_sub(start) as usize];
+        file.read_at(&mut tail, start)?;
+        let between = |from: u64, to: u64| tail.get((from - start) as usize..(to - start) as usize);
+        let unread = between(offset, start + tail.len() as u64).unwrap_or_default();
+        let len = at(path, parse(&header, unread, offset, visit))?;
         if disk.is_read_only() {
             let header = Header { synced_len: len, ..header };
             return Ok(Self { file, header, len, ragged: false });
         }
+        // The process that wrote the records, or the name, may have died before syncing them. If
+        // its sync failed, no other saves them until they are written again.
+        let doubtful = between(header.synced_len, len).ok_or_else(|| damaged_record(len));
+        file.write_at(at(path, doubtful)?, header.synced_len)?;
         let mut journal =
             Self { file, header: Header { synced_len: 0, ..header }, len, ragged: true };
-        // The process that wrote the records, or the name, may have died before syncing them.
         journal.sync()?;
         disk.sync_dir(parent(path))?;
         Ok(journal)

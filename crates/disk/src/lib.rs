@@ -4,6 +4,10 @@
 //! directory is, and a 512-byte sector is written whole or not at all. Until the sync, writes
 //! may be lost, reordered or torn between sectors. [`Simulator`] does all of that.
 //!
+//! After a sync has failed, its writes can still be read, also by the next process, and no later
+//! sync saves them. So a start writes again whatever it keeps that no successful sync is known to
+//! have covered.
+//!
 //! A disk may also break those rules. [`WriteFault`] and [`Harm`] do so, to show that it is
 //! noticed.
 

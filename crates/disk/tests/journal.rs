@@ -80,6 +80,25 @@ fn no_sync_succeeds_after_one_has_failed() {
 }
 
 #[test]
+fn records_whose_sync_failed_are_saved_by_the_next_start() {
+    for resumes in [false, true] {
+        let (dir, image) = (tempdir().unwrap(), tempdir().unwrap());
+        let (simulator, path) = (Simulator::new(dir.path()).unwrap(), dir.path().join("journal"));
+        let (mut journal, _) = open(&simulator.disk(), dir.path()).unwrap();
+        (0..9).for_each(|number| journal.append(&record(number)).unwrap());
+        simulator.fail_next_sync();
+        assert!(journal.sync().is_err());
+
+        let offset = if resumes { journal.bytes() } else { 0 };
+        journal = Journal::resume(&simulator.disk(), &path, *b"test-log", 1, offset).unwrap();
+        journal.append(&record(9)).and_then(|()| journal.sync()).unwrap();
+        simulator.crash_image(image.path(), 0).unwrap();
+        let (_, records) = open(&Disk::default(), image.path()).unwrap();
+        assert_eq!(records, Vec::from_iter((0..10).map(record)));
+    }
+}
+
+#[test]
 fn no_part_of_another_journal_passes() {
     let (disk, dir) = (Disk::default(), tempdir().unwrap());
     let write = |name: &str| {

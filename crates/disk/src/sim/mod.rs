@@ -49,7 +49,8 @@ struct State {
     calls: u64,
     power_cut_at: u64,
     failing_call: Option<u64>,
-    failing_sync: bool,
+    /// The syncs of files to let through before one fails.
+    failing_sync: Option<u64>,
     /// Nothing under this path can grow.
     full_under: Option<PathBuf>,
     capacity_bytes: Option<u64>,
@@ -73,7 +74,7 @@ impl Simulator {
             calls: 0,
             power_cut_at: u64::MAX,
             failing_call: None,
-            failing_sync: false,
+            failing_sync: None,
             full_under: None,
             capacity_bytes: None,
             write_fault: None,
@@ -100,9 +101,15 @@ impl Simulator {
         state.failing_call = Some(state.calls + calls);
     }
 
-    /// Fails the next sync of a file, and forgets its unsynced writes, as Linux does.
+    /// Fails the next sync of a file, as Linux does: readers go on seeing its unsynced writes, but
+    /// no later sync saves them, not even through a new [`Simulator::disk`].
     pub fn fail_next_sync(&self) {
-        self.0.lock().failing_sync = true;
+        self.fail_sync_after(0);
+    }
+
+    /// [`Simulator::fail_next_sync`], after `syncs` more syncs of files.
+    pub fn fail_sync_after(&self, syncs: u64) {
+        self.0.lock().failing_sync = Some(syncs);
     }
 
     /// Lets `writes` more writes through. The next one succeeds too, and so does its sync, but the
@@ -244,7 +251,8 @@ impl State {
             }
             Change::SetLen { inode: Some(inode), len } => len > self.inodes[inode].len,
             Change::Sync { inode: Some(inode) } => {
-                fails |= std::mem::take(&mut self.failing_sync);
+                fails |= self.failing_sync == Some(0);
+                self.failing_sync = self.failing_sync.and_then(|syncs| syncs.checked_sub(1));
                 if fails {
                     self.inodes[inode].pending.clear();
                 }

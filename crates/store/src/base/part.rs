@@ -82,8 +82,11 @@ impl Part {
         let age_log = AgeLog::open(disk, dir, manifest.ages, &tables(&files, &short_tiles))?;
         short_tiles.iter().for_each(ShortTiles::note_loaded);
         let unsettled = AtomicU64::new(Unsettled::of(manifest.folding).to_bits());
-        // A process may have died between writing the manifest and syncing it.
-        manifest_file.sync()?;
+        if !disk.is_read_only() {
+            // The process that wrote it may have died before its sync, or seen that fail.
+            manifest_file.write_at(&manifest.encode(), 0)?;
+            manifest_file.sync()?;
+        }
         let part = Self {
             id,
             manifest: Mutex::new(manifest),

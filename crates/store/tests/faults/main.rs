@@ -10,6 +10,7 @@ mod net;
 mod archive;
 mod batches;
 mod dead_holder;
+mod failed_syncs;
 mod failing_disk;
 mod padding;
 mod past_blocks;
