@@ -1,7 +1,7 @@
 //! An open file, read and written by offset.
 
-use crate::parent;
 use crate::{Disk, Map, at, direct::DirectFile, pressure::Pressure, sim::Change, unreadable};
+use crate::{Simulator, parent};
 use std::{
     fs, io,
     os::unix::fs::{FileExt, MetadataExt},
@@ -43,6 +43,9 @@ impl File {
 
     /// Writes all of `bytes`. After an error, any part of them may have been written.
     pub fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        if self.disk.simulator.as_ref().is_some_and(Simulator::skips_write) {
+            return Ok(());
+        }
         let change = Change::Write { inode: self.inode, offset, bytes };
         let written =
             self.disk.change(&self.path, change, || self.file.write_all_at(bytes, offset));

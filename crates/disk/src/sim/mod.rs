@@ -56,6 +56,8 @@ struct State {
     capacity_bytes: Option<u64>,
     /// The writes to let through first, and what happens to the next.
     write_fault: Option<(u64, WriteFault)>,
+    /// The writes to let through before one is skipped.
+    skipped_write: Option<u64>,
     cache: Cache,
     /// Each as a file and an offset in it.
     bad_sectors: Vec<(usize, u64)>,
@@ -78,6 +80,7 @@ impl Simulator {
             full_under: None,
             capacity_bytes: None,
             write_fault: None,
+            skipped_write: None,
             cache: Cache::default(),
             bad_sectors: Vec::new(),
             speed: None,
@@ -116,6 +119,21 @@ impl Simulator {
     /// disk loses or misdirects it. That shows only after [`Simulator::drop_cache`].
     pub fn spoil_write_after(&self, writes: u64, fault: WriteFault) {
         self.0.lock().write_fault = Some((writes, fault));
+    }
+
+    /// Lets `writes` more writes through. The next one succeeds and does nothing, which readers see
+    /// at once.
+    pub fn skip_write_after(&self, writes: u64) {
+        self.0.lock().skipped_write = Some(writes);
+    }
+
+    /// Whether that write has yet to come.
+    pub fn will_skip_write(&self) -> bool {
+        self.0.lock().skipped_write.is_some()
+    }
+
+    pub(crate) fn skips_write(&self) -> bool {
+        is_due(&mut self.0.lock().skipped_write)
     }
 
     /// Makes reads and mappings show what spoiled writes left on the disk, as the kernel does when
@@ -251,8 +269,7 @@ impl State {
             }
             Change::SetLen { inode: Some(inode), len } => len > self.inodes[inode].len,
             Change::Sync { inode: Some(inode) } => {
-                fails |= self.failing_sync == Some(0);
-                self.failing_sync = self.failing_sync.and_then(|syncs| syncs.checked_sub(1));
+                fails |= is_due(&mut self.failing_sync);
                 if fails {
                     self.inodes[inode].pending.clear();
                 }
@@ -319,6 +336,11 @@ impl fmt::Debug for Simulator {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str("Simulator")
     }
+}
+
+/// Counts one call, and says whether it is the one that `countdown` waits for.
+fn is_due(countdown: &mut Option<u64>) -> bool {
+    std::mem::replace(countdown, countdown.and_then(|calls| calls.checked_sub(1))) == Some(0)
 }
 
 /// The entries of a real directory, in a fixed order.

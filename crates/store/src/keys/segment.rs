@@ -8,7 +8,7 @@ use super::{
 };
 use crate::record::{self, CHECKSUM_BYTES};
 use forkwood_disk::{Disk, File, Map, PAGE_BYTES, Prefetch};
-use forkwood_trees::Result;
+use forkwood_trees::{Error, Result};
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, path::Path};
 
@@ -51,10 +51,17 @@ pub struct IndexSegment {
 }
 
 /// Every look-up by key needs a page of the index, so it stays in memory if it can.
-fn map_of(file: &File) -> Result<Map> {
+fn map_of(file: &File, listing: Listing) -> Result<Map> {
     let map = file.map()?.scattered();
+    if map.len() != listing.fences_range().end {
+        return Err(damaged_end(file));
+    }
     file.keep_resident(&map);
     Ok(map)
+}
+
+fn damaged_end(file: &File) -> Error {
+    record::damaged(format!("the end of {}", file.path().display()))
 }
 
 impl IndexSegment {
@@ -79,23 +86,19 @@ impl IndexSegment {
         record::seal(&mut out[listing.pages * PAGE_BYTES..], listing.fences_salt());
         let file = disk.create(&dir.join(listing.file_name()))?;
         file.write_at(&out, 0)?;
-        let segment = Self { listing, map: map_of(&file)?, fences: Fences::new(fences) };
+        let segment = Self { listing, map: map_of(&file, listing)?, fences: Fences::new(fences) };
         // Mapping the pages now spares the readers a fault on each.
         segment.load(0..listing.pages)?;
         Ok(segment)
     }
 
     pub fn open(disk: &Disk, dir: &Path, listing: Listing) -> Result<Self> {
-        let path = dir.join(listing.file_name());
-        let damaged = || record::damaged(format!("the end of {}", path.display()));
-        let file = disk.open(&path)?;
-        let range = listing.fences_range();
-        if file.len()? != range.end as u64 {
-            return Err(damaged());
-        }
+        let file = disk.open(&dir.join(listing.file_name()))?;
+        let (map, range) = (map_of(&file, listing)?, listing.fences_range());
         let mut sealed = vec![0; range.len()];
         file.read_at(&mut sealed, range.start as u64)?;
-        let stored = record::open(&sealed, listing.fences_salt()).ok_or_else(damaged)?;
+        let stored =
+            record::open(&sealed, listing.fences_salt()).ok_or_else(|| damaged_end(&file))?;
         let fences = stored.chunks_exact(FENCE_BYTES).map(|fence| {
             let mut index = [0; 8];
             index[..INDEX_BYTES].copy_from_slice(&fence[KEY_BYTES + 1..][..INDEX_BYTES]);
@@ -103,7 +106,7 @@ impl IndexSegment {
             let key = words(record::field(fence).as_bytes());
             Entry::new(key, fence[KEY_BYTES].into(), u64::from_le_bytes(index), reach)
         });
-        Ok(Self { listing, map: map_of(&file)?, fences: Fences::new(fences.collect()) })
+        Ok(Self { listing, map, fences: Fences::new(fences.collect()) })
     }
 
     /// Checks the fences in the file. Look-ups use those in memory, so only this or the next start

@@ -64,3 +64,22 @@ async fn whichever_call_fails_nothing_synced_is_lost_and_nothing_wrong_is_read()
     }
     assert!(latched > 0);
 }
+
+#[tokio::test]
+async fn whichever_write_of_a_fold_does_nothing_the_store_gives_errors_and_no_wrong_answer() {
+    let history = History::new(21, 60, 6, 4, Field::from_noise).await;
+    for writes in 0.. {
+        let dir = tempdir().unwrap();
+        let simulator = Simulator::new(dir.path()).unwrap();
+        let store = history.create(dir.path(), &options(simulator.disk())).unwrap();
+        history.run_to(&store, 5).await;
+        simulator.skip_write_after(writes);
+        let outcome = history.step(&store).await.and(store.prune().await);
+        if simulator.will_skip_write() {
+            assert!(writes > 15, "a commit and its fold take only {writes} writes");
+            break;
+        }
+        let mut errors = history.refusals(&store, 7).await.into_iter().chain(outcome.err());
+        assert!(errors.all(|error| error.code == Code::Corrupt), "write {writes}");
+    }
+}
