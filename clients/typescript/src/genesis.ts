@@ -5,7 +5,7 @@ import type { CommitContent } from './channel.js';
 import { ForkwoodError } from './errors.js';
 import { orZero, pack } from './field.js';
 import type * as proto from './generated/forkwood.js';
-import { entries, invalid } from './input.js';
+import { entries, invalid, whole } from './input.js';
 import type { ExpectedRoots, Header, Proposal, Roots, Tree } from './types.js';
 
 const KINDS = ['append_only', 'indexed_set', 'indexed_map'] as const;
@@ -74,10 +74,11 @@ export class Genesis {
   /** @internal */
   commitContent(metadata: Uint8Array = Buffer.alloc(0), roots: ExpectedRoots = {}): CommitContent {
     if (!(metadata instanceof Uint8Array)) throw invalid('the metadata must be a buffer');
-    const expected = entries('roots', roots).map(([tree, root]) => ({
-      tree: this.id(tree),
-      root: pack([root instanceof Uint8Array ? root : root.root]),
-    }));
+    const expected = entries('roots', roots).map(([name, state]) => {
+      const tree = this.id(name);
+      if (state instanceof Uint8Array) return { tree, root: pack([state]) };
+      return { tree, root: pack([state.root]), size: whole('size', state.size) };
+    });
     return { metadata: Buffer.from(metadata), roots: expected };
   }
 }

@@ -22,7 +22,7 @@ export interface TreeState {
 /** Every tree's state, by its name. */
 export type Roots = Record<string, TreeState>;
 
-/** Roots for any of the trees, by name. What `roots` gives is fit for it. */
+/** Roots for any of the trees, by name. What `roots` gives is fit for it, and names sizes too. */
 export type ExpectedRoots = Readonly<Record<string, Field | TreeState>>;
 
 export interface Header {

@@ -55,6 +55,14 @@ test('a commit is refused unless the fork has the roots that it names', async ()
   assert.deepEqual((await fork.commit(undefined, roots)).trees, roots);
 });
 
+test('a commit is refused if padding has changed a size that it names', async () => {
+  await using fork = await client.fork();
+  const roots = await fork.roots();
+  await fork.write({ notes: [field(0), field(0)] });
+  await assert.rejects(fork.commit(undefined, roots), { ...INVALID, message: /size of tree/ });
+  await fork.commit(undefined, { notes: roots.notes?.root ?? assert.fail() });
+});
+
 test('a client does not move to another cluster at the same address', async () => {
   await using changing = await LocalCluster.start('--voters', '1');
   await using before = await changing.connect({ retryMs: 0 });

@@ -4,23 +4,42 @@ use crate::{Code, Field, Result, TreeId, TreeState};
 
 /// Roots for any of the trees. With none, a commit takes the fork as it is.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct ExpectedRoots(pub Vec<(TreeId, Field)>);
+pub struct ExpectedRoots(pub Vec<ExpectedRoot>);
+
+/// What a commit's caller believes of one tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ExpectedRoot {
+    /// The tree.
+    pub tree: TreeId,
+    /// Its root.
+    pub root: Field,
+    /// Its size. Padding changes no root, so without this any amount of it passes.
+    pub size: Option<u64>,
+}
 
 impl ExpectedRoots {
-    /// Every tree's root, as `roots` or a header gives them.
+    /// Every tree's root and size, as `roots` or a header gives them.
     pub fn of(trees: &[TreeState]) -> Self {
-        Self((0..).map(TreeId).zip(trees.iter().map(|tree| tree.root)).collect())
+        let expected = |(tree, state): (u8, &TreeState)| ExpectedRoot {
+            tree: TreeId(tree),
+            root: state.root,
+            size: Some(state.size),
+        };
+        Self((0..).zip(trees).map(expected).collect())
     }
 
-    /// Refuses `trees`, which are in genesis order, unless they have these roots.
+    /// Refuses `trees`, which are in genesis order, unless they have these roots and sizes.
     pub fn check(&self, trees: &[TreeState]) -> Result<()> {
-        for (TreeId(tree), expected) in &self.0 {
-            let fault = match trees.get(usize::from(*tree)) {
-                Some(TreeState { root, .. }) if root == expected => continue,
-                Some(TreeState { root, .. }) => {
-                    format!("the fork's root of tree {tree} is {root}, not {expected}")
+        for &ExpectedRoot { tree: TreeId(tree), root, size } in &self.0 {
+            let fault = match (trees.get(usize::from(tree)), size) {
+                (None, _) => format!("a root is expected of tree {tree}, which does not exist"),
+                (Some(has), _) if has.root != root => {
+                    format!("the fork's root of tree {tree} is {}, not {root}", has.root)
                 }
-                None => format!("a root is expected of tree {tree}, which does not exist"),
+                (Some(has), Some(size)) if has.size != size => {
+                    format!("the fork's size of tree {tree} is {}, not {size}", has.size)
+                }
+                _ => continue,
             };
             return Err(Code::InvalidArgument.because(fault));
         }

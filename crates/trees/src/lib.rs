@@ -26,7 +26,7 @@ pub use error::{Code, Error, Result};
 pub use events::{
     ChainEvent, ChangesPage, EventCursor, EventKind, EventsFrom, EventsPage, TreeChanges,
 };
-pub use expected_roots::ExpectedRoots;
+pub use expected_roots::{ExpectedRoot, ExpectedRoots};
 pub use field::Field;
 pub use forkwood_hash::Kernel as HashKernel;
 pub use genesis::{Genesis, MAX_TREE_SIZE, Seed, TreeKind, TreeSpec};

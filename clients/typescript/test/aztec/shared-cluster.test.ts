@@ -4,6 +4,7 @@ import assert from 'node:assert/strict';
 import { join } from 'node:path';
 import { after, test } from 'node:test';
 import { BlockNumber } from '@aztec/foundation/branded-types';
+import { Fr } from '@aztec/foundation/curves/bn254';
 import { MerkleTreeId } from '@aztec/stdlib/trees';
 import { BlockHeader } from '@aztec/stdlib/tx';
 import { ServerWorldStateSynchronizer } from '@aztec/world-state';
@@ -57,6 +58,10 @@ test('a commit takes nothing that follows the block, and can be asked for again'
   await fork.createCheckpoint();
   await fork.appendLeaves(MerkleTreeId.NOTE_HASH_TREE, maker.frs(1));
   await assert.rejects(fork.commit(), { code: 'invalid_argument', message: /root of tree/ });
+  await fork.revertCheckpoint();
+  await fork.createCheckpoint();
+  await fork.appendLeaves(MerkleTreeId.L1_TO_L2_MESSAGE_TREE, [Fr.ZERO]);
+  await assert.rejects(fork.commit(), { code: 'invalid_argument', message: /size of tree/ });
   await fork.revertCheckpoint();
   const [block, again] = await Promise.all([fork.commit(), fork.commit()]);
   assert.deepEqual([again, await client.tip()], [block, block]);

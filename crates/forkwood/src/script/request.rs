@@ -1,8 +1,8 @@
 //! Reads one line of a script.
 
 use forkwood_trees::{
-    BlockNumber, Code, Error, ExpectedRoots, Field, Genesis, Item, LeafIndex, Op, ProposalId, Read,
-    Result, TreeId, TreeKind, WitnessKind, Write,
+    BlockNumber, Code, Error, ExpectedRoot, ExpectedRoots, Field, Genesis, Item, LeafIndex, Op,
+    ProposalId, Read, Result, TreeId, TreeKind, WitnessKind, Write,
 };
 use serde::{Deserialize, Deserializer, de};
 use serde_json::value::RawValue;
@@ -186,7 +186,7 @@ impl<'a> Object<'a> {
         if let Some(roots) = self.optional::<Object>("roots")? {
             for (name, _) in &roots.entries {
                 let tree = genesis.tree_named(name).map_err(|e| invalid("roots", e.message))?;
-                expected.0.push((tree, roots.get(name)?));
+                expected.0.push(ExpectedRoot { tree, root: roots.get(name)?, size: None });
             }
         }
         Ok(expected)

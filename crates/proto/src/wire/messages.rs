@@ -11,8 +11,8 @@ use super::{
 use crate::proto::{self, sealed::Sealed, verdict::Verdict};
 use bytes::Bytes;
 use forkwood_trees::{
-    Answer, AttemptId, BlockNumber, ExpectedRoots, ForkId, Header, Op, Parent, Proposal,
-    ProposalId, Result, TreeId,
+    Answer, AttemptId, BlockNumber, ExpectedRoot, ExpectedRoots, ForkId, Header, Op, Parent,
+    Proposal, ProposalId, Result, TreeId,
 };
 
 /// About what a `Timing` takes.
@@ -167,8 +167,9 @@ fn optional_id(value: Value) -> Result<Option<u128>> {
 fn decode_commit<T>(message: &[u8]) -> Result<RequestBody<T>> {
     let [attempt, metadata, _] = parse_exactly(message)?;
     let roots = list(message, 3, usize::from(u8::MAX) + 1, |expected| {
-        let [tree, root] = parse_exactly(expected)?;
-        Ok((TreeId(small(tree, "tree")?), root.field()?))
+        let [tree, root, size] = parse_exactly(expected)?;
+        let tree = TreeId(small(tree, "tree")?);
+        Ok(ExpectedRoot { tree, root: root.field()?, size: optional_uint(size)? })
     })?;
     Ok(RequestBody::Commit {
         attempt: AttemptId(id_from_bytes(attempt.bytes()?)?),

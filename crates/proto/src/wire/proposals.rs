@@ -4,7 +4,8 @@ use super::convert::id_from_bytes;
 use super::protobuf::{field_from_bytes, malformed};
 use crate::proto::{self, proposal::Parent as Named};
 use forkwood_trees::{
-    BlockNumber, Error, ExpectedRoots, Field, Height, Parent, Proposal, ProposalId, Result, TreeId,
+    BlockNumber, Error, ExpectedRoot, ExpectedRoots, Height, Parent, Proposal, ProposalId, Result,
+    TreeId,
 };
 
 impl From<ProposalId> for proto::ProposalId {
@@ -56,9 +57,10 @@ impl TryFrom<proto::Proposal> for Proposal {
 impl proto::Commit {
     /// The request of one attempt.
     pub fn new(attempt: u128, metadata: Vec<u8>, roots: &ExpectedRoots) -> Self {
-        let expected = |(tree, root): &(TreeId, Field)| proto::ExpectedRoot {
+        let expected = |&ExpectedRoot { tree, root, size }| proto::ExpectedRoot {
             tree: tree.0.into(),
             root: root.to_bytes().into(),
+            size,
         };
         let roots = roots.0.iter().map(expected).collect();
         Self { attempt: attempt.to_be_bytes().into(), metadata, roots }
@@ -68,7 +70,8 @@ impl proto::Commit {
     pub fn expected_roots(&self) -> Result<ExpectedRoots> {
         let expected = |expected: &proto::ExpectedRoot| {
             let tree = expected.tree.try_into().map_err(|_| malformed("a tree is out of range"))?;
-            Ok((TreeId(tree), field_from_bytes(&expected.root)?))
+            let root = field_from_bytes(&expected.root)?;
+            Ok(ExpectedRoot { tree: TreeId(tree), root, size: expected.size })
         };
         self.roots.iter().map(expected).collect::<Result<_>>().map(ExpectedRoots)
     }
