@@ -19,7 +19,8 @@ Counted at the server, on the view, it is 123. A change that is held back is sen
 at a time; it was not timed on a long chain. Blocks are matched by hash and by their parent's roots, and not by number, since a rewind and a new commit can give the same block twice.
 
 **A stale node at a fork point** used to rewind the cluster back to the old branch. Now a block that the cluster has dropped is taken as it is, with no rewind, and the node
-unwinds when its source catches up. The price is that a chain which really returns to a replaced branch needs an operator.
+unwinds when its source catches up. The price was that a chain which really returned to a replaced branch needed an operator, and the rule
+missed orphans that the cluster never held: [the present one](bugs/socket-lagging-node-drops-chain.md) replaces it.
 
 **Block 0** must stay readable. A second embedded store holds just that block, and is made only when the first read finds it pruned.
 

@@ -3,16 +3,19 @@
 // Aztec's block number is Forkwood's height, plus the blocks that an imported genesis holds. It is
 // used again after an unwind, while a Forkwood block number never is.
 
+import { isDeepStrictEqual } from 'node:util';
 import { getTreeHeight, MerkleTreeId, merkleTreeIds } from '@aztec/stdlib/trees';
 import { BlockHeader } from '@aztec/stdlib/tx';
 import { Batcher, Deferred } from '../batcher.js';
 import type { Client } from '../client.js';
-import { ForkwoodError } from '../errors.js';
+import { ForkwoodError, hasCode } from '../errors.js';
 import { field } from '../field.js';
 import { invalid } from '../input.js';
 import type { Snapshot } from '../snapshot.js';
-import type { Header, Roots } from '../types.js';
+import type { ChainSummary, Header, Roots } from '../types.js';
 import { stateOf, TREES, toStateReference } from './convert.js';
+
+const HEADERS_IN_FLIGHT = 64;
 
 /** The trees of the `aztec` profile before its first block, which an imported genesis has lost. */
 const EMPTY_STATE: Roots = {
@@ -95,6 +98,65 @@ export class Chain {
     return this.client.canonicalAt(number - this.firstNumber);
   }
 
+  canonicalAt(height: number): Promise<Header | undefined> {
+    return ifFound(this.client.canonicalAt(height));
+  }
+
+  /** The canonical block with the same content. The archive's root covers all ancestors. */
+  async twinOf(block: Header): Promise<Header | undefined> {
+    const canonical = await this.canonicalAt(block.height);
+    return isDeepStrictEqual(canonical?.trees, block.trees) ? canonical : undefined;
+  }
+
+  /** Where a block's branch leaves the canonical chain, and its blocks from there on. */
+  async branchOf(block: Header): Promise<{ shared: Header; dropped: Header[] }> {
+    const dropped: Header[] = [];
+    for (let at = block; ; at = await this.client.header(at.parent)) {
+      const shared = await this.twinOf(at);
+      if (shared) return { shared, dropped: dropped.reverse() };
+      dropped.push(at);
+    }
+  }
+
+  /** The block with Aztec's number on this block's branch. */
+  async ancestor(block: Header, number: number): Promise<Header> {
+    if (this.numberOf(block) === number) return (await this.twinOf(block)) ?? block;
+    const tip = await this.tip();
+    if (await this.twinOf(block)) {
+      const found = await ifFound(this.at(number));
+      // A rewind in between may have replaced it.
+      if (found && found.number <= tip.number) return found;
+    }
+    return this.ancestor(await this.client.header(block.parent), number);
+  }
+
+  /** Aztec's number of the last finalized block on this block's branch. */
+  async finalizedOf(block: Header, { tip, finalized }: ChainSummary): Promise<number> {
+    const shared = block.number === tip.number ? tip : (await this.branchOf(block)).shared;
+    return Math.min(this.numberOf(finalized), this.numberOf(shared));
+  }
+
+  /** The blocks with Forkwood's numbers above `after` and up to `last`, dropped ones too. */
+  async commitsBetween(after: number, last: number): Promise<Header[]> {
+    const commits: Header[] = [];
+    for (let first = after + 1; first <= last; first += HEADERS_IN_FLIGHT) {
+      const length = Math.min(HEADERS_IN_FLIGHT, last - first + 1);
+      const asked = Array.from({ length }, (_, at) => this.client.header(first + at));
+      commits.push(...(await Promise.all(asked)));
+    }
+    return commits;
+  }
+
+  /** The blocks that were committed after a tip: a rewind has dropped them, or they are new. */
+  async commitsAbove({ number }: Header): Promise<Header[]> {
+    const commits: Header[] = [];
+    for (;;) {
+      const next = await ifFound(this.client.header(number + commits.length + 1));
+      if (!next) return commits;
+      commits.push(next);
+    }
+  }
+
   /** Refuses a block that `removeHistoricalBlocks` has given up. */
   checkKept(number: number): void {
     if (number < this.oldestNumber) {
@@ -115,5 +177,14 @@ export class Chain {
     const archive = TREES[MerkleTreeId.ARCHIVE];
     const leaf = await this.view(block).leaf(archive, this.numberOf(block));
     return leaf?.key.equals((await header.hash()).toBuffer()) ?? false;
+  }
+}
+
+async function ifFound(block: Promise<Header>): Promise<Header | undefined> {
+  try {
+    return await block;
+  } catch (error) {
+    if (hasCode(error, 'block_not_found')) return undefined;
+    throw error;
   }
 }

@@ -14,13 +14,13 @@ import { WorldStateRevisionWithHandle } from '@aztec/stdlib/world-state';
 import { ForkwoodError } from '../errors.js';
 import type { ExecutorView } from '../executor/executor-view.js';
 import type { ViewTrees } from '../executor/trees.js';
-import type { Field } from '../field.js';
 import type { Header, Roots } from '../types.js';
 import { CallOrder } from './call-order.js';
 import type { Chain } from './chain.js';
 import * as convert from './convert.js';
 import { TREES } from './convert.js';
 import type { Follower } from './follower.js';
+import { hashOf, metadataOf } from './metadata.js';
 import { Reader } from './reader.js';
 
 /** Aztec's revisions number their forks. Forkwood's own ids are secrets, and too long for that. */
@@ -46,7 +46,7 @@ function revisionOf(view: ExecutorView): WorldStateRevisionWithHandle {
 export class AztecFork extends Reader implements MerkleTreeWriteOperations {
   readonly #order = new CallOrder();
   /** The fork as `updateArchive` left it at the end of its first block. */
-  #block: { hash: Field; roots: Roots } | undefined;
+  #block: { metadata: Buffer; roots: Roots } | undefined;
 
   /** @internal */
   constructor(
@@ -73,13 +73,13 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
 
   updateArchive(header: BlockHeader): Promise<void> {
     return this.atomically(async (fork) => {
-      const [roots, hash] = await Promise.all([fork.roots(), header.hash()]);
+      const [roots, metadata] = await Promise.all([fork.roots(), metadataOf(header)]);
       convert.checkState(roots, header.state, 'update archive tree');
-      const written = fork.write(TREES[MerkleTreeId.ARCHIVE], [hash.toBuffer()]);
+      const written = fork.write(TREES[MerkleTreeId.ARCHIVE], [hashOf({ metadata })]);
       const [, archived] = await Promise.all([written, fork.roots()]);
       const blocks = (trees: Roots) => convert.stateOf(trees, MerkleTreeId.ARCHIVE).size;
       if (blocks(roots) === blocks(this.view.base.trees)) {
-        this.#block = { hash: hash.toBuffer(), roots: archived };
+        this.#block = { metadata, roots: archived };
       }
     });
   }
@@ -151,7 +151,7 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
         const message = 'the fork holds 0 blocks, and a commit takes exactly one';
         throw new ForkwoodError('invalid_argument', message);
       }
-      const block = await this.view.commit(this.#block.hash, this.#block.roots);
+      const block = await this.view.commit(this.#block.metadata, this.#block.roots);
       this.follower.committed(block);
       return block;
     });

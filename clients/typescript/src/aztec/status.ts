@@ -24,14 +24,14 @@ const NO_LMDB = {
 };
 
 export async function fullStatus(chain: Chain, head: Header): Promise<FullStatus> {
-  const { finalized, oldestReadable } = await chain.client.chain();
+  const ends = await chain.client.chain();
   const headNumber = chain.numberOf(head);
   const summary = {
     unfinalizedBlockNumber: BlockNumber(headNumber),
-    finalizedBlockNumber: BlockNumber(Math.min(chain.numberOf(finalized), headNumber)),
+    finalizedBlockNumber: BlockNumber(await chain.finalizedOf(head, ends)),
     // Aztec's history starts at block 1, once there is one.
     oldestHistoricalBlock: BlockNumber(
-      Math.max(Math.min(1, headNumber), chain.numberOf(oldestReadable), chain.oldestNumber),
+      Math.max(Math.min(1, headNumber), chain.numberOf(ends.oldestReadable), chain.oldestNumber),
     ),
     treesAreSynched: true,
   };

@@ -13,6 +13,7 @@ import { invalid } from '../input.js';
 import { Chain } from './chain.js';
 import { Follower } from './follower.js';
 import { AztecFork } from './fork.js';
+import { SharedChain } from './shared-chain.js';
 import { BlockReader } from './snapshot.js';
 import { type FullStatus, fullStatus, type StatusSummary } from './status.js';
 
@@ -25,8 +26,11 @@ export class ForkwoodWorldState implements MerkleTreeAdminDatabase {
 
   readonly #follower: Follower;
 
-  private constructor(private readonly chain: Chain) {
-    this.#follower = new Follower(chain);
+  private constructor(
+    private readonly chain: Chain,
+    shared: SharedChain,
+  ) {
+    this.#follower = new Follower(chain, shared);
   }
 
   /**
@@ -37,7 +41,8 @@ export class ForkwoodWorldState implements MerkleTreeAdminDatabase {
     client: Client,
     { initialHeader }: { initialHeader?: BlockHeader } = {},
   ): Promise<ForkwoodWorldState> {
-    return new ForkwoodWorldState(await Chain.open(client, initialHeader));
+    const chain = await Chain.open(client, initialHeader);
+    return new ForkwoodWorldState(chain, await SharedChain.open(chain));
   }
 
   getInitialHeader(): BlockHeader {
@@ -79,18 +84,13 @@ export class ForkwoodWorldState implements MerkleTreeAdminDatabase {
   }
 
   async setFinalized(toBlockNumber: BlockNumber): Promise<StatusSummary> {
-    const status = await this.#change(async () => {
-      const { finalized } = await this.chain.client.chain();
-      if (toBlockNumber <= this.chain.numberOf(finalized)) return;
-      await this.chain.client.finalize((await this.#follower.at(toBlockNumber)).number);
-    });
-    return status.summary;
+    return (await this.#change(() => this.#follower.finalize(toBlockNumber))).summary;
   }
 
   /** Refuses older blocks on this adapter. The cluster prunes by its own `history_blocks`. */
   removeHistoricalBlocks(toBlockNumber: BlockNumber): Promise<FullStatus> {
     return this.#change(async () => {
-      const finalized = this.chain.numberOf((await this.chain.client.chain()).finalized);
+      const finalized = await this.#follower.finalized();
       if (toBlockNumber > finalized) {
         throw invalid(`block ${toBlockNumber} is above the finalized block, ${finalized}`);
       }

@@ -92,7 +92,10 @@ test('a reorg unwinds the cluster once, whichever node sees it first', async () 
   await Promise.all([restarted.unwindBlocks(parent), stale.unwindBlocks(parent)]);
   await sync(restarted, replacement);
   // This node's source has yet to see the reorg.
-  await assert.rejects(sync(stale, dropped), { code: 'stale_base' });
+  const replaced = await client.tip();
+  await sync(stale, dropped);
+  assert.deepEqual(await client.tip(), replaced);
+  assert.ok((await stale.getCommitted().getStateReference()).equals(dropped.block.header.state));
   await node.unwindBlocks(parent);
   await sync(node, replacement);
   const tip = await client.tip();

@@ -7,13 +7,13 @@ import {
   NULLIFIER_SUBTREE_HEIGHT,
   NUMBER_OF_L1_L2_MESSAGES_PER_ROLLUP,
 } from '@aztec/constants';
-import { BlockNumber, IndexWithinCheckpoint } from '@aztec/foundation/branded-types';
+import { BlockNumber, IndexWithinCheckpoint, SlotNumber } from '@aztec/foundation/branded-types';
 import { padArrayEnd } from '@aztec/foundation/collection';
 import { Fr } from '@aztec/foundation/curves/bn254';
 import { PublicDataWrite } from '@aztec/stdlib/avm';
 import { L2Block } from '@aztec/stdlib/block';
 import type { MerkleTreeWriteOperations } from '@aztec/stdlib/interfaces/server';
-import { MerkleTreeId, type PublicDataTreeLeaf } from '@aztec/stdlib/trees';
+import { AppendOnlyTreeSnapshot, MerkleTreeId, type PublicDataTreeLeaf } from '@aztec/stdlib/trees';
 import { BlockHeader, TxEffect } from '@aztec/stdlib/tx';
 import { NativeWorldStateService } from '@aztec/world-state/native';
 import { Random } from './random.js';
@@ -44,6 +44,7 @@ export interface Built {
 export class BlockMaker {
   readonly random: Random;
   readonly slots: Fr[] = [new Fr(5)];
+  #drafted = 0;
 
   constructor(seed: string) {
     this.random = new Random(seed);
@@ -53,10 +54,11 @@ export class BlockMaker {
     return this.random.fields(count).map((bytes) => Fr.fromBuffer(bytes));
   }
 
-  /** A block whose header still lacks its state. Half of its public writes are updates. */
+  /** A block of the next slot, whose header still lacks its state. Half of its public writes are updates. */
   draft(number: number, { txs, effects, startsCheckpoint = true }: Shape): Built {
     const block = L2Block.empty();
     block.header.globalVariables.blockNumber = BlockNumber(number);
+    block.header.globalVariables.slotNumber = SlotNumber(++this.#drafted);
     block.indexWithinCheckpoint = IndexWithinCheckpoint(startsCheckpoint ? 0 : 1);
     const draw = () => this.random.pick([0, 1, 1, 2, 2, 3, 9, 64]);
     for (let at = 0; at < txs; at++) {
@@ -98,7 +100,12 @@ export async function execute(fork: MerkleTreeWriteOperations, built: Built): Pr
       await fork.sequentialInsert(MerkleTreeId.PUBLIC_DATA_TREE, serialized(tx.publicDataWrites)),
     );
   }
-  block.header = BlockHeader.from({ ...block.header, state: await fork.getStateReference() });
+  const [state, { root, size }] = await Promise.all([
+    fork.getStateReference(),
+    fork.getTreeInfo(MerkleTreeId.ARCHIVE),
+  ]);
+  const lastArchive = new AppendOnlyTreeSnapshot(Fr.fromBuffer(root), Number(size));
+  block.header = BlockHeader.from({ ...block.header, state, lastArchive });
   await fork.updateArchive(block.header);
   return witnesses;
 }

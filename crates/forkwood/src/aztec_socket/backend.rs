@@ -87,6 +87,13 @@ impl Backend {
         }
     }
 
+    pub async fn find_header(&self, block: BlockNumber) -> Result<Option<Header>> {
+        match self.header(block).await {
+            Err(error) if error.code == Code::BlockNotFound => Ok(None),
+            header => header.map(Some),
+        }
+    }
+
     pub async fn canonical_at(&self, height: u64) -> Result<Option<Header>> {
         match &self.target {
             Target::Embedded { store, .. } => {

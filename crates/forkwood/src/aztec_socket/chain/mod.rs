@@ -3,6 +3,7 @@
 //! The cluster's chain may be ahead of it or on another branch. The node's roots and archive leaves
 //! come from headers, so it can start and catch up when its tip has left the window.
 
+mod evidence;
 mod status;
 mod sync;
 
@@ -11,6 +12,7 @@ use super::{
     requests::{NEWEST, Tree, invalid},
 };
 use anyhow::{Context, ensure};
+use evidence::Evidence;
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Code, Field, Header, LeafIndex, Result, TreeState};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -40,6 +42,8 @@ pub struct Chain {
     backend: Arc<Backend>,
     marks_file: PathBuf,
     own: RwLock<Own>,
+    /// The cluster's newest commit, if a rewind had dropped that when the node started.
+    dropped_at_start: Option<BlockNumber>,
 }
 
 #[derive(Default)]
@@ -50,6 +54,7 @@ struct Own {
     heights: HashMap<Field, u64>,
     finalized: u64,
     oldest: u64,
+    evidence: Evidence,
 }
 
 /// All that is saved. The blocks follow from the tip.
@@ -60,6 +65,8 @@ struct Marks {
     tip_hash: Field,
     finalized: u64,
     oldest: u64,
+    /// 0.2.0 saved none.
+    evidence: Option<Evidence>,
 }
 
 impl Own {
@@ -85,9 +92,12 @@ impl Own {
 impl Chain {
     pub async fn open(backend: Arc<Backend>, dir: &Path) -> anyhow::Result<Self> {
         let marks_file = dir.join(MARKS_FILE);
-        let mut chain = Self { backend, marks_file, own: RwLock::default() };
+        let mut chain =
+            Self { backend, marks_file, own: RwLock::default(), dropped_at_start: None };
         let file = chain.marks_file.display().to_string();
         chain.own = RwLock::new(chain.load().await.context(file)?);
+        let tip = retrying(|| chain.backend.target.tip()).await?;
+        chain.dropped_at_start = chain.commits_above(tip.number).await?.pop().map(|it| it.number);
         Ok(chain)
     }
 
@@ -108,11 +118,40 @@ impl Chain {
         }
         let mut own = Own::default();
         blocks.into_iter().rev().for_each(|block| own.push(block));
-        if let Some(Marks { tip_hash, finalized, oldest, .. }) = marks {
+        if let Some(Marks { tip, tip_hash, finalized, oldest, evidence }) = marks {
             ensure!(own.tip().hash == tip_hash, "it is of another chain: delete it to sync anew");
             (own.finalized, own.oldest) = (finalized, oldest);
+            own.evidence = match evidence {
+                Some(evidence) if self.is_of_this_chain(&evidence).await? => evidence,
+                _ => Evidence { seen: tip, seen_hash: tip_hash, committing: None },
+            };
         }
         Ok(own)
+    }
+
+    async fn is_of_this_chain(&self, evidence: &Evidence) -> Result<bool> {
+        let commit = self.backend.find_header(evidence.seen).await?;
+        Ok(commit
+            .is_some_and(|it| it.height.0 == 0 || it.metadata == evidence.seen_hash.as_bytes()))
+    }
+
+    /// The blocks with numbers above `after` and up to `last`, dropped ones too, oldest first.
+    async fn commits_between(&self, after: BlockNumber, last: BlockNumber) -> Result<Vec<Header>> {
+        let mut commits: Vec<_> =
+            self.headers_down(last, BlockNumber(after.0 + 1)).try_collect().await?;
+        commits.reverse();
+        Ok(commits)
+    }
+
+    /// The blocks that were committed after a tip: a rewind has dropped them, or they are new.
+    async fn commits_above(&self, tip: BlockNumber) -> Result<Vec<Header>> {
+        let mut commits = Vec::new();
+        while let Some(next) =
+            self.backend.find_header(BlockNumber(tip.0 + 1 + commits.len() as u64)).await?
+        {
+            commits.push(next);
+        }
+        Ok(commits)
     }
 
     /// The headers of all blocks with these numbers, dropped ones too.
@@ -145,8 +184,9 @@ impl Chain {
         let tip = own.tip();
         let finalized = own.finalized;
         let oldest = own.oldest;
+        let evidence = Some(own.evidence);
         drop(own);
-        let marks = Marks { tip: tip.number, tip_hash: tip.hash, finalized, oldest };
+        let marks = Marks { tip: tip.number, tip_hash: tip.hash, finalized, oldest, evidence };
         let json = serde_json::to_vec(&marks).expect("it has only plain fields");
         Ok(tokio::task::block_in_place(|| Disk::default().write_atomic(&self.marks_file, &json))?)
     }

@@ -1,0 +1,142 @@
+// Adapters on one cluster whose sources lag behind reorgs.
+
+import assert from 'node:assert/strict';
+import { after, describe, type TestContext, test } from 'node:test';
+import { BlockNumber } from '@aztec/foundation/branded-types';
+import { MerkleTreeId } from '@aztec/stdlib/trees';
+import type { MerkleTreeAdminDatabase } from '@aztec/world-state';
+import { blockLeaves } from '../../src/aztec/block.js';
+import { ForkwoodWorldState } from '../../src/aztec/index.js';
+import { BlockMaker, type Built, execute, openNative, stopHasher } from '../support/aztec.js';
+import { LocalCluster } from '../support/cluster.js';
+import { type Block, CASES, type Node, poll, simulate } from '../support/lagging-nodes.js';
+
+after(stopHasher);
+
+function nodeOf<State extends MerkleTreeAdminDatabase>(state: State) {
+  const node: Node<Built> = {
+    height: async () => (await state.getStatusSummary()).unfinalizedBlockNumber,
+    hashAt: async (height) => {
+      const leaf = await state.getCommitted().getLeafValue(MerkleTreeId.ARCHIVE, BigInt(height));
+      return leaf?.toBuffer().toString('hex');
+    },
+    unwind: (height) => state.unwindBlocks(BlockNumber(height)),
+    sync: ({ block, messages }) => state.handleL2BlockAndMessages(block, messages),
+    stop: () => state.close(),
+  };
+  return { ...node, state };
+}
+
+async function rigFor(context: TestContext) {
+  const cluster = await LocalCluster.start('--voters', '1', '--profile', 'aztec');
+  const [client, native] = [await cluster.connect(), nodeOf(await openNative())];
+  const [maker, started] = [new BlockMaker('reorgs'), [native as Node<Built>]];
+  context.after(async () => {
+    await Promise.all([client.close(), ...started.map((node) => node.stop())]);
+    await cluster[Symbol.asyncDispose]();
+  });
+  const start = async () => {
+    const node = nodeOf(await ForkwoodWorldState.open(await cluster.connect()));
+    started.push(node);
+    return node;
+  };
+  const build = async (parents: Block<Built>[], txs = 2): Promise<Block<Built>> => {
+    await poll(native, parents);
+    const startsCheckpoint = parents.length % 4 === 2 && txs > 0;
+    const content = maker.draft(parents.length + 1, { txs, effects: [1, 2, 2], startsCheckpoint });
+    await using fork = await native.state.fork();
+    await execute(fork, content);
+    return { hash: (await content.block.hash()).toBuffer().toString('hex'), content };
+  };
+  const extend = async (parents: Block<Built>[], count: number, txs?: number) => {
+    const chain = [...parents];
+    while (chain.length < parents.length + count) chain.push(await build(chain, txs));
+    return chain;
+  };
+  return { client, start, build, extend };
+}
+
+const last = (chain: Block<Built>[]) => chain.at(-1)?.content ?? assert.fail();
+
+describe('reorgs', { concurrency: 4 }, () => {
+  for (const [name, run] of Object.entries(CASES)) {
+    test(name, async (context) => run(await rigFor(context)));
+  }
+
+  for (const seed of [1, 2, 3, 4, 5, 6]) {
+    const mayReturn = seed % 2 === 0;
+    test(`random lags, restarts and reorgs${mayReturn ? ' that return' : ''}, seed ${seed}`, async (context) => {
+      assert.ok((await simulate(await rigFor(context), `${seed}`, mayReturn)) > 0);
+    });
+  }
+
+  test('a restarted node follows a reorg, and a return, by the slots', async (context) => {
+    const { client, start, extend } = await rigFor(context);
+    const a = await extend([], 4);
+    const b = await extend(a.slice(0, 2), 1);
+    const longer = await extend(a, 1);
+    for (const chain of [a, b, longer]) {
+      await poll(await start(), chain);
+      assert.equal((await client.tip()).metadata.toString('hex', 0, 32), chain.at(-1)?.hash);
+    }
+  });
+
+  test('blocks without a slot are built on, and dropped only by a witness', async (context) => {
+    const { client, start, extend } = await rigFor(context);
+    const a = await extend([], 2);
+    const [b, c] = [await extend([], 1), await extend(a.slice(0, 1), 1)];
+    await using fork = await client.fork();
+    const { block, messages } = last(a.slice(0, 1));
+    const hash = (await block.hash()).toBuffer();
+    await fork.write(blockLeaves(block, messages, hash));
+    await fork.commit(hash);
+    const node = await start();
+    await assert.rejects(poll(node, b), { code: 'stale_base', message: /rewind --to 0/ });
+    for (const chain of [a, c, b]) await poll(node, chain);
+    assert.equal((await client.tip()).height, 1);
+  });
+
+  test("a builder's own commit is no sign that its source has had the block", async (context) => {
+    const { client, start, extend } = await rigFor(context);
+    const chain = await extend([], 3);
+    const builder = await start();
+    await poll(builder, chain.slice(0, 2));
+    await using fork = await builder.state.fork();
+    await execute(fork, last(chain));
+    const tip = await fork.commit();
+    await poll(builder, chain.slice(0, 2));
+    assert.deepEqual([await builder.height(), await client.tip()], [2, tip]);
+  });
+
+  test("a block is not committed on another branch's parent with the same state", async (context) => {
+    const { client, start, extend } = await rigFor(context);
+    const a = await extend([], 2, 0);
+    await poll(await start(), await extend([], 1, 0));
+    await assert.rejects((await start()).sync(last(a)), { code: 'stale_base', message: /parent/ });
+    assert.equal((await client.tip()).height, 1);
+  });
+
+  test('no node unwinds a finalized block, or finalizes or reads one that it lacks', async (context) => {
+    const { client, start, extend } = await rigFor(context);
+    const orphan = await extend([], 3);
+    const chain = await extend(orphan.slice(0, 2), 4);
+    const [first, behind, stale] = [await start(), await start(), await start()];
+    for (const node of [stale, first]) await poll(node, orphan);
+    await poll(first, chain);
+    await poll(behind, chain.slice(0, 3));
+    await first.state.setFinalized(BlockNumber(4));
+
+    const restarted = await start();
+    await assert.rejects(restarted.unwind(3), { message: /block 4 is finalized/ });
+    assert.equal(await restarted.height(), 6);
+    const lacked = { code: 'block_not_found' };
+    await assert.rejects(behind.state.setFinalized(BlockNumber(6)), lacked);
+    await assert.rejects(behind.state.fork(BlockNumber(4)), lacked);
+    await assert.rejects(behind.state.getSnapshot(4).getStateReference(), lacked);
+    assert.equal((await client.chain()).finalized.height, 4);
+
+    assert.equal((await stale.state.getStatusSummary()).finalizedBlockNumber, 2);
+    await assert.rejects(stale.state.setFinalized(BlockNumber(3)), { code: 'stale_base' });
+    await poll(stale, chain);
+  });
+});

@@ -1,0 +1,231 @@
+// Aztec nodes whose sources lag behind a chain that grows and reorgs. The adapter and the socket
+// are held to the same cases.
+
+import assert from 'node:assert/strict';
+import type { Client } from '../../src/index.js';
+import { Random } from './random.js';
+
+export interface Block<Content> {
+  /** In hex. */
+  hash: string;
+  content: Content;
+}
+
+/** A world state, as Aztec's synchronizer uses it. */
+export interface Node<Content> {
+  height(): Promise<number>;
+  hashAt(height: number): Promise<string | undefined>;
+  unwind(height: number): Promise<unknown>;
+  sync(content: Content): Promise<unknown>;
+  stop(): Promise<unknown>;
+}
+
+export interface Rig<Content> {
+  /** An admin of the cluster. */
+  client: Client;
+  /** A name that was used before is a restart. */
+  start(name: string): Promise<Node<Content>>;
+  /** A new block, of a later slot than all before it. */
+  build(parents: Block<Content>[]): Promise<Block<Content>>;
+}
+
+/** One round of the synchronizer, with a source that has this chain. */
+export async function poll<T>(node: Node<T>, chain: Block<T>[]): Promise<void> {
+  const height = await node.height();
+  let common = Math.min(height, chain.length);
+  while (common > 0 && (await node.hashAt(common)) !== chain[common - 1]?.hash) common--;
+  if (common < height) await node.unwind(common);
+  for (const { content } of chain.slice(common)) await node.sync(content);
+}
+
+const WAITS = /this node's source may lag/;
+
+/** Gives the error of a node that waits. */
+const pollOrWait = <T>(node: Node<T>, chain: Block<T>[]): Promise<string | undefined> =>
+  poll(node, chain).then(
+    () => undefined,
+    ({ message }) => (WAITS.test(message) ? message : assert.fail(message)),
+  );
+
+const hashes = <T>(chain: Block<T>[]) => chain.map(({ hash }) => hash);
+
+async function canonical(client: Client): Promise<string[]> {
+  const { height } = await client.tip();
+  const chain = Array.from({ length: height }, (_, at) => client.canonicalAt(at + 1));
+  return (await Promise.all(chain)).map(({ metadata }) => metadata.toString('hex', 0, 32));
+}
+
+/** How often the cluster has been rewound, and how many blocks it has committed. */
+async function history(client: Client): Promise<{ rewinds: number; commits: number }> {
+  await using fork = await client.fork();
+  // The events end with this block.
+  const last = await fork.commit();
+  let rewinds = 0;
+  for await (const { kind, block } of client.events({ afterBlock: 0 })) {
+    if (kind === 'rewound') rewinds++;
+    if (block.number === last.number) break;
+  }
+  return { rewinds, commits: last.number - 1 };
+}
+
+/** A chain has one block for each letter. Chains that start with the same letters share blocks. */
+function lettered<T>(rig: Rig<T>) {
+  const made = new Map<string, Block<T>>();
+  const chain = async (letters: string): Promise<Block<T>[]> => {
+    if (letters === '') return [];
+    const parents = await chain(letters.slice(0, -1));
+    const block = made.get(letters) ?? (await rig.build(parents));
+    made.set(letters, block);
+    return [...parents, block];
+  };
+  return {
+    chain,
+    async follows(node: Node<T>, ...sources: string[]) {
+      for (const source of sources) await poll(node, await chain(source));
+    },
+    async waits(node: Node<T>, source: string, advice: RegExp) {
+      for (const _ of [1, 2])
+        assert.match(`${await pollOrWait(node, await chain(source))}`, advice);
+    },
+    async clusterIs(letters: string) {
+      assert.deepEqual(await canonical(rig.client), hashes(await chain(letters)));
+    },
+  };
+}
+
+type Case = <T>(rig: Rig<T>) => Promise<void>;
+
+export const CASES: Record<string, Case> = {
+  'a node that lags on an orphan which the cluster never held drops nothing': async (rig) => {
+    const { chain, follows, waits, clusterIs } = lettered(rig);
+    const [first, lagging] = [await rig.start('first'), await rig.start('lagging')];
+    await chain('cca');
+    await follows(lagging, 'cc');
+    await follows(first, 'ccbb');
+    await waits(lagging, 'cca', /run `forkwood rewind --to 2`$/);
+    await lagging.stop();
+    const restarted = await rig.start('lagging');
+    await waits(restarted, 'cca', WAITS);
+    await clusterIs('ccbb');
+    await follows(restarted, 'ccbbb');
+    await follows(first, 'ccbbb');
+    assert.deepEqual(await history(rig.client), { rewinds: 0, commits: 5 });
+  },
+
+  'a node that lags reads dropped blocks, and commits none after a rewind': async (rig) => {
+    const { follows, waits, clusterIs } = lettered(rig);
+    const [first, lagging] = [await rig.start('first'), await rig.start('lagging')];
+    await follows(lagging, 'cc');
+    await follows(first, 'ccaa');
+    // As if the first node had come as far as its rewind.
+    await rig.client.rewind(4, 2);
+    await follows(lagging, 'ccaa');
+    await waits(lagging, 'ccaaa', /reorg, restart this node$/);
+    await clusterIs('cc');
+    await follows(first, 'ccb');
+    await waits(lagging, 'ccaaa', /--to 2` and then restart this node$/);
+    await follows(lagging, 'ccb');
+    assert.deepEqual(await history(rig.client), { rewinds: 1, commits: 5 });
+  },
+
+  'a chain returns to a branch, and a node that sees all of it late changes nothing': async (
+    rig,
+  ) => {
+    const { follows, clusterIs } = lettered(rig);
+    const [first, lagging] = [await rig.start('first'), await rig.start('lagging')];
+    await follows(lagging, 'cc');
+    await follows(first, 'ccaa', 'ccb', 'ccaa');
+    await follows(lagging, 'ccaa', 'ccb');
+    await clusterIs('ccaa');
+    await follows(lagging, 'ccaaa');
+    await clusterIs('ccaaa');
+    assert.deepEqual(await history(rig.client), { rewinds: 2, commits: 8 });
+  },
+
+  'a node that has withdrawn only a part of the branch leaves the rewind to another': async (
+    rig,
+  ) => {
+    const { chain, follows, waits, clusterIs } = lettered(rig);
+    const [first, lagging] = [await rig.start('first'), await rig.start('lagging')];
+    await follows(lagging, 'cca');
+    // The chain went to this block and came back, between two polls of the first node.
+    await chain('ccb');
+    await follows(first, 'ccaa');
+    await waits(lagging, 'ccb', WAITS);
+    await clusterIs('ccaa');
+  },
+
+  "an operator who does as the error says brings a node's dropped blocks back": async (rig) => {
+    const { chain, follows, waits, clusterIs } = lettered(rig);
+    const [gone, left] = [await rig.start('gone'), await rig.start('left')];
+    await follows(left, 'ccaa');
+    await chain('ccaaa');
+    await follows(gone, 'ccaa', 'ccb');
+    await gone.stop();
+    await waits(left, 'ccaaa', /--to 2` and then restart this node$/);
+    await rig.client.rewind(5, 2);
+    await left.stop();
+    await follows(await rig.start('left'), 'ccaaa');
+    await clusterIs('ccaaa');
+  },
+};
+
+/**
+ * Three nodes poll, lag and restart at random. A block is dropped only once the chain has withdrawn
+ * it, and all nodes reach the tip. Gives how many reorgs the cluster followed.
+ */
+export async function simulate<T>(rig: Rig<T>, seed: string, mayReturn: boolean): Promise<number> {
+  const random = new Random(seed);
+  /** Each chain that has been the true one, in order. */
+  const truths: Block<T>[][] = [[]];
+  const truth = (at = -1) => truths.at(at) as Block<T>[];
+  const grow = async () => truths.push([...truth(), await rig.build(truth())]);
+  const wasWithdrawn = (hash: string, upTo: number) => {
+    const had = truths.slice(0, upTo + 1).map((chain) => hashes(chain).includes(hash));
+    return had.includes(true) && had.includes(false, had.indexOf(true));
+  };
+  const nodes = await Promise.all(
+    ['x', 'y', 'z'].map(async (name) => ({ name, node: await rig.start(name), sees: 0 })),
+  );
+  const checkedPoll = async ({ name, node, sees }: (typeof nodes)[number]) => {
+    const before = await canonical(rig.client);
+    const waiting = await pollOrWait(node, truth(sees));
+    const after = await canonical(rig.client);
+    for (const hash of before.filter((hash) => !after.includes(hash))) {
+      assert.ok(wasWithdrawn(hash, sees), `node ${name} dropped a block of the true chain`);
+    }
+    return waiting;
+  };
+
+  let reorgs = 0;
+  for (let step = 0; step < 120; step++) {
+    const [dice, one] = [random.below(100), random.pick(nodes)];
+    if (dice < 25) await grow();
+    else if (dice < 35) {
+      const isReturn = mayReturn && dice < 30;
+      const pruned = truth().slice(0, -1 - random.below(3));
+      truths.push(isReturn ? random.pick(truths.slice(-8)) : pruned);
+      reorgs++;
+    } else if (dice < 42) {
+      await one.node.stop();
+      one.node = await rig.start(one.name);
+    } else {
+      one.sees += random.below(truths.length - one.sees);
+      await checkedPoll(one);
+    }
+  }
+
+  await grow();
+  for (const one of nodes) one.sees = truths.length - 1;
+  // A node that waits in the first round does so for a witness that comes after it.
+  for (const one of nodes) await checkedPoll(one);
+  for (const one of nodes) assert.equal(await checkedPoll(one), undefined);
+  assert.deepEqual(await canonical(rig.client), hashes(truth()));
+  for (const { node } of nodes) {
+    assert.equal(await node.height(), truth().length);
+    assert.equal(await node.hashAt(truth().length), truth().at(-1)?.hash);
+  }
+  const { rewinds } = await history(rig.client);
+  if (!mayReturn) assert.ok(rewinds <= reorgs, `${rewinds} rewinds for ${reorgs} reorgs`);
+  return rewinds;
+}
