@@ -31,21 +31,22 @@ services:
     profiles: [tools]
     environment: { FORKWOOD_CLUSTER: /var/lib/forkwood/client.toml }
     volumes: ["configs:/var/lib/forkwood"]
-  # Each server sees its own directory only, and so not the authority's key.
+  # Each server sees its own directory only, and so not the authority's key. It records the
+  # voters there.
   node-1:
     <<: *server
     volumes:
-      - { type: volume, source: configs, target: /cluster, read_only: true, volume: { subpath: node-1 } }
+      - { type: volume, source: configs, target: /cluster, volume: { subpath: node-1 } }
       - data-1:/var/lib/forkwood
   node-2:
     <<: *server
     volumes:
-      - { type: volume, source: configs, target: /cluster, read_only: true, volume: { subpath: node-2 } }
+      - { type: volume, source: configs, target: /cluster, volume: { subpath: node-2 } }
       - data-2:/var/lib/forkwood
   node-3:
     <<: *server
     volumes:
-      - { type: volume, source: configs, target: /cluster, read_only: true, volume: { subpath: node-3 } }
+      - { type: volume, source: configs, target: /cluster, volume: { subpath: node-3 } }
       - data-3:/var/lib/forkwood
 
 volumes: { configs: {}, data-1: {}, data-2: {}, data-3: {} }

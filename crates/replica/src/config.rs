@@ -48,6 +48,8 @@ pub struct ReplicaConfig {
     pub id: ServerId,
     /// The store lies in this directory itself, and the log in `raft/` within it.
     pub data_dir: PathBuf,
+    /// Where a voter records the newest voters. It must not go back in time with `data_dir`.
+    pub voters_file: PathBuf,
     /// This server, with its role, and the voters. They found the cluster; later they only say
     /// whom to ask first, and override the address that the cluster has for the same id.
     pub members: Vec<Member>,
@@ -64,12 +66,18 @@ pub struct ReplicaConfig {
     pub log_keep_bytes: u64,
 }
 
+/// The name has the id, since several servers' files may share a directory.
+pub fn default_voters_file(id: ServerId) -> PathBuf {
+    format!("server-{id}.voters").into()
+}
+
 impl ReplicaConfig {
     /// A config with default settings and no TLS.
     pub fn new(cluster: String, id: ServerId, data_dir: PathBuf, members: Vec<Member>) -> Self {
         Self {
             cluster,
             id,
+            voters_file: data_dir.with_file_name(default_voters_file(id)),
             data_dir,
             members,
             dial: BTreeMap::new(),

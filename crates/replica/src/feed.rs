@@ -91,7 +91,8 @@ async fn take(node: &Arc<Host>, relay: ServerId, feed: Feed) -> bool {
     for entry in &entries {
         node.applier.apply(entry, &Peers::new(node, entry, Some(relay))).await;
     }
-    feed.in_touch || !entries.is_empty()
+    // A voter asks only for entries that are committed already, so a peer without them lags too.
+    !entries.is_empty() || (feed.in_touch && node.me.role == Role::Follower)
 }
 
 pub async fn answer(node: &Host, from: u64) -> Result<Feed> {

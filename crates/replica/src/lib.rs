@@ -52,7 +52,7 @@ mod submit;
 mod unsettled;
 mod voter;
 
-pub use config::{Member, ReplicaConfig, Role};
+pub use config::{Member, ReplicaConfig, Role, default_voters_file};
 pub use founding::found;
 pub use load_reports::LoadReport;
 pub use peer::{ENTRY_BYTES_HEADER, RPC_MARK};

@@ -14,6 +14,7 @@ use crate::{
 use forkwood_trees::{Code, Error, Result, ServerId};
 use parking_lot::Mutex;
 use std::{
+    collections::BTreeSet,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, Ordering},
@@ -31,6 +32,8 @@ pub struct Node {
     pub read_index: ReadIndex,
     pub load_reports: LoadReports,
     pub roster: HeardRoster,
+    /// On a voter: the newest voters in its own log or a peer's. Its state may lack them.
+    pub surveyed_voters: Mutex<BTreeSet<ServerId>>,
     /// A hint: the newest leader heard of.
     pub leader: watch::Sender<Option<Leadership>>,
     /// A voter's, while it is open.
@@ -81,6 +84,7 @@ impl Node {
             read_index: ReadIndex::default(),
             load_reports: LoadReports::default(),
             roster: HeardRoster::default(),
+            surveyed_voters: Mutex::default(),
             leader: watch::Sender::default(),
             log: Mutex::default(),
             progress: Mutex::default(),

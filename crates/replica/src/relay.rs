@@ -11,6 +11,7 @@ use crate::{
 };
 use forkwood_trees::{Code, Result, ServerId};
 use futures::future::join_all;
+use itertools::Itertools;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const FAN_OUT: usize = 4;
@@ -21,9 +22,10 @@ const PING_TIMEOUT: Duration = Duration::from_millis(300);
 pub fn upstream(node: &Node) -> Vec<ServerId> {
     let position = node.applier.position();
     let mut voters: Vec<_> = position.voters.voter_ids().collect();
-    // The config is all that an empty server knows, and may know more than a stale one.
-    let configured = node.config.voter_ids().filter(|id| !position.is_voter(*id));
-    let spare: Vec<_> = configured.filter(|id| *id != node.me.id).collect();
+    // These are all that an empty server knows, and may be newer than a stale one's.
+    let surveyed = node.surveyed_voters.lock().clone();
+    let known = node.config.voter_ids().chain(surveyed).unique();
+    let spare: Vec<_> = known.filter(|id| !position.is_voter(*id) && *id != node.me.id).collect();
     if voters.is_empty() {
         voters.clone_from(&spare);
     }

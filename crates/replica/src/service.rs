@@ -131,7 +131,9 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
         Request::Vote { request, ticket } => encode(&node.run()?.vote(request, ticket).await?),
         Request::HandOver(request) => encode(&node.run()?.take_over(request).await?),
         Request::SkipTo { vote, meta } => encode(&node.run()?.skip_to(node, vote, meta).await?),
-        Request::Probe { surveyor } => encode(&node.run()?.probed(node, from, surveyor).await),
+        Request::Probe { address, surveyor } => {
+            encode(&node.run()?.probed(node, from, &address, surveyor).await)
+        }
         Request::LoadReports(heard) => encode(&gossip::answer(node, heard)),
         Request::Roster => encode(&Roster::of(&node.applier.position(), &node.config)),
         Request::Digest { applied } => encode(&node.applier.digest_up_to(applied)),

@@ -29,8 +29,9 @@ pub enum Request {
     /// The leader no longer has the entries up to `meta`, so get them elsewhere:
     /// `SnapshotResponse` once that is done.
     SkipTo { vote: Vote, meta: SnapshotMetaOf<Types> },
-    /// `Standing`. A voter that is catching up names its run in `surveyor`.
-    Probe { surveyor: Option<u64> },
+    /// `Standing`. A voter that is catching up names its run in `surveyor`. `address` is the
+    /// sender's, which a receiver with an old or empty disk may not know.
+    Probe { address: String, surveyor: Option<u64> },
     /// [`Health`].
     Ping,
     /// Keep the log for now, as the sender is copying a state and will need it: `()`.

@@ -3,8 +3,10 @@
 use super::{
     Files, Raft, probe, stopped,
     survey::{Floor, Standing},
+    voters_file,
 };
 use crate::{
+    ReplicaConfig,
     consensus::{self, Entry, Leadership, Submission, Types, Vote, Voters},
     log::Log,
     node::Node,
@@ -24,7 +26,7 @@ use openraft::{
 };
 use parking_lot::Mutex;
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     sync::{
         OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering},
@@ -44,6 +46,12 @@ pub struct Incarnation {
     pub files: Files,
     pub log: Log,
     pub answers: Mutex<probe::Answers>,
+    /// Who has probed this voter before it caught up. They may be all that is left of the voters.
+    pub callers: Mutex<BTreeSet<ServerId>>,
+    /// What the voters file holds.
+    pub recorded: Mutex<Voters>,
+    /// Held by the leader from its check of a change of members to the verdict.
+    pub change_turn: tokio::sync::Mutex<()>,
     /// The log's first this many entries are known to be committed.
     pub committed: AtomicU64,
     /// Until then, the log is kept for a peer that is copying a state.
@@ -75,13 +83,20 @@ struct PeerTickets {
 }
 
 impl Incarnation {
-    pub fn open(files: Files) -> Result<Self> {
+    pub fn open(config: &ReplicaConfig) -> Result<Self> {
+        let files = Files::new(config);
+        let recorded = voters_file::read(config).inspect_err(|error| {
+            tracing::error!(%error, file = %config.voters_file.display(), "the voters file is lost");
+        });
         Ok(Self {
             id: rand::random(),
             log: files.open_log()?,
-            intact: files.is_intact(),
+            intact: files.is_intact() && recorded.is_ok(),
             files,
             answers: Mutex::default(),
+            callers: Mutex::default(),
+            recorded: Mutex::new(recorded.unwrap_or_default()),
+            change_turn: tokio::sync::Mutex::default(),
             committed: AtomicU64::new(0),
             held_until: Mutex::new(Instant::now()),
             block_gate: RwLock::default(),
@@ -139,6 +154,7 @@ impl Incarnation {
     pub fn standing(&self, node: &Node, ticket: u64) -> Standing {
         // Read first, so that it is true of the vote and the log below.
         let caught_up = self.is_caught_up();
+        let recorded = self.recorded.lock().clone();
         let leaving = node.progress.lock().leaving;
         let fit = caught_up && !leaving && node.trouble().is_none() && node.in_touch();
         let unreachable = node.links.suspects().into_keys().collect();
@@ -162,11 +178,22 @@ impl Incarnation {
             purged: index.purged,
             voters: known.pop().expect("it has the applied ones"),
             previous_voters: known.pop(),
+            recorded,
             unreachable,
         }
     }
 
-    pub async fn probed(&self, node: &Node, from: ServerId, surveyor: Option<u64>) -> Standing {
+    pub async fn probed(
+        &self,
+        node: &Node,
+        from: ServerId,
+        address: &str,
+        surveyor: Option<u64>,
+    ) -> Standing {
+        if !self.is_caught_up() {
+            node.links.learn_address(from, address);
+            self.callers.lock().insert(from);
+        }
         if let Some(run) = surveyor {
             let mut ticket = self.ticket.write().await;
             if ticket.surveyors.insert(from, run) != Some(run) {

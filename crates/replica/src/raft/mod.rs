@@ -8,10 +8,13 @@ mod network;
 pub mod probe;
 mod state_machine;
 mod survey;
+pub mod voters_file;
+mod witnesses;
 
 pub use files::{Files, verify_log};
 pub use incarnation::{CLOSE_BEHIND_ENTRIES, Incarnation};
 pub use survey::Floor;
+pub use witnesses::Witnesses;
 
 use crate::{ReplicaConfig, consensus::Types, node::Node};
 use forkwood_trees::{Code, Error, Result, ServerId};

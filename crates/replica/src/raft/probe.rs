@@ -38,6 +38,7 @@ pub async fn run<T>(node: &Node, run: &Incarnation) -> T {
     loop {
         let targets = targets(node, run);
         run.answers.lock().retain(|id, _| targets.contains(id));
+        *node.surveyed_voters.lock() = newest_voters(node, run);
         node.links
             .suspects()
             .keys()
@@ -58,6 +59,7 @@ pub async fn run<T>(node: &Node, run: &Incarnation) -> T {
                 Ok(_) => node.links.trust(id),
                 Err(error) => {
                     run.answers.lock().remove(&id);
+                    run.callers.lock().remove(&id);
                     node.links.suspect(id, &error);
                     node.links.cut(id);
                 }
@@ -72,10 +74,13 @@ fn targets(node: &Node, run: &Incarnation) -> BTreeSet<ServerId> {
     let mut targets: BTreeSet<_> = own.nodes().map(|(id, _)| *id).collect();
     if !run.is_caught_up() || !targets.contains(&node.me.id) {
         targets.extend(node.config.voter_ids());
+        targets.extend(run.callers.lock().iter());
         let own = run.standing(node, 0);
         let answers = run.answers.lock();
         for standing in answers.values().map(|answer| &answer.standing).chain([&own]) {
-            for voters in standing.previous_voters.iter().chain([&standing.voters]) {
+            let Standing { previous_voters, voters, recorded, .. } = standing;
+            let later = Some(recorded).filter(|recorded| recorded.log_id() > voters.log_id());
+            for voters in previous_voters.iter().chain([voters]).chain(later) {
                 node.links.learn(voters);
                 targets.extend(voters.nodes().map(|(id, _)| *id));
             }
@@ -83,6 +88,14 @@ fn targets(node: &Node, run: &Incarnation) -> BTreeSet<ServerId> {
     }
     targets.remove(&node.me.id);
     targets
+}
+
+fn newest_voters(node: &Node, run: &Incarnation) -> BTreeSet<ServerId> {
+    let own = run.voters(node);
+    let answers = run.answers.lock();
+    let known = answers.values().map(|answer| &answer.standing.voters);
+    let newest = known.fold(&own, |a, b| std::cmp::max_by_key(a, b, |voters| voters.log_id()));
+    newest.voter_ids().collect()
 }
 
 pub async fn probe(
@@ -93,8 +106,8 @@ pub async fn probe(
 ) -> Result<Standing> {
     let asked = Instant::now();
     let surveyor = run.floor().is_none().then_some(run.id);
-    let standing: Standing =
-        node.links.call(id, Lane::Control, &Request::Probe { surveyor }, timeout).await?;
+    let request = Request::Probe { address: node.me.address.clone(), surveyor };
+    let standing: Standing = node.links.call(id, Lane::Control, &request, timeout).await?;
     run.learn_ticket(id, standing.ticket);
     let mut answers = run.answers.lock();
     let same_run = answers.get(&id).filter(|before| before.standing.run == standing.run);

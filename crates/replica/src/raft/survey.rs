@@ -16,7 +16,7 @@ pub struct Standing {
     /// What a candidate must quote to get this voter's vote.
     pub ticket: u64,
     pub caught_up: bool,
-    /// False if it knows that its log was lost or damaged, and has not caught up since.
+    /// False if it knows that its log or its voters file was lost or damaged, and has not caught up since.
     pub intact: bool,
     /// Whether it could take over the leadership.
     pub fit: bool,
@@ -29,6 +29,8 @@ pub struct Standing {
     pub voters: Voters,
     /// The voters before `voters`, until it has applied the change between them.
     pub previous_voters: Option<Voters>,
+    /// The newest that it has ever applied, which an old disk does not take back. May be empty.
+    pub recorded: Voters,
     /// The peers that it fails to call.
     pub unreachable: BTreeSet<ServerId>,
 }
@@ -71,6 +73,15 @@ pub fn decide(heard: &Heard) -> Result<Floor, String> {
     let Some(longest) = informed.max_by_key(|standing| standing.last) else {
         return Err("it has no state, and no peer that has one has answered".into());
     };
+    // That change was committed, so the voters in `longest` no longer have a say.
+    if let Some((id, later)) = heard.iter().find(|(_, s)| *s.recorded.log_id() > longest.last) {
+        let members = later.recorded.nodes().map(|(id, _)| id);
+        return Err(format!(
+            "the voters have changed since any log that it has heard of, as the `voters_file` of \
+             server {id} shows; it must hear from one of {:?} that has the change",
+            Vec::from_iter(members)
+        ));
+    }
     let memberships = in_force(longest, heard);
     let sets = Vec::from_iter(memberships.iter().flat_map(|voters| voters.get_joint_config()));
     let meets_every_majority = |counts: fn(&Standing) -> bool| {
@@ -106,8 +117,8 @@ pub fn decide(heard: &Heard) -> Result<Floor, String> {
         ));
     }
     if !meets_every_majority(|standing| standing.intact) {
-        return Err("no majority of the voters has its log, so acknowledged blocks may be lost; \
-                    only an operator can decide to go on"
+        return Err("no majority of the voters has its log and its voters file, so acknowledged \
+                    blocks may be lost; only an operator can decide to go on"
             .into());
     }
     Ok(floor(heard))
@@ -115,9 +126,10 @@ pub fn decide(heard: &Heard) -> Result<Floor, String> {
 
 /// The voters whose majority may have elected a leader or committed an entry that `longest` lacks.
 ///
-/// Each change passes through a joint step, which needs a majority of the old set. So no change
-/// that all of `heard` lack was committed. But the newest one in `longest` may never be, and until
-/// it is, a server that it removes can still be elected.
+/// Each change passes through a joint step, which needs a majority of the old set. And before a
+/// server is added, such a majority records it. So no change that all of `heard` lack was committed.
+/// But the newest one in `longest` may never be, and until it is, a server that it removes can still
+/// be elected.
 fn in_force<'a>(longest: &'a Standing, heard: &Heard) -> Vec<&'a Voters> {
     let has_applied_it =
         |s: &Standing| s.voters.log_id() == longest.voters.log_id() && s.previous_voters.is_none();

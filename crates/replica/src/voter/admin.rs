@@ -2,11 +2,12 @@
 
 use super::{
     handover::{hand_over_to, is_fit},
-    reconfigure::check_majority_answers,
+    reconfigure::{check_majority_is_fit, check_witnesses},
 };
 use crate::{
     AdminCommand, Role,
     consensus::{Action, MemberChange},
+    position::Position,
     raft::{
         Host, Incarnation,
         probe::{self, probe},
@@ -16,8 +17,11 @@ use crate::{
 };
 use forkwood_store::{Command, Setting, Verdict};
 use forkwood_trees::{AttemptId, Code, Error, Result, ServerId};
-use openraft::BasicNode;
-use std::time::{Duration, Instant};
+use openraft::{BasicNode, LogIdOptionExt};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// A new server that was started a moment ago gets this long to begin to listen.
@@ -47,25 +51,24 @@ pub async fn administer(node: &Host, order: Order) -> Result<u64> {
         AdminCommand::SkipCatchUp => return Err(invalid("that command is not for the leader")),
     };
     let change = MemberChange { add, remove };
-    match verdict(node, &run, attempt).await? {
-        Some(verdict) => verdict?,
-        None => match prepare(node, &run, &change).await {
-            Ok(()) => {
-                submit(node, Action::ChangeMembers { attempt, change: change.clone() }).await?
-            }
-            Err(error) => refuse(node, attempt, error).await?,
-        },
-    };
-    let is_done = node.applier.until(|position| {
-        change.servers().all(|id| position.goal().is_met_for(id, &position.voters))
-    });
     let mut leaders = node.leader.subscribe();
+    let is_done = async {
+        match verdict(node, &run, attempt).await? {
+            Some(verdict) => verdict?,
+            None => decide(node, &run, attempt, &change).await?,
+        };
+        let is_met =
+            |at: &Position| change.servers().all(|id| at.goal().is_met_for(id, &at.voters));
+        node.applier.until(is_met).await;
+        Ok::<_, Error>(())
+    };
     tokio::select! {
+        // What this leader has checked must not be offered to the next.
         biased;
-        () = is_done => {}
         _ = leaders.wait_for(|leader| leader.is_none_or(|it| it.node_id != node.me.id)) => {
             return Err(Code::OutcomeUnknown.because("the next leader will finish the change"));
         }
+        done = is_done => done?,
     }
     // The operator may now destroy a removed voter, so no restart may need to hear from it.
     let applied = node.applier.applied();
@@ -131,25 +134,64 @@ async fn move_leadership(
     }
 }
 
-/// Checks a change, and brings its new voter up to date.
+/// Logs a change or its refusal.
+async fn decide(
+    node: &Host,
+    run: &Incarnation,
+    attempt: AttemptId,
+    change: &MemberChange,
+) -> Verdict {
+    if let Err(error) = prepare(node, run, change).await {
+        return refuse(node, attempt, error).await;
+    }
+    let _turn = run.change_turn.lock().await;
+    let start = Instant::now();
+    while let Err(error) = check(node, run, change).await {
+        if error.code != Code::InvalidArgument || start.elapsed() > FITNESS_TIMEOUT {
+            return refuse(node, attempt, error).await;
+        }
+        tokio::time::sleep(CHECK_EVERY).await;
+    }
+    submit(node, Action::ChangeMembers { attempt, change: change.clone() }).await
+}
+
+/// Checks whom a change names, and brings its new voter up to date.
 async fn prepare(node: &Host, run: &Incarnation, change: &MemberChange) -> Result<()> {
-    if let Some(id) = change.remove {
-        let position = node.applier.position();
-        let is_follower = position.followers.contains_key(&id);
-        if is_follower && change.add.is_none() {
-            return Ok(());
-        }
-        if position.voters.get_node(&id).is_none() {
-            let what = if is_follower { "voter" } else { "member" };
-            return Err(invalid(format!("server {id} is not a {what}")));
-        }
+    let position = node.applier.position();
+    if let Some(id) = change.remove
+        && !removes_follower(&position, change)
+        && position.voters.get_node(&id).is_none()
+    {
+        let what = if position.followers.contains_key(&id) { "voter" } else { "member" };
+        return Err(invalid(format!("server {id} is not a {what}")));
     }
-    if let Some((id, address)) = &change.add {
-        bring_up(node, run, *id, address).await?;
+    match &change.add {
+        Some((id, address)) => bring_up(node, run, *id, address).await,
+        None => voters_after(&position, change).map(drop),
     }
-    let goal = node.applier.position().goal().after(change);
-    let goal = goal.ok_or_else(|| invalid("the last voter cannot be removed"))?;
-    check_majority_answers(node, run, &goal.voter_ids()).await
+}
+
+/// Whether the voters can make the change, after all those before it.
+async fn check(node: &Host, run: &Incarnation, change: &MemberChange) -> Result<()> {
+    // A command whose sender has gone gives up its turn, though its entry may be in the log.
+    let logged = run.log.index().last().next_index();
+    node.applier.reach(logged).await;
+    let position = node.applier.position();
+    if removes_follower(&position, change) {
+        return Ok(());
+    }
+    let next = voters_after(&position, change)?;
+    check_majority_is_fit(node, run, &next).await?;
+    check_witnesses(node, run, &next).await
+}
+
+fn removes_follower(position: &Position, change: &MemberChange) -> bool {
+    change.add.is_none() && change.remove.is_some_and(|id| position.followers.contains_key(&id))
+}
+
+fn voters_after(position: &Position, change: &MemberChange) -> Result<BTreeSet<ServerId>> {
+    let goal = position.goal().after(change);
+    Ok(goal.ok_or_else(|| invalid("the last voter cannot be removed"))?.voter_ids())
 }
 
 /// Sends the log to a server without counting it, until it is close behind.

@@ -10,7 +10,7 @@ pub use handover::hand_over;
 
 use crate::{
     node::blocking,
-    raft::{self, Files, Host, Incarnation, probe},
+    raft::{self, Host, Incarnation, probe},
 };
 use forkwood_trees::Result;
 use std::{convert::Infallible, sync::Arc, time::Duration};
@@ -35,8 +35,8 @@ pub async fn supervise(node: Arc<Host>) {
 }
 
 async fn one_run(node: &Arc<Host>) -> Result<Infallible> {
-    let files = Files::new(&node.config);
-    let run = Arc::new(blocking(move || Incarnation::open(files)).await??);
+    let config = node.config.clone();
+    let run = Arc::new(blocking(move || Incarnation::open(&config)).await??);
     node.replace_run(Some(run.clone()));
     let work = async {
         let raft = raft::start(&node.shared, &run).await?;

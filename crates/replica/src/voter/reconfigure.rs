@@ -1,17 +1,17 @@
 //! The leader moves Raft's voters towards the goal, one committed step at a time.
 
-use super::handover::hand_over_to;
+use super::handover::{hand_over_to, is_fit};
 use crate::{
     consensus::{Action, MemberChange},
     raft::{
-        Host, Incarnation, Raft,
+        Host, Incarnation, Raft, Witnesses,
         probe::{self, probe},
     },
     submit::submit,
 };
 use forkwood_trees::{AttemptId, Code, Result, ServerId};
 use futures::future::join_all;
-use openraft::{EntryPayload, Precondition};
+use openraft::{EntryPayload, Precondition, async_runtime::WatchReceiver};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
@@ -40,7 +40,7 @@ async fn step(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     let Some(next) = position.goal().next_step(&position.voters) else { return Ok(()) };
     let new = next.get_joint_config().last().expect("a membership has voters");
     if next.get_joint_config().len() > 1 {
-        check_majority_answers(node, run, new).await?;
+        check_majority_is_fit(node, run, new).await?;
     } else if !new.contains(&node.me.id) {
         // A survey of the new voters would not hear a leader that is not among them.
         return hand_over_to(node, |id| new.contains(&id)).await.map(drop);
@@ -52,13 +52,16 @@ async fn step(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
 }
 
 /// A change to voters that cannot form a majority would stop the cluster, and could not be undone.
-pub async fn check_majority_answers(
+pub async fn check_majority_is_fit(
     node: &Host,
     run: &Incarnation,
     voters: &BTreeSet<ServerId>,
 ) -> Result<()> {
     let ready = |id| async move {
-        id == node.me.id || probe(node, run, id, probe::TIMEOUT).await.is_ok_and(|s| s.caught_up)
+        match id == node.me.id {
+            true => node.trouble().is_none(),
+            false => is_fit(node, run, id, probe::TIMEOUT).await.unwrap_or(false),
+        }
     };
     let count = join_all(voters.iter().copied().map(ready)).await.iter().filter(|ok| **ok).count();
     if count > voters.len() / 2 {
@@ -66,6 +69,33 @@ pub async fn check_majority_answers(
     }
     let why = format!("only {count} of the voters that would remain, {voters:?}, are caught up");
     Err(Code::InvalidArgument.because(why))
+}
+
+/// A change that all the old voters could forget would let them lead a chain of their own.
+pub async fn check_witnesses(
+    node: &Host,
+    run: &Incarnation,
+    next: &BTreeSet<ServerId>,
+) -> Result<()> {
+    let present = node.applier.position().voters.clone();
+    let ask = |id| async move {
+        match id == node.me.id {
+            true => (id, Ok(run.standing(node, 0))),
+            false => (id, probe(node, run, id, probe::TIMEOUT).await),
+        }
+    };
+    let acknowledged =
+        run.raft()?.metrics().borrow_watched().replication.clone().unwrap_or_default();
+    let mut witnesses = Witnesses::default();
+    for (id, answer) in join_all(present.voter_ids().map(ask)).await {
+        if id == node.me.id || acknowledged.get(&id) >= Some(present.log_id()) {
+            witnesses.logged.insert(id);
+        }
+        if answer.is_ok_and(|standing| standing.recorded.log_id() >= present.log_id()) {
+            witnesses.recorded.insert(id);
+        }
+    }
+    witnesses.allow(&present, next).map_err(|why| Code::InvalidArgument.because(why))
 }
 
 /// A survey of all voters waits for a server that is being added too, so one whose addition was

@@ -1,10 +1,11 @@
 //! What a running voter does besides answering: it follows Raft's state, finishes catching up,
-//! trims the log, and gives up the leadership when it cannot do a leader's work.
+//! records the voters, trims the log, and gives up the leadership when it cannot do a leader's work.
 
 use super::{hand_over, reconfigure};
 use crate::{
+    consensus::LogId,
     node::blocking,
-    raft::{Floor, Host, Incarnation, Raft, probe, stopped},
+    raft::{Floor, Host, Incarnation, Raft, probe, stopped, voters_file},
 };
 use forkwood_trees::{Code, Result, ServerId};
 use openraft::{Instant, LogIdOptionExt, async_runtime::WatchReceiver};
@@ -26,6 +27,7 @@ pub async fn run(node: &Host, run: &Incarnation, raft: &Raft) -> Result<Infallib
     let (never, ..) = tokio::try_join!(
         follow(node, raft),
         catch_up(node, run, raft),
+        record_voters(node, run),
         chores(node, run, raft),
         reconfigure::run(node, run, raft),
         reconfigure::dismiss_silent_newcomers(node, raft),
@@ -83,6 +85,30 @@ async fn catch_up(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     raft.runtime_config().elect(true);
     tracing::info!("caught up; voting");
     Ok(())
+}
+
+/// Keeps the voters file up to date. A cluster that still has its founders has nothing to record.
+async fn record_voters(node: &Host, run: &Incarnation) -> Result<()> {
+    let mut has_failed = false;
+    loop {
+        let recorded = *run.recorded.lock().log_id();
+        let is_news = |id: Option<LogId>| id > recorded && id.index() > Some(0);
+        node.applier.until(|position| is_news(*position.voters.log_id())).await;
+        let (config, voters) = (node.config.clone(), node.applier.position().voters.clone());
+        if !is_news(*voters.log_id()) {
+            continue;
+        }
+        match blocking(move || voters_file::write(&config, &voters).map(|()| voters)).await? {
+            Ok(voters) => (*run.recorded.lock(), has_failed) = (voters, false),
+            Err(error) => {
+                if !std::mem::replace(&mut has_failed, true) {
+                    let file = node.config.voters_file.display();
+                    tracing::error!(%error, %file, "the voters file cannot be written; trying again");
+                }
+                sleep(CHORES_EVERY).await;
+            }
+        }
+    }
 }
 
 async fn chores(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {

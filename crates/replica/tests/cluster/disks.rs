@@ -1,8 +1,8 @@
 //! A disk that fails, fills, loses power or flips a bit costs nothing that was acknowledged.
 
-use crate::harness::{Cluster, files_in};
+use crate::harness::{Cluster, HUNG_AFTER, files_in};
 use forkwood_disk::{Disk, Simulator};
-use forkwood_replica::{Phase, verify_log};
+use forkwood_replica::{AdminCommand, Phase, verify_log};
 use forkwood_store::Command;
 use forkwood_trees::{Code, ServerId};
 use std::{os::unix::fs::FileExt, path::Path};
@@ -77,6 +77,19 @@ async fn a_leader_with_a_full_disk_makes_way() {
     let header = cluster.commit(others[1]).await;
     disks[leader.0 as usize - 1].set_full(false);
     cluster.assert_all_at(&header).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_with_a_full_disk_does_not_count_towards_the_majority_after_a_removal() {
+    let (cluster, disks) = simulated().await;
+    let (leader, others) = cluster.leader().await;
+    disks[others[0].0 as usize - 1].set_full(true);
+    cluster.commit(leader).await;
+    cluster.until_says(others[0], "the log cannot be written").await;
+    let removal = cluster.admin(leader, AdminCommand::Remove { id: others[1] });
+    let refusal = tokio::time::timeout(HUNG_AFTER, removal).await.unwrap().unwrap_err();
+    assert_eq!(refusal.code, Code::InvalidArgument);
+    cluster.commit(leader).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -6,6 +6,7 @@ mod copies;
 mod disks;
 mod failover;
 mod followers;
+mod former_voters;
 mod handover;
 mod harness;
 mod membership;

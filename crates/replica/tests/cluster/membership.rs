@@ -1,6 +1,6 @@
 //! Voters are added, removed and replaced while commits go on.
 
-use crate::harness::{Cluster, member};
+use crate::harness::{Cluster, HUNG_AFTER, member};
 use forkwood_replica::{AdminCommand, Role};
 use forkwood_store::{Command, Setting};
 use forkwood_trees::{AttemptId, Code, ServerId};
@@ -65,6 +65,23 @@ async fn a_change_that_would_stop_the_cluster_is_refused() {
     }
     assert_eq!(voters(&cluster, ServerId(1)).await, [1, 2, 3].map(ServerId));
     cluster.commit(ServerId(1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_two_removals_at_once_the_one_that_leaves_no_live_majority_is_refused() {
+    let cluster = Cluster::of(4).await;
+    cluster.admin(ServerId(1), AdminCommand::HandOver { to: Some(ServerId(1)) }).await.unwrap();
+    // The second shows that the leader has had voter 4's answer to the first.
+    for _ in 0..2 {
+        cluster.assert_all_at(&*cluster.commit(ServerId(1)).await).await;
+    }
+    cluster.kill(ServerId(4)).await;
+    let remove = |id| cluster.admin(ServerId(1), AdminCommand::Remove { id: ServerId(id) });
+    let both = tokio::time::timeout(HUNG_AFTER, async { tokio::join!(remove(2), remove(3)) });
+    let mut verdicts = <[_; 2]>::from(both.await.unwrap()).map(|it| it.err().map(|it| it.code));
+    verdicts.sort_by_key(Option::is_some);
+    assert_eq!(verdicts, [None, Some(Code::InvalidArgument)]);
+    assert_eq!(voters(&cluster, ServerId(1)).await.len(), 3);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -7,7 +7,7 @@ pub(crate) use sizes::{CONNECTION_BYTES, Sizes};
 use crate::credentials::Revoked;
 use forkwood_disk::Disk;
 use forkwood_proto::{TlsFiles, read_settings};
-use forkwood_replica::{Member, ReplicaConfig, Role};
+use forkwood_replica::{Member, ReplicaConfig, Role, default_voters_file};
 use forkwood_store::{Options, Spread};
 use forkwood_trees::{BadSetting, Code, Result, ServerId};
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,8 @@ pub struct ServerConfig {
     pub cluster: String,
     pub id: ServerId,
     pub data_dir: PathBuf,
+    /// Where a voter records the voters, outside `data_dir`. Default: beside this file.
+    pub voters_file: Option<PathBuf>,
     /// The address to bind, if not this server's own in `members`.
     pub listen: Option<String>,
     /// The address for metrics, readiness and the status page. Default: any free loopback port.
@@ -127,6 +129,7 @@ impl ServerConfig {
             cluster,
             id,
             data_dir,
+            voters_file: None,
             listen: None,
             monitor: None,
             pid_file: None,
@@ -156,6 +159,8 @@ impl ServerConfig {
         let mut config = read_settings(path, Self::validate).map_err(explain)?;
         let dir = path.parent().unwrap_or(Path::new(""));
         config.data_dir = dir.join(config.data_dir);
+        let voters_file = config.voters_file.unwrap_or_else(|| default_voters_file(config.id));
+        config.voters_file = Some(dir.join(voters_file));
         config.pid_file = config.pid_file.map(|file| dir.join(file));
         config.tls = config.tls.map(|tls| tls.beside(path));
         Ok(config)
@@ -180,6 +185,8 @@ impl ServerConfig {
         ];
         let has_a_dir = !self.data_dir.as_os_str().is_empty();
         BadSetting::unless(has_a_dir, "data_dir", "must not be empty")?;
+        let is_inside = self.voters_file.as_ref().is_some_and(|it| it.starts_with(&self.data_dir));
+        BadSetting::unless(!is_inside, "voters_file", "must be outside `data_dir`")?;
         // The name is all that keeps the servers of two clusters with one genesis apart.
         BadSetting::unless(!self.cluster.is_empty(), "cluster", "must not be empty")?;
         for (key, value) in positive {
@@ -247,6 +254,7 @@ impl ServerConfig {
     pub fn replica_config(&self) -> Result<ReplicaConfig> {
         let (cluster, dir) = (self.cluster.clone(), self.data_dir.clone());
         let mut config = ReplicaConfig::new(cluster, self.id, dir, self.members.clone());
+        config.voters_file = self.voters_file.clone().unwrap_or(config.voters_file);
         config.dial = self.dial.clone();
         config.tune_socket = forkwood_proto::wire::tune;
         config.store = self.store_options();

@@ -25,9 +25,9 @@ use tonic::transport::server::TcpIncoming;
 use wire::Wire;
 
 /// Only so that a hung test ends. No test depends on being faster than this.
-const HUNG_AFTER: Duration = Duration::from_secs(90);
+pub const HUNG_AFTER: Duration = Duration::from_secs(90);
 /// Ids past the founders', for servers that join later.
-const SPARE_IDS: u64 = 2;
+const SPARE_IDS: u64 = 4;
 pub const HISTORY_BLOCKS: u64 = 4;
 
 pub struct Cluster {

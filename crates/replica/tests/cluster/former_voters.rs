@@ -1,0 +1,171 @@
+//! Servers that were once the voters never lead a chain of their own, whatever disks they have.
+
+use crate::harness::{Cluster, copy_dir, member};
+use forkwood_replica::{AdminCommand, Phase, Role};
+use forkwood_trees::{Code, ServerId};
+use std::path::PathBuf;
+
+fn add(id: u64) -> AdminCommand {
+    AdminCommand::AddVoter { id: ServerId(id), address: member(ServerId(id), Role::Voter).address }
+}
+
+fn replace(old: u64, new: u64) -> AdminCommand {
+    AdminCommand::ReplaceVoter { old: ServerId(old), new: member(ServerId(new), Role::Voter) }
+}
+
+fn ids(range: impl IntoIterator<Item = u64>) -> Vec<ServerId> {
+    range.into_iter().map(ServerId).collect()
+}
+
+fn snapshot_dir(cluster: &Cluster, id: ServerId) -> PathBuf {
+    cluster.dir.path().join(format!("snapshot-{id}"))
+}
+
+async fn take_snapshots(cluster: &Cluster, of: &[ServerId]) {
+    for &id in of {
+        cluster.kill(id).await;
+        copy_dir(&cluster.data_dir(id), &snapshot_dir(cluster, id));
+    }
+    cluster.start_all(of.to_vec()).await;
+}
+
+async fn put_snapshots_back(cluster: &Cluster, of: &[ServerId]) {
+    for &id in of {
+        cluster.wipe(id).await;
+        copy_dir(&snapshot_dir(cluster, id), &cluster.data_dir(id));
+    }
+}
+
+async fn assert_wait_for_later_voters(cluster: &Cluster, waiting: &[ServerId]) {
+    for &id in waiting {
+        cluster.start(id).await;
+    }
+    for &id in waiting {
+        let has_decided = || {
+            let status = cluster.status(id);
+            status.phase != Phase::Waiting || status.reason.contains("the voters have changed")
+        };
+        cluster.until("it says why it waits", has_decided).await;
+    }
+    let tip = cluster.replica(waiting[0]).current().await.map(|store| store.tip());
+    assert_eq!(tip.unwrap_err().code, Code::Unavailable);
+    assert!(waiting.iter().all(|id| cluster.status(*id).phase == Phase::Waiting));
+}
+
+/// No config names a voter that was added later.
+async fn founders_with_old_disks_wait(founders: u64, grown_to: u64) {
+    let cluster = Cluster::of(founders).await;
+    let (old, new) = (ids(1..=founders), ids(founders + 1..=grown_to));
+    cluster.commit(ServerId(1)).await;
+    take_snapshots(&cluster, &old).await;
+    for &id in &new {
+        cluster.start(id).await;
+        cluster.admin(ServerId(1), add(id.0)).await.unwrap();
+    }
+    let header = cluster.commit(new[0]).await;
+
+    put_snapshots_back(&cluster, &old).await;
+    cluster.wire.cut(&old, &new);
+    assert_wait_for_later_voters(&cluster, &old).await;
+    cluster.wire.heal();
+    cluster.assert_all_at(&header).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_with_a_disk_from_when_it_was_alone_waits() {
+    founders_with_old_disks_wait(1, 3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_first_two_of_five_with_old_disks_wait() {
+    founders_with_old_disks_wait(2, 5).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_first_three_of_seven_with_old_disks_wait() {
+    founders_with_old_disks_wait(3, 7).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_waits_beside_replaced_voters_and_then_catches_up() {
+    let cluster = Cluster::of(3).await;
+    take_snapshots(&cluster, &ids([1])).await;
+    for (old, new) in [(2, 4), (3, 5)] {
+        cluster.kill(ServerId(old)).await;
+        cluster.start(ServerId(new)).await;
+        cluster.admin(ServerId(1), replace(old, new)).await.unwrap();
+    }
+    let header = cluster.commit(ServerId(1)).await;
+
+    put_snapshots_back(&cluster, &ids([1])).await;
+    cluster.wire.cut(&ids(1..=3), &ids(4..=5));
+    assert_wait_for_later_voters(&cluster, &ids(1..=3)).await;
+    cluster.wire.heal();
+    assert_eq!(cluster.current(ServerId(1)).await.tip(), header);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_machine_rejoins_though_its_config_names_only_replaced_voters() {
+    let cluster = Cluster::of(3).await;
+    for (old, new) in [(2, 4), (3, 5)] {
+        cluster.start(ServerId(new)).await;
+        cluster.admin(ServerId(1), replace(old, new)).await.unwrap();
+        cluster.kill(ServerId(old)).await;
+    }
+    let header = cluster.commit(ServerId(1)).await;
+    cluster.wipe(ServerId(1)).await;
+    cluster.edit(ServerId(1), |config| config.voters_file = cluster.dir.path().join("new"));
+    cluster.start_all([1]).await;
+    cluster.assert_all_at(&header).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sound_voter_is_not_replaced_while_another_is_down() {
+    let cluster = Cluster::of(3).await;
+    cluster.kill(ServerId(2)).await;
+    cluster.start(ServerId(4)).await;
+    let refusal = cluster.admin(ServerId(3), replace(1, 4)).await.unwrap_err();
+    assert_eq!(refusal.code, Code::InvalidArgument);
+    assert!(refusal.message.contains("start voters [2]"), "{refusal}");
+
+    // Nor in two steps.
+    cluster.admin(ServerId(3), add(4)).await.unwrap();
+    let remove = AdminCommand::Remove { id: ServerId(1) };
+    let refusal = cluster.admin(ServerId(3), remove.clone()).await.unwrap_err();
+    assert!(refusal.message.contains("start voters [2]"), "{refusal}");
+    cluster.start_all([2]).await;
+    cluster.admin(ServerId(3), remove).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_voter_is_added_until_the_others_can_record_it() {
+    let cluster = Cluster::founded(1, 0, |_| {}).await;
+    let missing = cluster.dir.path().join("missing");
+    cluster.edit(ServerId(1), |config| config.voters_file = missing.join("voters"));
+    cluster.start_all([1]).await;
+    cluster.start(ServerId(2)).await;
+    let refusal = cluster.admin(ServerId(1), add(2)).await.unwrap_err();
+    assert!(refusal.message.contains("`voters_file`"), "{refusal}");
+    std::fs::create_dir(&missing).unwrap();
+    cluster.admin(ServerId(1), add(2)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_voters_file_is_not_taken_for_none_and_is_written_again() {
+    let cluster = Cluster::of(1).await;
+    take_snapshots(&cluster, &ids([1])).await;
+    for id in [2, 3] {
+        cluster.start(ServerId(id)).await;
+        cluster.admin(ServerId(1), add(id)).await.unwrap();
+    }
+    let header = cluster.commit(ServerId(2)).await;
+    put_snapshots_back(&cluster, &ids([1])).await;
+    let file = cluster.config(ServerId(1)).voters_file;
+    std::fs::write(&file, "damage").unwrap();
+    cluster.wire.cut(&ids([1]), &ids([2, 3]));
+    cluster.start(ServerId(1)).await;
+    cluster.until_says(ServerId(1), "no majority of the voters has its log").await;
+    cluster.wire.heal();
+    cluster.assert_all_at(&header).await;
+    cluster.until("it is written again", || std::fs::read(&file).unwrap() != b"damage").await;
+}
