@@ -22,6 +22,9 @@ impl Client {
         purpose: Purpose,
         call: impl Fn(Turn) -> F,
     ) -> Result<T> {
+        if let Some(Parent::Proposal(id)) = at {
+            return self.on_reader_of(id, purpose, call).await;
+        }
         // Going there at once saves the round trip of a refusal.
         if self.is_archived(at)
             && let Some(Ok(answer)) = self.on_archives(Duration::ZERO, &call).await

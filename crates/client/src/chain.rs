@@ -35,20 +35,17 @@ impl Client {
     }
 
     /// Moves the tip back, and returns the new tip. After `outcome_unknown`, the same call on this
-    /// client or a clone gives the true outcome.
+    /// client or a clone gives the true outcome. After a call that was dropped, it succeeds if that
+    /// one did, and otherwise tries anew.
     pub async fn rewind(&self, from: BlockNumber, to: BlockNumber) -> Result<Header> {
-        let in_doubt = &self.cluster.rewinds_in_doubt;
-        let earlier = in_doubt.lock().remove(&(from, to));
-        let attempt = earlier.unwrap_or_else(|| AttemptId(rand::random()));
-        // Runs also if this future is dropped, when the outcome is just as unknown.
-        let mut doubt = InDoubt { client: self, key: (from, to), attempt: Some(attempt) };
-        let verdict = self.rewind_as(attempt, from, to).await;
-        let verdict = verdict
-            .map_err(|error| Failed { error, may_have_happened: earlier.is_some() }.for_a_change());
-        if !verdict.as_ref().is_err_and(|error| error.code == Code::OutcomeUnknown) {
-            doubt.attempt = None;
+        let doubts = &self.cluster.rewinds_in_doubt;
+        if let Some(tip) = doubts.settle_dropped(self, &(from, to)).await? {
+            return Ok(tip);
         }
-        verdict
+        let claim = doubts.claim((from, to));
+        let verdict = self.rewind_as(claim.attempt, from, to).await;
+        let was_sent = claim.was_sent;
+        claim.end_with(if was_sent { verdict.map_err(wire::verdict_or_unknown) } else { verdict })
     }
 
     /// A rewind under the caller's own random id, which [`Client::outcome`] can be asked about.
@@ -87,20 +84,6 @@ impl Client {
             _ => wire::verdict_or_unknown(error),
         };
         verdict.map_err(unless_denied)?.try_into()
-    }
-}
-
-struct InDoubt<'a> {
-    client: &'a Client,
-    key: (BlockNumber, BlockNumber),
-    attempt: Option<AttemptId>,
-}
-
-impl Drop for InDoubt<'_> {
-    fn drop(&mut self) {
-        if let Some(attempt) = self.attempt {
-            self.client.cluster.rewinds_in_doubt.lock().insert(self.key, attempt);
-        }
     }
 }
 

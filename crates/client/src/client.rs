@@ -4,17 +4,17 @@ use crate::requests::cut_into_requests;
 use crate::{
     ClientConfig, RequestTimes, Server,
     connection::{Dialer, Failure},
+    doubts::Doubts,
     proto,
     remembered::Remembered,
     servers::{Link, Purpose},
     turns::{Failed, Round, Turn, first_answer},
     wire::{self, Broken, Response, ResponseBody},
 };
-use forkwood_trees::{Answer, AttemptId, BlockNumber, Code, Genesis, Op, Parent, Read, Result};
+use forkwood_trees::{Answer, BlockNumber, Code, Genesis, Op, Parent, Read, Result};
 use parking_lot::{Mutex, RwLock};
 use prost::Message;
 use std::{
-    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
@@ -53,8 +53,8 @@ pub(crate) struct Cluster {
     pub sought_archives: tokio::sync::Mutex<Option<Instant>>,
     /// When the sums began, and the sums. `None` until the caller first asks for them.
     pub request_times: Mutex<Option<(Instant, RequestTimes)>>,
-    /// By `from` and `to`, so that asking again learns the outcome and does not rewind again.
-    pub rewinds_in_doubt: Mutex<BTreeMap<(BlockNumber, BlockNumber), AttemptId>>,
+    /// By `from` and `to`.
+    pub rewinds_in_doubt: Doubts<(BlockNumber, BlockNumber)>,
     pub proposals: Remembered,
 }
 
@@ -79,7 +79,7 @@ impl Client {
             archived_below: AtomicU64::default(),
             sought_archives: <_>::default(),
             request_times: Mutex::default(),
-            rewinds_in_doubt: Mutex::default(),
+            rewinds_in_doubt: <_>::default(),
             proposals: <_>::default(),
         };
         cluster.list(described);
@@ -279,7 +279,12 @@ async fn read_on(
     let connection = turn.connection().await?;
     let response = connection.unary(wire::READ_PATH, request).await?;
     match Response::decode(&response).map(|response| response.body) {
-        Ok(ResponseBody::Answers { answers, .. }) if answers.len() == count => Ok(answers),
+        Ok(ResponseBody::Answers { answers, .. }) if answers.len() == count => {
+            // This server has lost its copy of a proposal during the read.
+            let mut errors = answers.iter().filter_map(|answer| answer.as_ref().err());
+            let lost = errors.find(|error| error.code == Code::ForkNotFound).cloned();
+            lost.map_or(Ok(answers), |lost| Err(Failure::Refused(lost)))
+        }
         _ => Err(connection.cut(Broken::Protocol("the response does not fit the reads".into()))),
     }
 }

@@ -46,6 +46,7 @@ impl Client {
         self.measure_distances(if builds { Purpose::Build } else { Purpose::Fork });
         if builds
             && !self.is_archived(parent)
+            && !matches!(parent, Some(Parent::Proposal(id)) if self.cluster.proposals.is_secret(id))
             && let Some(fork) = self.fork_where_there_is_room(parent).await
         {
             return Ok(fork);

@@ -1,12 +1,16 @@
-//! The client's calls about a proposal, and finding a server that has it.
-//!
-//! Until a proposal is published only the server that sealed it has it, and its id names that one.
+//! The client's calls about a proposal.
 
-use crate::{Client, Fork, turns::Failed};
+use crate::{
+    Client, Fork,
+    client::unary,
+    connection::Failure,
+    homes::Start,
+    servers::Purpose,
+    turns::{Failed, Turn},
+};
 use forkwood_proto::proto;
 use forkwood_trees::{
-    Answer, AttemptId, Code, Error, ExpectedRoots, Header, Proposal, ProposalId, Read, Result,
-    ServerId,
+    Answer, AttemptId, Code, ExpectedRoots, Header, Proposal, ProposalId, Read, Result,
 };
 use prost::Message;
 
@@ -14,26 +18,12 @@ impl Client {
     /// Forks a proposal that this identity has sealed, or that anyone has published or committed.
     /// Any other is `fork_not_found`, as is one that is lost.
     pub async fn fork_proposal(&self, id: ProposalId) -> Result<Fork> {
-        let open = async |client: &Self| client.fork_on(Some(id.into())).await;
-        let Some([first, second]) = self.places_to_read(id) else { return open(self).await };
-        match open(&first).await {
-            Ok(fork) => Ok(fork),
-            Err(earlier) => open(&second).await.map_err(|later| more_telling(earlier, later)),
-        }
+        self.fork_on(Some(id.into())).await
     }
 
     /// Reads at a proposal that [`Client::fork_proposal`] could fork, and gives one result a read.
     pub async fn read_proposal(&self, id: ProposalId, reads: Vec<Read>) -> Vec<Result<Answer>> {
-        let Some([first, second]) = self.places_to_read(id) else {
-            return self.read_at(id.into(), reads).await;
-        };
-        let answers = first.read_at(id.into(), reads.clone()).await;
-        let mut errors = answers.iter().filter_map(|answer| answer.as_ref().err());
-        let Some(earlier) = errors.find(|error| !error.code.is_about_content()) else {
-            return answers;
-        };
-        let again = second.read_at(id.into(), reads).await.into_iter();
-        again.map(|answer| answer.map_err(|later| more_telling(earlier.clone(), later))).collect()
+        self.read_at(id.into(), reads).await
     }
 
     /// A proposal's parent and roots, and the block that it became if its server knows of that.
@@ -46,10 +36,16 @@ impl Client {
 
     /// Lets any reader fork a proposal and any committer commit it, on any server, and shares its
     /// work as [`Fork::publish`] does. Its uncommitted ancestors are published with it.
+    ///
+    /// After `outcome_unknown` it may be published. The call is safe to repeat.
     pub async fn publish_proposal(&self, id: ProposalId) -> Result<()> {
         let request = proto::ProposalId::from(id);
         let published = self.send_home_first::<proto::Empty>(id, "PublishProposal", &request).await;
-        published.map_err(|failed| failed.error)?;
+        // No log decides this, so no refusal says what became of an earlier copy.
+        published.map_err(|failed| match failed.may_have_happened {
+            true => Code::OutcomeUnknown.because(failed.error.message),
+            false => failed.error,
+        })?;
         self.cluster.proposals.forget_secret(id);
         Ok(())
     }
@@ -58,8 +54,9 @@ impl Client {
     /// [`Client::on`] names. The proposal is freed there unless something else keeps it.
     pub async fn release_proposal(&self, id: ProposalId) -> Result<()> {
         self.cluster.proposals.forget_secret(id);
-        let home = self.home_of(id).unwrap_or_else(|| self.clone());
-        home.ask::<proto::Empty>("ReleaseProposal", &proto::ProposalId::from(id)).await.map(drop)
+        let home = self.home_of(id).map_or_else(|| self.clone(), |home| self.on(home.server.id));
+        let released = home.send("ReleaseProposal", &proto::ProposalId::from(id)).await;
+        released.map(|proto::Empty {}| ()).map_err(Failed::for_a_change)
     }
 
     /// Makes a proposal the next block, if the tip is its parent or the block that its parent
@@ -78,15 +75,12 @@ impl Client {
         metadata: Vec<u8>,
         roots: ExpectedRoots,
     ) -> Result<Header> {
-        // The attempt stays noted if this future is dropped, when its outcome is just as unknown.
-        let in_doubt = &self.cluster.proposals.in_doubt;
-        let new = AttemptId(rand::random());
-        let attempt = *in_doubt.lock().entry(id).or_insert(new);
-        let verdict = self.attempt_commit(attempt, attempt != new, id, metadata, roots).await;
-        if !verdict.as_ref().is_err_and(|error| error.code == Code::OutcomeUnknown) {
-            in_doubt.lock().retain(|_, other| *other != attempt);
-        }
-        verdict
+        let (doubts, call) = (&self.cluster.proposals.in_doubt, (id, metadata, roots));
+        // Even if one of those won, only a new attempt tells whether its block still stands.
+        doubts.settle_dropped(self, &call).await?;
+        let (claim, (_, metadata, roots)) = (doubts.claim(call.clone()), call);
+        let verdict = self.attempt_commit(claim.attempt, claim.was_sent, id, metadata, roots).await;
+        claim.end_with(verdict)
     }
 
     /// A commit under the caller's own new random id, which [`Client::outcome`] can be asked about.
@@ -111,15 +105,14 @@ impl Client {
             proposal: id.0.to_be_bytes().into(),
             commit: Some(proto::Commit::new(attempt.0, metadata, &roots)),
         };
-        let mut failed =
+        let failed =
             match self.send_home_first::<proto::Header>(id, "CommitProposal", &request).await {
                 Ok(block) => {
                     self.cluster.proposals.forget_secret(id);
                     return block.try_into();
                 }
-                Err(failed) => failed,
+                Err(failed) => failed.or_happened(was_sent),
             };
-        failed.may_have_happened |= was_sent;
         // These come from a server and not from the log, which may still get an earlier copy.
         let is_from_server =
             matches!(failed.error.code, Code::ForkNotFound | Code::InvalidArgument);
@@ -132,57 +125,24 @@ impl Client {
         }
     }
 
-    /// A published proposal is read wherever a block would be, so that its readers spread out.
-    fn places_to_read(&self, id: ProposalId) -> Option<[Self; 2]> {
-        let home = self.home_of(id)?;
+    /// Makes a call that forks or reads a proposal.
+    pub(crate) async fn on_reader_of<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        id: ProposalId,
+        purpose: Purpose,
+        call: impl Fn(Turn) -> F,
+    ) -> Result<T> {
         let is_secret = self.cluster.proposals.is_secret(id);
-        Some(if is_secret { [home, self.clone()] } else { [self.clone(), home] })
+        let start = if is_secret { Start::AtHome } else { Start::Anywhere };
+        self.on_holder(id, start, purpose, call).await.map_err(|failed| failed.error)
     }
 
-    /// The server that sealed the proposal, if this handle has a choice and that is listed.
-    fn home_of(&self, id: ProposalId) -> Option<Self> {
-        let links = self.links();
-        let home = links.iter().find(|link| id.may_be_from(ServerId(link.server.id)))?;
-        (links.len() > 1).then(|| self.on(home.server.id))
-    }
-
-    /// A call that is safe to repeat. Another server is asked only if the first cannot answer.
     async fn send_home_first<T: Message + Default>(
         &self,
         id: ProposalId,
         method: &str,
         request: &impl Message,
     ) -> Result<T, Failed> {
-        let Some(home) = self.home_of(id) else { return self.send(method, request).await };
-        // A server that has lately failed is not waited for, unless no other has the proposal.
-        let is_penalised = home.links().iter().any(|link| link.health.is_penalised());
-        let (first, second) = if is_penalised { (self, &home) } else { (&home, self) };
-        let earlier = match first.send(method, request).await {
-            Err(failed) if may_differ_elsewhere(failed.error.code, is_penalised) => failed,
-            settled => return settled,
-        };
-        second.send(method, request).await.map_err(|later| Failed {
-            may_have_happened: earlier.may_have_happened || later.may_have_happened,
-            error: more_telling(earlier.error, later.error),
-        })
-    }
-}
-
-/// A server that lacks a proposal has asked all the others, but is not given a secret one.
-fn may_differ_elsewhere(code: Code, home_is_left: bool) -> bool {
-    match code {
-        Code::ForkNotFound => home_is_left,
-        Code::StaleBase | Code::InvalidArgument | Code::PermissionDenied | Code::NotCommitted => {
-            false
-        }
-        _ => true,
-    }
-}
-
-/// A proposal is lost if its only server cannot be reached, but not if that is merely full.
-fn more_telling(earlier: Error, later: Error) -> Error {
-    match (earlier.code, later.code) {
-        (Code::ForkNotFound, Code::Unavailable) | (Code::Overloaded, Code::ForkNotFound) => earlier,
-        _ => later,
+        self.on_holder(id, Start::AtHome, Purpose::Call, |turn| unary(turn, method, request)).await
     }
 }

@@ -28,9 +28,7 @@ impl Refusals {
     /// Notes a refused change, of which `result` tells.
     pub fn report<T>(&self, refusal: Error, result: T) -> Report<T> {
         let mut ledger = self.0.lock();
-        let number = ledger.count;
-        ledger.count += 1;
-        ledger.unheard.insert(number);
+        let number = ledger.add();
         ledger.last = Some(refusal);
         Report { result, tells_of: Some((self.clone(), number..number + 1)) }
     }
@@ -41,7 +39,7 @@ impl Refusals {
         ledger.unheard.first().copied().unwrap_or(ledger.count)
     }
 
-    /// The refusal of a commit or seal that was called when [`Self::first_unheard`] gave this, if
+    /// The refusal of a commit that was called when [`Self::first_unheard`] gave this, if
     /// it needs one. Ask once all ops before the commit are answered.
     pub fn refuse_commit<T>(&self, first_unheard: u64) -> Option<Report<Result<T>>> {
         let ledger = self.0.lock();
@@ -49,6 +47,23 @@ impl Refusals {
         let why = format!("it was called before an earlier change was refused ({last})");
         let result = Err(Code::InvalidArgument.because(why));
         Some(Report { result, tells_of: Some((self.clone(), 0..ledger.count)) })
+    }
+
+    /// As [`Self::refuse_commit`], and that is itself a refused change: behind it, the next seal
+    /// would make one proposal of what its caller takes for two.
+    pub fn refuse_seal<T>(&self, first_unheard: u64) -> Option<Report<Result<T>>> {
+        let mut report = self.refuse_commit(first_unheard)?;
+        report.tells_of = Some((self.clone(), 0..self.0.lock().add() + 1));
+        Some(report)
+    }
+}
+
+impl Ledger {
+    /// Gives the new refusal's number.
+    fn add(&mut self) -> u64 {
+        self.unheard.insert(self.count);
+        self.count += 1;
+        self.count - 1
     }
 }
 

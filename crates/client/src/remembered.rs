@@ -1,8 +1,9 @@
 //! What a client and its clones remember of proposals.
 
-use forkwood_trees::{AttemptId, ProposalId};
+use crate::doubts::Doubts;
+use forkwood_trees::{ExpectedRoots, ProposalId};
 use parking_lot::Mutex;
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 
 /// An older one costs a fork a few more round trips to find.
 const REMEMBERED_SECRETS: usize = 1024;
@@ -11,8 +12,8 @@ const REMEMBERED_SECRETS: usize = 1024;
 pub(crate) struct Remembered {
     /// The proposals that this client has sealed and not published, oldest first.
     secrets: Mutex<VecDeque<ProposalId>>,
-    /// The attempts whose outcome is not known, so that asking again learns it.
-    pub in_doubt: Mutex<HashMap<ProposalId, AttemptId>>,
+    /// By the commit's proposal, metadata and expected roots.
+    pub in_doubt: Doubts<(ProposalId, Vec<u8>, ExpectedRoots)>,
 }
 
 impl Remembered {

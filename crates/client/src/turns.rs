@@ -60,13 +60,20 @@ impl Turn {
 }
 
 /// The end of a call that no server answered.
+#[derive(Clone)]
 pub(crate) struct Failed {
     pub error: Error,
+    pub kind: FailureKind,
     /// Whether some server may have acted on the call all the same.
     pub may_have_happened: bool,
 }
 
 impl Failed {
+    /// Takes into account that an earlier try may have been acted on.
+    pub fn or_happened(self, earlier: bool) -> Self {
+        Self { may_have_happened: self.may_have_happened || earlier, ..self }
+    }
+
     /// What the caller of a change is told.
     pub fn for_a_change(self) -> Error {
         if self.may_have_happened { verdict_or_unknown(self.error) } else { self.error }
@@ -108,7 +115,8 @@ pub(crate) async fn first_answer<T, F: Future<Output = Result<T, Failure>>>(
 ) -> Result<T, Failed> {
     let started = Instant::now();
     let error = Code::Unavailable.because("the cluster has no such server");
-    let mut failed = Failed { error, may_have_happened: false };
+    let mut failed =
+        Failed { kind: FailureKind::Refused(error.code), error, may_have_happened: false };
     let (mut pause_ms, mut detours, mut dial_timeout_factor) = (20, 0, 1);
     let mut round = Round::First;
     loop {
@@ -143,7 +151,14 @@ pub(crate) async fn first_answer<T, F: Future<Output = Result<T, Failure>>>(
             failed.may_have_happened |= rule.may_have_happened;
             // One server's own fault must not hide that the others are worth trying later.
             if rule.retry != Retry::Elsewhere || !worth_repeating {
-                failed.error = failure.into();
+                (failed.error, failed.kind) = (failure.into(), kind);
+            }
+            // This server has waited for a majority for as long as any would.
+            if kind == FailureKind::Refused(Code::OutcomeUnknown)
+                && purpose != Purpose::Admin
+                && started.elapsed() >= timeout.max(Duration::from_millis(SERVER_TIMEOUT_MS))
+            {
+                return Err(failed);
             }
             match rule.retry {
                 Retry::Never => {

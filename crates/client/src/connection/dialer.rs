@@ -49,6 +49,12 @@ impl Dialer {
         Duration::from_millis(self.config.liveness_ms)
     }
 
+    /// How much of the time that one try took counts as its server's silence. A try that took
+    /// longer than any dial does was itself paused.
+    pub fn unless_paused(&self, took: Duration) -> Duration {
+        took.min(self.liveness() + Duration::from_secs(1))
+    }
+
     pub(super) fn tick(&self) -> Duration {
         self.liveness() / TICKS
     }

@@ -1,16 +1,17 @@
 //! Reading a view's base, a block or a proposal: from the cache, or else in batches from any
 //! server.
 //!
-//! Misses name the base and not the fork, so they never wait behind the fork's writes.
+//! Misses name the base and not the fork, so they never wait behind the fork's writes. Only those
+//! that the base fails to answer go to the fork.
 
-use super::{cache::Cache, index::Key, items::Items};
+use super::{cache::Cache, index::Key, items::Items, writer::Writer};
 use crate::Client;
 use forkwood_trees::{
-    Answer, Code, Error, Field, Header, Parent, Read, Result, TreeId, TreeKind, Values,
+    Answer, Code, Error, Field, Header, Op, Parent, Read, Result, TreeId, TreeKind, Values,
 };
 use parking_lot::Mutex;
 use std::sync::Arc;
-use tokio::sync::{Semaphore, SetOnce};
+use tokio::sync::{Semaphore, SetOnce, oneshot};
 
 /// The keys of one read, which are well within what a request may hold.
 pub(super) const KEYS_PER_READ: usize = 1 << 16;
@@ -45,7 +46,7 @@ struct State {
     parent: Arc<ParentCell>,
     cache: Cache,
     /// The misses that have yet to be sent.
-    gathering: Option<(Vec<Key>, Arc<Answered>)>,
+    gathering: Option<Arc<Batch>>,
     fetches: Fetches,
 }
 
@@ -67,7 +68,39 @@ impl Drop for PendingParent {
     }
 }
 
-type Answered = SetOnce<Result<Vec<Option<Field>>>>;
+/// Misses that share a request. They all read the state at one place among the view's calls.
+#[derive(Default)]
+struct Batch {
+    keys: Mutex<Vec<Key>>,
+    values: SetOnce<Result<Vec<Option<Field>>>>,
+}
+
+/// A batch that the base has not answered. The fork can, until it runs the view's later calls.
+pub(super) struct Unanswered {
+    batch: Arc<Batch>,
+    keys: Vec<Key>,
+    why: Error,
+}
+
+impl Unanswered {
+    pub fn reads(&self) -> Vec<Op> {
+        lists_of(&self.keys).iter().map(|list| read_of(list).into()).collect()
+    }
+
+    /// Takes the fork's answers to those.
+    pub fn answer(self, answers: Vec<Result<Answer>>) {
+        let values = in_order_of(&self.keys, &lists_of(&self.keys), answers);
+        let most_telling =
+            |error| if is_out_of_reach(&self.why) { error } else { self.why.clone() };
+        _ = self.batch.values.set(values.map_err(most_telling));
+    }
+}
+
+impl Drop for Unanswered {
+    fn drop(&mut self) {
+        _ = self.batch.values.set(Err(self.why.clone()));
+    }
+}
 
 impl BaseReader {
     pub fn new(client: Client, header: Header, parent: Parent, cached_keys: usize) -> Arc<Self> {
@@ -107,6 +140,7 @@ impl BaseReader {
             }
         }
         state.cache.start_block();
+        state.gathering = None;
         state.parent = Arc::default();
         PendingParent(state.parent.clone())
     }
@@ -119,7 +153,7 @@ impl BaseReader {
     /// What the view reads. It waits for a seal that is under way.
     pub async fn parent(&self) -> Result<Parent> {
         let cell = self.state.lock().parent.clone();
-        cell.wait().await.ok_or_else(|| Code::ForkNotFound.because("the view's last seal failed"))
+        parent_in(&cell).await
     }
 
     pub fn fetches(&self) -> Fetches {
@@ -146,46 +180,69 @@ impl BaseReader {
         self.state.lock().cache.read(key)
     }
 
-    pub async fn read(self: &Arc<Self>, key: Key) -> Result<Option<Field>> {
-        let (answered, place) = {
-            let mut state = self.state.lock();
-            if let Some(value) = state.cache.read(&key) {
-                return Ok(value);
-            }
-            state.fetches.misses += 1;
-            let (keys, answered) = state.gathering.get_or_insert_with(|| {
-                tokio::spawn(self.clone().fetch_gathered());
-                Default::default()
-            });
-            keys.push(key);
-            (answered.clone(), keys.len() - 1)
-        };
-        let value = answered.wait().await.as_ref().map_err(Clone::clone)?[place];
-        self.read_cached(&key);
-        Ok(value)
+    /// Reads a key that is not cached, as of this call. Hold the view's lock.
+    pub fn miss<'a>(
+        self: &'a Arc<Self>,
+        key: Key,
+        writer: &Writer,
+    ) -> impl Future<Output = Result<Option<Field>>> + Send + use<'a> {
+        let mut state = self.state.lock();
+        state.fetches.misses += 1;
+        let parent = state.parent.clone();
+        let batch = state.gathering.get_or_insert_with(|| {
+            let (batch, to_fork) = (Arc::<Batch>::default(), writer.stand_by());
+            writer.runtime.spawn(self.clone().fetch_gathered(batch.clone(), parent, to_fork));
+            batch
+        });
+        let (batch, mut keys) = (batch.clone(), batch.keys.lock());
+        let place = keys.len();
+        keys.push(key);
+        async move {
+            let value = batch.values.wait().await.as_ref().map_err(Clone::clone)?[place];
+            self.read_cached(&key);
+            Ok(value)
+        }
+    }
+
+    /// Keeps later misses out of the batch that is gathering.
+    pub fn end_batch(&self) {
+        self.state.lock().gathering = None;
     }
 
     /// A task of its own, which runs once the caller has made all its reads and waits.
-    async fn fetch_gathered(self: Arc<Self>) {
+    async fn fetch_gathered(
+        self: Arc<Self>,
+        batch: Arc<Batch>,
+        parent: Arc<ParentCell>,
+        to_fork: oneshot::Sender<Unanswered>,
+    ) {
+        // First, since that seal may wait for an earlier batch, which needs room.
+        let parent = parent_in(&parent).await;
         let _in_flight = self.room_in_flight.acquire().await;
-        let gathered = self.state.lock().gathering.take();
-        let (keys, answered) = gathered.expect("each batch has one task");
-        _ = answered.set(self.fetch(&keys).await);
+        self.state.lock().gathering.take_if(|open| Arc::ptr_eq(open, &batch));
+        let keys = std::mem::take(&mut *batch.keys.lock());
+        match async { self.fetch_at(parent?, &keys).await }.await {
+            Ok(values) => _ = batch.values.set(Ok(values)),
+            Err(why) => {
+                self.count_round_trip(keys.len());
+                _ = to_fork.send(Unanswered { batch, keys, why });
+            }
+        }
     }
 
     /// Reads the keys in one round trip, and caches them.
     pub async fn fetch(&self, keys: &[Key]) -> Result<Vec<Option<Field>>> {
-        let lists = by_tree(keys.iter().map(|key| (key.tree, key.field)));
-        let read = |(tree, keys): &TreeKeys| Read::Values { tree: *tree, keys: keys.to_vec() };
-        let parent = self.parent().await?;
+        self.fetch_at(self.parent().await?, keys).await
+    }
+
+    async fn fetch_at(&self, parent: Parent, keys: &[Key]) -> Result<Vec<Option<Field>>> {
+        let lists = lists_of(keys);
         self.count_round_trip(keys.len());
-        let answers = read_at(&self.client, parent, lists.iter().map(read).collect()).await;
-        let mut by_tree = vec![Vec::new(); self.header.trees.len()];
-        for ((tree, keys), answer) in lists.iter().zip(answers) {
-            by_tree[tree.at()].extend_from_slice(&self.remember(parent, *tree, keys, answer?)?);
-        }
-        let mut by_tree: Vec<_> = by_tree.into_iter().map(Vec::into_iter).collect();
-        Ok(keys.iter().flat_map(|key| by_tree[key.tree.at()].next()).collect())
+        let answers = self.client.read_at(parent, lists.iter().map(read_of).collect()).await;
+        let cached = lists.iter().zip(answers).map(|((tree, keys), answer)| {
+            self.remember(parent, *tree, keys, answer?).map(Answer::Values)
+        });
+        in_order_of(keys, &lists, cached.collect())
     }
 
     pub fn count_loaded(&self, keys: usize) {
@@ -206,32 +263,51 @@ impl BaseReader {
         keys: &Arc<[Field]>,
         answer: Answer,
     ) -> Result<Values> {
-        match answer {
-            Answer::Values(values) if values.len() == keys.len() => {
-                let mut state = self.state.lock();
-                if state.parent.get() == Some(&Some(parent)) {
-                    state.cache.add(tree, keys, &values);
-                }
-                Ok(values)
-            }
-            _ => Err(Code::Unavailable.because("the server's answer does not fit the keys")),
+        let values = values_in(answer, keys)?;
+        let mut state = self.state.lock();
+        if state.parent.get() == Some(&Some(parent)) {
+            state.cache.add(tree, keys, &values);
         }
+        Ok(values)
     }
 }
 
-pub(super) async fn read_at(
-    client: &Client,
-    parent: Parent,
-    reads: Vec<Read>,
-) -> Vec<Result<Answer>> {
-    match parent {
-        Parent::Block(block) => client.read(block, reads).await,
-        Parent::Proposal(proposal) => client.read_proposal(proposal, reads).await,
+async fn parent_in(cell: &ParentCell) -> Result<Parent> {
+    cell.wait().await.ok_or_else(|| Code::ForkNotFound.because("the view's last seal failed"))
+}
+
+fn lists_of(keys: &[Key]) -> Vec<TreeKeys> {
+    by_tree(keys.iter().map(|key| (key.tree, key.field)))
+}
+
+fn read_of((tree, keys): &TreeKeys) -> Read {
+    Read::Values { tree: *tree, keys: keys.to_vec() }
+}
+
+fn values_in(answer: Answer, keys: &[Field]) -> Result<Values> {
+    match answer {
+        Answer::Values(values) if values.len() == keys.len() => Ok(values),
+        _ => Err(Code::Unavailable.because("the server's answer does not fit the keys")),
     }
+}
+
+/// Each key's value, from the answers to the `lists` of those keys.
+fn in_order_of(
+    keys: &[Key],
+    lists: &[TreeKeys],
+    answers: Vec<Result<Answer>>,
+) -> Result<Vec<Option<Field>>> {
+    let trees = lists.iter().map(|(tree, _)| tree.at() + 1).max().unwrap_or(0);
+    let mut by_tree = vec![Vec::new(); trees];
+    for ((tree, keys), answer) in lists.iter().zip(answers) {
+        by_tree[tree.at()].extend_from_slice(&values_in(answer?, keys)?);
+    }
+    let mut by_tree: Vec<_> = by_tree.into_iter().map(Vec::into_iter).collect();
+    Ok(keys.iter().flat_map(|key| by_tree[key.tree.at()].next()).collect())
 }
 
 /// Whether only a fork that is already on the base can still read it.
-pub(super) fn is_out_of_reach(error: &Error) -> bool {
+fn is_out_of_reach(error: &Error) -> bool {
     matches!(error.code, Code::BlockPruned | Code::ForkNotFound)
 }
 

@@ -1,6 +1,6 @@
 //! Finding out what transactions will read, by executing them on a scratch copy of a view.
 
-use super::{ExecutorView, Mode, base::is_out_of_reach};
+use super::{ExecutorView, Mode};
 use forkwood_trees::Result;
 use parking_lot::Mutex;
 
@@ -38,11 +38,10 @@ impl ExecutorView {
                 break;
             }
             room -= missed.len();
-            match base.fetch(&missed).await {
-                // Only the fork can still read the base, and its answers are not cached.
-                Err(error) if is_out_of_reach(&error) => break,
-                fetched => fetched?,
-            };
+            if base.fetch(&missed).await.is_err() {
+                // The real run's misses then turn to the fork, whose answers are not cached.
+                break;
+            }
         }
         base.rewind_cache();
         if let Ok(writer) = self.writer() {

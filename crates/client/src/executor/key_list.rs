@@ -4,7 +4,7 @@
 //! have its answer.
 
 use super::ExecutorView;
-use super::base::{BaseReader, KEYS_PER_READ, TreeKeys, read_at};
+use super::base::{BaseReader, KEYS_PER_READ, TreeKeys};
 use super::writer::Writer;
 use crate::servers::{self, Link, Purpose};
 use forkwood_trees::{Field, KeysDigest, Op, Parent, Read, SharedKeys, TreeId};
@@ -72,7 +72,7 @@ impl BaseReader {
         let best = links.first().map(class);
         for link in links.iter().filter(|link| Some(class(link)) == best).take(MAX_SERVERS_TOLD) {
             let (client, reads) = (self.client.on(link.server.id), reads.clone());
-            tokio::spawn(async move { read_at(&client, parent, reads).await });
+            tokio::spawn(async move { client.read_at(parent, reads).await });
         }
     }
 

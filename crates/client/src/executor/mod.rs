@@ -20,11 +20,12 @@ pub use base::Fetches;
 pub use key_list::KeyList;
 
 use crate::{Client, ReplayableFork};
-use base::{BaseReader, is_out_of_reach};
+use base::BaseReader;
 use forkwood_trees::{
     Answer, BlockNumber, Code, ExpectedRoots, Field, Header, Item, Op, Read, Result, TreeId,
     TreeKind, TreeState,
 };
+use futures::{FutureExt, future::BoxFuture};
 use index::{Key, KeySet};
 use items::Written;
 use overlay::Overlay;
@@ -56,6 +57,9 @@ impl Default for ViewOptions {
 /// Reads cost a round trip only for keys that the view has not seen. Writes and checkpoints cost
 /// none: they take effect here at once, and reach the server behind the execution.
 ///
+/// As on a [`Fork`](crate::Fork), a call takes its place **when it is made**, not when its future is
+/// awaited, and dropping the future does not take it back.
+///
 /// If the server refuses a write, every later call fails with that refusal, and so does the commit.
 /// If the server fails, the view goes on with another. Clones are handles to the same view.
 #[derive(Clone)]
@@ -71,8 +75,12 @@ struct Inner {
 struct Local {
     overlay: Overlay,
     commits_called: u64,
-    /// Whether the view's last commit has won, or still may.
-    is_frozen: bool,
+}
+
+/// Where a `get` has its value from.
+enum Got<'a> {
+    Here(Option<Field>),
+    Later(BoxFuture<'a, Result<Option<Field>>>),
 }
 
 enum Mode {
@@ -104,7 +112,7 @@ impl ExecutorView {
     }
 
     fn new(base: Arc<BaseReader>, overlay: Overlay, mode: Mode) -> Self {
-        let local = Mutex::new(Local { overlay, commits_called: 0, is_frozen: false });
+        let local = Mutex::new(Local { overlay, commits_called: 0 });
         Self(Arc::new(Inner { base, local, mode }))
     }
 
@@ -116,47 +124,64 @@ impl ExecutorView {
 
     /// A slot's value, or `None` if the tree lacks the key. A key of a set has the value zero.
     /// Misses that wait at the same time share a request.
-    pub async fn get(&self, tree: TreeId, key: Field) -> Result<Option<Field>> {
-        if let Mode::Real { writer, .. } = &self.0.mode
-            && writer.is_starved()
-        {
-            tokio::task::yield_now().await;
-            writer.note_wait();
+    pub fn get(
+        &self,
+        tree: TreeId,
+        key: Field,
+    ) -> impl Future<Output = Result<Option<Field>>> + Send {
+        let got = self.start_get(tree, key);
+        async move {
+            let writer =
+                if let Mode::Real { writer, .. } = &self.0.mode { Some(writer) } else { None };
+            let value = match got? {
+                Got::Here(value) if !writer.is_some_and(Writer::is_starved) => return Ok(value),
+                Got::Here(value) => tokio::task::yield_now().map(|()| Ok(value)).await,
+                Got::Later(value) => value.await,
+            };
+            writer.inspect(|writer| writer.note_wait());
+            value
         }
+    }
+
+    #[inline]
+    fn start_get(&self, tree: TreeId, key: Field) -> Result<Got<'_>> {
         self.check_sound()?;
-        self.0.base.check_kind(tree, &[TreeKind::IndexedSet, TreeKind::IndexedMap])?;
+        let base = &self.0.base;
+        base.check_kind(tree, &[TreeKind::IndexedSet, TreeKind::IndexedMap])?;
         let key = Key::new(tree, key);
-        let written = self.0.local.lock().overlay.get(&key);
-        match (written, &self.0.mode) {
-            (Some(Written::Value(value)), _) => Ok(Some(value)),
-            (Some(Written::Uncertain), Mode::Real { .. }) => Box::pin(self.get_on_fork(key)).await,
-            (Some(Written::Uncertain), Mode::Dry(_)) => Ok(None),
-            (None, Mode::Real { .. }) => match self.0.base.read_cached(&key) {
-                Some(value) => Ok(value),
-                None => Box::pin(self.get_missed(key)).await,
+        let mut local = self.0.local.lock();
+        Ok(match (local.overlay.get(&key), &self.0.mode) {
+            (Some(Written::Value(value)), _) => Got::Here(Some(value)),
+            (Some(Written::Uncertain), Mode::Real { .. }) => {
+                drop(local);
+                Got::Later(self.get_on_fork(key).boxed())
+            }
+            (Some(Written::Uncertain), Mode::Dry(_)) => Got::Here(None),
+            (None, Mode::Real { writer, .. }) => match base.read_cached(&key) {
+                Some(value) => Got::Here(value),
+                None => {
+                    // The fork may have to answer, and must then be past these.
+                    if let Some(reverts) = local.overlay.take_reverts() {
+                        writer.stream(reverts);
+                        base.end_batch();
+                    }
+                    Got::Later(base.miss(key, writer).boxed())
+                }
             },
-            (None, Mode::Dry(missed)) => Ok(self.0.base.peek(&key).unwrap_or_else(|| {
+            (None, Mode::Dry(missed)) => Got::Here(base.peek(&key).unwrap_or_else(|| {
                 missed.lock().add(key);
                 None
             })),
-        }
+        })
     }
 
-    async fn get_missed(&self, key: Key) -> Result<Option<Field>> {
-        let value = match self.0.base.read(key).await {
-            Err(error) if is_out_of_reach(&error) => self.get_on_fork(key).await,
-            value => value,
-        };
-        self.writer()?.note_wait();
-        value
-    }
-
-    async fn get_on_fork(&self, key: Key) -> Result<Option<Field>> {
+    fn get_on_fork(&self, key: Key) -> impl Future<Output = Result<Option<Field>>> + Send + use<> {
         self.0.base.count_round_trip(1);
-        match self.run(Read::Values { tree: key.tree, keys: vec![key.field] }.into()).await? {
+        let read = Read::Values { tree: key.tree, keys: vec![key.field] };
+        self.run(read.into()).map(|answer| match answer? {
             Answer::Values(values) if values.len() == 1 => Ok(values[0]),
             _ => Err(misfit()),
-        }
+        })
     }
 
     /// Sets a slot of an indexed map.
@@ -192,44 +217,38 @@ impl ExecutorView {
     }
 
     /// The roots with every write so far, those under open checkpoints too.
-    pub async fn roots(&self) -> Result<Vec<TreeState>> {
-        roots_in(self.run(Read::Roots.into()).await?)
+    pub fn roots(&self) -> impl Future<Output = Result<Vec<TreeState>>> + Send + use<> {
+        self.run(Read::Roots.into()).map(|answer| roots_in(answer?))
     }
 
     /// Publishes the fork as [`crate::Fork::publish`] does, and gives its roots.
-    pub async fn publish(&self) -> Result<Vec<TreeState>> {
-        let mut answers = self.submit(vec![Op::Publish, Read::Roots.into()]).await.into_iter();
-        answers.next().expect("each op has a result")?;
-        roots_in(answers.next().expect("each op has a result")?)
+    pub fn publish(&self) -> impl Future<Output = Result<Vec<TreeState>>> + Send + use<> {
+        self.submit(vec![Op::Publish, Read::Roots.into()]).map(|answers| {
+            let mut answers = answers.into_iter();
+            answers.next().expect("each op has a result")?;
+            roots_in(answers.next().expect("each op has a result")?)
+        })
     }
 
     /// Like [`crate::Fork::commit`]. From this call on the view takes no changes, unless the commit
     /// is refused.
-    pub async fn commit(&self, metadata: Vec<u8>) -> Result<Header> {
-        self.commit_expecting(metadata, ExpectedRoots::default()).await
+    pub fn commit(&self, metadata: Vec<u8>) -> impl Future<Output = Result<Header>> + Send + use<> {
+        self.commit_expecting(metadata, ExpectedRoots::default())
     }
 
     /// Like [`crate::Fork::commit_expecting`].
-    pub async fn commit_expecting(
+    pub fn commit_expecting(
         &self,
         metadata: Vec<u8>,
         roots: ExpectedRoots,
-    ) -> Result<Header> {
-        self.check_sound()?;
-        let writer = self.writer()?;
-        let (verdict, serial) = {
+    ) -> impl Future<Output = Result<Header>> + Send + use<> {
+        let verdict = self.check_sound().and(self.writer()).map(|writer| {
             let mut local = self.0.local.lock();
-            local.is_frozen = true;
             local.commits_called += 1;
             writer.stream(local.overlay.take_queue());
-            (writer.commit(metadata, roots), local.commits_called)
-        };
-        let verdict = verdict.await;
-        let mut local = self.0.local.lock();
-        if local.commits_called == serial {
-            local.is_frozen = verdict.as_ref().err().is_none_or(|e| e.code == Code::OutcomeUnknown);
-        }
-        verdict
+            writer.commit(metadata, roots, local.commits_called)
+        });
+        async { verdict?.await }
     }
 
     /// What the reads have cost so far.
@@ -255,8 +274,8 @@ impl ExecutorView {
         }
     }
 
-    async fn run(&self, op: Op) -> Result<Answer> {
-        self.submit(vec![op]).await.pop().expect("each op has a result")
+    fn run(&self, op: Op) -> impl Future<Output = Result<Answer>> + Send + use<> {
+        self.submit(vec![op]).map(|mut answers| answers.pop().expect("each op has a result"))
     }
 
     #[inline]
@@ -276,7 +295,7 @@ impl ExecutorView {
     fn change<T>(&self, change: impl FnOnce(&mut Overlay) -> Result<T>) -> Result<T> {
         self.check_sound()?;
         let mut local = self.0.local.lock();
-        local.check_not_frozen()?;
+        self.check_not_frozen(&local)?;
         let changed = change(&mut local.overlay)?;
         self.stream_if_due(&mut local.overlay);
         Ok(changed)
@@ -297,14 +316,15 @@ impl ExecutorView {
             Mode::Dry(_) => Err(Code::InvalidArgument.because("a dry run has no fork")),
         }
     }
-}
 
-impl Local {
+    /// Fails while the view's last commit has won, or still may.
     #[inline]
-    fn check_not_frozen(&self) -> Result<()> {
-        match self.is_frozen {
-            true => Err(Code::InvalidArgument.because("the view's commit has been called")),
-            false => Ok(()),
+    fn check_not_frozen(&self, local: &Local) -> Result<()> {
+        match &self.0.mode {
+            Mode::Real { writer, .. } if local.commits_called > writer.last_refused_commit() => {
+                Err(Code::InvalidArgument.because("the view's commit has been called"))
+            }
+            _ => Ok(()),
         }
     }
 }

@@ -20,6 +20,8 @@ pub(super) struct Overlay {
     queued_depth: usize,
     /// The operations that go to the server with the next request.
     queue: Vec<Op>,
+    /// Whether a revert has been queued since [`Overlay::take_reverts`].
+    has_queued_revert: bool,
     pub known: Known,
 }
 
@@ -38,6 +40,7 @@ impl Overlay {
             checkpoints: Vec::new(),
             queued_depth: 0,
             queue: Vec::new(),
+            has_queued_revert: false,
             known: Known::new(base),
         }
     }
@@ -118,6 +121,12 @@ impl Overlay {
         std::mem::take(&mut self.queue)
     }
 
+    /// The ops, if there have been any, before which the fork has keys that the view has reverted.
+    /// Those that have been taken already are not given again.
+    pub fn take_reverts(&mut self) -> Option<Vec<Op>> {
+        std::mem::take(&mut self.has_queued_revert).then(|| std::mem::take(&mut self.queue))
+    }
+
     /// Forgets every tree's items, which must all be queued and beyond any revert.
     pub fn take_written(&mut self) -> Vec<Items> {
         assert!(self.fresh_items == 0 && self.checkpoints.is_empty());
@@ -177,6 +186,7 @@ impl Overlay {
         if self.queued_depth > self.checkpoints.len() {
             self.queued_depth -= 1;
             // It may overtake the fresh items: a keep changes no tree, and a revert drops them.
+            self.has_queued_revert |= matches!(op, Op::Revert);
             self.queue.push(op);
         }
         Ok(checkpoint)

@@ -1,8 +1,9 @@
 //! A view on a proposal, and sealing a view's writes as one.
 
 use super::{ExecutorView, ViewOptions};
-use crate::{Client, ReplayableFork};
+use crate::{Client, ReplayableFork, refusals::Report};
 use forkwood_trees::{Code, Proposal, ProposalId, Result};
+use futures::FutureExt;
 
 impl ExecutorView {
     /// Forks a proposal, as [`Client::fork_proposal`] does.
@@ -28,11 +29,15 @@ impl ExecutorView {
         self.check_sound()?;
         let writer = self.writer()?;
         let mut local = self.0.local.lock();
-        local.check_not_frozen()?;
-        if local.overlay.depth() > 0 {
-            return Err(Code::InvalidArgument.because("the view has an open checkpoint"));
+        let may_seal = self.check_not_frozen(&local).and_then(|()| match local.overlay.depth() {
+            0 => Ok(()),
+            _ => Err(Code::InvalidArgument.because("the view has an open checkpoint")),
+        });
+        if let Err(refusal) = may_seal {
+            let noted = writer.note_refusal(refusal.clone()).map(Report::deliver);
+            return Ok(noted.map(|()| Err(refusal)).left_future());
         }
         writer.stream(local.overlay.take_queue());
-        Ok(writer.seal(self.0.base.move_onto(local.overlay.take_written())))
+        Ok(writer.seal(self.0.base.move_onto(local.overlay.take_written())).right_future())
     }
 }

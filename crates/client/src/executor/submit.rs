@@ -1,9 +1,11 @@
 //! Any op of a fork, on a view: for callers that also need roots, indices, paths and witnesses.
 
-use super::{ExecutorView, Local, overlay::Overlay};
+use super::{ExecutorView, Local, known::Version, overlay::Overlay};
+use crate::refusals::Report;
 use forkwood_trees::{
     Answer, Code, Error, Item, LowLeaf, Op, Read, Result, TreeId, TreeKind, TreeState, Write,
 };
+use futures::{FutureExt, future::OptionFuture};
 use std::sync::Arc;
 
 /// Where an op's answer comes from.
@@ -21,39 +23,54 @@ impl ExecutorView {
     /// - Checkpoints are known, and so are writes that no tree's content can refuse.
     /// - A key that was found keeps its index, and a low leaf brings its content along.
     /// - The refusal of an insert with witnesses, or of a write to a set, is only that op's answer.
-    pub async fn submit(&self, ops: Vec<Op>) -> Vec<Result<Answer>> {
+    pub fn submit(&self, ops: Vec<Op>) -> impl Future<Output = Vec<Result<Answer>>> + Send + use<> {
         let mut sources = Vec::with_capacity(ops.len());
         let ends_with_roots = matches!(ops.last(), Some(Op::Read(Read::Roots)));
-        let (asked, asked_at, wants_roots) = {
-            let mut local = self.0.local.lock();
-            let mut awaited = Vec::new();
-            let mut asked_at = Vec::new();
-            for op in ops {
-                let source = self.route(&mut local, op, &mut awaited);
-                sources.push(source.unwrap_or_else(|refusal| Source::View(Err(refusal))));
-                asked_at.resize(awaited.len(), local.overlay.known.version());
+        let mut local = self.0.local.lock();
+        let (mut awaited, mut asked_at, mut refusal) = (Vec::new(), Vec::new(), None);
+        for op in ops {
+            let is_change = op.is_change();
+            let source = self.route(&mut local, op, &mut awaited);
+            let source = source.unwrap_or_else(|refusal| Source::View(Err(refusal)));
+            if is_change && let Source::View(Err(error)) = &source {
+                refusal = Some(error.clone());
             }
-            let wants_roots =
-                !awaited.is_empty() && !ends_with_roots && local.overlay.known.wants_roots();
-            if wants_roots {
-                awaited.push(local.overlay.queue_behind_all(Read::Roots.into()));
-                asked_at.push(local.overlay.known.version());
+            sources.push(source);
+            asked_at.resize(awaited.len(), local.overlay.known.version());
+        }
+        let wants_roots =
+            !awaited.is_empty() && !ends_with_roots && local.overlay.known.wants_roots();
+        if wants_roots {
+            awaited.push(local.overlay.queue_behind_all(Read::Roots.into()));
+            asked_at.push(local.overlay.known.version());
+        }
+        let refused = refusal.and_then(|error| Some(self.writer().ok()?.note_refusal(error)));
+        let asked = match self.writer() {
+            Ok(writer) if !awaited.is_empty() => {
+                Some(writer.ask(local.overlay.take_queue(), awaited))
             }
-            let asked = match self.writer() {
-                Ok(writer) if !awaited.is_empty() => {
-                    Some(writer.ask(local.overlay.take_queue(), awaited))
-                }
-                _ => {
-                    self.stream_if_due(&mut local.overlay);
-                    None
-                }
-            };
-            (asked, asked_at, wants_roots)
+            _ => {
+                self.stream_if_due(&mut local.overlay);
+                None
+            }
         };
-        let answers = if let Some(asked) = asked { asked.await } else { Vec::new() };
+        let view = self.clone();
+        async move {
+            let refused = OptionFuture::from(refused).await;
+            let answers = OptionFuture::from(asked).await.unwrap_or_default();
+            refused.into_iter().for_each(Report::deliver);
+            view.merge(sources, answers.into_iter().zip(asked_at), wants_roots)
+        }
+    }
 
+    /// Puts the fork's answers, each with the version that it was asked at, among the view's own.
+    fn merge(
+        &self,
+        sources: Vec<Source>,
+        mut answers: impl Iterator<Item = (Result<Answer>, Version)>,
+        wants_roots: bool,
+    ) -> Vec<Result<Answer>> {
         let known = &mut self.0.local.lock().overlay.known;
-        let mut answers = answers.into_iter().zip(asked_at);
         let mut answer = |source| {
             let tree = match source {
                 Source::View(answer) => return answer,
@@ -86,21 +103,27 @@ impl ExecutorView {
 
     /// One tree's root and size. It costs a round trip only if the tree has changed since the last
     /// one, because from the first call on, every request also brings the roots.
-    pub async fn tree_state(&self, tree: TreeId) -> Result<TreeState> {
-        self.check_sound()?;
-        self.0.base.kind(tree)?;
-        let known = self.0.local.lock().overlay.known.state(tree);
-        match known {
-            Some(state) => Ok(state),
-            None => self.roots().await?.get(tree.at()).copied().ok_or_else(misfit),
-        }
+    pub fn tree_state(
+        &self,
+        tree: TreeId,
+    ) -> impl Future<Output = Result<TreeState>> + Send + use<> {
+        let state = self.check_sound().and(self.0.base.kind(tree)).map(|_| {
+            let known = self.0.local.lock().overlay.known.state(tree);
+            let Some(known) = known else {
+                let of_tree = move |trees: Vec<TreeState>| trees.get(tree.at()).copied();
+                let asked = self.roots().map(move |trees| of_tree(trees?).ok_or_else(misfit));
+                return asked.right_future();
+            };
+            std::future::ready(Ok(known)).left_future()
+        });
+        async { state?.await }
     }
 
     /// Runs `op` here, or else queues it for the fork and adds its place to `awaited`.
     fn route(&self, local: &mut Local, op: Op, awaited: &mut Vec<usize>) -> Result<Source> {
         self.check_sound()?;
         if op.is_change() {
-            local.check_not_frozen()?;
+            self.check_not_frozen(local)?;
         }
         let overlay = &mut local.overlay;
         if let Some(answer) = self.run_here(overlay, &op) {

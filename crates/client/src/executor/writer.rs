@@ -1,6 +1,6 @@
 //! The task that sends a view's ops to its fork, behind the execution.
 
-use super::base::PendingParent;
+use super::base::{PendingParent, Unanswered};
 use crate::ReplayableFork;
 use crate::interest::Interest;
 use crate::refusals::{Refusals, Report};
@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, oneshot::error::TryRecvError};
 
 /// With the default size of a write, this many make a request of about 2.5 MB.
 const MAX_JOBS_PER_REQUEST: usize = 32;
@@ -25,7 +25,7 @@ pub(super) struct Writer {
     jobs: mpsc::UnboundedSender<Job>,
     progress: Arc<Progress>,
     interest: Interest,
-    runtime: Handle,
+    pub runtime: Handle,
     running_since: Mutex<Instant>,
     is_starved: AtomicBool,
 }
@@ -37,12 +37,20 @@ struct Progress {
     /// The refusals of the changes that a caller waits for.
     refusals: Refusals,
     rebuilds: AtomicU64,
+    /// Counts the view's commits from 1.
+    last_refused_commit: AtomicU64,
     proposal: Mutex<Option<Proposal>>,
 }
 
 enum Job {
     Ops(Ops),
     ExpectKnownWrites,
+    /// Holds the later jobs back until some misses are answered, by the base or else by the fork.
+    StandBy(oneshot::Receiver<Unanswered>),
+    /// A change that the view has refused by itself, in its place among the others.
+    Refused(Error, oneshot::Sender<Report<()>>),
+    /// Kept until the jobs before it have run, so that they do even if nobody waits for them.
+    Finish(Interest),
     Seal {
         parent: PendingParent,
         first_unheard: u64,
@@ -51,6 +59,7 @@ enum Job {
     Commit {
         metadata: Vec<u8>,
         roots: ExpectedRoots,
+        serial: u64,
         /// As [`Refusals::first_unheard`] gave it at the call.
         first_unheard: u64,
         reply: oneshot::Sender<Report<Result<Header>>>,
@@ -98,6 +107,11 @@ impl Writer {
         self.progress.rebuilds.load(Relaxed)
     }
 
+    #[inline]
+    pub fn last_refused_commit(&self) -> u64 {
+        self.progress.last_refused_commit.load(Relaxed)
+    }
+
     pub fn proposal(&self) -> Option<Proposal> {
         self.progress.proposal.lock().clone()
     }
@@ -133,20 +147,35 @@ impl Writer {
     ) -> impl Future<Output = Vec<Result<Answer>>> + use<> {
         let (reply, replied) = oneshot::channel();
         let count = awaited.len();
+        let publishes = ops.iter().any(|op| matches!(op, Op::Publish));
         self.send(Job::Ops(Ops { ops, awaited, reply: Some(reply) }));
+        if publishes {
+            self.send(Job::Finish(self.interest.clone()));
+        }
         let lost = move |_| vec![Err(stopped(Code::ForkNotFound)); count];
-        self.interest.in_answer(async move {
-            // A view's calls start when they are first polled. If this one could end then, a commit
-            // that is joined behind it would start as if its caller had heard of a refusal.
-            let (replied, ()) = futures::join!(replied, tokio::task::yield_now());
-            replied.map_or_else(lost, Report::deliver)
-        })
+        self.interest.in_answer(async move { replied.await.map_or_else(lost, Report::deliver) })
+    }
+
+    /// Keeps the fork as it is after the calls so far, until the sender is used or dropped.
+    pub fn stand_by(&self) -> oneshot::Sender<Unanswered> {
+        let (to_fork, misses) = oneshot::channel();
+        self.send(Job::StandBy(misses));
+        to_fork
+    }
+
+    /// Makes a change that the view has refused fail the seals and commits behind it, until the
+    /// report is delivered.
+    pub fn note_refusal(&self, refusal: Error) -> impl Future<Output = Report<()>> + use<> {
+        let (reply, replied) = oneshot::channel();
+        self.send(Job::Refused(refusal, reply));
+        self.interest.in_answer(async { replied.await.unwrap_or_else(|_| ().into()) })
     }
 
     pub fn seal(&self, parent: PendingParent) -> impl Future<Output = Result<Proposal>> + use<> {
         let (reply, replied) = oneshot::channel();
         let first_unheard = self.progress.refusals.first_unheard();
         self.send(Job::Seal { parent, first_unheard, reply });
+        self.send(Job::Finish(self.interest.clone()));
         self.interest.in_answer(async {
             replied.await.map_or_else(|_| Err(stopped(Code::ForkNotFound)), Report::deliver)
         })
@@ -156,10 +185,12 @@ impl Writer {
         &self,
         metadata: Vec<u8>,
         roots: ExpectedRoots,
+        serial: u64,
     ) -> impl Future<Output = Result<Header>> + use<> {
         let (reply, replied) = oneshot::channel();
         let first_unheard = self.progress.refusals.first_unheard();
-        self.send(Job::Commit { metadata, roots, first_unheard, reply });
+        self.send(Job::Commit { metadata, roots, serial, first_unheard, reply });
+        self.send(Job::Finish(self.interest.clone()));
         self.interest.in_answer(async {
             replied.await.map_or_else(|_| Err(stopped(Code::OutcomeUnknown)), Report::deliver)
         })
@@ -182,7 +213,7 @@ impl Task {
         // Unless it is expected to be known, the first write goes alone. If the server knows it,
         // the others follow as digests.
         let (mut jobs, mut limit) = (Vec::new(), 1);
-        while queue.recv_many(&mut jobs, limit).await > 0 && !queue.is_closed() {
+        while queue.recv_many(&mut jobs, limit).await > 0 {
             let mut together = Vec::new();
             for job in jobs.drain(..) {
                 match job {
@@ -196,13 +227,37 @@ impl Task {
                         self.fork.expect_known_writes();
                         limit = MAX_JOBS_PER_REQUEST;
                     }
+                    Job::StandBy(mut misses) => {
+                        let unanswered = match misses.try_recv() {
+                            Err(TryRecvError::Closed) => continue,
+                            unanswered => unanswered.ok(),
+                        };
+                        self.submit(std::mem::take(&mut together)).await;
+                        match unanswered {
+                            Some(unanswered) => self.answer(unanswered).await,
+                            None => {
+                                if let Ok(unanswered) = misses.await {
+                                    self.answer(unanswered).await;
+                                }
+                            }
+                        }
+                    }
+                    Job::Refused(refusal, reply) => {
+                        self.submit(std::mem::take(&mut together)).await;
+                        _ = reply.send(self.progress.refusals.report(refusal, ()));
+                    }
+                    Job::Finish(_interest) => self.submit(std::mem::take(&mut together)).await,
                     Job::Seal { parent, first_unheard, reply } => {
                         self.submit(std::mem::take(&mut together)).await;
                         _ = reply.send(self.seal(parent, first_unheard).await);
                     }
-                    Job::Commit { metadata, roots, first_unheard, reply } => {
+                    Job::Commit { metadata, roots, serial, first_unheard, reply } => {
                         self.submit(std::mem::take(&mut together)).await;
-                        _ = reply.send(self.commit(metadata, roots, first_unheard).await);
+                        let verdict = self.commit(metadata, roots, first_unheard).await;
+                        if !self.fork.may_have_won() {
+                            self.progress.last_refused_commit.store(serial, Relaxed);
+                        }
+                        _ = reply.send(verdict);
                     }
                 }
             }
@@ -216,10 +271,21 @@ impl Task {
         roots: ExpectedRoots,
         first_unheard: u64,
     ) -> Report<Result<Header>> {
-        match self.refuse_block(first_unheard) {
-            Some(refusal) => refusal,
-            None => self.fork.commit_expecting(metadata, roots).await.into(),
+        // To refuse a commit that is in doubt would pass for its verdict.
+        if !self.fork.may_have_won()
+            && let Some(refusal) = self.refuse_block(|it| it.refuse_commit(first_unheard))
+        {
+            return refusal;
         }
+        self.fork.commit_expecting(metadata, roots).await.into()
+    }
+
+    async fn answer(&mut self, misses: Unanswered) {
+        let reads = misses.reads();
+        misses.answer(match self.progress.failure.get() {
+            Some(failure) => vec![Err(failure.clone()); reads.len()],
+            None => self.submit_with_retries(reads).await,
+        });
     }
 
     async fn seal(
@@ -227,7 +293,7 @@ impl Task {
         parent: PendingParent,
         first_unheard: u64,
     ) -> Report<Result<Proposal>> {
-        if let Some(refusal) = self.refuse_block(first_unheard) {
+        if let Some(refusal) = self.refuse_block(|it| it.refuse_seal(first_unheard)) {
             return refusal;
         }
         let sealed = self.fork.seal().await;
@@ -243,10 +309,13 @@ impl Task {
     }
 
     /// Why the fork must not be sealed or committed: it lacks a change that the caller believes in.
-    fn refuse_block<T>(&self, first_unheard: u64) -> Option<Report<Result<T>>> {
+    fn refuse_block<T>(
+        &self,
+        refuse: impl FnOnce(&Refusals) -> Option<Report<Result<T>>>,
+    ) -> Option<Report<Result<T>>> {
         match self.progress.failure.get() {
             Some(failure) => Some(Err(failure.clone()).into()),
-            None => self.progress.refusals.refuse_commit(first_unheard),
+            None => refuse(&self.progress.refusals),
         }
     }
 

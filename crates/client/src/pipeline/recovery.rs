@@ -63,8 +63,7 @@ impl Pipeline {
                 Ok(_) => failure = misfit(),
                 Err(again) => failure = again,
             }
-            // A try that took longer than any dial does was itself paused.
-            waited += started.elapsed().min(dialer.liveness() + Duration::from_secs(1));
+            waited += dialer.unless_paused(started.elapsed());
         }
         if !matches!(failure, Failure::Refused(_)) {
             self.seat.0.health.penalise(failure.kind().rule().penalise);

@@ -15,7 +15,7 @@ pub(crate) struct Seal {
 
 impl Pipeline {
     pub(super) fn start_seal(&mut self, seal: Seal) {
-        if let Some(refusal) = self.refusals.refuse_commit(seal.first_unheard) {
+        if let Some(refusal) = self.refusals.refuse_seal(seal.first_unheard) {
             return drop(seal.reply.send(refusal));
         }
         self.seal = Some(seal);

@@ -4,7 +4,9 @@ mod record;
 mod seal;
 
 use crate::{Client, Fork, pipeline::became};
-use forkwood_trees::{Answer, AttemptId, BlockNumber, Code, ExpectedRoots, Header, Op, Result};
+use forkwood_trees::{
+    Answer, AttemptId, BlockNumber, Code, Error, ExpectedRoots, Header, Op, Result,
+};
 use futures::future::{BoxFuture, FutureExt, Shared};
 use record::Record;
 use std::{future::pending, pin::pin};
@@ -17,21 +19,27 @@ const MAX_REBUILDS: usize = 3;
 ///
 /// A fork that is known to be lost gives `fork_not_found` until its caller asks for a
 /// [`rebuild`](Self::rebuild), unless it is [`rebuilding_when_lost`](Self::rebuilding_when_lost).
+/// Once it has given that answer, any fork stays lost until it is asked to rebuild.
 pub struct ReplayableFork {
     client: Client,
     fork: Fork,
     base: Header,
     record: Record,
     standing: Standing,
+    /// Why it runs nothing more until its caller asks for a rebuild.
+    loss: Option<Error>,
+    /// Set from the call of a change until its answer. The next call finds it so only if that one
+    /// was dropped.
+    is_changing: bool,
+    /// Its caller was last told `outcome_unknown`, and is owed that attempt's verdict.
+    is_owed: bool,
     rebuilds_when_lost: bool,
     rebuilds: u64,
 }
 
-/// How the fork on the server stands to the record.
+/// How the fork stands to its commit.
 enum Standing {
     InStep,
-    /// A submit was dropped half way, so the fork may hold more than the record.
-    Ahead,
     /// The fork's attempt to commit was refused while its server was silent. The next call rebuilds
     /// it.
     Abandoned,
@@ -54,6 +62,9 @@ impl ReplayableFork {
             record: Record::on(fork.proposal()),
             fork,
             standing: Standing::InStep,
+            loss: None,
+            is_changing: false,
+            is_owed: false,
             rebuilds_when_lost: false,
             rebuilds: 0,
         }
@@ -84,25 +95,38 @@ impl ReplayableFork {
         self.fork.expect_known_writes();
     }
 
-    /// Like [`Fork::submit`]. If the future is dropped, the fork is lost until it is rebuilt.
-    pub async fn submit(&mut self, ops: Vec<Op>) -> Vec<Result<Answer>> {
+    /// Like [`Fork::submit`]. If the future of a change is dropped, the fork is lost until its
+    /// caller asks for a [`rebuild`](Self::rebuild), which leaves that change out.
+    pub fn submit(&mut self, ops: Vec<Op>) -> impl Future<Output = Vec<Result<Answer>>> + Send {
+        self.start_call(ops.iter().any(Op::is_change));
+        async move {
+            let answers = self.run(ops).await;
+            self.is_changing = false;
+            answers
+        }
+    }
+
+    async fn run(&mut self, ops: Vec<Op>) -> Vec<Result<Answer>> {
         if let Standing::Committing(..) = self.standing {
             let why = "a commit was abandoned: call it again to learn its outcome";
             return vec![Err(Code::Unavailable.because(why)); ops.len()];
         }
-        if let Err(error) = self.prepare().await {
-            return vec![Err(error); ops.len()];
-        }
-        let mut answers = if let Standing::InStep = self.standing {
-            self.standing = Standing::Ahead;
-            let (answers, rebuilt) = self.first_answers(&ops).await;
-            rebuilt.into_iter().for_each(|fork| self.move_to(fork));
-            self.standing = Standing::InStep;
-            answers
-        } else {
+        let mut answers = match (self.prepare().await, &self.standing) {
+            (Err(error), _) => vec![Err(error); ops.len()],
+            (Ok(()), Standing::InStep) => {
+                let (answers, rebuilt) = self.first_answers(&ops).await;
+                rebuilt.into_iter().for_each(|fork| self.move_to(fork));
+                answers
+            }
             // A commit may have won, so no second fork may exist.
-            self.fork.submit(ops.clone()).await
+            (Ok(()), _) => self.fork.submit(ops.clone()).await,
         };
+        for (op, answer) in ops.iter().zip(&answers) {
+            match answer {
+                Err(error) if op.is_change() && !error.code.is_about_content() => self.lose(error),
+                answer => self.note_if_lost(answer),
+            }
+        }
         self.record.note(ops, &answers);
         // A fork of a proposal may have been rebuilt on a later block.
         for answer in &mut answers {
@@ -114,29 +138,47 @@ impl ReplayableFork {
     }
 
     /// Like [`Fork::commit`].
-    pub async fn commit(&mut self, metadata: Vec<u8>) -> Result<Header> {
-        self.commit_expecting(metadata, ExpectedRoots::default()).await
+    pub fn commit(&mut self, metadata: Vec<u8>) -> impl Future<Output = Result<Header>> + Send {
+        self.commit_expecting(metadata, ExpectedRoots::default())
     }
 
     /// Like [`Fork::commit_expecting`]. It tries on a new fork only once the log has barred the old
     /// one's attempt, so it never commits twice.
-    pub async fn commit_expecting(
+    pub fn commit_expecting(
         &mut self,
         metadata: Vec<u8>,
         roots: ExpectedRoots,
-    ) -> Result<Header> {
-        let mut verdict = self.attempt(&metadata, &roots).await;
-        for _ in 0..MAX_REBUILDS {
-            match verdict.as_ref().map_err(|error| error.code) {
-                Err(Code::NotCommitted) => {}
-                Err(Code::ForkNotFound) if self.rebuilds_when_lost => {
-                    self.standing = Standing::Abandoned;
-                }
-                _ => break,
-            }
-            verdict = self.attempt(&metadata, &roots).await;
+    ) -> impl Future<Output = Result<Header>> + Send {
+        self.start_call(false);
+        let follows_dropped = matches!(self.standing, Standing::Committing(..)) && !self.is_owed;
+        if matches!(self.standing, Standing::InStep) && self.loss.is_none() {
+            self.start_attempt(&metadata, &roots);
         }
-        verdict
+        async move {
+            let mut verdict = self.attempt(&metadata, &roots).await;
+            if follows_dropped && !self.may_have_won() {
+                // That was the dropped call's refusal, which may be out of date.
+                verdict = self.attempt(&metadata, &roots).await;
+            }
+            for _ in 0..MAX_REBUILDS {
+                match verdict.as_ref().map_err(|error| error.code) {
+                    Err(Code::NotCommitted) => {}
+                    Err(Code::ForkNotFound) if self.rebuilds_when_lost => {
+                        self.standing = Standing::Abandoned;
+                    }
+                    _ => break,
+                }
+                verdict = self.attempt(&metadata, &roots).await;
+            }
+            self.note_if_lost(&verdict);
+            self.is_owed = matches!(self.standing, Standing::InDoubt);
+            verdict
+        }
+    }
+
+    /// Whether a commit has won or still may, so that the next only asks for its verdict.
+    pub(crate) fn may_have_won(&self) -> bool {
+        !matches!(self.standing, Standing::InStep | Standing::Abandoned)
     }
 
     /// Like [`Fork::close`].
@@ -153,11 +195,28 @@ impl ReplayableFork {
                 return Err(Code::OutcomeUnknown.because("commit again first: it may have won"));
             }
             Standing::Committed(block) => return Err(became(block)),
-            Standing::InStep | Standing::Ahead | Standing::Abandoned => {}
+            Standing::InStep | Standing::Abandoned => {}
         }
         let fork = self.record.replay(&self.client, self.base()).await?;
         self.move_to(fork);
+        (self.loss, self.is_changing) = (None, false);
         Ok(())
+    }
+
+    fn start_call(&mut self, is_change: bool) {
+        if std::mem::replace(&mut self.is_changing, is_change) {
+            self.lose(&Code::ForkNotFound.because("a change was dropped before its answer came"));
+        }
+    }
+
+    fn lose(&mut self, why: &Error) {
+        self.loss.get_or_insert_with(|| Code::ForkNotFound.because(why.message.clone()));
+    }
+
+    fn note_if_lost<T>(&mut self, told: &Result<T>) {
+        if let Err(error @ Error { code: Code::ForkNotFound, .. }) = told {
+            self.lose(error);
+        }
     }
 
     fn move_to(&mut self, fork: Fork) {
@@ -166,12 +225,15 @@ impl ReplayableFork {
     }
 
     async fn prepare(&mut self) -> Result<()> {
-        match &self.standing {
-            Standing::Ahead if !self.rebuilds_when_lost => Err(Code::ForkNotFound
-                .because("a submit was abandoned, so the fork may not match its record")),
-            Standing::Ahead | Standing::Abandoned => self.rebuild().await,
-            Standing::Committed(block) => Err(became(block)),
-            Standing::InStep | Standing::Committing(..) | Standing::InDoubt => Ok(()),
+        match (&self.standing, &self.loss) {
+            (Standing::Committed(block), _) => Err(became(block)),
+            (_, Some(loss)) => Err(loss.clone()),
+            (Standing::Abandoned, None) => {
+                let fork = self.record.replay(&self.client, self.base()).await?;
+                self.move_to(fork);
+                Ok(())
+            }
+            (Standing::InStep | Standing::Committing(..) | Standing::InDoubt, None) => Ok(()),
         }
     }
 
@@ -196,49 +258,78 @@ impl ReplayableFork {
     ) -> (Vec<Result<Answer>>, Option<Fork>) {
         let mut own = pin!(own);
         let mut rebuilt = pin!(self.run_on_new_fork(ops));
-        tokio::select! {
+        let (own, rebuilt) = tokio::select! {
             biased;
-            answers = &mut own => {
-                let rebuilt = if is_loss(&answers) { rebuilt.await } else { None };
-                rebuilt.map_or((answers, None), |(answers, fork)| (answers, Some(fork)))
-            }
-            rebuilt = &mut rebuilt => match rebuilt {
-                Some((answers, fork)) => (answers, Some(fork)),
-                None => (own.await, None),
+            answers = &mut own => match is_loss(&answers) {
+                true => (answers, rebuilt.await),
+                false => return (answers, None),
             },
+            rebuilt = &mut rebuilt => match rebuilt {
+                Ok((answers, fork)) => return (answers, Some(fork)),
+                failed => (own.await, failed),
+            },
+        };
+        match rebuilt {
+            Ok((answers, fork)) => (answers, Some(fork)),
+            Err(why) => (self.unless_it_may_return(own, ops, &why), None),
         }
     }
 
-    async fn run_on_new_fork(&self, ops: &[Op]) -> Option<(Vec<Result<Answer>>, Fork)> {
-        for _ in 0..MAX_REBUILDS {
-            let fork = match self.record.replay(&self.client, self.base()).await {
-                Ok(fork) => fork,
-                Err(error) if error.code == Code::Corrupt => return None,
-                Err(_) => continue,
-            };
-            let answers = fork.submit(ops.to_vec()).await;
-            if !is_loss(&answers) {
-                return Some((answers, fork));
+    /// A fork that rebuilds by itself is not lost while it has missed only reads, and only for
+    /// want of a server.
+    fn unless_it_may_return(
+        &self,
+        mut answers: Vec<Result<Answer>>,
+        ops: &[Op],
+        not_rebuilt: &Error,
+    ) -> Vec<Result<Answer>> {
+        let may_return = self.rebuilds_when_lost
+            && matches!(not_rebuilt.code, Code::Unavailable | Code::Overloaded)
+            && !ops.iter().zip(&answers).any(|(op, answer)| op.is_change() && is_lost(answer));
+        let code = if may_return { not_rebuilt.code } else { Code::ForkNotFound };
+        for answer in answers.iter_mut().filter(|answer| is_lost(answer)) {
+            if let Err(Error { message, .. }) = answer {
+                *answer = Err(code.because(format!("{message}; a rebuild gave {not_rebuilt}")));
             }
         }
-        None
+        answers
+    }
+
+    async fn run_on_new_fork(&self, ops: &[Op]) -> Result<(Vec<Result<Answer>>, Fork)> {
+        let mut why = Code::Unavailable.because("each new fork was lost too");
+        for _ in 0..MAX_REBUILDS {
+            match self.record.replay(&self.client, self.base()).await {
+                Ok(fork) => {
+                    let answers = fork.submit(ops.to_vec()).await;
+                    if !is_loss(&answers) {
+                        return Ok((answers, fork));
+                    }
+                }
+                Err(error) if error.code == Code::Corrupt => return Err(error),
+                Err(error) => why = error,
+            }
+        }
+        Err(why)
+    }
+
+    fn start_attempt(&mut self, metadata: &[u8], roots: &ExpectedRoots) {
+        let attempt = self.fork.attempt();
+        let own = self.fork.commit_expecting(metadata.to_vec(), roots.clone());
+        self.standing = Standing::Committing(attempt, own.boxed().shared());
     }
 
     /// One attempt's verdict: from the fork's server, or if that is silent, from any other.
     async fn attempt(&mut self, metadata: &[u8], roots: &ExpectedRoots) -> Result<Header> {
-        if let Standing::Committed(block) = &self.standing {
-            return Ok(block.clone());
-        }
-        self.prepare().await?;
-        let (attempt, own) = match &self.standing {
-            Standing::Committing(attempt, own) => (*attempt, own.clone()),
-            _ => {
-                let attempt = self.fork.attempt();
-                let own = self.fork.commit_expecting(metadata.to_vec(), roots.clone());
-                (attempt, own.boxed().shared())
+        let (attempt, own) = loop {
+            match &self.standing {
+                Standing::Committed(block) => return Ok(block.clone()),
+                Standing::Committing(attempt, own) => break (*attempt, own.clone()),
+                // Even a fork that is lost owes its caller the verdict.
+                Standing::InDoubt => {}
+                Standing::InStep | Standing::Abandoned => self.prepare().await?,
             }
+            self.start_attempt(metadata, roots);
         };
-        self.standing = Standing::Committing(attempt, own.clone());
         let from_another = async {
             self.server_falls_silent().await;
             match self.client.outcome(attempt).await {
@@ -274,5 +365,9 @@ impl ReplayableFork {
 }
 
 fn is_loss(answers: &[Result<Answer>]) -> bool {
-    answers.iter().any(|answer| answer.as_ref().is_err_and(|e| e.code == Code::ForkNotFound))
+    answers.iter().any(is_lost)
+}
+
+fn is_lost<T>(result: &Result<T>) -> bool {
+    result.as_ref().is_err_and(|error| error.code == Code::ForkNotFound)
 }

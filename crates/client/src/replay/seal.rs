@@ -1,7 +1,7 @@
 //! A replayable fork on a proposal. Its record starts again at each seal, so it can be rebuilt for
 //! as long as some server has its proposal.
 
-use super::{Record, ReplayableFork, Standing};
+use super::{Record, ReplayableFork, Standing, is_lost};
 use crate::{Client, Fork};
 use forkwood_trees::{Code, Proposal, ProposalId, Result};
 use std::future::pending;
@@ -19,12 +19,23 @@ impl ReplayableFork {
 
     /// Like [`Fork::seal`]. From then on a rebuild needs the new proposal, so
     /// [publish](Client::publish_proposal) that if the fork is to outlive its server.
-    pub async fn seal(&mut self) -> Result<Proposal> {
+    ///
+    /// To drop its future loses the fork, as with [`submit`](Self::submit).
+    pub fn seal(&mut self) -> impl Future<Output = Result<Proposal>> + Send {
+        self.start_call(true);
+        async move {
+            let sealed = self.seal_somewhere().await;
+            self.is_changing = false;
+            self.note_if_lost(&sealed);
+            sealed
+        }
+    }
+
+    async fn seal_somewhere(&mut self) -> Result<Proposal> {
         if let Standing::Committing(..) | Standing::InDoubt = self.standing {
             return Err(Code::Unavailable.because("commit again first: it may have won"));
         }
         self.prepare().await?;
-        self.standing = Standing::Ahead;
         let elsewhere = async {
             self.server_falls_silent().await;
             match self.seal_new_fork().await {
@@ -37,10 +48,9 @@ impl ReplayableFork {
             sealed = self.fork.seal() => sealed.map(|proposal| (proposal, None)),
             sealed = elsewhere => Ok(sealed),
         };
-        if self.rebuilds_when_lost && sealed.as_ref().is_err_and(|e| e.code == Code::ForkNotFound) {
+        if self.rebuilds_when_lost && is_lost(&sealed) {
             sealed = self.seal_new_fork().await;
         }
-        self.standing = Standing::InStep;
         let (proposal, rebuilt) = sealed?;
         if let Some(fork) = rebuilt {
             self.move_to(fork);

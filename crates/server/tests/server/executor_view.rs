@@ -352,7 +352,7 @@ async fn a_view_whose_seal_is_refused_keeps_its_writes() {
         view.put(MAP, *slot, *slot).unwrap();
     }
     let spend = view.submit(vec![one(SET, Field::from(5)).into()]);
-    let (_, sealed) = futures::join!(spend, async { view.seal().await });
+    let (_, sealed) = futures::join!(spend, view.seal());
     assert_eq!(sealed.unwrap_err().code, Code::InvalidArgument);
     view.load(&KeyList(vec![(MAP, slots.clone())])).await;
     for slot in slots.iter() {

@@ -1,7 +1,7 @@
 //! Proposals through the protocol: on any server, by any identity, and across failures.
 
 use crate::support::{Cluster, RawFork, note_count, notes, raw_notes, until};
-use forkwood_client::{Client, ReplayableFork};
+use forkwood_client::{AdminCommand, Client, ReplayableFork};
 use forkwood_proto::proto::{self, sealed::Sealed};
 use forkwood_server::{Limits, credentials::Access};
 use forkwood_trees::{
@@ -144,4 +144,33 @@ async fn proposals_count_against_the_share_of_whoever_keeps_them() {
     }
     until(async || fork_bytes().await < 1 << 20).await;
     assert_eq!(builder.commit_proposal(kept.id, vec![]).await.unwrap().number, BlockNumber(1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_has_pruned_the_base_of_a_published_proposal_does_not_call_it_lost() {
+    let mut cluster = Cluster::configured(1, 3, |_| {}).await;
+    let client = cluster.direct_client().await;
+    // It misses the publication, so it has no copy.
+    cluster.stop(4).await;
+    let fork = client.on(1).fork(None).await.unwrap();
+    fork.write(notes(1..4)).await.unwrap();
+    let id = fork.seal().await.unwrap().id;
+    client.publish_proposal(id).await.unwrap();
+    client.on(2).proposal(id).await.unwrap();
+    client.on(3).proposal(id).await.unwrap();
+    client.administer(AdminCommand::SetHistoryBlocks(1)).await.unwrap();
+    cluster.start(4);
+    until(async || {
+        client.on(1).fork(None).await.unwrap().commit(vec![]).await.unwrap();
+        let read = client.on(4).read(BlockNumber(0), vec![Read::Sizes]).await.remove(0);
+        read.is_err_and(|error| error.code == Code::BlockPruned)
+    })
+    .await;
+    assert_eq!(code_of_fork(&client.on(4), id).await, Some(Code::Unavailable));
+
+    client.on(1).administer(AdminCommand::Drain(true)).await.unwrap();
+    let mut config = cluster.client_config("late", Access::Reader);
+    config.prefer = Some(config.servers[3].clone());
+    let late = Client::connect(&config).await.unwrap();
+    assert_eq!(note_count(&late.fork_proposal(id).await.unwrap()).await, 3);
 }

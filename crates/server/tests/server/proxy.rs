@@ -15,6 +15,7 @@ struct State {
     accepted: u64,
     /// These count connections in the order of their coming.
     cut_below: u64,
+    tripwire_below: u64,
     requests_held_below: u64,
     replies_held_below: u64,
     uplink_bytes_per_s: Option<u32>,
@@ -63,6 +64,12 @@ impl Proxy {
         self.state.send_modify(|state| state.requests_held_below = state.accepted);
     }
 
+    /// Breaks the open connections as the client next sends on them, which is lost.
+    #[allow(dead_code, reason = "only `call_rules` uses it")]
+    pub fn cut_at_next_request(&self) {
+        self.state.send_modify(|state| state.tripwire_below = state.accepted);
+    }
+
     /// From now on the server seems frozen, to new connections too.
     pub fn freeze(&self) {
         self.state.send_modify(|state| state.replies_held_below = u64::MAX);
@@ -92,9 +99,16 @@ async fn relay(client: TcpStream, server: String, state: Arc<watch::Sender<State
         socket.into_split()
     });
     let mut changes = state.subscribe();
+    let is_request_held = || {
+        let State { tripwire_below, requests_held_below, .. } = *state.borrow();
+        if number < tripwire_below {
+            state.send_modify(|state| state.cut_below = state.cut_below.max(tripwire_below));
+        }
+        number < requests_held_below.max(tripwire_below)
+    };
     tokio::select! {
         _ = changes.wait_for(|state| number < state.cut_below) => {}
-        _ = copy(from_client, to_server, || number < state.borrow().requests_held_below, || state.borrow().uplink_bytes_per_s) => {}
+        _ = copy(from_client, to_server, is_request_held, || state.borrow().uplink_bytes_per_s) => {}
         _ = copy(from_server, to_client, || number < state.borrow().replies_held_below, || None) => {}
     }
 }

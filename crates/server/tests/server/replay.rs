@@ -56,3 +56,22 @@ async fn a_fork_whose_base_is_pruned_is_lost_for_good() {
     }
     assert_eq!(fork.rebuild().await.unwrap_err().code, Code::ForkNotFound);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_block_lacks_a_change_whose_future_was_dropped() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.admin().await;
+    for is_polled in [false, true] {
+        let mut fork = ReplayableFork::open(&client, None).await.unwrap().rebuilding_when_lost();
+        drop(fork.submit(vec![Read::Sizes.into()]));
+        fork.submit(vec![notes(1..3).into()]).await.remove(0).unwrap();
+        let write = fork.submit(vec![notes(3..9).into()]);
+        cluster.proxy(1).hold_replies();
+        assert!(is_polled.then(|| write.now_or_never()).flatten().is_none());
+        cluster.proxy(1).cut();
+        assert_eq!(fork.commit(vec![]).await.unwrap_err().code, Code::ForkNotFound);
+        fork.rebuild().await.unwrap();
+        let before = fork.base().trees[0].size;
+        assert_eq!(fork.commit(vec![]).await.unwrap().trees[0].size, before + 2);
+    }
+}

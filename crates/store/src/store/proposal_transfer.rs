@@ -7,7 +7,7 @@ use super::Inner;
 use super::proposals::Found;
 use crate::owner::Owner;
 use crate::peers::{Link, Request};
-use crate::proposal::{Sealed, lost};
+use crate::proposal::Sealed;
 use crate::sched::{self, Background, Share};
 use crate::view::{Steps, View, decode_steps, encode_steps};
 use bytes::Bytes;
@@ -93,7 +93,7 @@ impl Inner {
                 Some((holder, Whereabouts::Published(proposal))) => {
                     // The parent has had its own tries. More would multiply with each generation.
                     let parent = self.published_view(proposal.parent, &share).await;
-                    let parent = parent.map_err(|error| loss_if_pruned(id, error))?;
+                    let parent = parent.map_err(|error| out_of_reach(id, holder, error))?;
                     match self.copy_from(link, holder, proposal, parent, &share).await {
                         Err(error) if error.code == Code::Unavailable && fetches_left > 0 => {}
                         copied => return copied,
@@ -102,7 +102,10 @@ impl Inner {
                 Some((_, Whereabouts::Committed(block))) if fetches_left > 0 => {
                     self.wait_for_block(block).await?;
                 }
-                _ => return Err(unknown(id)),
+                Some((_, Whereabouts::Committed(block))) => return Err(lacks(block)),
+                Some((_, Whereabouts::Unknown | Whereabouts::Secret)) | None => {
+                    return Err(unknown(id));
+                }
             }
         }
     }
@@ -115,7 +118,7 @@ impl Inner {
         (start, sealed_parent): (View, Option<Arc<Sealed>>),
         share: &Share,
     ) -> Result<Found> {
-        let as_loss = |error| loss_if_pruned(id, error);
+        let not_here = |error| out_of_reach(id, holder, error);
         self.check_admits_forks()?;
         let names = [parent, start.block.name()];
         let drafting = names.into_iter().find_map(|name| self.storage.drafts.find(name, &trees));
@@ -126,12 +129,13 @@ impl Inner {
             }
             if !view.find_content(&trees) {
                 let steps = link.ask_raw(holder, &Request::ProposalSteps(id));
-                let steps = link.runtime.spawn(steps).await.map_err(|_| unknown(id))??;
+                let steps =
+                    link.runtime.spawn(steps).await.map_err(|_| not_here(unknown(id)))??;
                 let running = Background::start(Some(share.clone()), run_steps(start, steps));
-                view = running.wait().await.map_err(as_loss)?;
+                view = running.wait().await.map_err(not_here)?;
             }
         }
-        if view.roots().await.map_err(as_loss)? != trees {
+        if view.roots().await.map_err(not_here)? != trees {
             return Err(Code::Corrupt.because(format!("proposal {id} has other roots here")));
         }
         let sealed = Sealed::new(id, view, sealed_parent, trees, None);
@@ -141,7 +145,7 @@ impl Inner {
         let sealed = self.proposals.add(sealed);
         // A commit that came before the line above did not find it.
         if let Some(block) = self.look_up(|chain| chain.block_of(id)).fetch().await? {
-            sealed.settle(self.view(Some(block.number)).map_err(as_loss)?);
+            sealed.settle(self.view(Some(block.number)).map_err(not_here)?);
         }
         Ok(Found::Sealed(sealed))
     }
@@ -166,8 +170,7 @@ impl Inner {
         let applied = async {
             while self.chain.read().check_exists(block).is_err() && tips.changed().await.is_ok() {}
         };
-        let behind = |_| Code::Unavailable.because(format!("this server lacks block {block}"));
-        timeout(BLOCK_TIMEOUT, applied).await.map_err(behind)
+        timeout(BLOCK_TIMEOUT, applied).await.map_err(|_| lacks(block))
     }
 
     /// Has the next few servers fetch a proposal, by when they will have run its publication.
@@ -234,8 +237,19 @@ async fn run_steps(mut view: View, steps: Bytes) -> Result<View> {
     view.roots().await.map(|_| view)
 }
 
-fn loss_if_pruned(id: ProposalId, error: Error) -> Error {
-    if error.code == Code::BlockPruned { lost(id, &error.message) } else { error }
+/// That this server lacks what lies under a proposal says nothing of its holder's copy.
+fn out_of_reach(id: ProposalId, holder: ServerId, error: Error) -> Error {
+    match error.code {
+        Code::BlockPruned | Code::ForkNotFound => Code::Unavailable.because(format!(
+            "server {holder} has proposal {id}, and this server cannot copy it: {}",
+            error.message
+        )),
+        _ => error,
+    }
+}
+
+fn lacks(block: BlockNumber) -> Error {
+    Code::Unavailable.because(format!("this server lacks block {block}"))
 }
 
 fn unknown(id: ProposalId) -> Error {

@@ -1,0 +1,96 @@
+//! The attempts whose verdict no caller has had, and what a later call makes of them.
+//!
+//! A caller that was told `outcome_unknown` is owed that attempt's verdict. A caller that dropped
+//! its call is not: that verdict may be long out of date, so the next call makes its own attempt.
+
+use crate::Client;
+use forkwood_trees::{AttemptId, Code, Header, Result};
+use parking_lot::Mutex;
+
+/// Beyond this many, the oldest attempt of a dropped call is left to settle by itself.
+const MAX_DROPPED: usize = 1024;
+
+/// Each with the call that it was made for, oldest first.
+pub(crate) struct Doubts<C>(Mutex<Vec<Doubt<C>>>);
+
+struct Doubt<C> {
+    call: C,
+    attempt: AttemptId,
+    /// Whether a caller has been given `outcome_unknown` for it.
+    is_owed: bool,
+}
+
+/// An attempt that one call is working on. Unless that learns its verdict, it is in doubt again.
+pub(crate) struct Claim<'a, C> {
+    doubts: &'a Doubts<C>,
+    doubt: Option<Doubt<C>>,
+    pub attempt: AttemptId,
+    /// Whether an earlier call may have sent it.
+    pub was_sent: bool,
+}
+
+impl<C> Default for Doubts<C> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<C: PartialEq> Doubts<C> {
+    /// Learns the verdicts of the dropped calls that were like `call`, so that none of them takes
+    /// effect behind it. Gives the header of one that succeeded.
+    pub async fn settle_dropped(&self, client: &Client, call: &C) -> Result<Option<Header>> {
+        while let Some(claim) = self.take(call, false) {
+            match client.outcome(claim.attempt).await {
+                Err(error)
+                    if matches!(error.code, Code::OutcomeUnknown | Code::PermissionDenied) =>
+                {
+                    return Err(error);
+                }
+                verdict => {
+                    if let Ok(header) = claim.end_with(verdict) {
+                        return Ok(Some(header));
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// The attempt whose verdict `call` is owed, or else a new one.
+    pub fn claim(&self, call: C) -> Claim<'_, C> {
+        self.take(&call, true).unwrap_or_else(|| {
+            let attempt = AttemptId(rand::random());
+            let doubt = Some(Doubt { call, attempt, is_owed: false });
+            Claim { doubts: self, doubt, attempt, was_sent: false }
+        })
+    }
+
+    fn take(&self, call: &C, is_owed: bool) -> Option<Claim<'_, C>> {
+        let mut doubts = self.0.lock();
+        let place = doubts.iter().position(|it| it.call == *call && it.is_owed == is_owed)?;
+        let doubt = doubts.remove(place);
+        Some(Claim { doubts: self, attempt: doubt.attempt, doubt: Some(doubt), was_sent: true })
+    }
+}
+
+impl<C> Claim<'_, C> {
+    /// Call it only as `verdict` passes to the caller.
+    pub fn end_with(mut self, verdict: Result<Header>) -> Result<Header> {
+        let is_unknown = verdict.as_ref().is_err_and(|error| error.code == Code::OutcomeUnknown);
+        let doubt = self.doubt.take().filter(|_| is_unknown);
+        self.doubt = doubt.map(|doubt| Doubt { is_owed: true, ..doubt });
+        verdict
+    }
+}
+
+impl<C> Drop for Claim<'_, C> {
+    fn drop(&mut self) {
+        let Some(doubt) = self.doubt.take() else { return };
+        let mut doubts = self.doubts.0.lock();
+        doubts.push(doubt);
+        let mut dropped = (0..doubts.len()).filter(|place| !doubts[*place].is_owed);
+        if let Some(oldest) = dropped.nth_back(MAX_DROPPED) {
+            doubts.remove(oldest);
+        }
+    }
+}
