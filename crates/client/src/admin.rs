@@ -55,6 +55,12 @@ impl Client {
         Ok(list.forks)
     }
 
+    /// The cluster's name, as a server describes it.
+    pub async fn cluster_name(&self) -> Result<String> {
+        let described: proto::Description = self.ask("Describe", &proto::Empty {}).await?;
+        Ok(described.cluster_id)
+    }
+
     /// Carries one request of the store's `copy_state` to a server, and brings back its reply.
     pub async fn back_up_from(&self, server_id: u64, request: Bytes) -> Result<Bytes> {
         let request = proto::BackupMessage { body: request.into() };

@@ -11,6 +11,7 @@ pub mod progress;
 mod script;
 mod setup;
 mod signals;
+mod stopped;
 mod target;
 mod timings;
 mod unfinished;

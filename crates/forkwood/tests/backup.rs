@@ -2,9 +2,11 @@
 
 mod support;
 
+use forkwood_disk::Moment;
 use serde_json::json;
+use std::io::{BufRead, BufReader, Write};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use support::{CLUSTER, Shell, free_addresses};
+use support::{CLUSTER, Shell, eventually, free_addresses};
 
 #[test]
 fn a_backup_taken_while_blocks_are_folded_founds_a_new_cluster() {
@@ -75,4 +77,106 @@ fn a_backup_that_was_cut_short_at_its_very_end_is_finished_with_the_newest_block
     assert!(shell.ok(&format!("backup {CLUSTER} --to b")).contains("up to block 4"));
     assert!(shell.ok("verify --data b").contains("up to block 4"));
     shell.fails(&format!("backup {CLUSTER} --to b"), &["not empty"]);
+}
+
+fn copy(shell: &Shell, from: &str, to: &str) {
+    forkwood_cluster::local::copy_tree(&shell.path(from), &shell.path(to)).unwrap();
+}
+
+fn flip(shell: &Shell, file: &str, at: usize) {
+    let mut bytes = std::fs::read(shell.path(file)).unwrap();
+    bytes[at] ^= 1;
+    shell.write(file, bytes);
+}
+
+fn until_folded(shell: &Shell, id: usize, block: u64) {
+    let status = || shell.json(&format!("status {CLUSTER} --json"));
+    eventually("it has folded", || status()["servers"][id - 1]["folded"] == block);
+}
+
+#[test]
+fn an_unfinished_backup_is_not_taken_for_another_clusters() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.ok("cluster up --dir other --voters 1");
+    shell.commit_blocks(CLUSTER, 1..=2);
+    shell.ok("issue client bob --role committer --dir c --out bob");
+    shell.fails("backup --cluster bob/client.toml --to b", &["permission_denied"]);
+    shell.fails("backup --cluster other/client.toml --to b", &["unfinished", "of the cluster"]);
+    assert!(shell.ok(&format!("backup {CLUSTER} --to b")).contains("up to block 2"));
+}
+
+#[test]
+fn a_restore_keeps_nothing_of_an_earlier_one_and_refuses_that_of_another_backup() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.commit_blocks(CLUSTER, 1..=2);
+    shell.ok(&format!("backup {CLUSTER} --to latest"));
+    shell.ok("restore --from latest --data d");
+    let source = shell.path("latest").canonicalize().unwrap();
+    shell.write("d/unfinished-restore", source.to_str().unwrap());
+    std::fs::rename(source, shell.path("monday")).unwrap();
+    shell.commit_blocks(CLUSTER, 3..=4);
+    shell.ok(&format!("backup {CLUSTER} --to latest"));
+
+    shell.fails("restore --from monday --data d", &["unfinished", "latest"]);
+    assert!(shell.ok("restore --from latest --data d").contains("up to block 4"));
+    assert!(shell.ok("verify --data d").contains("up to block 4"));
+}
+
+#[test]
+fn readers_share_a_backup_and_leave_it_as_it_was() {
+    let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=6);
+    shell.ok(&format!("backup {CLUSTER} --to b --server 2"));
+    let before = Moment::capture(&shell.path("b")).unwrap();
+    let mut reader = shell.command("run --data b").spawn().unwrap();
+    writeln!(reader.stdin.as_ref().unwrap(), r#"{{"op": "tip"}}"#).unwrap();
+    BufReader::new(reader.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+    shell.ok("verify --data b");
+    shell.ok("export --data b --to leaves");
+    shell.ok("restore --from b --data d");
+    shell.fails("upgrade --data b", &["in use"]);
+    assert!(reader.wait().unwrap().success());
+    assert!(Moment::capture(&shell.path("b")).unwrap() == before);
+}
+
+#[test]
+fn a_history_that_is_damaged_or_gone_is_neither_verified_nor_left_out() {
+    let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=6);
+    until_folded(&shell, 2, 5);
+    // The archive gets a second span, after a gap.
+    shell.kill("c/node-2/pid");
+    std::fs::rename(shell.path("c/node-2/data"), shell.path("old")).unwrap();
+    std::fs::create_dir(shell.path("c/node-2/data")).unwrap();
+    copy(&shell, "old/archive", "c/node-2/data/archive");
+    shell.commit_blocks(CLUSTER, 7..=14);
+    until_folded(&shell, 1, 13);
+    shell.ok("cluster up --dir c");
+    shell.ok(&format!("backup {CLUSTER} --to b --server 2"));
+    shell.ok("restore --from b --data sound");
+    assert!(shell.ok("verify --data sound").contains("archive of blocks 0 to"));
+
+    let assert_is_refused = |name: &str, harm: &dyn Fn()| {
+        copy(&shell, "b", name);
+        harm();
+        shell.fails(&format!("verify --data {name}"), &[]);
+        shell.fails(&format!("restore --from {name} --data d"), &[]);
+        assert!(!shell.path("d").exists());
+    };
+    let remove = |dir| std::fs::remove_dir_all(shell.path(dir)).unwrap();
+    assert_is_refused("flipped", &|| flip(&shell, "flipped/archive/0/base/top/manifest", 100));
+    assert_is_refused("gone", &|| remove("gone/archive"));
+    assert_is_refused("short", &|| {
+        remove("short/archive");
+        copy(&shell, "old/archive", "short/archive");
+    });
+}
+
+#[test]
+fn a_backup_of_a_spread_base_that_has_lost_a_part_does_not_verify() {
+    let shell = Shell::with_cluster("--voters 1 --parts 2 --leaves 40000");
+    shell.ok(&format!("backup {CLUSTER} --to b"));
+    assert!(!shell.ok("verify --data b").contains("verify the others"));
+    std::fs::remove_dir_all(shell.path("b/base/part-3")).unwrap();
+    shell.fails("verify --data b", &["corrupt", "part-3"]);
 }

@@ -1,5 +1,6 @@
 //! The upgrade from format 1 survives power cuts, and refuses what does not match its roots.
 
+use forkwood_cluster::local::copy_tree;
 use forkwood_disk::{Disk, Moment, Simulator};
 use forkwood_store::Store;
 use forkwood_trees::Code;
@@ -62,6 +63,51 @@ fn a_misplaced_page_that_format_1_served_stops_the_upgrade_and_changes_nothing()
     let error = upgrade(&data, &disk).unwrap_err();
     assert_eq!(error.code, Code::Corrupt, "{error}");
     assert!(Moment::capture(&data).unwrap() == before);
+}
+
+#[test]
+fn a_damaged_or_missing_manifest_is_not_taken_for_the_present_format() {
+    let (_dir, data) = unpack("embedded");
+    let (disk, manifest) = (Disk::default(), data.join("base/top/manifest"));
+    disk.open(&manifest).unwrap().write_at(&[0xff], 100).unwrap();
+    assert_eq!(upgrade(&data, &disk).map_err(|error| error.code), Err(Code::Corrupt));
+    disk.remove(&manifest).unwrap();
+    assert_eq!(upgrade(&data, &disk).map_err(|error| error.code), Err(Code::Corrupt));
+}
+
+/// Puts the present format's `names` in `data`, each under its name with `suffix`.
+fn add_upgraded(data: &Path, upgraded: &Path, names: &[String], suffix: &str) {
+    for name in names {
+        let to = data.join(format!("{name}{suffix}"));
+        Disk::default().remove_all(&to).unwrap();
+        copy_tree(&upgraded.join(name), &to).unwrap();
+    }
+}
+
+#[test]
+fn drafts_that_lack_a_later_block_are_made_again_and_others_are_kept() {
+    let (disk, (_dir, upgraded)) = (Disk::default(), unpack("embedded"));
+    upgrade(&upgraded, &disk).unwrap();
+    let expected = Store::verify(&upgraded, &|_, _| ()).unwrap();
+    let layers = disk.list(&upgraded.join("layers")).unwrap();
+    let mut names = vec!["base/part-1".to_owned(), "base/top".to_owned()];
+    names.extend(layers.iter().map(|layer| format!("layers/{layer}")));
+
+    for is_stale in [true, false] {
+        let (_dir, data) = unpack("embedded");
+        disk.create(&data.join("upgrade-checked")).unwrap();
+        if is_stale {
+            // Release 0.1.0 has committed the tip since the marker was written.
+            add_upgraded(&data, &upgraded, &names, ".format-2");
+            disk.remove(&data.join(format!("layers/{}.format-2", expected.tip))).unwrap();
+        } else {
+            // Release 0.2.0 was killed after it had replaced the first part.
+            add_upgraded(&data, &upgraded, &names[..1], "");
+            add_upgraded(&data, &upgraded, &names[1..], ".format-2");
+        }
+        assert_eq!(upgrade(&data, &disk), Ok(true));
+        assert_eq!(Store::verify(&data, &|_, _| ()).as_ref(), Ok(&expected));
+    }
 }
 
 #[test]

@@ -55,7 +55,7 @@ pub async fn stop_when_diverged(node: Arc<Node>) {
 }
 
 pub fn check_not_diverged(node: &Node) -> Result<(), Error> {
-    if !node.config.data_dir.join(DIVERGED).exists() {
+    if !node.config.data_dir.join(DIVERGED).try_exists()? {
         return Ok(());
     }
     Err(Code::PermissionDenied.because(format!(
@@ -131,7 +131,7 @@ pub async fn stop_when_overruled(node: Arc<Node>) {
 }
 
 pub fn check_not_overruled(node: &Node) -> Result<()> {
-    let is_overruled = node.config.data_dir.join(OVERRULED).exists();
+    let is_overruled = node.config.data_dir.join(OVERRULED).try_exists()?;
     if is_overruled { Err(overruled(node.me.id)) } else { Ok(()) }
 }
 

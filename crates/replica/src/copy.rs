@@ -1,6 +1,7 @@
 //! Replaces the store with a copy of a peer's, when it is missing, too far behind or beyond repair.
 
 use crate::{
+    directory::mark_as_own,
     node::{Node, blocking},
     peer::{Health, LOG_HOLD, Lane, Request},
     relay,
@@ -28,11 +29,22 @@ const PING_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long after its copy a server may go on asking, if it cannot catch up.
 const LONGEST_CATCH_UP: Duration = Duration::from_secs(600);
 
-pub async fn run(node: Arc<Node>) {
+/// What is known of a store that is on the disk and not open.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Shut {
+    /// It may well be sound, so no copy replaces it.
+    Untried,
+    /// It did not open because of damage.
+    Damaged,
+    /// It was open until it was closed for a copy.
+    Sound,
+}
+
+pub async fn run(node: Arc<Node>, shut: Shut) {
     let mut copier = Copier {
         node: node.clone(),
         failed_donors: Vec::new(),
-        was_sound: false,
+        shut,
         had_donor_at: Instant::now(),
     };
     let mut last_failure = None;
@@ -112,8 +124,7 @@ struct Copier {
     node: Arc<Node>,
     /// The donors that have failed since the last copy that ended, oldest first.
     failed_donors: Vec<ServerId>,
-    /// Whether the store on the disk was open until this closed it for a copy.
-    was_sound: bool,
+    shut: Shut,
     /// When a try last ended that had found a donor.
     had_donor_at: Instant,
 }
@@ -122,10 +133,13 @@ impl Copier {
     async fn replace_store(&mut self, must_be_ahead: bool) -> Result<(), CopyError> {
         let (node, config) = (self.node.clone(), self.node.config.clone());
         let is_shut = node.applier.store().is_err() && Store::exists(&config.data_dir);
-        if is_shut && !self.was_sound {
+        if is_shut && self.shut != Shut::Sound {
             let mended = mend_store(&config.data_dir, &config.store, StorePeers::new(&node)).await;
-            if mended.is_ok() && self.open().await.is_ok() {
-                return Ok(());
+            if mended.is_ok() || self.shut == Shut::Untried {
+                let opened = self.open().await;
+                if self.shut != Shut::Damaged {
+                    return opened;
+                }
             }
         }
         let least_applied = node.applier.applied().max(1) + u64::from(must_be_ahead);
@@ -133,7 +147,10 @@ impl Copier {
             Ok(donor) => donor,
             Err(error) => {
                 // The old store may now be the best that the cluster has.
-                if is_shut && self.was_sound && self.had_donor_at.elapsed() > REPAIR_TIMEOUT {
+                if is_shut
+                    && self.shut == Shut::Sound
+                    && self.had_donor_at.elapsed() > REPAIR_TIMEOUT
+                {
                     self.open().await?;
                 }
                 return Err(error.into());
@@ -144,8 +161,12 @@ impl Copier {
             let _turn = node.applier.turn.lock().await;
             node.applier.discard()
         };
-        self.was_sound |= old.is_some();
+        if old.is_some() {
+            self.shut = Shut::Sound;
+        }
         blocking(move || drop(old)).await?;
+        let own = config.clone();
+        blocking(move || mark_as_own(&own)).await??;
 
         self.failed_donors.retain(|&failed| failed != donor);
         self.failed_donors.push(donor);
@@ -167,9 +188,17 @@ impl Copier {
         Ok(())
     }
 
-    async fn open(&mut self) -> Result<()> {
-        self.was_sound = false;
-        open_store(&self.node).await.map_err(OpenError::into_error)?;
+    async fn open(&mut self) -> Result<(), CopyError> {
+        let opened = open_store(&self.node).await;
+        let is_damaged = matches!(opened, Err(OpenError::Damaged(_)));
+        self.shut = if is_damaged { Shut::Damaged } else { Shut::Untried };
+        opened.map_err(|error| match error {
+            // Only an operator can mend the settings or the directory. A full disk may pass.
+            OpenError::Refused(error) if error.code == Code::InvalidArgument => {
+                CopyError::Misfit(error)
+            }
+            error => CopyError::Failed(error.into_error()),
+        })?;
         let mut progress = self.node.progress.lock();
         (progress.copying, progress.too_far_behind) = (None, false);
         Ok(())

@@ -1,8 +1,8 @@
 //! Makes a data directory one of a new cluster's first. Nothing else ever founds a cluster.
 
-use crate::{ReplicaConfig, Role, position::Position, raft::Files};
-use forkwood_store::{Command, NoPeers, Store};
-use forkwood_trees::{Code, Genesis, Result};
+use crate::{ReplicaConfig, Role, directory::mark_as_own, position::Position, raft::Files};
+use forkwood_store::{Command, Contents, NoPeers, Options, Store, Work};
+use forkwood_trees::{Code, Error, Genesis, Result};
 
 /// Creates a founding server's data. It blocks. A store that is there already is kept, and must be
 /// the same on every founder.
@@ -12,22 +12,60 @@ pub fn found(
     history_blocks: u64,
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<()> {
-    let role = config.me()?.role;
     let dir = &config.data_dir;
-    let files = Files::new(config);
-    let refuse = |why| Err(Code::InvalidArgument.because(format!("{} {why}", dir.display())));
-    if files.exist() {
-        return refuse("belongs to a voter already");
+    found_with(
+        config,
+        |options| Store::create(dir, genesis, history_blocks, options, progress),
+        |store| match store.genesis() == genesis {
+            true => Ok(()),
+            false => Err(refusal(config, "holds a store with another genesis")),
+        },
+    )
+}
+
+/// [`found`] with a store of the caller's making. `create` makes one with the options that it is
+/// given, if there is none, and `check` may refuse the store. After a crash, call it again.
+pub fn found_with(
+    config: &ReplicaConfig,
+    create: impl FnOnce(&Options) -> Result<()>,
+    check: impl FnOnce(&Store) -> Result<()>,
+) -> Result<()> {
+    let role = config.me()?.role;
+    let (dir, mut options) = (&config.data_dir, config.store.clone());
+    let claim = options.claim(dir)?;
+    let is_resumed = claim.resume(Work::Found, "")?;
+    let found = claim.inspect()?;
+    if found.is_a_servers() && !is_resumed {
+        return Err(refusal(
+            config,
+            "belongs to a server already, which must not be founded again",
+        ));
     }
-    if !Store::exists(dir) {
-        Store::create(dir, genesis, history_blocks, &config.store, progress)?;
+    if found.contents != Contents::Store {
+        found.check_is_vacant()?;
+        claim.begin(Work::Found, "")?;
+        if let Err(error) = create(&options) {
+            claim.clear()?;
+            return claim.finish().and(Err(error));
+        }
+    }
+    // Earlier releases left nothing else to know a follower by.
+    let had = Position::of_stamp(&Store::stamp_in(dir, &options)?, config);
+    if had.is_ok_and(|position| position.applied() > 1) {
+        return Err(refusal(
+            config,
+            &format!(
+                "has followed the cluster `{}`, which must not be founded again. A cluster that is \
+             restored from a backup needs a new name, as `forkwood init` gives it",
+                config.cluster
+            ),
+        ));
     }
     // Opening uses the rayon pool, which the caller may be part of. On the thread below it could
     // wait for ever for the very workers that wait for it.
-    let store = Store::open(dir, config.store.clone())?;
-    if store.genesis() != genesis {
-        return refuse("holds a store with another genesis");
-    }
+    let store = Store::open(dir, options)?;
+    check(&store)?;
+    claim.begin(Work::Found, "")?;
     let stamp = async {
         let stamp = Position::founding(config, &store).stamp();
         store.apply(stamp, &Command::Nothing, &NoPeers).await??;
@@ -38,7 +76,12 @@ pub fn found(
     let stamped = std::thread::scope(|scope| scope.spawn(|| runtime()?.block_on(stamp)).join());
     stamped.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
     if role == Role::Voter {
-        files.found()?;
+        Files::new(config).found()?;
     }
-    Ok(())
+    mark_as_own(config)?;
+    claim.finish()
+}
+
+fn refusal(config: &ReplicaConfig, why: &str) -> Error {
+    Code::InvalidArgument.because(format!("{} {why}", config.data_dir.display()))
 }

@@ -7,7 +7,7 @@
 //! replica, lifecycle, service, founding     the way in, and the answers to peers
 //! admin, voter, submit, confirm, feed       what needs Raft
 //! raft                                      one run of Raft, and the survey before it
-//! abridge, copy, scrub, agreement, reserve, gossip, store_peers, layers, relay
+//! abridge, copy, scrub, agreement, reserve, gossip, store_peers, layers, relay, directory
 //! node                                      the state that all tasks share
 //! peer, applier, log, read_index, roster, position, consensus, and the plain types
 //! ```
@@ -21,6 +21,7 @@ mod config;
 mod confirm;
 mod consensus;
 mod copy;
+mod directory;
 mod era;
 mod feed;
 mod founding;
@@ -53,7 +54,7 @@ mod unsettled;
 mod voter;
 
 pub use config::{Member, ReplicaConfig, Role, default_voters_file};
-pub use founding::found;
+pub use founding::{found, found_with};
 pub use load_reports::LoadReport;
 pub use peer::{ENTRY_BYTES_HEADER, RPC_MARK};
 pub use raft::verify_log;

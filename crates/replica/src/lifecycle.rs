@@ -3,7 +3,7 @@
 use crate::{
     ReplicaConfig, Role, agreement, confirm,
     consensus::Action,
-    copy, feed, gossip,
+    copy, directory, feed, gossip,
     node::{Node, blocking},
     position::Position,
     raft::Host,
@@ -26,15 +26,21 @@ pub async fn start(node: Arc<Host>) -> Result<()> {
     agreement::check_not_overruled(&node)?;
     agreement::check_not_diverged(&node)?;
     let config = node.config.clone();
-    blocking(move || finish_copy(&config.data_dir, &config.store.disk)).await??;
+    blocking(move || {
+        directory::check_is_own(&config)?;
+        finish_copy(&config.data_dir, &config.store)
+    })
+    .await??;
     if Store::is_to_be_spread(&node.config.data_dir, &node.config.store) {
         give_up_whole_base(&node.shared).await?;
     }
+    let mut shut = copy::Shut::Untried;
     // To copy a history takes long, so that is left to the task that copies states.
     if Store::exists(&node.config.data_dir) && !lacks_history(&node).await {
         match open_store(&node.shared).await {
             Err(OpenError::Damaged(error)) if node.config.members.len() > 1 => {
                 tracing::error!(%error, "the store is damaged; mending or copying it from a peer");
+                shut = copy::Shut::Damaged;
             }
             opened => opened.map_err(OpenError::into_error)?,
         }
@@ -54,7 +60,7 @@ pub async fn start(node: Arc<Host>) -> Result<()> {
     node.tasks.spawn(agreement::stop_when_overruled(node.shared.clone()));
     node.tasks.spawn(agreement::stop_when_diverged(node.shared.clone()));
     node.spawn(scrub::scrub_chain(node.shared.clone()));
-    node.spawn(copy::run(node.shared.clone()));
+    node.spawn(copy::run(node.shared.clone(), shut));
     node.spawn(feed::run(node.clone()));
     node.spawn(confirm::run(node.clone()));
     node.spawn(gossip::run(node.shared.clone()));

@@ -66,12 +66,17 @@ impl Position {
 
     /// Reads a store's stamp, and refuses a store that is not of this cluster.
     pub fn of(store: &Store, config: &ReplicaConfig) -> Result<Self> {
-        let (stamp, dir) = (store.stamp(), config.data_dir.display());
+        Self::of_stamp(&store.stamp(), config)
+    }
+
+    /// [`Position::of`] the store with this stamp.
+    pub fn of_stamp(stamp: &[u8], config: &ReplicaConfig) -> Result<Self> {
+        let dir = config.data_dir.display();
         if stamp.is_empty() {
             let message = format!("{dir} holds a store that was never part of a cluster");
             return Err(Code::InvalidArgument.because(message));
         }
-        let position = Self::from_stamp(&stamp)?;
+        let position = Self::from_stamp(stamp)?;
         if position.cluster != config.cluster {
             let (found, wanted) = (&position.cluster, &config.cluster);
             let message = format!("{dir} belongs to the cluster `{found}`, not to `{wanted}`");

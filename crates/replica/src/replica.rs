@@ -6,8 +6,9 @@ use crate::{
     raft::Host,
     service, submit,
 };
-use forkwood_store::{Command, Store, Verdict};
+use forkwood_store::{Claim, Command, Store, Verdict};
 use forkwood_trees::{AttemptId, BlockNumber, Code, Error, Result, ServerId};
+use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{
     runtime::{Handle, Runtime},
@@ -22,13 +23,15 @@ const READ_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Clone)]
 pub struct Replica {
     node: Arc<Host>,
-    _owner: Arc<Owner>,
+    owner: Arc<Owner>,
 }
 
 /// Replication has threads of its own, so that busy forks cannot delay a heartbeat or a commit.
 struct Owner {
     node: Arc<Host>,
     runtime: Option<Runtime>,
+    /// Held from before the first look at the directory until nothing more is done there.
+    claim: Mutex<Option<Arc<Claim>>>,
 }
 
 impl Drop for Owner {
@@ -43,8 +46,9 @@ impl Drop for Owner {
 impl Replica {
     /// Returns before the replica has caught up, which needs [`Replica::peer_routes`] to be
     /// served. On an empty directory it joins the cluster, and never founds one.
-    pub async fn start(config: ReplicaConfig) -> Result<Self> {
+    pub async fn start(mut config: ReplicaConfig) -> Result<Self> {
         config.me()?;
+        let claim = Mutex::new(Some(config.store.claim(&config.data_dir)?));
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads((cores / 2).clamp(2, 4))
@@ -52,9 +56,9 @@ impl Replica {
             .enable_all()
             .build()?;
         let node = Arc::new(Host::new(Node::new(config, runtime.handle().clone())?));
-        let owner = Arc::new(Owner { node: node.clone(), runtime: Some(runtime) });
+        let owner = Arc::new(Owner { node: node.clone(), runtime: Some(runtime), claim });
         joined(node.runtime.spawn(lifecycle::start(node.clone())).await)??;
-        Ok(Self { node, _owner: owner })
+        Ok(Self { node, owner })
     }
 
     /// For peers only: whoever reaches these can rewrite the log.
@@ -167,5 +171,6 @@ impl Replica {
     /// Hands over the leadership and closes the store. Serve the peer routes until it returns.
     pub async fn shutdown(&self) {
         lifecycle::shut_down(&self.node).await;
+        self.owner.claim.lock().take();
     }
 }

@@ -62,4 +62,4 @@ mod upkeep;
 pub use config::{Limits, ServerConfig};
 pub use config_upgrade::upgrade_config;
 pub use forkwood_replica::{Member, Role};
-pub use serve::{found, serve};
+pub use serve::{found, found_with, serve};

@@ -10,7 +10,8 @@ use crate::{
     tasks::{ControlThreads, Tasks},
     upkeep,
 };
-use forkwood_replica::Replica;
+use forkwood_replica::{Replica, ReplicaConfig};
+use forkwood_store::{Options, Store};
 use forkwood_trees::{Code, Genesis, HashKernel, Result};
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -29,9 +30,22 @@ pub fn found(
     history_blocks: u64,
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<()> {
+    forkwood_replica::found(&checked(config)?, genesis, history_blocks, progress)
+}
+
+/// [`found`] with a store of the caller's making, as in [`forkwood_replica::found_with`].
+pub fn found_with(
+    config: &ServerConfig,
+    create: impl FnOnce(&Options) -> Result<()>,
+    check: impl FnOnce(&Store) -> Result<()>,
+) -> Result<()> {
+    forkwood_replica::found_with(&checked(config)?, create, check)
+}
+
+fn checked(config: &ServerConfig) -> Result<ReplicaConfig> {
     config.validate()?;
     check_hash_kernel()?;
-    forkwood_replica::found(&config.replica_config()?, genesis, history_blocks, progress)
+    config.replica_config()
 }
 
 /// Runs a server until `shutdown` is ready, or until its replica can go on no longer.

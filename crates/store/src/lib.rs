@@ -69,9 +69,10 @@ pub use base::Spread;
 pub use chain::{ChainSummary, DEFAULT_HISTORY_BLOCKS, MAX_HISTORY_BLOCKS};
 pub use command::{Candidate, Command, LayerSource, Links, NoPeers, Setting, Verdict};
 pub use copy::{
-    CopyError, abandon_copy, copy_archive, copy_state, finish_copy, is_being_copied, lacks_archive,
-    mend_store,
+    CopyError, abandon_copy, back_up_state, copy_archive, copy_state, finish_copy, is_being_copied,
+    lacks_archive, mend_store,
 };
+pub use directory::{Claim, Contents, Inspected, RAFT, RAFT_LOG, Work};
 pub use fork::{Fork, ForkWatcher};
 pub use options::{Options, WINDOW_KEY_BYTES, memory_bytes};
 pub use owner::Owner;

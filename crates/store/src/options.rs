@@ -1,9 +1,11 @@
 //! One store's own settings. The history window is not among them: it belongs to the chain.
 
 use crate::base::Spread;
+use crate::directory::{Claim, DirectoryLock, Inspected};
 use forkwood_disk::{Disk, is_churning};
-use forkwood_trees::Write;
-use std::sync::Arc;
+use forkwood_trees::{Result, Write};
+use std::path::Path;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 use sysinfo::{CGroupLimits, Process, ProcessRefreshKind, ProcessesToUpdate, System};
 use tokio::sync::mpsc;
@@ -56,6 +58,8 @@ pub struct Options {
     /// Whether to begin an archive, which keeps every canonical block from then on readable. It
     /// needs a whole base. A store that has begun one goes on with it, whatever this says.
     pub archive: bool,
+    /// The caller's own lock on the directory, if it has one. [`Options::claim`] sets it.
+    pub claim: Weak<Claim>,
 }
 
 /// The memory of the machine or the container, from which default budgets are cut.
@@ -119,10 +123,32 @@ impl Options {
             spread: None,
             published_writes: None,
             archive: false,
+            claim: Weak::new(),
             hash_cache_bytes: (memory / 16).min(512 << 20),
             // At 64 MiB it reaches as far down as a full window of scattered writes has been.
             shortcut_bytes: (memory / 128).min(64 << 20),
         }
+    }
+
+    /// Locks `dir` for as long as the claim lives, and lets calls with these options work under that
+    /// lock, one at a time. A missing directory is made, unless the disk is only for reading.
+    pub fn claim(&mut self, dir: &Path) -> Result<Arc<Claim>> {
+        match Inspected::of(dir)? {
+            _ if dir.exists() => {}
+            missing if self.disk.is_read_only() => missing.check_has_store()?,
+            _ => self.disk.create_dir(dir)?,
+        }
+        let claim = Claim::new(dir, &self.disk)?;
+        self.claim = Arc::downgrade(&claim);
+        Ok(claim)
+    }
+
+    pub(crate) fn lock(&self, dir: &Path) -> Result<DirectoryLock> {
+        DirectoryLock::new(dir, &self.disk, &self.claim)
+    }
+
+    pub(crate) fn lock_store(&self, dir: &Path) -> Result<(DirectoryLock, Inspected)> {
+        DirectoryLock::of_store(dir, &self.disk, &self.claim)
     }
 
     /// Reads past the page cache while that is turning over, and is far too small for the base.

@@ -6,10 +6,9 @@ use crate::arguments::{
 };
 use crate::leaves::{self, GENESIS_FILE, ROOTS_FILE, Roots, import::create_store};
 use crate::{output, signals, target::Target, unfinished::Unfinished};
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use forkwood_client::read_settings;
-use forkwood_disk::Scratch;
-use forkwood_store::{Options, Store};
+use forkwood_store::{Options, Store, Work};
 use forkwood_trees::BlockNumber;
 use std::path::PathBuf;
 
@@ -48,7 +47,7 @@ impl Args {
     pub async fn run(self) -> Result<()> {
         let target = match (&self.cluster, &self.data) {
             (Some(config), _) => Target::Cluster(connect(config).await?),
-            (_, dir) => Target::embedded(dir.as_ref().expect("clap requires one"))?,
+            (_, dir) => Target::unchanged(dir.as_ref().expect("clap requires one"))?,
         };
         let snapshot = target.fork(self.block.map(BlockNumber)).await?;
         let block = snapshot.base().clone();
@@ -64,7 +63,6 @@ impl Args {
 
 impl ImportArgs {
     pub async fn run(self) -> Result<()> {
-        ensure!(!Store::exists(&self.data), "{} already holds a store", self.data.display());
         let existing = |name| Some(self.from.join(name)).filter(|file| file.exists());
         let mut genesis = match existing(GENESIS_FILE) {
             Some(file) => read_genesis(&file)?,
@@ -77,29 +75,35 @@ impl ImportArgs {
         let data = &self.data;
         let history_blocks = self.history_blocks.unwrap_or(default_history_blocks(&genesis));
         let has_roots = expected.is_some();
-        let scratch = Scratch::new(data, "import");
-        let scratch = scratch.with_context(|| format!("cannot create {}", data.display()))?;
+        let mut options = Options::default();
+        let claim = options.claim(data)?;
+        let source = std::path::absolute(&self.from)?.display().to_string();
+        if !claim.resume(Work::Import, &source)? {
+            claim.inspect()?.check_is_vacant()?;
+            claim.begin(Work::Import, &source)?;
+        }
+        claim.clear()?;
+        let scratch = claim.scratch()?;
         let import = {
-            let data = data.clone();
-            let genesis = genesis.clone();
+            let (data, genesis, options) = (data.clone(), genesis.clone(), options.clone());
             let scratch = scratch.path().to_owned();
             move || {
-                create_store(
-                    &self.from,
-                    &genesis,
-                    expected.as_ref(),
-                    &data,
-                    &scratch,
-                    history_blocks,
-                )
+                let (from, expected) = (&self.from, expected.as_ref());
+                create_store(from, &genesis, expected, &data, &scratch, history_blocks, &options)
             }
         };
-        signals::until_stopped(async { tokio::task::spawn_blocking(import).await? }).await?;
+        let imported = async { Ok(tokio::task::spawn_blocking(import).await?) };
+        let imported = signals::until_stopped(imported).await?;
         drop(scratch);
+        if imported.is_err() {
+            claim.clear()?;
+        }
+        claim.finish()?;
+        imported?;
         output::line(match has_roots {
             true => format!("Imported as block 0, with the roots of {ROOTS_FILE}:"),
             false => format!("Imported as block 0. There is no {ROOTS_FILE}, so compare these:"),
         })?;
-        show_trees(&Store::open(data, Options::default())?.tip().trees, &genesis)
+        show_trees(&Store::open(data, options)?.tip().trees, &genesis)
     }
 }

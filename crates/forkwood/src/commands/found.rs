@@ -2,12 +2,14 @@
 
 use crate::arguments::{default_history_blocks, history_blocks, read_genesis};
 use crate::{output, progress};
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use forkwood_cluster::layout;
+use forkwood_disk::Disk;
 use forkwood_server::ServerConfig;
-use forkwood_store::Store;
 use forkwood_store::load::{Seeded, StripeRoots, load_spread};
-use std::path::PathBuf;
+use forkwood_store::{Options, Store};
+use forkwood_trees::{Code, Genesis};
+use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -26,35 +28,45 @@ impl Args {
     pub fn run(self) -> Result<()> {
         let config = ServerConfig::load(&self.config)?;
         let beside_config = || self.config.with_file_name(layout::GENESIS_FILE);
-        let mut genesis = read_genesis(&self.genesis.unwrap_or_else(beside_config))?;
+        let genesis = read_genesis(&self.genesis.unwrap_or_else(beside_config))?;
         let (id, dir) = (config.id, config.data_dir.display());
-        // A restored or imported store is founded as it is.
-        if Store::exists(&config.data_dir) {
-            let store = Store::open(&config.data_dir, config.store_options())?;
-            let (held, kept) = (store.genesis(), store.chain().history_blocks);
-            ensure!(held.trees == genesis.trees, "{dir} has other trees, those of {:?}", held.name);
-            let as_asked = self.history_blocks.is_none_or(|asked| asked == kept);
-            ensure!(as_asked, "{dir} has --history-blocks {kept}");
-            genesis = held.clone();
-        }
         let history_blocks = self.history_blocks.unwrap_or(default_history_blocks(&genesis));
         let bar = progress::seeding(&genesis);
         let progress = |leaves| bar.set_position(leaves);
-        let roots = self.config.with_file_name(layout::ROOTS_FILE);
-        if roots.exists() && !Store::exists(&config.data_dir) {
-            let known = StripeRoots::from_bytes(&std::fs::read(&roots)?, &genesis);
-            let source =
-                Seeded::new(&genesis)?.knowing(known.with_context(|| roots.display().to_string())?);
-            let options = config.store_options();
-            let spread = config.spread.as_ref();
-            Store::create_with(&config.data_dir, &genesis, history_blocks, &options, |base| {
+        let create = |options: &Options| {
+            let source = source(&genesis, &self.config.with_file_name(layout::ROOTS_FILE))?;
+            Store::create_with(&config.data_dir, &genesis, history_blocks, options, |base| {
+                let spread = options.spread.as_ref();
                 load_spread(&options.disk, base, &genesis, &source, spread, &progress)
-            })?;
-        }
-        forkwood_server::found(&config, &genesis, history_blocks, &progress)?;
+            })
+        };
+        // A restored or imported store is founded as it is.
+        let check = |store: &Store| {
+            let (held, kept) = (store.genesis(), store.chain().history_blocks);
+            let why = if held.trees != genesis.trees {
+                format!("{dir} has other trees, those of {:?}", held.name)
+            } else if self.history_blocks.is_some_and(|asked| asked != kept) {
+                format!("{dir} has --history-blocks {kept}")
+            } else {
+                return Ok(());
+            };
+            Err(Code::InvalidArgument.because(why))
+        };
+        forkwood_server::found_with(&config, create, check)?;
         drop(bar);
         output::line(format_args!(
             "Server {id} is founded in {dir}. Start it with `forkwood serve`."
         ))
     }
+}
+
+/// The seeded leaves, with the roots of their stripes if that file is there.
+fn source(genesis: &Genesis, roots: &Path) -> forkwood_trees::Result<Seeded> {
+    let source = Seeded::new(genesis)?;
+    if !roots.try_exists()? {
+        return Ok(source);
+    }
+    let known = StripeRoots::from_bytes(&Disk::read_only().read(roots)?, genesis)
+        .map_err(|error| error.code.because(format!("{}: {}", roots.display(), error.message)))?;
+    Ok(source.knowing(known))
 }

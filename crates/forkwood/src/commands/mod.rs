@@ -17,6 +17,7 @@ mod init;
 mod issue;
 mod leaf;
 mod proof;
+mod restore;
 mod rewind;
 mod run;
 mod serve;
@@ -82,7 +83,7 @@ pub enum Command {
     /// Copy a running cluster's state into a directory, and verify it
     Backup(backup::Args),
     /// Make a verified data directory from a backup
-    Restore(backup::RestoreArgs),
+    Restore(restore::Args),
     /// Write a block's leaves as CSV files
     Export(export::Args),
     /// Make a store from leaves in CSV files

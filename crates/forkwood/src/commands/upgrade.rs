@@ -3,7 +3,7 @@
 use crate::{output, setup::upgrade};
 use anyhow::{Context, Result};
 use forkwood_server::{ServerConfig, upgrade_config};
-use forkwood_store::Store;
+use forkwood_store::{Contents, Inspected, Spread};
 use forkwood_trees::Code;
 use std::path::{Path, PathBuf};
 
@@ -28,7 +28,9 @@ impl Args {
         }
         let config = ServerConfig::load(path)?;
         let dir = config.data_dir.display();
-        if !Store::exists(&config.data_dir) {
+        let found = Inspected::of(&config.data_dir)?;
+        found.check_is_finished()?;
+        if matches!(found.contents, Contents::Empty | Contents::OtherFiles) {
             return output::line(format_args!("{dir} holds no store, so it needs no upgrade."));
         }
         let is_incomplete = |error: &anyhow::Error| {
@@ -36,11 +38,14 @@ impl Args {
                 .downcast_ref()
                 .is_some_and(|error: &forkwood_trees::Error| error.code == Code::Corrupt)
         };
+        let has_only_copy = |spread: &Spread| spread.copies == 1 && !spread.holds.is_empty();
+        let advice = match config.spread.as_ref().is_some_and(has_only_copy) {
+            true => "no other server has this one's parts: go back to the release that wrote them",
+            false => "start this server as it is: it will copy the state from a peer",
+        };
         report(&config.data_dir).map_err(|error| {
             match is_incomplete(&error) && config.members.len() > 1 {
-                true => {
-                    error.context("start this server as it is: it will copy the state from a peer")
-                }
+                true => error.context(advice),
                 false => error,
             }
         })

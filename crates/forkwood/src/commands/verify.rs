@@ -28,9 +28,12 @@ impl Args {
             let (first, last) = blocks.into_inner();
             output::line(format_args!("So is its archive of blocks {first} to {last}."))?;
         }
-        if parts > 1 {
-            let held = parts_held.len();
-            output::line(format_args!("It holds {held} of {parts} parts; verify the others too."))?;
+        let held = parts_held.len();
+        if held < parts.into() {
+            let ids = Vec::from_iter(parts_held.iter().map(|part| part.0));
+            output::line(format_args!(
+                "It holds {held} of {parts} parts, {ids:?}; verify the others too."
+            ))?;
         }
         Ok(())
     }

@@ -31,6 +31,7 @@ pub fn create_store(
     data: &Path,
     scratch: &Path,
     history_blocks: u64,
+    options: &Options,
 ) -> Result<()> {
     for name in expected.iter().flat_map(|expected| expected.trees.keys()) {
         genesis
@@ -39,15 +40,11 @@ pub fn create_store(
     }
     let staged = stage(from, genesis, scratch)?;
     let bar = progress::bar("Loading leaves", staged.0.iter().map(StagedTree::size).sum());
-    let options = Options::default();
-    Ok(Store::create_with(data, genesis, history_blocks, &options, |base| {
+    Ok(Store::create_with(data, genesis, history_blocks, options, |base| {
         let trees = load(&options.disk, base, genesis, &staged, &|done| bar.set_position(done))?;
         match expected.and_then(|expected| difference(genesis, &trees, expected)) {
             None => Ok(trees),
-            Some(difference) => {
-                options.disk.empty_dir(base)?;
-                Err(Code::InvalidArgument.because(difference))
-            }
+            Some(difference) => Err(Code::InvalidArgument.because(difference)),
         }
     })?)
 }

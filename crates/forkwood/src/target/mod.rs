@@ -3,6 +3,7 @@
 mod embedded;
 mod proposals;
 
+use crate::stopped::open_unchanged;
 use forkwood_client::Client;
 use forkwood_disk::Disk;
 use forkwood_store::{Options, Share, Store};
@@ -10,6 +11,7 @@ use forkwood_trees::{Answer, BlockNumber, Code, ExpectedRoots, Genesis, Header, 
 use forkwood_trees::{ChangesPage, TreeChanges, TreeId};
 use futures::future::{BoxFuture, FutureExt, try_join_all};
 use std::{path::Path, sync::Arc};
+use tempfile::TempDir;
 
 #[derive(Clone)]
 pub enum Target {
@@ -17,6 +19,8 @@ pub enum Target {
         store: Store,
         /// A server's store or a backup of one, whose chain only its cluster may change.
         replicated: bool,
+        /// Where `store` is, if it is an upgraded copy.
+        _copy: Option<Arc<TempDir>>,
     },
     Cluster(Client),
 }
@@ -27,13 +31,35 @@ pub enum Fork {
 }
 
 impl Target {
+    /// Opens an embedded store for use, and a cluster's data as [`Target::unchanged`] does.
     pub fn embedded(dir: &Path) -> Result<Self> {
+        // A store that is write-protected can still be read.
+        if !is_writable(dir) || !Store::stamp_in(dir, &Options::default())?.is_empty() {
+            return Self::unchanged(dir);
+        }
         crate::setup::upgrade(dir)?;
-        // A backup is often write-protected, and can still be read.
-        let is_writable = rustix::fs::access(dir, rustix::fs::Access::WRITE_OK).is_ok();
-        let disk = if is_writable { Disk::default() } else { Disk::read_only() };
-        let store = Store::open(dir, Options { disk, ..Options::default() })?;
-        Ok(Self::Embedded { replicated: !store.stamp().is_empty(), store })
+        let store = Store::open(dir, Options::default())?;
+        Ok(Self::Embedded { replicated: false, store, _copy: None })
+    }
+
+    /// Opens a store to read it. It leaves a backup as it is, and upgrades nothing in place.
+    pub fn unchanged(dir: &Path) -> Result<Self> {
+        let mut reading = Options { disk: Disk::read_only(), ..Options::default() };
+        let claim = reading.claim(dir)?;
+        let found = claim.inspect()?;
+        found.check_has_store()?;
+        let is_replicated = !Store::stamp_in(dir, &reading)?.is_empty();
+        let (store, copy) = if Store::needs_upgrade(dir) {
+            let copy = TempDir::with_prefix("forkwood-")?;
+            (open_unchanged(dir, reading, copy.path())?, Some(Arc::new(copy)))
+        } else if is_writable(dir) && (found.is_a_servers() || !is_replicated) {
+            // It may have crashed, and then has to finish what it was doing.
+            drop(claim);
+            (Store::open(dir, Options::default())?, None)
+        } else {
+            (Store::open(dir, reading)?, None)
+        };
+        Ok(Self::Embedded { replicated: is_replicated, store, _copy: copy })
     }
 
     pub fn genesis(&self) -> &Genesis {
@@ -102,6 +128,10 @@ impl Target {
             _ => Ok(()),
         }
     }
+}
+
+fn is_writable(dir: &Path) -> bool {
+    rustix::fs::access(dir, rustix::fs::Access::WRITE_OK).is_ok()
 }
 
 impl Fork {

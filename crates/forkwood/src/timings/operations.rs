@@ -43,7 +43,7 @@ pub async fn run(setup: &Setup, dir: &Path) -> Result<Vec<Row>> {
         let mut access = match name {
             "library" => {
                 let store = Store::open(&data, Options::default())?;
-                AccessPath::Direct(Target::Embedded { store, replicated: false }, None)
+                AccessPath::Direct(Target::Embedded { store, replicated: false, _copy: None }, None)
             }
             "client" => {
                 let cluster = cluster.insert(setup.cluster(dir.path(), HISTORY_BLOCKS).await?);

@@ -2,14 +2,12 @@
 
 use crate::{ReplicaConfig, log::Log};
 use forkwood_disk::Disk;
+use forkwood_store::{RAFT, RAFT_LOG as LOG};
 use std::{
     io,
     path::{Path, PathBuf},
 };
 
-const RAFT: &str = "raft";
-/// The segments.
-const LOG: &str = "log";
 /// The last log that failed a checksum, for an operator to look at.
 const DAMAGED_LOG: &str = "damaged-log";
 /// An empty file. Without it, the voter knows that it has lost a log since it was last caught up.
@@ -31,11 +29,6 @@ impl Files {
         }
     }
 
-    /// Whether a voter was founded here, or has run here.
-    pub fn exist(&self) -> bool {
-        self.dir.exists()
-    }
-
     /// An empty log that is known to have lost nothing.
     pub fn found(&self) -> io::Result<()> {
         self.disk.create_dir(&self.dir.join(LOG))?;
@@ -45,7 +38,7 @@ impl Files {
     /// Sets a damaged log aside and starts an empty one, which the peers will fill.
     pub fn open_log(&self) -> io::Result<Log> {
         let path = self.dir.join(LOG);
-        if !path.exists() {
+        if !path.try_exists()? {
             self.mark_lost()?;
         }
         match Log::open(&self.disk, &path, self.segment_bytes) {
@@ -78,5 +71,5 @@ impl Files {
 /// Checks every record of a stopped voter's log. Any other data directory has none, and passes.
 pub fn verify_log(data_dir: &Path) -> io::Result<()> {
     let path = data_dir.join(RAFT).join(LOG);
-    if path.exists() { crate::log::verify(&Disk::default(), &path) } else { Ok(()) }
+    if path.try_exists()? { crate::log::verify(&Disk::default(), &path) } else { Ok(()) }
 }

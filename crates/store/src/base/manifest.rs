@@ -5,8 +5,10 @@
 use super::PartId;
 use super::ages::{LogEnd, Salt};
 use crate::record::{self, CHECKSUM_BYTES};
+use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Code, Error, Result};
 use serde::{Deserialize, Serialize};
+use std::path::Path;
 
 pub const FILE_NAME: &str = "manifest";
 const MAGIC: &[u8; 8] = b"FKWDBASE";
@@ -70,6 +72,12 @@ impl Manifest {
 /// The format's version, and the content that follows it.
 pub fn open(sector: &[u8], part: PartId) -> Result<(u32, &[u8])> {
     record::open_versioned(sector, MAGIC).ok_or_else(|| damaged(part))
+}
+
+/// Whether the part in `dir` has a sound manifest that release 0.1.0 wrote.
+pub fn has_format_1(disk: &Disk, dir: &Path, id: PartId) -> bool {
+    let sector = disk.read(&dir.join(FILE_NAME)).unwrap_or_default();
+    open(&sector, id).is_ok_and(|(version, _)| version == 1)
 }
 
 pub fn damaged(part: PartId) -> Error {

@@ -6,7 +6,6 @@
 use crate::Options;
 use crate::archive::{Archive, BaseFile, GoOn, Held, Seed, Span};
 use crate::chain::Chain;
-use crate::directory::lock_store;
 use crate::layer::Layer;
 use crate::peers::copy::{ArchiveRequest, LentSpan};
 use crate::peers::{Link, Peers, Request, with_link};
@@ -33,7 +32,7 @@ pub fn lacks_archive(dir: &Path, options: &Options) -> Result<bool> {
     if !Archive::exists(dir) {
         return Ok(options.archive);
     }
-    let _lock = lock_store(dir)?;
+    let _lock = options.lock_store(dir)?;
     let store = Stopped::open(&options.disk, dir)?;
     let archive = Archive::open(&options.disk, dir, store.chain.read().genesis()?)?;
     Ok(archive.span_reaching(store.base.folded())?.is_none())
@@ -50,13 +49,15 @@ pub async fn copy_archive(
     peers: Arc<dyn Peers>,
     fetched: impl Fn(u64) + Send + Sync + 'static,
 ) -> Result<bool> {
-    let (dir, disk) = (dir.to_owned(), options.disk.clone());
+    let (dir, options) = (dir.to_owned(), options.clone());
     with_link(peers, move |link| {
         let offers = Offer::ask_all(link)?;
         if offers.is_empty() {
             return Ok(false);
         }
-        let _lock = lock_store(&dir)?;
+        let (_lock, found) = options.lock_store(&dir)?;
+        let disk = options.disk;
+        found.mark_history(&disk, Archive::exists(&dir))?;
         let store = Stopped::open(&disk, &dir)?;
         let archive = &Archive::open(&disk, &dir, store.chain.read().genesis()?)?;
         archive.check_is_of_chain(|block| store.state().header_if_had(block))?;

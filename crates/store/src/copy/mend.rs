@@ -1,6 +1,6 @@
 //! Fetching the few layers that keep a stopped store from opening, which spares it a whole copy.
 
-use crate::directory::{Paths, lock_store};
+use crate::directory::Paths;
 use crate::layer::Layer;
 use crate::layer::files::LayerFiles;
 use crate::layer::set::LayerSet;
@@ -17,10 +17,10 @@ use std::sync::Arc;
 /// Fetches the layers without which the store in `dir` does not open, and checks them against its
 /// roots. It fails if the store has other such damage, or no peer has them.
 pub async fn mend_store(dir: &Path, options: &Options, peers: Arc<dyn Peers>) -> Result<()> {
-    let (dir, disk) = (dir.to_owned(), options.disk.clone());
+    let (dir, options) = (dir.to_owned(), options.clone());
     with_link(peers, move |link| {
-        let _lock = lock_store(&dir)?;
-        let paths = Paths::of(&dir);
+        let _lock = options.lock_store(&dir)?;
+        let (disk, paths) = (options.disk, Paths::of(&dir));
         let files = LayerFiles::at(&disk, &paths.layers);
         files.create_dir()?;
         let fetched = RefCell::new(Vec::new());

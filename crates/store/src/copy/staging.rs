@@ -5,20 +5,15 @@
 //! the moving is repeated after a crash.
 
 use crate::base::index::KEYS;
-use crate::directory::{CHAIN_INDEX, Paths, lock};
+use crate::directory::{CHAIN_INDEX, CHECKED, INCOMING, PROGRESS, Paths};
 use crate::layer::files::LayerFiles;
+use crate::options::Options;
 use crate::peers::{decode, encode};
 use crate::record;
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Result};
 use serde::{Serialize, de::DeserializeOwned};
 use std::path::{Path, PathBuf};
-
-/// The name under which a copy is made: in the data directory, in `base/` and in `layers/`.
-const INCOMING: &str = "incoming";
-const PROGRESS: &str = "progress";
-/// Lists the layers of the checked copy.
-const CHECKED: &str = "checked";
 
 pub(super) struct Staging<'a> {
     disk: &'a Disk,
@@ -33,12 +28,13 @@ pub fn is_being_copied(dir: &Path) -> bool {
 }
 
 /// Puts a checked copy in place, if a crash interrupted that. It needs no peer, and blocks.
-pub fn finish_copy(dir: &Path, disk: &Disk) -> Result<()> {
-    if !dir.join(INCOMING).join(CHECKED).exists() {
+pub fn finish_copy(dir: &Path, options: &Options) -> Result<()> {
+    if !dir.join(INCOMING).join(CHECKED).try_exists()? {
         return Ok(());
     }
-    let _lock = lock(dir)?;
-    Staging::new(disk, dir).install_if_checked().map(drop)
+    let lock = options.lock(dir)?;
+    lock.inspect()?;
+    Staging::new(&options.disk, dir).install_if_checked().map(drop)
 }
 
 /// Deletes an unfinished copy that the open store in `dir` turned out not to need. It blocks.

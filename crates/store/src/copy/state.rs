@@ -6,7 +6,6 @@ use super::{CHUNK_BYTES, PartCopy, PartProgress, Workers};
 use crate::base::PartId;
 use crate::base::manifest::{self, Manifest};
 use crate::chain_log::ChainLog;
-use crate::directory::lock;
 use crate::layer::files::LayerFiles;
 use crate::layer::set::LayerSet;
 use crate::peers::copy::{CopyRequest, DonorKind, LentFile, Rest, SessionId, Start};
@@ -14,7 +13,7 @@ use crate::peers::{Link, Peers, with_link};
 use crate::piece::{Donors, Proved};
 use crate::stopped::Stopped;
 use crate::stored::StoredState;
-use crate::{ChainSummary, Options};
+use crate::{ChainSummary, Options, Spread};
 use forkwood_trees::{BlockNumber, Code, Error, Genesis, Result, ServerId, TreeId, TreeState};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -50,6 +49,9 @@ struct Progress {
 enum Purpose {
     /// A holder fetches its parts later, while it serves, and keeps those that it has.
     Join,
+    /// The copy ends with the chain that the donor has during this call, whatever an earlier one
+    /// left.
+    Backup,
     /// The copy gets all that it is to hold, however the donor's base is cut.
     Restore,
 }
@@ -96,6 +98,19 @@ pub async fn copy_state(
     with_link(peers, move |link| copy(&dir, &options, link, donor, &fetched, Purpose::Join)).await
 }
 
+/// [`copy_state`] for a copy that must have all that the donor had when this call began.
+pub async fn back_up_state(
+    dir: &Path,
+    options: &Options,
+    peers: Arc<dyn Peers>,
+    donor: ServerId,
+    fetched: impl Fn(u64) + Send + Sync + 'static,
+) -> Result<ChainSummary> {
+    let (dir, options) = (dir.to_owned(), options.clone());
+    let back_up = move |link: &Link| copy(&dir, &options, link, donor, &fetched, Purpose::Backup);
+    with_link(peers, back_up).await.map_err(CopyError::into_error)
+}
+
 /// [`crate::restore_state`] from the only server of `from`, whose id is 0.
 pub(crate) async fn restore(
     dir: &Path,
@@ -129,13 +144,14 @@ fn copy(
     purpose: Purpose,
 ) -> Result<ChainSummary, CopyError> {
     options.disk.create_dir(dir)?;
-    let _lock = lock(dir)?;
+    let lock = options.lock(dir)?;
+    lock.inspect()?.check_is_mounted()?;
     let staging = Staging::new(&options.disk, dir);
-    if staging.install_if_checked()? {
+    if staging.install_if_checked()? && purpose == Purpose::Join {
         return Ok(Stopped::open(&options.disk, dir)?.chain.read().summary());
     }
     let saved: Option<Progress> = read_progress(&options.disk, &staging.progress_path());
-    let saved = saved.filter(|_| purpose == Purpose::Join);
+    let saved = saved.filter(|_| purpose != Purpose::Restore);
     let session = saved.as_ref().map_or_else(rand::random, |saved| saved.session);
     let copy = StateCopy {
         options,
@@ -164,7 +180,7 @@ impl StateCopy<'_> {
         };
         let progress = match saved.filter(fits) {
             Some(saved) if is_lent => self.fetch(saved)?,
-            Some(saved) if saved.has_window => saved,
+            Some(saved) if saved.has_window && purpose == Purpose::Join => saved,
             // The next try draws another id, and a donor has room for only a few sessions.
             _ => self.fetch(self.start(purpose).inspect_err(|_| self.borrower.end_session())?)?,
         };
@@ -183,7 +199,9 @@ impl StateCopy<'_> {
         let parts = self.options.spread.as_ref().map_or(donors_parts, |spread| spread.parts);
         let held = match (&self.options.spread, purpose) {
             (None, _) => (1..=parts).map(PartId).collect(),
-            (Some(spread), Purpose::Restore) => spread.holds.iter().copied().collect(),
+            (Some(spread), Purpose::Backup | Purpose::Restore) => {
+                spread.holds.iter().copied().collect()
+            }
             (Some(spread), Purpose::Join) => {
                 match donor {
                     DonorKind::Archive => {
@@ -193,7 +211,7 @@ impl StateCopy<'_> {
                     DonorKind::Whole if spread.from_whole_base => {}
                     _ => spread.check_fits(donors_parts).map_err(CopyError::Misfit)?,
                 }
-                Vec::new()
+                self.parts_of_format_1(spread)?
             }
         };
         self.staging.start_afresh()?;
@@ -209,6 +227,23 @@ impl StateCopy<'_> {
         };
         self.save(&progress)?;
         Ok(progress)
+    }
+
+    /// The holder's parts that an upgrade has left as they were. Beside a new top no release could
+    /// read them, so the copy takes the old store's place only together with their replacements.
+    fn parts_of_format_1(&self, spread: &Spread) -> Result<Vec<PartId>, CopyError> {
+        let is_old = |id: &PartId| {
+            let dir = self.staging.old.base.join(id.to_string());
+            manifest::has_format_1(&self.options.disk, &dir, *id)
+        };
+        let old = Vec::from_iter((1..=spread.parts).map(PartId).filter(is_old));
+        if spread.copies == 1 && !old.is_empty() {
+            return Err(CopyError::Misfit(Code::InvalidArgument.because(
+                "this server's data could not be upgraded, and has the only copy of its parts; go \
+                 back to release 0.1.0, which can mend it, and upgrade again",
+            )));
+        }
+        Ok(old)
     }
 
     fn fetch(&self, progress: Progress) -> Result<Progress> {

@@ -10,7 +10,7 @@ use crate::archive::Archive;
 use crate::base::index::KEYS;
 use crate::base::manifest::{self, Manifest};
 use crate::base::{Base, PartId};
-use crate::directory::{BASE, lock_store};
+use crate::directory::BASE;
 use crate::peers::{Cut, Link, Report, Request};
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use parking_lot::Mutex;
@@ -40,7 +40,7 @@ pub(crate) fn give_up_whole_base(
     me: ServerId,
     link: &Link,
 ) -> Result<()> {
-    let _lock = lock_store(dir)?;
+    let _lock = options.lock_store(dir)?;
     let whole = || Code::InvalidArgument.because("the settings do not spread the base");
     let spread = options.spread.as_ref().ok_or_else(whole)?;
     if options.archive || Archive::exists(dir) {

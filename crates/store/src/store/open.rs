@@ -8,9 +8,7 @@ use crate::block::Block;
 use crate::chain::{Chain, Event, check_history};
 use crate::chain_log::ChainLog;
 use crate::copy::CopySessions;
-use crate::directory::{
-    BASE, CHAIN, CHAIN_DRAFT, DirectoryLock, Paths, holds_store, lock, lock_store,
-};
+use crate::directory::{BASE, CHAIN, CHAIN_DRAFT, Contents, DirectoryLock, Inspected, Paths};
 use crate::layer::files::LayerFiles;
 use crate::layer::links::NodePointer;
 use crate::load::{Seeded, load_spread};
@@ -20,6 +18,7 @@ use crate::stopped::Stopped;
 use crate::storage::Storage;
 use crate::stored::StoredState;
 use crate::trail::TrailedBlock;
+use forkwood_disk::Disk;
 use forkwood_trees::{Code, Error, Genesis, Result, TreeState};
 use parking_lot::RwLock;
 use std::path::Path;
@@ -44,12 +43,21 @@ impl OpenError {
 }
 
 impl Store {
-    /// Whether `dir` holds a store. One whose creation was cut short does not count.
+    /// Whether `dir` holds a store. One whose creation was cut short does not count, and neither
+    /// does one that cannot be looked at: [`Store::create`] refuses that.
     pub fn exists(dir: &Path) -> bool {
-        holds_store(dir)
+        dir.join(CHAIN).exists()
     }
 
-    /// Makes a store at block 0. `progress` is told the number of leaves loaded so far.
+    /// [`Store::stamp`] of the stopped store in `dir`, of any format. It reads only the chain.
+    pub fn stamp_in(dir: &Path, options: &Options) -> Result<Vec<u8>> {
+        let disk = Disk::read_only();
+        let _lock = DirectoryLock::of_store(dir, &disk, &options.claim)?;
+        Ok(ChainLog::open(&disk, &dir.join(CHAIN), LayerFiles::new(&disk, dir))?.0.stamp())
+    }
+
+    /// Makes a store at block 0, and replaces nothing but a creation that was cut short. `progress`
+    /// is told the number of leaves loaded so far.
     pub fn create(
         dir: &Path,
         genesis: &Genesis,
@@ -77,20 +85,16 @@ impl Store {
         check_history(history_blocks)?;
         let disk = &options.disk;
         disk.create_dir(dir)?;
-        let _lock = lock(dir)?;
-        if Self::exists(dir) {
-            let message = format!("{} already holds a store", dir.display());
-            return Err(Code::InvalidArgument.because(message));
+        let lock = options.lock(dir)?;
+        let found = lock.inspect()?;
+        found.check_is_vacant()?;
+        if found.contents == Contents::CutCreation {
+            lock.clear()?;
         }
-        let layers = LayerFiles::new(disk, dir);
+        let (draft, layers) = (dir.join(CHAIN_DRAFT), LayerFiles::new(disk, dir));
+        let (chain_log, _) = ChainLog::open(disk, &draft, layers.clone())?;
         layers.create_dir()?;
         let trees = load(&dir.join(BASE))?;
-
-        let draft = dir.join(CHAIN_DRAFT);
-        if draft.exists() {
-            disk.remove(&draft)?;
-        }
-        let (chain_log, _) = ChainLog::open(disk, &draft, layers)?;
         let genesis = Box::new(genesis.clone());
         chain_log.add(Event::Founded { genesis, trees, history_blocks }, Vec::new(), None);
         chain_log.sync()?;
@@ -106,20 +110,26 @@ impl Store {
 
     /// [`Store::open`] for a caller that can replace a damaged store.
     pub fn open_if_sound(dir: &Path, options: Options) -> Result<Self, OpenError> {
-        let lock = lock_store(dir).map_err(OpenError::Refused)?;
+        let (lock, found) = options.lock_store(dir).map_err(OpenError::Refused)?;
         // Only this directory's files are read, so `Corrupt` can mean nothing but damage to them.
-        Self::open_locked(dir, options, lock).map_err(|error| match error.code {
+        Self::open_locked(dir, options, lock, &found).map_err(|error| match error.code {
             Code::Corrupt => OpenError::Damaged(error),
             _ => OpenError::Refused(error),
         })
     }
 
-    fn open_locked(dir: &Path, options: Options, lock: DirectoryLock) -> Result<Self> {
+    fn open_locked(
+        dir: &Path,
+        options: Options,
+        lock: DirectoryLock,
+        found: &Inspected,
+    ) -> Result<Self> {
         crate::store::upgrade::upgrade_logging(&options.disk, dir)?;
         let (Stopped { base, chain, files: layer_files, layer_set, .. }, chain_log) =
             Stopped::with_chain_log(&options.disk, &Paths::of(dir), &|_, _, opened| opened)?;
         let remote = options.spread.clone().map(|spread| Arc::new(Remote::new(spread, &options)));
         let base = base.placed(remote.clone().map(|remote| remote as _), Archive::exists(dir))?;
+        found.mark_history(&options.disk, Archive::exists(dir))?;
         let archived = (options.archive || Archive::exists(dir)).then(|| {
             if options.spread.is_some() {
                 return Err(Code::InvalidArgument.because("an archive needs a whole base"));
@@ -128,6 +138,7 @@ impl Store {
             outside_runtime(|| Archived::open(&options.disk, dir, state))
         });
         let archived = archived.transpose()?;
+        found.mark_history(&options.disk, archived.is_some())?;
         let (chain, layers) = (chain.into_inner(), layer_set.layers);
         if let Some(fault) = &base.part_fault {
             tracing::warn!("{}; the part will be fetched again", fault.message);

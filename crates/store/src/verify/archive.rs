@@ -11,9 +11,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 impl Stopped {
     /// Returns the blocks that it has checked. `progress` starts again for each span, in blocks.
+    /// With `must_reach`, the history has to go on to the base.
     pub(crate) fn verify_archive(
         &self,
         dir: &Path,
+        must_reach: bool,
         progress: &(dyn Fn(u64, u64) + Sync),
     ) -> Result<Vec<RangeInclusive<BlockNumber>>> {
         if !Archive::exists(dir) {
@@ -21,7 +23,11 @@ impl Stopped {
         }
         let archive = Archive::open(&Disk::read_only(), dir, self.chain.read().genesis()?)?;
         archive.lasting_damage().map_or(Ok(()), Err)?;
-        archive.span_reaching(self.base.folded())?;
+        let folded = self.base.folded();
+        if archive.span_reaching(folded)?.is_none() && must_reach {
+            let why = format!("its history ends before block {folded}, at which its state begins");
+            return Err(Code::Corrupt.because(why));
+        }
         let oldest = self.chain.read().oldest().number;
         let mut checked = Vec::new();
         // An archive can be ahead of a store that was replaced, whose chain then cannot vouch for

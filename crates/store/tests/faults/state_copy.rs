@@ -4,7 +4,9 @@ use crate::history::{History, applied, falsify_first_note, flip, options, quick_
 use crate::net::{Hook, Net, eventually};
 use forkwood_disk::Simulator;
 use forkwood_store::peers::Lane;
-use forkwood_store::{CopyError, Options, Spread, Store, copy_state, finish_copy, restore_state};
+use forkwood_store::{
+    CopyError, Options, Spread, Store, back_up_state, copy_state, finish_copy, restore_state,
+};
 use forkwood_trees::{Code, Field, Result, ServerId};
 use std::path::Path;
 use std::sync::Arc;
@@ -132,7 +134,7 @@ async fn a_power_cut_at_any_point_of_a_copy_leaves_the_old_store_or_the_new() {
         donors.history.run_to(&donors.stores[0], applied(&donors.stores[0]) + 6).await;
 
         let options = quick_options(image.path());
-        finish_copy(image.path(), &options.disk).unwrap();
+        finish_copy(image.path(), &options).unwrap();
         let store = Store::open(image.path(), options.clone()).unwrap();
         donors.history.check(&store, 29).await;
         if applied(&store) == 4 {
@@ -143,6 +145,32 @@ async fn a_power_cut_at_any_point_of_a_copy_leaves_the_old_store_or_the_new() {
             drop(store);
         }
         donors.check(image.path()).await;
+        if finished {
+            break;
+        }
+    }
+    donors.net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_that_was_cut_short_at_any_point_ends_with_all_that_its_donor_has_by_then() {
+    let donors = Donors::new(18, 300, 300).await;
+    let back_up = async |dir: &Path, options: &Options, donor| {
+        back_up_state(dir, options, donors.net.peers_of(ServerId(3)), ServerId(donor), |_| ()).await
+    };
+    for calls in (0..).step_by(29) {
+        let (dir, image) = (tempdir().unwrap(), tempdir().unwrap());
+        let simulator = Simulator::new(dir.path()).unwrap();
+        simulator.cut_power_after(calls);
+        let finished = back_up(dir.path(), &options(simulator.disk()), 1).await.is_ok();
+        simulator.crash_image(image.path(), calls).unwrap();
+        // The second donor has kept no layers for this copy.
+        for store in donors.stores.iter().rev() {
+            donors.history.run_to(store, applied(&donors.stores[0]) + 8).await;
+        }
+        back_up(image.path(), &quick_options(image.path()), 2).await.unwrap();
+        let stamp = Store::stamp_in(image.path(), &Options::default()).unwrap();
+        assert_eq!(stamp, donors.stores[1].stamp(), "cut after {calls} calls");
         if finished {
             break;
         }

@@ -4,14 +4,19 @@
 //! chain's roots. Only then does a marker say that they replace the old files. A crash before the
 //! marker leaves a directory of format 1, and after it the replacing is repeated. The key indexes
 //! are not converted, but built again from the leaves.
+//!
+//! Release 0.1.0 knows nothing of the marker, and opens the store until its top is replaced. So the
+//! top goes first, and until then the drafts count only if they still fit the chain.
 
 mod layer;
 mod part;
 mod record;
 
 use crate::base::PartId;
+use crate::base::manifest::{self, Manifest};
+use crate::base::part::open_file;
 use crate::chain_log::ChainLog;
-use crate::directory::{BASE, CHAIN, lock_store};
+use crate::directory::{BASE, CHAIN, DirectoryLock};
 use crate::layer::files::{LAYERS, LayerFiles};
 use crate::stopped::Stopped;
 use crate::store::Store;
@@ -19,8 +24,10 @@ use crate::verify::Verified;
 use forkwood_disk::Disk;
 use forkwood_trees::{Code, Genesis, Result};
 use rayon::prelude::*;
-use std::os::unix::fs::symlink;
+use std::fs::Permissions;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
+use std::sync::Weak;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 const DRAFT_EXTENSION: &str = "format-2";
@@ -44,16 +51,24 @@ impl Store {
     /// It needs room for a second copy of the base and the layers. After a crash, call it again. If
     /// the old files do not match their roots, the error is `Corrupt` and they stay as they are.
     pub fn upgrade(dir: &Path, disk: &Disk, progress: Progress) -> Result<bool> {
-        let _lock = lock_store(dir)?;
+        let _lock = DirectoryLock::of_store(dir, disk, &Weak::new())?;
         upgrade(disk, dir, progress)
     }
 }
 
 /// [`Store::upgrade`] for a caller that holds the directory's lock.
 pub(crate) fn upgrade(disk: &Disk, dir: &Path, progress: Progress) -> Result<bool> {
-    if !dir.join(MARKER).exists() {
+    let marker = dir.join(MARKER);
+    if marker.try_exists()? && has_format_1(disk, dir) && !drafts_fit_chain(disk, dir)? {
+        disk.remove(&marker)?;
+        disk.sync_dir(dir)?;
+    }
+    if !marker.try_exists()? {
         if !has_format_1(disk, dir) {
-            return Ok(false);
+            // It has the present format only if its manifest says so.
+            let path = part_dir(dir, PartId::TOP).join(manifest::FILE_NAME);
+            return Manifest::decode(&open_file(&Disk::read_only(), &path)?.map()?, PartId::TOP)
+                .map(|_| false);
         }
         let view = dir.join(VIEW);
         let draft_of = |name: &Path| dir.join(name).with_extension(DRAFT_EXTENSION);
@@ -66,14 +81,14 @@ pub(crate) fn upgrade(disk: &Disk, dir: &Path, progress: Progress) -> Result<boo
             return Err(error.code.because(message));
         }
         [BASE, LAYERS].iter().try_for_each(|name| disk.sync_dir(&dir.join(name)))?;
-        disk.write_atomic(&dir.join(MARKER), &[])?;
+        disk.write_atomic(&marker, &[])?;
     }
     // The process that wrote the marker may have died before its name was synced.
     disk.sync_dir(dir)?;
     replace_by_drafts(disk, dir)?;
     let Stopped { base, layer_set, .. } = Stopped::open(disk, dir)?;
     base.index_all_parts(&layer_set.layers)?;
-    disk.remove(&dir.join(MARKER))?;
+    disk.remove(&marker)?;
     disk.sync_dir(dir)?;
     Ok(true)
 }
@@ -105,9 +120,49 @@ pub(crate) fn verify_format_1(dir: &Path, progress: Progress) -> Result<Option<V
     convert_and_check(&disk, dir, &scratch.path().join(VIEW), &draft_of, progress).map(Some)
 }
 
-/// A damaged manifest is left for opening to report.
 fn has_format_1(disk: &Disk, dir: &Path) -> bool {
-    part::has_format_1(disk, &dir.join(BASE).join(PartId::TOP.to_string()), PartId::TOP)
+    manifest::has_format_1(disk, &part_dir(dir, PartId::TOP), PartId::TOP)
+}
+
+fn part_dir(dir: &Path, id: PartId) -> PathBuf {
+    dir.join(BASE).join(id.to_string())
+}
+
+/// Makes a directory with the chain of `dir`, and room for links to a base and layers.
+fn start_view(disk: &Disk, dir: &Path, view: &Path) -> Result<()> {
+    disk.remove_all(view)?;
+    [BASE, LAYERS].iter().try_for_each(|name| disk.create_dir(&view.join(name)))?;
+    // Opening a chain may cut its tail and write its index, so the view gets a copy, and one that
+    // is not write-protected.
+    std::fs::copy(dir.join(CHAIN), view.join(CHAIN))?;
+    Ok(std::fs::set_permissions(view.join(CHAIN), Permissions::from_mode(0o600))?)
+}
+
+/// Whether the checked drafts, with what they have replaced so far, have every block of the chain.
+fn drafts_fit_chain(disk: &Disk, dir: &Path) -> Result<bool> {
+    let view = dir.join(VIEW);
+    start_view(disk, dir, &view)?;
+    for folder in [BASE, LAYERS] {
+        for name in disk.list(&dir.join(folder))? {
+            let path = std::path::absolute(dir.join(folder).join(&name))?;
+            let is_draft = path.extension().is_some_and(|it| it == DRAFT_EXTENSION);
+            // Release 0.2.0 replaced the other parts before the top.
+            let is_replaced = folder == BASE
+                && name.starts_with("part-")
+                && path.extension().is_none()
+                && !path.with_extension(DRAFT_EXTENSION).try_exists()?;
+            if is_draft || is_replaced {
+                symlink(path, view.join(folder).join(name).with_extension(""))?;
+            }
+        }
+    }
+    let fits = match Stopped::open(disk, &view) {
+        Ok(store) => Ok(store.base.part_fault.is_none()),
+        Err(error) if error.code == Code::Corrupt => Ok(false),
+        Err(error) => Err(error),
+    };
+    disk.remove_all(&view)?;
+    fits
 }
 
 /// Converts each part and layer to `draft_of` its path within `dir`, and verifies them in `view`.
@@ -118,15 +173,12 @@ fn convert_and_check(
     draft_of: &(dyn Fn(&Path) -> PathBuf + Sync),
     progress: Progress,
 ) -> Result<Verified> {
-    disk.remove_all(view)?;
-    [BASE, LAYERS].iter().try_for_each(|name| disk.create_dir(&view.join(name)))?;
-    // Opening a chain may cut its tail and write its index, so the check gets a copy.
-    std::fs::copy(dir.join(CHAIN), view.join(CHAIN))?;
+    start_view(disk, dir, view)?;
     let genesis = genesis_of(disk, view)?;
     let show = |name: &Path| symlink(std::path::absolute(draft_of(name))?, view.join(name));
 
     let part_name = |id: PartId| Path::new(BASE).join(id.to_string());
-    let open = |id| part::OldPart::open(disk, &dir.join(part_name(id)), id, &genesis);
+    let open = |id| part::OldPart::open(&dir.join(part_name(id)), id, &genesis);
     let mut parts = vec![open(PartId::TOP)?];
     for id in (1..=parts[0].parts()).map(PartId).filter(|&id| dir.join(part_name(id)).exists()) {
         parts.push(open(id)?);
@@ -183,11 +235,18 @@ fn remove_drafts(disk: &Disk, dir: &Path) -> Result<()> {
 }
 
 fn replace_by_drafts(disk: &Disk, dir: &Path) -> Result<()> {
-    for draft in drafts(disk, dir)? {
+    let replace = |draft: &PathBuf| {
         let old = draft.with_extension("");
         disk.remove_all(&old)?;
-        disk.rename(&draft, &old)?;
+        disk.rename(draft, &old)
+    };
+    let top = part_dir(dir, PartId::TOP).with_extension(DRAFT_EXTENSION);
+    if top.try_exists()? {
+        replace(&top)?;
     }
+    disk.sync_dir(&dir.join(BASE))?;
+    drafts(disk, dir)?.iter().try_for_each(replace)?;
+    disk.remove_all(&dir.join(VIEW))?;
     for folder in [BASE, LAYERS].map(|name| dir.join(name)) {
         for name in disk.list(&folder)? {
             let is_obsolete = name.starts_with("keys-")

@@ -34,14 +34,9 @@ pub struct OldPart<'a> {
     genesis: &'a Genesis,
 }
 
-pub fn has_format_1(disk: &Disk, dir: &Path, id: PartId) -> bool {
-    let sector = disk.read(&dir.join(manifest::FILE_NAME)).unwrap_or_default();
-    manifest::open(&sector, id).is_ok_and(|(version, _)| version == 1)
-}
-
 impl<'a> OldPart<'a> {
-    pub fn open(disk: &Disk, dir: &Path, id: PartId, genesis: &'a Genesis) -> Result<Self> {
-        let file = part::open_file(disk, &dir.join(manifest::FILE_NAME))?.map()?;
+    pub fn open(dir: &Path, id: PartId, genesis: &'a Genesis) -> Result<Self> {
+        let file = part::open_file(&Disk::read_only(), &dir.join(manifest::FILE_NAME))?.map()?;
         let (version, body) = manifest::open(&file, id)?;
         let fits = |found: &OldManifest| {
             version == 1 && found.part == id && found.sizes.len() == genesis.trees.len()
@@ -79,8 +74,10 @@ impl<'a> OldPart<'a> {
         for (layout, size) in self.trees() {
             let (mut old_files, mut files) = (Vec::new(), Vec::new());
             for &column in part::columns(id) {
-                old_files
-                    .push(part::open_file(disk, &column_path(&self.dir, layout.tree, column))?);
+                old_files.push(part::open_file(
+                    &Disk::read_only(),
+                    &column_path(&self.dir, layout.tree, column),
+                )?);
                 files.push(disk.create(&column_path(to, layout.tree, column))?);
             }
             if id == PartId::TOP {

@@ -1,0 +1,149 @@
+//! No server or command replaces what is not its own, or shares a directory with another.
+
+mod support;
+
+use forkwood_disk::Moment;
+use serde_json::json;
+use std::fs;
+use support::{CLUSTER, Shell, eventually, free_addresses};
+
+fn files(shell: &Shell, dir: &str) -> Moment {
+    Moment::capture(&shell.path(dir)).unwrap()
+}
+
+/// Asserts that the server stops by itself with these words, and leaves its data as it was.
+#[track_caller]
+fn assert_does_not_start(shell: &Shell, dir: &str, words: &str) {
+    let (data, log) = (format!("{dir}/data"), format!("{dir}/log"));
+    let before = files(shell, &data);
+    let mut server = shell.serve(dir);
+    let is_listening = || shell.read(&log).contains("listening");
+    eventually("it stops or listens", || server.try_wait().unwrap().is_some() || is_listening());
+    assert!(shell.read(&log).contains(words), "{}", shell.read(&log));
+    assert!(!server.wait().unwrap().success());
+    assert!(files(shell, &data) == before);
+}
+
+fn stop(shell: &Shell) {
+    shell.ok("cluster down --dir c");
+}
+
+#[test]
+fn a_server_without_a_state_keeps_all_others_out_of_its_directory() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.ok(&format!("backup {CLUSTER} --to b"));
+    shell.ok("export --data b --to leaves");
+    let [voter, follower, other] = free_addresses();
+    shell.ok(&format!("init --dir new --voters {voter} --followers {follower}"));
+    let mut waiting = shell.serve("new/node-2");
+    eventually("it listens", || shell.read("new/node-2/log").contains("listening"));
+
+    for command in ["run", "restore --from b", "import --from leaves"] {
+        shell.fails(&format!("{command} --data new/node-2/data"), &["in use"]);
+    }
+    shell.fails("found --config new/node-2/server.toml", &["in use"]);
+    shell.fails(&format!("backup {CLUSTER} --to new/node-2/data"), &["in use"]);
+    let mut second: toml::Table = shell.read("new/node-2/server.toml").parse().unwrap();
+    second.insert("listen".into(), other.into());
+    second.remove("monitor");
+    shell.write("new/node-2/second.toml", second.to_string());
+    shell.fails("serve --config new/node-2/second.toml --stop-with-stdin", &["in use"]);
+    assert!(waiting.wait().unwrap().success());
+}
+
+#[test]
+fn no_store_is_made_over_a_strangers_files_or_a_store_that_has_lost_its_chain() {
+    let shell = Shell::new();
+    shell.commit_blocks("--data store", 1..=3);
+    shell.ok("export --data store --to leaves");
+    fs::rename(shell.path("store/chain"), shell.path("chain")).unwrap();
+    shell.ok(&format!("init --dir c --voters {}", free_addresses::<1>()[0]));
+    fs::create_dir_all(shell.path("c/node-1/data/base/1")).unwrap();
+    shell.write("c/node-1/data/base/1/notes.txt", "a stranger's");
+
+    for dir in ["store", "c/node-1/data"] {
+        let before = files(&shell, dir);
+        shell.fails(&format!("run --data {dir}"), &["not empty", "base/"]);
+        shell.fails(&format!("import --from leaves --data {dir}"), &["not empty"]);
+        assert!(files(&shell, dir) == before);
+    }
+    shell.fails("found --config c/node-1/server.toml", &["not empty"]);
+    assert_does_not_start(&shell, "c/node-1", "nothing shows that they are this server's");
+    fs::rename(shell.path("chain"), shell.path("store/chain")).unwrap();
+    assert!(shell.ok("verify --data store").contains("up to block 3"));
+}
+
+#[test]
+fn another_clusters_data_is_not_replaced_even_if_it_is_damaged() {
+    let shell = Shell::with_cluster("--voters 1 --archives 1");
+    shell.ok("cluster up --dir other --voters 1");
+    shell.commit_blocks("--cluster other/client.toml", 1..=2);
+    shell.kill("c/node-2/pid");
+    fs::remove_dir_all(shell.path("c/node-2/data")).unwrap();
+    shell.ok("backup --cluster other/client.toml --to c/node-2/data");
+    assert_does_not_start(&shell, "c/node-2", "belongs to the cluster");
+
+    fs::remove_file(shell.path("c/node-2/data/base/top/manifest")).unwrap();
+    assert_does_not_start(&shell, "c/node-2", "belongs to the cluster");
+    shell.write("c/node-2/data/chain", "damaged");
+    assert_does_not_start(&shell, "c/node-2", "nothing shows that they are this server's");
+
+    shell.ok("cluster down --dir other");
+    fs::remove_dir_all(shell.path("c/node-2/data")).unwrap();
+    fs::rename(shell.path("other/node-1/data"), shell.path("c/node-2/data")).unwrap();
+    fs::remove_file(shell.path("c/node-2/data/chain")).unwrap();
+    assert_does_not_start(&shell, "c/node-2", "belongs to another cluster");
+}
+
+#[test]
+fn a_follower_that_has_lost_its_own_chain_file_copies_the_state() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1");
+    shell.commit_blocks(CLUSTER, 1..=2);
+    shell.kill("c/node-2/pid");
+    fs::remove_file(shell.path("c/node-2/data/chain")).unwrap();
+    shell.ok("cluster up --dir c");
+    stop(&shell);
+    assert!(shell.ok("verify --data c/node-2/data").contains("up to block 2"));
+}
+
+#[test]
+fn a_server_does_not_start_before_its_volumes_are_mounted() {
+    let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=6);
+    shell.kill("c/node-2/pid");
+    shell.commit_blocks(CLUSTER, 7..=14);
+    for volume in ["archive", "base"] {
+        let (place, aside) = (shell.path("c/node-2/data").join(volume), shell.path("aside"));
+        fs::rename(&place, &aside).unwrap();
+        std::os::unix::fs::symlink(shell.path("nowhere"), &place).unwrap();
+        assert_does_not_start(&shell, "c/node-2", "Mount");
+        fs::remove_file(&place).unwrap();
+        fs::create_dir(&place).unwrap();
+        assert_does_not_start(&shell, "c/node-2", "Mount");
+        fs::rename(&aside, &place).unwrap();
+    }
+    shell.ok("cluster up --dir c");
+    let roots = Vec::from_iter((0..=14).map(|block| json!({"op": "roots", "block": block})));
+    for answer in shell.script(CLUSTER, &roots) {
+        assert!(answer.get("error").is_none(), "{answer}");
+    }
+}
+
+#[test]
+fn a_follower_is_not_founded_again() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1");
+    shell.commit_blocks(CLUSTER, 1..=2);
+    stop(&shell);
+    let before = files(&shell, "c/node-2/data");
+    shell.fails("found --config c/node-2/server.toml", &["must not be founded again"]);
+    assert!(files(&shell, "c/node-2/data") == before);
+
+    // As release 0.2.0 left it.
+    for entry in fs::read_dir(shell.path("c/node-2/data")).unwrap().map(Result::unwrap) {
+        if entry.file_name().to_string_lossy().starts_with("server-of-") {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    shell.fails("found --config c/node-2/server.toml", &["must not be founded again"]);
+    shell.ok("cluster up --dir c");
+}

@@ -1,0 +1,153 @@
+//! The lock on a directory, and the marker of work that is begun there.
+
+use super::{CHAIN, CHAIN_DRAFT, CHAIN_INDEX, HAS_HISTORY, INCOMING, Inspected, VOLUMES, Work};
+use forkwood_disk::{Disk, Scratch};
+use forkwood_trees::{Code, Error, Result};
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock, Weak};
+
+const SCRATCH: &str = "scratch";
+
+/// Keeps every other user out of a directory, whether or not a store is open there. One with a
+/// disk that is open only for reading lets other readers in. See [`crate::Options::claim`].
+pub struct Claim {
+    disk: Disk,
+    dir: PathBuf,
+    file: File,
+    /// Whether a store is open, or being made or changed, under this claim.
+    is_lent: AtomicBool,
+    work: OnceLock<Work>,
+}
+
+impl Drop for Claim {
+    /// Closing is not enough: a child process that is just starting has a copy of the descriptor.
+    fn drop(&mut self) {
+        let _freed_by_closing_anyway = self.file.unlock();
+    }
+}
+
+impl Claim {
+    /// Locks a directory that exists.
+    pub(crate) fn new(dir: &Path, disk: &Disk) -> Result<Arc<Self>> {
+        let unreadable = |error| Code::Storage.because(format!("{}: {error}", dir.display()));
+        let file = File::open(dir).map_err(unreadable)?;
+        let locked = if disk.is_read_only() { file.try_lock_shared() } else { file.try_lock() };
+        locked.map_err(|error| in_use(dir, &error))?;
+        let (is_lent, work) = Default::default();
+        Ok(Arc::new(Self { disk: disk.clone(), dir: dir.into(), file, is_lent, work }))
+    }
+
+    /// The directory as it is now. It refuses unfinished work that is not this claim's own.
+    pub fn inspect(&self) -> Result<Inspected> {
+        let found = Inspected::of(&self.dir)?;
+        if self.work.get().is_none() {
+            found.check_is_finished()?;
+        }
+        Ok(found)
+    }
+
+    /// Takes over the same work from the same source, if that is unfinished here, and says whether
+    /// it is. A marker that names no source is anyone's, but what it marks is deleted.
+    pub fn resume(&self, work: Work, source: &str) -> Result<bool> {
+        let found = Inspected::of(&self.dir)?;
+        match &found.unfinished {
+            Some((begun, from)) if *begun == work && from == source => {
+                self.work.get_or_init(|| work);
+            }
+            Some((begun, from)) if *begun == work && from.is_empty() => {
+                self.clear()?;
+                self.begin(work, source)?;
+            }
+            _ => found.check_is_finished()?,
+        }
+        Ok(found.unfinished.is_some())
+    }
+
+    /// Marks the directory as unfinished, until [`Claim::finish`].
+    pub fn begin(&self, work: Work, source: &str) -> Result<()> {
+        let marker = self.dir.join(work.marker());
+        if marker.is_dir() {
+            self.disk.remove_all(&marker)?;
+        }
+        self.disk.write_atomic(&marker, source.as_bytes())?;
+        self.work.get_or_init(|| work);
+        Ok(())
+    }
+
+    /// Removes the marker. All that the work wrote must be durable.
+    pub fn finish(&self) -> Result<()> {
+        let work = self.work.get().expect("work is begun or resumed before it is finished");
+        self.disk.remove(&self.dir.join(work.marker()))?;
+        Ok(self.disk.sync_dir(&self.dir)?)
+    }
+
+    /// A temporary directory for the work.
+    pub fn scratch(&self) -> Result<Scratch> {
+        Ok(Scratch::new(&self.dir, SCRATCH)?)
+    }
+
+    /// Deletes all of a store. It is only for unfinished work that began in a vacant directory.
+    pub fn clear(&self) -> Result<()> {
+        let (disk, dir) = (&self.disk, &self.dir);
+        disk.remove_all(&dir.join(CHAIN))?;
+        disk.sync_dir(dir)?;
+        for volume in VOLUMES.iter().map(|name| dir.join(name)).filter(|it| it.exists()) {
+            disk.empty_dir(&volume)?;
+            disk.sync_dir(&volume)?;
+        }
+        for name in [CHAIN_INDEX, INCOMING, HAS_HISTORY, &format!("unfinished-{SCRATCH}")] {
+            disk.remove_all(&dir.join(name))?;
+        }
+        disk.sync_dir(dir)?;
+        // It may be all that shows the rest to be unfinished.
+        disk.remove_all(&dir.join(CHAIN_DRAFT))?;
+        Ok(disk.sync_dir(dir)?)
+    }
+}
+
+/// The sole use of a directory, also within the process that has claimed it.
+pub(crate) struct DirectoryLock(Arc<Claim>);
+
+impl Drop for DirectoryLock {
+    fn drop(&mut self) {
+        self.0.is_lent.store(false, SeqCst);
+    }
+}
+
+impl std::ops::Deref for DirectoryLock {
+    type Target = Claim;
+
+    fn deref(&self) -> &Claim {
+        &self.0
+    }
+}
+
+impl DirectoryLock {
+    /// Locks `dir` under the caller's claim on it, or else under a new one.
+    pub fn new(dir: &Path, disk: &Disk, held: &Weak<Claim>) -> Result<Self> {
+        let held = held.upgrade().filter(|claim| claim.dir == dir);
+        let claim = held.map_or_else(|| Claim::new(dir, disk), Ok)?;
+        if claim.is_lent.swap(true, SeqCst) {
+            return Err(in_use(dir, &"this process has it open"));
+        }
+        Ok(Self(claim))
+    }
+
+    /// [`DirectoryLock::new`] for a directory that must hold a finished store.
+    pub fn of_store(dir: &Path, disk: &Disk, held: &Weak<Claim>) -> Result<(Self, Inspected)> {
+        if !dir.is_dir() {
+            Inspected::of(dir)?.check_has_store()?;
+        }
+        let lock = Self::new(dir, disk, held)?;
+        let found = lock.inspect()?;
+        found.check_has_store()?;
+        Ok((lock, found))
+    }
+}
+
+fn in_use(dir: &Path, why: &dyn std::fmt::Display) -> Error {
+    Code::Unavailable
+        .because(format!("{} is in use by another server, command or store: {why}", dir.display()))
+}

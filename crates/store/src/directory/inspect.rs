@@ -1,0 +1,268 @@
+//! The one place that says what a directory is.
+
+use super::{
+    BASE, CHAIN, CHAIN_DRAFT, CHAIN_INDEX, CHECKED, HAS_HISTORY, INCOMING, PROGRESS, RAFT,
+    RAFT_LOG, VOLUMES,
+};
+use crate::archive::ARCHIVE;
+use forkwood_disk::Disk;
+use forkwood_trees::{Code, Error, Result};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+/// Begins the name of an empty file in a server's directory. The rest stands for its cluster.
+const SERVER_MARKER: &str = "server-of-";
+
+/// A command that fills a directory in several steps. Its marker is there from before the first
+/// until after the last, and nothing else takes the directory meanwhile.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Work {
+    /// `forkwood backup`.
+    Backup,
+    /// `forkwood restore`.
+    Restore,
+    /// `forkwood import`.
+    Import,
+    /// `forkwood found`.
+    Found,
+}
+
+impl Work {
+    const ALL: [Self; 4] = [Self::Backup, Self::Restore, Self::Import, Self::Found];
+
+    fn command(self) -> &'static str {
+        match self {
+            Self::Backup => "backup",
+            Self::Restore => "restore",
+            Self::Import => "import",
+            Self::Found => "found",
+        }
+    }
+
+    /// The name of a file that has the work's source.
+    pub(super) fn marker(self) -> String {
+        format!("unfinished-{}", self.command())
+    }
+}
+
+/// What a directory has of a store.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Contents {
+    /// It is missing, or has only empty volumes.
+    Empty,
+    /// It has only files that no store would touch.
+    OtherFiles,
+    /// The creation of a store was cut short.
+    CutCreation,
+    /// It has a chain file.
+    Store,
+    /// It has no chain file, but these others that a store has: a stranger's, or what is left of
+    /// one.
+    Remains(Vec<&'static str>),
+}
+
+/// A directory as it was found. That holds for as long as the finder has its lock.
+#[derive(Clone, Debug)]
+pub struct Inspected {
+    /// What it has of a store.
+    pub contents: Contents,
+    /// The command that has begun to fill it, and from which source.
+    pub unfinished: Option<(Work, String)>,
+    dir: PathBuf,
+    names: Vec<String>,
+    empty_volumes: Vec<&'static str>,
+}
+
+impl Inspected {
+    /// It fails if the directory or one of its volumes cannot be read.
+    pub fn of(dir: &Path) -> Result<Self> {
+        let mut names = entries(dir)?;
+        let (mut empty_volumes, mut remains) = (Vec::new(), Vec::new());
+        for volume in VOLUMES.into_iter().filter(|volume| names.iter().any(|it| it == volume)) {
+            let is_empty = entries(&dir.join(volume))?.is_empty();
+            if is_empty { &mut empty_volumes } else { &mut remains }.push(volume);
+        }
+        let is_half_written = |name: &String| {
+            Work::ALL.iter().any(|work| name.strip_suffix(".tmp") == Some(&work.marker()))
+        };
+        names.retain(|name| !empty_volumes.contains(&name.as_str()) && !is_half_written(name));
+        let has = |name: &str| names.iter().any(|it| it == name);
+        remains.extend([CHAIN_INDEX, INCOMING, RAFT].into_iter().filter(|name| has(name)));
+        let contents = match () {
+            () if has(CHAIN) => Contents::Store,
+            () if has(CHAIN_DRAFT) => Contents::CutCreation,
+            () if !remains.is_empty() => Contents::Remains(remains),
+            () if names.is_empty() => Contents::Empty,
+            () => Contents::OtherFiles,
+        };
+        let mut found = Self { contents, unfinished: None, dir: dir.into(), names, empty_volumes };
+        found.unfinished = found.read_marker()?;
+        Ok(found)
+    }
+
+    fn read_marker(&self) -> Result<Option<(Work, String)>> {
+        // Release 0.2.0 could found a voter on an unfinished backup, and had scratch directories of
+        // such names.
+        let counts = |work: &Work| *work != Work::Backup || !self.is_a_servers();
+        for work in Work::ALL.into_iter().filter(|work| self.has(&work.marker())).filter(counts) {
+            match Disk::read_only().read(&self.dir.join(work.marker())) {
+                Err(error) if error.kind() == ErrorKind::IsADirectory => {}
+                source => return Ok(Some((work, String::from_utf8_lossy(&source?).into()))),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether a server was founded here, or has kept a state here.
+    pub fn is_a_servers(&self) -> bool {
+        self.is_a_voters() || self.server_marker().is_some()
+    }
+
+    /// Whether a voter was founded here, or has run here.
+    pub fn is_a_voters(&self) -> bool {
+        self.has(RAFT)
+    }
+
+    /// Refuses what a command has yet to finish.
+    pub fn check_is_finished(&self) -> Result<()> {
+        let Some((work, source)) = &self.unfinished else { return Ok(()) };
+        let from = if source.is_empty() { String::new() } else { format!(" from {source}") };
+        Err(self.refusal(&format!(
+            "holds what an unfinished `forkwood {}`{from} left; run that command again, or empty \
+             the directory",
+            work.command()
+        )))
+    }
+
+    /// Refuses a directory in which a new store would replace anything.
+    pub fn check_is_vacant(&self) -> Result<()> {
+        match &self.contents {
+            Contents::Store => Err(self.refusal("already holds a store")),
+            Contents::Remains(names) => Err(self.refusal_of_remains(names)),
+            _ if self.is_a_servers() => Err(self.refusal("belongs to a server")),
+            Contents::Empty | Contents::OtherFiles | Contents::CutCreation => Ok(()),
+        }
+    }
+
+    /// Refuses a directory that has anything at all.
+    pub fn check_is_empty(&self) -> Result<()> {
+        match self.contents {
+            Contents::Empty => Ok(()),
+            _ => Err(self.refusal("exists and is not empty")),
+        }
+    }
+
+    /// Refuses a directory without a store, or without one of the store's volumes.
+    pub fn check_has_store(&self) -> Result<()> {
+        match &self.contents {
+            Contents::Store => self.check_is_mounted(),
+            Contents::Remains(names) => Err(self.refusal_of_remains(names)),
+            _ => Err(self.refusal("holds no store")),
+        }
+    }
+
+    /// An empty mount point must not pass for lost data, which would be replaced.
+    pub fn check_is_mounted(&self) -> Result<()> {
+        if self.contents == Contents::Store && self.empty_volumes.contains(&BASE) {
+            return Err(self.refusal(&format!(
+                "has a store, but its {BASE}/ is empty. Mount that volume; if it is lost, delete \
+                 all but any {ARCHIVE}/"
+            )));
+        }
+        match self.empty_volumes.contains(&ARCHIVE) {
+            true => self.check_keeps_history(),
+            false => Ok(()),
+        }
+    }
+
+    /// Refuses a directory that has had a history, and has none.
+    pub fn check_keeps_history(&self) -> Result<()> {
+        if self.has(HAS_HISTORY) && !self.has(ARCHIVE) {
+            return Err(self.refusal(&format!(
+                "has had a history, but {ARCHIVE}/ has none. Mount that volume; to go on without \
+                 the history, delete the file `{HAS_HISTORY}`"
+            )));
+        }
+        Ok(())
+    }
+
+    /// For a server that finds no chain file that it can read: refuses a directory with anything
+    /// that a copy of the state would replace, unless that is known to be of this cluster.
+    pub fn check_is_replaceable(&self, cluster: &str) -> Result<()> {
+        if self.server_marker().is_some() {
+            return match self.has(&server_marker(cluster)) {
+                true => Ok(()),
+                false => Err(self.refusal(&format!("belongs to another cluster than `{cluster}`"))),
+            };
+        }
+        // Servers of 0.2.0 and earlier left no marker, but nobody else leaves a log or a copy.
+        let has_log = self.dir.join(RAFT).join(RAFT_LOG).is_dir();
+        let in_copy = |name| self.dir.join(INCOMING).join(name).is_file();
+        match &self.contents {
+            _ if has_log || in_copy(PROGRESS) || in_copy(CHECKED) => Ok(()),
+            Contents::Empty | Contents::OtherFiles => Ok(()),
+            Contents::Remains(names) if names.iter().all(|it| [ARCHIVE, RAFT].contains(it)) => {
+                Ok(())
+            }
+            _ => Err(self.refusal(&format!(
+                "has files that a copy of the state would replace, and nothing shows that they \
+                 are this server's. If they are, delete all but any {ARCHIVE}/"
+            ))),
+        }
+    }
+
+    /// Records that a server of this cluster keeps its state here.
+    pub fn mark_as_server_of(&self, disk: &Disk, cluster: &str) -> Result<()> {
+        let own = server_marker(cluster);
+        if !self.has(&own) {
+            disk.create(&self.dir.join(&own))?;
+            disk.sync_dir(&self.dir)?;
+        }
+        Ok(())
+    }
+
+    /// Records whether the store has a history, for [`Inspected::check_is_mounted`].
+    pub(crate) fn mark_history(&self, disk: &Disk, has_history: bool) -> Result<()> {
+        let marker = self.dir.join(HAS_HISTORY);
+        if disk.is_read_only() || has_history == marker.try_exists()? {
+            return Ok(());
+        }
+        if has_history { disk.create(&marker).map(drop) } else { disk.remove(&marker) }?;
+        Ok(disk.sync_dir(&self.dir)?)
+    }
+
+    fn has(&self, name: &str) -> bool {
+        self.names.iter().any(|it| it == name)
+    }
+
+    fn server_marker(&self) -> Option<&String> {
+        self.names.iter().find(|name| name.starts_with(SERVER_MARKER))
+    }
+
+    fn refusal_of_remains(&self, names: &[&str]) -> Error {
+        self.refusal(&format!(
+            "holds no store, and is not empty: it has no file `{CHAIN}`, but files in {}/",
+            names.join("/, ")
+        ))
+    }
+
+    fn refusal(&self, why: &str) -> Error {
+        Code::InvalidArgument.because(format!("{} {why}", self.dir.display()))
+    }
+}
+
+/// The cluster is in the name, so that the file has no content that could be damaged.
+fn server_marker(cluster: &str) -> String {
+    format!("{SERVER_MARKER}{:016x}", xxhash_rust::xxh3::xxh3_64(cluster.as_bytes()))
+}
+
+/// A missing directory has none, and neither has the root of a new volume.
+fn entries(dir: &Path) -> Result<Vec<String>> {
+    match Disk::read_only().list(dir) {
+        Ok(names) => Ok(names.into_iter().filter(|name| name != "lost+found").collect()),
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
+        Err(_) if dir.is_symlink() => Err(Code::InvalidArgument
+            .because(format!("{} is a link that leads nowhere. Mount its volume", dir.display()))),
+        Err(_) => Ok(Vec::new()),
+    }
+}

@@ -1,0 +1,48 @@
+//! A data directory: the names of what is in it, what they amount to, and the lock on it.
+//!
+//! Whoever uses a directory locks it, and then [inspects](Inspected) it. Neither a missing file nor
+//! an error is ever leave to create or to delete.
+
+mod claim;
+mod inspect;
+
+pub use claim::Claim;
+pub(crate) use claim::DirectoryLock;
+pub use inspect::{Contents, Inspected, Work};
+
+use crate::layer::files::LAYERS;
+use std::path::{Path, PathBuf};
+
+pub(crate) const BASE: &str = "base";
+pub(crate) const CHAIN: &str = "chain";
+/// The chain file's name until the store is complete. A creation makes it before all else.
+pub(crate) const CHAIN_DRAFT: &str = "chain.new";
+/// Follows from the chain file, under either name.
+pub(crate) const CHAIN_INDEX: &str = "chain-index";
+/// The name under which a copy is made: in the data directory, in `base/` and in `layers/`.
+pub(crate) const INCOMING: &str = "incoming";
+/// In [`INCOMING`]: how far the copy has got.
+pub(crate) const PROGRESS: &str = "progress";
+/// In [`INCOMING`]: the layers of the checked copy.
+pub(crate) const CHECKED: &str = "checked";
+/// A voter's own files.
+pub const RAFT: &str = "raft";
+/// In [`RAFT`]: the segments of the log.
+pub const RAFT_LOG: &str = "log";
+/// An empty file that says that `archive/` has a history, and so is not mounted if it is empty.
+const HAS_HISTORY: &str = "has-history";
+/// These may be links or mount points.
+const VOLUMES: [&str; 3] = [BASE, LAYERS, crate::archive::ARCHIVE];
+
+/// Where a store's three kinds of files are.
+pub(crate) struct Paths {
+    pub chain: PathBuf,
+    pub base: PathBuf,
+    pub layers: PathBuf,
+}
+
+impl Paths {
+    pub fn of(dir: &Path) -> Self {
+        Self { chain: dir.join(CHAIN), base: dir.join(BASE), layers: dir.join(LAYERS) }
+    }
+}
