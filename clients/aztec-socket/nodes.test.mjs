@@ -116,6 +116,64 @@ describe('nodes', { concurrency: 4 }, () => {
     await ours.call('SyncBlock', { ...block, ...roots });
   });
 
+  test('neither block 0 nor one above the tip is finalized', async (context) => {
+    await Bed.for(context).compare(async (both) => {
+      await extend(both, 1, 2, 1);
+      for (const toBlockNumber of [0, 3, LATEST])
+        await assert.rejects(both.call('FinalizeBlocks', { toBlockNumber }));
+      await both.call('GetStatus');
+    });
+  });
+
+  test("block 0 is of the cluster's genesis, whichever the directory served before", async (context) => {
+    const bed = Bed.for(context);
+    const another = await bed.cluster('--voters', 1);
+    for (const timestamp of ['1', '2']) {
+      const [network, more] = [Bed.for(context), ['--genesis-timestamp', timestamp]];
+      const real = await network.start(REAL, 'real', { more });
+      const hash = (await real.call('GetLeafValue', { treeId: 4, revision: at(0), leafIndex: 0 }))
+        .value;
+      const run = ['msgpack', 'run', '--input', `${network.dir}/s`, '--data-dir', network.dir];
+      await assert.rejects(forkwood(...run, ...SHAPE, ...more, '--cluster', another));
+      const genesis = ['--genesis', `${network.dir}/genesis.toml`];
+      const cluster = await network.cluster('--voters', 1, '--history-blocks', 1, ...genesis);
+      fs.rmSync(`${bed.dir}/node/forkwood-node.json`, { force: true });
+      const { call, stop } = await bed.start(FORKWOOD, 'node', { more, cluster });
+      for (const block of await extend(real, 1, 3, 1)) await call('SyncBlock', block);
+      const { forkId } = await call('CreateFork', { latest: false, blockNumber: 0 });
+      const { value } = await call('GetLeafValue', {
+        treeId: 4,
+        revision: on(forkId),
+        leafIndex: 0,
+      });
+      assert.deepEqual(value, hash);
+      await stop();
+    }
+  });
+
+  test("a second process takes neither a running one's directory nor its socket", async (context) => {
+    const bed = Bed.for(context);
+    const cluster = await bed.cluster('--voters', 1);
+    const first = await bed.start(FORKWOOD, 'ours', { cluster });
+    const second = (socket, dir) =>
+      forkwood(
+        'msgpack',
+        'run',
+        '--input',
+        socket,
+        '--data-dir',
+        dir,
+        '--cluster',
+        cluster,
+        ...SHAPE,
+      );
+    await assert.rejects(second(`${bed.dir}/other.sock`, `${bed.dir}/ours`), /another command/);
+    await assert.rejects(second(first.path, `${bed.dir}/other`), /another process serves/);
+    const socket = net.connect(first.path);
+    await once(socket, 'connect');
+    socket.destroy();
+  });
+
   test('with the cluster gone, the only error on a fork is that it is not found', async (context) => {
     const bed = Bed.for(context);
     const { call } = await bed.start(FORKWOOD, 'ours', {

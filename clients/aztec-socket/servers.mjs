@@ -47,7 +47,8 @@ export class Bed {
   /** Gives the path of its client config. */
   async cluster(...options) {
     this.#stops.push(() => this.on('cluster', 'down'));
-    const printed = await this.on('cluster', 'up', '--profile', 'aztec-5', ...options);
+    const trees = options.includes('--genesis') ? [] : ['--profile', 'aztec-5'];
+    const printed = await this.on('cluster', 'up', ...trees, ...options);
     this.statusPage = printed.match(/http\S+/)[0];
     return `${this.dir}/c/client.toml`;
   }

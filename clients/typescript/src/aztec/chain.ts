@@ -43,6 +43,7 @@ export class Chain {
   readonly firstNumber: number;
   /** Raised by `removeHistoricalBlocks`, for this adapter alone. */
   oldestNumber = 0;
+  #hasHadBlock = false;
   readonly #tips: Batcher<Deferred<Header>>;
   #lastRead: Snapshot | undefined;
 
@@ -155,6 +156,12 @@ export class Chain {
       if (!next) return commits;
       commits.push(next);
     }
+  }
+
+  /** Aztec's history starts at block 1 once there has been one, even if that is unwound. */
+  oldestFor(head: Header): number {
+    this.#hasHadBlock ||= this.numberOf(head) > 0;
+    return Math.max(Number(this.#hasHadBlock), this.oldestNumber);
   }
 
   /** Refuses a block that `removeHistoricalBlocks` has given up. */

@@ -101,6 +101,7 @@ export class Follower {
   }
 
   async finalize(number: number): Promise<void> {
+    if (number === 0) throw invalid('block 0 cannot be finalized');
     if (number > this.chain.numberOf(await this.head())) throw notSynced(number);
     if (number <= (await this.finalized())) return;
     const twin = await this.chain.twinOf(await this.at(number));

@@ -67,6 +67,10 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
   }
 
   async appendLeaves<ID extends MerkleTreeId>(treeId: ID, leaves: MerkleTreeLeafType<ID>[]) {
+    if (this.chain.client.genesis.tree(TREES[treeId]).kind !== 'append_only') {
+      const message = `"${TREES[treeId]}" is indexed: use batchInsert or sequentialInsert`;
+      throw new ForkwoodError('invalid_argument', message);
+    }
     const items = leaves.map((leaf) => convert.toItem(treeId, leaf));
     await this.once((fork) => fork.write(TREES[treeId], items));
   }

@@ -29,9 +29,8 @@ export async function fullStatus(chain: Chain, head: Header): Promise<FullStatus
   const summary = {
     unfinalizedBlockNumber: BlockNumber(headNumber),
     finalizedBlockNumber: BlockNumber(await chain.finalizedOf(head, ends)),
-    // Aztec's history starts at block 1, once there is one.
     oldestHistoricalBlock: BlockNumber(
-      Math.max(Math.min(1, headNumber), chain.numberOf(ends.oldestReadable), chain.oldestNumber),
+      Math.max(chain.oldestFor(head), chain.numberOf(ends.oldestReadable)),
     ),
     treesAreSynched: true,
   };

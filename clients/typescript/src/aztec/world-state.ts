@@ -90,11 +90,14 @@ export class ForkwoodWorldState implements MerkleTreeAdminDatabase {
   /** Refuses older blocks on this adapter. The cluster prunes by its own `history_blocks`. */
   removeHistoricalBlocks(toBlockNumber: BlockNumber): Promise<FullStatus> {
     return this.#change(async () => {
+      const oldest = this.chain.oldestFor(await this.#follower.head());
+      if (toBlockNumber <= oldest)
+        throw invalid(`the oldest historical block is ${oldest} already`);
       const finalized = await this.#follower.finalized();
       if (toBlockNumber > finalized) {
         throw invalid(`block ${toBlockNumber} is above the finalized block, ${finalized}`);
       }
-      this.chain.oldestNumber = Math.max(this.chain.oldestNumber, toBlockNumber);
+      this.chain.oldestNumber = toBlockNumber;
     });
   }
 

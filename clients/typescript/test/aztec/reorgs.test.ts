@@ -36,9 +36,10 @@ async function rigFor(context: TestContext) {
     await cluster[Symbol.asyncDispose]();
   });
   const start = async () => {
-    const node = nodeOf(await ForkwoodWorldState.open(await cluster.connect()));
+    const client = await cluster.connect();
+    const node = nodeOf(await ForkwoodWorldState.open(client));
     started.push(node);
-    return node;
+    return { ...node, client };
   };
   const build = async (parents: Block<Built>[], txs = 2): Promise<Block<Built>> => {
     await poll(native, parents);
@@ -114,6 +115,19 @@ describe('reorgs', { concurrency: 4 }, () => {
     await poll(await start(), await extend([], 1, 0));
     await assert.rejects((await start()).sync(last(a)), { code: 'stale_base', message: /parent/ });
     assert.equal((await client.tip()).height, 1);
+  });
+
+  test("a fork is of the node's own branch, though a reorg lands during the call", async (context) => {
+    const { start, extend } = await rigFor(context);
+    const a = await extend([], 3);
+    const b = await extend(a.slice(0, 1), 1);
+    const [node, other] = [await start(), await start()];
+    for (const each of [node, other]) await poll(each, a);
+    const canonicalAt = node.client.canonicalAt.bind(node.client);
+    node.client.canonicalAt = (height) => canonicalAt(height).finally(() => poll(other, b));
+    await using fork = await node.state.fork(BlockNumber(2));
+    const hash = await fork.getLeafValue(MerkleTreeId.ARCHIVE, 2n);
+    assert.equal(hash?.toBuffer().toString('hex'), a[1]?.hash);
   });
 
   test('no node unwinds a finalized block, or finalizes or reads one that it lacks', async (context) => {

@@ -154,6 +154,19 @@ test('genesis', async () => {
   await same(async (state) => ({ ...(await state.getStatusSummary()) }));
 });
 
+test('an unwind to genesis keeps the oldest block, and block 0 is not finalized', async () => {
+  const built = maker.draft(1, { txs: 1 });
+  await sameOnFork((fork) => execute(fork, built));
+  await same(async (state) => {
+    await state.handleL2BlockAndMessages(built.block, built.messages);
+    return [
+      await refused(state.setFinalized(BlockNumber(0))),
+      await refused(state.unwindBlocks(BlockNumber(1))),
+      { ...(await state.unwindBlocks(BlockNumber(0))).summary },
+    ];
+  });
+});
+
 test('padded blocks give the same witnesses, roots and reads', async () => {
   await buildAndSync({ txs: 12 });
   await buildAndSync({ txs: 7, startsCheckpoint: false });
@@ -207,7 +220,9 @@ test('historical blocks that are removed are refused', async () => {
       await state.getSnapshot(2).getStateReference(),
     ];
   });
-  await same((state) => refused(state.removeHistoricalBlocks(BlockNumber(4))));
+  for (const to of [1, 2, 4]) {
+    await same((state) => refused(state.removeHistoricalBlocks(BlockNumber(to))));
+  }
 });
 
 test('a block with the wrong number or state is refused, and changes nothing', async () => {
@@ -220,6 +235,15 @@ test('a block with the wrong number or state is refused, and changes nothing', a
   await same((state) => refused(state.handleL2BlockAndMessages(lying.block, lying.messages)));
   await sameOnFork((fork) => refused(fork.updateArchive(BlockHeader.empty())));
   await same((state) => survey(state.getCommitted(), [skipping, lying]));
+});
+
+test('an indexed tree is not appended to', async () => {
+  const slot = new PublicDataTreeLeaf(new Fr(999), new Fr(1));
+  await sameOnFork(async (fork) => [
+    await refused(fork.appendLeaves(NULLIFIER_TREE, [slot.slot.toBuffer()])),
+    await refused(fork.appendLeaves(PUBLIC_DATA_TREE, [slot.toBuffer()])),
+    await fork.getStateReference(),
+  ]);
 });
 
 test('a spent nullifier is refused', async () => {

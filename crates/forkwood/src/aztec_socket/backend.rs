@@ -2,7 +2,7 @@
 
 use super::{fork::Fork, genesis::TREES, requests::Tree};
 use crate::{arguments::connect, target::Target};
-use anyhow::{Context, bail};
+use anyhow::bail;
 use forkwood_store::{Options, Store};
 use forkwood_trees::{
     Answer, BlockNumber, Code, Error, Genesis, Header, Height, Read, Result, TreeId, TreeSpec,
@@ -25,7 +25,7 @@ pub struct Backend {
     pub target: Target,
     ids: [TreeId; 5],
     /// Aztec reads and forks block 0 for good, so a store of just that block stands in once it is
-    /// pruned.
+    /// pruned. Each run makes it anew, since the next may be of another genesis.
     block_0: OnceCell<Target>,
     block_0_dir: PathBuf,
 }
@@ -34,9 +34,9 @@ impl Backend {
     pub async fn open(
         cluster: Option<&Path>,
         dir: &Path,
+        scratch: &Path,
         genesis: &Genesis,
     ) -> anyhow::Result<Self> {
-        std::fs::create_dir_all(dir).with_context(|| dir.display().to_string())?;
         let target = match cluster {
             Some(config) => Target::Cluster(connect(config).await?),
             None => embedded(&dir.join("store"), genesis)?,
@@ -64,7 +64,7 @@ impl Backend {
             }
         }
         let ids = TREES.map(|name| has.tree_named(name).expect("the trees were compared"));
-        Ok(Self { target, ids, block_0: OnceCell::new(), block_0_dir: dir.join("block-0") })
+        Ok(Self { target, ids, block_0: OnceCell::new(), block_0_dir: scratch.join("store") })
     }
 
     pub fn id(&self, tree: Tree) -> TreeId {

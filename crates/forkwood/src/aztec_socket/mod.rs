@@ -20,9 +20,10 @@ use anyhow::{Context, Result, ensure};
 use backend::Backend;
 use bridge::Bridge;
 use busy_poll::BusyPoll;
+use forkwood_disk::Scratch;
 use rustix::{fs::Mode, process};
 use std::{
-    os::unix::fs::FileTypeExt,
+    os::unix::{fs::FileTypeExt, net::UnixStream},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -72,10 +73,14 @@ impl Command {
         let parent = process::getppid();
         let stop = crate::signals::stop_request()?;
         let genesis = args.genesis.derive()?;
-        // First, since Aztec waits only briefly for the socket. Its connections queue meanwhile.
+        // Its lock keeps a second process out of the data directory, and away from the socket.
+        let scratch = Scratch::new(&args.data_dir, "block-0")?;
+        // Early, since Aztec waits only briefly for the socket. Its connections queue meanwhile.
         let listener = listen(&args.input)?;
         let serve = async {
-            let backend = Backend::open(args.cluster.as_deref(), &args.data_dir, &genesis).await?;
+            let backend =
+                Backend::open(args.cluster.as_deref(), &args.data_dir, scratch.path(), &genesis)
+                    .await?;
             let bridge = Bridge::start(backend, &args.data_dir).await?;
             let busy_poll = BusyPoll::start();
             loop {
@@ -103,6 +108,7 @@ fn listen(path: &Path) -> Result<UnixListener> {
     let is_shared_memory = path.extension().is_some_and(|ending| ending == "shm");
     ensure!(!is_shared_memory, "shared memory is not served: leave WSDB_TRANSPORT unset");
     if path.symlink_metadata().is_ok_and(|file| file.file_type().is_socket()) {
+        ensure!(UnixStream::connect(path).is_err(), "another process serves {}", path.display());
         std::fs::remove_file(path)?;
     }
     // The socket is the owner's alone from its first moment.

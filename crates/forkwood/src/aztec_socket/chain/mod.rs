@@ -265,6 +265,9 @@ impl Chain {
     }
 
     pub async fn finalize(&self, height: u64) -> Result<()> {
+        if height == 0 || height > self.own.read().tip().height {
+            return Err(invalid(format!("Unable to finalize block {height}")));
+        }
         if height <= self.own.read().finalized {
             return Ok(());
         }
