@@ -328,12 +328,11 @@ impl Cursor {
             if padding > 0 {
                 let index = size - padding - log::added(&changes);
                 if changes.iter().all(|change| change.index != index) {
-                    changes.push(Change {
-                        index,
-                        leaf: Leaf::EMPTY,
-                        number: from,
-                        effect: Effect::Add,
-                    });
+                    // With a lower number, a point before the padding would take it for its own.
+                    let gapless =
+                        changes.iter().zip(from..).take_while(|(it, at)| it.number == *at);
+                    let number = from + gapless.count() as u32;
+                    changes.push(Change { index, leaf: Leaf::EMPTY, number, effect: Effect::Add });
                 }
             }
             let mut order: Vec<(u64, u32)> = changes.iter().map(|c| c.index).zip(0..).collect();

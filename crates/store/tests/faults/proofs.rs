@@ -10,7 +10,8 @@ use bytes::Bytes;
 use forkwood_store::{Command, Fork, LayerSource, NoPeers, Store};
 use forkwood_store::{layer::Layer, record::Masked};
 use forkwood_trees::{
-    AttemptId, BlockNumber, Code, Field, Genesis, Item, Read, ServerId, TreeId, Write,
+    AttemptId, BlockNumber, Code, Field, Genesis, Item, Op, Read, ServerId, TreeId, WitnessKind,
+    Write,
 };
 use futures::future::BoxFuture;
 use std::ops::Range;
@@ -248,4 +249,21 @@ async fn a_publication_that_was_run_on_stale_records_gives_the_proved_layer_or_n
         assert!(damaged.layer_bytes(SECOND) == Some(layer), "stale from byte {start}");
         net.dissolve().await;
     }
+}
+
+#[tokio::test]
+async fn a_sound_store_proves_a_fork_that_has_reverted_padding() {
+    let (store, _dir) = new_store();
+    store.commit(&mut written(&store, set(0..13, 1)).await, vec![]).await.unwrap();
+    let mut fork = written(&store, set([0, 8], 7)).await;
+    let sizes = written(&store, set([0, 8], 7)).await.run_one(Read::Sizes).await.unwrap();
+    // A batch insert of a slot that is present pads one position.
+    let items = vec![Item { key: Field::from(3), value: Field::from(9) }];
+    let witness = WitnessKind::Batch { subtree_height: 0 };
+    let tried =
+        [Op::Checkpoint, Op::Insert { tree: TreeId::PUBLIC_DATA, items, witness }, Op::Revert];
+    assert!(fork.run(&tried).await.iter().all(Result::is_ok));
+    assert_eq!(fork.run_one(Read::Sizes).await.unwrap(), sizes);
+    assert_eq!(store.commit(&mut fork, vec![]).await.unwrap().number, SECOND);
+    assert_eq!(store.stats().proofs_failed, 0);
 }
