@@ -23,6 +23,7 @@ mod refused_changes;
 mod replay;
 mod resume;
 mod shared_connection;
+mod spare_copies;
 mod standard_grpc;
 mod support;
 mod timing;

@@ -16,6 +16,7 @@ mod proposal_transfer;
 mod proposals;
 mod pruning;
 mod restoring;
+mod spare_copies;
 mod spreading;
 mod tending;
 mod upgrade;

@@ -12,7 +12,7 @@ use crate::sched::{self, Background, Share};
 use crate::view::{Steps, View, decode_steps, encode_steps};
 use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Code, Error, Parent, Proposal, ProposalId, Result, ServerId};
-use futures::future::{BoxFuture, WeakShared, join_all};
+use futures::future::{BoxFuture, WeakShared};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -21,8 +21,6 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
-/// How many peers fetch a published proposal unasked, so that it outlives its first server.
-const SPARE_COPIES: usize = 2;
 /// How long the server that sealed a proposal is asked alone, before all the others are.
 const HOME_TIMEOUT: Duration = Duration::from_millis(50);
 /// How long this server waits to apply a block that a peer has.
@@ -171,24 +169,6 @@ impl Inner {
             while self.chain.read().check_exists(block).is_err() && tips.changed().await.is_ok() {}
         };
         timeout(BLOCK_TIMEOUT, applied).await.map_err(|_| lacks(block))
-    }
-
-    /// Has the next few servers fetch a proposal, by when they will have run its publication.
-    pub(super) fn have_peers_keep(&self, sealed: &Sealed, publisher: String) {
-        let Some((link, me)) = self.link.get().cloned().zip(self.proposals.server.get()) else {
-            return;
-        };
-        let mut peers = link.peers.ids();
-        peers.sort_unstable_by_key(|peer| peer.0.wrapping_sub(me.0));
-        peers.truncate(SPARE_COPIES);
-        let request = Request::KeepProposal(sealed.id(), publisher);
-        let drafting = sealed.drafting();
-        link.runtime.clone().spawn(async move {
-            if let Some(drafting) = drafting {
-                let _ = drafting.job.until_done().await;
-            }
-            join_all(peers.into_iter().map(|peer| link.ask::<()>(peer, &request))).await
-        });
     }
 
     pub(super) async fn whereabouts(&self, id: ProposalId) -> Whereabouts {

@@ -83,22 +83,21 @@ impl ProposalHandle {
 
     /// Lets anyone fork and commit the proposal, on this store and its peers, and shares its work
     /// as [`Fork::publish`] does. Its uncommitted ancestors are published with it.
+    ///
+    /// It returns once peers keep it too, and is `outcome_unknown` if there are some and none does.
     pub async fn publish(&self, share: &Share) -> Result<()> {
         let Found::Sealed(sealed) = &self.found else { return Ok(()) };
         let denied = || Code::PermissionDenied.because("only a committer can publish a proposal");
         let publisher = self.owner.publisher().ok_or_else(denied)?.to_owned();
-        let (inner, sealed) = (self.store.inner.clone(), sealed.clone());
+        let (inner, name) = (self.store.inner.clone(), publisher.clone());
+        let lineage = Vec::from_iter(sealed.uncommitted());
         let publish = async move {
-            let was_secret = !sealed.is_published();
-            for each in Vec::from_iter(sealed.uncommitted()).iter().rev() {
-                each.publish(&inner.publications, &publisher).await;
-            }
-            if was_secret {
-                inner.have_peers_keep(&sealed, publisher);
+            for each in lineage.iter().rev() {
+                each.publish(&inner.publications, &name).await;
             }
         };
         share.run(Box::pin(publish)).await;
-        Ok(())
+        self.store.inner.have_peers_keep(sealed, publisher).await
     }
 
     /// How large a block the proposal would make. Nothing, if it is committed.

@@ -135,7 +135,8 @@ async fn a_server_that_is_behind_gives_up_once_however_deep_the_proposal() {
     for depth in 1..=10 {
         newest = seal(&mut pair, 10 * depth..10 * depth + 5).await;
     }
-    publish(home, newest).await;
+    let published = home.proposal(newest).await.unwrap().publish(&Share::default()).await;
+    assert_eq!(published.unwrap_err().code, Code::OutcomeUnknown, "the other can keep no copy");
     // Three tries for each generation would take days.
     let forked = fork_as(worlds[1].store(), newest, Owner::Local);
     let forked = tokio::time::timeout(Duration::from_secs(120), forked).await.unwrap();

@@ -98,7 +98,11 @@ impl Cluster {
         let fork = match found.and_then(|proposal| proposal.fork()) {
             Ok(fork) => fork,
             Err(error) => {
-                assert_eq!(error.code, Code::ForkNotFound, "{error}");
+                // A peer still has it, on a base that this store has pruned.
+                let is_elsewhere =
+                    sealed.home.is_none() && error.message.contains("cannot copy it");
+                let code = if is_elsewhere { Code::Unavailable } else { Code::ForkNotFound };
+                assert_eq!(error.code, code, "{error}");
                 return assert!(!self.must_be_found(sealed, place), "{error}");
             }
         };
@@ -136,11 +140,16 @@ impl Cluster {
     async fn publish(&mut self, at: usize) {
         let Sealed { id, home: Some(home), block: None, .. } = self.proposals[at] else { return };
         let (store, share) = (self.worlds[home].store(), Share::default());
-        store.proposal_for(id, builder(), &share).await.unwrap().publish(&share).await.unwrap();
+        let published =
+            store.proposal_for(id, builder(), &share).await.unwrap().publish(&share).await;
         let mut next = Parent::Proposal(id);
         while let Some(sealed) = self.proposals.iter_mut().find(|it| next == it.id.into()) {
             sealed.home = None;
             next = sealed.parent;
+        }
+        if let Err(error) = published {
+            assert_eq!(error.code, Code::OutcomeUnknown);
+            assert!(!self.must_be_found(self.proposal(id), home), "{error}");
         }
     }
 

@@ -1,0 +1,34 @@
+//! A published proposal outlives the server that sealed it.
+
+use crate::support::{Cluster, counter, notes, until};
+use forkwood_trees::Code;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_proposal_has_its_spare_copies_on_live_servers_once_its_publish_has_returned() {
+    let mut cluster = Cluster::configured(3, 2, |_| ()).await;
+    // The followers are the first that server 3 asks.
+    cluster.stop(4).await;
+    cluster.stop(5).await;
+    let client = cluster.admin().await;
+    let fork = client.on(3).fork(None).await.unwrap();
+    fork.write(notes(1..4)).await.unwrap();
+    let proposal = fork.seal().await.unwrap();
+    client.publish_proposal(proposal.id).await.unwrap();
+    for id in [1, 2] {
+        assert_eq!(counter(&client, id, "proposals").await, 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_publish_that_made_no_copy_says_so_and_its_repeat_makes_them() {
+    let mut cluster = Cluster::configured(1, 1, |_| ()).await;
+    cluster.stop(2).await;
+    let client = cluster.admin().await;
+    let fork = client.on(1).fork(None).await.unwrap();
+    fork.write(notes(1..4)).await.unwrap();
+    let id = fork.seal().await.unwrap().id;
+    assert_eq!(client.on(1).publish_proposal(id).await.unwrap_err().code, Code::OutcomeUnknown);
+    cluster.start(2);
+    until(async || client.on(1).publish_proposal(id).await.is_ok()).await;
+    assert_eq!(counter(&client, 2, "proposals").await, 1);
+}
