@@ -8,9 +8,11 @@ use serde::{Deserialize, Serialize};
 pub struct Revoked(String);
 
 impl Revoked {
-    /// Names are compared as in X.500, without regard to case or outer spaces.
+    /// Names are compared as in X.500, without regard to case, outer spaces, or how Unicode
+    /// composes their letters.
     pub fn names(&self, identity: &str) -> bool {
-        self.0.replace('\\', "").eq_ignore_ascii_case(identity.replace('\\', "").trim())
+        let [entry, identity] = [&self.0, identity].map(|name| name.replace('\\', ""));
+        caseless::compatibility_caseless_match_str(&entry, identity.trim())
     }
 }
 
@@ -40,6 +42,8 @@ fn an_entry_is_one_whole_name() {
         assert!(entry(slip).is_err(), "{slip:?}");
     }
     assert!(entry("V-17").unwrap().names("v-17"));
+    assert!(entry("électricité").unwrap().names("ÉLECTRICITÉ"));
+    assert!(entry("e\u{301}-strasse").unwrap().names("É-Straße"));
     assert!(!entry("v-1").unwrap().names("v-17"));
     assert!(entry(r"Acme\, Inc.").unwrap().names("Acme, Inc."));
 }
