@@ -5,7 +5,7 @@ use crate::{
     blocks,
     credentials::Access,
     intake::Body,
-    intent::{self, Omission},
+    intent,
     lag::MaxLag,
     node::{Caller, Node},
     outbox::{Outbox, holding},
@@ -111,10 +111,8 @@ impl Router {
         let is_read = path == wire::READ_PATH;
         if is_fork || is_read {
             let max_lag = MaxLag::of(request.headers());
-            let omission = Omission::of(request.headers());
             let refusals = self.node.counters.refusals.clone();
-            let Ok(stream) = Stream::accept(request.into_body(), respond, omission, refusals)
-            else {
+            let Ok(stream) = Stream::accept(request.into_body(), respond, refusals) else {
                 return;
             };
             let (node, caller) = (self.node.clone(), caller.clone());

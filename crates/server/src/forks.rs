@@ -2,6 +2,7 @@
 
 use crate::{
     admission::{Account, Holder, Reservation, reclaim::Evictable},
+    credentials::Identity,
     load::{Busy, Load},
     rebalancing::Rebalancing,
     stream::Stream,
@@ -21,13 +22,15 @@ const REMEMBERED_ENDS: usize = 4096;
 
 /// Interrupts a session that is waiting for its client.
 pub(crate) enum Signal {
-    Resume { stream: Box<Stream>, acked: u64 },
+    Resume { stream: Box<Stream>, acked: u64, identity: Arc<Identity> },
     Lost(Error),
 }
 
 pub(crate) struct LiveFork {
     pub watcher: ForkWatcher,
     pub owner: Arc<Account>,
+    /// Whether it was opened with a certificate that can commit.
+    pub may_commit: bool,
     pub place: Arc<Reservation>,
     pub resume_token: Option<u128>,
     pub signals: mpsc::Sender<Signal>,
@@ -65,6 +68,7 @@ impl Forks {
         id: ForkId,
         resume_token: Option<u128>,
         caller: &Account,
+        may_commit: bool,
     ) -> Result<Arc<LiveFork>> {
         let live = self.live.lock().get(&id).cloned();
         let live = live
@@ -72,6 +76,11 @@ impl Forks {
             .ok_or_else(|| self.why_gone(id, caller))?;
         if live.resume_token != resume_token {
             return Err(Code::ForkNotFound.because("it was opened with another `resume_token`"));
+        }
+        // A reader's work is shared and a committer's is secret, so a fork cannot change sides.
+        if live.may_commit != may_commit {
+            let why = "the fork was opened with a certificate of another role";
+            return Err(Code::PermissionDenied.because(why));
         }
         Ok(live)
     }

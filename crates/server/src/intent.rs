@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use forkwood_proto::{proto::FILE_DESCRIPTOR_SET, wire};
 use forkwood_trees::{Code, Result};
-use http::{HeaderMap, header::USER_AGENT};
+use http::HeaderMap;
 use prost_reflect::{DescriptorPool, DynamicMessage, ReflectMessage, ServiceDescriptor};
 use std::sync::LazyLock;
 
@@ -11,21 +11,6 @@ static SERVICE: LazyLock<ServiceDescriptor> = LazyLock::new(|| {
     let pool = DescriptorPool::decode(FILE_DESCRIPTOR_SET).expect("it comes from the build");
     pool.get_service_by_name("forkwood.v1.Forkwood").expect("the .proto defines it")
 });
-
-/// What it means when a request leaves out a read's block or a map's values.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Omission {
-    IsRefused,
-    /// The Rust and TypeScript clients of release 0.1 leave these out only when they are zero.
-    IsZero,
-}
-
-impl Omission {
-    /// Every gRPC library names itself, and so do this release's clients. Those of 0.1 did not.
-    pub fn of(headers: &HeaderMap) -> Self {
-        if headers.contains_key(USER_AGENT) { Self::IsRefused } else { Self::IsZero }
-    }
-}
 
 /// Refuses a call that is meant for another cluster, such as one that had this address before.
 pub(crate) fn check_cluster(headers: &HeaderMap, cluster: &str) -> Result<()> {

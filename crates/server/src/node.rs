@@ -16,8 +16,10 @@ use crate::{
 use forkwood_proto::wire::{Traffic, off_thread_if_large};
 use forkwood_replica::Replica;
 use forkwood_store::Share;
-use forkwood_trees::{Code, Result};
+use forkwood_trees::{AttemptId, Code, Result};
+use parking_lot::Mutex;
 use std::{
+    collections::HashSet,
     net::SocketAddr,
     sync::{
         Arc,
@@ -44,6 +46,8 @@ pub(crate) struct Node {
     pub traffic: Arc<Traffic>,
     pub memory: Memory,
     pub draining: AtomicBool,
+    /// The operators' commands that have set `draining`, so that a late copy of one does not.
+    pub drains: Mutex<HashSet<AttemptId>>,
     pub lag: Lag,
     pub started: Instant,
     tasks: Tasks,
@@ -87,6 +91,7 @@ impl Node {
             traffic: Arc::default(),
             memory,
             draining: AtomicBool::new(false),
+            drains: Mutex::default(),
             lag: Lag::default(),
             started: Instant::now(),
             tasks,

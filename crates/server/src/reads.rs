@@ -2,7 +2,6 @@
 
 use crate::{
     admission::Reservation,
-    intent::Omission,
     lag::MaxLag,
     node::{Caller, Node},
     stream::{self, Stream, refusal},
@@ -54,7 +53,6 @@ async fn answer(
     let at = match (block, proposal) {
         (Some(block), None) => Parent::Block(BlockNumber(block)),
         (None, Some(id)) => Parent::Proposal(id),
-        (None, None) if stream.omission == Omission::IsZero => Parent::Block(BlockNumber(0)),
         _ => return Err(Code::InvalidArgument.because("`Read` needs a `block` or a `proposal`")),
     };
     let started = Instant::now();
@@ -67,7 +65,7 @@ async fn answer(
         Parent::Block(block) => node.replica.store()?.snapshot(block)?,
         Parent::Proposal(id) => node.proposal(id, caller, max_lag).await?.snapshot()?,
     };
-    let mut answers = tokio::select! {
+    let answers = tokio::select! {
         biased;
         answers = snapshot.read_as(&caller.cpu, reads) => answers,
         () = stream.until_broken() => {
@@ -75,10 +73,11 @@ async fn answer(
             return Ok(());
         }
     };
-    for error in answers.iter_mut().filter_map(|answer| answer.as_mut().err()) {
-        if proposal.is_some() && error.code == Code::BlockPruned {
-            error.code = Code::ForkNotFound;
-        }
+    // These say nothing of one read, and only a call that fails whole is taken to another server.
+    let mut errors = answers.iter().filter_map(|answer| answer.as_ref().err());
+    if let Some(error) = errors.find(|it| matches!(it.code, Code::BlockPruned | Code::Corrupt)) {
+        let is_lost = proposal.is_some() && error.code == Code::BlockPruned;
+        return Err(if is_lost { Code::ForkNotFound } else { error.code }.because(&error.message));
     }
     node.timings.read.observe(started.elapsed());
     node.counters.count_ops(answers.len(), 0);

@@ -37,8 +37,13 @@ fn caller<T>(request: &Request<T>) -> &Caller {
     request.extensions().get().expect("the router names the caller")
 }
 
-fn attempt_or_new(bytes: &[u8]) -> Result<AttemptId> {
-    if bytes.is_empty() { Ok(rand::random()) } else { id_from_bytes(bytes) }.map(AttemptId)
+/// Without an attempt, a late copy of a request could not be told from a new request.
+fn attempt_of(bytes: &[u8]) -> Result<AttemptId> {
+    if bytes.is_empty() {
+        let why = "the request needs an `attempt` of 16 random bytes; a client of 0.1.0 sends none";
+        return Err(Code::InvalidArgument.because(why));
+    }
+    id_from_bytes(bytes).map(AttemptId)
 }
 
 impl Service {
@@ -52,7 +57,7 @@ impl Service {
 
     async fn administer(&self, request: proto::AdminRequest) -> Result<()> {
         use admin_request::Command as Asked;
-        let attempt = attempt_or_new(&request.attempt)?;
+        let attempt = attempt_of(&request.attempt)?;
         let command = match request.command {
             Some(Asked::AddVoter(proto::Server { id, address, .. })) => {
                 AdminCommand::AddVoter { id: ServerId(id), address }
@@ -71,7 +76,10 @@ impl Service {
                 return self.submit(command, MaxLag::default()).await.map(drop);
             }
             Some(Asked::Drain(draining)) => {
-                self.0.draining.store(draining, Relaxed);
+                let mut drains = self.0.drains.lock();
+                if drains.insert(attempt) {
+                    self.0.draining.store(draining, Relaxed);
+                }
                 return Ok(());
             }
             Some(Asked::ReplaceVoter(_)) | None => {
@@ -191,13 +199,13 @@ impl Forkwood for Service {
 
     async fn rewind(&self, request: Request<proto::RewindRequest>) -> Reply<proto::Header> {
         let proto::RewindRequest { attempt, from, to } = request.get_ref();
-        let attempt = AttemptId(id_from_bytes(attempt).map_err(to_status)?);
+        let attempt = attempt_of(attempt).map_err(to_status)?;
         let (from, to) = (BlockNumber(*from), BlockNumber(*to));
         reply(self.submit(Command::Rewind { attempt, from, to }, max_lag(&request))).await
     }
 
     async fn finalize(&self, request: Request<proto::FinalizeRequest>) -> Reply<Empty> {
-        let attempt = attempt_or_new(&request.get_ref().attempt).map_err(to_status)?;
+        let attempt = attempt_of(&request.get_ref().attempt).map_err(to_status)?;
         let setting = Setting::Finalize(BlockNumber(request.get_ref().number));
         let command = Command::Administer { attempt, setting };
         reply(async { self.submit(command, max_lag(&request)).await.map(|_| Empty {}) }).await

@@ -5,7 +5,6 @@ use crate::{
     admission::{Permit, Reservation, Reserved},
     batch::Batch,
     intake::Body,
-    intent::Omission,
     outbox::{Outbox, holding},
     stats::{Refusals, Stages},
     writes::Audience,
@@ -45,7 +44,6 @@ pub(crate) struct Stream {
     inbox: Inbox<Body>,
     outbox: Outbox,
     is_in_mid_message: bool,
-    pub omission: Omission,
     refusals: Arc<Refusals>,
 }
 
@@ -53,7 +51,6 @@ impl Stream {
     pub fn accept(
         body: Body,
         mut respond: SendResponse<Bytes>,
-        omission: Omission,
         refusals: Arc<Refusals>,
     ) -> Result<Self, Broken> {
         let outbox = Outbox::open(&mut respond, <_>::default(), false, body.entry.clone())?;
@@ -61,7 +58,6 @@ impl Stream {
             inbox: Inbox::new(body, wire::MAX_REQUEST_BYTES),
             outbox,
             is_in_mid_message: false,
-            omission,
             refusals,
         })
     }
@@ -101,9 +97,8 @@ impl Stream {
         let message = message.expect("a message whose length is known comes whole, or fails");
         let arrived = self.inbox.source().last_arrival();
         let stages = Stages { arrived, taken: Instant::now(), memory_wait: Duration::ZERO };
-        let omission = self.omission;
         let decode = move || {
-            let needs_values = |tree| omission == Omission::IsRefused && decoder.is_map(tree);
+            let needs_values = |tree| decoder.is_map(tree);
             let batch = |ops: &[&[u8]]| Batch::decode(ops, &decoder.writes, audience, needs_values);
             (Request::decode(&message, batch), memory)
         };

@@ -75,17 +75,14 @@ impl Session {
 
     /// Refuses a commit or a seal that was sent before the refusal of an earlier change had
     /// arrived.
-    pub(super) fn check_refusals_arrived(&mut self, acked: u64) -> Result<()> {
+    pub(super) fn check_refusals_arrived(&self, acked: u64) -> Result<()> {
         let seq = self.last_refusal;
         if acked >= seq {
             return Ok(());
         }
-        if acked == 0 {
-            // A client that acknowledges nothing learns of the refusal from this one.
-            self.last_refusal = 0;
-        }
         Err(Code::InvalidArgument.because(format!(
-            "request {seq} had an op refused, and this one's `acked` is only {acked}"
+            "request {seq} was refused in whole or in part, and this one's `acked` is only {acked}; \
+             to go on without what was refused, set `acked` to {seq} or more"
         )))
     }
 

@@ -22,7 +22,7 @@ use bytes::Bytes;
 use commit::InDoubt;
 use forkwood_proto::wire::{Broken, Request, RequestBody, Response, ResponseBody};
 use forkwood_store::{Fork, TimeSlice};
-use forkwood_trees::{Error, Header, Result};
+use forkwood_trees::{Code, Error, Header, Result};
 use sent::Sent;
 use std::{
     convert::Infallible,
@@ -110,7 +110,17 @@ impl Session {
                     stream = None;
                 }
                 Stop::Signal(Signal::Lost(why)) => break (why, self.fork.is_closed()),
-                Stop::Signal(Signal::Resume { stream: new, acked: now_acked }) => {
+                // Its client has since resumed on another stream. That one may have been cut off in
+                // mid-message by this signal, so it has to be resumed too.
+                Stop::Signal(Signal::Resume { stream: late, acked, .. })
+                    if acked < self.sent.acked() =>
+                {
+                    let why = format!("response {} has been acknowledged", self.sent.acked());
+                    late.finish(Err(Code::InvalidArgument.because(why)));
+                    stream = None;
+                }
+                Stop::Signal(Signal::Resume { stream: new, acked: now_acked, identity }) => {
+                    self.caller.identity = identity;
                     self.node.counters.forks_resumed.fetch_add(1, Relaxed);
                     (stream, acked) = (Some(*new), now_acked);
                 }
@@ -191,7 +201,7 @@ impl Session {
         stages: Stages,
     ) -> Result<(), Stop> {
         let seq = seq.unwrap_or(0);
-        self.sent.acknowledge(acked);
+        self.sent.acknowledge(acked.min(self.last_run));
         let is_bare = matches!(&body, RequestBody::Ops(Some(batch)) if batch.is_empty());
         let expected = self.last_run + 1;
         if proposal.is_some() {

@@ -11,6 +11,7 @@ use crate::{
     stream::{Stream, refusal},
 };
 use forkwood_proto::wire::{Request, RequestBody, Response, ResponseBody};
+use forkwood_store::Owner;
 use forkwood_trees::{Code, ForkId, Parent, Result};
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -41,7 +42,8 @@ pub(crate) async fn serve(
             session.run(stream).await;
         }
         Ok(Start::Resume { fork, resume_token, acked, close }) => {
-            let live = match node.forks.find(fork, resume_token, &caller.account) {
+            let may_commit = matches!(caller.owner(), Owner::Committer(_));
+            let live = match node.forks.find(fork, resume_token, &caller.account, may_commit) {
                 Ok(live) => live,
                 Err(why) => return stream.finish(Err(why)),
             };
@@ -56,7 +58,10 @@ pub(crate) async fn serve(
                 return stream.finish(Err(why));
             }
             match live.signals.reserve().await {
-                Ok(turn) => turn.send(Signal::Resume { stream: Box::new(stream), acked }),
+                Ok(turn) => {
+                    let (stream, identity) = (Box::new(stream), caller.identity);
+                    turn.send(Signal::Resume { stream, acked, identity });
+                }
                 Err(_) => stream.finish(Err(node.forks.why_gone(fork, &caller.account))),
             }
         }
@@ -120,13 +125,16 @@ async fn open(
         Some(Parent::Block(block)) => node.with_block(block, max_lag).await?.fork(Some(block))?,
         None => node.current(max_lag).await?.fork(None)?,
     };
-    fork.set_owner(caller.owner())?;
+    let role = caller.owner();
+    let may_commit = matches!(role, Owner::Committer(_));
+    fork.set_owner(role)?;
     let (sender, signals) = mpsc::channel(1);
     let (watcher, owner) = (fork.watcher(), caller.account.clone());
     let (opened, busy) = (Instant::now(), Arc::new(busy));
     node.forks.add(LiveFork {
         watcher,
         owner,
+        may_commit,
         place: place.clone(),
         resume_token,
         signals: sender,

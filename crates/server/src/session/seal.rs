@@ -14,10 +14,9 @@ impl Session {
         let hashing = self.fork.cost_of(&[Read::Roots.into()]);
         let work = place.reserve_work(HEADER_RESPONSE_BYTES, hashing.scratch_bytes, 0);
         let memory = self.wait_for_memory(work).await?;
-        let had_no_refusal = self.last_refusal == 0;
         let sealed = self.seal(acked).await;
         self.node.counters.refusals.count_among([&sealed]);
-        if sealed.is_err() && (acked > 0 || had_no_refusal) {
+        if sealed.is_err() {
             // Otherwise the next seal could make one proposal of what its client takes for two.
             self.last_refusal = self.last_run + 1;
         }

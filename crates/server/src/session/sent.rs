@@ -18,6 +18,7 @@ pub(super) struct Sent {
     responses: VecDeque<(u64, Bytes)>,
     bytes: usize,
     last_large: Option<u64>,
+    acked: u64,
 }
 
 impl Sent {
@@ -29,7 +30,13 @@ impl Sent {
         self.responses.push_back((seq, response.bytes.clone()));
     }
 
+    /// The last response that the client has said that it has.
+    pub fn acked(&self) -> u64 {
+        self.acked
+    }
+
     pub fn acknowledge(&mut self, acked: u64) {
+        self.acked = self.acked.max(acked);
         self.forget_while(|_, seq, _| seq <= acked);
     }
 
@@ -52,7 +59,8 @@ impl Sent {
     }
 
     pub fn forget_costly(&mut self) {
-        self.acknowledge(self.last_large.unwrap_or(0));
+        let last_large = self.last_large.unwrap_or(0);
+        self.forget_while(|_, seq, _| seq <= last_large);
         self.trim_to(IN_FLIGHT_BYTES);
     }
 

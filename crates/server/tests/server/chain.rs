@@ -58,3 +58,44 @@ async fn a_subscription_follows_commits_and_rewinds_across_a_broken_connection()
     client.rewind(block.number, genesis.number).await.unwrap();
     assert_eq!(tips.next().await.unwrap(), genesis);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_whose_block_is_pruned_while_it_runs_fails_whole_and_so_can_go_to_an_archive() {
+    use forkwood_client::proto::{self, answer::Answer as Raw, op::Op as RawOp};
+    let limits = forkwood_server::Limits { pin_deadline_ms: Some(1), ..Default::default() };
+    let cluster = Cluster::with_limits(1, limits).await;
+    let client = cluster.admin().await;
+    client.administer(forkwood_client::AdminCommand::SetHistoryBlocks(1)).await.unwrap();
+    let commit = async |write| {
+        let fork = client.fork(None).await.unwrap();
+        fork.write(write).await.unwrap();
+        fork.commit(vec![]).await.unwrap().number
+    };
+    let block = commit(notes(1..50_000)).await;
+
+    let values = Vec::from_iter((1..=2000_u64).flat_map(|n| Field::from(n).to_bytes()));
+    let find = proto::Op { op: Some(RawOp::Find(proto::Find { values, ..Default::default() })) };
+    let request =
+        proto::ReadRequest { block: Some(block.0), ops: vec![find; 1000], ..<_>::default() };
+    let channel = cluster.channel("a", forkwood_server::credentials::Access::Reader).await;
+    let stub = proto::forkwood_client::ForkwoodClient::new(channel);
+    let read =
+        async || stub.clone().max_decoding_message_size(usize::MAX).read(request.clone()).await;
+    let reading = async {
+        // Some read is running when the block goes, since the next one starts before it ends.
+        let lane = async || loop {
+            let answers = match read().await {
+                Ok(response) => response.into_inner().answers,
+                Err(status) => break forkwood_client::wire::from_status(&status).unwrap().code,
+            };
+            assert!(!answers.iter().any(|it| matches!(it.answer, Some(Raw::Error(_)))));
+        };
+        tokio::join!(lane(), lane())
+    };
+    let pruning = async {
+        until(async || counter(&client, 1, "reads").await > 0).await;
+        commit(notes(1..2)).await;
+        commit(notes(1..2)).await;
+    };
+    assert_eq!(tokio::join!(reading, pruning).0, (Code::BlockPruned, Code::BlockPruned));
+}

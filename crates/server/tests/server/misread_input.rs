@@ -2,11 +2,14 @@
 
 use crate::support::*;
 use forkwood_client::{
+    ClientConfig,
     proto::{self, answer::Answer as Raw, forkwood_client::ForkwoodClient},
     wire,
 };
 use forkwood_server::credentials::Access;
 use forkwood_trees::*;
+use prost::Message;
+use std::sync::Arc;
 use tonic::metadata::BinaryMetadataValue;
 
 fn code_of<T: std::fmt::Debug>(result: Result<T, tonic::Status>) -> Code {
@@ -65,4 +68,46 @@ async fn a_call_that_is_meant_for_another_cluster_is_refused() {
     };
     assert_eq!(code_of(stub.tip(meant_for("other")).await), Code::Unavailable);
     assert_eq!(stub.tip(meant_for("test")).await.unwrap().into_inner().number, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_caller_that_does_not_name_itself_is_held_to_the_same_rules() {
+    let cluster = Cluster::of(1).await;
+    let ClientConfig { servers, tls, .. } = cluster.client_config("a", Access::Reader);
+    let tcp = tokio::net::TcpStream::connect(&servers[0]).await.unwrap();
+    let host = tcp.peer_addr().unwrap().ip().into();
+    let tls = tokio_rustls::TlsConnector::from(Arc::new(tls.unwrap().for_client().unwrap()));
+    let (mut calls, connection) =
+        h2::client::handshake(tls.connect(host, tcp).await.unwrap()).await.unwrap();
+    tokio::spawn(connection);
+
+    let request = http::Request::post(format!("https://{}{}", servers[0], wire::READ_PATH));
+    let request = request.header("content-type", "application/grpc").body(()).unwrap();
+    let (response, mut body) = calls.send_request(request, false).unwrap();
+    let ops = vec![proto::Op { op: Some(proto::op::Op::Sizes(proto::Empty {})) }];
+    let read = proto::ReadRequest { ops, ..Default::default() }.encode_to_vec();
+    body.send_data([&[0, 0, 0, 0, read.len() as u8][..], &read].concat().into(), true).unwrap();
+    let (head, mut body) = response.await.unwrap().into_parts();
+    assert!(body.data().await.is_none_or(|data| data.unwrap().is_empty()), "it was answered");
+    let trailers = body.trailers().await.unwrap().unwrap_or(head.headers);
+    let status = tonic::Status::from_header_map(&trailers).unwrap();
+    assert_eq!(code_of::<()>(Err(status)), Code::InvalidArgument);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operators_command_needs_an_attempt_and_takes_effect_once() {
+    use proto::admin_request::Command::{Drain, SetHistoryBlocks};
+    let cluster = Cluster::of(1).await;
+    let mut stub = ForkwoodClient::new(cluster.channel("a", Access::Admin).await);
+    let asked = |command, attempt| proto::AdminRequest { command: Some(command), attempt };
+    let refused = stub.administer(asked(SetHistoryBlocks(2), vec![])).await;
+    assert_eq!(code_of(refused), Code::InvalidArgument);
+    let refused = stub.finalize(proto::FinalizeRequest::default()).await;
+    assert_eq!(code_of(refused), Code::InvalidArgument);
+
+    for (draining, attempt) in [(true, 1), (false, 2), (true, 1)] {
+        stub.administer(asked(Drain(draining), vec![attempt; 16])).await.unwrap();
+    }
+    let status = cluster.admin().await.status_of(1).await.unwrap();
+    assert_eq!((status.history_blocks, status.draining), (256, false));
 }

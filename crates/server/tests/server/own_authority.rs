@@ -239,3 +239,21 @@ async fn a_client_that_is_locked_out_does_not_take_that_for_a_verdict() {
     assert_eq!([committed, rewound].map(|it| it.unwrap_err().code), [Code::OutcomeUnknown; 2]);
     assert_eq!(client.finalize(zero).await.unwrap_err().code, Code::PermissionDenied);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fork_that_is_resumed_under_a_renewed_certificate_commits_after_the_old_ones_end() {
+    let (cluster, company, config) = cluster_of_a_company(1).await;
+    let (fork, end) = with_a_short_life(async |life| {
+        let client = connect(&config, company.issue("Temp", "committer", &[], life)).await.ok()?;
+        let end = tokio::time::Instant::now() + life;
+        let fork = client.fork(None).await.ok()?;
+        company.issue("Temp", "committer", &[], DAY);
+        // The client reads its files again after a second.
+        tokio::time::sleep(Duration::from_millis(1100)).await;
+        cluster.proxy(1).cut();
+        fork.write(notes(1..4)).await.ok().map(|_| (fork, end))
+    })
+    .await;
+    tokio::time::sleep_until(end + Duration::from_secs(1)).await;
+    assert_eq!(fork.commit(vec![]).await.unwrap().trees[0].size, 3);
+}

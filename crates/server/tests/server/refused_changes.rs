@@ -55,6 +55,30 @@ async fn the_server_refuses_a_commit_whose_acked_does_not_cover_a_refusal() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_acked_of_0_gets_no_seal_or_commit_past_a_refusal() {
+    let cluster = Cluster::of(1).await;
+    let (mut fork, _) = RawFork::open(&cluster.channel("a", Access::Committer).await).await;
+    let commit = |seq, acked| {
+        let commit = Some(proto::Commit { attempt: vec![seq as u8; 16], ..Default::default() });
+        proto::ForkRequest { seq, acked, commit, ..Default::default() }
+    };
+    fork.send(1, [proto::op::Op::Revert(proto::Empty {}), raw_notes(vec![1; 32])]);
+    let seal = Some(proto::Empty {});
+    fork.send_request(proto::ForkRequest { seq: 2, seal, ..Default::default() });
+    for (seq, acked) in [(3, 0), (4, 0), (5, 4)] {
+        fork.send_request(commit(seq, acked));
+    }
+    let mut verdicts = Vec::new();
+    for _ in 1..=4 {
+        verdicts.extend(fork.next().await.unwrap().verdict.and_then(|v| v.verdict));
+    }
+    let is_refused =
+        |it: &Verdict| matches!(it, Verdict::Error(it) if it.message.contains("`acked`"));
+    assert!(verdicts.len() == 2 && verdicts.iter().all(is_refused), "{verdicts:?}");
+    assert!(matches!(fork.next().await.unwrap().verdict.unwrap().verdict, Some(Verdict::Block(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn another_process_cannot_resume_a_clients_fork() {
     let cluster = Cluster::of(1).await;
     let fork = cluster.client("a", Access::Committer).await.fork(None).await.unwrap();

@@ -71,3 +71,33 @@ async fn a_request_that_is_sent_twice_runs_once() {
     let answer = new.next().await.unwrap().answers.remove(0).answer;
     assert!(matches!(answer, Some(proto::answer::Answer::Sizes(s)) if s.sizes[0] == 1));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_resume_that_arrives_behind_a_newer_one_leaves_the_fork_alone() {
+    let cluster = Cluster::of(1).await;
+    let channel = cluster.channel("a", Access::Reader).await;
+    let (mut fork, id) = RawFork::open(&channel).await;
+    fork.send(1, [raw_notes(vec![1; 32])]);
+    fork.next().await.unwrap();
+    fork.send_request(proto::ForkRequest { acked: 1, ..Default::default() });
+    fork.send(2, [raw_notes(vec![2; 32])]);
+    fork.next().await.unwrap();
+
+    let mut late = RawFork::resume(&channel, &id, 0).await;
+    assert_eq!(late.next().await.unwrap_err().code, Code::InvalidArgument);
+    let mut fork = RawFork::resume(&channel, &id, 2).await;
+    assert_eq!(fork.next().await.unwrap().seq, 2);
+    fork.send(3, [proto::op::Op::Sizes(proto::Empty {})]);
+    let answer = fork.next().await.unwrap().answers.remove(0).answer;
+    assert!(matches!(answer, Some(proto::answer::Answer::Sizes(s)) if s.sizes[0] == 2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_cannot_resume_the_fork_of_a_committer_of_its_name() {
+    let cluster = Cluster::of(1).await;
+    let (mut fork, id) = RawFork::open(&cluster.channel("a", Access::Committer).await).await;
+    let mut reader = RawFork::resume(&cluster.channel("a", Access::Reader).await, &id, 0).await;
+    assert_eq!(reader.next().await.unwrap_err().code, Code::PermissionDenied);
+    fork.send(1, [raw_notes(vec![1; 32])]);
+    assert_eq!(fork.next().await.unwrap().seq, 1);
+}
