@@ -6,8 +6,10 @@
 
 **Cause.** The check read `caught_up`, which says that a voter has made up for its last start, and is never cleared.
 
-**Fix.** It asks what a hand-over asks: no trouble with the disk, in touch with the leader, and a log that is close behind. The leader asks the first of itself too. A busy voter
-is unfit for a moment now and then, and a refusal is final, so the check is repeated for 5 s.
+**Fix.** A voter counts only if its disk takes writes and it has acknowledged all but the last 32 entries. The leader asks the first of itself too. A busy voter
+lags for a moment now and then, and a refusal is final, so the check is repeated for 5 s.
+
+**Wrong guess.** We first asked what a hand-over asks, which includes a store that is close behind. On a busy machine that refused `add-voter` under load, though a slow store holds up no commit.
 
 **Test.** `replica::disks::a_voter_with_a_full_disk_does_not_count_towards_the_majority_after_a_removal`. It hung before the fix.
 

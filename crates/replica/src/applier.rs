@@ -52,7 +52,7 @@ pub struct Applier {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Digest {
     pub applied: u64,
-    last: Option<LogId>,
+    pub last: Option<LogId>,
     chain: u128,
 }
 

@@ -64,6 +64,9 @@ pub struct ReplicaConfig {
     pub leader_lease: Duration,
     /// How much applied log a voter keeps. A server that is further behind copies the state.
     pub log_keep_bytes: u64,
+    /// A voter takes no entries while more than this is committed and not applied, since Raft reads
+    /// all of that into memory at once.
+    pub most_backlog_bytes: u64,
 }
 
 /// The name has the id, since several servers' files may share a directory.
@@ -86,6 +89,7 @@ impl ReplicaConfig {
             store: Default::default(),
             leader_lease: Duration::from_millis(500),
             log_keep_bytes: 512 << 20,
+            most_backlog_bytes: 256 << 20,
         }
     }
 

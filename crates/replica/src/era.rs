@@ -5,11 +5,16 @@
 //! numbers. So an override starts an era, by a leap in the term, and peers compare their eras.
 //! A server that is cut off cannot compare, so the block numbers leap too: what it still answers
 //! about a dropped block, no other server answers differently.
+//!
+//! The numbers leap at the era's first entry, so all before it must have been committed in the era
+//! before. A voter therefore drops the rest of its log before it takes a vote of a newer era.
 
 use crate::consensus::{LogId, Vote};
 use forkwood_trees::{Code, Error, ServerId};
 use serde::{Deserialize, Serialize};
 
+/// Why a running voter starts Raft again.
+pub const OVERRIDE_HEARD: &str = "an operator has let another voter skip its catch-up";
 const TERMS: u64 = 1_000_000_000;
 /// More blocks than an override can drop: two years' at one every 6 s.
 const BLOCK_NUMBERS: u64 = 10_000_000;
@@ -22,9 +27,17 @@ fn era(term: u64) -> u64 {
     term / TERMS
 }
 
-/// A vote in the era after that of `highest`.
-pub fn next(highest: Option<Vote>, me: ServerId) -> Vote {
-    Vote::new((highest.map_or(0, |vote| era(vote.leader_id.term)) + 1) * TERMS, me)
+pub fn of(vote: Option<Vote>) -> u64 {
+    vote.map_or(0, |vote| era(vote.leader_id.term))
+}
+
+pub fn of_entry(id: Option<LogId>) -> u64 {
+    id.map_or(0, |id| era(id.leader_id.term))
+}
+
+/// A vote in the era after that one.
+pub fn next(era: u64, me: ServerId) -> Vote {
+    Vote::new((era + 1) * TERMS, me)
 }
 
 impl Eras {

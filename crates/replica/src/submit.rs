@@ -113,7 +113,8 @@ async fn offer(node: &Host, leader: Leadership, submission: &Submission) -> Opti
     let sent: Result<bool> = if leader.node_id == node.me.id {
         async { node.run()?.propose(node, leader, submission.clone()).await }.await
     } else {
-        let request = Request::Submit { leader, submission: submission.clone() };
+        let built_on = submission.action.candidate().and(node.applier.digest_up_to(u64::MAX));
+        let request = Request::Submit { leader, submission: submission.clone(), built_on };
         abridge::call(node, leader.node_id, request, TIMEOUT).await
     };
     // An attempt gets one verdict however often it is logged, and the roster is a set.

@@ -1,6 +1,7 @@
 //! What one server asks of another. Each request names its reply.
 
 use crate::{
+    applier::Digest,
     consensus::{Entry, Leadership, Submission, Types, Vote},
     load_reports::GossipTable,
     status::Order,
@@ -45,8 +46,8 @@ pub enum Request {
         request: bytes::Bytes,
     },
     /// Logs a submission under that leadership or not at all: `true` once it is committed,
-    /// `false` if it was not logged.
-    Submit { leader: Leadership, submission: Submission },
+    /// `false` if it was not logged. A block comes with the digest of the sender's state.
+    Submit { leader: Leadership, submission: Submission, built_on: Option<Digest> },
     /// A count of entries that covers all that was acknowledged before the request: `u64`.
     ReadIndex { leader_only: bool },
     /// To the leader: the count of entries after which it has taken effect, as `u64`.

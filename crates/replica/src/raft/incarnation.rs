@@ -2,12 +2,14 @@
 
 use super::{
     Files, Raft, probe, stopped,
-    survey::{Floor, Standing},
+    survey::{Floor, Standing, highest_vote},
     voters_file,
 };
 use crate::{
     ReplicaConfig,
-    consensus::{self, Entry, Leadership, Submission, Types, Vote, Voters},
+    applier::Digest,
+    consensus::{self, Entry, Leadership, LogId, Submission, Types, Vote, Voters},
+    era,
     log::Log,
     node::Node,
     peer::{Ballot, LOG_HOLD},
@@ -17,6 +19,7 @@ use forkwood_trees::{Code, Result, ServerId};
 use openraft::{
     LogIdOptionExt, ReadPolicy, Snapshot,
     alias::SnapshotMetaOf,
+    async_runtime::WatchReceiver,
     errors::ClientWriteError,
     impls::ProgressResponder,
     raft::{
@@ -37,8 +40,6 @@ use tokio::sync::RwLock;
 
 /// A voter that is further behind than this is no use as a relay, or as the next leader.
 pub const CLOSE_BEHIND_ENTRIES: u64 = 32;
-/// Raft reads all that is committed and not applied into memory at once.
-const MOST_BACKLOG_BYTES: u64 = 256 << 20;
 pub const SKIP_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Incarnation {
@@ -58,6 +59,8 @@ pub struct Incarnation {
     pub held_until: Mutex<Instant>,
     /// Write-locked while the leader logs no new blocks, so that its successor can catch up.
     pub block_gate: RwLock<()>,
+    /// Why the run before this one ended, if it was for an override.
+    pub new_era: Option<NewEra>,
     raft: OnceLock<Raft>,
     floor: Mutex<Option<Floor>>,
     intact: bool,
@@ -65,6 +68,13 @@ pub struct Incarnation {
     /// Read-locked while a vote is cast, so that a survey sees every vote with the old ticket.
     ticket: RwLock<Ticket>,
     tickets: Mutex<PeerTickets>,
+}
+
+/// What a run that hears of an override hands to the next, which enters that era.
+#[derive(Clone, Copy)]
+pub struct NewEra {
+    pub vote: Vote,
+    committed: Option<LogId>,
 }
 
 /// A starting peer may have voted in an election that is still being counted, and forgotten it.
@@ -83,7 +93,7 @@ struct PeerTickets {
 }
 
 impl Incarnation {
-    pub fn open(config: &ReplicaConfig) -> Result<Self> {
+    pub fn open(config: &ReplicaConfig, new_era: Option<NewEra>) -> Result<Self> {
         let files = Files::new(config);
         let recorded = voters_file::read(config).inspect_err(|error| {
             tracing::error!(%error, file = %config.voters_file.display(), "the voters file is lost");
@@ -100,6 +110,7 @@ impl Incarnation {
             committed: AtomicU64::new(0),
             held_until: Mutex::new(Instant::now()),
             block_gate: RwLock::default(),
+            new_era,
             raft: OnceLock::new(),
             floor: Mutex::default(),
             caught_up: AtomicBool::new(false),
@@ -136,6 +147,23 @@ impl Incarnation {
         self.raft.get().ok_or_else(|| stopped("this voter is still catching up"))
     }
 
+    /// The newest entry that this voter's own Raft knows to be committed.
+    fn last_committed(&self) -> Option<LogId> {
+        let running =
+            self.raft.get().and_then(|raft| raft.metrics().borrow_watched().local_committed);
+        running.max(self.new_era.and_then(|new_era| new_era.committed))
+    }
+
+    /// An override that the running Raft has not taken part in.
+    pub fn override_heard(&self) -> Option<NewEra> {
+        self.raft.get()?;
+        let of_peers = highest_vote(self.answers.lock().values().map(|answer| &answer.standing));
+        let votes = of_peers.into_iter().chain(self.log.refused_vote());
+        let vote = votes.max_by_key(|vote| vote.leader_id)?;
+        let is_newer = era::of(Some(vote)) > era::of(self.log.index().vote);
+        is_newer.then(|| NewEra { vote, committed: self.last_committed() })
+    }
+
     pub fn is_caught_up(&self) -> bool {
         self.caught_up.load(Ordering::SeqCst)
     }
@@ -155,8 +183,10 @@ impl Incarnation {
         // Read first, so that it is true of the vote and the log below.
         let caught_up = self.is_caught_up();
         let recorded = self.recorded.lock().clone();
+        let committed = self.last_committed();
         let leaving = node.progress.lock().leaving;
-        let fit = caught_up && !leaving && node.trouble().is_none() && node.in_touch();
+        let can_write = node.trouble().is_none();
+        let fit = caught_up && !leaving && can_write && node.in_touch();
         let unreachable = node.links.suspects().into_keys().collect();
         let position = node.applier.position();
         let index = self.log.index();
@@ -169,12 +199,14 @@ impl Incarnation {
             caught_up,
             intact: self.intact || caught_up,
             fit,
+            can_write,
             is_short_of_disk: node.is_short_of_disk.load(Ordering::SeqCst),
             vote: index.vote,
             last: match position.last {
                 Some(applied) if !index.continues(applied) => Some(applied),
                 _ => index.last(),
             },
+            committed: committed.max(position.last),
             purged: index.purged,
             voters: known.pop().expect("it has the applied ones"),
             previous_voters: known.pop(),
@@ -256,8 +288,10 @@ impl Incarnation {
         let committed = request.leader_commit.next_index();
         // A voter that is copying a state must go on counting towards the majority.
         if applied > 0 && !request.entries.is_empty() {
-            let backlog: u64 = self.log.index().slots(applied..committed).map(|s| s.bytes).sum();
-            if backlog > MOST_BACKLOG_BYTES && committed > applied + 1 {
+            // Not by the leader's count: Raft may need this very request to learn of that.
+            let known = self.last_committed().next_index();
+            let backlog: u64 = self.log.index().slots(applied..known).map(|s| s.bytes).sum();
+            if backlog > node.config.most_backlog_bytes && known > applied + 1 {
                 return Err(Code::Overloaded.because("it must apply what it has first"));
             }
         }
@@ -315,6 +349,14 @@ impl Incarnation {
             Err(ClientWriteError::ForwardToLeader(_)) => Ok(false),
             Err(error) => Err(Code::OutcomeUnknown.because(error.to_string())),
         }
+    }
+
+    /// Whether a peer's state is of this voter's history, as far as it can tell without waiting. A
+    /// block names its base by number, and one that was built on another might fail on every voter.
+    pub fn shares_history(&self, node: &Node, theirs: Digest) -> bool {
+        let own = node.applier.digest_up_to(theirs.applied);
+        own.is_none_or(|own| own.applied != theirs.applied || own == theirs)
+            && theirs.last.is_none_or(|last| self.log.index().continues(last))
     }
 
     /// A block is taken only while the voters with a reserve of disk are a majority.

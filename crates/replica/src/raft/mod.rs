@@ -12,11 +12,11 @@ pub mod voters_file;
 mod witnesses;
 
 pub use files::{Files, verify_log};
-pub use incarnation::{CLOSE_BEHIND_ENTRIES, Incarnation};
+pub use incarnation::{CLOSE_BEHIND_ENTRIES, Incarnation, NewEra};
 pub use survey::Floor;
 pub use witnesses::Witnesses;
 
-use crate::{ReplicaConfig, consensus::Types, node::Node};
+use crate::{ReplicaConfig, consensus::Types, era, node::Node};
 use forkwood_trees::{Code, Error, Result, ServerId};
 use network::Network;
 use openraft::{LogIdOptionExt, RaftLogReader, SnapshotPolicy, storage::RaftLogStorage};
@@ -60,12 +60,16 @@ impl Deref for Host {
 
 /// Until this returns, the voter neither votes nor acknowledges.
 pub async fn start<'a>(node: &Arc<Node>, run: &'a Arc<Incarnation>) -> Result<&'a Raft> {
-    let floor = probe::survey(node, run).await;
+    let (floor, heard) = probe::survey(node, run).await;
     let mut log = run.log.clone();
-    if let Some(vote) = floor.vote
-        && log.read_vote().await?.is_none_or(|own| own < vote)
-    {
-        log.save_vote(&vote).await?;
+    let own_vote = log.read_vote().await?;
+    match floor.vote {
+        Some(vote) if era::of(floor.vote) > era::of(own_vote) => {
+            let committed = heard.values().filter_map(|it| survey::surely_committed(it, &heard));
+            log.enter_era(vote, &Vec::from_iter(committed)).await?;
+        }
+        Some(vote) if own_vote.is_none_or(|own| own < vote) => log.save_vote(&vote).await?,
+        _ => {}
     }
 
     // Raft needs a state that reaches its log.

@@ -2,7 +2,7 @@
 //! and to notice who has gone silent.
 
 use super::{
-    Incarnation,
+    Incarnation, NewEra,
     survey::{self, Floor, Heard, Standing},
 };
 use crate::{
@@ -116,25 +116,31 @@ pub async fn probe(
     Ok(standing)
 }
 
-/// Waits until the answers are enough, or an operator says that they must do.
-pub async fn survey(node: &Node, run: &Incarnation) -> Floor {
+/// Waits until the answers are enough, or an operator says that they must do, here or on the peer
+/// whose era this voter is entering. Returns the answers too.
+pub async fn survey(node: &Node, run: &Incarnation) -> (Floor, Heard) {
     let start = Instant::now();
     loop {
         let heard = heard(node, run);
         // Every peer that is up has had the time to answer twice by then.
-        let overruled = start.elapsed() > TIMEOUT && node.skip_catch_up.load(Ordering::SeqCst);
-        match survey::decide(&heard) {
-            Err(why) if !overruled => report(node, why),
-            decided => {
-                let floor = decided.unwrap_or_else(|_| {
-                    let Floor { vote, last } = survey::floor(&heard);
-                    Floor { vote: Some(era::next(vote, node.me.id)), last }
-                });
+        let has_waited = start.elapsed() > TIMEOUT;
+        let overruled = has_waited && node.skip_catch_up.load(Ordering::SeqCst);
+        let floor = match (survey::decide(&heard), run.new_era) {
+            (Err(_), _) if overruled => Ok(survey::overridden_floor(&heard, node.me.id)),
+            (decided, Some(NewEra { vote, .. })) if decided.is_ok() || has_waited => {
+                let highest = survey::floor(&heard).vote.filter(|highest| *highest > vote);
+                Ok(survey::floor_with(highest.or(Some(vote)), &heard))
+            }
+            (decided, _) => decided,
+        };
+        match floor {
+            Err(why) => report(node, why),
+            Ok(floor) => {
                 tracing::info!(heard = ?heard.keys(), overruled, "heard enough to start Raft");
                 node.progress.lock().waiting = None;
                 node.skip_catch_up.store(false, Ordering::SeqCst);
                 run.set_floor(floor);
-                return floor;
+                return (floor, heard);
             }
         }
         tokio::time::sleep(EVERY_WHILE_WAITING / 4).await;
@@ -145,6 +151,8 @@ pub async fn survey(node: &Node, run: &Incarnation) -> Floor {
 /// since. No log would ever reach it, so a voter that is below its floor goes on surveying.
 pub fn survey_again(node: &Node, run: &Incarnation) {
     match survey::decide(&heard(node, run)) {
+        // That floor is for another era than this run's, which is about to end.
+        Ok(floor) if era::of(floor.vote) > era::of(run.log.index().vote) => {}
         Ok(floor) => {
             node.progress.lock().waiting = None;
             run.set_floor(floor);

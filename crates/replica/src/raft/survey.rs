@@ -3,7 +3,10 @@
 //! An old disk looks like a good one, so every start is treated as a loss of votes and entries.
 //! `docs/replication.md` argues each clause.
 
-use crate::consensus::{LogId, Vote, Voters};
+use crate::{
+    consensus::{LogId, Vote, Voters},
+    era,
+};
 use forkwood_trees::ServerId;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,9 +23,13 @@ pub struct Standing {
     pub intact: bool,
     /// Whether it could take over the leadership.
     pub fit: bool,
+    /// False while its disk refuses writes.
+    pub can_write: bool,
     pub is_short_of_disk: bool,
     pub vote: Option<Vote>,
     pub last: Option<LogId>,
+    /// The newest entry that it knows to be committed.
+    pub committed: Option<LogId>,
     /// The log holds only the entries after this one.
     pub purged: Option<LogId>,
     /// The newest in its log, committed or not. Empty if they are in a state that it has lost.
@@ -56,15 +63,43 @@ pub struct Floor {
 pub type Heard = BTreeMap<ServerId, Standing>;
 
 pub fn floor(heard: &Heard) -> Floor {
+    floor_with(highest_vote(heard.values()), heard)
+}
+
+/// The floor that an operator's override gives: a vote in an era that none of `heard` has seen.
+pub fn overridden_floor(heard: &Heard, me: ServerId) -> Floor {
+    let eras = heard.values().map(|s| era::of(s.vote).max(era::of_entry(*s.recorded.log_id())));
+    floor_with(Some(era::next(eras.max().unwrap_or(0), me)), heard)
+}
+
+/// `vote` is at least the highest in `heard`.
+pub fn floor_with(vote: Option<Vote>, heard: &Heard) -> Floor {
     // A server that its own log gives no vote cannot campaign, so nobody may wait for that log.
     // Whatever it holds that was committed, a voter holds too.
     let may_lead = |(id, standing): &(&ServerId, &Standing)| {
         !standing.knows_voters() || standing.voters.voter_ids().any(|voter| voter == **id)
     };
-    Floor {
-        vote: highest_vote(heard.values()),
-        last: heard.iter().filter(may_lead).filter_map(|(_, standing)| standing.last).max(),
-    }
+    let kept = |standing: &Standing| match era::of(standing.vote) < era::of(vote) {
+        true => surely_committed(standing, heard),
+        false => standing.last,
+    };
+    Floor { vote, last: heard.iter().filter(may_lead).filter_map(|(_, s)| kept(s)).max() }
+}
+
+/// The newest entry of `own` that is committed, whatever the voters that are not heard have done.
+/// Only that much of its log goes into a newer era.
+pub fn surely_committed(own: &Standing, heard: &Heard) -> Option<LogId> {
+    let Some(last) = own.last else { return own.committed };
+    let has_been_cut = era::of(own.vote) > era::of_entry(own.last);
+    // Raft's own rule: a majority took the entry from the leader that wrote it.
+    let took_it = |id: &&ServerId| {
+        heard.get(id).is_some_and(|s| {
+            s.last >= own.last && s.vote.is_some_and(|vote| vote.leader_id == last.leader_id)
+        })
+    };
+    let has_majority = |set: &VoterSet| set.iter().filter(took_it).count() > set.len() / 2;
+    let is_held = own.knows_voters() && own.voters.get_joint_config().iter().all(has_majority);
+    if has_been_cut || is_held { own.last } else { own.committed }
 }
 
 /// The floor, if enough voters have been heard to be sure of it. Otherwise why not.
@@ -142,6 +177,6 @@ fn enough(set: &VoterSet) -> usize {
     set.len().div_ceil(2)
 }
 
-fn highest_vote<'a>(standings: impl Iterator<Item = &'a Standing>) -> Option<Vote> {
+pub fn highest_vote<'a>(standings: impl Iterator<Item = &'a Standing>) -> Option<Vote> {
     standings.filter_map(|s| s.vote).max_by_key(|vote| (vote.leader_id, vote.committed))
 }

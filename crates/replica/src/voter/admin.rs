@@ -2,7 +2,7 @@
 
 use super::{
     handover::{hand_over_to, is_fit},
-    reconfigure::{check_majority_is_fit, check_witnesses},
+    reconfigure::{check_majority_keeps_up, check_witnesses},
 };
 use crate::{
     AdminCommand, Role,
@@ -165,9 +165,10 @@ async fn prepare(node: &Host, run: &Incarnation, change: &MemberChange) -> Resul
         let what = if position.followers.contains_key(&id) { "voter" } else { "member" };
         return Err(invalid(format!("server {id} is not a {what}")));
     }
+    voters_after(&position, change)?;
     match &change.add {
         Some((id, address)) => bring_up(node, run, *id, address).await,
-        None => voters_after(&position, change).map(drop),
+        None => Ok(()),
     }
 }
 
@@ -181,7 +182,7 @@ async fn check(node: &Host, run: &Incarnation, change: &MemberChange) -> Result<
         return Ok(());
     }
     let next = voters_after(&position, change)?;
-    check_majority_is_fit(node, run, &next).await?;
+    check_majority_keeps_up(node, run, &next).await?;
     check_witnesses(node, run, &next).await
 }
 
@@ -190,6 +191,15 @@ fn removes_follower(position: &Position, change: &MemberChange) -> bool {
 }
 
 fn voters_after(position: &Position, change: &MemberChange) -> Result<BTreeSet<ServerId>> {
+    if let MemberChange { add: Some((new, _)), remove: Some(old) } = change {
+        let voters = position.goal().voter_ids();
+        if !voters.contains(old) {
+            return Err(invalid(format!("server {old} is not a voter")));
+        }
+        if voters.contains(new) {
+            return Err(invalid(format!("server {new} is a voter already, so it replaces nobody")));
+        }
+    }
     let goal = position.goal().after(change);
     Ok(goal.ok_or_else(|| invalid("the last voter cannot be removed"))?.voter_ids())
 }

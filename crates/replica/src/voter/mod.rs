@@ -10,7 +10,7 @@ pub use handover::hand_over;
 
 use crate::{
     node::blocking,
-    raft::{self, Host, Incarnation, probe},
+    raft::{self, Host, Incarnation, NewEra, probe},
 };
 use forkwood_trees::Result;
 use std::{convert::Infallible, sync::Arc, time::Duration};
@@ -19,10 +19,12 @@ const RESTART_PAUSE: Duration = Duration::from_millis(500);
 
 /// Runs Raft until the replica stops. After a failure it starts again, as if from a crash.
 pub async fn supervise(node: Arc<Host>) {
+    let mut new_era = None;
     while !node.stop.is_cancelled() {
-        let Err(error) = node.unless_stopped(one_run(&node)).await;
+        let Err(error) = node.unless_stopped(one_run(&node, new_era.take())).await;
         if let Some(run) = node.replace_run(None) {
             run.close().await;
+            new_era = run.override_heard();
         }
         if node.stop.is_cancelled() {
             return;
@@ -34,9 +36,9 @@ pub async fn supervise(node: Arc<Host>) {
     }
 }
 
-async fn one_run(node: &Arc<Host>) -> Result<Infallible> {
+async fn one_run(node: &Arc<Host>, new_era: Option<NewEra>) -> Result<Infallible> {
     let config = node.config.clone();
-    let run = Arc::new(blocking(move || Incarnation::open(&config)).await??);
+    let run = Arc::new(blocking(move || Incarnation::open(&config, new_era)).await??);
     node.replace_run(Some(run.clone()));
     let work = async {
         let raft = raft::start(&node.shared, &run).await?;

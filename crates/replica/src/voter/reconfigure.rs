@@ -1,17 +1,17 @@
 //! The leader moves Raft's voters towards the goal, one committed step at a time.
 
-use super::handover::{hand_over_to, is_fit};
+use super::handover::hand_over_to;
 use crate::{
-    consensus::{Action, MemberChange},
+    consensus::{Action, LogId, MemberChange},
     raft::{
-        Host, Incarnation, Raft, Witnesses,
+        CLOSE_BEHIND_ENTRIES, Host, Incarnation, Raft, Witnesses,
         probe::{self, probe},
     },
     submit::submit,
 };
 use forkwood_trees::{AttemptId, Code, Result, ServerId};
 use futures::future::join_all;
-use openraft::{EntryPayload, Precondition, async_runtime::WatchReceiver};
+use openraft::{EntryPayload, LogIdOptionExt, Precondition, async_runtime::WatchReceiver};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
@@ -40,7 +40,7 @@ async fn step(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     let Some(next) = position.goal().next_step(&position.voters) else { return Ok(()) };
     let new = next.get_joint_config().last().expect("a membership has voters");
     if next.get_joint_config().len() > 1 {
-        check_majority_is_fit(node, run, new).await?;
+        check_majority_keeps_up(node, run, new).await?;
     } else if !new.contains(&node.me.id) {
         // A survey of the new voters would not hear a leader that is not among them.
         return hand_over_to(node, |id| new.contains(&id)).await.map(drop);
@@ -52,16 +52,20 @@ async fn step(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
 }
 
 /// A change to voters that cannot form a majority would stop the cluster, and could not be undone.
-pub async fn check_majority_is_fit(
+pub async fn check_majority_keeps_up(
     node: &Host,
     run: &Incarnation,
     voters: &BTreeSet<ServerId>,
 ) -> Result<()> {
+    // Only its log counts: under load a store may lag for long, and hold up no commit.
+    let (logged, acknowledged) = (run.log.index().last().next_index(), &acknowledged(run)?);
     let ready = |id| async move {
-        match id == node.me.id {
-            true => node.trouble().is_none(),
-            false => is_fit(node, run, id, probe::TIMEOUT).await.unwrap_or(false),
+        if id == node.me.id {
+            return node.trouble().is_none();
         }
+        let count = acknowledged.get(&id).map_or(0, LogIdOptionExt::next_index);
+        count + CLOSE_BEHIND_ENTRIES >= logged
+            && probe(node, run, id, probe::TIMEOUT).await.is_ok_and(|s| s.caught_up && s.can_write)
     };
     let count = join_all(voters.iter().copied().map(ready)).await.iter().filter(|ok| **ok).count();
     if count > voters.len() / 2 {
@@ -84,8 +88,7 @@ pub async fn check_witnesses(
             false => (id, probe(node, run, id, probe::TIMEOUT).await),
         }
     };
-    let acknowledged =
-        run.raft()?.metrics().borrow_watched().replication.clone().unwrap_or_default();
+    let acknowledged = acknowledged(run)?;
     let mut witnesses = Witnesses::default();
     for (id, answer) in join_all(present.voter_ids().map(ask)).await {
         if id == node.me.id || acknowledged.get(&id) >= Some(present.log_id()) {
@@ -96,6 +99,11 @@ pub async fn check_witnesses(
         }
     }
     witnesses.allow(&present, next).map_err(|why| Code::InvalidArgument.because(why))
+}
+
+/// The last entry that each member has synced, as far as this leader knows.
+fn acknowledged(run: &Incarnation) -> Result<BTreeMap<ServerId, Option<LogId>>> {
+    Ok(run.raft()?.metrics().borrow_watched().replication.clone().unwrap_or_default())
 }
 
 /// A survey of all voters waits for a server that is being added too, so one whose addition was

@@ -4,6 +4,7 @@
 use super::{hand_over, reconfigure};
 use crate::{
     consensus::LogId,
+    era,
     node::blocking,
     raft::{Floor, Host, Incarnation, Raft, probe, stopped, voters_file},
 };
@@ -117,6 +118,9 @@ async fn chores(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
         sleep(CHORES_EVERY).await;
         if run.log.is_damaged() {
             return Err(Code::Corrupt.because("a log segment failed its checksum"));
+        }
+        if run.override_heard().is_some() {
+            return Err(Code::Unavailable.because(era::OVERRIDE_HEARD));
         }
         trim(node, run, raft).await?;
         let cannot_apply = node.trouble().is_some() || node.applier.applied() == 0;

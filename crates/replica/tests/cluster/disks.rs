@@ -93,6 +93,27 @@ async fn a_voter_with_a_full_disk_does_not_count_towards_the_majority_after_a_re
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_voter_that_restarts_with_a_backlog_catches_up_under_another_leader() {
+    let cluster = Cluster::founded(3, 0, |config| config.most_backlog_bytes = 16 << 10).await;
+    let [first, second, slow] = [1, 2, 3].map(ServerId);
+    let disk = simulate(&cluster, slow);
+    cluster.start_all(1..=3).await;
+    cluster.admin(first, AdminCommand::HandOver { to: Some(first) }).await.unwrap();
+    cluster.current(slow).await;
+    disk.set_full_under(Some(&cluster.data_dir(slow).join("layers")));
+    let logged = cluster.status(slow).log_bytes;
+    while cluster.status(slow).log_bytes <= logged + (16 << 10) {
+        cluster.commit(first).await;
+    }
+    cluster.commit(first).await;
+    cluster.kill(slow).await;
+    disk.set_full_under(None);
+    cluster.admin(first, AdminCommand::HandOver { to: Some(second) }).await.unwrap();
+    cluster.start_all([slow]).await;
+    cluster.assert_all_at(&*cluster.commit(second).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn power_loss_on_all_servers_at_once_tears_no_acknowledged_block() {
     let (cluster, mut disks) = simulated().await;
     for seed in 0..6 {

@@ -10,4 +10,5 @@ mod former_voters;
 mod handover;
 mod harness;
 mod membership;
+mod overrides;
 mod strangers;

@@ -85,6 +85,23 @@ async fn of_two_removals_at_once_the_one_that_leaves_no_live_majority_is_refused
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_replacement_always_swaps_one_voter_for_one_newcomer() {
+    let cluster = Cluster::of(3).await;
+    let replace = |new| {
+        let new = member(ServerId(new), Role::Voter);
+        cluster.admin(ServerId(1), AdminCommand::ReplaceVoter { old: ServerId(3), new })
+    };
+    assert_eq!(replace(2).await.unwrap_err().code, Code::InvalidArgument);
+    cluster.kill(ServerId(3)).await;
+    for id in [4, 5] {
+        cluster.start(ServerId(id)).await;
+    }
+    let (one, other) = tokio::join!(replace(4), replace(5));
+    assert_ne!(one.is_ok(), other.is_ok(), "{one:?} and {other:?}");
+    assert_eq!(voters(&cluster, ServerId(1)).await.len(), 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_late_copy_of_a_command_gets_the_first_verdict_and_does_nothing() {
     let cluster = Cluster::of(3).await;
     let (removal, refused, hand_over) = (AttemptId(1), AttemptId(2), AttemptId(3));

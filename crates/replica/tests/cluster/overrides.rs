@@ -1,0 +1,131 @@
+//! An override commits no entry that the lost voters may have replaced, and drops none that it can
+//! prove to be committed.
+
+use crate::harness::{Cluster, copy_dir};
+use forkwood_disk::Simulator;
+use forkwood_replica::AdminCommand;
+use forkwood_trees::{Code, Header, ServerId};
+use std::sync::Arc;
+
+const FOLLOWER: ServerId = ServerId(4);
+
+/// The leader is cut off with commits in its log. The others acknowledge another block, which the
+/// follower gets, and then one dies and one loses its disk. Returns the old leader and that block.
+async fn override_beside_a_doubtful_tail(
+    cluster: &Cluster,
+    restarts: bool,
+) -> (ServerId, Arc<Header>) {
+    cluster.start_all(1..=4).await;
+    let (old, others) = cluster.leader().await;
+    let (dead, emptied) = (others[0], others[1]);
+    let kept = cluster.commit(old).await;
+    cluster.assert_all_at(&kept).await;
+    cluster.current(old).await.sync().await.unwrap();
+    let mut doubtful = Vec::new();
+    for _ in 0..4 {
+        doubtful.push(cluster.propose(old, 5).await);
+    }
+    cluster.wire.cut(&[old], &others);
+    for (_fork, command) in doubtful {
+        let (logged, replica) = (cluster.status(old).log_bytes, cluster.replica(old));
+        tokio::select! {
+            verdict = replica.submit(command) => panic!("a lone leader decided: {verdict:?}"),
+            () = cluster.until("it is logged", || cluster.status(old).log_bytes > logged) => {}
+        }
+    }
+    let lost = cluster.commit(dead).await;
+    assert_eq!(cluster.current(FOLLOWER).await.tip(), lost);
+
+    cluster.kill(dead).await;
+    cluster.wipe(emptied).await;
+    cluster.wire.heal();
+    cluster.wire.cut(&[FOLLOWER], &[old, emptied]);
+    cluster.start(emptied).await;
+    if restarts {
+        cluster.kill(old).await;
+        cluster.start(old).await;
+    }
+    for id in [emptied].into_iter().chain(restarts.then_some(old)) {
+        cluster.until_says(id, &format!("[{dead}] have not answered")).await;
+        cluster.admin(id, AdminCommand::SkipCatchUp).await.unwrap();
+    }
+    assert_eq!(cluster.current(emptied).await.tip(), kept);
+    (old, lost)
+}
+
+async fn no_number_is_given_twice(restarts: bool) {
+    let cluster = Cluster::founded(3, 1, |_| {}).await;
+    let (old, lost) = override_beside_a_doubtful_tail(&cluster, restarts).await;
+    let refusal = cluster.replica(old).with_block(lost.number).await.err().unwrap();
+    assert_eq!(refusal.code, Code::BlockPruned);
+
+    cluster.wire.heal();
+    cluster.until_says(FOLLOWER, "dropped when an operator skipped a catch-up").await;
+    assert_eq!(cluster.commit(old).await.parent, lost.parent);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_leaders_doubtful_entries_do_not_take_a_lost_blocks_number() {
+    no_number_is_given_twice(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restarted_leaders_doubtful_entries_do_not_take_a_lost_blocks_number() {
+    no_number_is_given_twice(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_block_that_a_majority_has_logged_and_none_has_applied_is_kept() {
+    let cluster = Cluster::founded(3, 0, |_| {}).await;
+    let ids = [1, 2, 3].map(ServerId);
+    let disks = ids.map(|id| Simulator::new(&cluster.data_dir(id)).unwrap());
+    for (id, disk) in ids.into_iter().zip(&disks) {
+        cluster.edit(id, |config| config.store.disk = disk.disk());
+    }
+    cluster.start_all(ids).await;
+    cluster.admin(ids[2], AdminCommand::HandOver { to: Some(ids[2]) }).await.unwrap();
+    for (id, disk) in ids.into_iter().zip(&disks).take(2) {
+        cluster.current(id).await;
+        disk.set_full_under(Some(&cluster.data_dir(id).join("layers")));
+    }
+    let header = cluster.commit(ids[2]).await;
+    for id in &ids[..2] {
+        cluster.until_says(*id, "no storage space").await;
+    }
+    for id in ids.into_iter().rev() {
+        cluster.kill(id).await;
+    }
+    disks.iter().for_each(|disk| disk.set_full_under(None));
+    for id in &ids[..2] {
+        cluster.start(*id).await;
+    }
+    for id in &ids[..2] {
+        cluster.until_says(*id, "[3] have not answered").await;
+        assert_ne!(cluster.replica(*id).store().unwrap().tip(), header);
+        cluster.admin(*id, AdminCommand::SkipCatchUp).await.unwrap();
+    }
+    cluster.assert_all_at(&header).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_block_from_a_server_with_another_chain_is_not_logged() {
+    let cluster = Cluster::founded(1, 1, |_| {}).await;
+    let (voter, follower, snapshot) = (ServerId(1), ServerId(2), cluster.dir.path().join("old"));
+    cluster.start_all(1..=2).await;
+    cluster.shut_down(voter).await;
+    copy_dir(&cluster.data_dir(voter), &snapshot);
+    cluster.start_all([voter]).await;
+    let first = cluster.commit(voter).await;
+    let (_fork, on_first) = cluster.propose(follower, 5).await;
+
+    cluster.wire.cut(&[voter], &[follower]);
+    cluster.wipe(voter).await;
+    copy_dir(&snapshot, &cluster.data_dir(voter));
+    cluster.start_all([voter]).await;
+    let other = cluster.commit(voter).await;
+    assert_eq!(other.number, first.number);
+    cluster.wire.heal();
+    let verdict = cluster.replica(follower).submit(on_first).await;
+    assert_eq!(verdict.unwrap_err().code, Code::OutcomeUnknown);
+    assert_eq!(cluster.commit(voter).await.parent, other.number);
+}
