@@ -89,13 +89,13 @@ fn a_stopped_archive_holds_nobody_back_and_says_which_blocks_it_has_missed() {
     assert!(voter.wait().unwrap().success());
 
     shell.ok("cluster up --dir c");
-    let ranges = json!([{"first": 0, "last": 4}, {"first": 19, "last": 20}]);
+    let ranges = json!([{"first": 0, "last": 5}, {"first": 19, "last": 20}]);
     assert_eq!(status_of(&shell, 2)["archived"], ranges);
-    assert!(shell.ok(&format!("status {CLUSTER}")).contains("lacks the blocks between 4 and 19"));
-    assert_eq!(answers(&shell, CLUSTER, 0..=4), expected(&shell, 0..=4));
+    assert!(shell.ok(&format!("status {CLUSTER}")).contains("lacks the blocks between 5 and 19"));
+    assert_eq!(answers(&shell, CLUSTER, 0..=5), expected(&shell, 0..=5));
     shell.fails(
         &format!("proof get {CLUSTER} notes 0 --block 9"),
-        &["block_pruned", "0 to 4, 19 to 20"],
+        &["block_pruned", "0 to 5, 19 to 20"],
     );
 }
 

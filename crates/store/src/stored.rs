@@ -72,12 +72,6 @@ impl<'a> StoredState<'a> {
             && is_here(started)
     }
 
-    /// `None` for a block that the store has yet to get.
-    pub fn header_if_had(self, block: BlockNumber) -> Result<Option<Arc<Header>>> {
-        let exists = self.chain.read().check_exists(block).is_ok();
-        exists.then(|| self.header(block)).transpose()
-    }
-
     pub fn header(self, block: BlockNumber) -> Result<Arc<Header>> {
         let lookup = self.chain.read().header(block);
         lookup.read()

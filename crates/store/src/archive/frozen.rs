@@ -1,10 +1,13 @@
 //! Starting a span: copying a base's files as they are, from this store or from another's archive.
 
+use super::compare::First;
 use super::span::{BASE, GoOn, NEW_BASE, Span};
 use crate::base::Base;
+use crate::chain::Chain;
 use crate::layer::Layer;
 use forkwood_disk::{Disk, PAGE_BYTES};
-use forkwood_trees::{Code, Genesis, Header, Result};
+use forkwood_trees::{Code, Header, Result};
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use std::path::{Component, Path};
 
@@ -22,13 +25,13 @@ pub(crate) struct BaseFile {
 
 /// All that a new span is made from.
 pub(crate) struct Seed<'a> {
-    pub genesis: &'a Genesis,
+    pub chain: &'a RwLock<Chain>,
     /// The newest block whose fold had begun in the base.
     pub first: &'a Header,
     pub files: &'a [BaseFile],
     /// Gives the chunk of a file at an offset.
     pub read: &'a dyn Fn(&BaseFile, u64) -> Result<Vec<u8>>,
-    /// The canonical layers from the base's last finished fold up to `first`.
+    /// The canonical layers from the base's last finished fold up to `first`, or further.
     pub layers: &'a [&'a Layer],
     pub go_on: GoOn<'a>,
 }
@@ -70,14 +73,14 @@ impl BaseFile {
 impl Span {
     /// Makes a span aside in the archive's directory `dir`, and hashes it to its first block's
     /// roots. It blocks.
-    pub(super) fn draft(disk: &Disk, dir: &Path, seed: &Seed) -> Result<Self> {
-        let draft = dir.join(UNFINISHED);
+    pub(super) fn draft(disk: &Disk, dir: &Path, store: u64, seed: &Seed) -> Result<Self> {
+        let (draft, genesis) = (dir.join(UNFINISHED), seed.chain.read().genesis()?.clone());
         let make = || {
             disk.remove_all(&draft)?;
             seed.files.iter().try_for_each(|file| copy(disk, &draft.join(BASE), file, seed))?;
-            let span = Self::open(disk, &draft, seed.genesis)?;
-            span.append(seed.layers, || Ok(()))?;
-            if span.blocks() != (seed.first.number..=seed.first.number) {
+            let span = Self::open(disk, &draft, &genesis, store)?;
+            span.append(seed.layers, |_| Ok(()))?;
+            if span.first() != seed.first.number || span.blocks().is_empty() {
                 return Err(Code::Corrupt.because("an archive's base is not of its first block"));
             }
             span.verify_state(seed.first, seed.go_on)?;
@@ -89,7 +92,7 @@ impl Span {
 
     /// Moves a draft to `path`. If a span is there, only its base is replaced. It blocks.
     pub(super) fn install(self, path: &Path, seed: &Seed) -> Result<Self> {
-        let (disk, draft) = (self.disk.clone(), self.dir.clone());
+        let (disk, draft, store) = (self.disk.clone(), self.dir.clone(), self.store);
         drop(self);
         if path.exists() {
             disk.remove_all(&path.join(NEW_BASE))?;
@@ -100,8 +103,13 @@ impl Span {
             disk.rename(&draft, path)?;
         }
         disk.sync_dir(path.parent().expect("a span is in the archive's directory"))?;
-        let span = Self::open(&disk, path, seed.genesis)?;
-        span.append(seed.layers, || Ok(())).map(|()| span)
+        let genesis = seed.chain.read().genesis()?.clone();
+        let span = Self::open(&disk, path, &genesis, store)?;
+        // The layers that were there may end before the first block, which the seed's reach.
+        if span.compare_from_start(seed.chain)? == First::Canonical && !span.can_grow() {
+            return Ok(span);
+        }
+        span.append(seed.layers, |_| Ok(())).map(|()| span)
     }
 
     pub fn base_files(&self) -> Result<Vec<BaseFile>> {

@@ -2,7 +2,7 @@
 
 use super::keys::SpanKeys;
 use super::span::Span;
-use forkwood_trees::{BlockNumber, Error, Result};
+use forkwood_trees::{BlockNumber, Code, Error, Result};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -17,27 +17,22 @@ pub(crate) enum Keys {
     /// The store's own indexes, which serve only the growing span.
     OfStore,
     Own(Arc<SpanKeys>),
-    /// Indexes could not be built, so the blocks can be read only by position.
+    /// It has just stopped growing, and those of the span that goes on from it serve.
+    OfNext,
+    /// Indexes could not be built. Unless another span goes on from it, its blocks can be read only
+    /// by position.
     Failed(Error),
     /// The span is not read yet.
     Unbuilt,
 }
 
-impl Keys {
-    /// `None` if the store's indexes serve.
-    pub fn own(self) -> Result<Option<Arc<SpanKeys>>> {
-        match self {
-            Self::OfStore => Ok(None),
-            Self::Own(keys) => Ok(Some(keys)),
-            Self::Failed(error) => Err(error),
-            Self::Unbuilt => unreachable!("a span is read only once it has been indexed"),
-        }
-    }
-}
-
 impl Held {
     pub fn is_growing(&self) -> bool {
         matches!(self.keys, Keys::OfStore)
+    }
+
+    pub fn has_indexes(&self) -> bool {
+        matches!(self.keys, Keys::OfStore | Keys::Own(_))
     }
 
     /// Whether `block` can be read from this span, if it is canonical.
@@ -53,7 +48,7 @@ impl Held {
             Keys::Own(keys) => {
                 self.span.is_sound() && (keys.is_suspect() || keys.last() < self.span.last())
             }
-            Keys::Failed(_) => self.span.is_sound(),
+            Keys::OfNext | Keys::Failed(_) => self.span.is_sound(),
         }
     }
 
@@ -64,7 +59,7 @@ impl Held {
 
     pub(super) fn readable(&self) -> Option<RangeInclusive<BlockNumber>> {
         match &self.keys {
-            Keys::OfStore | Keys::Failed(_) => Some(self.span.blocks()),
+            Keys::OfStore | Keys::OfNext | Keys::Failed(_) => Some(self.span.blocks()),
             Keys::Own(keys) => Some(self.span.first()..=keys.last()),
             Keys::Unbuilt => None,
         }
@@ -74,5 +69,38 @@ impl Held {
     pub(super) fn lasting_damage(&self) -> Option<Error> {
         let of_keys = if let Keys::Failed(error) = &self.keys { Some(error) } else { None };
         self.span.base_damage().or_else(|| of_keys.cloned())
+    }
+}
+
+/// How keys are looked up at a block.
+pub(crate) struct KeyRoute {
+    /// The indexes of the first of `spans`, or `None` if the store's serve.
+    pub index: Option<Arc<SpanKeys>>,
+    /// Each has the origin of the one before it, and the last has the block.
+    pub spans: Vec<Arc<Span>>,
+}
+
+impl KeyRoute {
+    /// For the blocks of `reader`, which is among `held`.
+    pub(super) fn of<'a>(mut reader: &'a Held, held: &'a [Held]) -> Result<Self> {
+        let mut spans = Vec::new();
+        loop {
+            spans.insert(0, reader.span.clone());
+            let lacking = match &reader.keys {
+                Keys::OfStore => return Ok(Self { index: None, spans }),
+                Keys::Own(keys) => return Ok(Self { index: Some(keys.clone()), spans }),
+                Keys::Failed(error) => error.clone(),
+                Keys::OfNext | Keys::Unbuilt => {
+                    Code::Unavailable.because("a span of the archive has yet to be indexed")
+                }
+            };
+            let (origin, last) = (reader.span.origin(), reader.span.last());
+            let goes_on = |next: &&Held| {
+                (next.has_indexes() || next.span.origin() > origin)
+                    && next.span.origin() <= last
+                    && next.readable().is_some_and(|blocks| *blocks.end() >= last)
+            };
+            reader = held.iter().rfind(goes_on).ok_or(lacking)?;
+        }
     }
 }

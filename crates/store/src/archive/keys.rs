@@ -25,10 +25,11 @@ pub(crate) struct SpanKeys {
 }
 
 impl Span {
-    /// Takes each of `indices`, a key's low leaf at a block of this span, back to an older `size`.
+    /// Takes each of `indices`, a key's low leaf at a block of this span, back to an older `size`, or
+    /// to the origin if that comes first.
     pub async fn go_back(&self, tree: TreeId, indices: &mut [u64], size: u64) -> Result<()> {
         let lows = self.lows[tree.at()].as_ref().expect("only an indexed tree has low leaves");
-        lows.go_back(indices, size).await
+        lows.go_back(indices, size.max(lows.origin.1)).await
     }
 
     /// Indexes that are open go on working. It blocks.

@@ -2,30 +2,36 @@
 //! it.
 //!
 //! The store goes on folding as any other does, but first appends each layer to the archive's
-//! growing [span](Span). There are other spans only while blocks between them are lacking, or while
-//! an earlier span is catching up with a later one in order to replace it.
+//! growing [span](Span). There are other spans only while blocks between them are lacking, while an
+//! earlier one cannot grow, or while it is catching up with a later one in order to replace it.
 
+mod compare;
 mod frozen;
 mod held;
 mod keys;
 mod lows;
+mod manifest;
 mod read;
 mod span;
 mod tape;
 mod verify;
+mod window;
 mod write;
 
 pub(crate) use frozen::{BaseFile, Seed, files_of};
-pub(crate) use held::{Held, Keys};
+pub(crate) use held::{Held, KeyRoute, Keys};
 pub(crate) use span::{GoOn, Span};
 
+use crate::chain::Chain;
 use crate::layer::Layer;
+use crate::stored::StoredState;
 use arc_swap::ArcSwap;
+use compare::{First, header_if_had};
 use forkwood_disk::Disk;
-use forkwood_trees::{BlockNumber, Code, Error, Genesis, Header, Result};
+use forkwood_trees::{BlockNumber, Code, Error, Header, Result};
 use itertools::Itertools;
 use keys::SpanKeys;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -40,8 +46,12 @@ pub(crate) const ARCHIVE: &str = "archive";
 pub(crate) struct Archive {
     disk: Disk,
     dir: PathBuf,
-    /// The spans that are open, by origin.
+    /// Names the store. One that is made anew, as by a copy or a restore, has another name.
+    store: u64,
+    /// The spans that start with a canonical block, by origin.
     held: ArcSwap<Vec<Held>>,
+    /// The spans that start with a block that the chain has yet to reach.
+    awaited: Mutex<Vec<Arc<Span>>>,
     /// Locked to append to the growing span, and to put another in its place.
     appending: Mutex<()>,
     /// Why each span that failed to open did so, by its origin. Its files stay.
@@ -66,40 +76,119 @@ impl Archive {
     /// Whether the store in `data_dir` has begun an archive.
     pub fn exists(data_dir: &Path) -> bool {
         let entries = std::fs::read_dir(data_dir.join(ARCHIVE)).into_iter().flatten().flatten();
-        entries.into_iter().any(|entry| origin_of(&entry.file_name().to_string_lossy()).is_some())
+        entries.into_iter().any(|entry| number_in(&entry.file_name().to_string_lossy()).is_some())
     }
 
-    /// The spans that are there, which may be none. None is read or grows yet. It blocks.
-    pub fn open(disk: &Disk, data_dir: &Path, genesis: &Genesis) -> Result<Self> {
-        let dir = data_dir.join(ARCHIVE);
+    /// The spans that are there, which may be none, as far as they are of the store's chain. None is
+    /// read or grows yet. An archive that is wholly of another chain is refused. It blocks.
+    pub fn open(disk: &Disk, data_dir: &Path, state: StoredState) -> Result<Self> {
+        let archive = Self {
+            disk: disk.clone(),
+            dir: data_dir.join(ARCHIVE),
+            store: state.base.name(),
+            held: ArcSwap::default(),
+            awaited: Mutex::default(),
+            appending: Mutex::default(),
+            unopened: Mutex::default(),
+            replaced: Mutex::default(),
+        };
         if !disk.is_read_only() {
-            disk.create_dir(&dir)?;
-            disk.remove_all(&dir.join(frozen::UNFINISHED))?;
+            disk.create_dir(&archive.dir)?;
+            disk.remove_all(&archive.dir.join(frozen::UNFINISHED))?;
         }
-        let (mut held, mut unopened) = (Vec::new(), BTreeMap::new());
-        for origin in disk.list(&dir)?.iter().filter_map(|it| origin_of(it)).sorted() {
-            let dir = dir.join(origin.to_string());
-            let opened = Span::open(disk, &dir, genesis).and_then(|span| match span.origin() {
+        let spans = archive.open_spans(state)?;
+        let mut strangers = archive.admit(spans, state.chain)?;
+        for origin in archive.unopened() {
+            if let Some(layer) = span::first_layer(disk, &archive.dir_of(origin))
+                && let Some(header) = header_if_had(state.chain, layer.head().number())?
+                && layer.head().check_belongs_to(&header).is_err()
+            {
+                strangers.push((origin, First::Foreign));
+            }
+        }
+        // Any two chains of one genesis share block 0.
+        let spans = archive.spans();
+        let has_foreign_blocks = spans.iter().any(|span| span.has_foreign_blocks())
+            || strangers.iter().any(|(_, first)| *first == First::Foreign);
+        if has_foreign_blocks && spans.iter().all(|span| span.last().0 == 0) {
+            let dir = archive.dir.display();
+            let why = format!("{dir} has the blocks of another chain; move it away");
+            return Err(Code::InvalidArgument.because(why));
+        }
+        strangers.into_iter().try_for_each(|(origin, _)| archive.set_aside(origin))?;
+        Ok(archive)
+    }
+
+    fn open_spans(&self, state: StoredState) -> Result<Vec<Arc<Span>>> {
+        let (genesis, mut spans) = (state.chain.read().genesis()?.clone(), Vec::new());
+        for origin in self.disk.list(&self.dir)?.iter().filter_map(|it| number_in(it)).sorted() {
+            let dir = self.dir_of(origin);
+            let opened = Span::open(&self.disk, &dir, &genesis, self.store);
+            let opened = opened.and_then(|span| match span.origin() {
                 found if found == origin => Ok(span),
                 found => Err(Code::Corrupt.because(format!("its base is that of block {found}"))),
             });
             match opened {
-                Ok(span) => held.push(Held { span: Arc::new(span), keys: Keys::Unbuilt }),
+                Ok(span) => spans.push(Arc::new(span)),
                 Err(error) if error.code == Code::Corrupt => {
                     let message = format!("{} cannot be opened: {}", dir.display(), error.message);
-                    unopened.insert(origin, Code::Corrupt.because(message));
+                    self.unopened.lock().insert(origin, Code::Corrupt.because(message));
                 }
                 Err(error) => return Err(error),
             }
         }
-        Ok(Self {
-            disk: disk.clone(),
-            dir,
-            held: ArcSwap::from_pointee(held),
-            appending: Mutex::default(),
-            unopened: unopened.into(),
-            replaced: Mutex::default(),
-        })
+        // A store folds only what is durable here, so a manifest may have lost its last write.
+        if spans.iter().all(|span| span.written() < state.base.folded()) {
+            for span in &spans {
+                span.set_written(span.recover_after(span.written())?);
+            }
+        }
+        Ok(spans)
+    }
+
+    /// Holds those of `spans` that start with a canonical block, and awaits those that yet may.
+    /// Returns the origins of the others.
+    fn admit(
+        &self,
+        spans: Vec<Arc<Span>>,
+        chain: &RwLock<Chain>,
+    ) -> Result<Vec<(BlockNumber, First)>> {
+        let firsts: Vec<_> =
+            spans.iter().map(|span| span.compare_from_start(chain)).try_collect()?;
+        let (mut awaited, mut strangers) = (Vec::new(), Vec::new());
+        for (span, first) in spans.into_iter().zip(firsts) {
+            match first {
+                First::Canonical => self.put(Held { span, keys: Keys::Unbuilt }, &[]),
+                First::Unknown => awaited.push(span),
+                First::Dropped | First::Foreign => strangers.push((span.origin(), first)),
+            }
+        }
+        *self.awaited.lock() = awaited;
+        Ok(strangers)
+    }
+
+    /// Compares the spans that do not grow with the blocks that the chain has made final since. It
+    /// blocks.
+    pub fn compare(&self, chain: &RwLock<Chain>) -> Result<()> {
+        let resting = self.held().into_iter().filter(|held| !held.is_growing());
+        resting.into_iter().try_for_each(|held| held.span.compare(chain))?;
+        let awaited = self.awaited.lock().clone();
+        self.admit(awaited, chain)?.into_iter().try_for_each(|(origin, _)| self.set_aside(origin))
+    }
+
+    /// Gives a span that has nothing for this chain a name under which it is never read.
+    fn set_aside(&self, origin: BlockNumber) -> Result<()> {
+        self.unopened.lock().remove(&origin);
+        if self.disk.is_read_only() {
+            return Ok(());
+        }
+        let aside = self.dir.join(format!("{origin}.set-aside-{:x}", rand::random::<u32>()));
+        self.disk.rename(&self.dir_of(origin), &aside)?;
+        tracing::error!(
+            "{} has blocks that are not this chain's; it is never read",
+            aside.display()
+        );
+        Ok(self.disk.sync_dir(&self.dir)?)
     }
 
     /// The open spans with their key indexes, by origin.
@@ -112,49 +201,27 @@ impl Archive {
         self.held.load().iter().map(|held| held.span.clone()).collect()
     }
 
-    /// The span that can go on from a store that has folded this block. It blocks.
-    pub fn span_reaching(&self, folded: BlockNumber) -> Result<Option<Arc<Span>>> {
-        let spans = self.spans();
-        if spans.iter().all(|span| span.last() < folded) {
-            spans.iter().try_for_each(|span| span.recover_up_to(folded))?;
-        }
-        Ok(spans.into_iter().filter(|span| span.last() >= folded).max_by_key(|span| span.last()))
+    /// The span that can serve a store that has folded this block.
+    pub fn span_reaching(&self, folded: BlockNumber) -> Option<Arc<Span>> {
+        let reaching = self.spans().into_iter().filter(|span| span.last() >= folded);
+        reaching.max_by_key(|span| (span.last(), !span.has_foreign_blocks()))
     }
 
-    /// Refuses an archive of another chain. `header` gives `None` for a block that the store has
-    /// yet to get. It blocks.
-    pub fn check_is_of_chain(
-        &self,
-        header: impl Fn(BlockNumber) -> Result<Option<Arc<Header>>>,
-    ) -> Result<()> {
-        let foreign = |dir: &Path| {
-            let why = format!("{} has the blocks of another chain; move it away", dir.display());
-            Err(Code::InvalidArgument.because(why))
-        };
-        for span in self.spans() {
-            let (first, last) = (header(span.first())?, header(span.last())?);
-            if first.iter().chain(&last).any(|header| span.contradicts(header)) {
-                return foreign(&span.dir);
-            }
-        }
-        for dir in self.unopened.lock().keys().map(|origin| self.dir_of(*origin)) {
-            if let Some(layer) = span::first_layer(&self.disk, &dir)
-                && let Some(header) = header(layer.head().number())?
-                && layer.head().check_belongs_to(&header).is_err()
-            {
-                return foreign(&dir);
-            }
-        }
-        Ok(())
-    }
-
-    /// Adds a span. One with the same origin keeps its layers, and gets the new base. It blocks.
+    /// Adds a span. One with the same origin keeps its layers, and gets the new base, unless it
+    /// can never have the seed's. It blocks.
     pub fn start_span(&self, seed: &Seed) -> Result<Held> {
-        let draft = Span::draft(&self.disk, &self.dir, seed)?;
+        let draft = Span::draft(&self.disk, &self.dir, self.store, seed)?;
         let (_no_append, origin) = (self.appending.lock(), draft.origin());
         self.replaced.lock().remove(&origin);
         let old = self.held().into_iter().find(|held| held.span.origin() == origin);
-        let install = || draft.install(&self.dir_of(origin), seed);
+        let is_in_the_way = |old: &Held| !old.span.can_grow() && old.span.last() < draft.last();
+        let is_in_the_way = old.as_ref().is_some_and(is_in_the_way);
+        let install = || {
+            if is_in_the_way {
+                self.set_aside(origin)?;
+            }
+            draft.install(&self.dir_of(origin), seed)
+        };
         let span = Arc::new(match &old {
             Some(old) => old.span.hand_over(install)?,
             None => install()?,
@@ -162,13 +229,23 @@ impl Archive {
         let held = Held { span, keys: old.map_or(Keys::Unbuilt, |old| old.keys) };
         self.put(held.clone(), &[]);
         self.unopened.lock().remove(&origin);
+        self.awaited.lock().retain(|span| span.origin() != origin);
         Ok(held)
     }
 
-    /// Makes `span` the one that new blocks go to, in an archive that has none yet.
+    /// Makes `span`, which is held, the one that new blocks go to. It must go on from the one that
+    /// they went to so far, if any.
     pub fn grow(&self, span: Arc<Span>) {
-        assert!(!self.held.load().iter().any(Held::is_growing), "only one span grows");
-        self.put(Held { span, keys: Keys::OfStore }, &[]);
+        let (_no_append, mut all) = (self.appending.lock(), self.held());
+        for held in &mut all {
+            if held.span.origin() == span.origin() {
+                held.keys = Keys::OfStore;
+            } else if held.is_growing() {
+                assert!(span.origin() <= held.span.last(), "the store has every block between");
+                held.keys = Keys::OfNext;
+            }
+        }
+        self.held.store(Arc::new(all));
     }
 
     /// The span that new blocks go to.
@@ -180,9 +257,11 @@ impl Archive {
 
     /// Adds those of the consecutive canonical `layers` that are new. It blocks, and is durable on
     /// return.
-    pub fn append(&self, layers: &[&Layer]) -> Result<()> {
+    pub fn append(&self, chain: &RwLock<Chain>, layers: &[&Layer]) -> Result<()> {
         let _appending = self.appending.lock();
-        self.growing().append(layers, || Ok(()))
+        let growing = self.growing();
+        growing.compare(chain)?;
+        growing.append(layers, |_| Ok(()))
     }
 
     /// Lets a span that does not grow be searched up to `last`, its last block. If that fails, it
@@ -211,6 +290,7 @@ impl Archive {
         catch_up()?;
         let keys = if old.is_growing() { Keys::OfStore } else { heir.keys.clone() };
         let heir = Held { span: heir.span.clone(), keys };
+        assert!(old.span.can_grow(), "no heir has the blocks that were never compared");
         if !heir.reads(old.span.first()) || !heir.reads(old.span.last()) {
             return Err(Code::Unavailable.because("a span of the archive has yet to catch up"));
         }
@@ -264,9 +344,13 @@ impl Archive {
 
     /// The span that `block` is read from. A block that had one always has one.
     pub fn reader_of(&self, block: BlockNumber) -> Option<Held> {
+        reader_among(&self.held.load(), block).cloned()
+    }
+
+    /// How keys are looked up at a block that has a [reader](Archive::reader_of).
+    pub fn key_route(&self, block: BlockNumber) -> Result<KeyRoute> {
         let held = self.held.load();
-        let readers = held.iter().filter(|held| held.reads(block));
-        readers.max_by_key(|held| held.lasting_damage().is_none()).cloned()
+        KeyRoute::of(reader_among(&held, block).expect("an archive never gives up a block"), &held)
     }
 
     pub fn span_with_layer(&self, block: BlockNumber) -> Option<Arc<Span>> {
@@ -282,6 +366,7 @@ impl Archive {
     /// Whether no other archive could have anything that this one lacks, except single layers.
     pub fn is_whole(&self) -> bool {
         matches!(&self.held.load()[..], [held] if held.span.first().0 == 0)
+            && self.awaited.lock().is_empty()
             && self.lasting_damage().is_none()
     }
 
@@ -305,7 +390,12 @@ impl Archive {
     }
 }
 
-fn origin_of(name: &str) -> Option<BlockNumber> {
+fn reader_among(held: &[Held], block: BlockNumber) -> Option<&Held> {
+    let readers = held.iter().filter(|held| held.reads(block));
+    readers.max_by_key(|held| (held.lasting_damage().is_none(), held.span.is_sound()))
+}
+
+fn number_in(name: &str) -> Option<BlockNumber> {
     name.parse().ok().map(BlockNumber)
 }
 

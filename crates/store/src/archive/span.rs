@@ -3,6 +3,7 @@
 //! The layers lie end to end on a tape, with links of their own that reach back to that base. A
 //! second tape gives each block's address. Both only grow, and a manifest says how far they hold.
 
+use super::compare::Rest;
 use super::lows::Lows;
 use super::tape::Tape;
 use crate::base::Base;
@@ -22,8 +23,6 @@ pub(super) const BASE: &str = "base";
 /// A checked base that is to take the place of a damaged one.
 pub(super) const NEW_BASE: &str = "base.new";
 const LAYERS: &str = "layers";
-const MANIFEST: &str = "manifest";
-const MAGIC: &[u8; 12] = b"FKWDSPAN\x01\0\0\0";
 /// A layer's address, and the length of its head.
 const ADDRESS_BYTES: usize = 8 + 4 + CHECKSUM_BYTES;
 /// How many layers' heads are cached, at about a kilobyte each.
@@ -37,6 +36,8 @@ pub(crate) type GoOn<'a> = &'a (dyn Fn() -> Result<()> + Sync);
 pub(crate) struct Span {
     pub(super) disk: Disk,
     pub(super) dir: PathBuf,
+    /// Names the store whose chain it is compared with.
+    pub(super) store: u64,
     pub(super) base: Base,
     pub(super) base_dir: PathBuf,
     pub(super) layers: Tape,
@@ -49,6 +50,7 @@ pub(crate) struct Span {
     pub(super) damaged: Mutex<BTreeSet<BlockNumber>>,
     base_damage: Mutex<Option<Error>>,
     last: AtomicU64,
+    rest: Mutex<Rest>,
     /// Direct-mapped by number.
     cached: Vec<Mutex<Option<Arc<Located>>>>,
 }
@@ -75,8 +77,8 @@ impl Located {
 }
 
 impl Span {
-    /// It blocks.
-    pub(super) fn open(disk: &Disk, dir: &Path, genesis: &Genesis) -> Result<Self> {
+    /// None of its layers counts until it is [compared](Span::compare_from_start). It blocks.
+    pub(super) fn open(disk: &Disk, dir: &Path, genesis: &Genesis, store: u64) -> Result<Self> {
         let (mut base_dir, new_base) = (dir.join(BASE), dir.join(NEW_BASE));
         if new_base.exists() && disk.is_read_only() {
             base_dir = new_base;
@@ -99,6 +101,7 @@ impl Span {
         let span = Self {
             disk: disk.clone(),
             dir: dir.into(),
+            store,
             layers: tape(LAYERS.into()),
             addresses: tape("addresses".into()),
             lows: genesis.iter().map(lows).collect(),
@@ -106,15 +109,15 @@ impl Span {
             damaged: Mutex::default(),
             base_damage: Mutex::default(),
             last: base.folded().0.into(),
+            rest: Rest::Nothing.into(),
             cached: (0..CACHED_LAYERS).map(|_| Mutex::default()).collect(),
             base,
             base_dir,
         };
-        let last = match span.read_manifest()? {
-            Some(last) => last,
-            None => span.last_written()?,
-        };
-        span.last.store(last.0, Ordering::Release);
+        span.set_written(match span.read_manifest()? {
+            Some(manifest) => manifest.written,
+            None => span.recover_after(span.origin())?,
+        });
         Ok(span)
     }
 
@@ -123,9 +126,33 @@ impl Span {
         self.base.folded()
     }
 
-    /// The newest block that is durable here.
+    /// The newest block that is durable here, and known to be of the store's chain.
     pub fn last(&self) -> BlockNumber {
         BlockNumber(self.last.load(Ordering::Acquire))
+    }
+
+    pub(super) fn set_last(&self, last: BlockNumber) {
+        self.last.store(last.0, Ordering::Release);
+    }
+
+    pub(super) fn rest(&self) -> Rest {
+        *self.rest.lock()
+    }
+
+    pub(super) fn set_rest(&self, rest: Rest) {
+        *self.rest.lock() = rest;
+    }
+
+    /// The newest block that is durable here, of whatever chain.
+    pub(super) fn written(&self) -> BlockNumber {
+        self.rest().written().unwrap_or(self.last())
+    }
+
+    /// Leaves the blocks up to `written` to be compared.
+    pub(super) fn set_written(&self, written: BlockNumber) {
+        if written > self.last() {
+            self.set_rest(Rest::Ahead(written));
+        }
     }
 
     /// The oldest block that can be read. A base that was frozen in the middle of a fold is whole
@@ -196,45 +223,13 @@ impl Span {
         }
         let _writer = self.writer()?;
         match self.read_manifest() {
-            Ok(Some(last)) if last == self.last() => Ok(()),
+            Ok(Some(manifest)) if manifest == self.manifest_at(self.last()) => Ok(()),
             _ => self.commit(self.last()),
         }
     }
 
-    /// Syncs the tapes, which have every layer up to `last`, and then lets those be read. It
-    /// blocks.
-    pub(super) fn commit(&self, last: BlockNumber) -> Result<()> {
-        let lows = self.lows.iter().flatten().map(|lows| &lows.tape);
-        lows.chain([&self.layers, &self.addresses]).try_for_each(Tape::sync)?;
-        self.disk.sync_dir(&self.dir)?;
-        let body = [&MAGIC[..], &self.origin().0.to_le_bytes(), &last.0.to_le_bytes()].concat();
-        self.disk.write_atomic(&self.dir.join(MANIFEST), &record::sealed(&body))?;
-        self.last.store(last.0, Ordering::Release);
-        Ok(())
-    }
-
-    /// Goes past a manifest that is older than the tapes, if they reach `needed`. The store folds a
-    /// block only once it is durable here, so the manifest's last write was then lost.
-    pub(super) fn recover_up_to(&self, needed: BlockNumber) -> Result<()> {
-        if self.last() < needed && self.last_written()? >= needed {
-            self.last.store(needed.0, Ordering::Release);
-        }
-        Ok(())
-    }
-
-    /// The last block that the manifest names, or `None` if the file is missing or damaged.
-    fn read_manifest(&self) -> Result<Option<BlockNumber>> {
-        let bytes = self.disk.read(&self.dir.join(MANIFEST)).unwrap_or_default();
-        let Some(body) = record::open(&bytes, 0) else { return Ok(None) };
-        let Some(body) = body.strip_prefix(MAGIC) else {
-            return Err(Code::Storage.because(format!("{} has a newer format", self.dir.display())));
-        };
-        let last = body.strip_prefix(&self.origin().0.to_le_bytes()).and_then(<[u8]>::first_chunk);
-        Ok(last.map(|last| BlockNumber(u64::from_le_bytes(*last))))
-    }
-
     /// The newest block whose address and head are on the tapes. It blocks.
-    fn last_written(&self) -> Result<BlockNumber> {
+    pub(super) fn last_on_tapes(&self) -> Result<BlockNumber> {
         let newest = self.origin().0 + self.addresses.end()? / ADDRESS_BYTES as u64;
         let mut blocks = (self.origin().0 + 1..=newest).rev().map(BlockNumber);
         let last = blocks.find(|block| block_on(self.layer(*block)).is_ok());

@@ -11,23 +11,31 @@ use forkwood_trees::{BlockNumber, Code, Header, Result, TreeId};
 use futures::executor::block_on;
 use rustc_hash::FxHashMap;
 
+/// One sync covers at most this many blocks.
+pub(super) const BLOCKS_PER_SYNC: usize = 256;
+
 impl Span {
-    /// Adds those of the consecutive canonical `layers` that are new. `check` is called before they
-    /// count. It blocks, and is durable on return.
-    pub fn append(&self, layers: &[&Layer], check: impl FnOnce() -> Result<()>) -> Result<()> {
+    /// Adds those of the consecutive canonical `layers` that are new. `check` is called on them
+    /// before they count. It blocks, and is durable on return.
+    pub fn append(&self, layers: &[&Layer], check: impl Fn(&[&Layer]) -> Result<()>) -> Result<()> {
         let _writer = self.writer()?;
         let mut last = self.last();
-        for layer in layers.iter().filter(|layer| layer.number() > self.last()) {
-            if layer.parent() != last {
-                let (block, dir) = (layer.number(), self.dir.display());
-                let message = format!("block {block} does not follow block {last} of {dir}");
-                return Err(Code::Corrupt.because(message));
+        let new = &layers[layers.partition_point(|layer| layer.number() <= last)..];
+        for layers in new.chunks(BLOCKS_PER_SYNC) {
+            for layer in layers {
+                if layer.parent() != last || !self.can_grow() {
+                    let (block, dir, end) = (layer.number(), self.dir.display(), self.written());
+                    let message = format!("block {block} does not follow block {end} of {dir}");
+                    return Err(Code::Corrupt.because(message));
+                }
+                layer.check_body()?;
+                block_on(self.write(layer))?;
+                last = layer.number();
             }
-            layer.check_body()?;
-            block_on(self.write(layer))?;
-            last = layer.number();
+            check(layers)?;
+            self.commit(last)?;
         }
-        if last > self.last() { check().and_then(|()| self.commit(last)) } else { Ok(()) }
+        Ok(())
     }
 
     /// The oldest block that is known to be damaged, except for `skipped`. `filled_by` names the
@@ -63,7 +71,7 @@ impl Span {
     }
 
     /// The body that follows the layer of `parent`. It does without that body's address.
-    async fn body_after(&self, parent: BlockNumber) -> Result<Layer> {
+    pub(super) async fn body_after(&self, parent: BlockNumber) -> Result<Layer> {
         let address = self.address_after(parent).await?;
         let body_bytes = outline_at(&self.layers, address).await?.body_bytes();
         Layer::parse_checked(self.layers.read_one(address..address + body_bytes).await?.into())
@@ -73,7 +81,7 @@ impl Span {
         if parent == self.origin() { Ok(0) } else { Ok(self.layer(parent).await?.end()) }
     }
 
-    async fn write(&self, layer: &Layer) -> Result<()> {
+    pub(super) async fn write(&self, layer: &Layer) -> Result<()> {
         let address = self.address_after(layer.parent()).await?;
         let body = layer.body();
         let mut links = Vec::new();

@@ -126,7 +126,7 @@ impl Base {
             let path = keys_path(&self.dir, layout.tree);
             let keys = FoldedKeys::open(&self.disk, &path)?;
             let (scope, block) = (keys.scope(), keys.block());
-            if scope.base != self.top.manifest().salt.of_base() {
+            if scope.base != self.name() {
                 return Err(Code::Corrupt.because("it is that of another base"));
             }
             let parts: PartSet = scope.parts.into_iter().map(PartId).collect();
@@ -285,11 +285,8 @@ impl Base {
             leaves.with_group(at, |group| leaves.list(at, group, |_, _| true, &mut entries))?;
         }
         builder.add_unsorted(&entries)?;
-        let scope = Scope {
-            base: self.top.manifest().salt.of_base(),
-            tree,
-            parts: held.iter().map(|part| part.id.0).collect(),
-        };
+        let scope =
+            Scope { base: self.name(), tree, parts: held.iter().map(|part| part.id.0).collect() };
         builder.finish(scope, block, &leaves)?;
 
         // Readers keep the old index's mappings. A crash in between leaves none, to be built again.

@@ -210,6 +210,15 @@ impl Base {
         self.parts.load()[id.at()].as_deref().map(read)
     }
 
+    pub(crate) fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// Sets it apart from any base that was made anew, as by a copy or a restore.
+    pub(crate) fn name(&self) -> u64 {
+        self.top.manifest().salt.of_base()
+    }
+
     pub(crate) fn part_dir(&self, id: PartId) -> PathBuf {
         self.dir.join(id.to_string())
     }

@@ -4,7 +4,7 @@
 //! indexes, and the answers are then taken back in time.
 
 use super::Block;
-use crate::archive::{Archive, Held};
+use crate::archive::{Archive, Held, KeyRoute};
 use crate::keys::Search;
 use arc_swap::ArcSwapOption;
 use forkwood_trees::{Code, Error, Field, Leaf, LeafIndex, Result, TreeId};
@@ -49,10 +49,10 @@ impl Past {
         keys: &[Field],
     ) -> Result<Vec<(u64, Leaf)>> {
         let lacking = || Code::Corrupt.because("the archive has no low leaf for a key");
-        let (present, Held { span, keys: index }) = self.present_and_reader_of(block)?;
-        let mut indices: Vec<u64> = match index.own()? {
+        let (present, KeyRoute { index, spans }) = self.present_and_route_to(block)?;
+        let mut indices: Vec<u64> = match index {
             Some(index) => {
-                let found = index.search(&span, tree, Search::Low, keys).await?;
+                let found = index.search(&spans[0], tree, Search::Low, keys).await?;
                 found.into_iter().collect::<Option<_>>().ok_or_else(lacking)?
             }
             None => {
@@ -61,7 +61,9 @@ impl Past {
             }
         };
         drop(present);
-        span.go_back(tree, &mut indices, block.size(tree)).await?;
+        for span in spans {
+            span.go_back(tree, &mut indices, block.size(tree)).await?;
+        }
         let leaves = block.leaves(tree, &indices).await?;
         let are_low = leaves.iter().zip(keys).all(|(leaf, key)| leaf.is_low_leaf_of(key));
         are_low.then(|| indices.into_iter().zip(leaves).collect()).ok_or_else(lacking)
@@ -75,10 +77,12 @@ impl Past {
         values: &[Field],
         from: u64,
     ) -> Result<Vec<Option<u64>>> {
-        let (present, Held { span, keys: index }) = self.present_and_reader_of(block)?;
-        let found = match index.own()? {
+        let (present, KeyRoute { index, spans }) = self.present_and_route_to(block)?;
+        let found = match index {
             Some(index) => {
-                index.search(&span, tree, Search::Find { from: LeafIndex(from) }, values).await?
+                index
+                    .search(&spans[0], tree, Search::Find { from: LeafIndex(from) }, values)
+                    .await?
             }
             None => {
                 let found = present.find(tree, values, from).await;
@@ -89,9 +93,12 @@ impl Past {
     }
 
     /// In this order, so that a span that still grows has all the leaves of that present.
-    fn present_and_reader_of(&self, block: &Block) -> Result<(Arc<Block>, Held)> {
+    fn present_and_route_to(&self, block: &Block) -> Result<(Arc<Block>, KeyRoute)> {
         let closed = || Code::Unavailable.because("the store was closed");
-        Ok((self.present.load_full().ok_or_else(closed)?, self.reader_of(block)))
+        Ok((
+            self.present.load_full().ok_or_else(closed)?,
+            self.archive.key_route(block.header.number)?,
+        ))
     }
 }
 

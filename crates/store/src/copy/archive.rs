@@ -34,8 +34,8 @@ pub fn lacks_archive(dir: &Path, options: &Options) -> Result<bool> {
     }
     let _lock = options.lock_store(dir)?;
     let store = Stopped::open(&options.disk, dir)?;
-    let archive = Archive::open(&options.disk, dir, store.chain.read().genesis()?)?;
-    Ok(archive.span_reaching(store.base.folded())?.is_none())
+    let archive = Archive::open(&options.disk, dir, store.state())?;
+    Ok(archive.span_reaching(store.base.folded()).is_none())
 }
 
 /// Adds to the archive of the store in `dir`, which is not open, all that it lacks and the peers'
@@ -59,8 +59,7 @@ pub async fn copy_archive(
         let disk = options.disk;
         found.mark_history(&disk, Archive::exists(&dir))?;
         let store = Stopped::open(&disk, &dir)?;
-        let archive = &Archive::open(&disk, &dir, store.chain.read().genesis()?)?;
-        archive.check_is_of_chain(|block| store.state().header_if_had(block))?;
+        let archive = &Archive::open(&disk, &dir, store.state())?;
         let chain = &store.chain;
         let fetched = &fetched;
         let go_on = &|| link.check_open();
@@ -118,7 +117,8 @@ impl ArchiveCopy<'_> {
     /// some first block. One failure does not stop the rest.
     pub fn fill(&self, until: &dyn Fn(BlockNumber) -> BlockNumber) -> Result<()> {
         let extend = |Held { span, .. }: &Held| self.extend(span, until(span.first()));
-        let is_due = |held: &Held| !held.is_growing() && held.span.is_sound();
+        let is_due =
+            |held: &Held| !held.is_growing() && held.span.is_sound() && held.span.can_grow();
         let mut outcome = Ok(());
         for held in self.archive.held().into_iter().filter(is_due) {
             outcome = outcome.and(extend(&held));
@@ -139,10 +139,11 @@ impl ArchiveCopy<'_> {
             let is_damaged = own.span.base_damage().is_some();
             return lent.first < own.span.first() || is_damaged && lent.first == own.span.first();
         }
-        // Otherwise a span that has the first block gets the rest as layers, unless it is damaged.
+        // Otherwise a span that has the first block gets the rest as layers, if it can.
         !held.iter().any(|own| {
+            let can_catch_up = own.span.is_sound() && !own.span.has_foreign_blocks();
             own.span.blocks().contains(&lent.first)
-                && (own.is_growing() || own.span.is_sound() || own.span.last() >= lent.last)
+                && (own.is_growing() || can_catch_up || own.span.last() >= lent.last)
         })
     }
 
@@ -165,9 +166,9 @@ impl ArchiveCopy<'_> {
             (self.fetched)(chunk.len() as u64);
             Ok(chunk.into())
         };
-        let (genesis, first) = (self.chain.read().genesis()?.clone(), self.header(lent.first)?);
+        let first = self.header(lent.first)?;
         let held = self.archive.start_span(&Seed {
-            genesis: &genesis,
+            chain: self.chain,
             first: &first,
             files,
             read: &read,
@@ -185,8 +186,8 @@ impl ArchiveCopy<'_> {
             if layers.is_empty() {
                 return Ok(());
             }
-            let verify = |layer: &Layer| span.verify_block(layer.number()).map(drop);
-            span.append(&Vec::from_iter(&layers), || layers.par_iter().try_for_each(verify))?;
+            let verify = |layer: &&Layer| span.verify_block(layer.number()).map(drop);
+            span.append(&Vec::from_iter(&layers), |new| new.par_iter().try_for_each(verify))?;
         }
     }
 
@@ -220,12 +221,13 @@ impl ArchiveCopy<'_> {
         Ok(layers)
     }
 
-    /// A block's layer from another span here, or else from any peer. `None` if none says that it
+    /// A block's layer from this archive's other files, or else from any peer. `None` if none says that it
     /// has it.
     fn fetch(&self, header: &Header) -> Result<Option<Layer>> {
         let (block, spans) = (header.number, self.archive.spans());
         let own = spans.iter().filter(|span| span.has_layer(block));
         let own = own.map(|span| block_on(span.read_checked(block)));
+        let own = self.archive.taken_layer(header).map(Ok).into_iter().chain(own);
         let lent = self.offers.iter().filter(|offer| offer.has_layer(block)).map(|offer| {
             let pulled = pull_layer(&offer.link, offer.donor, block);
             pulled.inspect(|layer| (self.fetched)(layer.disk_bytes()))

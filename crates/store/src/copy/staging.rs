@@ -4,6 +4,7 @@
 //! only their entries are moved. Once a marker says that the copy is checked, it is the store, and
 //! the moving is repeated after a crash.
 
+use crate::archive::Archive;
 use crate::base::index::KEYS;
 use crate::directory::{CHAIN_INDEX, CHECKED, INCOMING, PROGRESS, Paths};
 use crate::layer::files::LayerFiles;
@@ -96,7 +97,13 @@ impl<'a> Staging<'a> {
         }
         self.remove_chain(&self.old)?;
         self.disk.remove_all(&self.old.base.join(KEYS))?;
-        LayerFiles::at(self.disk, &self.old.layers).retain(|_| false)
+        self.retain_layers(&[])
+    }
+
+    /// Removes the old store's other layers. An archive takes them, since it has served their blocks.
+    fn retain_layers(&self, kept: &[BlockNumber]) -> Result<()> {
+        Archive::take_layers(self.disk, self.dir, |block| !kept.contains(&block))?;
+        LayerFiles::at(self.disk, &self.old.layers).retain(|block| kept.contains(&block))
     }
 
     /// Makes the checked copy, which has these layers, the store.
@@ -117,7 +124,7 @@ impl<'a> Staging<'a> {
             self.remove_chain(&self.old)?;
             self.move_entries(&self.new.base, &self.old.base)?;
             self.move_entries(&self.new.layers, &self.old.layers)?;
-            LayerFiles::at(disk, &self.old.layers).retain(|block| layers.contains(&block))?;
+            self.retain_layers(&layers)?;
             let index = self.new.chain.with_file_name(CHAIN_INDEX);
             if index.exists() {
                 disk.rename(&index, &self.old.chain.with_file_name(CHAIN_INDEX))?;

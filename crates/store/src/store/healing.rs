@@ -3,6 +3,7 @@
 //! A span is given up only for an earlier one that has caught up with it, and has been checked.
 
 use super::Inner;
+use super::past::Archived;
 use crate::archive::{Archive, GoOn, Held, Span};
 use crate::copy::{ArchiveCopy, Offer};
 use forkwood_trees::{BlockNumber, Code, Height, Result};
@@ -13,8 +14,15 @@ const SPARE_BYTES: u64 = 256 << 20;
 
 impl Inner {
     /// One round, with whichever peers answer. It blocks.
-    pub(super) fn heal_archive(&self, archive: &Archive, go_on: GoOn) -> Result<()> {
+    pub(super) fn heal_archive(&self, archived: &Archived, go_on: GoOn) -> Result<()> {
+        let (archive, _changing) = (&*archived.archive, archived.changing_spans.lock());
+        let go_on: GoOn = &|| match archived.awaits_spans.load(Relaxed) {
+            true => Err(Code::Unavailable.because("the archive is beginning another span")),
+            false => go_on(),
+        };
         archive.delete_replaced()?;
+        archive.compare(&self.chain)?;
+        archive.delete_taken(&self.chain)?;
         if archive.is_whole() {
             return Ok(());
         }
@@ -71,6 +79,8 @@ impl Inner {
             span.first() < growing.first()
                 && span.last() >= growing.first()
                 && span.is_sound()
+                && span.can_grow()
+                && growing.can_grow()
                 && last_wanted(growing.first()) <= last_wanted(span.first())
         };
         let Some(heir) = held.iter().find(can_replace) else { return Ok(()) };
@@ -85,10 +95,11 @@ impl Inner {
 
     /// Gives up the spans whose blocks are all read from another.
     fn drop_covered_spans(&self, archive: &Archive, go_on: GoOn) -> Result<()> {
-        for old in archive.held().iter().rev().filter(|held| !held.is_growing()) {
+        for old in archive.held().iter().rev().filter(|it| !it.is_growing() && it.span.can_grow()) {
             let covers = |heir: &Held| {
                 heir.span.origin() != old.span.origin()
                     && heir.span.is_sound()
+                    && heir.has_indexes()
                     && heir.reads(old.span.first())
                     && heir.reads(old.span.last())
             };
@@ -100,7 +111,7 @@ impl Inner {
         // Where such a span ends is not known, so only the growing one is sure to cover it.
         for origin in archive.unopened() {
             let growing = archive.growing();
-            if growing.is_sound() && growing.blocks().contains(&origin) {
+            if growing.is_sound() && growing.can_grow() && growing.blocks().contains(&origin) {
                 self.check_heir(&growing, origin, go_on)?;
                 archive.replace_unopened(origin);
             }

@@ -1,6 +1,7 @@
 //! The store: a chain of blocks on disk, and the forks and snapshots of them.
 
 mod apply;
+mod archiving;
 mod chain_file;
 mod changes;
 mod embedded;

@@ -1,28 +1,22 @@
-//! A store with an archive: starting it, feeding it, reading it, and keeping it sound.
+//! A store with an archive: reading it, and keeping it sound.
 
 use super::{Blocks, Inner, Store};
-use crate::archive::{Archive, ArchiveSummary, BaseFile, Held, Keys, Seed, Span, files_of};
+use crate::archive::{Archive, ArchiveSummary, Held, Keys, Span};
 use crate::block::{Block, Past};
 use crate::chain::Chain;
-use crate::directory::BASE;
 use crate::layer::Layer;
 use crate::repair::pull_layer;
 use crate::sched;
-use crate::stored::StoredState;
 use crate::trail::TrailedBlock;
 use arc_swap::ArcSwapOption;
-use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Code, Error, Header, Height, Result, TreeId};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
-use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// This many past blocks are kept open, so that their forks share work.
 const OPEN_BLOCKS: usize = 64;
-/// One sync covers layers until they pass this. After a failure they are all written again.
-const BYTES_PER_APPEND: u64 = 32 << 20;
 /// A round of repairs ends after so many blocks that no peer has.
 const MAX_UNMENDED_BLOCKS: usize = 16;
 
@@ -32,52 +26,20 @@ pub(crate) struct Archived {
     /// The least recently opened comes first.
     open: Mutex<VecDeque<Arc<TrailedBlock>>>,
     /// Why a damaged block could not be written again.
-    unmended: Mutex<Option<Error>>,
+    pub(super) unmended: Mutex<Option<Error>>,
     /// Why the last round of healing failed.
     pub(super) unhealed: Mutex<Option<Error>>,
+    /// Locked to add, index or replace spans.
+    pub(super) changing_spans: Mutex<()>,
+    /// New blocks wait for that lock, so healing ends its round.
+    pub(super) awaits_spans: AtomicBool,
 }
 
 impl Archived {
-    /// Opens the archive in `dir`, and brings it up to where the base can be read. If it cannot get
-    /// there, a new span starts from the base. No fold may run. It blocks.
-    pub(super) fn open(disk: &Disk, dir: &Path, state: StoredState) -> Result<Self> {
-        let base = state.base;
-        let genesis = state.chain.read().genesis()?.clone();
-        let archive = Archive::open(disk, dir, &genesis)?;
-        let mut begun: Vec<&Layer> = state.layer_set.layers.values().map(Arc::as_ref).collect();
-        begun.retain(|it| {
-            it.number() <= base.started() && state.chain.read().is_canonical(it.number())
-        });
-        begun.sort_by_key(|layer| layer.number());
-        let go_on = &|| Ok(());
-
-        let reaching = archive.span_reaching(base.folded())?;
-        archive.check_is_of_chain(|block| state.header_if_had(block))?;
-        let growing = match reaching {
-            Some(span) => span.append(&begun, || Ok(())).map(|()| span)?,
-            None => {
-                let (first, base_dir) = (state.header(base.started())?, dir.join(BASE));
-                if let Some(last) = archive.spans().iter().map(|span| span.last()).max() {
-                    tracing::error!(
-                        "the archive lacks the blocks between {last} and {}, until another has them",
-                        first.number
-                    );
-                }
-                let (files, read) =
-                    (&files_of(base)?, &|file: &_, at| BaseFile::read(file, &base_dir, at));
-                let seed =
-                    Seed { genesis: &genesis, first: &first, files, read, layers: &begun, go_on };
-                archive.start_span(&seed)?.span
-            }
-        };
-        archive.grow(growing.clone());
-        for held in archive.held().iter().filter(|held| held.span.first() < growing.first()) {
-            if let Some(last) = state.header_if_had(held.span.last())? {
-                let _the_status_shows_it = archive.index(held, &last, go_on);
-            }
-        }
-        let (present, open, unmended, unhealed) = Default::default();
-        Ok(Self { archive: Arc::new(archive), present, open, unmended, unhealed })
+    pub(super) fn new(archive: Archive) -> Self {
+        let (present, open, unmended, unhealed, changing_spans, awaits_spans) = Default::default();
+        let archive = Arc::new(archive);
+        Self { archive, present, open, unmended, unhealed, changing_spans, awaits_spans }
     }
 
     pub(super) fn last(&self) -> BlockNumber {
@@ -175,38 +137,6 @@ impl Inner {
         Ok(block)
     }
 
-    /// Appends blocks that have left the window, and lets the store forget them. Returns whether
-    /// more are due. It blocks.
-    pub(super) fn extend_archive(&self) -> Result<bool> {
-        let Some(archived) = &self.archived else { return Ok(false) };
-        let mut due: Vec<Arc<Layer>> = {
-            let chain = self.chain.read();
-            let layer_set = self.storage.layer_set.load();
-            let (after, oldest) = (archived.last(), chain.oldest().number);
-            let is_due = |block| after < block && block <= oldest && chain.is_canonical(block);
-            layer_set.layers.values().filter(|layer| is_due(layer.number())).cloned().collect()
-        };
-        if due.is_empty() {
-            return Ok(false);
-        }
-        due.sort_unstable_by_key(|layer| layer.number());
-        // After a crash those blocks must be just as final.
-        self.chain_log.sync()?;
-        let (mut layers, mut bytes) = (Vec::new(), 0);
-        for layer in &due {
-            layers.push(&**layer);
-            bytes += layer.disk_bytes();
-            if bytes >= BYTES_PER_APPEND {
-                break;
-            }
-        }
-        let appended = archived.archive.append(&layers);
-        appended.map_err(|error| self.storage.base.record_corruption(error))?;
-        let _freed_after_the_locks =
-            self.retire_blocks(&mut self.blocks.write(), &self.chain.read());
-        Ok(due.len() > layers.len())
-    }
-
     /// Writes again the archive's blocks that were found damaged. It blocks.
     pub(super) fn mend_archive(&self, go_on: impl Fn() -> bool) -> Result<()> {
         let Some(archived) = &self.archived else { return Ok(()) };
@@ -238,13 +168,18 @@ impl Inner {
     fn mend_block(&self, span: &Span, block: BlockNumber) -> Result<()> {
         let header = self.look_up(|chain| chain.header(block)).read()?;
         let fetch = || {
-            let mut pulled = self.link.get().into_iter().flat_map(|link| {
+            let own = self.storage.layer_set.load().layers.get(&block).map(|layer| layer.body());
+            let own = own.into_iter().flat_map(Layer::parse_checked);
+            let pulled = self.link.get().into_iter().flat_map(|link| {
                 link.peers.ids().into_iter().flat_map(|peer| pull_layer(link, peer, block))
             });
-            pulled.find(|layer| layer.check_belongs_to(&header).is_ok()).ok_or_else(|| {
-                let why = format!("block {block} of the archive is damaged, and no peer has it");
-                Code::Corrupt.because(why)
-            })
+            own.chain(pulled).find(|layer| layer.check_belongs_to(&header).is_ok()).ok_or_else(
+                || {
+                    let why =
+                        format!("block {block} of the archive is damaged, and no peer has it");
+                    Code::Corrupt.because(why)
+                },
+            )
         };
         span.mend(&header, fetch)?;
         tracing::warn!("repaired block {block} of the archive");
@@ -274,10 +209,8 @@ impl Inner {
         let span = &held.span;
         let header = |block| self.look_up(|it| it.header(block)).read();
         span.scrub_start(&self.storage.genesis)?;
-        // An archive can be ahead of a store that was replaced, whose chain then lacks the rest.
-        let last = span.last().min(self.chain.read().oldest().number).max(span.origin());
         let origin = header(span.origin())?.height.0;
-        let last = header(last)?.height.0;
+        let last = header(span.last())?.height.0;
         // It starts anywhere, so that a server that restarts often still covers all.
         let start = rand::random_range(origin..=last);
         for height in (start + 1..=last).chain(origin + 1..=start) {

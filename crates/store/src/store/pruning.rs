@@ -51,7 +51,7 @@ struct Plan {
 
 impl Inner {
     /// Prunes until nothing is left to do, or `go_on` says no.
-    pub(super) fn prune(&self, go_on: impl Fn() -> bool) -> Result<()> {
+    pub(super) fn prune(&self, go_on: impl Fn() -> bool + Sync) -> Result<()> {
         let mut pruned = Ok(true);
         while pruned == Ok(true) && go_on() {
             pruned = self.prune_once(&go_on);
@@ -65,9 +65,9 @@ impl Inner {
     }
 
     /// Returns whether another round may do more.
-    fn prune_once(&self, go_on: &dyn Fn() -> bool) -> Result<bool> {
+    fn prune_once(&self, go_on: &(dyn Fn() -> bool + Sync)) -> Result<bool> {
         let mut waiting = self.pruning.lock();
-        let is_archive_behind = self.extend_archive()?;
+        let is_archive_behind = self.extend_archive(&|| unless_closed(go_on()))?;
         let mut plan = self.plan();
         if let Some(archived) = &self.archived {
             plan.fold.retain(|layer| layer.number() <= archived.last());
@@ -144,8 +144,7 @@ impl Inner {
                 let share_due = schedule::share_due(layers.len(), began.elapsed(), new_blocks);
                 may_wait && share_done > share_due && !self.is_fold_awaited() && go_on()
             });
-            let closed = || Code::Unavailable.because("the store was closed");
-            if go_on() { Ok(()) } else { Err(closed()) }
+            unless_closed(go_on())
         })
     }
 
@@ -289,4 +288,8 @@ impl Inner {
         }
         Ok(())
     }
+}
+
+fn unless_closed(is_open: bool) -> Result<()> {
+    if is_open { Ok(()) } else { Err(Code::Unavailable.because("the store was closed")) }
 }

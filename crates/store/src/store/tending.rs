@@ -151,7 +151,7 @@ impl Inner {
     pub(super) fn keep_healing_archive(&self, open: &AtomicBool) {
         let Some(archived) = self.archived.as_ref() else { return };
         let (began, go_on) = (Instant::now(), || rest(Duration::ZERO, open));
-        let failure = self.heal_archive(&archived.archive, &go_on).err();
+        let failure = self.heal_archive(archived, &go_on).err();
         let before = std::mem::replace(&mut *archived.unhealed.lock(), failure.clone());
         match failure {
             Some(error) => {

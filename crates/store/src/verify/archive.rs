@@ -21,21 +21,18 @@ impl Stopped {
         if !Archive::exists(dir) {
             return Ok(Vec::new());
         }
-        let archive = Archive::open(&Disk::read_only(), dir, self.chain.read().genesis()?)?;
+        let archive = Archive::open(&Disk::read_only(), dir, self.state())?;
         archive.lasting_damage().map_or(Ok(()), Err)?;
         let folded = self.base.folded();
-        if archive.span_reaching(folded)?.is_none() && must_reach {
+        if archive.span_reaching(folded).is_none() && must_reach {
             let why = format!("its history ends before block {folded}, at which its state begins");
             return Err(Code::Corrupt.because(why));
         }
-        let oldest = self.chain.read().oldest().number;
         let mut checked = Vec::new();
-        // An archive can be ahead of a store that was replaced, whose chain then cannot vouch for
-        // the rest.
-        for span in archive.spans().iter().filter(|span| span.first() <= oldest) {
+        for span in archive.spans() {
             let header = |block| self.state().header(block);
             let first = header(span.first())?;
-            let last = header(span.last().min(oldest))?;
+            let last = header(span.last())?;
             span.verify_state(&first, &|| Ok(()))?;
             let origin = header(span.origin())?.height.0;
             let done = AtomicU64::new(0);

@@ -48,3 +48,24 @@ async fn whichever_sync_failed_a_restart_trusts_nothing_that_it_was_to_save() {
         check_power_cuts(&history, &simulator, applied(&store), &when).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_archive_that_has_lost_its_manifest_trusts_no_block_whose_sync_failed() {
+    let history = History::new(21, 60, 7, 4, Field::from_noise).await;
+    // Those of the layer, the chain and the four tapes.
+    for syncs in 0..6 {
+        let dir = tempdir().unwrap();
+        let simulator = Simulator::new(dir.path()).unwrap();
+        let settings = || Options { archive: true, ..options(simulator.disk()) };
+        let store = history.create(dir.path(), &settings()).unwrap();
+        history.run_to(&store, 5).await;
+        simulator.fail_sync_after(syncs);
+        step_and_prune(&history, &store).await.unwrap_err();
+        drop(store);
+        simulator.disk().remove(&dir.path().join("archive/0/manifest")).unwrap();
+
+        let store = Store::open(dir.path(), settings()).unwrap();
+        step_and_prune(&history, &store).await.unwrap();
+        check_power_cuts(&history, &simulator, applied(&store), &format!("sync {syncs}")).await;
+    }
+}

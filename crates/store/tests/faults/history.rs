@@ -8,6 +8,7 @@ use forkwood_trees::{Answer, Seed, TreeId, TreeKind, Write};
 use forkwood_trees::{AttemptId, BlockNumber, Field, Genesis, Item, LeafIndex, Op, Read, Result};
 use futures::future::BoxFuture;
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use tempfile::{TempDir, tempdir};
 
@@ -104,19 +105,30 @@ impl History {
         history
     }
 
+    pub async fn push(&mut self, command: Command) {
+        self.commands.push(command);
+        self.step(&self.reference).await.unwrap();
+    }
+
     /// Adds the commit of a block without changes.
     pub async fn push_empty_block(&mut self) {
-        let attempt = AttemptId(self.commands.len() as u128);
-        let proposal = self.reference.fork(None).unwrap().propose(attempt, Vec::new()).await;
-        self.commands.push(Command::Commit(proposal.unwrap()));
-        self.step(&self.reference).await.unwrap();
+        self.push_block(0..0).await;
+    }
+
+    /// Adds the commit of a block that has a nullifier for each of `keys`.
+    pub async fn push_block(&mut self, keys: Range<u64>) {
+        let mut fork = self.reference.fork(None).unwrap();
+        let items = keys.map(|key| Item::from(Field::from_noise(key))).collect();
+        let write = Write { trees: vec![(TreeId::NULLIFIERS, items)] };
+        fork.run_one(Op::Write(write.into())).await.unwrap();
+        let proposal = fork.propose(AttemptId(self.commands.len() as u128), Vec::new()).await;
+        self.push(Command::Commit(proposal.unwrap())).await;
     }
 
     /// Adds a rewind that drops the tip.
     pub async fn push_rewind(&mut self) {
         let (attempt, tip) = (AttemptId(self.commands.len() as u128), self.reference.tip());
-        self.commands.push(Command::Rewind { attempt, from: tip.number, to: tip.parent });
-        self.step(&self.reference).await.unwrap();
+        self.push(Command::Rewind { attempt, from: tip.number, to: tip.parent }).await;
     }
 
     pub fn create(&self, dir: &Path, options: &Options) -> Result<Store> {

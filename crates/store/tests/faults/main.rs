@@ -12,6 +12,7 @@ mod batches;
 mod dead_holder;
 mod failed_syncs;
 mod failing_disk;
+mod outlived_stores;
 mod padding;
 mod past_blocks;
 mod peer_requests;

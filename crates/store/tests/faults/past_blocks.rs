@@ -11,25 +11,25 @@ use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 use tempfile::tempdir;
 
-fn archive(options: Options) -> Options {
+pub fn archive(options: Options) -> Options {
     Options { archive: true, ..options }
 }
 
-fn open(dir: &Path) -> Store {
+pub fn open(dir: &Path) -> Store {
     Store::open(dir, archive(quick_options(dir))).unwrap()
 }
 
-fn ranges(store: &Store) -> Vec<RangeInclusive<u64>> {
+pub fn ranges(store: &Store) -> Vec<RangeInclusive<u64>> {
     store.archive().unwrap().blocks.into_iter().map(|it| it.start().0..=it.end().0).collect()
 }
 
-fn canonical(store: &Store) -> Vec<BlockNumber> {
+pub fn canonical(store: &Store) -> Vec<BlockNumber> {
     let parent = |block: &BlockNumber| (block.0 > 0).then(|| store.header(*block).unwrap().parent);
     std::iter::successors(Some(store.tip().number), parent).collect()
 }
 
 /// Exactly the canonical blocks in the archive's ranges can be read, and all read true.
-async fn check(history: &History, store: &Store, stride: usize) {
+pub async fn check(history: &History, store: &Store, stride: usize) {
     for block in canonical(store) {
         let expected = ranges(store).iter().any(|range| range.contains(&block.0));
         let found = store.snapshot(block).map(drop).map_err(|error| error.code);
@@ -39,7 +39,7 @@ async fn check(history: &History, store: &Store, stride: usize) {
 }
 
 /// A store with an archive of all of `history`.
-async fn archived(history: &History, dir: &Path) -> Store {
+pub async fn archived(history: &History, dir: &Path) -> Store {
     let store = history.create(dir, &archive(quick_options(dir))).unwrap();
     history.run_to(&store, usize::MAX).await;
     store
@@ -250,7 +250,11 @@ async fn an_archive_that_skips_blocks_keeps_both_sides_of_the_gap_and_can_be_cop
     for dir in [gapped.path(), spared.path()] {
         let store = history.create(dir, &archive(quick_options(dir))).unwrap();
         history.run_to(&store, 15).await;
-        last = store.chain().oldest.number.0;
+        last = canonical(&store)
+            .into_iter()
+            .find(|it| canonical(&donor_store).contains(it))
+            .unwrap()
+            .0;
     }
 
     let store = catch_up(gapped.path()).await;
@@ -285,11 +289,11 @@ async fn with_gaps(history: &History, dir: &Path, absences: &[Range<usize>]) {
     net.dissolve().await;
 }
 
-fn spans(dir: &Path) -> Vec<String> {
+pub fn spans(dir: &Path) -> Vec<String> {
     Disk::default().list(&dir.join("archive")).unwrap()
 }
 
-async fn until_whole(store: &Store, dir: &Path) {
+pub async fn until_whole(store: &Store, dir: &Path) {
     let is_whole = async || {
         ranges(store) == [0..=store.tip().number.0]
             && store.archive().unwrap().fault.is_none()

@@ -1,0 +1,153 @@
+//! Feeding an archive: bringing it up to its store, appending blocks, and beginning another span
+//! when the growing one can take no more.
+
+use super::Inner;
+use super::past::Archived;
+use crate::archive::{Archive, BaseFile, GoOn, Seed, Span, files_of};
+use crate::copy::ArchiveCopy;
+use crate::layer::Layer;
+use crate::stored::StoredState;
+use forkwood_disk::Disk;
+use forkwood_trees::{BlockNumber, Code, Result};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// One append covers layers until they pass this. After a failure they are all written again.
+const BYTES_PER_APPEND: u64 = 32 << 20;
+/// A new span costs a copy of the base, so this many blocks wait for a repair of the old one. It is
+/// well below the backlog at which the store refuses blocks.
+const MAX_BLOCKS_AWAITING_REPAIR: usize = 32;
+
+/// Opens the archive in `dir`, and brings it up to where the base can be read. If it cannot get
+/// there, a new span starts from the base. No fold may run. It blocks.
+pub(super) fn open_archive(disk: &Disk, dir: &Path, state: StoredState) -> Result<Archive> {
+    let (archive, go_on) = (Archive::open(disk, dir, state)?, &|| Ok(()));
+    if !disk.is_read_only()
+        && let Err(error) = append_taken_layers(&archive, state)
+    {
+        tracing::warn!(%error, "the archive could not yet append its old store's layers");
+    }
+    let begun = canonical_layers(state, state.base.folded(), state.base.started());
+    let begun = Vec::from_iter(begun.iter().map(Arc::as_ref));
+    let reaching = archive.span_reaching(state.base.folded());
+    let growing = match reaching.filter(|span| span.append(&begun, |_| Ok(())).is_ok()) {
+        Some(span) => span,
+        None => {
+            if let Some(last) = archive.spans().iter().map(|span| span.last()).max() {
+                let first = state.base.started();
+                tracing::error!(
+                    "the archive lacks the blocks between {last} and {first}, until another has them"
+                );
+            }
+            let oldest = state.chain.read().oldest().number;
+            begin_span(&archive, state, oldest, go_on)?
+        }
+    };
+    archive.grow(growing.clone());
+    for held in archive.held().iter().filter(|held| held.span.first() < growing.first()) {
+        let _the_status_shows_it = archive.index(held, &*state.header(held.span.last())?, go_on);
+    }
+    Ok(archive)
+}
+
+/// Gives the span that grew last the window of the store that it grew with.
+fn append_taken_layers(archive: &Archive, state: StoredState) -> Result<()> {
+    let newest_span = archive.spans().into_iter().max_by_key(|span| span.last());
+    if let Some((span, newest)) = newest_span.zip(archive.newest_taken()?) {
+        let (chain, oldest) = (state.chain, state.chain.read().oldest().number);
+        let copy =
+            ArchiveCopy { archive, chain, offers: Vec::new(), fetched: &|_| (), go_on: &|| Ok(()) };
+        copy.extend(&span, newest.min(oldest))?;
+    }
+    archive.delete_taken(state.chain)
+}
+
+/// The store's canonical layers after `after` and up to `last`, oldest first.
+fn canonical_layers(state: StoredState, after: BlockNumber, last: BlockNumber) -> Vec<Arc<Layer>> {
+    let chain = state.chain.read();
+    let is_wanted = |block| after < block && block <= last && chain.is_canonical(block);
+    let wanted = state.layer_set.layers.values().filter(|layer| is_wanted(layer.number()));
+    let mut layers = Vec::from_iter(wanted.cloned());
+    layers.sort_unstable_by_key(|layer| layer.number());
+    layers
+}
+
+/// Starts a span from the store's base, with the blocks up to `last`. No fold may run. It blocks.
+fn begin_span(
+    archive: &Archive,
+    state: StoredState,
+    last: BlockNumber,
+    go_on: GoOn,
+) -> Result<Arc<Span>> {
+    let base = state.base;
+    let layers = canonical_layers(state, base.folded(), last);
+    let seed = Seed {
+        chain: state.chain,
+        first: &*state.header(base.started())?,
+        files: &files_of(base)?,
+        read: &|file, at| BaseFile::read(file, base.dir(), at),
+        layers: &Vec::from_iter(layers.iter().map(Arc::as_ref)),
+        go_on,
+    };
+    Ok(archive.start_span(&seed)?.span)
+}
+
+impl Inner {
+    /// Appends blocks that have left the window, and lets the store forget them. Returns whether
+    /// more may be due. No fold may run. It blocks.
+    pub(super) fn extend_archive(&self, go_on: GoOn) -> Result<bool> {
+        let Some(archived) = &self.archived else { return Ok(false) };
+        let (oldest, layer_set) = {
+            let chain = self.chain.read();
+            (chain.oldest().number, self.storage.layer_set.load_full())
+        };
+        let base = &self.storage.base;
+        let state = StoredState { base, chain: &self.chain, layer_set: &layer_set };
+        if archived.last() >= oldest {
+            return Ok(false);
+        }
+        // After a crash those blocks must be just as final.
+        self.chain_log.sync()?;
+        let due = canonical_layers(state, archived.last(), oldest);
+        let (mut layers, mut bytes) = (Vec::new(), 0);
+        for layer in &due {
+            layers.push(&**layer);
+            bytes += layer.disk_bytes();
+            if bytes >= BYTES_PER_APPEND {
+                break;
+            }
+        }
+        let extended = match archived.archive.append(&self.chain, &layers) {
+            Err(error) if error.code == Code::Corrupt && archived.is_stuck(due.len()) => {
+                tracing::error!(%error, "the archive keeps that span, and begins another");
+                archived.leave_growing_span(state, oldest, go_on)
+            }
+            appended => appended,
+        };
+        let _freed_after_the_locks =
+            self.retire_blocks(&mut self.blocks.write(), &self.chain.read());
+        extended.map_err(|error| base.record_corruption(error))?;
+        Ok(due.len() > layers.len())
+    }
+}
+
+impl Archived {
+    /// Whether the growing span, which has refused `due` blocks, is to get no further chance.
+    fn is_stuck(&self, due: usize) -> bool {
+        let span = self.archive.growing();
+        let is_unmended = !span.is_sound() && self.unmended.lock().is_some();
+        span.has_foreign_blocks()
+            || due >= MAX_BLOCKS_AWAITING_REPAIR && (is_unmended || !span.can_grow())
+    }
+
+    fn leave_growing_span(&self, state: StoredState, last: BlockNumber, go_on: GoOn) -> Result<()> {
+        if self.archive.free_bytes()? < state.base.disk_bytes() {
+            return Err(Code::Storage.because("the archive's disk has no room for another span"));
+        }
+        self.awaits_spans.store(true, Relaxed);
+        let _no_healing = self.changing_spans.lock();
+        self.awaits_spans.store(false, Relaxed);
+        begin_span(&self.archive, state, last, go_on).map(|span| self.archive.grow(span))
+    }
+}

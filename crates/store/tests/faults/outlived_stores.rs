@@ -1,0 +1,191 @@
+//! An archive outlives its store: through a restore, an override, a copy of the state, and damage.
+
+use crate::history::{History, KeyShape, applied, flip, options, quick_options};
+use crate::net::{Net, eventually};
+use crate::past_blocks::{archive, archived, canonical, check, open, ranges, spans, until_whole};
+use forkwood_disk::Simulator;
+use forkwood_store::{Command, Options, Store, copy_state};
+use forkwood_trees::{BlockNumber, Code, Field, ServerId};
+use std::path::Path;
+use tempfile::{TempDir, tempdir};
+
+/// A store without an archive that has applied `commands`, beside the archive from `old`.
+async fn replaced(history: &History, commands: usize, old: &Path) -> TempDir {
+    let dir = tempdir().unwrap();
+    let store = history.create(dir.path(), &quick_options(dir.path())).unwrap();
+    history.run_to(&store, commands).await;
+    std::fs::rename(old.join("archive"), dir.path().join("archive")).unwrap();
+    dir
+}
+
+/// Runs to the end, and reads every block on the way, after a restart, and by `verify`.
+async fn follow(history: &History, dir: &Path) -> Store {
+    let store = open(dir);
+    while applied(&store) < history.commands.len() {
+        history.run_to(&store, applied(&store) + 4).await;
+        check(history, &store, 41).await;
+    }
+    let before = ranges(&store);
+    drop(store);
+    Store::verify(dir, &|_, _| ()).unwrap();
+    let store = open(dir);
+    assert_eq!(ranges(&store), before);
+    check(history, &store, 5).await;
+    store
+}
+
+fn has(store: &Store, block: BlockNumber) -> bool {
+    ranges(store).iter().any(|range| range.contains(&block.0))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn after_a_restore_it_serves_the_shared_blocks_and_the_new_chain_and_keeps_the_lost_one() {
+    let other_keys: KeyShape = |n| Field::from_noise(if n < 60 { n } else { n << 20 });
+    let lost = History::new(31, 60, 30, 4, Field::from_noise).await;
+    let history = History::new(31, 60, 40, 4, other_keys).await;
+    let mut shared = canonical(&history.reference);
+    shared.retain(|block| history.reference.header(*block) == lost.reference.header(*block));
+    assert!((5..15).contains(&shared.len()), "{shared:?}");
+    for joins_after in [0, 5, 20, 36] {
+        let old = tempdir().unwrap();
+        drop(archived(&lost, old.path()).await);
+        let tape = std::fs::read(old.path().join("archive/0/layers.0")).unwrap();
+        let dir = replaced(&history, joins_after, old.path()).await;
+        let store = follow(&history, dir.path()).await;
+        assert!(shared.iter().all(|block| has(&store, *block)), "{:?}", ranges(&store));
+        assert_eq!(ranges(&store).len(), if joins_after < 20 { 1 } else { 2 });
+        assert_eq!(store.archive().unwrap().fault, None);
+        assert!(std::fs::read(dir.path().join("archive/0/layers.0")).unwrap() == tape);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_chain_that_differs_only_between_a_spans_ends_is_noticed() {
+    let mut chains = Vec::new();
+    for blocks in [[1..3, 3..4, 4..5, 5..6], [1..3, 3..3, 3..5, 5..6]] {
+        let mut history = History::new(32, 60, 0, 4, Field::from_noise).await;
+        for keys in blocks.into_iter().chain((6..14).map(|key| key..key + 1)) {
+            history.push_block(keys).await;
+        }
+        chains.push(history);
+    }
+    let (old, history) = (tempdir().unwrap(), &chains[1]);
+    drop(archived(&chains[0], old.path()).await);
+    let dir = replaced(history, usize::MAX, old.path()).await;
+    assert_eq!(ranges(&follow(history, dir.path()).await), [0..=1, 10..=12]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_archive_of_an_unrelated_chain_that_is_further_is_set_aside_whole() {
+    let lost = History::new(33, 60, 20, 4, Field::from_noise).await;
+    let history = History::new(33, 60, 12, 4, |n| Field::from_noise(!n)).await;
+    let old = tempdir().unwrap();
+    drop(archived(&lost, old.path()).await);
+    let tape = std::fs::read(old.path().join("archive/0/layers.0")).unwrap();
+    let dir = replaced(&history, 0, old.path()).await;
+    let store = follow(&history, dir.path()).await;
+    assert_eq!(ranges(&store), [0..=store.tip().number.0]);
+    let aside = dir.path().join("archive").join(&spans(dir.path())[1]);
+    assert!(std::fs::read(aside.join("layers.0")).unwrap() == tape);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn after_an_override_it_gives_up_the_dropped_blocks_and_no_other() {
+    let lost = History::new(34, 60, 24, 4, Field::from_noise).await;
+    let mut history = History::new(34, 60, 8, 4, Field::from_noise).await;
+    let survivors = canonical(&history.reference);
+    history.push(Command::SkipNumbers { count: 100 }).await;
+    for first in (1000..1100).step_by(5) {
+        history.push_block(first..first + 5).await;
+    }
+    for joins_after in [8, 10, 20] {
+        let old = tempdir().unwrap();
+        drop(archived(&lost, old.path()).await);
+        let dir = replaced(&history, joins_after, old.path()).await;
+        let store = follow(&history, dir.path()).await;
+        assert!(survivors.iter().all(|block| has(&store, *block)), "{:?}", ranges(&store));
+        assert_eq!(spans(dir.path()).len(), if joins_after < 20 { 1 } else { 2 });
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_of_the_state_costs_no_block_that_the_archive_had_wherever_the_power_is_cut() {
+    let history = History::new(35, 60, 30, 4, Field::from_noise).await;
+    let (plain, net, donor) = (tempdir().unwrap(), Net::default(), ServerId(1));
+    let donor_store = history.create(plain.path(), &quick_options(plain.path())).unwrap();
+    history.run_to(&donor_store, usize::MAX).await;
+    net.join(donor, &donor_store);
+    let copy = async |dir: &Path, options: Options| {
+        copy_state(dir, &archive(options), net.peers_of(ServerId(9)), donor, |_| ()).await
+    };
+    for is_short in [false, true] {
+        for calls in (0..).step_by(23) {
+            let (dir, image) = (tempdir().unwrap(), tempdir().unwrap());
+            let store = history.create(dir.path(), &archive(quick_options(dir.path()))).unwrap();
+            history.run_to(&store, 12).await;
+            let mut had = canonical(&store);
+            had.retain(|block| canonical(&donor_store).contains(block));
+            drop(store);
+            let simulator = Simulator::new(dir.path()).unwrap();
+            if is_short {
+                simulator.set_capacity(simulator.used_bytes());
+            }
+            simulator.cut_power_after(calls);
+            let has_ended = copy(dir.path(), options(simulator.disk())).await.is_ok();
+            simulator.crash_image(image.path(), calls).unwrap();
+            if !has_ended {
+                copy(image.path(), quick_options(image.path())).await.unwrap();
+            }
+            let store = open(image.path());
+            assert!(had.iter().all(|block| has(&store, *block)), "{:?}", ranges(&store));
+            assert_eq!(spans(image.path()).len(), 2);
+            check(&history, &store, 41).await;
+            if has_ended {
+                break;
+            }
+        }
+    }
+    net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn damage_that_no_peer_can_mend_costs_no_later_block_and_no_earlier_one() {
+    let mut history = History::new(36, 60, 0, 4, Field::from_noise).await;
+    for block in 1..=110 {
+        history.push_block(block * 100..block * 100 + if block == 5 { 99 } else { 3 }).await;
+    }
+    let ([dir, other], net) = ([(); 2].map(|()| tempdir().unwrap()), Net::default());
+    let store = history.create(dir.path(), &archive(quick_options(dir.path()))).unwrap();
+    history.run_to(&store, 12).await;
+    drop(store);
+    let tape = dir.path().join("archive/0/layers.0");
+    let bytes = std::fs::read(&tape).unwrap();
+    let mut heads = (0..bytes.len()).filter(|at| bytes[*at..].starts_with(b"FKWDLAYR"));
+    flip(&tape, heads.nth(4).unwrap() as u64 + 40);
+
+    let store = open(dir.path());
+    let has_followed = async || {
+        while history.step(&store).await == Ok(true) {}
+        applied(&store) == history.commands.len() && store.prune().await.is_ok()
+    };
+    eventually("it has every block", has_followed).await;
+    assert_eq!(ranges(&store), [0..=110]);
+    assert_eq!(store.archive().unwrap().fault.unwrap().code, Code::Corrupt);
+    let check_sound_blocks = async |store: &Store| {
+        let later = spans(dir.path()).iter().map(|origin| origin.parse().unwrap()).max().unwrap();
+        for block in (0..5).chain((later..=110).step_by(7)).map(BlockNumber) {
+            let (reads, expected) = history.expected(block, 7).await;
+            assert_eq!(store.snapshot(block).unwrap().read(&reads).await, expected, "{block}");
+        }
+    };
+    check_sound_blocks(&store).await;
+    drop(store);
+    let store = open(dir.path());
+    check_sound_blocks(&store).await;
+
+    net.join(ServerId(2), &archived(&history, other.path()).await);
+    net.join(ServerId(1), &store);
+    until_whole(&store, dir.path()).await;
+    check(&history, &store, 41).await;
+    net.dissolve().await;
+}
