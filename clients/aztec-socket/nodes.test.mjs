@@ -151,6 +151,32 @@ describe('nodes', { concurrency: 4 }, () => {
     }
   });
 
+  test('block 0 is read and forked while the archive that has it is down', async (context) => {
+    const bed = Bed.for(context);
+    const cluster = await bed.cluster('--voters', 1, '--archives', 1, '--history-blocks', 1);
+    const real = await bed.start(REAL, 'real');
+    const ours = await bed.start(FORKWOOD, 'ours', { cluster });
+    for (const block of await extend(real, 1, 3, 1)) await ours.call('SyncBlock', block);
+    bed.signal(2, 'SIGKILL');
+    const { forkId } = await ours.call('CreateFork', { latest: false, blockNumber: 0 });
+    const path = ({ call }, revision) =>
+      call('GetSiblingPath', { treeId: 0, revision, leafIndex: 5 });
+    for (const revision of [on(forkId), at(0)])
+      assert.deepEqual(await path(ours, revision), await path(real, at(0)));
+  });
+
+  test('without ids, a read sees the sync or unwind that was sent before it', async (context) => {
+    const bed = Bed.for(context);
+    const [real, ours] = [await bed.start(REAL, 'real'), await bed.start(FORKWOOD, 'ours')];
+    const changes = (await extend(real, 1, 3, 1)).map((block) => ['SyncBlock', block]);
+    const sizes = [...changes, ['UnwindBlocks', { toBlockNumber: 1 }]].map(async (change) => {
+      const read = ['GetTreeInfo', { treeId: 1, revision: at(LATEST) }];
+      const [, { size }] = await Promise.all([ours.call(...change), ours.call(...read)]);
+      return size;
+    });
+    assert.deepEqual(await Promise.all(sizes), [1, 2, 3, 1]);
+  });
+
   test("a second process takes neither a running one's directory nor its socket", async (context) => {
     const bed = Bed.for(context);
     const cluster = await bed.cluster('--voters', 1);

@@ -34,6 +34,8 @@ that the cluster never held, looks exactly like a return: it commits the orphans
 
 **Tests.** `test/support/lagging-nodes.ts` has the cases and the seeded run of three nodes with lags, reorgs, returns and restarts. `reorgs.test.mjs` and `reorgs.test.ts` run them on both connectors.
 This bug is `a node that lags on an orphan which the cluster never held drops nothing`. On the old code, seeds 1 and 2 drop a true block on both.
+Forty more seeds passed on each. So did thirty with all three nodes polling at once and a check that no block is committed twice, but for one on the adapter, which met the restart described above.
+Looking into that one showed a second way: a very late node commits an old orphan after a rewind, and its early slot lets another late node bring the pruned blocks back. So a tip counts only if it is no older than they are.
 
 **Cost.** On the socket, if the tip is an orphan that no live `admin` has synced, the nodes wait for an operator, where any `admin` used to rewind. A block that a socket commits to a cluster takes one more
 write of the node's small file, and one more request for a header. The adapter's sync takes about three more round trips, and its blocks' metadata has 40 bytes in place of 32. 0.2.0 cannot read the socket's new `forkwood-node.json`.

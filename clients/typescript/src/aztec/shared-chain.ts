@@ -117,7 +117,11 @@ export class SharedChain {
 
   /** Why a node that is no witness may not commit a block that the cluster has never held. */
   #doubt({ tip, shared, dropped }: Route, newest: number, block: L2Block): Error | undefined {
-    const isLater = block.header.globalVariables.slotNumber > (slotOf(tip) ?? Infinity);
+    const tipSlot = slotOf(tip) ?? Infinity;
+    // A tip that is older than the dropped blocks did not replace them, and is from a late node.
+    const isLater =
+      block.header.globalVariables.slotNumber > tipSlot &&
+      dropped.every((it) => (slotOf(it) ?? 0) <= tipSlot);
     const mustRewind = shared.number !== tip.number && !isLater;
     const mayRevive = newest === tip.number || newest === this.#mayReviveAt;
     if (!mustRewind && (dropped.length === 0 || mayRevive)) return undefined;

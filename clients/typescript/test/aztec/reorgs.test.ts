@@ -82,6 +82,18 @@ describe('reorgs', { concurrency: 4 }, () => {
     }
   });
 
+  test("a late node's orphan at the tip lets no other bring pruned blocks back", async (context) => {
+    const { client, start, extend } = await rigFor(context);
+    const [early, pruned] = [await extend([], 1), await extend([], 2)];
+    const [first, late, later] = [await start(), await start(), await start()];
+    for (const node of [first, late]) await poll(node, pruned.slice(0, 1));
+    await poll(first, []);
+    await poll(later, early);
+    const tip = await client.tip();
+    await assert.rejects(poll(late, pruned), { code: 'stale_base' });
+    assert.deepEqual(await client.tip(), tip);
+  });
+
   test('blocks without a slot are built on, and dropped only by a witness', async (context) => {
     const { client, start, extend } = await rigFor(context);
     const a = await extend([], 2);

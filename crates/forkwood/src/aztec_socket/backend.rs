@@ -107,20 +107,35 @@ impl Backend {
     }
 
     pub async fn read(&self, block: BlockNumber, reads: Vec<Read>) -> Result<Vec<Answer>> {
-        let read =
-            async |target: &Target| target.read(block, reads.clone()).await.into_iter().collect();
-        match retrying(|| read(&self.target)).await {
-            Err(error) if is_pruned_block_0(&error, block) => read(self.block_0().await?).await,
-            answers => answers,
-        }
+        let reads = &reads;
+        let read = |target: Target| async move {
+            target.read(block, reads.clone()).await.into_iter().collect()
+        };
+        retrying(|| self.on_holder_of(block, read)).await
     }
 
+    /// A fork that is not to be committed.
     pub async fn fork(&self, block: BlockNumber) -> Result<Fork> {
-        match retrying(|| Fork::open(&self.target, block, RETRY_TIMEOUT)).await {
-            Err(error) if is_pruned_block_0(&error, block) => {
-                Fork::open(self.block_0().await?, block, RETRY_TIMEOUT).await
+        let open = |target: Target| async move { Fork::open(&target, block, RETRY_TIMEOUT).await };
+        retrying(|| self.on_holder_of(block, open)).await
+    }
+
+    pub async fn fork_to_commit(&self, block: BlockNumber) -> Result<Fork> {
+        retrying(|| Fork::open(&self.target, block, RETRY_TIMEOUT)).await
+    }
+
+    /// A cluster that answers, and yet cannot serve block 0, has left it to an archive that is down.
+    async fn on_holder_of<T, F: Future<Output = Result<T>>>(
+        &self,
+        block: BlockNumber,
+        call: impl Fn(Target) -> F,
+    ) -> Result<T> {
+        match call(self.target.clone()).await {
+            Err(Error { code: Code::BlockPruned | Code::Unavailable, .. }) if block.0 == 0 => {
+                self.target.tip().await?;
+                call(self.block_0().await?.clone()).await
             }
-            fork => fork,
+            result => result,
         }
     }
 
@@ -145,10 +160,6 @@ pub async fn retrying<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) ->
             result => return result,
         }
     }
-}
-
-fn is_pruned_block_0(error: &Error, block: BlockNumber) -> bool {
-    error.code == Code::BlockPruned && block == BlockNumber(0)
 }
 
 fn embedded(dir: &Path, genesis: &Genesis) -> Result<Target> {

@@ -46,10 +46,20 @@ impl Bridge {
         Ok(bridge)
     }
 
-    /// The request has its place when this returns.
-    pub fn submit(&self, request: Result<Request>) -> BoxFuture<'static, Result<Value>> {
+    /// The request has its place when this returns. A read of committed state has none, unless it
+    /// `follows_chain_calls`.
+    pub fn submit(
+        &self,
+        request: Result<Request>,
+        follows_chain_calls: bool,
+    ) -> BoxFuture<'static, Result<Value>> {
         let fork_id = match request {
             Err(refusal) => return ready(Err(refusal)).boxed(),
+            Ok(Request::Read(revision, _))
+                if !revision.include_uncommitted && follows_chain_calls =>
+            {
+                0
+            }
             Ok(Request::Read(revision, question)) if !revision.include_uncommitted => {
                 let bridge = self.clone();
                 return async move { bridge.read_block(revision, question).await }.boxed();

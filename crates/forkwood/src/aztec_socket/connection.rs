@@ -1,9 +1,14 @@
 //! One connection: its frames, and the order of their replies.
 
-use super::{bridge::Bridge, busy_poll::BusyPoll, replies, requests};
+use super::{
+    bridge::Bridge,
+    busy_poll::BusyPoll,
+    replies,
+    requests::{self, Request},
+};
 use bytes::Bytes;
 use futures::{FutureExt, SinkExt, StreamExt, TryStreamExt, future::ready, stream};
-use std::io;
+use std::{io, sync::Arc};
 use tokio::net::UnixStream;
 use tokio_util::codec::LengthDelimitedCodec;
 
@@ -28,6 +33,9 @@ async fn converse(bridge: Bridge, busy_poll: BusyPoll, socket: UnixStream) -> io
     let is_bare = matches!(first[..], [0x91, 0x92, _, b'W', b's', b'd', b'b', ..])
         || matches!(first[..], [0x91, 0x92, 0xd9, _, b'W', b's', b'd', b'b', ..]);
     let id_bytes = if is_bare { 0 } else { ID_BYTES };
+    // Each unanswered call to the chain holds a clone. Replies without ids come in order, so a
+    // read must see what the calls before it did.
+    let chain_calls = Arc::new(());
 
     let replies = stream::once(ready(Ok(first))).chain(frames).and_then(|frame| {
         let (id, request) = frame.split_at(id_bytes.min(frame.len()));
@@ -38,8 +46,11 @@ async fn converse(bridge: Bridge, busy_poll: BusyPoll, socket: UnixStream) -> io
         };
         busy_poll.extend();
         ready(decoded.map_err(io::Error::other).map(|(name, request)| {
+            let follows_chain_calls = is_bare && Arc::strong_count(&chain_calls) > 1;
+            let unanswered = matches!(request, Ok(Request::Chain(_))).then(|| chain_calls.clone());
             // The request takes its place in its fork's order here, and not when it is awaited.
-            bridge.submit(request).map(move |fields| {
+            bridge.submit(request, follows_chain_calls).map(move |fields| {
+                drop(unanswered);
                 replies::encode(&name, fields, &mut reply);
                 Ok(reply.into())
             })

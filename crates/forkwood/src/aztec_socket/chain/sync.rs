@@ -135,7 +135,7 @@ impl Chain {
     }
 
     async fn execute(&self, parent: BlockNumber, write: &Op) -> Result<(Fork, Vec<TreeState>)> {
-        let mut fork = self.backend.fork(parent).await?;
+        let mut fork = self.backend.fork_to_commit(parent).await?;
         let mut answers =
             fork.submit(vec![write.clone(), Read::Roots.into()]).await.map_err(lost)?;
         let Some(Answer::Roots(trees)) = answers.pop() else { return Err(misfit()) };
