@@ -62,6 +62,19 @@ fn an_embedded_store_with_a_chain_index() {
 }
 
 #[test]
+fn trees_of_the_least_and_the_greatest_height() {
+    let shell = Shell::new();
+    let mut tar = Command::new("tar");
+    tar.arg("-xJf").arg(fixture(FORMAT_1, "extremes.tar.xz")).current_dir(shell.path(""));
+    assert!(tar.status().unwrap().success());
+    shell.ok("verify --data data");
+    shell.ok("upgrade --data data");
+    let released: Value = serde_json::from_str(&shell.read("roots.json")).unwrap();
+    assert_eq!(shell.script("--data data", &[json!({"op": "roots", "block": 5})]), [released]);
+    shell.ok("verify --data data");
+}
+
+#[test]
 fn a_backup_is_verified_restored_and_read() {
     for release in RELEASES {
         let shell = unpack(release, "backup");

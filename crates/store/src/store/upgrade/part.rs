@@ -149,7 +149,7 @@ impl<'a> OldStripe<'a> {
         let mut image = StripeImage::new(self.layout, salt, self.stripe);
         let tiles = self.stripe * STRIPE_TILES..(self.stripe + 1) * STRIPE_TILES;
         tiles.filter(|&tile| self.is_short(tile)).for_each(|tile| image.shorten(tile));
-        let zeros: Vec<_> = (0..TILE_LEVEL).map(|level| hasher.zero(level)).collect();
+        let zeros: Vec<_> = (0..=hasher.height()).map(|level| hasher.zero(level)).collect();
         let mut groups = Vec::new();
         for record in layout::stripe_records(kind, self.stripe, size) {
             match (record, self.find(record)) {
