@@ -219,3 +219,23 @@ fn a_whole_base_that_was_restored_from_a_spread_one_grows() {
     assert!(!shell.path("new/node-1/data/base/part-8").exists());
     assert_eq!(answers(&shell, new, 8), before);
 }
+
+#[test]
+fn a_voter_whose_whole_base_is_from_before_the_growth_rejoins_also_if_it_is_damaged() {
+    let shell = Shell::with_cluster("--leaves 60000 --history-blocks 4");
+    shell.script(CLUSTER, &(1..=8).flat_map(block_lines).collect::<Vec<_>>());
+    shell.ok("cluster down --dir c");
+    let (data, old) = (shell.path("c/node-1/data"), shell.path("old"));
+    forkwood_cluster::local::copy_tree(&data, &old).unwrap();
+    shell.ok("cluster up --dir c");
+    shell.ok("cluster grow --dir c --holders 3");
+
+    for lost in [None, Some("layers/7"), Some("base/part-1/manifest")] {
+        shell.kill("c/node-1/pid");
+        std::fs::remove_dir_all(&data).unwrap();
+        forkwood_cluster::local::copy_tree(&old, &data).unwrap();
+        lost.inspect(|file| std::fs::remove_file(data.join(file)).unwrap());
+        shell.ok("cluster up --dir c");
+    }
+    assert_true_to_a_whole_base(&shell, CLUSTER, 8);
+}

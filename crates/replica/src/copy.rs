@@ -5,7 +5,8 @@ use crate::{
     node::{Node, blocking},
     peer::{Health, LOG_HOLD, Lane, Request},
     relay,
-    store_peers::{StorePeers, learn_members, open_store},
+    spreading::open_as_configured,
+    store_peers::{StorePeers, learn_members},
 };
 use forkwood_store::{
     CopyError, NeedsCopy, OpenError, Store, abandon_copy, copy_state, is_being_copied, mend_store,
@@ -189,7 +190,7 @@ impl Copier {
     }
 
     async fn open(&mut self) -> Result<(), CopyError> {
-        let opened = open_store(&self.node).await;
+        let opened = open_as_configured(&self.node).await;
         let is_damaged = matches!(opened, Err(OpenError::Damaged(_)));
         self.shut = if is_damaged { Shut::Damaged } else { Shut::Untried };
         opened.map_err(|error| match error {

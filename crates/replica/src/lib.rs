@@ -7,7 +7,8 @@
 //! replica, lifecycle, service, founding     the way in, and the answers to peers
 //! admin, voter, submit, confirm, feed       what needs Raft
 //! raft                                      one run of Raft, and the survey before it
-//! abridge, copy, scrub, agreement, reserve, gossip, store_peers, layers, relay, directory
+//! abridge, copy, scrub, agreement, reserve, gossip, spreading, store_peers, layers, relay
+//! directory                                 whose the data directory is
 //! node                                      the state that all tasks share
 //! peer, applier, log, read_index, roster, position, consensus, and the plain types
 //! ```
@@ -47,6 +48,7 @@ mod reserve;
 mod roster;
 mod scrub;
 mod service;
+mod spreading;
 mod status;
 mod store_peers;
 mod submit;

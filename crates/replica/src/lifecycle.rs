@@ -1,18 +1,18 @@
 //! Starts a replica's tasks, and stops them.
 
 use crate::{
-    ReplicaConfig, Role, agreement, confirm,
+    Role, agreement, confirm,
     consensus::Action,
     copy, directory, feed, gossip,
     node::{Node, blocking},
-    position::Position,
     raft::Host,
     relay, reserve, scrub,
-    store_peers::{StorePeers, lacks_history, open_store},
+    spreading::open_as_configured,
+    store_peers::lacks_history,
     submit::submit,
     voter,
 };
-use forkwood_store::{OpenError, Options, Store, finish_copy};
+use forkwood_store::{OpenError, Store, finish_copy};
 use forkwood_trees::{Code, Result};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
@@ -31,13 +31,10 @@ pub async fn start(node: Arc<Host>) -> Result<()> {
         finish_copy(&config.data_dir, &config.store)
     })
     .await??;
-    if Store::is_to_be_spread(&node.config.data_dir, &node.config.store) {
-        give_up_whole_base(&node.shared).await?;
-    }
     let mut shut = copy::Shut::Untried;
     // To copy a history takes long, so that is left to the task that copies states.
     if Store::exists(&node.config.data_dir) && !lacks_history(&node).await {
-        match open_store(&node.shared).await {
+        match open_as_configured(&node.shared).await {
             Err(OpenError::Damaged(error)) if node.config.members.len() > 1 => {
                 tracing::error!(%error, "the store is damaged; mending or copying it from a peer");
                 shut = copy::Shut::Damaged;
@@ -68,20 +65,6 @@ pub async fn start(node: Arc<Host>) -> Result<()> {
     node.spawn(reserve::run(node.shared.clone()));
     node.spawn(watch_disk(node.shared.clone()));
     Ok(())
-}
-
-async fn give_up_whole_base(node: &Arc<Node>) -> Result<()> {
-    // Only the store knows the followers, which are the holders to ask.
-    let config = node.config.clone();
-    let position = blocking(move || {
-        let whole = Options { spread: None, ..config.store.clone() };
-        Position::of(&Store::open(&config.data_dir, whole)?, &config)
-    });
-    let mut position = position.await??;
-    position.last = None;
-    node.applier.position.send_replace(Arc::new(position));
-    let ReplicaConfig { data_dir, store, .. } = &*node.config;
-    Store::give_up_whole_base(data_dir, store, node.me.id, StorePeers::new(node)).await
 }
 
 /// Hands over the leadership, stops every task, and closes the store.
