@@ -6,30 +6,49 @@ use crate::target::Fork;
 use anyhow::{Context, Result, bail};
 use forkwood_trees::{Answer, Genesis, Header, LeafIndex, Read, TreeId, TreeKind};
 use futures::{StreamExt, stream};
-use std::fs::File;
 use std::io::Write;
 use std::path::Path;
+use std::time::Duration;
+use tokio::{fs::File, io::AsyncWriteExt};
 
 const LEAVES_PER_REQUEST: u64 = 4096;
 const REQUESTS_IN_FLIGHT: usize = 8;
+const KEEP_ALIVE_PERIOD: Duration = Duration::from_millis(250);
 
 /// `snapshot` pins `block`, so the chain may move on meanwhile.
 pub async fn write(snapshot: &Fork, block: &Header, genesis: &Genesis, dir: &Path) -> Result<()> {
+    // One sync of a large file can outlast the lease.
+    let keep_alive = async {
+        loop {
+            tokio::time::sleep(KEEP_ALIVE_PERIOD).await;
+            snapshot.keep_alive();
+        }
+    };
+    tokio::select! {
+        written = write_files(snapshot, block, genesis, dir) => written,
+        never = keep_alive => never,
+    }
+}
+
+async fn write_files(snapshot: &Fork, block: &Header, genesis: &Genesis, dir: &Path) -> Result<()> {
     let bar = progress::bar("Exporting leaves", block.trees.iter().map(|tree| tree.size).sum());
     for (tree, spec) in genesis.iter() {
         let (size, path) = (block.trees[tree.at()].size, tree_file(dir, spec)?);
         let failed = || format!("cannot write {}", path.display());
-        let mut file = File::create(&path).with_context(failed)?;
-        writeln!(file, "{}", columns(spec.kind).join(",")).with_context(failed)?;
+        let mut file = File::create(&path).await.with_context(failed)?;
+        let header = columns(spec.kind).join(",") + "\n";
+        file.write_all(header.as_bytes()).await.with_context(failed)?;
         let requests = (0..size).step_by(LEAVES_PER_REQUEST as usize);
         let requests = requests.map(|start| rows(snapshot, tree, spec.kind, start, size));
         let mut requests = stream::iter(requests).buffered(REQUESTS_IN_FLIGHT);
         while let Some(rows) = requests.next().await {
             let (text, count) = rows?;
-            file.write_all(&text).with_context(failed)?;
+            file.write_all(&text).await.with_context(failed)?;
             bar.inc(count);
         }
-        file.sync_all().with_context(failed)?;
+        // Only this reports an error of the last write.
+        file.flush().await.with_context(failed)?;
+        file.sync_all().await.with_context(failed)?;
     }
     let names = genesis.trees.iter().map(|tree| tree.name.clone());
     let roots =
@@ -67,4 +86,25 @@ async fn rows(
         Ok((text, indices.end - indices.start))
     };
     tokio::task::spawn_blocking(print).await?
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_block_stays_pinned_while_the_disk_stalls() {
+    use forkwood_store::{Options, Store};
+    let (dir, lease) = (tempfile::tempdir().unwrap(), Duration::from_secs(5));
+    let (data, genesis) = (dir.path().join("data"), Genesis::default());
+    Store::create(&data, &genesis, 2, &Options::default(), &|_| ()).unwrap();
+    let store = Store::open(&data, Options { lease, ..Options::default() }).unwrap();
+    let target = crate::target::Target::Embedded { store, replicated: false, _copy: None };
+    let snapshot = target.fork(None).await.unwrap();
+    // To open a pipe takes until it has a reader.
+    let pipe = tree_file(dir.path(), &genesis.trees[0]).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    std::thread::spawn(move || {
+        std::thread::sleep(lease * 3 / 2);
+        std::fs::read(pipe)
+    });
+    let _a_pipe_cannot_be_synced = write(&snapshot, snapshot.base(), &genesis, dir.path()).await;
+    let answers = snapshot.submit(vec![Read::Sizes.into()]).await.await;
+    assert!(answers[0].is_ok(), "{answers:?}");
 }
