@@ -91,9 +91,10 @@ impl Authority {
     }
 
     /// Replaces a certificate that this authority issued by one with the same key, name, role and
-    /// hosts. Only that one file changes, so a process that is using it never sees half a pair.
+    /// hosts. Nothing else changes, in that file or another, so a process that is using it never sees half a pair.
     pub fn renew(&self, cert: &Path, days: u32) -> Result<Identity> {
-        let old = CertificateDer::from_pem_file(cert).map_err(in_file(cert))?;
+        let text = fs::read_to_string(cert).map_err(in_file(cert))?;
+        let old = CertificateDer::from_pem_slice(text.as_bytes()).map_err(in_file(cert))?;
         let own = CertificateDer::from_pem_slice(self.certificate_pem.as_bytes());
         let own = own.map_err(in_file(cert))?;
         let parse = |der| x509_parser::parse_x509_certificate(der).map_err(in_file(cert));
@@ -108,9 +109,15 @@ impl Authority {
             names.iter().flat_map(|it| &it.value.general_names).filter_map(host).collect();
         let key = SubjectPublicKeyInfo::from_der(parsed.public_key().raw).map_err(in_file(cert))?;
         let new = holder_params(&identity.name, *role, &hosts, days)?.signed_by(&key, &self.issuer);
-        Disk::default()
-            .write_atomic(cert, new.map_err(in_file(cert))?.pem().as_bytes())
-            .map_err(in_file(cert))?;
+        let new = new.map_err(in_file(cert))?.pem();
+        // The file may have the key too, and further certificates.
+        let around = text.split_once("-----BEGIN CERTIFICATE-----").and_then(|(before, rest)| {
+            Some((before, rest.split_once("-----END CERTIFICATE-----")?.1))
+        });
+        let (before, after) = around.expect("a certificate was parsed from it");
+        let text = [before, new.trim_end(), after].concat();
+        let target = cert.canonicalize().map_err(in_file(cert))?;
+        Disk::default().write_atomic(&target, text.as_bytes()).map_err(in_file(cert))?;
         Ok(identity)
     }
 }

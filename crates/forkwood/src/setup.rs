@@ -18,7 +18,9 @@ pub async fn start_seeded(dir: &Path, seed: Seed, local: LocalOptions) -> Result
     let local =
         LocalOptions { genesis: Genesis { seed: Some(seed), ..Genesis::default() }, ..local };
     eprintln!("seeding {} leaves", seed.leaves);
-    let cluster = tokio::task::block_in_place(|| create_cluster(dir, &local))?;
+    // On another thread, so that the caller can be stopped meanwhile.
+    let dir = dir.to_owned();
+    let cluster = tokio::task::spawn_blocking(move || create_cluster(&dir, &local)).await??;
     cluster.up().await?;
     Ok(cluster)
 }

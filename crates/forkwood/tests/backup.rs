@@ -176,7 +176,8 @@ fn a_history_that_is_damaged_or_gone_is_neither_verified_nor_left_out() {
 fn a_backup_of_a_spread_base_that_has_lost_a_part_does_not_verify() {
     let shell = Shell::with_cluster("--voters 1 --parts 2 --leaves 40000");
     shell.ok(&format!("backup {CLUSTER} --to b"));
-    assert!(!shell.ok("verify --data b").contains("verify the others"));
+    let verdict = shell.ok("verify --data b");
     std::fs::remove_dir_all(shell.path("b/base/part-3")).unwrap();
     shell.fails("verify --data b", &["corrupt", "part-3"]);
+    assert!(!verdict.contains("verify the others"));
 }

@@ -81,7 +81,7 @@ fn assert_all_others_refuse(shell: &Shell, begun: &str) {
         format!("upgrade --data {DATA}"),
         format!("export --data {DATA} --to elsewhere"),
         "upgrade --config new/node-1/server.toml".into(),
-        "serve --config new/node-1/server.toml --stop-with-stdin".into(),
+        "serve --config new/node-1/server.toml".into(),
     ];
     // Opening a voter's directory as a backup is refused sooner, for another reason.
     let skipped = |it: &&String| *it == begun || begun == FOUND && it.contains("--data elsewhere");

@@ -47,7 +47,7 @@ fn a_server_without_a_state_keeps_all_others_out_of_its_directory() {
     second.insert("listen".into(), other.into());
     second.remove("monitor");
     shell.write("new/node-2/second.toml", second.to_string());
-    shell.fails("serve --config new/node-2/second.toml --stop-with-stdin", &["in use"]);
+    shell.fails("serve --config new/node-2/second.toml", &["in use"]);
     assert!(waiting.wait().unwrap().success());
 }
 

@@ -52,3 +52,33 @@ fn a_misspelt_log_level_is_refused() {
 fn a_server_that_cannot_start_says_why() {
     Shell::new().fails("serve --config missing.toml", &["error: ", "missing.toml"]);
 }
+
+#[test]
+fn a_server_stops_while_it_is_still_opening_its_store() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.ok("cluster down --dir c");
+    // To open this never ends.
+    let chain = shell.path("c/node-1/data/chain");
+    std::fs::remove_file(&chain).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(chain).status().unwrap().success());
+    let mut server = shell.serve("c/node-1");
+    let pid = || std::fs::read_to_string(shell.path("c/node-1/pid")).unwrap_or_default();
+    eventually("it handles signals", || pid().trim() == server.id().to_string());
+    kill_process(Pid::from_child(&server), Signal::TERM).unwrap();
+    eventually("it ends", || server.try_wait().unwrap().is_some());
+    assert!(server.wait().unwrap().success());
+}
+
+#[test]
+fn bench_stops_while_it_seeds_its_cluster() {
+    let shell = Shell::new();
+    let mut bench = shell.command("bench --set initial_leaves=50000000 --set slots=1");
+    // On one thread, the seeding would take many minutes.
+    bench.env("TMPDIR", shell.path("")).env("RAYON_NUM_THREADS", "1");
+    let mut bench = bench.env("FORKWOOD_PORTABLE_HASH", "1").spawn().unwrap();
+    let is_seeding = |dir: std::fs::DirEntry| dir.path().join("unfinished-cluster/1/base").exists();
+    eventually("it seeds", || std::fs::read_dir(shell.path("")).unwrap().flatten().any(is_seeding));
+    kill_process(Pid::from_child(&bench), Signal::TERM).unwrap();
+    eventually("it ends", || bench.try_wait().unwrap().is_some());
+    assert!(!bench.wait().unwrap().success());
+}

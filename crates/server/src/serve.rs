@@ -57,7 +57,13 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     let (sender, published_writes) = mpsc::channel(PUBLISHED_BLOCKS_QUEUED);
     let mut replica_config = config.replica_config()?;
     replica_config.store.published_writes = Some(sender);
-    let replica = Replica::start(replica_config).await?;
+    let mut shutdown = std::pin::pin!(shutdown);
+    // Opening may upgrade the store or build its indexes, and can be cut short at any point.
+    let replica = tokio::select! {
+        biased;
+        started = Replica::start(replica_config) => started?,
+        () = &mut shutdown => return Ok(()),
+    };
     let control = ControlThreads::start()?;
     let (tasks, owner) = Tasks::new();
     let node = Node::new(config, replica, tasks, control.handle().clone(), monitor.address);

@@ -74,38 +74,41 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self) -> Result<()> {
-        until_stopped(self.run_to_the_end()).await
-    }
-
-    async fn run_to_the_end(&self) -> Result<()> {
         let (workload, options) = (self.workload()?, self.options()?);
         if let (Some(config), Some(1..)) = (&self.cluster, self.process) {
             let config = ClientConfig::load(config)?;
-            return forkwood_bench::assist(&workload, &config, &options).await;
+            return until_stopped(forkwood_bench::assist(&workload, &config, &options)).await;
         }
         // A path that cannot be written is better found before the run than after it.
         self.write_html("")?;
         let report = match &self.cluster {
             Some(config) => {
                 let config = ClientConfig::load(config)?;
+                // The question blocks, so a signal must end the process meanwhile.
                 self.spare_a_real_chain(&config).await?;
-                forkwood_bench::run(&workload, &config, &options).await?
+                until_stopped(forkwood_bench::run(&workload, &config, &options)).await?
             }
-            None => self.run_on_temporary_cluster(workload, options).await?,
+            None => until_stopped(self.run_on_temporary_cluster(workload, options)).await?,
         };
         if self.json { output::json(&report) } else { output::line(&report) }?;
         self.write_html(&report.to_html())?;
         report.failure().map_or(Ok(()), |why| bail!(why))
     }
 
-    /// A run cannot be undone, so it asks unless the cluster is local or has only generated blocks.
+    /// A run cannot be undone, so it asks unless the cluster is local or has only generated leaves.
     async fn spare_a_real_chain(&self, config: &ClientConfig) -> Result<()> {
         let is_local = |at: &String| at.parse().is_ok_and(|at: SocketAddr| at.ip().is_loopback());
         if config.servers.iter().all(is_local) {
             return Ok(());
         }
-        let tip = Client::connect(config).await?.tip().await?;
-        if tip.number.0 == 0 || Recipe::is_generated(&tip.metadata) {
+        let client = Client::connect(config).await?;
+        let (tip, genesis) = (client.tip().await?, client.genesis());
+        // An imported state is block 0 too.
+        let mut trees = genesis.trees.iter().zip(&tip.trees);
+        let is_new = tip.number.0 == 0
+            && (genesis.seed.is_some()
+                || trees.all(|(spec, has)| has.root == spec.prefilled_root()));
+        if is_new || Recipe::is_generated(&tip.metadata) {
             return Ok(());
         }
         let consequence = format!(
