@@ -4,10 +4,12 @@ use crate::{
     Client,
     client::SHORT_LIST_LIFE,
     connection::Failure,
+    proto,
     servers::{Link, Purpose},
     turns::{Turn, first_answer},
 };
-use forkwood_trees::{BlockNumber, Code, Error, Parent, Result};
+use forkwood_trees::{BlockNumber, Code, Error, Parent, Proposal, ProposalId, Result};
+use futures::TryFutureExt;
 use parking_lot::Mutex;
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -23,7 +25,12 @@ impl Client {
         call: impl Fn(Turn) -> F,
     ) -> Result<T> {
         if let Some(Parent::Proposal(id)) = at {
-            return self.on_reader_of(id, purpose, call).await;
+            return match self.on_reader_of(id, purpose, &call).await {
+                Err(lost) if lost.code == Code::ForkNotFound && self.asks_archives => {
+                    Box::pin(self.on_archives_with_proposal(id, &call)).await.unwrap_or(Err(lost))
+                }
+                outcome => outcome,
+            };
         }
         // Going there at once saves the round trip of a refusal.
         if self.is_archived(at)
@@ -36,13 +43,42 @@ impl Client {
             (Some(block), Err(error)) if error.code == Code::BlockPruned => (block, error),
             (_, outcome) => return outcome,
         };
+        let answer = self.on_any_archive(&call).await.unwrap_or(Err(pruned))?;
+        self.cluster.archived_below.fetch_max(block.0.saturating_add(1), Relaxed);
+        Ok(answer)
+    }
+
+    /// A committed proposal's id names its block for as long as an archive has that. `None` if it
+    /// is not committed, or none has.
+    async fn on_archives_with_proposal<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        id: ProposalId,
+        call: &impl Fn(Turn) -> F,
+    ) -> Option<Result<T>> {
+        let request = proto::ProposalId::from(id);
+        let described = self.ask::<proto::Proposal>("GetProposal", &request).await;
+        Proposal::try_from(described.ok()?).ok()?.block?;
+        let as_of_its_block = |turn| {
+            call(turn).map_err(|failure| match failure {
+                Failure::Refused(Error { code: Code::ForkNotFound, message }) => {
+                    Failure::Refused(Code::BlockPruned.because(message))
+                }
+                failure => failure,
+            })
+        };
+        let outcome = self.on_any_archive(&as_of_its_block).await;
+        outcome.filter(|it| !it.as_ref().is_err_and(|error| error.code == Code::BlockPruned))
+    }
+
+    /// [`Client::on_archives`], once the other servers have failed.
+    async fn on_any_archive<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        call: &impl Fn(Turn) -> F,
+    ) -> Option<Result<T>> {
         if self.archives().is_empty() {
             self.seek_archives().await;
         }
-        let timeout = Duration::from_millis(self.cluster.dialer.config.retry_ms);
-        let answer = self.on_archives(timeout, &call).await.unwrap_or(Err(pruned))?;
-        self.cluster.archived_below.fetch_max(block.0.saturating_add(1), Relaxed);
-        Ok(answer)
+        self.on_archives(Duration::from_millis(self.cluster.dialer.config.retry_ms), call).await
     }
 
     /// Whether this block, or a later one, has had to be read from an archive.
@@ -53,7 +89,7 @@ impl Client {
 
     fn block_for_archives(&self, at: Option<Parent>) -> Option<BlockNumber> {
         match at {
-            Some(Parent::Block(block)) if !self.names_its_server() => Some(block),
+            Some(Parent::Block(block)) if self.asks_archives => Some(block),
             _ => None,
         }
     }

@@ -2,15 +2,18 @@
 
 use crate::{
     Client,
-    client::path_of,
+    client::{FOLLOWING_LIST_LIFE, path_of},
     connection::Call,
+    interest::Interest,
     proto,
     servers::Purpose,
     turns::{Failed, Turn},
     wire,
 };
 use forkwood_trees::{AttemptId, BlockNumber, Code, Header, Height, Result};
+use futures::future::select;
 use prost::Message;
+use std::pin::pin;
 
 impl Client {
     /// The tip, linearizably.
@@ -31,7 +34,7 @@ impl Client {
 
     /// Follows the tip. Nothing is sent until the first [`TipSubscription::next`].
     pub fn subscribe_tip(&self) -> TipSubscription {
-        TipSubscription { client: self.clone(), call: None, last: None }
+        TipSubscription { client: self.clone(), call: None, last: None, refresher: None }
     }
 
     /// Moves the tip back, and returns the new tip. After `outcome_unknown`, the same call on this
@@ -92,12 +95,21 @@ pub struct TipSubscription {
     client: Client,
     call: Option<Call>,
     last: Option<BlockNumber>,
+    /// In the task that keeps the list of servers fresh, also between calls.
+    refresher: Option<Interest>,
 }
 
 impl TipSubscription {
     /// The tip at the first call, then the next different one; a slow caller may miss some.
     /// Safe to cancel, and to call again after an error.
     pub async fn next(&mut self) -> Result<Header> {
+        self.refresher.get_or_insert_with(|| {
+            let (client, (interest, unwanted)) = (self.client.clone(), Interest::new());
+            tokio::spawn(async move {
+                select(pin!(unwanted), pin!(client.keep_servers_fresh(FOLLOWING_LIST_LIFE))).await;
+            });
+            interest
+        });
         loop {
             let message = match &mut self.call {
                 Some(call) => call.expect().await,

@@ -15,6 +15,7 @@ use forkwood_trees::{Answer, BlockNumber, Code, Genesis, Op, Parent, Read, Resul
 use parking_lot::{Mutex, RwLock};
 use prost::Message;
 use std::{
+    convert::Infallible,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
@@ -23,21 +24,29 @@ use std::{
 };
 
 /// A call that finds the list of servers older than this has it fetched again, without waiting.
-const SERVER_LIST_LIFE: Duration = Duration::from_secs(30);
+pub(crate) const SERVER_LIST_LIFE: Duration = Duration::from_secs(30);
+/// The same while the chain is followed, which must go on however fast the servers are replaced.
+pub(crate) const FOLLOWING_LIST_LIFE: Duration = Duration::from_secs(2);
 /// How long a list is trusted if its servers take no call, or if it is the first, from a server
 /// that has just started and does not know what all others offer.
 pub(crate) const SHORT_LIST_LIFE: Duration = Duration::from_secs(1);
+/// Servers of release 0.1 do not tell theirs.
+const DEFAULT_LEASE_MS: u64 = 60_000;
 
 /// A handle to a cluster. Clones share their connections, which are opened when first needed.
 #[derive(Clone)]
 pub struct Client {
     pub(crate) cluster: Arc<Cluster>,
     only: Option<u64>,
+    /// Whether it takes a block that is pruned elsewhere to the archives.
+    pub(crate) asks_archives: bool,
 }
 
 pub(crate) struct Cluster {
     pub dialer: Arc<Dialer>,
     pub protocol_revision: AtomicU32,
+    /// The shortest that any server has described.
+    lease_ms: AtomicU64,
     genesis: Genesis,
     links: RwLock<Vec<Arc<Link>>>,
     /// When the list was last asked for, and how long it may be used at most.
@@ -70,6 +79,7 @@ impl Client {
         let cluster = Cluster {
             dialer,
             protocol_revision: AtomicU32::default(),
+            lease_ms: DEFAULT_LEASE_MS.into(),
             genesis: Genesis::from_toml(&described.genesis_toml)?,
             links: RwLock::default(),
             list_age: Mutex::new((Instant::now(), list_life)),
@@ -83,12 +93,18 @@ impl Client {
             proposals: <_>::default(),
         };
         cluster.list(described);
-        Ok(Self { cluster: Arc::new(cluster), only: None })
+        Ok(Self { cluster: Arc::new(cluster), only: None, asks_archives: true })
     }
 
     /// The cluster's trees, as a server described them when the client connected.
     pub fn genesis(&self) -> &Genesis {
         &self.cluster.genesis
+    }
+
+    /// How often to use a fork that must stay alive: a quarter of the servers' lease, and at least
+    /// every 15 s.
+    pub fn renewal_period(&self) -> Duration {
+        Duration::from_millis(self.cluster.lease_ms.load(Relaxed)) / 4
     }
 
     /// The servers as last heard of, in the order of their ids.
@@ -117,7 +133,7 @@ impl Client {
 
     /// A client that sends each call to this server only, and once.
     pub fn on(&self, server_id: u64) -> Self {
-        Self { cluster: self.cluster.clone(), only: Some(server_id) }
+        Self { only: Some(server_id), asks_archives: false, ..self.clone() }
     }
 
     pub(crate) fn require_one_server(&self) -> Result<u64> {
@@ -129,7 +145,11 @@ impl Client {
     }
 
     pub(crate) fn on_any(&self) -> Self {
-        Self { cluster: self.cluster.clone(), only: None }
+        Self { only: None, asks_archives: true, ..self.clone() }
+    }
+
+    pub(crate) fn without_archives(&self) -> Self {
+        Self { asks_archives: false, ..self.clone() }
     }
 
     /// Reads at a block, and gives one result a read.
@@ -157,6 +177,14 @@ impl Client {
             *age = (Instant::now(), SERVER_LIST_LIFE);
             let client = self.on_any();
             tokio::spawn(async move { client.refresh_servers_within(Duration::ZERO).await });
+        }
+    }
+
+    /// For as long as a stream is open, since that makes no calls.
+    pub(crate) async fn keep_servers_fresh(&self, life: Duration) -> Infallible {
+        loop {
+            tokio::time::sleep(life / 2).await;
+            self.refresh_servers_if_due(life);
         }
     }
 
@@ -222,9 +250,13 @@ impl Cluster {
             protocol_revision,
             validator_servers,
             archives,
+            lease_ms,
             ..
         } = described;
         self.protocol_revision.store(protocol_revision, Relaxed);
+        if lease_ms > 0 {
+            self.lease_ms.fetch_min(lease_ms, Relaxed);
+        }
         servers.sort_by_key(|server| server.id);
         let mut links = self.links.write();
         let link = |server| match links.iter().find(|link| link.server == server) {

@@ -1,6 +1,11 @@
 //! Following the chain's events, and asking what a block changed.
 
-use crate::{Client, client::unary, proto, servers::Purpose};
+use crate::{
+    Client,
+    client::{FOLLOWING_LIST_LIFE, unary},
+    proto,
+    servers::Purpose,
+};
 use forkwood_trees::{
     BlockNumber, ChainEvent, ChangesPage, EventCursor, EventsFrom, EventsPage, LeafIndex, Result,
     TreeChanges, TreeId,
@@ -56,6 +61,7 @@ impl Events {
             if let Some(event) = self.received.pop_front() {
                 return Ok(event);
             }
+            self.client.refresh_servers_if_due(FOLLOWING_LIST_LIFE);
             let page = self.client.events_page(EventsFrom::Cursor(self.next)).await?;
             self.received = page.events.into();
             self.next = page.next;

@@ -37,28 +37,44 @@ impl Client {
         purpose: Purpose,
         call: impl Fn(Turn) -> F,
     ) -> Result<T, Failed> {
-        if let Some(home) = self.home_of(id) {
-            return self.search(home, start, purpose, call).await;
+        let (mut homes, mut failed) = (self.homes_of(id), None::<Failed>);
+        if homes.is_empty() {
+            match self.on_first(purpose, &call).await {
+                Err(lacks)
+                    if lacks.error.code == Code::ForkNotFound && !self.names_its_server() =>
+                {
+                    failed = Some(lacks);
+                }
+                settled => return settled,
+            }
+            // Its home may have joined since the list was fetched.
+            let _keeps_the_old_list = self.refresh_servers_within(Duration::ZERO).await;
+            homes = self.homes_of(id);
         }
-        let failed = match self.on_first(purpose, &call).await {
-            Err(failed) if failed.error.code == Code::ForkNotFound => failed,
-            settled => return settled,
-        };
-        if self.names_its_server() {
-            return Err(failed);
+        for home in homes {
+            let later = match self.search(home, start, purpose, &call).await {
+                Ok(answer) => return Ok(answer),
+                Err(later) => later,
+            };
+            let earlier = failed.take().unwrap_or_else(|| later.clone());
+            let may_have_happened = earlier.may_have_happened || later.may_have_happened;
+            let lacks_it = later.error.code == Code::ForkNotFound;
+            if !lacks_it && later.kind.rule().retry == Retry::Never {
+                return Err(later.or_happened(may_have_happened));
+            }
+            // It is lost only if each of them lacks it.
+            failed = Some(if lacks_it { earlier } else { later }.or_happened(may_have_happened));
         }
-        // Its home may have joined since the list was fetched.
-        let _keeps_the_old_list = self.refresh_servers_within(Duration::ZERO).await;
-        let Some(home) = self.home_of(id) else { return Err(failed) };
-        let found = self.search(home, Start::AtHome, purpose, call).await;
-        found.map_err(|later| later.or_happened(failed.may_have_happened))
+        Err(failed.expect("some server has been asked"))
     }
 
-    /// The server that sealed the proposal, if this handle has a choice and that is listed.
-    pub(crate) fn home_of(&self, id: ProposalId) -> Option<Arc<Link>> {
-        let links = self.links();
-        let home = links.iter().find(|link| id.may_be_from(ServerId(link.server.id)))?;
-        (links.len() > 1).then(|| home.clone())
+    /// The listed servers that may have sealed the proposal, if this handle has a choice. Its id
+    /// holds only a part of a server's, so there can be several.
+    pub(crate) fn homes_of(&self, id: ProposalId) -> Vec<Arc<Link>> {
+        let mut links = self.links();
+        let has_choice = links.len() > 1;
+        links.retain(|link| has_choice && id.may_be_from(ServerId(link.server.id)));
+        links
     }
 
     /// Asks the home and the others by turns.

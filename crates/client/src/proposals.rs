@@ -12,6 +12,7 @@ use forkwood_proto::proto;
 use forkwood_trees::{
     Answer, AttemptId, Code, ExpectedRoots, Header, Proposal, ProposalId, Read, Result,
 };
+use futures::future::join_all;
 use prost::Message;
 
 impl Client {
@@ -54,9 +55,16 @@ impl Client {
     /// [`Client::on`] names. The proposal is freed there unless something else keeps it.
     pub async fn release_proposal(&self, id: ProposalId) -> Result<()> {
         self.cluster.proposals.forget_secret(id);
-        let home = self.home_of(id).map_or_else(|| self.clone(), |home| self.on(home.server.id));
-        let released = home.send("ReleaseProposal", &proto::ProposalId::from(id)).await;
-        released.map(|proto::Empty {}| ()).map_err(Failed::for_a_change)
+        let homes = self.homes_of(id).into_iter().map(|home| self.on(home.server.id));
+        let mut homes = Vec::from_iter(homes);
+        if homes.is_empty() {
+            homes.push(self.clone());
+        }
+        let request = proto::ProposalId::from(id);
+        let release =
+            homes.iter().map(|home| home.send::<proto::Empty>("ReleaseProposal", &request));
+        let released: Result<Vec<_>, _> = join_all(release).await.into_iter().collect();
+        released.map(drop).map_err(Failed::for_a_change)
     }
 
     /// Makes a proposal the next block, if the tip is its parent or the block that its parent

@@ -76,10 +76,12 @@ impl Link {
         }
         let (dialer, health) = (self.dialer.clone(), self.health.clone());
         let address = self.server.address.clone();
+        // A configured address has no id.
+        let id = Some(self.server.id).filter(|id| *id != 0);
         // Callers with short deadlines would otherwise never finish a dial, nor learn that it
         // fails.
         run_to_end(async move {
-            let result = dialer.dial(&address, timeout_factor, health).await;
+            let result = dialer.dial(&address, id, timeout_factor, health).await;
             *dialled = Some((Instant::now(), result.clone()));
             result
         })

@@ -17,13 +17,13 @@ async fn a_rebuild_sends_no_request_larger_than_those_that_built_the_fork() {
     shell.ok("cluster up --dir c");
     let config = ClientConfig::load(shell.path("c/client.toml")).unwrap();
     let client = Client::connect(&config).await.unwrap();
-    let insert = |first: u64| Op::Insert {
+    let insert = |first: u64, count| Op::Insert {
         tree: TreeId::NULLIFIERS,
-        items: (first..first + 1000).map(|key| Field::from(key).into()).collect(),
+        items: (first..first + count).map(|key| Field::from(key).into()).collect(),
         witness: WitnessKind::Batch { subtree_height: 0 },
     };
-    let inserts: Vec<_> = (1..=60).map(|n| insert(1000 * n)).collect();
-    let at_once = client.fork(None).await.unwrap().submit(inserts.clone()).await;
+    let inserts: Vec<_> = (1..=60).map(|n| insert(1000 * n, 1000)).collect();
+    let at_once = client.fork(None).await.unwrap().submit(vec![insert(1000, 60_000)]).await;
     assert!(at_once[0].is_err(), "the server must be too small for them all at once");
 
     let mut fork = ReplayableFork::open(&client, None).await.unwrap();

@@ -70,7 +70,7 @@ impl Batch {
 
     /// The memory that running and answering takes: the answers exist twice while being encoded.
     pub fn answers_bytes(&self) -> u64 {
-        let answers = 2 * self.weight.response_bytes() + 16 * self.weight.lookups;
+        let answers = self.weight.answers_memory_bytes();
         (answers + 1024 * (1 + self.refusals.len()) + self.known_write_bytes) as u64
     }
 

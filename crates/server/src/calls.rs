@@ -98,7 +98,8 @@ impl Router {
     ) {
         let path = request.uri().path();
         let role = role_for(path);
-        let meant = intent::check_cluster(request.headers(), &self.node.config.cluster);
+        let meant = intent::check_cluster(request.headers(), &self.node.config.cluster)
+            .and_then(|()| intent::check_server(request.headers(), self.node.config.id));
         let call = match meant.and_then(|()| admit(caller, role)) {
             Ok(call) => call,
             Err(error) => {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use forkwood_proto::{proto::FILE_DESCRIPTOR_SET, wire};
-use forkwood_trees::{Code, Result};
+use forkwood_trees::{Code, Result, ServerId};
 use http::HeaderMap;
 use prost_reflect::{DescriptorPool, DynamicMessage, ReflectMessage, ServiceDescriptor};
 use std::sync::LazyLock;
@@ -20,6 +20,14 @@ pub(crate) fn check_cluster(headers: &HeaderMap, cluster: &str) -> Result<()> {
     }
     let why = format!("this server is of cluster {cluster}, and the call is meant for another");
     Err(Code::Unavailable.because(why))
+}
+
+/// Refuses a call that is meant for another server, such as a dead one whose address this has taken.
+pub(crate) fn check_server(headers: &HeaderMap, id: ServerId) -> Result<()> {
+    if headers.get(wire::SERVER_HEADER).is_none_or(|meant| *meant == id.0.to_string()) {
+        return Ok(());
+    }
+    Err(Code::Unavailable.because(format!("server {id} answers at its address")))
 }
 
 /// Refuses a request with a field that this server does not know, which generated code would skip.

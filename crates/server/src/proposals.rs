@@ -31,6 +31,9 @@ impl Node {
         max_lag: MaxLag,
     ) -> Result<ProposalHandle> {
         let found = self.replica.store()?.proposal_for(id, caller.owner(), &caller.cpu).await;
+        if let Some(block) = found.as_ref().ok().and_then(|found| found.describe().block) {
+            self.replica.store()?.load(block).await;
+        }
         if found.as_ref().is_err_and(|error| error.code == Code::ForkNotFound) {
             let store = self.current(max_lag).await?;
             if store.block_of(id).await?.is_some() {

@@ -148,6 +148,16 @@ impl Run {
         match (words, &self.subject) {
             (["other", call @ ..], _) => self.call_on(other, call),
             (["tip"], _) => shown(async move { other.tip().await }, |tip| tip.number.to_string()),
+            (["forks"], _) => {
+                shown(async move { other.forks_on(HOME).await }, |forks| forks.len().to_string())
+            }
+            (["append", ops, leaves], Subject::Plain(fork)) => {
+                let leaves = number(leaves);
+                let writes =
+                    (0..number(ops)).map(|op| notes(op * leaves..(op + 1) * leaves).into());
+                let answers = fork.submit(writes.collect());
+                shown(answers.map(Result::<Vec<_>>::from_iter), ok)
+            }
             (["at_tip", slot], _) => {
                 let reads = vec![value_of(slot)];
                 shown(async move { only(other.read(other.tip().await?.number, reads).await) }, show)
@@ -237,6 +247,12 @@ impl Run {
             ["until", call @ .., "->", result] => {
                 until(async || self.call_alone(call).await == *result).await;
             }
+            ["during", ms, call @ .., "->", result] => {
+                for _ in 0..number(ms) / 100 {
+                    assert_eq!(self.call_alone(call).await, *result, "{words:?}");
+                    sleep(Duration::from_millis(100)).await;
+                }
+            }
             ["within", ms, call @ .., "->", result] => {
                 let given = timeout(Duration::from_millis(number(ms)), self.call_alone(call)).await;
                 assert_eq!(given.as_deref(), Ok(*result), "{words:?}");
@@ -285,6 +301,7 @@ impl Run {
                 self.client.on(HOME).tip().await.unwrap_err();
             }
             ["unmute"] => proxy.thaw(),
+            ["uplink", rate] => proxy.slow_uplink(number(rate) as u32),
             ["isolate"] => proxy.isolate(),
             ["drain"] => self.other.on(HOME).administer(AdminCommand::Drain(true)).await.unwrap(),
             ["kill"] => self.cluster.stop(HOME).await,
@@ -309,7 +326,7 @@ fn run_case(kind: &str, steps: &str) {
     Builder::new_multi_thread().worker_threads(4).enable_all().build().unwrap().block_on(async {
         let mut run = Run::start(kind, &settings).await;
         for words in &steps {
-            timeout(Duration::from_secs(120), run.step(words)).await.unwrap();
+            timeout(Duration::from_secs(240), run.step(words)).await.unwrap();
         }
     });
 }

@@ -63,6 +63,7 @@ impl Dialer {
     pub async fn dial(
         self: &Arc<Self>,
         address: &str,
+        server_id: Option<u64>,
         timeout_factor: u32,
         health: Arc<Health>,
     ) -> Result<Connection, Failure> {
@@ -105,6 +106,7 @@ impl Dialer {
             driver: driver.clone(),
             watch: watch.clone(),
             cluster: self.cluster.get().cloned(),
+            server_id,
             max_lag_ms: None,
         };
         let dialer = self.clone();

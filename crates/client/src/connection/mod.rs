@@ -67,6 +67,8 @@ pub(crate) struct Connection {
     driver: driver::Driver,
     watch: Arc<Watch>,
     cluster: Option<HeaderValue>,
+    /// The server that its calls are meant for, since another may have taken over the address.
+    server_id: Option<u64>,
     /// The lag that the calls of this clone allow their server.
     max_lag_ms: Option<u64>,
 }
@@ -92,6 +94,9 @@ impl Connection {
                 .expect("constant headers are valid");
         if let Some(cluster) = &self.cluster {
             request.headers_mut().insert(wire::CLUSTER_HEADER, cluster.clone());
+        }
+        if let Some(id) = self.server_id {
+            request.headers_mut().insert(wire::SERVER_HEADER, id.into());
         }
         if let Some(ms) = self.max_lag_ms {
             request.headers_mut().insert(wire::MAX_LAG_HEADER, ms.into());

@@ -105,8 +105,12 @@ impl ExecutorView {
             Some(proposal) => (proposal.id.into(), Overlay::new(&proposal.trees)),
             None => (header.number.into(), Overlay::new(&header.trees)),
         };
-        let base = BaseReader::new(client.clone(), header, parent, options.cached_keys.max(1));
-        let writer = Writer::spawn(fork.rebuilding_when_lost(), options.retry_timeout);
+        // A fork keeps a base that is pruned under it, so its reads need not depend on an archive.
+        let is_archived = client.is_archived(Some(parent));
+        let reader = if is_archived { client.clone() } else { client.without_archives() };
+        let base = BaseReader::new(reader, header, parent, options.cached_keys.max(1));
+        let fork = fork.rebuilding_when_lost();
+        let writer = Writer::spawn(fork, options.retry_timeout, client.renewal_period());
         let items_per_write = options.items_per_write.max(1);
         Self::new(base, overlay, Mode::Real { writer, items_per_write })
     }
@@ -265,11 +269,14 @@ impl ExecutorView {
     }
 
     /// Fails if the fork lacks a change that the view has reported as done. So does every other
-    /// call.
+    /// call. Like them, it keeps the fork's lease from running out.
     #[inline]
     pub fn check_sound(&self) -> Result<()> {
         match &self.0.mode {
-            Mode::Real { writer, .. } => writer.check_sound(),
+            Mode::Real { writer, .. } => {
+                writer.note_use();
+                writer.check_sound()
+            }
             Mode::Dry(_) => Ok(()),
         }
     }

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, oneshot, oneshot::error::TryRecvError};
+use tokio::sync::{Notify, mpsc, oneshot, oneshot::error::TryRecvError};
 
 /// With the default size of a write, this many make a request of about 2.5 MB.
 const MAX_JOBS_PER_REQUEST: usize = 32;
@@ -40,11 +40,15 @@ struct Progress {
     /// Counts the view's commits from 1.
     last_refused_commit: AtomicU64,
     proposal: Mutex<Option<Proposal>>,
+    /// Whether the view has been used since its lease was last renewed.
+    is_used: AtomicBool,
+    first_use: Notify,
 }
 
 enum Job {
     Ops(Ops),
     ExpectKnownWrites,
+    Renew,
     /// Holds the later jobs back until some misses are answered, by the base or else by the fork.
     StandBy(oneshot::Receiver<Unanswered>),
     /// A change that the view has refused by itself, in its place among the others.
@@ -75,17 +79,19 @@ struct Ops {
 }
 
 impl Writer {
-    pub fn spawn(fork: ReplayableFork, retry_timeout: Duration) -> Self {
+    pub fn spawn(fork: ReplayableFork, retry_timeout: Duration, renewal_period: Duration) -> Self {
         let (jobs, queue) = mpsc::unbounded_channel();
         let progress =
             Arc::new(Progress { proposal: fork.proposal().cloned().into(), ..Progress::default() });
         let (interest, unwanted) = Interest::new();
         let task = Task { fork, retry_timeout, progress: progress.clone() };
+        let renewals = renew_while_used(progress.clone(), jobs.clone(), renewal_period);
         tokio::spawn(async {
             tokio::select! {
                 biased;
                 () = unwanted => {}
                 () = task.run(queue) => {}
+                () = renewals => {}
             }
         });
         Self {
@@ -101,6 +107,14 @@ impl Writer {
     #[inline]
     pub fn check_sound(&self) -> Result<()> {
         self.progress.failure.get().map_or(Ok(()), |failure| Err(failure.clone()))
+    }
+
+    #[inline]
+    pub fn note_use(&self) {
+        if !self.progress.is_used.load(Relaxed) {
+            self.progress.is_used.store(true, Relaxed);
+            self.progress.first_use.notify_one();
+        }
     }
 
     pub fn rebuilds(&self) -> u64 {
@@ -227,6 +241,7 @@ impl Task {
                         self.fork.expect_known_writes();
                         limit = MAX_JOBS_PER_REQUEST;
                     }
+                    Job::Renew => self.fork.renew_lease(),
                     Job::StandBy(mut misses) => {
                         let unanswered = match misses.try_recv() {
                             Err(TryRecvError::Closed) => continue,
@@ -372,6 +387,20 @@ impl Task {
             answers.extend(self.fork.submit(ops[first..].to_vec()).await);
         }
         answers
+    }
+}
+
+/// A view's reads and small writes do not reach its fork, but count as uses of it.
+async fn renew_while_used(
+    progress: Arc<Progress>,
+    jobs: mpsc::UnboundedSender<Job>,
+    period: Duration,
+) {
+    loop {
+        tokio::time::sleep(period).await;
+        progress.first_use.notified().await;
+        progress.is_used.store(false, Relaxed);
+        _ = jobs.send(Job::Renew);
     }
 }
 

@@ -8,10 +8,12 @@ pub(crate) use seal::Seal;
 
 use crate::{
     Client,
+    client::SERVER_LIST_LIFE,
     connection::{Call, Failure},
     interest::Interest,
     proto,
     refusals::{Refusals, Report},
+    requests::may_share,
     servers::{Link, Seat},
     turns::Turn,
     wire::{self, Response, ResponseBody, Weight},
@@ -21,6 +23,7 @@ use forkwood_trees::{
     Result,
 };
 use parking_lot::Mutex;
+use recovery::{Stall, until_cut_off};
 use smallvec::{SmallVec, smallvec};
 use std::{
     collections::VecDeque,
@@ -95,6 +98,8 @@ pub(crate) struct Pipeline {
     proposal: Arc<Mutex<Option<Proposal>>>,
     attempt: Arc<Mutex<AttemptId>>,
     attempt_in_doubt: bool,
+    /// The resumes since the last answer, if there have been any.
+    stall: Option<Stall>,
     /// Whether the server knew the last write, as it will when this fork re-executes a block.
     by_digest: bool,
     /// How often it may still send digests again that the server did not know.
@@ -129,10 +134,12 @@ struct Running(Option<Pipeline>);
 impl Running {
     async fn run(mut self, unwanted: impl Future<Output = ()>) {
         let pipeline = self.0.as_mut().expect("it runs once");
+        let client = pipeline.client.clone();
         let end = tokio::select! {
             biased;
             () = unwanted => pipeline.abandon().await,
             end = pipeline.serve() => end,
+            never = client.keep_servers_fresh(SERVER_LIST_LIFE) => match never {},
         };
         if pipeline.known_lead != 0 {
             pipeline.client.cluster.builds.store(pipeline.known_lead < 0, Relaxed);
@@ -183,6 +190,7 @@ impl Pipeline {
             proposal: proposal.clone(),
             attempt: attempt.clone(),
             attempt_in_doubt: false,
+            stall: None,
             by_digest: false,
             digest_retries: 0,
             known_lead: 0,
@@ -223,6 +231,9 @@ impl Pipeline {
                 biased;
                 job = self.jobs.recv(), if has_room => job,
                 response = self.call.expect(), if waiting => return self.take(response?).await,
+                why = until_cut_off(&self.client, &self.seat.0), if self.commit.is_some() => {
+                    return Ok(Some(End::Lost(why)));
+                }
             },
         };
         match job {
@@ -261,7 +272,7 @@ impl Pipeline {
             return self.answer(&ops, vec![Err(error); ops.len()], reply);
         }
         let mut replies = smallvec![(ops.len(), reply)];
-        let fits = |sum: Weight| sum.request_bytes <= SHARED_REQUEST_BYTES && sum.check().is_ok();
+        let fits = |sum: Weight| sum.request_bytes <= SHARED_REQUEST_BYTES && may_share(sum);
         while let Ok(job) = self.jobs.try_recv() {
             match job {
                 Job::Ops { ops: more, weight: extra, reply } if fits(weight + extra) => {

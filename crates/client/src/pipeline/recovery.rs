@@ -2,10 +2,13 @@
 
 use super::{Commit, End, Job, Pipeline, attach, became, misfit};
 use crate::{
+    Client,
+    client::unary,
     connection::Failure,
     proto,
-    rules::FailureKind,
-    turns::Turn,
+    rules::{FailureKind, Penalty},
+    servers::{Link, Purpose},
+    turns::{Failed, Turn, first_answer},
     wire::{Response, ResponseBody, verdict_or_unknown},
 };
 use forkwood_trees::{Code, Error, Header, Result};
@@ -13,10 +16,31 @@ use std::time::{Duration, Instant};
 use tokio::time::{sleep, timeout};
 
 const RESUME_PAUSE_MS: std::ops::Range<u64> = 25..100;
+/// A fork is lost once it has been resumed this often, over this long, with no answer in between.
+const MAX_STALLED_RESUMES: u32 = 3;
+const MAX_STALL: Duration = Duration::from_secs(30);
+
+/// Resumes that have brought no answer, as when a request is too large for its link.
+pub(super) struct Stall {
+    acked: u64,
+    since: Instant,
+    resumes: u32,
+}
 
 impl Pipeline {
     /// Takes the fork up on a new stream, or says why it is lost.
     pub(super) async fn resume(&mut self, failure: Failure) -> Result<()> {
+        let acked = self.acked;
+        self.stall.take_if(|stall| stall.acked != acked);
+        let stall = self.stall.get_or_insert(Stall { acked, since: Instant::now(), resumes: 0 });
+        if stall.resumes >= MAX_STALLED_RESUMES && stall.since.elapsed() > MAX_STALL {
+            return Err(Code::ForkNotFound.because(format!(
+                "one request was broken off {} times, last with \"{}\"; on a slow link, split it",
+                stall.resumes + 1,
+                Error::from(failure).message
+            )));
+        }
+        stall.resumes += 1;
         let last_run = self.reattach(failure, false).await?;
         self.resend_after(last_run).await;
         Ok(())
@@ -133,6 +157,28 @@ impl Pipeline {
                 Some(Job::ExpectKnownWrites | Job::Finish(_)) => {}
                 Some(Job::Close { .. }) | None => return,
             }
+        }
+    }
+}
+
+/// Returns if a commit waits on a server that has lost its peers while they go on. It would hold
+/// the commit for its whole timeout and still not know the outcome, which they can give at once.
+pub(super) async fn until_cut_off(client: &Client, link: &Link) -> Error {
+    let (own_server, liveness) = (client.on(link.server.id), client.cluster.dialer.liveness());
+    let others = |_| client.links().into_iter().filter(|it| it.server != link.server).collect();
+    let tip = |turn| unary::<proto::Header>(turn, "Tip", &proto::Empty {});
+    loop {
+        sleep(liveness).await;
+        // The server waits 5 s for a leader before it refuses, so a shorter break loses no fork.
+        if let Err(Failed { error: refusal, kind: FailureKind::Refused(Code::Unavailable), .. }) =
+            Box::pin(own_server.send::<proto::Header>("Tip", &proto::Empty {})).await
+            && let Ok(status) = Box::pin(client.status_of(link.server.id)).await
+            && !status.ready
+            && Box::pin(first_answer(others, Purpose::Call, Duration::ZERO, tip)).await.is_ok()
+        {
+            link.health.penalise(Penalty::Long);
+            let why = format!("its server is cut off from the others: {}", refusal.message);
+            return Code::ForkNotFound.because(why);
         }
     }
 }

@@ -95,6 +95,11 @@ impl ReplayableFork {
         self.fork.expect_known_writes();
     }
 
+    /// If the fork is lost, the next call finds that out.
+    pub(crate) fn renew_lease(&self) {
+        drop(self.fork.keep_alive());
+    }
+
     /// Like [`Fork::submit`]. If the future of a change is dropped, the fork is lost until its
     /// caller asks for a [`rebuild`](Self::rebuild), which leaves that change out.
     pub fn submit(&mut self, ops: Vec<Op>) -> impl Future<Output = Vec<Result<Answer>>> + Send {

@@ -10,8 +10,7 @@ const BATCHES_IN_FLIGHT: usize = 64;
 pub(super) struct Record {
     /// The proposal that the changes build on.
     pub parent: Option<Proposal>,
-    /// The changes, batched as they were submitted, so that no request is larger than one that a
-    /// server took.
+    /// The changes, batched as they were submitted.
     changes: Vec<Vec<Op>>,
     /// The last that were read, and how many batches came before them.
     roots: Option<(usize, Answer)>,

@@ -1,34 +1,63 @@
 //! A script's forks by name. They are kept alive while its input or its output is slow.
 
-use crate::target::Fork;
-use forkwood_trees::{Answer, Code, Error, Read, Result};
+use crate::target::{Fork, Target};
+use forkwood_trees::{Answer, Code, Error, Header, Read, Result};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// Well within any lease that is worth setting, and cheap for thousands of forks.
+/// Cheap for thousands of forks. Servers with a short lease need more.
 const KEEP_ALIVE_PERIOD: Duration = Duration::from_secs(2);
 
-pub struct Forks(Arc<Mutex<HashMap<String, Arc<Fork>>>>);
+pub struct Forks(Arc<Mutex<HashMap<String, Named>>>);
+
+struct Named {
+    fork: Arc<Fork>,
+    /// Whether the outcome of its commit is unknown.
+    is_frozen: bool,
+}
 
 impl Forks {
-    pub fn new() -> Self {
+    pub fn new(target: &Target) -> Self {
+        let period = match target {
+            Target::Cluster(client) => client.renewal_period().min(KEEP_ALIVE_PERIOD),
+            _ => KEEP_ALIVE_PERIOD,
+        };
         let forks = Self(Arc::default());
         let kept = Arc::downgrade(&forks.0);
         tokio::spawn(async move {
             loop {
-                tokio::time::sleep(KEEP_ALIVE_PERIOD).await;
+                tokio::time::sleep(period).await;
                 let Some(forks) = kept.upgrade() else { return };
-                forks.lock().values().for_each(|fork| fork.keep_alive());
+                forks.lock().values().for_each(|named| named.fork.keep_alive());
             }
         });
         forks
     }
 
     pub fn get(&self, name: &str) -> Result<Arc<Fork>> {
-        self.0.lock().get(name).cloned().ok_or_else(|| not_found(name))
+        self.0.lock().get(name).map(|named| named.fork.clone()).ok_or_else(|| not_found(name))
+    }
+
+    /// A frozen fork that is sent a change runs nothing behind it, and ends. A refused line must
+    /// change nothing, so none is sent.
+    pub fn check_not_frozen(&self, name: &str) -> Result<()> {
+        let why = "the fork is frozen until the outcome of its commit is known: commit it again";
+        match self.0.lock().get(name) {
+            Some(Named { is_frozen: true, .. }) => Err(Code::Unavailable.because(why)),
+            _ => Ok(()),
+        }
+    }
+
+    /// A fork that has become a block gives its name back.
+    pub fn note_verdict(&self, name: &str, verdict: &Result<Header>) {
+        let mut forks = self.0.lock();
+        match (verdict, forks.get_mut(name)) {
+            (Err(error), Some(named)) => named.is_frozen = error.code == Code::OutcomeUnknown,
+            _ => drop(forks.remove(name)),
+        }
     }
 
     /// A fork that was lost gives its name back.
@@ -43,16 +72,12 @@ impl Forks {
     }
 
     pub fn insert(&self, name: String, fork: Fork) {
-        self.0.lock().insert(name, Arc::new(fork));
-    }
-
-    pub fn forget(&self, name: &str) {
-        self.0.lock().remove(name);
+        self.0.lock().insert(name, Named { fork: Arc::new(fork), is_frozen: false });
     }
 
     /// Frees the name now, and closes the fork behind the ops that it has been given.
     pub async fn close(&self, name: &str) -> Result<impl Future<Output = Result<()>> + use<>> {
-        let fork = self.0.lock().remove(name).ok_or_else(|| not_found(name))?;
+        let fork = self.0.lock().remove(name).ok_or_else(|| not_found(name))?.fork;
         let probe = fork.submit(vec![Read::Sizes.into()]).await;
         let closing = tokio::spawn(close(fork));
         Ok(async {
@@ -63,7 +88,7 @@ impl Forks {
 
     pub async fn close_all(self) {
         let forks = std::mem::take(&mut *self.0.lock());
-        join_all(forks.into_values().map(close)).await;
+        join_all(forks.into_values().map(|named| close(named.fork))).await;
     }
 }
 

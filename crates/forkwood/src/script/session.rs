@@ -32,9 +32,9 @@ impl Session {
     pub fn new(target: Target, script: &str) -> Self {
         Self {
             genesis: Arc::new(target.genesis().clone()),
+            forks: Forks::new(&target),
             target,
             script: script.into(),
-            forks: Forks::new(),
             block_reads: Arc::new(Semaphore::new(BLOCK_READS_AT_ONCE as usize)),
         }
     }
@@ -43,11 +43,16 @@ impl Session {
     pub async fn submit_next(&self, lines: &mut Lines) -> Option<Pending> {
         let Line { number, request } = lines.next()?;
         let reply = match request {
-            Ok(Request::OnFork { fork, op }) => {
-                let mut ops = vec![(number, op)];
-                ops.extend(std::iter::from_fn(|| next_on_fork(lines, &fork)));
-                return Some(self.run_on_fork(&fork, ops).await);
-            }
+            Ok(Request::OnFork { fork, op }) => match self.forks.check_not_frozen(&fork) {
+                Err(frozen) if op.is_change() => Err(frozen),
+                thawed => {
+                    let mut ops = vec![(number, op)];
+                    if thawed.is_ok() {
+                        ops.extend(std::iter::from_fn(|| next_on_fork(lines, &fork)));
+                    }
+                    return Some(self.run_on_fork(&fork, ops).await);
+                }
+            },
             Ok(Request::OnBlock { block, read }) => {
                 let mut reads = vec![(number, read)];
                 reads.extend(std::iter::from_fn(|| next_on_block(lines, block)));
@@ -123,11 +128,12 @@ impl Session {
                 Ok(Reply::Forked { base })
             }
             Commit { fork, roots } => {
-                let block = self.forks.get(&fork)?.commit(roots).await?;
-                self.forks.forget(&fork);
-                Ok(Reply::tip(&block))
+                let verdict = self.forks.get(&fork)?.commit(roots).await;
+                self.forks.note_verdict(&fork, &verdict);
+                Ok(Reply::tip(&verdict?))
             }
             Control::Seal { fork } => {
+                self.forks.check_not_frozen(&fork)?;
                 let id = self.forks.get(&fork)?.seal().await?.id;
                 Ok(Reply::Sealed { proposal: id.to_string() })
             }

@@ -108,3 +108,16 @@ async fn a_client_that_every_server_sends_on_is_served_all_the_same() -> Result<
     rig.discard();
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commit_on_a_server_that_is_cut_off_gets_its_verdict_from_the_others() -> Result<()> {
+    let rig = Rig::new(LocalOptions { followers: 1, ..three_voters() }).await?;
+    let client = rig.probe.client().clone();
+    let fork = eventually(async || client.on(4).fork(None).await).await?;
+    rig.network.partition(&[ServerId(4)]);
+    rig.status_when(ServerId(4), |status| !status.ready).await?;
+    assert_eq!(fork.commit(vec![]).await.unwrap_err().code, Code::ForkNotFound);
+    assert_eq!(client.outcome(fork.attempt()).await.unwrap_err().code, Code::NotCommitted);
+    rig.discard();
+    Ok(())
+}

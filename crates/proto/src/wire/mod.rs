@@ -35,6 +35,8 @@ pub const READ_PATH: &str = "/forkwood.v1.Forkwood/Read";
 pub const MAX_LAG_HEADER: &str = "forkwood-max-lag-ms";
 /// On a request: refuse it unless this is your cluster's name.
 pub const CLUSTER_HEADER: &str = "forkwood-cluster-bin";
+/// On a request: refuse it unless this is your id.
+pub const SERVER_HEADER: &str = "forkwood-server";
 /// As `Description.protocol_revision` gives it.
 pub const PROTOCOL_REVISION: u32 = 1;
 
@@ -42,6 +44,8 @@ pub const PROTOCOL_REVISION: u32 = 1;
 pub const MAX_REQUEST_BYTES: usize = 128 << 20;
 /// The largest response, which is above the largest answer that the other limits allow.
 pub const MAX_RESPONSE_BYTES: usize = 255 << 20;
+/// The memory that even the smallest server has for one request's answers.
+pub const LEAST_ANSWERS_MEMORY_BYTES: usize = 16 << 20;
 /// The most operations in one request.
 pub const MAX_OPS: usize = 1024;
 /// Items in one request's inserts, and keys whose paths it gets, whose answers are a hundred times
@@ -114,6 +118,11 @@ impl Weight {
     pub fn response_bytes(&self) -> usize {
         const WITNESS_BYTES: usize = 52 * 32 + 136;
         (self.ops + 2 * self.witnessed_items) * WITNESS_BYTES + 8 * self.lookups
+    }
+
+    /// What a server needs for the answers, and for encoding them.
+    pub fn answers_memory_bytes(&self) -> usize {
+        2 * self.response_bytes() + 16 * self.lookups
     }
 
     /// Refuses what one request cannot hold.

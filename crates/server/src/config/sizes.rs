@@ -1,12 +1,14 @@
 //! How a server's memory is divided between the server itself and its clients' account.
 
 use super::Limits;
+use forkwood_proto::wire::LEAST_ANSWERS_MEMORY_BYTES;
 use forkwood_store::Options;
 
 /// The buffers of TLS and HTTP/2 when all are full.
 pub(crate) const CONNECTION_BYTES: u64 = 128 << 10;
 /// A server with less is planned as if it had this much, and is then short of memory.
 const LEAST_MEMORY_BYTES: u64 = 256 << 20;
+const _: () = assert!(LEAST_MEMORY_BYTES / 16 >= LEAST_ANSWERS_MEMORY_BYTES as u64);
 /// The log's newest entries, the threads and the program's tables.
 const PROCESS_BYTES: u64 = 64 << 20;
 /// A smaller server needs all its memory for forks, so by default it locks none.

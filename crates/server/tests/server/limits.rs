@@ -60,17 +60,6 @@ async fn a_request_may_come_in_frames_of_one_byte() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_request_that_needs_more_than_the_server_has_for_messages_ends_its_fork() {
-    let limits = Limits { memory_bytes: Some(4 << 30), ..Limits::default() };
-    let cluster = Cluster::with_limits(1, limits).await;
-    let fork = cluster.admin().await.fork(None).await.unwrap();
-    let insert = fork.insert_sequential(TreeId::NULLIFIERS, vec![Item::EMPTY; 40_000]);
-    let behind = fork.write(notes(1..3));
-    assert!(insert.await.unwrap_err().message.contains("split it"));
-    assert_eq!(behind.await.unwrap_err().code, Code::ForkNotFound);
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn short_of_memory_a_server_takes_no_forks_and_still_answers() {
     let limits = Limits { memory_bytes: Some(1 << 20), ..Limits::default() };
     let cluster = Cluster::with_limits(1, limits).await;

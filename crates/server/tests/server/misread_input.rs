@@ -111,3 +111,15 @@ async fn an_operators_command_needs_an_attempt_and_takes_effect_once() {
     let status = cluster.admin().await.status_of(1).await.unwrap();
     assert_eq!((status.history_blocks, status.draining), (256, false));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_for_one_server_is_refused_by_another_at_its_address() {
+    let cluster = Cluster::configured(1, 1, |_| {}).await;
+    let mut config = cluster.client_config("admin", Access::Admin);
+    config.via.insert(config.servers[1].clone(), cluster.proxy(1).address());
+    let client = forkwood_client::Client::connect(&config).await.unwrap();
+    assert_eq!(client.status_of(2).await.unwrap_err().code, Code::Unavailable);
+    let drained = client.on(2).administer(forkwood_client::AdminCommand::Drain(true)).await;
+    assert_eq!(drained.unwrap_err().code, Code::Unavailable);
+    assert!(!client.status_of(1).await.unwrap().draining);
+}

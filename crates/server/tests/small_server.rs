@@ -1,0 +1,53 @@
+//! Requests on a server with little memory. It counts all of its process's, so these have their own.
+
+#[allow(dead_code, reason = "the other tests use the rest")]
+#[path = "server/proxy.rs"]
+mod proxy;
+#[allow(dead_code, reason = "the other tests use the rest")]
+#[path = "server/support.rs"]
+mod support;
+
+use forkwood_client::ReplayableFork;
+use forkwood_server::Limits;
+use forkwood_trees::*;
+use support::*;
+
+async fn server_of_2_gib() -> Cluster {
+    Cluster::with_limits(1, Limits { memory_bytes: Some(2 << 30), ..Limits::default() }).await
+}
+
+/// A transaction's insert, whose witnesses take 170 KiB of a server's memory.
+fn insert(transaction: u64) -> Op {
+    let items = (0..24).map(|n| Field::from(1000 + transaction * 24 + n).into()).collect();
+    Op::Insert { tree: TreeId::NULLIFIERS, items, witness: WitnessKind::Sequential }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_that_needs_more_than_the_server_has_for_messages_ends_its_fork() {
+    let limits = Limits { memory_bytes: Some(4 << 30), ..Limits::default() };
+    let cluster = Cluster::with_limits(1, limits).await;
+    let fork = cluster.admin().await.fork(None).await.unwrap();
+    let insert = fork.insert_sequential(TreeId::NULLIFIERS, vec![Item::EMPTY; 40_000]);
+    let behind = fork.write(notes(1..3));
+    assert!(insert.await.unwrap_err().message.contains("split it"));
+    assert_eq!(behind.await.unwrap_err().code, Code::ForkNotFound);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_submit_is_cut_to_fit() {
+    let cluster = server_of_2_gib().await;
+    let fork = cluster.admin().await.fork(None).await.unwrap();
+    let answers = fork.submit((0..1000).map(insert).collect()).await;
+    assert_eq!(answers.into_iter().find_map(Result::err), None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replay_is_cut_to_fit_though_it_leaves_out_the_reads() {
+    let cluster = server_of_2_gib().await;
+    let mut fork = ReplayableFork::open(&cluster.admin().await, None).await.unwrap();
+    let with_reads = |n| [vec![insert(n)], vec![Read::Sizes.into(); 3]].concat();
+    let answers = fork.submit((0..1000).flat_map(with_reads).collect()).await;
+    assert!(answers.iter().all(Result::is_ok));
+    fork.rebuild().await.unwrap();
+    assert_eq!(fork.submit(vec![Read::Sizes.into()]).await.last(), answers.last());
+}
