@@ -1,6 +1,6 @@
 //! A store's files, opened without starting it: for checks, copies and upgrades, and to start it.
 
-use crate::base::Base;
+use crate::base::{Base, manifest::StateDigest};
 use crate::chain::Chain;
 use crate::chain_log::ChainLog;
 use crate::directory::Paths;
@@ -50,14 +50,19 @@ impl Stopped {
     pub fn with_chain_log(disk: &Disk, paths: &Paths, mend: Mend) -> Result<(Self, ChainLog)> {
         let files = LayerFiles::at(disk, &paths.layers);
         let (chain_log, mut chain) = ChainLog::open(disk, &paths.chain, files.clone())?;
-        let base = Base::open(disk, &paths.base, chain.genesis()?)?;
+        let mut base = Base::open(disk, &paths.base, chain.genesis()?)?;
         if base.started() > chain.oldest().number {
             let message = format!("{} is newer than its chain file", paths.base.display());
             return Err(Code::Corrupt.because(message));
         }
         let mut layer_set = LayerSet { folded: base.folded(), layers: FxHashMap::default() };
         chain.recall(layer_set.folded)?;
-        for (block, header) in blocks_with_layers(&chain, layer_set.folded)? {
+        let with_layers = blocks_with_layers(&chain, layer_set.folded)?;
+        base.check_chain(|block| {
+            let header = chain.if_canonical(block)?.ok();
+            Ok(header.map(|header| StateDigest::of(header.trees.iter().copied())))
+        })?;
+        for (block, header) in with_layers {
             let layer = mend(header, &layer_set, files.open(header))?;
             layer_set.layers.insert(block, layer);
         }

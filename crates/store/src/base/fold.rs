@@ -91,7 +91,8 @@ impl Base {
     pub(crate) fn fold_throttled(&self, layers: Layers, throttle: Throttle) -> Result<()> {
         let Some(last) = layers.last() else { return Ok(()) };
         let mut joining = self.writer.lock();
-        self.top.start(last.number())?;
+        self.top.start(last)?;
+        joining.drop_foreign(layers);
         self.admit(&mut joining);
 
         let parts: Vec<_> =
@@ -140,7 +141,7 @@ impl Base {
         if parts.is_empty() {
             return Ok(());
         }
-        let folds = parts.iter().map(|part| PartFold::start(part, last.number()));
+        let folds = parts.iter().map(|part| PartFold::start(part, last));
         let mut folds = folds.collect::<Result<Vec<_>>>()?;
         let groups =
             step.iter().flat_map(|layer| layer.trees().map(|tree| layer.group_count(tree)));

@@ -6,9 +6,10 @@ use super::PartId;
 use super::ages::{LogEnd, Salt};
 use crate::record::{self, CHECKSUM_BYTES};
 use forkwood_disk::Disk;
-use forkwood_trees::{BlockNumber, Code, Error, Result};
+use forkwood_trees::{BlockNumber, Code, Error, Result, TreeState};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
+use xxhash_rust::xxh3::Xxh3;
 
 pub const FILE_NAME: &str = "manifest";
 const MAGIC: &[u8; 8] = b"FKWDBASE";
@@ -36,20 +37,48 @@ pub struct Manifest {
     pub salt: Salt,
     /// The ages of the part's pages at the folded block.
     pub ages: LogEnd,
+    /// Of the block `folding.started`. A new part has none until it is opened beside its chain.
+    /// It follows the rest in the sector, where release 0.2.0 left zeros.
+    #[serde(skip)]
+    pub state: Option<StateDigest>,
+}
+
+/// A digest of a block's roots and sizes. A restore and an override both make chains that differ
+/// under the same numbers, so a number does not say whose records a part has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateDigest([u8; 16]);
+
+impl StateDigest {
+    pub fn of(trees: impl IntoIterator<Item = TreeState>) -> Self {
+        let mut hasher = Xxh3::new();
+        for TreeState { root, size } in trees {
+            hasher.update(root.as_bytes());
+            hasher.update(&size.to_le_bytes());
+        }
+        Self(hasher.digest128().to_le_bytes())
+    }
 }
 
 impl Manifest {
     /// The manifest of a new part, all of whose pages have the age 0.
     pub fn new(part: PartId, parts: u16, folded: BlockNumber, sizes: Vec<u64>) -> Self {
         let folding = Folding { folded, started: folded };
-        Self { part, parts, folding, sizes, salt: Salt::random(), ages: LogEnd::default() }
+        Self {
+            part,
+            parts,
+            folding,
+            sizes,
+            salt: Salt::random(),
+            ages: LogEnd::default(),
+            state: None,
+        }
     }
 
     pub fn encode(&self) -> [u8; SECTOR_BYTES] {
         let mut sector = [0; SECTOR_BYTES];
         sector[..8].copy_from_slice(MAGIC);
         sector[8..12].copy_from_slice(&VERSION.to_le_bytes());
-        postcard::to_slice(self, &mut sector[12..SECTOR_BYTES - CHECKSUM_BYTES])
+        postcard::to_slice(&(self, self.state), &mut sector[12..SECTOR_BYTES - CHECKSUM_BYTES])
             .expect("a genesis has at most 16 trees");
         record::seal(&mut sector, 0);
         sector
@@ -64,8 +93,8 @@ impl Manifest {
                 if version < VERSION { Code::Corrupt } else { Code::Storage }.because(message)
             );
         }
-        let found = postcard::from_bytes(body).ok().filter(|found: &Self| found.part == part);
-        found.ok_or_else(|| damaged(part))
+        let found = postcard::from_bytes(body).ok().map(|(rest, state)| Self { state, ..rest });
+        found.filter(|found| found.part == part).ok_or_else(|| damaged(part))
     }
 }
 

@@ -1,8 +1,10 @@
 //! Which parts this server holds: taking one in, and giving one up.
 
-use super::part::Part;
-use super::{Base, PartId};
-use forkwood_trees::{BlockNumber, Result};
+use super::manifest::{Manifest, StateDigest};
+use super::part::{self, Part};
+use super::{Base, Folding, PartId};
+use crate::layer::Layer;
+use forkwood_trees::{BlockNumber, Code, Error, Result};
 use std::{path::PathBuf, sync::Arc};
 
 /// Parts on their way in. The base keeps every layer that they still need.
@@ -15,18 +17,58 @@ pub struct Joining {
     pub fetching_from: Option<BlockNumber>,
 }
 
+impl Joining {
+    /// Drops each part that `layers` have reached, and that came there along another chain.
+    pub(super) fn drop_foreign(&mut self, layers: &[Arc<Layer>]) {
+        self.parts.retain(|part| {
+            let Manifest { folding: Folding { started, .. }, state, .. } = part.manifest();
+            let reached = layers.iter().find(|layer| layer.number() >= started);
+            let is_foreign = reached.zip(state).is_some_and(|(layer, state)| {
+                (layer.number(), part::digest_of(layer)) != (started, state)
+            });
+            if is_foreign {
+                tracing::warn!("{}; it will be fetched again", foreign(part.id).message);
+            }
+            !is_foreign
+        });
+    }
+}
+
 impl Base {
+    /// Checks that what can be read here was folded along this store's chain. `state_at` gives the
+    /// state of a block, if that is canonical. A spread base goes on without a part that was not.
+    pub(crate) fn check_chain(
+        &mut self,
+        state_at: impl Fn(BlockNumber) -> Result<Option<StateDigest>>,
+    ) -> Result<()> {
+        for part in self.held() {
+            let manifest = part.manifest();
+            match (manifest.state, state_at(manifest.folding.started)?) {
+                (Some(own), Some(right)) if own == right => {}
+                (None, Some(_)) if self.disk.is_read_only() => {}
+                (None, Some(right)) => part.set_state(right)?,
+                _ if part.id == PartId::TOP || manifest.parts == 1 => return Err(foreign(part.id)),
+                _ => {
+                    self.unindex(part.id);
+                    self.set_part(part.id, None);
+                    self.part_fault = Some(foreign(part.id));
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Opens the part in its directory. It must be folded at least as far as the base.
     pub(crate) fn take_in(&self, id: PartId) -> Result<()> {
         let part = Part::open(&self.disk, &self.part_dir(id), id, &self.genesis)?;
         if part.manifest().parts != self.layouts[0].parts {
             let message = format!("{id} belongs to a base with another number of parts");
-            return Err(forkwood_trees::Code::Corrupt.because(message));
+            return Err(Code::Corrupt.because(message));
         }
         let mut joining = self.writer.lock();
         if part.folding().folded < self.folded() {
             let message = format!("the base's {id} is older than its top");
-            return Err(forkwood_trees::Code::Corrupt.because(message));
+            return Err(Code::Corrupt.because(message));
         }
         joining.parts.push(Arc::new(part));
         self.admit(&mut joining);
@@ -91,4 +133,8 @@ impl Base {
         parts[id.at()] = part;
         self.parts.store(Arc::new(parts));
     }
+}
+
+fn foreign(id: PartId) -> Error {
+    Code::Corrupt.because(format!("the base's {id} has the blocks of another chain"))
 }

@@ -4,9 +4,10 @@ use super::ages::{AgeLog, PageAges, Unsettled, Written};
 use super::column::ColumnFile;
 use super::file_layout::FileLayout;
 use super::layout::{Column, Layout, PartId, Record};
-use super::manifest::{self, Folding, Manifest};
+use super::manifest::{self, Folding, Manifest, StateDigest};
 use super::short;
 use super::short_tiles::ShortTiles;
+use crate::layer::Layer;
 use forkwood_disk::{Disk, File, PAGE_BYTES};
 use forkwood_trees::{BlockNumber, Code, Field, Genesis, Result, TreeHasher, TreeId, TreeSpec};
 use parking_lot::Mutex;
@@ -225,12 +226,20 @@ impl Part {
         Ok(true)
     }
 
-    /// Notes that the fold of `block` has begun. Call it before any of its records is written.
-    pub fn start(&self, block: BlockNumber) -> Result<()> {
-        if self.folding().started >= block {
+    /// Notes that the fold of `layer` has begun. Call it before any of its records is written.
+    pub fn start(&self, layer: &Layer) -> Result<()> {
+        if self.folding().started >= layer.number() {
             return Ok(());
         }
-        self.save(|manifest| manifest.folding.started = block).map(|saved| self.show(saved))
+        let start = |manifest: &mut Manifest| {
+            (manifest.folding.started, manifest.state) = (layer.number(), Some(digest_of(layer)));
+        };
+        self.save(start).map(|saved| self.show(saved))
+    }
+
+    /// Notes the state of the block at which it has started, in a manifest that has none.
+    pub(super) fn set_state(&self, state: StateDigest) -> Result<()> {
+        self.save(|manifest| manifest.state = Some(state)).map(|saved| self.show(saved))
     }
 
     pub fn sync(&self) -> Result<()> {
@@ -240,6 +249,10 @@ impl Part {
     pub fn disk_bytes(&self) -> u64 {
         self.files.iter().map(ColumnFile::disk_bytes).sum()
     }
+}
+
+pub(super) fn digest_of(layer: &Layer) -> StateDigest {
+    StateDigest::of(layer.trees().map(|tree| layer.state(tree)))
 }
 
 fn tables<'a>(files: &'a [ColumnFile], short_tiles: &'a [ShortTiles]) -> Vec<&'a PageAges> {

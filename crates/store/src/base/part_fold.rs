@@ -5,6 +5,7 @@ use super::layout::{Layout, Record};
 use super::part::{self, Part};
 use super::patch::Purpose;
 use super::records::Changes;
+use crate::layer::Layer;
 use forkwood_disk::PAGE_BYTES;
 use forkwood_trees::{BlockNumber, Result};
 use itertools::Itertools;
@@ -17,10 +18,10 @@ pub struct PartFold<'a> {
 }
 
 impl<'a> PartFold<'a> {
-    /// Saves that the fold up to `block` has begun.
-    pub fn start(part: &'a Part, block: BlockNumber) -> Result<Self> {
-        part.start(block)?;
-        Ok(Self { part, block, written: vec![Vec::new(); part.tables().len()] })
+    /// Saves that the fold up to `last` has begun.
+    pub fn start(part: &'a Part, last: &Layer) -> Result<Self> {
+        part.start(last)?;
+        Ok(Self { part, block: last.number(), written: vec![Vec::new(); part.tables().len()] })
     }
 
     /// Makes one tree's new `tiles`, which ascend, short. Must come before its records are gathered.

@@ -401,7 +401,7 @@ impl StateCopy<'_> {
             self.borrower.link.check_open()?;
             store.base.rebuild_keys(store.base.layout(tree)?, &store.layer_set.layers)?;
         }
-        self.disown_foreign_parts(&store)?;
+        self.disown_nameless_parts(&store)?;
         let kept = layers.iter().map(|layer| layer.number());
         let summary = store.chain.read().summary();
         Ok((kept.filter(|&block| block > store.base.folded()).collect(), summary))
@@ -422,21 +422,14 @@ impl StateCopy<'_> {
         store.check_repairing((link, &self.donors), check).map(|()| store)
     }
 
-    /// A holder's parts stay where they are. One that was folded along another history, as after an
-    /// operator's override, loses its manifest, so that it is fetched again.
-    fn disown_foreign_parts(&self, store: &Stopped) -> Result<()> {
-        let (disk, chain) = (&self.options.disk, store.chain.read());
+    /// A holder's parts stay where they are, and each is compared with the chain before it is read.
+    /// One that does not say whose it is loses its manifest, so that it is fetched again.
+    fn disown_nameless_parts(&self, store: &Stopped) -> Result<()> {
+        let disk = &self.options.disk;
         for id in (1..=store.base.layouts[0].parts).map(PartId).filter(|&id| !store.base.has(id)) {
             let path = self.staging.old.base.join(id.to_string()).join(manifest::FILE_NAME);
-            let Ok(old) = Manifest::decode(&disk.read(&path).unwrap_or_default(), id) else {
-                continue;
-            };
-            // The donor may not have got as far as the part. It then has no header to compare with.
-            let is_of_this_chain = old.folding.folded >= chain.summary().next_number || {
-                let header = chain.if_canonical(old.folding.folded)?;
-                header.is_ok_and(|header| header.trees.iter().map(|tree| tree.size).eq(old.sizes))
-            };
-            if !is_of_this_chain {
+            let old = Manifest::decode(&disk.read(&path).unwrap_or_default(), id);
+            if old.is_ok_and(|old| old.state.is_none()) {
                 disk.remove(&path)?;
             }
         }

@@ -69,6 +69,7 @@ pub fn load_spread(
             sizes,
             salt,
             ages: LogEnd::default(),
+            state: None,
         };
         disk.sync_dir(&dir)?;
         disk.write_atomic(&dir.join(manifest::FILE_NAME), &manifest.encode())?;

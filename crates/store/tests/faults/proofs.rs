@@ -267,3 +267,21 @@ async fn a_sound_store_proves_a_fork_that_has_reverted_padding() {
     assert_eq!(store.commit(&mut fork, vec![]).await.unwrap().number, SECOND);
     assert_eq!(store.stats().proofs_failed, 0);
 }
+
+#[tokio::test]
+async fn a_store_does_not_open_on_the_base_of_its_twin() {
+    let mut dirs = Vec::new();
+    for value in [1, 2] {
+        let (store, dir) = new_store();
+        for _ in 0..10 {
+            store.commit(&mut written(&store, set(0..8, value)).await, vec![]).await.unwrap();
+        }
+        store.prune().await.unwrap();
+        dirs.push(dir);
+    }
+    let [own, twin] = [0, 1].map(|at| dirs[at].path().join("base"));
+    std::fs::remove_dir_all(&own).unwrap();
+    std::fs::rename(twin, own).unwrap();
+    let opened = Store::open(dirs[0].path(), quick_options(dirs[0].path()));
+    assert_eq!(opened.err().map(|error| error.code), Some(Code::Corrupt));
+}

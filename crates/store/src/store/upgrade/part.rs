@@ -96,8 +96,15 @@ impl<'a> OldPart<'a> {
             files.iter().try_for_each(File::sync)?;
         }
         let OldManifest { part, parts, folding, ref sizes } = self.manifest;
-        let manifest =
-            Manifest { part, parts, folding, sizes: sizes.clone(), salt, ages: LogEnd::default() };
+        let manifest = Manifest {
+            part,
+            parts,
+            folding,
+            sizes: sizes.clone(),
+            salt,
+            ages: LogEnd::default(),
+            state: None,
+        };
         Ok(disk.write_atomic(&to.join(manifest::FILE_NAME), &manifest.encode())?)
     }
 

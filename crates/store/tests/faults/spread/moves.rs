@@ -174,3 +174,20 @@ async fn a_holder_turns_from_an_archive_to_another_donor() {
     cluster.holds(4, &[2, 4, 6, 8]).await;
     cluster.net.dissolve().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_holder_does_not_serve_the_parts_that_it_has_of_another_chain() {
+    let (mut lost, mut cluster) = (cluster(47, PATIENT).await, cluster(48, PATIENT).await);
+    lost.run_to(10).await;
+    lost.folded().await;
+    let ahead = lost.up[&4].stats().folded;
+    lost.stop_and_verify().await;
+    cluster.stop(4).await;
+    cluster.disks.insert(4, lost.disks.remove(&4).unwrap());
+    cluster.rejoin(4).await;
+    cluster.run_to(20).await;
+    assert!(cluster.up[&4].chain().oldest.number >= ahead);
+    cluster.holds(4, &[2, 4, 6, 8]).await;
+    cluster.check().await;
+    cluster.stop_and_verify().await;
+}
