@@ -239,3 +239,14 @@ fn a_voter_whose_whole_base_is_from_before_the_growth_rejoins_also_if_it_is_dama
     }
     assert_true_to_a_whole_base(&shell, CLUSTER, 8);
 }
+
+#[test]
+fn a_growth_restarts_no_voter_beside_a_dead_one_and_passes_a_drained_one() {
+    let shell = Shell::with_cluster("");
+    shell.kill("c/node-3/pid");
+    shell.ok("cluster grow --dir c --holders 3");
+    shell.ok(&format!("admin drain 2 {CLUSTER}"));
+    let mut grow = shell.command("cluster grow --dir c --holders 3").spawn().unwrap();
+    eventually("the growth ends", || grow.try_wait().unwrap().is_some());
+    assert_eq!(parts_held(&shell, CLUSTER), [0, 0, 0, 2, 2, 2, 2, 2, 2]);
+}

@@ -105,3 +105,29 @@ fn init_deals_the_parts_and_each_host_seeds_its_own() {
         .unwrap();
     shell.fails("found --config c/node-1/server.toml", &["seed-roots", "another genesis"]);
 }
+
+#[test]
+fn a_holder_without_a_state_says_that_its_parts_are_missing() {
+    let shell = Shell::new();
+    let [voter, holder] = support::free_addresses();
+    shell.ok(&format!("init --dir c --parts 2 --voters {voter} --followers {holder}"));
+    let config = shell.read("c/node-2/server.toml");
+    let [monitor] = support::free_addresses();
+    let config = config.lines().filter(|line| !line.starts_with("monitor"));
+    let config = config.fold(format!("monitor = \"{monitor}\"\n"), |all, line| all + line + "\n");
+    shell.write("c/node-2/server.toml", config);
+    let _holder = shell.serve("c/node-2");
+    let mut metrics = String::new();
+    support::eventually("it gives its metrics", || {
+        use std::io::{Read, Write};
+        std::net::TcpStream::connect(&monitor).is_ok_and(|mut monitor| {
+            monitor.write_all(b"GET /metrics HTTP/1.0\r\nHost: localhost\r\n\r\n").unwrap();
+            monitor.read_to_string(&mut metrics).is_ok()
+        })
+    });
+    let missing = metrics.lines().find(|line| line.starts_with("forkwood_missing_parts"));
+    assert!(
+        missing.is_some_and(|line| line.ends_with(" 4") || line.ends_with(" 4.0")),
+        "{metrics}"
+    );
+}

@@ -53,6 +53,9 @@ impl Node {
         add_counters(&mut status, counters);
         if let Ok(store) = self.replica.store() {
             add_store(&mut status, &store);
+        } else {
+            let holds = self.config.spread.iter().flat_map(|spread| &spread.holds);
+            status.missing_parts = holds.map(|part| part.0.into()).collect();
         }
         status
     }

@@ -201,9 +201,16 @@ impl Growth {
                 return Ok(());
             }
             bar.set_position((all - older.len()) as u64);
-            bar.set_message(format!("Waiting for servers {:?}", Vec::from_iter(older.keys())));
+            // A voter that restarts beside a dead one waits for it, and the cluster with it.
+            let voters = self.client.servers().into_iter().filter(|server| server.voter);
+            let needed = voters.map(|server| ServerId(server.id)).chain(older.keys().copied());
+            let down =
+                BTreeSet::from_iter(needed.filter(|id| !statuses.get(id).is_some_and(is_up)));
+            let awaited =
+                if down.is_empty() { older.keys().collect() } else { Vec::from_iter(&down) };
+            bar.set_message(format!("Waiting for servers {awaited:?}"));
             if let Hosts::Local(cluster) = &self.hosts {
-                for &id in older.keys().filter(|&&id| cluster.pid(id).is_none()) {
+                for &id in down.iter().filter(|&&id| cluster.pid(id).is_none()) {
                     if !started.contains(&id) {
                         cluster.start(id)?;
                         started.push(id);
@@ -212,6 +219,7 @@ impl Growth {
             }
             restarting.take_if(|id| !older.contains_key(id));
             if restarting.is_none()
+                && down.is_empty()
                 && let Some(id) = next_to_restart(&older, &statuses)
             {
                 restarting = Some(id);
@@ -269,23 +277,25 @@ impl Growth {
     }
 }
 
+fn is_up(status: &ServerStatus) -> bool {
+    status.ready || status.draining && !status.joining && status.leader.is_some()
+}
+
 /// An archive keeps its whole base. It is one if it has a history, whatever its config says.
 fn has_let_go(status: &ServerStatus, place: &Spread) -> bool {
     let kept = place.holds.iter().map(|part| u32::from(part.0));
     let is_spread = !status.counters.contains_key(WHOLE_BASE_IS_SPARE);
     !status.archived.is_empty()
-        || status.ready && is_spread && kept.eq(status.parts.iter().copied())
+        || is_up(status) && is_spread && kept.eq(status.parts.iter().copied())
 }
 
-/// A server whose whole base the holders can replace, the leader last. None while any is down.
+/// A server whose whole base the holders can replace, the leader last.
 fn next_to_restart(
     older: &Places,
     statuses: &BTreeMap<ServerId, ServerStatus>,
 ) -> Option<ServerId> {
-    let ready = older.keys().map(|id| statuses.get(id).filter(|status| status.ready));
-    let ready: Vec<_> = ready.collect::<Option<_>>()?;
-    let whole =
-        ready.into_iter().filter_map(|it| Some((it, *it.counters.get(WHOLE_BASE_IS_SPARE)?)));
+    let older = older.keys().filter_map(|id| statuses.get(id));
+    let whole = older.filter_map(|it| Some((it, *it.counters.get(WHOLE_BASE_IS_SPARE)?)));
     let (next, is_spare) =
         whole.min_by_key(|(it, is_spare)| (it.role == "leader", *is_spare == 0))?;
     (is_spare == 1).then_some(ServerId(next.id))
