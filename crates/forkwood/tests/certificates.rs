@@ -4,6 +4,7 @@ mod support;
 
 use forkwood_client::{Client, ClientConfig};
 use forkwood_trees::Code;
+use std::time::Duration;
 use support::{CLUSTER, Shell, eventually};
 
 fn succeeds(shell: &Shell, line: &str) -> bool {
@@ -58,6 +59,29 @@ fn a_revoked_client_loses_its_connection_and_is_told_why_until_it_has_a_new_iden
         shell.write(&format!("c/clients/leaked/leaked.{ending}"), fresh);
     }
     eventually("the client has its new certificate", || tip().is_ok());
+}
+
+#[test]
+fn a_revoked_server_gets_no_block_on_a_link_that_the_others_dialled() {
+    let shell = Shell::with_cluster("");
+    shell.ok(&format!("admin hand-over 1 {CLUSTER}"));
+    shell.commit_blocks(CLUSTER, 1..=1);
+    for file in ["c/node-1/server.toml", "c/node-2/server.toml"] {
+        shell.write(file, format!("revoked = [\"node-3\"]\n{}", shell.read(file)));
+    }
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let config = ClientConfig::load(shell.path("c/client.toml")).unwrap();
+    let client = runtime.block_on(Client::connect(&config)).unwrap();
+    let commit = async || client.on(1).fork(None).await?.commit(vec![]).await;
+    // The list takes two seconds to apply.
+    std::thread::sleep(Duration::from_secs(5));
+    eventually("the other two commit", || runtime.block_on(commit()).is_ok());
+    let tip_of = |id| runtime.block_on(client.status_of(id)).unwrap().tip;
+    std::thread::sleep(Duration::from_secs(1));
+    assert_eq!(tip_of(3), 1);
+
+    shell.kill("c/node-2/pid");
+    assert!(runtime.block_on(commit()).is_err(), "the revoked voter made a majority");
 }
 
 #[test]

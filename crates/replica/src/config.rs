@@ -39,6 +39,11 @@ pub struct Member {
     pub role: Role,
 }
 
+/// Is shown the certificate of a peer that was dialled. It refuses the connection, or gives a
+/// future that says when, and why, the connection must end.
+pub type AdmitPeer = std::sync::Arc<dyn Fn(&[u8]) -> std::io::Result<Expulsion> + Send + Sync>;
+pub type Expulsion = futures::future::BoxFuture<'static, &'static str>;
+
 pub type TuneSocket = fn(&tokio::net::TcpStream) -> std::io::Result<()>;
 
 #[derive(Clone)]
@@ -57,6 +62,8 @@ pub struct ReplicaConfig {
     pub dial: BTreeMap<ServerId, String>,
     /// `None` dials without TLS.
     pub tls: Option<std::sync::Arc<rustls::ClientConfig>>,
+    /// `None` admits every peer that TLS does.
+    pub admit_peer: Option<AdmitPeer>,
     /// Sets the options of each connection that this server dials.
     pub tune_socket: TuneSocket,
     pub store: forkwood_store::Options,
@@ -85,6 +92,7 @@ impl ReplicaConfig {
             members,
             dial: BTreeMap::new(),
             tls: None,
+            admit_peer: None,
             tune_socket: |tcp| tcp.set_nodelay(true),
             store: Default::default(),
             leader_lease: Duration::from_millis(500),

@@ -55,7 +55,7 @@ mod submit;
 mod unsettled;
 mod voter;
 
-pub use config::{Member, ReplicaConfig, Role, default_voters_file};
+pub use config::{AdmitPeer, Member, ReplicaConfig, Role, default_voters_file};
 pub use founding::{found, found_with};
 pub use load_reports::LoadReport;
 pub use peer::{ENTRY_BYTES_HEADER, RPC_MARK};

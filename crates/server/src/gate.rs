@@ -3,6 +3,7 @@
 use crate::ServerConfig;
 use crate::credentials::{Identity, Revoked};
 use forkwood_proto::{Reloading, in_file, wire::Socket};
+use forkwood_replica::AdmitPeer;
 use forkwood_trees::Result;
 use std::{
     collections::BTreeSet,
@@ -65,9 +66,24 @@ impl Gate {
         if self.is_revoked(&identity.name) {
             (identity.roles, identity.is_revoked) = (Vec::new(), true);
         }
-        let expires = tls.own.expires.into_iter().chain(identity.expires).min();
-        let pass = Pass { gate: self.clone(), name: identity.name.clone(), expires };
+        let pass = self.pass(&tls, &identity);
         Ok((identity, pass, socket))
+    }
+
+    /// The same test for the peers that this server dials, since the leader dials its voters.
+    pub fn for_dialling(self: Arc<Self>) -> AdmitPeer {
+        Arc::new(move |certificate| {
+            let identity = Identity::from_certificate(certificate);
+            if self.is_revoked(&identity.name) {
+                return Err(io::Error::other(format!("{:?} is revoked", identity.name)));
+            }
+            Ok(Box::pin(self.pass(&self.tls.current(), &identity).until_void()))
+        })
+    }
+
+    fn pass(self: &Arc<Self>, tls: &Tls, other: &Identity) -> Pass {
+        let expires = tls.own.expires.into_iter().chain(other.expires).min();
+        Pass { gate: self.clone(), name: other.name.clone(), expires }
     }
 
     fn is_revoked(&self, name: &str) -> bool {

@@ -53,7 +53,7 @@ type Failure = Box<dyn Error + Send + Sync>;
 
 pub(crate) struct Listener {
     tcp: TcpListener,
-    tls: Option<Arc<Gate>>,
+    pub tls: Option<Arc<Gate>>,
 }
 
 impl Listener {

@@ -4,6 +4,7 @@ use crate::{
     ServerConfig,
     calls::Router,
     forks::LiveFork,
+    gate::Gate,
     listener::Listener,
     monitor,
     node::Node,
@@ -57,6 +58,7 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     let (sender, published_writes) = mpsc::channel(PUBLISHED_BLOCKS_QUEUED);
     let mut replica_config = config.replica_config()?;
     replica_config.store.published_writes = Some(sender);
+    replica_config.admit_peer = listener.tls.clone().map(Gate::for_dialling);
     let mut shutdown = std::pin::pin!(shutdown);
     // Opening may upgrade the store or build its indexes, and can be cut short at any point.
     let replica = tokio::select! {

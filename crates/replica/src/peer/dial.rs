@@ -1,10 +1,16 @@
 //! Opening connections to one peer, bare or for gRPC.
 
-use crate::config::TuneSocket;
+use crate::config::{AdmitPeer, Expulsion, TuneSocket};
 use hyper_util::rt::TokioIo;
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
+    io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
     time::timeout,
 };
@@ -25,6 +31,7 @@ pub(super) struct Dialer {
     /// `host:port`.
     pub address: String,
     pub tls: Option<Arc<rustls::ClientConfig>>,
+    pub admit: Option<AdmitPeer>,
     pub tune: TuneSocket,
 }
 
@@ -36,7 +43,11 @@ impl Dialer {
         let host = self.address.rsplit_once(':').map_or("", |(host, _)| host);
         let name = host.trim_matches(['[', ']']).to_owned().try_into().map_err(io::Error::other)?;
         let handshake = TlsConnector::from(tls).connect(name, tcp);
-        Ok(Box::new(timeout(HANDSHAKE_TIMEOUT, handshake).await??))
+        let socket = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+        let Some(admit) = self.admit else { return Ok(Box::new(socket)) };
+        let certificate = socket.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let expulsion = Ok(admit(certificate.ok_or(io::ErrorKind::InvalidData)?)?);
+        Ok(Box::new(Admitted { socket, expulsion }))
     }
 
     /// It connects when it is first used, and again after a break, on the current runtime.
@@ -52,5 +63,56 @@ impl Dialer {
             async { connecting.await.map(TokioIo::new) }
         };
         Ok(endpoint.connect_with_connector_lazy(tower::service_fn(connect)))
+    }
+}
+
+/// A connection whose reads fail once its peer is expelled. Each user always has a read waiting,
+/// and drops the connection when that fails.
+struct Admitted<S> {
+    socket: S,
+    expulsion: Result<Expulsion, &'static str>,
+}
+
+impl<S: Socket> AsyncRead for Admitted<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        into: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        if let Ok(Poll::Ready(why)) = self.expulsion.as_mut().map(|it| it.as_mut().poll(cx)) {
+            self.expulsion = Err(why);
+        }
+        self.expulsion.as_ref().map_err(|&why| io::Error::other(why))?;
+        Pin::new(&mut self.socket).poll_read(cx, into)
+    }
+}
+
+impl<S: Socket> AsyncWrite for Admitted<S> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        slices: &[io::IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write_vectored(cx, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(cx)
     }
 }

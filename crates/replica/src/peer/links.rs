@@ -207,6 +207,7 @@ impl Links {
         Dialer {
             address: link.address.clone(),
             tls: self.config.tls.clone(),
+            admit: self.config.admit_peer.clone(),
             tune: self.config.tune_socket,
         }
     }

@@ -159,8 +159,12 @@ mod tests {
     #[tokio::test]
     async fn an_idle_caller_asks_for_a_sign_of_life_and_does_not_hang_up() {
         let peer = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let dialer =
-            Dialer { address: peer.local_addr().unwrap().to_string(), tls: None, tune: |_| Ok(()) };
+        let dialer = Dialer {
+            address: peer.local_addr().unwrap().to_string(),
+            tls: None,
+            admit: None,
+            tune: |_| Ok(()),
+        };
         let _idle = RpcConnection::start(dialer, <_>::default(), &Handle::current());
         let (mut socket, _) = peer.accept().await.unwrap();
         assert_eq!(socket.read_u8().await.unwrap(), RPC_MARK);
