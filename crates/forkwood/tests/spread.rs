@@ -116,7 +116,7 @@ fn a_holder_without_a_state_says_that_its_parts_are_missing() {
     let config = config.lines().filter(|line| !line.starts_with("monitor"));
     let config = config.fold(format!("monitor = \"{monitor}\"\n"), |all, line| all + line + "\n");
     shell.write("c/node-2/server.toml", config);
-    let _holder = shell.serve("c/node-2");
+    let mut holder = shell.serve("c/node-2");
     let mut metrics = String::new();
     support::eventually("it gives its metrics", || {
         use std::io::{Read, Write};
@@ -125,6 +125,7 @@ fn a_holder_without_a_state_says_that_its_parts_are_missing() {
             monitor.read_to_string(&mut metrics).is_ok()
         })
     });
+    assert!(holder.wait().unwrap().success());
     let missing = metrics.lines().find(|line| line.starts_with("forkwood_missing_parts"));
     assert!(
         missing.is_some_and(|line| line.ends_with(" 4") || line.ends_with(" 4.0")),
