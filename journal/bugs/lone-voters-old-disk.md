@@ -29,5 +29,11 @@ cluster as it was, and no rule that lets that cluster start can stop them. The m
 `the_first_three_of_seven_with_old_disks_wait`, `no_voter_is_added_until_the_others_can_record_it` and
 `a_damaged_voters_file_is_not_taken_for_none_and_is_written_again`. All failed before the fix.
 
+**The model** can start before the newcomers are named, lets a lone voter elect itself, and lets removed servers lose anything. Without the fix it finds this bug, the one of two in five, and
+[removed-voter-vouches](removed-voter-vouches.md); with the file rolled back it finds this one again, and not the last. It grows a cluster by several voters in one step, and has no room for seven.
+It showed two more things. A new machine that has caught up but not yet written its file, and then gets the old machine's data, is unprotected; the model assumes that moment away. And if half of the old voters or more leave in
+one step, and only they and the leader have the last step when the leader loses it, nobody can be elected: they refuse every shorter log, and cannot campaign. That takes a replacement among two
+voters, or two commands that merge into one step. It loses nothing, and stands.
+
 **Cost.** One small synced file for each change of members. Its directory must be writable before a voter can be added, so the systemd unit and the compose file
 allow that. Founding anew under the same name, after a change of voters, needs the file deleted. `Standing` has a new field. No stored format changes.

@@ -70,10 +70,15 @@ impl Client {
 
     /// `Drain` and `SkipCatchUp` act on the server that is asked, so send them with [`Client::on`].
     pub async fn administer(&self, command: AdminCommand) -> Result<()> {
-        if matches!(command, AdminCommand::Drain(_) | AdminCommand::SkipCatchUp(_)) {
-            self.require_one_server()?;
-        }
-        let attempt = rand::random::<[u8; 16]>().into();
+        let required = match command {
+            AdminCommand::Drain(_) => self.require_one_server().map(|_| Vec::new())?,
+            AdminCommand::SkipCatchUp(_) => {
+                self.status_of(self.require_one_server()?).await?.skip_attempt
+            }
+            _ => Vec::new(),
+        };
+        let attempt =
+            if required.is_empty() { rand::random::<[u8; 16]>().into() } else { required };
         let request = proto::AdminRequest { command: Some(command), attempt };
         let sent = self.on_first(Purpose::Admin, |turn| unary(turn, "Administer", &request)).await;
         sent.map(|proto::Empty {}| ()).map_err(Failed::for_a_change)

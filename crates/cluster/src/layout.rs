@@ -1,7 +1,8 @@
 //! The directory that holds a cluster's configs and certificates.
 //!
 //! ```text
-//! authority/     ca.pem and ca.key, which issue the rest and never go to a server
+//! authority/     ca.pem and ca.key, which issue the rest and never go to a server, and
+//!                last-id, the highest id that a server was given
 //! node-K/        all that server K needs: server.toml, genesis.toml and its certificate
 //! client.toml    an admin's client config, with its certificate beside it
 //! ```
@@ -22,6 +23,8 @@ pub const SERVER_FILE: &str = "server.toml";
 pub const GENESIS_FILE: &str = "genesis.toml";
 /// Beside the genesis of a seeded, spread base: it spares a server hashing the others' parts.
 pub const ROOTS_FILE: &str = "seed-roots";
+
+const LAST_ID_FILE: &str = "authority/last-id";
 
 /// What a server that joins is to hold. By default, nothing of a spread base.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -158,7 +161,8 @@ impl Layout {
         let mut configs = self.server_ids()?.into_iter().rev().map(|id| self.server_config(id));
         let template = configs.find(|config| !config.as_ref().is_ok_and(|config| config.archive));
         let mut config = template.context("the directory has only archives")??;
-        let member = Member { id: ServerId(newest.0 + 1), address, role };
+        let id = ServerId(newest.0.max(self.last_id()?) + 1);
+        let member = Member { id, address, role };
         config.members.retain(|other| other.role == Role::Voter && other.address != member.address);
         config.members.push(member.clone());
         (config.id, config.listen) = (member.id, None);
@@ -206,7 +210,17 @@ impl Layout {
         Ok(Authority::open(&self.dir.join("authority"))?)
     }
 
+    /// A server's directory may have moved to its host. 0 in a directory from before this file.
+    fn last_id(&self) -> Result<u64> {
+        let path = self.dir.join(LAST_ID_FILE);
+        match fs::read_to_string(&path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(0),
+            text => text?.trim().parse().with_context(|| path.display().to_string()),
+        }
+    }
+
     fn write_server(&self, authority: &Authority, mut config: ServerConfig) -> Result<()> {
+        write(&self.dir.join(LAST_ID_FILE), &format!("{}\n", config.id.0.max(self.last_id()?)))?;
         let dir = self.server_dir(config.id);
         let name = format!("node-{}", config.id);
         let (host, _port) = config.member()?.address.rsplit_once(':').context("no port")?;

@@ -22,7 +22,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 pub async fn run(node: &Host, attempt: AttemptId, command: AdminCommand) -> Result<()> {
     if command == AdminCommand::SkipCatchUp {
-        return skip_catch_up(node);
+        return skip_catch_up(node, attempt);
     }
     let leader_before = node.within(LEADER_TIMEOUT, current_leader(node)).await?;
     let order = Order { attempt, command, leader_before };
@@ -57,11 +57,21 @@ async fn current_leader(node: &Host) -> Result<ServerId> {
     Ok(node.leader_other_than(None).await.node_id)
 }
 
-fn skip_catch_up(node: &Host) -> Result<()> {
+fn skip_catch_up(node: &Host, attempt: AttemptId) -> Result<()> {
     let run = node.run()?;
+    let mut progress = node.progress.lock();
+    if progress.skipped_by == Some(attempt) {
+        return Ok(());
+    }
     if run.is_caught_up() {
         return Err(Code::InvalidArgument.because("this voter has caught up already"));
     }
+    if progress.skip_attempt != Some(attempt) {
+        let why = "that override may be for an earlier wait; its attempt must be the \
+                   `skip_attempt` in this voter's present status";
+        return Err(Code::InvalidArgument.because(why));
+    }
+    (progress.skipped_by, progress.skip_attempt) = (Some(attempt), Some(AttemptId(rand::random())));
     tracing::warn!("an operator lets this voter go on with only the peers that it hears");
     node.skip_catch_up.store(true, Ordering::SeqCst);
     Ok(())

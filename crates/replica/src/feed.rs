@@ -9,15 +9,23 @@ use crate::{
     relay,
 };
 use forkwood_trees::{Code, Result, ServerId};
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-/// A relay answers at least this often, with or without entries.
+/// A relay answers at least this often, with or without entries, and at least once in a lease.
 const POLL: Duration = Duration::from_millis(250);
 const TIMEOUT: Duration = Duration::from_millis(650);
+/// How long a follower waits for a silent voter whose log may reach back, before it copies the state.
+/// That ends its forks, and leaves a gap in an archive for good.
+const PATIENCE: Duration = Duration::from_secs(2);
+const ARCHIVE_PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 pub async fn run(node: Arc<Host>) {
     let mut wanted = node.applier.wanted.subscribe();
+    let mut short_since = None;
     loop {
         let behind = wanted.wait_for(|wanted| *wanted > node.applier.applied()).await.map(drop);
         behind.expect("the sender is part of this node");
@@ -25,7 +33,7 @@ pub async fn run(node: Arc<Host>) {
         // A store that replaces this one may be at another position.
         let mut stores = node.applier.store.subscribe();
         let stalled = tokio::select! {
-            moving = step(&node), if node.applier.applied() > 0 => !moving,
+            moving = step(&node, &mut short_since), if node.applier.applied() > 0 => !moving,
             _ = stores.changed() => false,
         };
         if stalled {
@@ -34,24 +42,28 @@ pub async fn run(node: Arc<Host>) {
     }
 }
 
-/// Gets the next entries from the best peer that has them. False if there is none.
-async fn step(node: &Arc<Host>) -> bool {
+/// Gets the next entries from the best peer that has them. False if there is none. `short_since` is
+/// since when voters that have a leader have said that their logs do not reach back.
+async fn step(node: &Arc<Host>, short_since: &mut Option<Instant>) -> bool {
     let position = node.applier.position();
-    let mut too_far_behind = false;
+    let (mut is_short, mut has_leader, mut all_answer) = (false, false, true);
     for relay in relay::upstream(node) {
         match ask(node, relay, position.applied()).await {
-            Ok(Feed { entries: None, .. }) => {
-                too_far_behind |= !position.followers.contains_key(&relay)
+            Ok(Feed { entries: None, .. }) if position.followers.contains_key(&relay) => {}
+            Ok(Feed { entries: None, in_touch, .. }) => {
+                (is_short, has_leader) = (true, has_leader || in_touch);
             }
             // A peer that is just as far behind must not end the search, or each waits for the
             // other.
             Ok(feed) => {
                 if take(node, relay, feed).await {
                     node.progress.lock().too_far_behind = false;
+                    *short_since = None;
                     return true;
                 }
             }
             Err(error) => {
+                all_answer &= !position.is_voter(relay);
                 node.links.suspect(relay, &error);
                 // Reads and layers that wait on the same relay turn elsewhere at once too.
                 if node.me.role == Role::Follower {
@@ -60,7 +72,12 @@ async fn step(node: &Arc<Host>) -> bool {
             }
         }
     }
-    node.progress.lock().too_far_behind = too_far_behind;
+    *short_since = has_leader.then(|| short_since.unwrap_or_else(Instant::now));
+    let patience = if node.config.store.archive { ARCHIVE_PATIENCE } else { PATIENCE };
+    let has_waited = short_since.is_some_and(|since| since.elapsed() > patience);
+    // The cluster may need a voter's state before it can have a leader.
+    let is_urgent = node.me.role == Role::Voter;
+    node.progress.lock().too_far_behind = is_short && (all_answer || has_waited || is_urgent);
     false
 }
 
@@ -101,7 +118,7 @@ pub async fn answer(node: &Host, from: u64) -> Result<Feed> {
     if node.in_touch() {
         // Running out of time is the usual end: the reply then says only that all is well.
         let news = recent.wait_for(|recent| recent.committed() > from);
-        let _ = tokio::time::timeout(POLL, news).await;
+        let _ = tokio::time::timeout(POLL.min(node.config.leader_lease), news).await;
     }
     let (mut entries, committed) = {
         let recent = recent.borrow();

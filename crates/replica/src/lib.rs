@@ -5,7 +5,7 @@
 //!
 //! ```text
 //! replica, lifecycle, service, founding     the way in, and the answers to peers
-//! admin, voter, submit, confirm, feed       what needs Raft
+//! admin, enlist, voter, submit, confirm, feed   what needs Raft
 //! raft                                      one run of Raft, and the survey before it
 //! abridge, copy, scrub, agreement, reserve, gossip, spreading, store_peers, layers, relay
 //! directory                                 whose the data directory is
@@ -23,6 +23,7 @@ mod confirm;
 mod consensus;
 mod copy;
 mod directory;
+mod enlist;
 mod era;
 mod feed;
 mod founding;

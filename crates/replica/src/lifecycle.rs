@@ -1,15 +1,14 @@
 //! Starts a replica's tasks, and stops them.
 
 use crate::{
-    Role, agreement, confirm,
-    consensus::Action,
-    copy, directory, feed, gossip,
+    Role, agreement, confirm, copy, directory,
+    enlist::enlist,
+    feed, gossip,
     node::{Node, blocking},
     raft::Host,
     relay, reserve, scrub,
     spreading::open_as_configured,
     store_peers::lacks_history,
-    submit::submit,
     voter,
 };
 use forkwood_store::{OpenError, Store, finish_copy};
@@ -19,7 +18,6 @@ use tokio::time::{sleep, timeout};
 
 const SYNC_EVERY: Duration = Duration::from_millis(500);
 const DISK_CHECK_EVERY: Duration = Duration::from_millis(100);
-const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const LAST_ENTRY_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn start(node: Arc<Host>) -> Result<()> {
@@ -96,8 +94,8 @@ async fn become_current(node: Arc<Host>) {
         node.applier.reach(1).await;
         stores.mark_unchanged();
         node.applier.reach(node.read_index.count().await).await;
-        while !listed {
-            listed = enlist(&node).await;
+        if !std::mem::replace(&mut listed, true) {
+            enlist(&node).await;
         }
         wait_for_holders(&node).await;
         {
@@ -123,23 +121,6 @@ async fn wait_for_holders(node: &Node) {
         has_waited = true;
         sleep(DISK_CHECK_EVERY).await;
     }
-}
-
-/// A follower joins by being started. Once removed, it stays out until it is started again.
-async fn enlist(node: &Host) -> bool {
-    let id = node.me.id;
-    let address = node.me.address.clone();
-    let position = node.applier.position();
-    if position.voters.get_node(&id).is_some() {
-        let why = format!("it is set up as a follower, but the cluster has a voter with id {id}");
-        node.halt(Code::InvalidArgument.because(why));
-    } else if position.followers.get(&id) == Some(&address)
-        || submit(node, Action::AddFollower { id, address }).await.is_ok()
-    {
-        return true;
-    }
-    sleep(RETRY_PAUSE).await;
-    false
 }
 
 /// A follower has no log, so this bounds what it must fetch again after a power loss.

@@ -11,7 +11,7 @@ use crate::{
     roster::HeardRoster,
     unsettled::Unsettled,
 };
-use forkwood_trees::{Code, Error, Result, ServerId};
+use forkwood_trees::{AttemptId, Code, Error, Result, ServerId};
 use parking_lot::Mutex;
 use std::{
     collections::BTreeSet,
@@ -61,6 +61,11 @@ pub struct Progress {
     pub too_far_behind: bool,
     /// A voter's log has reached its floor.
     pub may_vote: bool,
+    /// The attempt that an override must have. It is new for each run of Raft and after each
+    /// override, so that no late copy of one can end a later wait.
+    pub skip_attempt: Option<AttemptId>,
+    /// That of the last override.
+    pub skipped_by: Option<AttemptId>,
     /// The store has been current once.
     pub current: bool,
     /// Whether any store has caught up since this process started.
@@ -187,9 +192,10 @@ impl Node {
         let leader = *self.leader.borrow();
         let log = self.log.lock().clone();
         let (phase, reason) = self.phase();
-        let (relay, copied_bytes, has_joined) = {
+        let (relay, copied_bytes, has_joined, skip_attempt) = {
             let progress = self.progress.lock();
-            (progress.relay, progress.copied_bytes, progress.has_joined)
+            let skip_attempt = progress.skip_attempt.filter(|_| !progress.may_vote);
+            (progress.relay, progress.copied_bytes, progress.has_joined, skip_attempt)
         };
         ReplicaStatus {
             id: self.me.id,
@@ -206,6 +212,7 @@ impl Node {
             relay: relay.filter(|_| self.me.role == Role::Follower),
             peer_bytes_sent: self.links.sent_bytes.load(Ordering::Relaxed),
             copied_bytes,
+            skip_attempt,
         }
     }
 

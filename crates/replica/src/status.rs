@@ -55,6 +55,8 @@ pub struct ReplicaStatus {
     pub peer_bytes_sent: u64,
     /// Payload received for state copies since the start.
     pub copied_bytes: u64,
+    /// On a voter that has not caught up: the attempt that [`AdminCommand::SkipCatchUp`] must have.
+    pub skip_attempt: Option<AttemptId>,
 }
 
 /// Any server takes these. All but `SkipCatchUp` get one verdict in the log.
@@ -69,7 +71,8 @@ pub enum AdminCommand {
     /// Moves the leadership, by default to any voter that is caught up and healthy.
     HandOver { to: Option<ServerId> },
     /// Lets the server that takes this command vote with only the peers that it hears now.
-    /// **Can lose acknowledged blocks**, if that server's disk is old or empty.
+    /// **Can lose acknowledged blocks**, if that server's disk is old or empty. Its attempt is the
+    /// server's [`ReplicaStatus::skip_attempt`].
     SkipCatchUp,
 }
 

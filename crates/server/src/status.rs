@@ -48,6 +48,7 @@ impl Node {
             hash_kernel: format!("{:?}", forkwood_trees::HashKernel::in_use()),
             version: self.config.build.unwrap_or(env!("CARGO_PKG_VERSION")).into(),
             pid: std::process::id(),
+            skip_attempt: replica.skip_attempt.iter().flat_map(|it| it.0.to_be_bytes()).collect(),
             ..ServerStatus::default()
         };
         add_counters(&mut status, counters);

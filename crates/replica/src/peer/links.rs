@@ -131,6 +131,15 @@ impl Links {
         Ok(self.heed(reply)?.into_inner().data)
     }
 
+    /// The address that another server with this one's id gives as its own, if one answers there.
+    pub async fn namesake_at(&self, address: &str, timeout: Duration) -> Result<String> {
+        let id = self.config.id;
+        let config =
+            ReplicaConfig { dial: [(id, address.into())].into(), ..(*self.config).clone() };
+        let links = Self::new(config.into(), self.position.clone(), self.runtime.clone());
+        links.call(id, Lane::Control, &Request::Address, timeout).await
+    }
+
     /// A call at a fraction of the cost, for those that are small and many. It has no deadline.
     pub async fn ask(&self, to: ServerId, request: &Request) -> Result<Bytes> {
         let answer = self.rpc_connection(to)?.call(self.envelope(to, request)).await;

@@ -67,6 +67,8 @@ pub enum Request {
     Roster,
     /// `Option<Bytes>`: the whole request's reply, or `None` if the receiver lacks some steps.
     Abridged(Abridged),
+    /// The receiver's own, by its config: `String`.
+    Address,
 }
 
 /// A [`Request::Submit`] or [`Request::Append`] whose published blocks lack their steps.

@@ -53,6 +53,8 @@ pub struct Incarnation {
     pub recorded: Mutex<Voters>,
     /// Held by the leader from its check of a change of members to the verdict.
     pub change_turn: tokio::sync::Mutex<()>,
+    /// When a command on this leader last waited for each server that is being added.
+    pub awaited: Mutex<HashMap<ServerId, Instant>>,
     /// The log's first this many entries are known to be committed.
     pub committed: AtomicU64,
     /// Until then, the log is kept for a peer that is copying a state.
@@ -105,6 +107,7 @@ impl Incarnation {
             files,
             answers: Mutex::default(),
             callers: Mutex::default(),
+            awaited: Mutex::default(),
             recorded: Mutex::new(recorded.unwrap_or_default()),
             change_turn: tokio::sync::Mutex::default(),
             committed: AtomicU64::new(0),

@@ -17,7 +17,7 @@ pub use survey::Floor;
 pub use witnesses::Witnesses;
 
 use crate::{ReplicaConfig, consensus::Types, era, node::Node};
-use forkwood_trees::{Code, Error, Result, ServerId};
+use forkwood_trees::{AttemptId, Code, Error, Result, ServerId};
 use network::Network;
 use openraft::{LogIdOptionExt, RaftLogReader, SnapshotPolicy, storage::RaftLogStorage};
 use parking_lot::Mutex;
@@ -45,6 +45,7 @@ impl Host {
     /// Returns the run before.
     pub fn replace_run(&self, run: Option<Arc<Incarnation>>) -> Option<Arc<Incarnation>> {
         self.progress.lock().may_vote = false;
+        self.progress.lock().skip_attempt = Some(AttemptId(rand::random()));
         *self.log.lock() = run.as_ref().map(|run| run.log.clone());
         std::mem::replace(&mut self.run.lock(), run)
     }

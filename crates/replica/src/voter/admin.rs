@@ -219,11 +219,18 @@ async fn bring_up(node: &Host, run: &Incarnation, id: ServerId, address: &str) -
             added.map_err(|error| Code::Unavailable.because(error.to_string()))?;
         }
     }
-    while !is_fit(node, run, id, probe::TIMEOUT).await? {
+    loop {
+        run.awaited.lock().insert(id, Instant::now());
+        let is_ready = is_fit(node, run, id, probe::TIMEOUT).await;
+        if run.voters(node).get_node(&id).is_none() {
+            return Err(invalid(format!("server {id} was removed while it caught up")));
+        }
+        if is_ready? {
+            return Ok(());
+        }
         run.confirmed_count().await?;
         tokio::time::sleep(CHECK_EVERY).await;
     }
-    Ok(())
 }
 
 async fn check_address(node: &Host, run: &Incarnation, id: ServerId, address: &str) -> Result<()> {

@@ -108,24 +108,31 @@ fn acknowledged(run: &Incarnation) -> Result<BTreeMap<ServerId, Option<LogId>>> 
 
 /// A survey of all voters waits for a server that is being added too, so one whose addition was
 /// given up must not stay a member for ever. Never returns.
-pub async fn dismiss_silent_newcomers(node: &Host, raft: &Raft) -> Result<()> {
-    let mut silent_since = BTreeMap::new();
+pub async fn dismiss_abandoned_newcomers(
+    node: &Host,
+    run: &Incarnation,
+    raft: &Raft,
+) -> Result<()> {
     loop {
         tokio::time::sleep(NEWCOMER_TIMEOUT / 60).await;
         let position = node.applier.position();
-        let is_silent = |id: &ServerId| {
-            !position.is_voter(*id)
-                && !position.goal().voter_ids().contains(id)
-                && node.links.is_suspect(*id)
+        let is_newcomer = |id: &ServerId| {
+            raft.is_leader() && !position.is_voter(*id) && !position.goal().voter_ids().contains(id)
         };
-        let silent = position.voters.nodes().map(|(id, _)| *id).filter(is_silent);
-        let since = |id| (id, silent_since.get(&id).copied().unwrap_or_else(Instant::now));
-        silent_since = silent.map(since).collect();
-        for (&id, since) in &silent_since {
-            if raft.is_leader() && since.elapsed() > NEWCOMER_TIMEOUT {
-                tracing::warn!(server = id.0, "giving up on a server that was to become a voter");
-                let change = MemberChange { add: None, remove: Some(id) };
-                let attempt = AttemptId(rand::random());
+        let newcomers = position.voters.nodes().map(|(id, _)| *id).filter(is_newcomer);
+        let abandoned = {
+            let mut awaited = run.awaited.lock();
+            let since = |id| (id, awaited.get(&id).copied().unwrap_or_else(Instant::now));
+            *awaited = newcomers.map(since).collect();
+            awaited.iter().find(|(_, at)| at.elapsed() > NEWCOMER_TIMEOUT).map(|(id, _)| *id)
+        };
+        if let Some(id) = abandoned {
+            tracing::warn!(server = id.0, "giving up on a server that was to become a voter");
+            let change = MemberChange { add: None, remove: Some(id) };
+            let attempt = AttemptId(rand::random());
+            // A command that has just made it a voter must not be undone.
+            let _turn = run.change_turn.lock().await;
+            if !node.applier.position().goal().voter_ids().contains(&id) {
                 let _tried_again = submit(node, Action::ChangeMembers { attempt, change }).await;
             }
         }

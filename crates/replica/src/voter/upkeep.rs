@@ -31,7 +31,7 @@ pub async fn run(node: &Host, run: &Incarnation, raft: &Raft) -> Result<Infallib
         record_voters(node, run),
         chores(node, run, raft),
         reconfigure::run(node, run, raft),
-        reconfigure::dismiss_silent_newcomers(node, raft),
+        reconfigure::dismiss_abandoned_newcomers(node, run, raft),
     )?;
     Ok(never)
 }

@@ -94,3 +94,26 @@ async fn a_follower_is_not_sent_the_steps_of_commits_that_lost_their_race() {
         assert_eq!(cluster.status(follower).copied_bytes, 0);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_copies_nothing_for_one_short_log_while_the_other_voters_are_away() {
+    let cluster = Cluster::founded(3, 1, |_| {}).await;
+    let (short, follower) = (ServerId(1), ServerId(4));
+    cluster.start_all(1..=4).await;
+    cluster.shut_down(follower).await;
+    cluster.commit(short).await;
+    let header = cluster.commit(short).await;
+    cluster.assert_all_at(&header).await;
+    cluster.wipe(short).await;
+    cluster.start_all([short]).await;
+    for id in cluster.ids() {
+        cluster.kill(id).await;
+    }
+    for id in [short, follower] {
+        cluster.start(id).await;
+    }
+    assert!(cluster.replica(follower).current().await.is_err());
+    cluster.start_all([2, 3]).await;
+    cluster.assert_all_at(&header).await;
+    assert_eq!(cluster.status(follower).copied_bytes, 0);
+}

@@ -146,3 +146,41 @@ async fn a_voter_is_judged_and_listed_at_the_address_that_it_was_added_with() {
     cluster.current(ServerId(2)).await;
     assert_eq!(cluster.replica(ServerId(2)).members()[2].address, "moved.invalid:1");
 }
+
+/// Server 4 answers, but cannot copy the state. Returns once the leader has made it a member.
+async fn until_it_is_a_learner(cluster: &Cluster) {
+    let applied = cluster.status(ServerId(1)).applied_entries;
+    cluster.wire.cut_calls(&[ServerId(4)], &[1, 2, 3].map(ServerId));
+    cluster.start(ServerId(4)).await;
+    cluster.until("it is added", || cluster.status(ServerId(1)).applied_entries > applied).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removing_a_newcomer_ends_the_command_that_adds_it() {
+    let cluster = Cluster::of(3).await;
+    let call_off = async {
+        until_it_is_a_learner(&cluster).await;
+        // An election is an entry too, and after one the server is not a member yet.
+        while cluster.admin(ServerId(1), AdminCommand::Remove { id: ServerId(4) }).await.is_err() {}
+    };
+    let addition = tokio::time::timeout(HUNG_AFTER, cluster.admin(ServerId(1), add(ServerId(4))));
+    let refusal = tokio::join!(addition, call_off).0.unwrap().unwrap_err();
+    assert!(refusal.message.contains("was removed"), "{refusal}");
+    assert_eq!(voters(&cluster, ServerId(1)).await, [1, 2, 3].map(ServerId));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_newcomer_whose_addition_failed_is_dropped_and_holds_up_no_restart() {
+    let cluster = Cluster::founded(1, 0, |_| {}).await;
+    let [voter, newcomer] = [1, 2].map(ServerId);
+    cluster.edit(voter, |config| config.voters_file = cluster.dir.path().join("missing/voters"));
+    cluster.start_all([voter]).await;
+    cluster.start(newcomer).await;
+    cluster.admin(voter, add(newcomer)).await.unwrap_err();
+    let applied = cluster.status(voter).applied_entries;
+    // The command that removes it, and the members without it.
+    cluster.until("it is dropped", || cluster.status(voter).applied_entries >= applied + 2).await;
+    cluster.kill(newcomer).await;
+    cluster.shut_down(voter).await;
+    cluster.start_all([voter]).await;
+}

@@ -129,3 +129,27 @@ async fn a_block_from_a_server_with_another_chain_is_not_logged() {
     assert_eq!(verdict.unwrap_err().code, Code::OutcomeUnknown);
     assert_eq!(cluster.commit(voter).await.parent, other.number);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_copy_of_an_override_ends_no_later_wait() {
+    let (cluster, id) = (Cluster::of(3).await, ServerId(1));
+    let restart = async || {
+        cluster.kill(id).await;
+        cluster.start(id).await;
+        cluster.until_says(id, "[3] have not answered").await;
+        cluster.status(id).skip_attempt.unwrap()
+    };
+    let skip = async |attempt| cluster.replica(id).admin(attempt, AdminCommand::SkipCatchUp).await;
+    cluster.kill(ServerId(3)).await;
+    let never_arrived = restart().await;
+    let used = restart().await;
+    skip(used).await.unwrap();
+    cluster.commit(id).await;
+    skip(used).await.unwrap();
+
+    restart().await;
+    for attempt in [used, never_arrived] {
+        assert_eq!(skip(attempt).await.unwrap_err().code, Code::InvalidArgument);
+    }
+    assert_eq!(cluster.replica(id).current().await.err().unwrap().code, Code::Unavailable);
+}

@@ -1,5 +1,6 @@
 //! Checks the catch-up rule against every order of elections, appends, changes of voters and disk
-//! losses, in small clusters. The model calls the real [`super::survey::decide`].
+//! losses, in small clusters. The model calls the real [`super::survey::decide`] and
+//! [`super::Witnesses::allow`].
 //!
 //! A request and its reply are one step; what goes stale is a candidate's or a leader's tally, and
 //! the answers that a surveyor has gathered.
@@ -33,6 +34,10 @@ enum Rule {
     WithoutTheJointStep,
     WithoutThePreviousVoters,
     WithoutSurveyingAgain,
+    /// Version 0.2.0: no voters file, and any change that a majority can commit.
+    WithoutWitnesses,
+    /// Also the whole rule, on machines whose voters file goes back in time with their data.
+    WithoutTheVotersFile,
 }
 
 #[derive(Clone, Copy)]
@@ -41,8 +46,13 @@ struct Cluster {
     old: Set,
     /// Any leader may change the voters to these.
     new: Set,
+    /// Whether the search starts before the newcomers are named, so that an old disk may lack them.
+    /// Then the voters that have left may all lose their disks too.
+    from_the_founding: bool,
     terms: u8,
     crashes: u8,
+    /// The servers that may restart.
+    crashing: Set,
     /// The servers that survey one peer at a time. For the others a survey is one step.
     stepwise: Set,
     /// The search starts after these, where it would otherwise be too large.
@@ -53,11 +63,30 @@ struct Cluster {
 impl Cluster {
     fn of(voters: u8, terms: u8, crashes: u8) -> Self {
         let old = (1 << voters) - 1;
-        Self { old, new: old, terms, crashes, stepwise: 0, opening: &[], rule: Rule::Whole }
+        let (crashing, stepwise, opening, rule) = (Set::MAX, 0, &[], Rule::Whole);
+        Self {
+            old,
+            new: old,
+            from_the_founding: false,
+            terms,
+            crashes,
+            crashing,
+            stepwise,
+            opening,
+            rule,
+        }
     }
 
     fn changing_to(self, voters: &[u8]) -> Self {
         Self { new: voters.iter().map(|id| 1 << id).sum(), ..self }
+    }
+
+    fn founded_and_changing_to(self, voters: &[u8]) -> Self {
+        Self { from_the_founding: true, ..self.changing_to(voters) }
+    }
+
+    fn with_only_founders_crashing(self) -> Self {
+        Self { crashing: self.old, ..self }
     }
 
     fn after(self, opening: &'static [&'static [Step]]) -> Self {
@@ -74,7 +103,7 @@ impl Cluster {
 
     fn sets(&self, config: Config) -> impl Iterator<Item = Set> {
         let old = (config != Config::New).then_some(self.old);
-        old.into_iter().chain((config != Config::Old).then_some(self.new))
+        old.into_iter().chain(matches!(config, Config::Joint | Config::New).then_some(self.new))
     }
 
     fn is_quorum(&self, config: Config, servers: Set) -> bool {
@@ -124,7 +153,8 @@ impl Model for Cluster {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let first = State::after_first_election(self.ids().end);
+        let config = if self.from_the_founding { Config::Founding } else { Config::Old };
+        let first = State::after_first_election(self.ids().end, config);
         let mut steps = self.opening.iter().copied().flatten();
         vec![
             steps
@@ -181,6 +211,17 @@ const CHANGE_BEGUN: &[Step] = &[append(0, 1, 1), append(0, 2, 1), append(0, 3, 1
 /// Only the leader has the last step.
 const JOINT_STEP_DONE: &[Step] = &[append(0, 1, 2), append(0, 2, 2), append(0, 3, 2), CHANGE];
 const LEAVER_ELECTED: &[&[Step]] = &[CHANGE_BEGUN, JOINT_STEP_DONE, &elect(3, [1, 2])];
+/// Of three voters, of which the third hears nothing. The change is committed.
+const TWO_REPLACED: &[&[Step]] = &[
+    &[append(0, 1, 1), CHANGE, append(0, 1, 2), CHANGE],
+    &[append(0, 1, 3), append(0, 3, 3), CHANGE, append(0, 3, 4)],
+];
+/// Of two voters. The change is committed.
+const GROWN_TO_FIVE: &[&[Step]] = &[
+    &[append(0, 1, 1), CHANGE, append(0, 1, 2), CHANGE],
+    &[append(0, 1, 3), append(0, 2, 3), CHANGE],
+    &[append(0, 2, 4), append(0, 3, 4)],
+];
 /// Of five voters. The first leader counts the second's copy of its entry.
 const HOLDER_ELECTED: &[&[Step]] = &[&[append(0, 4, 1)], &elect(4, [2, 3]), &[append(4, 3, 0)]];
 
@@ -215,6 +256,47 @@ fn nothing_is_lost_while_a_voter_is_added() {
 #[test]
 fn nothing_is_lost_while_a_voter_is_replaced() {
     Cluster::of(3, 2, crashes(1)).changing_to(&[0, 1, 3]).holds();
+}
+
+#[test]
+fn one_or_two_voters_lose_nothing() {
+    Cluster::of(2, 3, crashes(3)).holds();
+    Cluster::of(1, 2, crashes(2)).founded_and_changing_to(&[0, 1]).holds();
+    Cluster::of(2, 2, crashes(2)).founded_and_changing_to(&[1]).holds();
+    Cluster::of(2, 2, crashes(1)).founded_and_changing_to(&[0, 1, 2]).holds();
+}
+
+#[test]
+fn a_lone_voter_that_has_become_one_of_three_loses_nothing() {
+    let growth = Cluster::of(1, 2, crashes(1)).founded_and_changing_to(&[0, 1, 2]);
+    growth.holds();
+    growth.with(Rule::WithoutWitnesses).breaks(SAFE);
+    growth.with(Rule::WithoutTheVotersFile).breaks(SAFE);
+}
+
+#[test]
+fn two_voters_that_have_become_two_of_five_forget_nothing() {
+    let growth = Cluster::of(2, 1, crashes(2)).founded_and_changing_to(&[0, 1, 2, 3, 4]);
+    let growth = growth.with_only_founders_crashing().after(GROWN_TO_FIVE);
+    growth.holds();
+    growth.with(Rule::WithoutWitnesses).breaks(REMEMBERS);
+}
+
+#[test]
+fn a_replaced_voter_may_return_with_any_disk_even_if_no_voters_file_lasts() {
+    let replacement = Cluster::of(3, 1, crashes(2)).founded_and_changing_to(&[0, 1, 3]);
+    let replacement = replacement.with_only_founders_crashing();
+    replacement.holds();
+    replacement.with(Rule::WithoutTheVotersFile).holds();
+    replacement.with(Rule::WithoutWitnesses).breaks(REMEMBERS);
+}
+
+#[test]
+fn two_replaced_voters_may_return_beside_an_old_disk() {
+    let replacement = Cluster::of(3, 1, crashes(2)).founded_and_changing_to(&[0, 3, 4]);
+    let replacement = replacement.with_only_founders_crashing().after(TWO_REPLACED);
+    replacement.holds();
+    replacement.with(Rule::WithoutWitnesses).breaks(REMEMBERS);
 }
 
 #[test]

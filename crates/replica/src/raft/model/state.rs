@@ -15,6 +15,8 @@ pub type Vote = (u8, bool);
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 pub enum Config {
+    /// The old voters, before the newcomers are named.
+    Founding,
     #[default]
     Old,
     Joint,
@@ -38,6 +40,7 @@ pub struct Report {
     pub empty: bool,
     /// Whether the newest change of voters in its log is committed, so that it may have applied it.
     pub applied: bool,
+    pub recorded: Entry,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
@@ -48,6 +51,8 @@ pub struct Server {
     /// Has lost something, and not caught up since. No majority may be like this.
     pub forgetful: bool,
     pub empty: bool,
+    /// The entry that names the members in its voters file.
+    pub recorded: Entry,
     /// The longest log that it has ever acknowledged. No server can see this.
     pub promised: Entry,
     pub role: Role,
@@ -72,7 +77,7 @@ pub struct Term {
     /// The log that it won with.
     pub base: Option<Entry>,
     /// The voters as of each of its entries.
-    pub configs: [Config; 4],
+    pub configs: [Config; 5],
     pub committed: u8,
 }
 
@@ -97,8 +102,9 @@ impl Server {
 
 impl State {
     /// Server 0 has just won term 1.
-    pub fn after_first_election(servers: usize) -> Self {
+    pub fn after_first_election(servers: usize, config: Config) -> Self {
         let mut state = Self::default();
+        state.terms[0].configs[0] = config;
         state.servers[..servers].fill(Server { vote: (1, true), ..Server::default() });
         state.terms[1].candidate = Some(0);
         state.lead(0);
@@ -131,7 +137,7 @@ impl State {
         })
     }
 
-    fn contains(&self, log: Entry, entry: Entry) -> bool {
+    pub fn contains(&self, log: Entry, entry: Entry) -> bool {
         self.entries(log).any(|held| held == entry)
     }
 
@@ -156,9 +162,11 @@ impl State {
     }
 
     pub fn report(&self, id: usize) -> Report {
-        let Server { vote, log, phase, empty, .. } = self.servers[id];
+        let Server { vote, log, phase, empty, recorded, .. } = self.servers[id];
         let applied = self.contains(self.committed(), self.last_change(log).0);
-        Report { vote, log, caught_up: phase == Phase::CaughtUp, empty, applied }
+        // An empty disk may be a new machine's, which is taken to write the file as it catches up.
+        let recorded = if empty { (0, 0) } else { recorded };
+        Report { vote, log, caught_up: phase == Phase::CaughtUp, empty, applied, recorded }
     }
 
     pub fn note_catching_up(&mut self) {

@@ -6,7 +6,10 @@ use super::{
 };
 use crate::{
     consensus::{self, Leadership, LogId, Voters},
-    raft::survey::{self, Heard, Standing},
+    raft::{
+        Witnesses,
+        survey::{self, Heard, Standing},
+    },
 };
 use forkwood_trees::ServerId;
 use openraft::Membership;
@@ -53,7 +56,7 @@ impl Cluster {
         for id in self.ids() {
             let server = &state.servers[id];
             let others = self.ids().filter(|other| *other != id);
-            if state.crashes < self.crashes {
+            if state.crashes < self.crashes && self.crashing >> id & 1 == 1 {
                 self.list_restarts(state, id, steps);
             }
             if server.phase != Phase::CaughtUp {
@@ -96,7 +99,11 @@ impl Cluster {
         steps.push(Step::Restart { server, vote, log, empty });
         let forgetful = self.ids().filter(|id| *id == server || state.servers[*id].forgetful);
         let forgetful: Set = forgetful.map(|id| 1 << id).sum();
-        if self.is_quorum(Config::Old, forgetful) || self.is_quorum(Config::New, forgetful) {
+        let old_set_is_over =
+            self.from_the_founding && state.config(state.committed()) == Config::New;
+        if (self.is_quorum(Config::Old, forgetful) && !old_set_is_over)
+            || self.is_quorum(Config::New, forgetful)
+        {
             return;
         }
         steps.push(Step::Restart { server, vote: (0, false), log: (0, 0), empty: true });
@@ -112,18 +119,29 @@ impl Cluster {
                 state.terms[term as usize].candidate = Some(by as u8);
                 state.servers[by].vote = (term, false);
                 state.servers[by].role = Role::Candidate { votes: 1 << by, stale_tickets: 0 };
+                if self.is_quorum(state.config(state.servers[by].log), 1 << by) {
+                    state.lead(by);
+                }
             }
             Step::Vote { by, candidate } => self.vote(state, by, candidate)?,
             Step::Append { leader, to, entries } => self.append(state, leader, to, entries)?,
             Step::ChangeVoters { leader } => self.change_voters(state, leader)?,
             Step::Restart { server, vote, log, empty } => {
-                let Server { forgetful, promised, .. } = state.servers[server];
+                let Server { forgetful, promised, recorded, .. } = state.servers[server];
                 let kept = (vote, log) == (state.servers[server].vote, state.servers[server].log);
                 let forgetful = forgetful || empty || !kept;
                 let phase =
                     if self.rule == Rule::Absent { Phase::CaughtUp } else { Phase::Surveying };
-                state.servers[server] =
-                    Server { vote, log, phase, forgetful, empty, promised, ..Server::default() };
+                state.servers[server] = Server {
+                    vote,
+                    log,
+                    phase,
+                    forgetful,
+                    empty,
+                    promised,
+                    recorded,
+                    ..Server::default()
+                };
                 state.servers.iter_mut().for_each(|surveyor| surveyor.met &= !(1 << server));
                 state.crashes += 1;
                 self.change_tickets(state, 1 << server);
@@ -192,13 +210,39 @@ impl Cluster {
         (self.old != self.new && state.terms[term as usize].committed == place).then_some(())?;
         let majority = |set: Set| set.count_ones() / 2 + 1;
         let overlap = majority(self.old) + majority(self.new) > (self.old | self.new).count_ones();
+        if self.from_the_founding && state.config(log) == Config::Old {
+            self.find_witnesses(state, leader)?;
+        }
         let next = match (state.config(log), self.rule) {
+            (Config::Founding, _) => Config::Old,
             (Config::Old, Rule::Old | Rule::WithoutTheJointStep) if overlap => Config::New,
             (Config::Old, _) => Config::Joint,
             (Config::Joint, _) => Config::New,
             (Config::New, _) => return None,
         };
         self.is_voter(next, leader).then(|| state.write(leader, (term, place + 1), next))
+    }
+
+    /// Voters record the newcomers only now, which is the least that the leader waits for.
+    fn find_witnesses(&self, state: &mut State, leader: usize) -> Option<()> {
+        let Server { log, role, .. } = state.servers[leader];
+        let Role::Leader { matched } = role else { return None };
+        let (naming, _) = state.last_change(log);
+        let mut witnesses = Witnesses::default();
+        for id in self.ids().filter(|id| self.is_voter(Config::Old, *id)) {
+            if (log.0, matched[id]) >= naming && matched[id] > 0 {
+                witnesses.logged.insert(ServerId(id as u64));
+            }
+            if state.contains(state.servers[id].log, naming) {
+                witnesses.recorded.insert(ServerId(id as u64));
+                if !matches!(self.rule, Rule::WithoutWitnesses | Rule::WithoutTheVotersFile) {
+                    state.servers[id].recorded = naming;
+                }
+            }
+        }
+        let is_allowed =
+            witnesses.allow(&self.voters(None, Config::Old), &members(self.new)).is_ok();
+        (is_allowed || self.rule == Rule::WithoutWitnesses).then_some(())
     }
 
     /// The first answer of a peer's run only starts a new round.
@@ -256,23 +300,16 @@ impl Cluster {
     }
 
     fn standing(&self, state: &State, report: Report) -> Standing {
-        let Report { vote: (term, committed), log, caught_up, empty, applied } = report;
+        let Report { vote: (term, committed), log, caught_up, empty, applied, recorded } = report;
         let leadership = |term: u8| Leadership {
             term: term.into(),
             node_id: ServerId(state.terms[term as usize].candidate.unwrap_or(0).into()),
         };
         let id = |(term, place): Entry| Some(LogId::new(leadership(term), place.into()));
-        let voters = |entry, config| {
-            let members = |set: Set| (0..8).filter(|id| set >> id & 1 == 1).map(ServerId).collect();
-            let sets = self.sets(config).map(members).collect();
-            // A newcomer is named in an entry that was committed before the change began.
-            let names_it = config == Config::Old
-                && !matches!(self.rule, Rule::Old | Rule::WithoutHearingTheNewcomer);
-            let newcomers: BTreeSet<_> = members(if names_it { self.new } else { 0 });
-            Voters::new(entry, Membership::new_with_defaults(sets, newcomers))
-        };
         let vote = (term > 0).then(|| consensus::Vote { leader_id: leadership(term), committed });
-        let standing = Standing { caught_up, intact: !empty, vote, ..Standing::default() };
+        let recorded = self.voters(id(recorded).filter(|_| recorded > (0, 0)), Config::Old);
+        let standing =
+            Standing { caught_up, intact: !empty, vote, recorded, ..Standing::default() };
         if empty && log == (0, 0) {
             return standing;
         }
@@ -280,10 +317,19 @@ impl Cluster {
         let told = !applied && !matches!(self.rule, Rule::Old | Rule::WithoutThePreviousVoters);
         Standing {
             last: id(log),
-            voters: voters(id(change), state.config(log)),
-            previous_voters: previous.filter(|_| told).map(|config| voters(None, config)),
+            voters: self.voters(id(change), state.config(log)),
+            previous_voters: previous.filter(|_| told).map(|config| self.voters(None, config)),
             ..standing
         }
+    }
+
+    fn voters(&self, entry: Option<LogId>, config: Config) -> Voters {
+        let sets = self.sets(config).map(members).collect();
+        // A newcomer is named in an entry that was committed before the change began.
+        let names_it = config == Config::Old
+            && !matches!(self.rule, Rule::Old | Rule::WithoutHearingTheNewcomer);
+        let newcomers = members(if names_it { self.new } else { 0 });
+        Voters::new(entry, Membership::new_with_defaults(sets, newcomers))
     }
 
     fn change_tickets(&self, state: &mut State, of: Set) {
@@ -295,4 +341,8 @@ impl Cluster {
             }
         }
     }
+}
+
+fn members(set: Set) -> BTreeSet<ServerId> {
+    (0..8).filter(|id| set >> id & 1 == 1).map(ServerId).collect()
 }

@@ -152,7 +152,9 @@ impl Cluster {
 
     /// Gives a command under a new attempt.
     pub async fn admin(&self, id: ServerId, command: AdminCommand) -> forkwood_trees::Result<()> {
-        self.replica(id).admin(AttemptId(rand::random()), command).await
+        let required =
+            self.status(id).skip_attempt.filter(|_| command == AdminCommand::SkipCatchUp);
+        self.replica(id).admin(required.unwrap_or(AttemptId(rand::random())), command).await
     }
 
     pub fn status(&self, id: ServerId) -> ReplicaStatus {
