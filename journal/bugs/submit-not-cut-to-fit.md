@@ -7,6 +7,7 @@
 **Fix.** Several ops share a request only up to what the smallest server gives one, 16 MiB, by the formula that the server uses. An assertion ties that figure to the server's least memory.
 
 **Test.** `small_server::a_submit_is_cut_to_fit`. These tests have a process of their own: a server counts its whole process's memory, and beside a hundred other clusters one of 4 GiB was now and then short of it.
+`large_rebuild` had shown that its server is small by a submit that failed in this way. It shows that with a single op of the same size.
 
 **Cost.** Witnesses are hashed in batches of about 2,000 items, not 8,192, and a `read` of more takes more round trips. Neither was measured. One op that is too large for its server still ends the fork.
 

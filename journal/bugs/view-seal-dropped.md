@@ -6,4 +6,5 @@
 
 **Fix.** It stops only when nobody has an interest. A seal, a commit and a publish queue one behind themselves, as on a plain fork, so they run even if every future is dropped.
 
-**Tests.** "a seal outlives its fork's handle" and "a commit is not taken back with its future" in `crates/client/tests/call-rules.txt`. **Cost.** None.
+**Tests.** "a seal outlives its fork's handle" and "a commit is not taken back with its future" in `crates/client/tests/call-rules.txt`. Without the fix the second failed; the first
+depends on a race with the writer, and passed in that run. **Cost.** None.

@@ -34,7 +34,7 @@ impl Client {
         }
         // Going there at once saves the round trip of a refusal.
         if self.is_archived(at)
-            && let Some(Ok(answer)) = self.on_archives(Duration::ZERO, &call).await
+            && let Some(Ok(answer)) = on_archives(self.archives(), Duration::ZERO, &call).await
         {
             return Ok(answer);
         }
@@ -70,7 +70,7 @@ impl Client {
         outcome.filter(|it| !it.as_ref().is_err_and(|error| error.code == Code::BlockPruned))
     }
 
-    /// [`Client::on_archives`], once the other servers have failed.
+    /// [`on_archives`], once the other servers have failed.
     async fn on_any_archive<T, F: Future<Output = Result<T, Failure>>>(
         &self,
         call: &impl Fn(Turn) -> F,
@@ -78,7 +78,12 @@ impl Client {
         if self.archives().is_empty() {
             self.seek_archives().await;
         }
-        self.on_archives(Duration::from_millis(self.cluster.dialer.config.retry_ms), call).await
+        on_archives(
+            self.archives(),
+            Duration::from_millis(self.cluster.dialer.config.retry_ms),
+            call,
+        )
+        .await
     }
 
     /// Whether this block, or a later one, has had to be read from an archive.
@@ -106,34 +111,62 @@ impl Client {
     fn archives(&self) -> Vec<Arc<Link>> {
         self.links().into_iter().filter(|link| link.is_archive.load(Relaxed)).collect()
     }
+}
 
-    /// Makes a call on the archives, or gives `None` if the cluster has none. Archives start at
-    /// different blocks, so each is asked.
-    async fn on_archives<T, F: Future<Output = Result<T, Failure>>>(
-        &self,
-        timeout: Duration,
-        call: &impl Fn(Turn) -> F,
-    ) -> Option<Result<T>> {
-        let (mut archives, mut outcome) = (self.archives(), None);
-        while !archives.is_empty() {
-            let asked_last = Mutex::new(0);
-            let noting = |turn: Turn| {
-                *asked_last.lock() = turn.link.server.id;
-                call(turn)
-            };
-            match first_answer(|_| archives.clone(), Purpose::Call, timeout, noting).await {
-                Ok(answer) => return Some(Ok(answer)),
-                Err(failed) if failed.error.code == Code::BlockPruned => {
-                    archives.retain(|link| link.server.id != *asked_last.lock());
-                    outcome = Some(Err(failed.error));
-                }
-                Err(failed) => return Some(Err(of_an_archive(failed.error))),
+/// Makes a call on the archives, or gives `None` if there are none. Archives start at
+/// different blocks, so each is asked.
+async fn on_archives<T, F: Future<Output = Result<T, Failure>>>(
+    mut archives: Vec<Arc<Link>>,
+    timeout: Duration,
+    call: &impl Fn(Turn) -> F,
+) -> Option<Result<T>> {
+    let mut outcome = None;
+    while !archives.is_empty() {
+        let failed_last = Mutex::new(0);
+        let noting = |turn: Turn| {
+            // Not the last to be asked: a try on a silent archive goes on beside the next.
+            let (id, failed_last) = (turn.link.server.id, &failed_last);
+            call(turn).inspect_err(move |_| *failed_last.lock() = id)
+        };
+        match first_answer(|_| archives.clone(), Purpose::Call, timeout, noting).await {
+            Ok(answer) => return Some(Ok(answer)),
+            Err(failed) if failed.error.code == Code::BlockPruned => {
+                archives.retain(|link| link.server.id != *failed_last.lock());
+                outcome = Some(Err(failed.error));
             }
+            Err(failed) => return Some(Err(of_an_archive(failed.error))),
         }
-        outcome
     }
+    outcome
 }
 
 fn of_an_archive(error: Error) -> Error {
     error.code.because(format!("only an archive can have that block: {}", error.message))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ClientConfig, Server, connection::Dialer};
+    use std::sync::OnceLock;
+    use tokio::sync::SetOnce;
+
+    #[tokio::test]
+    async fn a_slow_archive_that_lacks_a_block_does_not_speak_for_the_one_that_raced_it() {
+        let dialer = Dialer::new(&ClientConfig::default()).unwrap();
+        let link = |id| Link::new(Server { id, ..Server::default() }, dialer.clone());
+        let (slow, is_raced) = (OnceLock::new(), SetOnce::new());
+        let call = async |turn: Turn| {
+            if *slow.get_or_init(|| turn.link.server.id) == turn.link.server.id {
+                turn.link.health.note_silence();
+                is_raced.wait().await;
+                return Err(Failure::Refused(Code::BlockPruned.because("it starts later")));
+            }
+            if is_raced.set(()).is_ok() {
+                std::future::pending::<()>().await;
+            }
+            Ok(())
+        };
+        assert_eq!(on_archives(vec![link(1), link(2)], Duration::ZERO, &call).await, Some(Ok(())));
+    }
 }

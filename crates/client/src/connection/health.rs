@@ -42,7 +42,7 @@ impl Health {
         let _ = self.is_silent.subscribe().wait_for(|is_silent| *is_silent).await;
     }
 
-    pub(super) fn note_silence(&self) {
+    pub fn note_silence(&self) {
         self.penalise(Penalty::Long);
         self.is_silent.send_replace(true);
     }
