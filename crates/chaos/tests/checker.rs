@@ -91,6 +91,7 @@ impl Story {
             servers: vec![ServerId(1), ServerId(2)],
             lease_ms: 20_000,
             pin_ms: 60_000,
+            other_pins_ms: vec![(ServerId(2), 5_000)],
             spread: false,
         }))
     }
@@ -293,6 +294,31 @@ fn a_fork_is_lost_only_to_a_fault_or_its_lease() {
     assert_eq!(broken(&|story| story.wait(10)), [Promise::NoNeedlessErrors]);
     assert_eq!(broken(&|story| story.wait(20)), []);
     assert_eq!(broken(&|story| story.then(Call::Disturbed { disk: None }).calm().wait(10)), []);
+}
+
+#[test]
+fn a_pin_ends_by_the_deadline_of_its_own_server() {
+    for (server, broken) in [(1, vec![Promise::NoNeedlessErrors]), (2, vec![])] {
+        let mut story = Story::new();
+        let fork = story.calm().wait(5).fork(0);
+        story.commit(0).commit(1).commit(2).commit(3);
+        story.op(fork, 1, Read::Sizes, refused(Code::ForkNotFound)).on(server);
+        assert_eq!(story.broken(), broken);
+    }
+}
+
+#[test]
+fn a_publish_lacks_its_copies_only_under_a_fault() {
+    for (is_disturbed, broken) in [(false, vec![Promise::NoNeedlessErrors]), (true, vec![])] {
+        let mut story = Story::new();
+        let fork = story.calm().wait(5).fork(0);
+        let proposal = story.seal(fork, 1, 1).id;
+        if is_disturbed {
+            story.then(Call::Disturbed { disk: None });
+        }
+        story.then(Call::Publish { proposal, got: refused(Code::OutcomeUnknown) });
+        assert_eq!(story.broken(), broken);
+    }
 }
 
 #[test]

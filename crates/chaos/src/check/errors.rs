@@ -59,6 +59,10 @@ impl<'a> Errors<'a> {
         let under_fault = || self.disturbances.any(from_us, event);
         match code {
             Code::Unavailable | Code::Overloaded => under_fault(),
+            // No other server can copy a proposal whose base it has pruned.
+            Code::OutcomeUnknown if matches!(event.call, Call::Publish { .. }) => {
+                under_fault() || named.is_some_and(|id| self.may_stand_on_the_pruned(id, event))
+            }
             Code::OutcomeUnknown => {
                 let changes = matches!(
                     event.call,
@@ -154,7 +158,9 @@ impl<'a> Errors<'a> {
             }
             last_use = call;
         }
-        elapsed_ms(self.begun(fork), event) >= calm.pin_ms
+        let server = event.server.or(fork.opened.server);
+        let own_pin = calm.other_pins_ms.iter().find(|(id, _)| Some(*id) == server);
+        elapsed_ms(self.begun(fork), event) >= own_pin.map_or(calm.pin_ms, |&(_, ms)| ms)
             && self.window.may_be_pruned_by(fork.base, event)
     }
 
@@ -165,12 +171,17 @@ impl<'a> Errors<'a> {
         let Some(calm) = self.disturbances.calm_before(sealed.seal.sent_us) else { return true };
         let is_shut_out = matches!(event.call, Call::ForkProposal { by_stranger: true, .. })
             || event.server.is_some_and(|server| Some(server) != sealed.seal.server);
+        is_shut_out && !sealed.was_published_before(event)
+            || event.got_us.saturating_sub(sealed.seal.sent_us) / 1000 >= calm.lease_ms
+            || self.may_stand_on_the_pruned(id, event)
+    }
+
+    fn may_stand_on_the_pruned(&self, id: ProposalId, event: &Event) -> bool {
+        let proposals = self.window.order.proposals;
         let stood_on =
             proposals.lineage(id.into()).flat_map(|it| [it.proposal.id.into(), it.parent]);
         let mut blocks = stood_on.filter_map(|parent: Parent| proposals.block_of(parent));
-        is_shut_out && !sealed.was_published_before(event)
-            || event.got_us.saturating_sub(sealed.seal.sent_us) / 1000 >= calm.lease_ms
-            || blocks.any(|block| self.window.may_be_pruned_by(block, event))
+        blocks.any(|block| self.window.may_be_pruned_by(block, event))
     }
 
     /// A fork of a proposal shares the fate of the forks that made that.

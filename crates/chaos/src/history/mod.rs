@@ -220,6 +220,9 @@ pub struct Calm {
     pub lease_ms: u64,
     /// So may a fork of this age whose base has been pruned.
     pub pin_ms: u64,
+    /// The servers whose own deadline for pins is another, each with that.
+    #[serde(default)]
+    pub other_pins_ms: Vec<(ServerId, u64)>,
     /// Whether servers read the base from each other's disks.
     pub spread: bool,
 }

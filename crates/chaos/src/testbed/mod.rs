@@ -323,13 +323,21 @@ impl Testbed {
 
     fn calm(&self, servers: Vec<ServerId>) -> Result<Calm> {
         let config = self.cluster.config(servers[0])?;
-        let options = config.store_options();
-        // A small budget may end a pin at any age.
-        let has_a_budget = config.limits.pin_budget_bytes.is_some();
+        let pin_ms_of = |id| {
+            let config = self.cluster.config(id)?;
+            // A small budget may end a pin at any age.
+            let deadline = config.limits.pin_budget_bytes.map(|_| Duration::ZERO);
+            let deadline = deadline.unwrap_or(config.store_options().pin_deadline);
+            anyhow::Ok((id, u64::try_from(deadline.as_millis())?))
+        };
+        let mut pins_ms = servers.iter().copied().map(pin_ms_of).collect::<Result<Vec<_>>>()?;
+        let (_, pin_ms) = pins_ms[0];
+        pins_ms.retain(|&(_, own)| own != pin_ms);
         Ok(Calm {
             servers,
-            lease_ms: options.lease.as_millis().try_into()?,
-            pin_ms: if has_a_budget { 0 } else { options.pin_deadline.as_millis().try_into()? },
+            lease_ms: config.store_options().lease.as_millis().try_into()?,
+            pin_ms,
+            other_pins_ms: pins_ms,
             spread: config.spread.is_some(),
         })
     }
