@@ -1,7 +1,8 @@
 //! Reads backups, and other stores that no server has open.
 
 use crate::{progress, setup::upgrade};
-use anyhow::ensure;
+use anyhow::bail;
+use forkwood_client::ServerStatus;
 use forkwood_cluster::local::copy_tree;
 use forkwood_store::{Options, Store};
 use forkwood_trees::{BlockNumber, Code, Error, Result};
@@ -24,8 +25,7 @@ pub fn open_unchanged(dir: &Path, reading: Options, scratch: &Path) -> Result<St
     Store::open(&copy, reading)
 }
 
-/// Fails unless a copy has every block of its source's history. The last range ends with the tip,
-/// which may have moved.
+/// Fails unless a copy has every block of its source's history.
 ///
 /// The copy is one that has been opened for writing. That joins its history to its state, which
 /// could not be done once it is write-protected.
@@ -34,13 +34,27 @@ pub fn check_has_history(
     source: &[RangeInclusive<BlockNumber>],
 ) -> anyhow::Result<()> {
     let copied = copy.archive().map(|archive| archive.blocks).unwrap_or_default();
-    for wanted in source {
-        let covers = |has: &RangeInclusive<_>| {
-            has.start() <= wanted.start()
-                && (has.end() >= wanted.end() || Some(has) == copied.last())
-        };
-        let (first, last) = (wanted.start(), wanted.end());
-        ensure!(copied.iter().any(covers), "the copy lacks some of the blocks {first} to {last}");
+    if let Some(lacking) = first_lacking(&copied, source) {
+        bail!("the copy lacks some of the blocks {} to {}", lacking.start(), lacking.end());
     }
     Ok(())
+}
+
+/// The blocks that a server's archive has.
+pub fn history_of(status: &ServerStatus) -> Vec<RangeInclusive<BlockNumber>> {
+    status.archived.iter().map(|it| BlockNumber(it.first)..=BlockNumber(it.last)).collect()
+}
+
+/// The first range of `source` that `copied` does not cover. Its last range ends with the tip, which
+/// may have moved.
+pub fn first_lacking<'a>(
+    copied: &[RangeInclusive<BlockNumber>],
+    source: &'a [RangeInclusive<BlockNumber>],
+) -> Option<&'a RangeInclusive<BlockNumber>> {
+    source.iter().find(|wanted| {
+        !copied.iter().any(|has| {
+            has.start() <= wanted.start()
+                && (has.end() >= wanted.end() || Some(has) == copied.last())
+        })
+    })
 }

@@ -153,3 +153,15 @@ fn an_archive_beside_a_spread_base_replaces_a_part_that_is_damaged_or_gone() {
     shell.ok("verify --data c/node-3/data");
     shell.fails("export --data c/node-2/data --to out", &["one share"]);
 }
+
+#[test]
+fn a_new_archive_opens_its_store_before_it_copies_anothers_history() {
+    let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=6);
+    (1..=2).for_each(|id| until_folded(&shell, id, 5));
+    shell.ok("cluster add --dir c --archive");
+    assert_eq!(status_of(&shell, 3)["archived"], json!([{"first": 0, "last": 6}]));
+    // Only an open store says this, when an earlier span has caught up with the one that it began.
+    let has_merged = || shell.read("c/node-3/log").contains("has every block from 0 on");
+    eventually("it has copied the history while it served", has_merged);
+}

@@ -9,7 +9,7 @@ use crate::{
 };
 use bytes::Bytes;
 use forkwood_store::{
-    OpenError, Store, copy_archive, lacks_archive,
+    OpenError, Store, lacks_archive,
     peers::{self, Peers},
 };
 use forkwood_trees::{Code, Result, ServerId};
@@ -26,7 +26,7 @@ const ROSTER_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
     if lacks_history(node).await {
-        copy_history(node).await;
+        node.progress.lock().copying = Some("it is starting its archive".into());
     }
     let config = node.config.clone();
     let opened = blocking(move || Store::open_if_sound(&config.data_dir, config.store.clone()));
@@ -51,19 +51,6 @@ pub async fn learn_members(node: &Node, from: impl IntoIterator<Item = ServerId>
     let ask = |id| node.links.call::<Roster>(id, Lane::Control, &Request::Roster, ROSTER_TIMEOUT);
     let rosters = join_all(from.into_iter().map(ask)).await;
     rosters.into_iter().flatten().for_each(|roster| node.roster.note(roster, &node.links));
-}
-
-/// This spares the archive a second copy of the base. The open store asks again for what is left.
-async fn copy_history(node: &Arc<Node>) {
-    learn_members(node, relay::upstream(node)).await;
-    node.progress.lock().copying = Some("it is copying the history from another archive".into());
-    let (config, counter) = (&node.config, node.clone());
-    let fetched = move |bytes| counter.progress.lock().copied_bytes += bytes;
-    let copied = copy_archive(&config.data_dir, &config.store, StorePeers::new(node), fetched);
-    if let Err(error) = copied.await {
-        tracing::warn!(%error, "the history could not be copied yet");
-    }
-    node.progress.lock().copying = Some("it is starting its archive".into());
 }
 
 /// The store's way to its peers. The pointer is weak, because the node owns the store that owns

@@ -1,6 +1,6 @@
 //! `forkwood backup`.
 
-use crate::stopped::check_has_history;
+use crate::stopped::{check_has_history, history_of};
 use crate::{arguments::ClusterArg, output, progress, signals};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -60,8 +60,7 @@ impl Args {
         // Once a server has told the tip, it has all that was acknowledged before.
         client.on(donor).tip().await?;
         let status = client.status_of(donor).await?;
-        let history = status.archived.iter().map(|it| BlockNumber(it.first)..=BlockNumber(it.last));
-        let history = Vec::from_iter(history);
+        let history = history_of(&status);
         let kind = if history.is_empty() { "a server that is no archive" } else { "an archive" };
         let source = format!("{kind} of the cluster `{}`", client.cluster_name().await?);
 

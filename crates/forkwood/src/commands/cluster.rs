@@ -1,13 +1,17 @@
 //! `forkwood cluster`: a cluster of processes on this machine.
 
 use crate::arguments::{GenesisArgs, HoldingArgs, connect, default_history_blocks, history_blocks};
+use crate::stopped::{first_lacking, history_of};
 use crate::{output, progress, setup};
 use anyhow::{Result, ensure};
-use forkwood_client::{AdminCommand, Client, Server};
+use forkwood_client::{AdminCommand, Client, Server, ServerStatus};
 use forkwood_cluster::local::{LocalCluster, LocalOptions};
 use forkwood_server::Role;
 use std::env::current_exe;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+const POLL_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -159,6 +163,25 @@ async fn add(dir: &Path, voter: bool, holding: HoldingArgs) -> Result<()> {
         client.administer(command).await?;
     }
     cluster.serving(id).await?;
+    if cluster.config(id)?.archive {
+        await_history(&connect(&cluster.client_config_path()).await?, id.0).await?;
+    }
     drop(joining);
     output::line(format_args!("Server {id} has joined as a {role}."))
+}
+
+/// Waits until a new archive, which serves meanwhile, has the blocks of every sound one that answers.
+async fn await_history(client: &Client, id: u64) -> Result<()> {
+    let is_sound = |status: &ServerStatus| status.counters.get("archive_faults") == Some(&0);
+    loop {
+        let own = client.status_of(id).await?;
+        let others = client.status().await.into_iter().flat_map(|(_, status)| status);
+        let has_more =
+            |other: ServerStatus| first_lacking(&history_of(&own), &history_of(&other)).is_some();
+        if !others.filter(is_sound).any(has_more) {
+            return Ok(());
+        }
+        ensure!(is_sound(&own), "server {id} has joined, but lacks blocks: {}", own.waiting_for);
+        tokio::time::sleep(POLL_PAUSE).await;
+    }
 }

@@ -236,6 +236,7 @@ impl Archive {
     /// Makes `span`, which is held, the one that new blocks go to. It must go on from the one that
     /// they went to so far, if any.
     pub fn grow(&self, span: Arc<Span>) {
+        let _they_only_take_room = span.remove_keys();
         let (_no_append, mut all) = (self.appending.lock(), self.held());
         for held in &mut all {
             if held.span.origin() == span.origin() {
@@ -248,18 +249,22 @@ impl Archive {
         self.held.store(Arc::new(all));
     }
 
-    /// The span that new blocks go to.
-    pub fn growing(&self) -> Arc<Span> {
-        let held = self.held.load();
-        let growing = held.iter().find(|held| held.is_growing());
-        growing.expect("an open store's archive has a growing span").span.clone()
+    /// The span that new blocks go to. There is none while no span reaches the store, and the disk
+    /// has no room for another.
+    pub fn growing(&self) -> Option<Arc<Span>> {
+        self.held.load().iter().find(|held| held.is_growing()).map(|held| held.span.clone())
     }
 
-    /// Adds those of the consecutive canonical `layers` that are new. It blocks, and is durable on
-    /// return.
+    /// Whether `span` has blocks that the growing one lacks, and so needs indexes of its own.
+    pub fn is_before_growing(&self, span: &Span) -> bool {
+        self.growing().is_none_or(|growing| span.first() < growing.first())
+    }
+
+    /// Adds those of the consecutive canonical `layers` that are new to the growing span. It blocks,
+    /// and is durable on return.
     pub fn append(&self, chain: &RwLock<Chain>, layers: &[&Layer]) -> Result<()> {
         let _appending = self.appending.lock();
-        let growing = self.growing();
+        let growing = self.growing().expect("once a span grows, one always does");
         growing.compare(chain)?;
         growing.append(layers, |_| Ok(()))
     }
@@ -365,7 +370,7 @@ impl Archive {
 
     /// Whether no other archive could have anything that this one lacks, except single layers.
     pub fn is_whole(&self) -> bool {
-        matches!(&self.held.load()[..], [held] if held.span.first().0 == 0)
+        matches!(&self.held.load()[..], [held] if held.is_growing() && held.span.first().0 == 0)
             && self.awaited.lock().is_empty()
             && self.lasting_damage().is_none()
     }

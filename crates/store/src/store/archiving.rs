@@ -3,12 +3,13 @@
 
 use super::Inner;
 use super::past::Archived;
-use crate::archive::{Archive, BaseFile, GoOn, Seed, Span, files_of};
+use crate::archive::{Archive, BaseFile, GoOn, Seed, files_of};
 use crate::copy::ArchiveCopy;
 use crate::layer::Layer;
 use crate::stored::StoredState;
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Code, Result};
+use parking_lot::MutexGuard;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,38 +19,6 @@ const BYTES_PER_APPEND: u64 = 32 << 20;
 /// A new span costs a copy of the base, so this many blocks wait for a repair of the old one. It is
 /// well below the backlog at which the store refuses blocks.
 const MAX_BLOCKS_AWAITING_REPAIR: usize = 32;
-
-/// Opens the archive in `dir`, and brings it up to where the base can be read. If it cannot get
-/// there, a new span starts from the base. No fold may run. It blocks.
-pub(super) fn open_archive(disk: &Disk, dir: &Path, state: StoredState) -> Result<Archive> {
-    let (archive, go_on) = (Archive::open(disk, dir, state)?, &|| Ok(()));
-    if !disk.is_read_only()
-        && let Err(error) = append_taken_layers(&archive, state)
-    {
-        tracing::warn!(%error, "the archive could not yet append its old store's layers");
-    }
-    let begun = canonical_layers(state, state.base.folded(), state.base.started());
-    let begun = Vec::from_iter(begun.iter().map(Arc::as_ref));
-    let reaching = archive.span_reaching(state.base.folded());
-    let growing = match reaching.filter(|span| span.append(&begun, |_| Ok(())).is_ok()) {
-        Some(span) => span,
-        None => {
-            if let Some(last) = archive.spans().iter().map(|span| span.last()).max() {
-                let first = state.base.started();
-                tracing::error!(
-                    "the archive lacks the blocks between {last} and {first}, until another has them"
-                );
-            }
-            let oldest = state.chain.read().oldest().number;
-            begin_span(&archive, state, oldest, go_on)?
-        }
-    };
-    archive.grow(growing.clone());
-    for held in archive.held().iter().filter(|held| held.span.first() < growing.first()) {
-        let _the_status_shows_it = archive.index(held, &*state.header(held.span.last())?, go_on);
-    }
-    Ok(archive)
-}
 
 /// Gives the span that grew last the window of the store that it grew with.
 fn append_taken_layers(archive: &Archive, state: StoredState) -> Result<()> {
@@ -73,26 +42,6 @@ fn canonical_layers(state: StoredState, after: BlockNumber, last: BlockNumber) -
     layers
 }
 
-/// Starts a span from the store's base, with the blocks up to `last`. No fold may run. It blocks.
-fn begin_span(
-    archive: &Archive,
-    state: StoredState,
-    last: BlockNumber,
-    go_on: GoOn,
-) -> Result<Arc<Span>> {
-    let base = state.base;
-    let layers = canonical_layers(state, base.folded(), last);
-    let seed = Seed {
-        chain: state.chain,
-        first: &*state.header(base.started())?,
-        files: &files_of(base)?,
-        read: &|file, at| BaseFile::read(file, base.dir(), at),
-        layers: &Vec::from_iter(layers.iter().map(Arc::as_ref)),
-        go_on,
-    };
-    Ok(archive.start_span(&seed)?.span)
-}
-
 impl Inner {
     /// Appends blocks that have left the window, and lets the store forget them. Returns whether
     /// more may be due. No fold may run. It blocks.
@@ -104,11 +53,14 @@ impl Inner {
         };
         let base = &self.storage.base;
         let state = StoredState { base, chain: &self.chain, layer_set: &layer_set };
-        if archived.last() >= oldest {
+        if archived.last() >= oldest && archived.archive.growing().is_some() {
             return Ok(false);
         }
         // After a crash those blocks must be just as final.
         self.chain_log.sync()?;
+        if archived.archive.growing().is_none() {
+            archived.start_growing(state, oldest, go_on)?;
+        }
         let due = canonical_layers(state, archived.last(), oldest);
         let (mut layers, mut bytes) = (Vec::new(), 0);
         for layer in &due {
@@ -121,7 +73,7 @@ impl Inner {
         let extended = match archived.archive.append(&self.chain, &layers) {
             Err(error) if error.code == Code::Corrupt && archived.is_stuck(due.len()) => {
                 tracing::error!(%error, "the archive keeps that span, and begins another");
-                archived.leave_growing_span(state, oldest, go_on)
+                archived.grow_new_span(state, oldest, go_on)
             }
             appended => appended,
         };
@@ -133,21 +85,87 @@ impl Inner {
 }
 
 impl Archived {
+    /// Opens the archive in `dir`, and brings it up to where the base can be read. If it cannot get
+    /// there, a new span starts from the base. No fold may run. It blocks.
+    pub(super) fn open(disk: &Disk, dir: &Path, state: StoredState) -> Result<Self> {
+        let archived = Self::new(Archive::open(disk, dir, state)?, state.base.started());
+        let (archive, go_on) = (&archived.archive, &|| Ok(()));
+        if !disk.is_read_only()
+            && let Err(error) = append_taken_layers(archive, state)
+        {
+            tracing::warn!(%error, "the archive could not yet append its old store's layers");
+        }
+        let (last, oldest) =
+            (archive.spans().iter().map(|it| it.last()).max(), state.chain.read().oldest().number);
+        if let Some(last) = last.filter(|last| *last < state.base.folded()) {
+            let first = state.base.started();
+            tracing::error!(
+                "the archive lacks the blocks between {last} and {first}, until another has them"
+            );
+        }
+        match archived.start_growing(state, oldest, go_on) {
+            // It serves what it has, and pruning tries again.
+            Err(error) if error.code == Code::Storage && last.is_some() && !disk.is_read_only() => {
+            }
+            started => started?,
+        }
+        for held in archive.held().iter().filter(|held| archive.is_before_growing(&held.span)) {
+            let last = state.header(held.span.last())?;
+            let _the_status_shows_it = archive.index(held, &last, go_on);
+        }
+        Ok(archived)
+    }
+
+    /// Lets a span grow in an archive where none does: one that reaches the base, or else a new one
+    /// with the blocks up to `last`.
+    fn start_growing(&self, state: StoredState, last: BlockNumber, go_on: GoOn) -> Result<()> {
+        if self.archive.span_reaching(state.base.folded()).is_some() {
+            let _no_healing = self.pause_healing();
+            let begun = canonical_layers(state, state.base.folded(), state.base.started());
+            let begun = Vec::from_iter(begun.iter().map(Arc::as_ref));
+            if let Some(span) = self.archive.span_reaching(state.base.folded())
+                && span.append(&begun, |_| Ok(())).is_ok()
+            {
+                self.archive.grow(span);
+                return Ok(());
+            }
+        }
+        self.grow_new_span(state, last, go_on)
+    }
+
     /// Whether the growing span, which has refused `due` blocks, is to get no further chance.
     fn is_stuck(&self, due: usize) -> bool {
-        let span = self.archive.growing();
+        let Some(span) = self.archive.growing() else { return false };
         let is_unmended = !span.is_sound() && self.unmended.lock().is_some();
         span.has_foreign_blocks()
             || due >= MAX_BLOCKS_AWAITING_REPAIR && (is_unmended || !span.can_grow())
     }
 
-    fn leave_growing_span(&self, state: StoredState, last: BlockNumber, go_on: GoOn) -> Result<()> {
-        if self.archive.free_bytes()? < state.base.disk_bytes() {
+    /// Starts a span from the store's base, with the blocks up to `last`, and lets it grow.
+    fn grow_new_span(&self, state: StoredState, last: BlockNumber, go_on: GoOn) -> Result<()> {
+        let base = state.base;
+        if self.archive.free_bytes()? < base.disk_bytes() {
             return Err(Code::Storage.because("the archive's disk has no room for another span"));
         }
+        let (_no_healing, layers) =
+            (self.pause_healing(), canonical_layers(state, base.folded(), last));
+        let held = self.archive.start_span(&Seed {
+            chain: state.chain,
+            first: &*state.header(base.started())?,
+            files: &files_of(base)?,
+            read: &|file, at| BaseFile::read(file, base.dir(), at),
+            layers: &Vec::from_iter(layers.iter().map(Arc::as_ref)),
+            go_on,
+        })?;
+        self.archive.grow(held.span);
+        Ok(())
+    }
+
+    /// Ends a round of healing, which can take hours, and keeps the next from starting.
+    fn pause_healing(&self) -> MutexGuard<'_, ()> {
         self.awaits_spans.store(true, Relaxed);
-        let _no_healing = self.changing_spans.lock();
+        let guard = self.changing_spans.lock();
         self.awaits_spans.store(false, Relaxed);
-        begin_span(&self.archive, state, last, go_on).map(|span| self.archive.grow(span))
+        guard
     }
 }

@@ -46,7 +46,7 @@ impl Inner {
         let mut outcome = copy.fill(&last_wanted);
         // This comes first, since the growing span's heir needs no indexes of its own.
         outcome = outcome.and(self.merge_into_growing(&copy, &last_wanted));
-        let is_early = |held: &&Held| held.span.first() < archive.growing().first();
+        let is_early = |held: &&Held| archive.is_before_growing(&held.span);
         for held in archive.held().iter().filter(is_early).filter(|held| held.needs_indexing()) {
             let last = copy.header(held.span.last());
             outcome = outcome.and(last.and_then(|last| archive.index(held, &last, go_on)));
@@ -64,7 +64,8 @@ impl Inner {
     fn last_wanted(&self, archive: &Archive, first: BlockNumber, free_bytes: u64) -> BlockNumber {
         let mut too_large = archive.spans();
         too_large.retain(|span| span.first() > first && span.disk_bytes() > free_bytes / 2);
-        let last = archive.growing().last().min(self.chain.read().oldest().number);
+        let oldest = self.chain.read().oldest().number;
+        let last = archive.growing().map_or(oldest, |growing| growing.last().min(oldest));
         too_large.iter().map(|span| span.first()).fold(last, BlockNumber::min)
     }
 
@@ -74,7 +75,8 @@ impl Inner {
         copy: &ArchiveCopy,
         last_wanted: &dyn Fn(BlockNumber) -> BlockNumber,
     ) -> Result<()> {
-        let (held, growing) = (copy.archive.held(), copy.archive.growing());
+        let Some(growing) = copy.archive.growing() else { return Ok(()) };
+        let held = copy.archive.held();
         let can_replace = |Held { span, .. }: &&Held| {
             span.first() < growing.first()
                 && span.last() >= growing.first()
@@ -87,7 +89,7 @@ impl Inner {
         self.check_heir(&heir.span, growing.first(), copy.go_on)?;
         let catch_up = || copy.extend(&heir.span, last_wanted(growing.first()));
         catch_up()?;
-        let old = held.iter().find(|held| held.is_growing()).expect("an open store has one");
+        let old = held.iter().find(|held| held.is_growing()).expect("it was there just now");
         copy.archive.replace(old, heir, catch_up)?;
         tracing::info!("the archive has every block from {} on", heir.span.first());
         Ok(())
@@ -110,8 +112,11 @@ impl Inner {
         }
         // Where such a span ends is not known, so only the growing one is sure to cover it.
         for origin in archive.unopened() {
-            let growing = archive.growing();
-            if growing.is_sound() && growing.can_grow() && growing.blocks().contains(&origin) {
+            if let Some(growing) = archive.growing()
+                && growing.is_sound()
+                && growing.can_grow()
+                && growing.blocks().contains(&origin)
+            {
                 self.check_heir(&growing, origin, go_on)?;
                 archive.replace_unopened(origin);
             }

@@ -1,6 +1,5 @@
 //! Creating a data directory, and coming back up from one.
 
-use super::archiving::open_archive;
 use super::past::Archived;
 use super::upkeep::Upkeep;
 use super::{Blocks, Inner, Store};
@@ -136,7 +135,7 @@ impl Store {
                 return Err(Code::InvalidArgument.because("an archive needs a whole base"));
             }
             let state = StoredState { base: &base, chain: &chain, layer_set: &layer_set };
-            outside_runtime(|| open_archive(&options.disk, dir, state)).map(Archived::new)
+            outside_runtime(|| Archived::open(&options.disk, dir, state))
         });
         let archived = archived.transpose()?;
         found.mark_history(&options.disk, archived.is_some())?;

@@ -22,6 +22,8 @@ const MAX_UNMENDED_BLOCKS: usize = 16;
 
 pub(crate) struct Archived {
     pub archive: Arc<Archive>,
+    /// The oldest block that the store could read when it was opened.
+    opened_at: BlockNumber,
     present: Arc<ArcSwapOption<Block>>,
     /// The least recently opened comes first.
     open: Mutex<VecDeque<Arc<TrailedBlock>>>,
@@ -36,14 +38,15 @@ pub(crate) struct Archived {
 }
 
 impl Archived {
-    pub(super) fn new(archive: Archive) -> Self {
+    pub(super) fn new(archive: Archive, opened_at: BlockNumber) -> Self {
         let (present, open, unmended, unhealed, changing_spans, awaits_spans) = Default::default();
         let archive = Arc::new(archive);
-        Self { archive, present, open, unmended, unhealed, changing_spans, awaits_spans }
+        Self { archive, opened_at, present, open, unmended, unhealed, changing_spans, awaits_spans }
     }
 
+    /// The store may fold up to this block.
     pub(super) fn last(&self) -> BlockNumber {
-        self.archive.growing().last()
+        self.archive.growing().map_or(self.opened_at, |span| span.last())
     }
 
     /// Whether the store must go on reading a pruned block by itself: the archive lacks the next.

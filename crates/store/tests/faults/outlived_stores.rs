@@ -5,7 +5,7 @@ use crate::net::{Net, eventually};
 use crate::past_blocks::{archive, archived, canonical, check, open, ranges, spans, until_whole};
 use forkwood_disk::Simulator;
 use forkwood_store::{Command, Options, Store, copy_state};
-use forkwood_trees::{BlockNumber, Code, Field, ServerId};
+use forkwood_trees::{BlockNumber, Code, Field, Read, ServerId};
 use std::path::Path;
 use tempfile::{TempDir, tempdir};
 
@@ -188,4 +188,48 @@ async fn damage_that_no_peer_can_mend_costs_no_later_block_and_no_earlier_one() 
     until_whole(&store, dir.path()).await;
     check(&history, &store, 41).await;
     net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn without_room_for_another_span_it_serves_what_it_has_and_goes_on_later() {
+    let history = History::new(37, 60, 36, 4, Field::from_noise).await;
+    for gets_a_peer in [false, true] {
+        let ([old, other], net) = ([(); 2].map(|()| tempdir().unwrap()), Net::default());
+        let store = history.create(old.path(), &archive(quick_options(old.path()))).unwrap();
+        history.run_to(&store, 12).await;
+        let had = store.chain().oldest.number;
+        drop(store);
+        let dir = replaced(&history, 24, old.path()).await;
+        let simulator = Simulator::new(dir.path()).unwrap();
+        // A peer's layers can go into the span that is there.
+        let full = if gets_a_peer { "archive/unfinished" } else { "archive" };
+        simulator.set_full_under(Some(&dir.path().join(full)));
+
+        let store = Store::open(dir.path(), options(simulator.disk())).unwrap();
+        while history.step(&store).await.unwrap() {}
+        assert_eq!(store.prune().await.unwrap_err().code, Code::Storage);
+        assert_eq!(store.archive().unwrap().fault.unwrap().code, Code::Storage);
+        assert_eq!(ranges(&store), [0..=had.0]);
+        let (reads, expected) = history.expected(had, 7).await;
+        let answers = store.snapshot(had).unwrap().read(&reads).await;
+        for ((read, answer), expected) in reads.iter().zip(answers).zip(expected) {
+            let needs_an_index = matches!(read, Read::Find { .. } | Read::LowLeaf { .. });
+            assert!(answer == expected || needs_an_index && answer.is_err() && !gets_a_peer);
+        }
+
+        if gets_a_peer {
+            net.join(ServerId(2), &archived(&history, other.path()).await);
+            net.join(ServerId(1), &store);
+            until_whole(&store, dir.path()).await;
+        } else {
+            let resumed = store.stats().folded.0;
+            simulator.set_full_under(None);
+            let goes_on =
+                async || store.prune().await.is_ok() && store.archive().unwrap().fault.is_none();
+            eventually("it goes on", goes_on).await;
+            assert_eq!(ranges(&store), [0..=had.0, resumed..=store.tip().number.0]);
+        }
+        check(&history, &store, 7).await;
+        net.dissolve().await;
+    }
 }
