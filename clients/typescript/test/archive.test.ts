@@ -1,6 +1,8 @@
 // A client takes calls about a pruned block to an archive by itself.
 
 import assert from 'node:assert/strict';
+import { rm } from 'node:fs/promises';
+import { join } from 'node:path';
 import { test } from 'node:test';
 import { type Client, field } from '../src/index.js';
 import { forkwood, LocalCluster, until } from './support/cluster.js';
@@ -51,4 +53,16 @@ test('reads, changes and forks outlive the window, also on an archive that joine
   await cluster.signal(2, 'SIGKILL');
   await assert.rejects(client.at(4).roots(), { code: 'unavailable', message: /only an archive/ });
   assert.deepEqual(await client.at(10).roots(), (await client.tip()).trees);
+});
+
+test('an archive that is down is known after the other servers have restarted', async () => {
+  const shape = ['--voters', '1', '--archives', '1', '--history-blocks', '2'];
+  await using cluster = await LocalCluster.start(...shape);
+  await using builder = await cluster.connect();
+  await commit(builder, 4);
+  await cluster.down();
+  await rm(join(cluster.dir, 'node-2'), { recursive: true });
+  await cluster.up();
+  await using client = await cluster.connect({ retryMs: 200 });
+  await assert.rejects(client.at(1).roots(), { code: 'unavailable', message: /only an archive/ });
 });

@@ -266,8 +266,8 @@ impl Cluster {
         *links = servers.into_iter().map(link).collect();
         for link in links.iter() {
             link.is_for_validators.store(validator_servers.contains(&link.server.id), Relaxed);
+            link.is_archive.store(archives.contains(&link.server.id), Relaxed);
             if let Some(cores) = offered_cores.get(&link.server.id) {
-                link.is_archive.store(archives.contains(&link.server.id), Relaxed);
                 link.cores.store(*cores, Relaxed);
             }
         }

@@ -165,3 +165,33 @@ fn a_new_archive_opens_its_store_before_it_copies_anothers_history() {
     let has_merged = || shell.read("c/node-3/log").contains("has every block from 0 on");
     eventually("it has copied the history while it served", has_merged);
 }
+
+#[test]
+fn an_archive_that_is_down_is_remembered_by_restarted_and_new_servers_until_it_ends() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1 --archives 1 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=6);
+    shell.ok("cluster down --dir c");
+    std::fs::remove_dir_all(shell.path("c/node-2/data")).unwrap();
+    let mut servers = ["c/node-1", "c/node-2"].map(|dir| shell.serve(dir));
+    let client = shell.read("c/client.toml");
+    let error_by = |id: u64| {
+        eventually("it serves", || status_of(&shell, id)["ready"] == true);
+        let mut config: toml::Table = client.parse().unwrap();
+        config["servers"] = vec![status_of(&shell, id)["address"].as_str().unwrap()].into();
+        shell.write("c/one.toml", config.to_string());
+        let roots = [json!({"op": "roots", "block": 2})];
+        shell.script("--cluster c/one.toml", &roots)[0]["error"].clone()
+    };
+    assert_eq!([error_by(1), error_by(2)], ["unavailable", "unavailable"]);
+
+    let config = shell.read("c/node-3/server.toml");
+    shell.write("c/node-3/server.toml", config.replace("archive = true", ""));
+    std::fs::remove_dir_all(shell.path("c/node-3/data/archive")).unwrap();
+    let mut ended = shell.serve("c/node-3");
+    eventually("it serves", || status_of(&shell, 3)["ready"] == true);
+    ended.kill().unwrap();
+    assert_eq!(error_by(1), "block_pruned");
+    for server in servers.iter_mut().chain([&mut ended]) {
+        server.kill().and_then(|()| server.wait()).unwrap();
+    }
+}

@@ -59,7 +59,8 @@ pub fn check_not_diverged(node: &Node) -> Result<(), Error> {
         return Ok(());
     }
     Err(Code::PermissionDenied.because(format!(
-        "the chain of server {} has diverged from the voters'; empty its data directory",
+        "the chain of server {} has diverged from the voters'; empty its data directory, but \
+         keep an archive's `archive/`",
         node.me.id
     )))
 }

@@ -43,6 +43,11 @@ pub enum Action {
         attempt: AttemptId,
         change: MemberChange,
     },
+    /// A member says whether it keeps an archive.
+    SetArchive {
+        id: ServerId,
+        is_archive: bool,
+    },
 }
 
 /// Adds a voter, removes a server of any kind, or both at once.
@@ -64,7 +69,9 @@ impl Action {
         match self {
             Self::Chain(command) => command.attempt(),
             Self::ChangeMembers { attempt, .. } => Some(*attempt),
-            Self::AddFollower { .. } | Self::RemoveFollower { .. } => None,
+            Self::AddFollower { .. } | Self::RemoveFollower { .. } | Self::SetArchive { .. } => {
+                None
+            }
         }
     }
 

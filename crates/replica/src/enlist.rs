@@ -58,3 +58,15 @@ fn id_is_taken(node: &Host, address: &str) -> Error {
         node.me.id
     ))
 }
+
+/// Returns once the log says rightly whether this member keeps an archive, or its store is closed.
+/// So no server forgets an archive that is down.
+pub async fn declare_archive(node: &Host) {
+    let id = node.me.id;
+    while let Ok(is_archive) = node.applier.store().map(|store| store.is_archive())
+        && node.applier.position().archives.contains(&id) != is_archive
+        && submit(node, Action::SetArchive { id, is_archive }).await.is_err()
+    {
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+}

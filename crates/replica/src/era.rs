@@ -64,6 +64,6 @@ impl Eras {
 pub fn overruled(id: ServerId) -> Error {
     Code::PermissionDenied.because(format!(
         "server {id} has entries that were dropped when an operator skipped a catch-up; \
-         empty its data directory"
+         empty its data directory, but keep an archive's `archive/`"
     ))
 }

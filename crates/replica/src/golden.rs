@@ -33,6 +33,7 @@ fn actions() {
     assert_stored_as(Action::RemoveFollower { id: ServerId(4) }, "0204");
     let change = MemberChange { add: Some((ServerId(4), "d".into())), remove: Some(ServerId(5)) };
     assert_stored_as(Action::ChangeMembers { attempt: AttemptId(7), change }, "0307010401640105");
+    assert_stored_as(Action::SetArchive { id: ServerId(4), is_archive: true }, "040401");
 }
 
 #[test]
@@ -97,5 +98,11 @@ fn a_stamp() {
     let stamp = [stamp, hex::decode("0101020162010101030163").unwrap()].concat();
     let position = Position::from_stamp(&stamp).unwrap();
     assert_eq!(position.goal().voter_ids(), BTreeSet::from([ServerId(2)]));
+    assert_eq!(position.stamp(), stamp);
+
+    // Server 4 is an archive.
+    let stamp = [stamp, hex::decode("0104").unwrap()].concat();
+    let position = Position::from_stamp(&stamp).unwrap();
+    assert_eq!(position.archives, BTreeSet::from([ServerId(4)]));
     assert_eq!(position.stamp(), stamp);
 }

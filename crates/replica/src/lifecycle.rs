@@ -2,7 +2,7 @@
 
 use crate::{
     Role, agreement, confirm, copy, directory,
-    enlist::enlist,
+    enlist::{declare_archive, enlist},
     feed, gossip,
     node::{Node, blocking},
     raft::Host,
@@ -97,6 +97,7 @@ async fn become_current(node: Arc<Host>) {
         if !std::mem::replace(&mut listed, true) {
             enlist(&node).await;
         }
+        declare_archive(&node).await;
         wait_for_holders(&node).await;
         {
             let mut progress = node.progress.lock();

@@ -15,7 +15,6 @@ pub struct LoadReport {
     pub cores: u32,
     pub is_ready: bool,
     pub is_voter: bool,
-    pub is_archive: bool,
     /// The copy of a spread base that it reads first. `None` with a whole base.
     pub copy: Option<u16>,
     /// The clients that bring all their forks to it.

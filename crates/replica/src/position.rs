@@ -30,6 +30,9 @@ pub struct Position {
     /// Follows the rest in a stamp, and is left out while empty, as it is in those of format 1.
     #[serde(skip)]
     changes: Changes,
+    /// The members that keep an archive. Follows `changes` in a stamp, and is left out while empty.
+    #[serde(skip)]
+    pub archives: BTreeSet<ServerId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -61,6 +64,7 @@ impl Position {
             voters: Voters::new(last, voters.into()),
             followers: BTreeMap::new(),
             changes: Changes::default(),
+            archives: BTreeSet::new(),
         }
     }
 
@@ -91,9 +95,10 @@ impl Position {
     }
 
     pub fn stamp(&self) -> Vec<u8> {
-        match self.changes == Changes::default() {
-            true => codec::encode(self),
-            false => codec::encode(&(self, &self.changes)),
+        match (self.changes == Changes::default(), self.archives.is_empty()) {
+            (true, true) => codec::encode(self),
+            (false, true) => codec::encode(&(self, &self.changes)),
+            (_, false) => codec::encode(&(self, &self.changes, &self.archives)),
         }
     }
 
@@ -103,7 +108,12 @@ impl Position {
             return Ok(position);
         }
         let (position, changes) = codec::decode("the store's stamp", stamp)?;
-        Ok(Self { changes, ..position })
+        let position = Self { changes, ..position };
+        if position.stamp().len() == stamp.len() {
+            return Ok(position);
+        }
+        let (_, _, archives): (Self, Changes, _) = codec::decode("the store's stamp", stamp)?;
+        Ok(Self { archives, ..position })
     }
 
     pub fn goal(&self) -> Goal {
@@ -128,6 +138,11 @@ impl Position {
                 next.followers.remove(id);
                 Cow::Owned(Command::Nothing)
             }
+            Some(&Action::SetArchive { id, is_archive }) => {
+                next.archives.remove(&id);
+                next.archives.extend(is_archive.then_some(id));
+                Cow::Owned(Command::Nothing)
+            }
             Some(&Action::ChangeMembers { attempt, ref change }) => {
                 Cow::Owned(match self.goal().after(change).filter(|_| !is_repeat) {
                     Some(goal) => {
@@ -146,6 +161,8 @@ impl Position {
         next.changes.goal.take_if(|goal| goal.next_step(&next.voters).is_none());
         // A follower that is being made a voter is listed once.
         next.followers.retain(|id, _| next.voters.get_node(id).is_none());
+        next.archives
+            .retain(|id| next.followers.contains_key(id) || next.voters.get_node(id).is_some());
         (next, command)
     }
 

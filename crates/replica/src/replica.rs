@@ -133,6 +133,11 @@ impl Replica {
         self.node.roster.members(&self.node.applier.position(), &self.node.config)
     }
 
+    /// The members that keep an archive, whether they run or not.
+    pub fn archives(&self) -> impl Iterator<Item = ServerId> {
+        self.node.roster.archives(&self.node.applier.position()).into_iter()
+    }
+
     /// Reaches the other servers within a few seconds.
     pub fn report_load(&self, load_report: LoadReport) {
         self.node.load_reports.post(self.node.me.id, load_report);

@@ -6,13 +6,14 @@ use crate::{Member, ReplicaConfig, peer::Links, position::Position};
 use forkwood_trees::ServerId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 /// The voters, then the followers, after `applied` entries.
 #[derive(Serialize, Deserialize)]
 pub struct Roster {
     applied: u64,
     members: Vec<Member>,
+    archives: BTreeSet<ServerId>,
 }
 
 impl Roster {
@@ -21,7 +22,11 @@ impl Roster {
             Some(address) => Member { address, ..member },
             None => member,
         };
-        Self { applied: position.applied(), members: position.members().map(readdress).collect() }
+        Self {
+            applied: position.applied(),
+            members: position.members().map(readdress).collect(),
+            archives: position.archives.clone(),
+        }
     }
 }
 
@@ -46,6 +51,11 @@ impl HeardRoster {
             None if position.last.is_none() => config.members.clone(),
             None => Roster::of(position, config).members,
         }
+    }
+
+    /// Those of [`Self::members`] that keep an archive.
+    pub fn archives(&self, position: &Position) -> BTreeSet<ServerId> {
+        self.newer_than(position).as_ref().map_or(&position.archives, |it| &it.archives).clone()
     }
 
     /// Whether [`Self::members`] leaves out `id`. A config always lists its own server.

@@ -23,12 +23,10 @@ pub(crate) fn validator_servers(node: &Node) -> Vec<ServerId> {
 pub(crate) fn report_load(node: &Node) {
     let config = &node.config;
     let (stolen_percent, is_slow) = node.forks.rebalancing.stolen();
-    let is_archive = config.archive || node.replica.store().is_ok_and(|store| store.is_archive());
     node.replica.report_load(LoadReport {
         cores: if config.takes_clients { node.forks.load.cores as u32 } else { 0 },
         is_ready: node.is_ready(),
         is_voter: node.replica.status().role == forkwood_replica::Role::Voter,
-        is_archive,
         copy: config.spread.as_ref().map(|spread| spread.copy),
         regulars: node.forks.rebalancing.regulars() as u32,
         stolen_percent,

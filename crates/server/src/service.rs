@@ -110,14 +110,13 @@ impl Forkwood for Service {
         };
         let caller = request.extensions().get::<Arc<Identity>>();
         let load_reports = self.0.replica.load_reports(Duration::MAX);
-        let archives = load_reports.iter().filter(|(_, load_report)| load_report.is_archive);
         Ok(Response::new(proto::Description {
             cluster_id: self.0.config.cluster.clone(),
             server_id: self.0.config.id.0,
             servers: self.0.replica.members().into_iter().map(server).collect(),
             trees: store.genesis().trees.iter().map(tree).collect(),
             genesis_toml: store.genesis().to_toml(),
-            archives: archives.map(|(id, _)| id.0).collect(),
+            archives: self.0.replica.archives().map(|id| id.0).collect(),
             offered_cores: load_reports
                 .iter()
                 .map(|(id, load_report)| (id.0, load_report.cores))

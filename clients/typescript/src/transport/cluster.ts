@@ -121,7 +121,7 @@ export class Cluster {
       );
     for (const link of this.#links) {
       link.cores = offeredCores[link.server.id] ?? link.cores;
-      if (link.server.id in offeredCores) link.isArchive = archives.includes(link.server.id);
+      link.isArchive = archives.includes(link.server.id);
       link.isForValidators = validatorServers.includes(link.server.id);
     }
     const left = known.filter((link) => !this.#links.includes(link));
