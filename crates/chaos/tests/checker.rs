@@ -308,6 +308,21 @@ fn a_pin_ends_by_the_deadline_of_its_own_server() {
 }
 
 #[test]
+fn only_a_named_server_may_fail_to_copy_a_proposal_and_only_on_a_pruned_base() {
+    for (blocks, server, is_sound) in [(4, Some(2), true), (4, None, false), (0, Some(2), false)] {
+        let mut story = Story::new();
+        let fork = story.calm().wait(5).fork(0);
+        let proposal = story.seal(fork, 1, 1).id;
+        (0..blocks).for_each(|base| _ = story.commit(base));
+        let got = refused(Code::Unavailable);
+        story.then(Call::ForkProposal { fork: 99, proposal, by_stranger: false, got });
+        server.into_iter().for_each(|server| _ = story.on(server));
+        let broken = if is_sound { vec![] } else { vec![Promise::NoNeedlessErrors] };
+        assert_eq!(story.broken(), broken);
+    }
+}
+
+#[test]
 fn a_publish_lacks_its_copies_only_under_a_fault() {
     for (is_disturbed, broken) in [(false, vec![Promise::NoNeedlessErrors]), (true, vec![])] {
         let mut story = Story::new();

@@ -58,6 +58,10 @@ impl<'a> Errors<'a> {
         let from_us = begun.unwrap_or(event).sent_us;
         let under_fault = || self.disturbances.any(from_us, event);
         match code {
+            // Only its holders can serve such a proposal, and this call could go to no other server.
+            Code::Unavailable if event.server.is_some() => {
+                under_fault() || named.is_some_and(|id| self.may_stand_on_the_pruned(id, event))
+            }
             Code::Unavailable | Code::Overloaded => under_fault(),
             // No other server can copy a proposal whose base it has pruned.
             Code::OutcomeUnknown if matches!(event.call, Call::Publish { .. }) => {
