@@ -4,7 +4,21 @@ use crate::history::{History, applied, options, quick_options};
 use forkwood_disk::Simulator;
 use forkwood_store::{Options, Store};
 use forkwood_trees::{Field, Result};
-use tempfile::tempdir;
+use tempfile::{TempDir, tempdir};
+
+fn settings(simulator: &Simulator) -> Options {
+    Options { archive: true, ..options(simulator.disk()) }
+}
+
+/// An archive whose next commit brings a fold, and whose disk fails a sync after `syncs` more.
+async fn about_to_fail(history: &History, syncs: u64) -> (TempDir, Simulator, Store) {
+    let dir = tempdir().unwrap();
+    let simulator = Simulator::new(dir.path()).unwrap();
+    let store = history.create(dir.path(), &settings(&simulator)).unwrap();
+    history.run_to(&store, 5).await;
+    simulator.fail_sync_after(syncs);
+    (dir, simulator, store)
+}
 
 async fn step_and_prune(history: &History, store: &Store) -> Result<bool> {
     let has_stepped = history.step(store).await?;
@@ -29,19 +43,14 @@ async fn check_power_cuts(history: &History, simulator: &Simulator, synced: usiz
 async fn whichever_sync_failed_a_restart_trusts_nothing_that_it_was_to_save() {
     let history = History::new(21, 60, 7, 4, Field::from_noise).await;
     for syncs in 0.. {
-        let dir = tempdir().unwrap();
-        let simulator = Simulator::new(dir.path()).unwrap();
-        let settings = || Options { archive: true, ..options(simulator.disk()) };
-        let store = history.create(dir.path(), &settings()).unwrap();
-        history.run_to(&store, 5).await;
-        simulator.fail_sync_after(syncs);
+        let (dir, simulator, store) = about_to_fail(&history, syncs).await;
         if step_and_prune(&history, &store).await.is_ok() {
             assert!(syncs > 15, "a commit and its fold take only {syncs} syncs");
             break;
         }
         drop(store);
 
-        let store = Store::open(dir.path(), settings()).unwrap();
+        let store = Store::open(dir.path(), settings(&simulator)).unwrap();
         let when = format!("sync {syncs}");
         check_power_cuts(&history, &simulator, applied(&store), &when).await;
         step_and_prune(&history, &store).await.unwrap();
@@ -54,17 +63,12 @@ async fn an_archive_that_has_lost_its_manifest_trusts_no_block_whose_sync_failed
     let history = History::new(21, 60, 7, 4, Field::from_noise).await;
     // Those of the layer, the chain and the four tapes.
     for syncs in 0..6 {
-        let dir = tempdir().unwrap();
-        let simulator = Simulator::new(dir.path()).unwrap();
-        let settings = || Options { archive: true, ..options(simulator.disk()) };
-        let store = history.create(dir.path(), &settings()).unwrap();
-        history.run_to(&store, 5).await;
-        simulator.fail_sync_after(syncs);
+        let (dir, simulator, store) = about_to_fail(&history, syncs).await;
         step_and_prune(&history, &store).await.unwrap_err();
         drop(store);
         simulator.disk().remove(&dir.path().join("archive/0/manifest")).unwrap();
 
-        let store = Store::open(dir.path(), settings()).unwrap();
+        let store = Store::open(dir.path(), settings(&simulator)).unwrap();
         step_and_prune(&history, &store).await.unwrap();
         check_power_cuts(&history, &simulator, applied(&store), &format!("sync {syncs}")).await;
     }
