@@ -10,6 +10,6 @@
 
 **Test.** The chaos crate's `checker.rs`: `a_pin_ends_by_the_deadline_of_its_own_server`.
 
-**Not explained.** One such run of 0.2.0 also had a commit answered `not_committed` with no fault. Nobody has seen that again.
+**A second cause.** With this fixed the script still failed now and then, on a true breach: [refused-commit-keeps-its-attempt](refused-commit-keeps-its-attempt.md).
 
 **Cost.** None. Older histories are read as before.

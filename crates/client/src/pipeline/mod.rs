@@ -304,6 +304,8 @@ impl Pipeline {
         if !self.attempt_in_doubt
             && let Some(refusal) = self.refuse_commit(&commit)
         {
+            // Its caller may ask about this attempt, which would bar the next.
+            *self.attempt.lock() = AttemptId(rand::random());
             return drop(commit.reply.send(refusal));
         }
         self.commit = Some(commit);

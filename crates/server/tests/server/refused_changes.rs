@@ -88,3 +88,16 @@ async fn another_process_cannot_resume_a_clients_fork() {
     fork.write(notes(1..4)).await.unwrap();
     assert_eq!(note_count(&fork).await, 3);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_question_about_a_commit_that_was_never_sent_does_not_bar_the_next() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.admin().await;
+    let fork = client.fork(None).await.unwrap();
+    let (attempt, spend, commit) =
+        (fork.attempt(), fork.write(double_spend()), fork.commit(vec![]));
+    spend.await.unwrap_err();
+    assert_eq!(commit.await.unwrap_err().code, Code::InvalidArgument);
+    assert_eq!(client.outcome(attempt).await.unwrap_err().code, Code::NotCommitted);
+    assert_eq!(fork.commit(vec![]).await.unwrap().number, BlockNumber(1));
+}
