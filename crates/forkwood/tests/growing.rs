@@ -250,3 +250,13 @@ fn a_growth_restarts_no_voter_beside_a_dead_one_and_passes_a_drained_one() {
     eventually("the growth ends", || grow.try_wait().unwrap().is_some());
     assert_eq!(parts_held(&shell, CLUSTER), [0, 0, 0, 2, 2, 2, 2, 2, 2]);
 }
+
+#[test]
+fn a_growth_ends_beside_a_lost_holder_and_gives_its_parts_to_a_new_one() {
+    let shell = Shell::with_cluster("--parts 2 --followers 3");
+    shell.kill("c/node-6/pid");
+    shell.ok(&format!("admin remove 6 {CLUSTER}"));
+    let mut grow = shell.command("cluster grow --dir c --holders 3").spawn().unwrap();
+    eventually("the growth ends", || grow.try_wait().unwrap().is_some());
+    assert_eq!(parts_held(&shell, CLUSTER).iter().sum::<usize>(), 3 * 8);
+}

@@ -76,16 +76,30 @@ impl Remote {
 
 /// What a server with a whole base has heard from the holders that may take over from it.
 #[derive(Default)]
-pub(crate) struct Successors(Mutex<BTreeMap<ServerId, (Instant, Report)>>);
+pub(crate) struct Successors {
+    heard: Mutex<BTreeMap<ServerId, (Instant, Report)>>,
+    /// The block at which they stand behind this server's window, and since when.
+    stuck_at: Mutex<Option<(BlockNumber, Instant)>>,
+}
 
 impl Successors {
     pub fn hear(&self, report: Report) {
-        self.0.lock().insert(report.server, (Instant::now(), report));
+        self.heard.lock().insert(report.server, (Instant::now(), report));
+    }
+
+    /// How far this server, whose window starts at `oldest`, may fold and still be replaced. They
+    /// are passed over once they have stood still for longer than any pin lasts.
+    pub fn limit(&self, oldest: BlockNumber, options: &Options) -> Option<BlockNumber> {
+        let behind_at = self.folded(options).filter(|&folded| folded < oldest);
+        let mut stuck_at = self.stuck_at.lock();
+        stuck_at.take_if(|(block, _)| Some(*block) != behind_at);
+        let (block, since) = *stuck_at.get_or_insert((behind_at?, Instant::now()));
+        (since.elapsed() < options.pin_deadline + options.lease).then_some(block)
     }
 
     /// The newest block that they can take over at. `None` while they lack some part, or are silent.
     pub fn folded(&self, options: &Options) -> Option<BlockNumber> {
-        let heard = self.0.lock();
+        let heard = self.heard.lock();
         let silence = (options.lease / 2).max(2 * late_after(heard.len()));
         let recent = heard.values().filter(|(at, _)| at.elapsed() < silence);
         let reports = Vec::from_iter(recent.map(|(_, it)| it).filter(|it| it.is_of_a_holder()));

@@ -214,7 +214,7 @@ impl Inner {
             }
         }
         // A whole base that passed its successors could not be given up until they caught up.
-        if let Some(folded) = self.successors.folded(&self.storage.options) {
+        if let Some(folded) = self.successors.limit(oldest, &self.storage.options) {
             let last = folded.max(self.storage.base.started());
             plan.fold.retain(|layer| layer.number() <= last);
         }

@@ -146,7 +146,7 @@ impl Growth {
         output::line("\nOn each, in its directory: forkwood serve --config server.toml")
     }
 
-    /// Waits until the new holders serve their parts.
+    /// Waits until the new holders have their parts.
     async fn fill(&self, new_holders: &[ServerId]) -> Result<()> {
         let places = self.places(new_holders.iter().copied())?;
         let total = places.values().map(|place| place.holds.len() as u64).sum();
@@ -154,11 +154,7 @@ impl Growth {
         loop {
             let mut statuses = self.statuses(new_holders).await?;
             statuses.retain(|id, _| places.contains_key(id));
-            let served = |status: &ServerStatus| {
-                status.parts.iter().filter(|part| !status.missing_parts.contains(part)).count()
-                    as u64
-            };
-            let done = statuses.values().map(served).sum();
+            let done = statuses.values().map(|status| status.parts.len() as u64).sum();
             if done == total && statuses.values().all(|status| status.ready) {
                 return Ok(());
             }

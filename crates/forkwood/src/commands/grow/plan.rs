@@ -1,7 +1,7 @@
 //! Which parts new holders get. Pure.
 
 use anyhow::{Context, Result, ensure};
-use forkwood_store::Spread;
+use forkwood_store::{Spread, base::PartId};
 use forkwood_trees::ServerId;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,7 +23,7 @@ pub fn first_holders(count: u64, voters: u64) -> Result<Vec<Spread>> {
 }
 
 /// The places of `count` more holders. They join the copies with the fewest holders, and each takes
-/// parts from the fullest holders there. `places` is left with what the older ones keep.
+/// the parts that have no holder there, and then some from the fullest. `places` is left with what the older ones keep.
 pub fn more_holders(count: u64, places: &mut Places) -> Result<Vec<Spread>> {
     drop_overridden_claims(places);
     let template = places.values().next().context("the cluster has no holder")?.clone();
@@ -33,7 +33,10 @@ pub fn more_holders(count: u64, places: &mut Places) -> Result<Vec<Spread>> {
             |copy| all.iter().filter(|it| it.copy == copy && !it.holds.is_empty()).count();
         let copy =
             (1..=template.copies).min_by_key(|&copy| holders_in(copy)).context("no copies")?;
-        all.push(Spread { copy, holds: BTreeSet::new(), ..template.clone() });
+        let is_held =
+            |part: &PartId| all.iter().any(|it| it.copy == copy && it.holds.contains(part));
+        let holds = (1..=template.parts).map(PartId).filter(|part| !is_held(part)).collect();
+        all.push(Spread { copy, holds, ..template.clone() });
         while level_once(&mut all, copy, places.len()) {}
         ensure!(
             all[places.len()..].iter().all(|new| !new.holds.is_empty()),

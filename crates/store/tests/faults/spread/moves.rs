@@ -191,3 +191,21 @@ async fn a_holder_does_not_serve_the_parts_that_it_has_of_another_chain() {
     cluster.check().await;
     cluster.stop_and_verify().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_whole_base_passes_over_holders_that_do_not_fold() {
+    let mut cluster = cluster(49, PATIENT).await;
+    cluster.add_whole(8, false);
+    cluster.stop(8).await;
+    let options = &mut cluster.disks.get_mut(&8).unwrap().1;
+    (options.lease, options.pin_deadline) = (HASTY, HASTY);
+    cluster.start(8);
+    cluster.run_to(4).await;
+    let _stops_the_holders = cluster.up[&7].snapshot(cluster.up[&7].tip().number).unwrap();
+    let is_spare = || cluster.up[&8].stats().whole_base_is_spare == Some(true);
+    eventually("it has heard of the holders", async || is_spare()).await;
+    cluster.run_to(20).await;
+    cluster.folded_to(cluster.up[&8].chain().oldest.number, 8..=8).await;
+    assert!(!is_spare());
+    cluster.net.dissolve().await;
+}
