@@ -42,7 +42,7 @@ impl Client {
     /// one did, and otherwise tries anew.
     pub async fn rewind(&self, from: BlockNumber, to: BlockNumber) -> Result<Header> {
         let doubts = &self.cluster.rewinds_in_doubt;
-        if let Some(tip) = doubts.settle_dropped(self, &(from, to)).await? {
+        if let Some(tip) = doubts.settle_dropped(&(from, to), |it| self.outcome(it)).await? {
             return Ok(tip);
         }
         let claim = doubts.claim((from, to));

@@ -3,7 +3,6 @@
 //! A caller that was told `outcome_unknown` is owed that attempt's verdict. A caller that dropped
 //! its call is not: that verdict may be long out of date, so the next call makes its own attempt.
 
-use crate::Client;
 use forkwood_trees::{AttemptId, Code, Header, Result};
 use parking_lot::Mutex;
 
@@ -38,9 +37,13 @@ impl<C> Default for Doubts<C> {
 impl<C: PartialEq> Doubts<C> {
     /// Learns the verdicts of the dropped calls that were like `call`, so that none of them takes
     /// effect behind it. Gives the header of one that succeeded.
-    pub async fn settle_dropped(&self, client: &Client, call: &C) -> Result<Option<Header>> {
+    pub async fn settle_dropped<F: Future<Output = Result<Header>>>(
+        &self,
+        call: &C,
+        outcome: impl Fn(AttemptId) -> F,
+    ) -> Result<Option<Header>> {
         while let Some(claim) = self.take(call, false) {
-            match client.outcome(claim.attempt).await {
+            match outcome(claim.attempt).await {
                 Err(error)
                     if matches!(error.code, Code::OutcomeUnknown | Code::PermissionDenied) =>
                 {

@@ -4,13 +4,14 @@
 //! Misses name the base and not the fork, so they never wait behind the fork's writes. Only those
 //! that the base fails to answer go to the fork.
 
-use super::{cache::Cache, index::Key, items::Items, writer::Writer};
+use super::{cache::Cache, index::Key, items::Items};
 use crate::Client;
 use forkwood_trees::{
     Answer, Code, Error, Field, Header, Op, Parent, Read, Result, TreeId, TreeKind, Values,
 };
 use parking_lot::Mutex;
 use std::sync::Arc;
+use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SetOnce, oneshot};
 
 /// The keys of one read, which are well within what a request may hold.
@@ -180,18 +181,20 @@ impl BaseReader {
         self.state.lock().cache.read(key)
     }
 
-    /// Reads a key that is not cached, as of this call. Hold the view's lock.
+    /// Reads a key that is not cached, as of this call. Hold the view's lock. `stand_by` keeps
+    /// the fork at this place, for a new batch.
     pub fn miss<'a>(
         self: &'a Arc<Self>,
         key: Key,
-        writer: &Writer,
+        runtime: &Handle,
+        stand_by: &dyn Fn() -> oneshot::Sender<Unanswered>,
     ) -> impl Future<Output = Result<Option<Field>>> + Send + use<'a> {
         let mut state = self.state.lock();
         state.fetches.misses += 1;
         let parent = state.parent.clone();
         let batch = state.gathering.get_or_insert_with(|| {
-            let (batch, to_fork) = (Arc::<Batch>::default(), writer.stand_by());
-            writer.runtime.spawn(self.clone().fetch_gathered(batch.clone(), parent, to_fork));
+            let (batch, to_fork) = (Arc::<Batch>::default(), stand_by());
+            runtime.spawn(self.clone().fetch_gathered(batch.clone(), parent, to_fork));
             batch
         });
         let (batch, mut keys) = (batch.clone(), batch.keys.lock());

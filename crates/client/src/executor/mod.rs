@@ -169,7 +169,7 @@ impl ExecutorView {
                         writer.stream(reverts);
                         base.end_batch();
                     }
-                    Got::Later(base.miss(key, writer).boxed())
+                    Got::Later(base.miss(key, &writer.runtime, &|| writer.stand_by()).boxed())
                 }
             },
             (None, Mode::Dry(missed)) => Got::Here(base.peek(&key).unwrap_or_else(|| {
