@@ -10,8 +10,8 @@ growth, was ready at once, gave block 1 as the tip, and acknowledged another blo
 of the old set. That proves nothing once the whole old set is a minority of the present one, since all of it may then forget: one of three, two of five,
 three of seven. The model missed it, because it began with three voters whose first entry already named the newcomer.
 
-**Fix.** Nothing in an old data directory can tell, so the knowledge has to be elsewhere. Each voter writes the newest members that it has
-applied to a *voters file* beside its config (`raft/voters_file.rs`), and reports them in its standing. No survey ends while an answer has recorded
+**Fix.** Nothing in an old data directory can tell, so the knowledge has to be elsewhere. Each voter writes the newest members that it knows
+to be committed to a *voters file* beside its config (`raft/voters_file.rs`), and reports them in its standing. No survey ends while an answer has recorded
 a change that no log heard reaches. A newcomer gets its vote only after a majority of the present voters has recorded it as a learner
 (`raft/witnesses.rs`), so the record always comes before the change, and a change never has to wait half-way.
 
@@ -31,7 +31,7 @@ cluster as it was, and no rule that lets that cluster start can stop them. The m
 
 **The model** can start before the newcomers are named, lets a lone voter elect itself, and lets removed servers lose anything. Without the fix it finds this bug, the one of two in five, and
 [removed-voter-vouches](removed-voter-vouches.md); with the file rolled back it finds this one again, and not the last. It grows a cluster by several voters in one step, and has no room for seven.
-It showed two more things. A new machine that has caught up but not yet written its file, and then gets the old machine's data, is unprotected; the model assumes that moment away. And if half of the old voters or more leave in
+It showed two more things. A new machine that has caught up but not yet written the newest voters to its file, and then gets the old machine's data, is unprotected; the model assumes that moment away. And if half of the old voters or more leave in
 one step, and only they and the leader have the last step when the leader loses it, nobody can be elected: they refuse every shorter log, and cannot campaign. That takes a replacement among two
 voters, or two commands that merge into one step. It loses nothing, and stands.
 

@@ -22,5 +22,5 @@ the peers will keep. So all that precedes an era was committed in the era before
 **Tests.** `replica::overrides::a_running_leaders_doubtful_entries_do_not_take_a_lost_blocks_number`, and the same for a restarted leader. Both failed before the fix.
 `a_block_that_a_majority_has_logged_and_none_has_applied_is_kept` passed before too, and guards against cutting too much.
 
-**Cost.** An override drops a block that only one remaining voter has logged and does not know to be committed, even if it was acknowledged; that case cannot be told from this bug's. Running voters
-stop for about 2 s. `Standing` has a new field. No stored format changes.
+**Cost.** As [narrowed later](override-drops-blocks-on-sound-disks.md), an override drops a block that only one remaining voter has logged and does not know to be committed, even if it was acknowledged; that case cannot be told from this bug's. Running voters
+stop for about 2 s. `Standing` has a new field.

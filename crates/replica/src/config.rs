@@ -4,8 +4,8 @@ use forkwood_trees::{Code, Result, ServerId};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fmt,
-    path::PathBuf,
+    fmt, io,
+    path::{Path, PathBuf},
     time::Duration,
 };
 use tokio_rustls::rustls;
@@ -118,9 +118,19 @@ impl ReplicaConfig {
             return invalid("the leader lease must be at least 50 ms".into());
         }
         match self.members.iter().find(|member| member.id == self.id) {
+            Some(me) if me.role == Role::Voter && self.has_voters_file_in_data_dir()? => {
+                let file = self.voters_file.display();
+                invalid(format!(
+                    "{file} is in the data directory; set `voters_file` to a path outside"
+                ))
+            }
             Some(me) => Ok(me),
             None => invalid(format!("server {} is not among its own members", self.id)),
         }
+    }
+
+    fn has_voters_file_in_data_dir(&self) -> io::Result<bool> {
+        Ok(resolved(&self.voters_file)?.starts_with(resolved(&self.data_dir)?))
     }
 
     pub(crate) fn voter_ids(&self) -> impl Iterator<Item = ServerId> {
@@ -130,4 +140,12 @@ impl ReplicaConfig {
     pub(crate) fn address_of(&self, id: ServerId) -> Option<&String> {
         self.members.iter().find(|member| member.id == id).map(|member| &member.address)
     }
+}
+
+/// Without links or dots, as far as the path exists.
+fn resolved(path: &Path) -> io::Result<PathBuf> {
+    let path = std::path::absolute(path)?;
+    let through =
+        |above: &Path| Some(above.canonicalize().ok()?.join(path.strip_prefix(above).ok()?));
+    Ok(path.ancestors().find_map(through).unwrap_or_else(|| path.clone()))
 }

@@ -62,7 +62,9 @@ async fn a_segment_with_every_kind_of_record() {
     let vote = "01030201";
     let truncate_after_1 = "0201030201";
     let purge_through_0 = "03030200";
-    for record in entries.into_iter().chain([vote, truncate_after_1, purge_through_0]) {
+    let committed_1 = "04030201";
+    for record in entries.into_iter().chain([vote, truncate_after_1, purge_through_0, committed_1])
+    {
         journal.append(&hex::decode(record).unwrap()).unwrap();
     }
     journal.sync().unwrap();
@@ -71,6 +73,7 @@ async fn a_segment_with_every_kind_of_record() {
     assert_eq!(log.index().vote, Some(Vote::new_committed(3, ServerId(2))));
     assert_eq!(log.index().purged, Some(log_id(0)));
     assert_eq!(log.index().last(), Some(log_id(1)));
+    assert_eq!(log.index().committed, Some(log_id(1)));
     log.close().await;
 }
 

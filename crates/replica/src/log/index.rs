@@ -16,6 +16,8 @@ pub enum Record {
     Vote(Vote),
     TruncateAfter(Option<LogId>),
     PurgeThrough(LogId),
+    /// Only a hint, which is not synced for its own sake. An override keeps the log this far.
+    Committed(LogId),
 }
 
 #[derive(Clone)]
@@ -35,6 +37,8 @@ pub struct Slot {
 pub struct Index {
     pub vote: Option<Vote>,
     pub purged: Option<LogId>,
+    /// An entry that is in the log, or was purged from it, and is known to be committed.
+    pub committed: Option<LogId>,
     slots: VecDeque<Slot>,
     /// The entries that change the voters, oldest first.
     voters: Vec<Voters>,
@@ -45,6 +49,7 @@ impl Index {
     pub fn record(&mut self, record: Record) {
         match record {
             Record::Vote(vote) => self.vote = Some(vote),
+            Record::Committed(id) => self.committed = Some(id),
             Record::Entry(entry) => {
                 self.truncate(entry.log_id.index);
                 self.voters.extend(consensus::voters(&entry));
@@ -64,6 +69,7 @@ impl Index {
     }
 
     fn truncate(&mut self, from: u64) {
+        self.committed.take_if(|id| id.index >= from);
         self.bytes -= self.slots.drain(self.place_of(from)..).map(|slot| slot.bytes).sum::<u64>();
         self.voters.retain(|voters| voters.log_id().next_index() <= from);
     }

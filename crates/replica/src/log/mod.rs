@@ -279,6 +279,14 @@ impl RaftLogStorage<Types> for Log {
         Ok(())
     }
 
+    async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
+        if let Some(record) = committed.map(Record::Committed) {
+            self.index().record(record.clone());
+            let _raft_must_not_wait = self.jobs.try_send(Job::Hint(record));
+        }
+        Ok(())
+    }
+
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
     where
         I: IntoIterator<Item = Entry> + Send,

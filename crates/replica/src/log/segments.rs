@@ -72,7 +72,7 @@ impl Segments {
             Record::Entry(entry) => self.active.entries.push(entry.log_id),
             Record::Vote(vote) => self.vote = Some(*vote),
             Record::PurgeThrough(last) => self.purged = self.purged.max(Some(*last)),
-            Record::TruncateAfter(_) => {}
+            Record::TruncateAfter(_) | Record::Committed(_) => {}
         }
         Ok(())
     }
@@ -176,7 +176,9 @@ fn replay(index: &mut Index, number: u64, records: Vec<Vec<u8>>) -> io::Result<L
 fn decode(bytes: &[u8]) -> io::Result<Record> {
     let record = codec::decode("a log record", bytes).map_err(|error| damaged(error.message))?;
     let id = match &record {
-        Record::Entry(Entry { log_id: id, .. }) | Record::PurgeThrough(id) => Some(*id),
+        Record::Entry(Entry { log_id: id, .. })
+        | Record::PurgeThrough(id)
+        | Record::Committed(id) => Some(*id),
         Record::TruncateAfter(id) => *id,
         Record::Vote(_) => None,
     };

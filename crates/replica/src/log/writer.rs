@@ -12,6 +12,8 @@ pub const QUEUE_JOBS: usize = 1024;
 pub enum Job {
     /// The callback learns when these and all earlier records are durable.
     Write(Vec<Record>, IOFlushed<Types>),
+    /// Written if there is room, and synced with whatever comes next.
+    Hint(Record),
     /// See [`Segments::condemn`].
     Condemn(u64, oneshot::Sender<Option<u64>>),
     /// Ends the thread, even if the log still has handles.
@@ -24,11 +26,17 @@ pub fn run(mut segments: Segments, shared: Arc<Shared>, mut jobs: mpsc::Receiver
     while jobs.blocking_recv_many(&mut batch, QUEUE_JOBS) > 0 {
         // After a failure nothing is written: a later record must not survive an earlier one.
         failure = failure.or_else(|| write(&mut segments, &shared, &batch).err());
+        if batch.iter().all(|job| matches!(job, Job::Hint(_))) {
+            batch.clear();
+            continue;
+        }
+        failure = failure.or_else(|| patiently(&shared, || segments.sync()).err());
         let outcome = || failure.as_ref().map_or(Ok(()), |e| Err(io::Error::other(e.to_string())));
         for job in batch.drain(..) {
             match job {
                 Job::Write(_, callback) => callback.io_completed(outcome()),
                 Job::Condemn(number, reply) => drop(reply.send(segments.condemn(number))),
+                Job::Hint(_) => {}
                 Job::Close => return,
             }
         }
@@ -39,13 +47,17 @@ pub fn run(mut segments: Segments, shared: Arc<Shared>, mut jobs: mpsc::Receiver
 
 fn write(segments: &mut Segments, shared: &Shared, batch: &[Job]) -> io::Result<()> {
     for job in batch {
-        if let Job::Write(records, _) = job {
-            for record in records {
-                patiently(shared, || segments.append(record))?;
+        match job {
+            Job::Write(records, _) => {
+                for record in records {
+                    patiently(shared, || segments.append(record))?;
+                }
             }
+            Job::Hint(record) => drop(segments.append(record)),
+            Job::Condemn(..) | Job::Close => {}
         }
     }
-    patiently(shared, || segments.sync())
+    Ok(())
 }
 
 /// Waits out a full disk. Nothing is acknowledged meanwhile, but the server keeps its place.

@@ -12,6 +12,8 @@ use std::{
 const DAMAGED_LOG: &str = "damaged-log";
 /// An empty file. Without it, the voter knows that it has lost a log since it was last caught up.
 const INTACT: &str = "intact";
+/// An empty file. With it, a voters file has been written, so one that is missing was lost.
+const RECORDED: &str = "recorded";
 
 #[derive(Clone)]
 pub struct Files {
@@ -59,6 +61,17 @@ impl Files {
 
     pub fn mark_intact(&self) -> io::Result<()> {
         self.disk.write_atomic(&self.dir.join(INTACT), &[])
+    }
+
+    pub fn has_recorded(&self) -> io::Result<bool> {
+        self.dir.join(RECORDED).try_exists()
+    }
+
+    pub fn mark_recorded(&self) -> io::Result<()> {
+        match self.has_recorded()? {
+            true => Ok(()),
+            false => self.disk.write_atomic(&self.dir.join(RECORDED), &[]),
+        }
     }
 
     fn mark_lost(&self) -> io::Result<()> {

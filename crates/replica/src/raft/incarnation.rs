@@ -8,7 +8,7 @@ use super::{
 use crate::{
     ReplicaConfig,
     applier::Digest,
-    consensus::{self, Entry, Leadership, LogId, Submission, Types, Vote, Voters},
+    consensus::{self, Entry, Leadership, Submission, Types, Vote, Voters},
     era,
     log::Log,
     node::Node,
@@ -61,8 +61,8 @@ pub struct Incarnation {
     pub held_until: Mutex<Instant>,
     /// Write-locked while the leader logs no new blocks, so that its successor can catch up.
     pub block_gate: RwLock<()>,
-    /// Why the run before this one ended, if it was for an override.
-    pub new_era: Option<NewEra>,
+    /// The vote of a newer era for which the run before this one ended.
+    pub new_era: Option<Vote>,
     raft: OnceLock<Raft>,
     floor: Mutex<Option<Floor>>,
     intact: bool,
@@ -70,13 +70,6 @@ pub struct Incarnation {
     /// Read-locked while a vote is cast, so that a survey sees every vote with the old ticket.
     ticket: RwLock<Ticket>,
     tickets: Mutex<PeerTickets>,
-}
-
-/// What a run that hears of an override hands to the next, which enters that era.
-#[derive(Clone, Copy)]
-pub struct NewEra {
-    pub vote: Vote,
-    committed: Option<LogId>,
 }
 
 /// A starting peer may have voted in an election that is still being counted, and forgotten it.
@@ -95,9 +88,9 @@ struct PeerTickets {
 }
 
 impl Incarnation {
-    pub fn open(config: &ReplicaConfig, new_era: Option<NewEra>) -> Result<Self> {
+    pub fn open(config: &ReplicaConfig, new_era: Option<Vote>) -> Result<Self> {
         let files = Files::new(config);
-        let recorded = voters_file::read(config).inspect_err(|error| {
+        let recorded = voters_file::read(config, &files).inspect_err(|error| {
             tracing::error!(%error, file = %config.voters_file.display(), "the voters file is lost");
         });
         Ok(Self {
@@ -150,21 +143,14 @@ impl Incarnation {
         self.raft.get().ok_or_else(|| stopped("this voter is still catching up"))
     }
 
-    /// The newest entry that this voter's own Raft knows to be committed.
-    fn last_committed(&self) -> Option<LogId> {
-        let running =
-            self.raft.get().and_then(|raft| raft.metrics().borrow_watched().local_committed);
-        running.max(self.new_era.and_then(|new_era| new_era.committed))
-    }
-
     /// An override that the running Raft has not taken part in.
-    pub fn override_heard(&self) -> Option<NewEra> {
+    pub fn override_heard(&self) -> Option<Vote> {
         self.raft.get()?;
         let of_peers = highest_vote(self.answers.lock().values().map(|answer| &answer.standing));
         let votes = of_peers.into_iter().chain(self.log.refused_vote());
         let vote = votes.max_by_key(|vote| vote.leader_id)?;
         let is_newer = era::of(Some(vote)) > era::of(self.log.index().vote);
-        is_newer.then(|| NewEra { vote, committed: self.last_committed() })
+        is_newer.then_some(vote)
     }
 
     pub fn is_caught_up(&self) -> bool {
@@ -182,11 +168,21 @@ impl Incarnation {
         unapplied(index.voters(), &position).last().unwrap_or(&position.voters).clone()
     }
 
+    /// The newest that are committed. A store that lags may not have applied them.
+    pub fn committed_voters(&self, node: &Node) -> Voters {
+        let position = node.applier.position();
+        let index = self.log.index();
+        let mut logged = unapplied(index.voters(), &position).iter();
+        logged
+            .rfind(|voters| *voters.log_id() <= index.committed)
+            .unwrap_or(&position.voters)
+            .clone()
+    }
+
     pub fn standing(&self, node: &Node, ticket: u64) -> Standing {
         // Read first, so that it is true of the vote and the log below.
         let caught_up = self.is_caught_up();
         let recorded = self.recorded.lock().clone();
-        let committed = self.last_committed();
         let leaving = node.progress.lock().leaving;
         let can_write = node.trouble().is_none();
         let fit = caught_up && !leaving && can_write && node.in_touch();
@@ -209,7 +205,7 @@ impl Incarnation {
                 Some(applied) if !index.continues(applied) => Some(applied),
                 _ => index.last(),
             },
-            committed: committed.max(position.last),
+            committed: index.committed.max(position.last),
             purged: index.purged,
             voters: known.pop().expect("it has the applied ones"),
             previous_voters: known.pop(),
@@ -292,7 +288,7 @@ impl Incarnation {
         // A voter that is copying a state must go on counting towards the majority.
         if applied > 0 && !request.entries.is_empty() {
             // Not by the leader's count: Raft may need this very request to learn of that.
-            let known = self.last_committed().next_index();
+            let known = raft.metrics().borrow_watched().local_committed.next_index();
             let backlog: u64 = self.log.index().slots(applied..known).map(|s| s.bytes).sum();
             if backlog > node.config.most_backlog_bytes && known > applied + 1 {
                 return Err(Code::Overloaded.because("it must apply what it has first"));

@@ -12,7 +12,7 @@ pub mod voters_file;
 mod witnesses;
 
 pub use files::{Files, verify_log};
-pub use incarnation::{CLOSE_BEHIND_ENTRIES, Incarnation, NewEra};
+pub use incarnation::{CLOSE_BEHIND_ENTRIES, Incarnation};
 pub use survey::Floor;
 pub use witnesses::Witnesses;
 

@@ -2,7 +2,7 @@
 //! and to notice who has gone silent.
 
 use super::{
-    Incarnation, NewEra,
+    Incarnation,
     survey::{self, Floor, Heard, Standing},
 };
 use crate::{
@@ -127,7 +127,7 @@ pub async fn survey(node: &Node, run: &Incarnation) -> (Floor, Heard) {
         let overruled = has_waited && node.skip_catch_up.load(Ordering::SeqCst);
         let floor = match (survey::decide(&heard), run.new_era) {
             (Err(_), _) if overruled => Ok(survey::overridden_floor(&heard, node.me.id)),
-            (decided, Some(NewEra { vote, .. })) if decided.is_ok() || has_waited => {
+            (decided, Some(vote)) if decided.is_ok() || has_waited => {
                 let highest = survey::floor(&heard).vote.filter(|highest| *highest > vote);
                 Ok(survey::floor_with(highest.or(Some(vote)), &heard))
             }

@@ -36,7 +36,7 @@ pub struct Standing {
     pub voters: Voters,
     /// The voters before `voters`, until it has applied the change between them.
     pub previous_voters: Option<Voters>,
-    /// The newest that it has ever applied, which an old disk does not take back. May be empty.
+    /// The newest that it has known to be committed, which no old disk takes back. May be empty.
     pub recorded: Voters,
     /// The peers that it fails to call.
     pub unreachable: BTreeSet<ServerId>,

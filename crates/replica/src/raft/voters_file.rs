@@ -1,28 +1,34 @@
-//! The newest voters that this server has applied, in a file outside its data directory.
+//! The newest voters that this server knows to be committed, in a file outside its data directory.
 //!
 //! Once a cluster has grown or replaced its voters, all the members of an earlier set can have old
 //! disks at once. Nothing on those disks then shows that their time is over.
 
+use super::Files;
 use crate::{ReplicaConfig, codec, consensus::Voters};
 use forkwood_disk::Disk;
 use forkwood_trees::{Code, Result};
 use std::io;
 
-/// No voters if there is no file, or if it is another cluster's. It blocks.
-pub fn read(config: &ReplicaConfig) -> Result<Voters> {
+/// No voters if this data directory has never had a file. It blocks.
+pub fn read(config: &ReplicaConfig, files: &Files) -> Result<Voters> {
+    let absent = || match files.has_recorded()? {
+        true => Err(Code::Corrupt.because("it is missing, or another cluster's")),
+        false => Ok(Voters::default()),
+    };
     let bytes = match std::fs::read(&config.voters_file) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Voters::default()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return absent(),
         read => read?,
     };
     let checked = bytes.split_first_chunk().filter(|(sum, body)| blake3::hash(body) == **sum);
     let (_, body) = checked.ok_or_else(|| Code::Corrupt.because("it fails its checksum"))?;
     let (cluster, voters): (String, Voters) = codec::decode("the voters", body)?;
-    Ok(if cluster == config.cluster { voters } else { Voters::default() })
+    if cluster == config.cluster { Ok(voters) } else { absent() }
 }
 
 /// It blocks.
-pub fn write(config: &ReplicaConfig, voters: &Voters) -> io::Result<()> {
+pub fn write(config: &ReplicaConfig, files: &Files, voters: &Voters) -> io::Result<()> {
     let body = codec::encode(&(&config.cluster, voters));
     let bytes = [blake3::hash(&body).as_bytes(), &body[..]].concat();
-    Disk::default().write_atomic(&config.voters_file, &bytes)
+    Disk::default().write_atomic(&config.voters_file, &bytes)?;
+    files.mark_recorded()
 }

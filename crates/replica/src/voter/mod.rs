@@ -9,8 +9,9 @@ pub use admin::administer;
 pub use handover::hand_over;
 
 use crate::{
+    consensus::Vote,
     node::blocking,
-    raft::{self, Host, Incarnation, NewEra, probe},
+    raft::{self, Host, Incarnation, probe},
 };
 use forkwood_trees::Result;
 use std::{convert::Infallible, sync::Arc, time::Duration};
@@ -36,7 +37,7 @@ pub async fn supervise(node: Arc<Host>) {
     }
 }
 
-async fn one_run(node: &Arc<Host>, new_era: Option<NewEra>) -> Result<Infallible> {
+async fn one_run(node: &Arc<Host>, new_era: Option<Vote>) -> Result<Infallible> {
     let config = node.config.clone();
     let run = Arc::new(blocking(move || Incarnation::open(&config, new_era)).await??);
     node.replace_run(Some(run.clone()));

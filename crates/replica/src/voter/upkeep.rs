@@ -3,7 +3,6 @@
 
 use super::{hand_over, reconfigure};
 use crate::{
-    consensus::LogId,
     era,
     node::blocking,
     raft::{Floor, Host, Incarnation, Raft, probe, stopped, voters_file},
@@ -14,6 +13,7 @@ use std::{convert::Infallible, sync::atomic::Ordering, time::Duration};
 use tokio::time::sleep;
 
 const CATCH_UP_CHECK_EVERY: Duration = Duration::from_millis(10);
+const RECORD_CHECK_EVERY: Duration = Duration::from_millis(100);
 const CHORES_EVERY: Duration = Duration::from_millis(500);
 /// Disks tend to fill together, and a successor that has not noticed yet could not save its vote.
 const ROUNDS_BEFORE_HANDING_OVER: u64 = 2;
@@ -27,8 +27,10 @@ const FOLLOWER_SILENCE: Duration = Duration::from_secs(4);
 pub async fn run(node: &Host, run: &Incarnation, raft: &Raft) -> Result<Infallible> {
     let (never, ..) = tokio::try_join!(
         follow(node, raft),
-        catch_up(node, run, raft),
-        record_voters(node, run),
+        async {
+            catch_up(node, run, raft).await?;
+            keep_recording(node, run).await
+        },
         chores(node, run, raft),
         reconfigure::run(node, run, raft),
         reconfigure::dismiss_abandoned_newcomers(node, run, raft),
@@ -80,6 +82,10 @@ async fn catch_up(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
         let files = run.files.clone();
         blocking(move || files.mark_intact()).await??;
     }
+    if let Err(error) = record_voters(node, run).await {
+        let file = node.config.voters_file.display();
+        tracing::error!(%error, %file, "the voters file cannot be written; trying again");
+    }
     run.set_caught_up();
     node.progress.lock().may_vote = true;
     node.skip_catch_up.store(false, Ordering::SeqCst);
@@ -88,26 +94,29 @@ async fn catch_up(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     Ok(())
 }
 
-/// Keeps the voters file up to date. A cluster that still has its founders has nothing to record.
+/// Brings the voters file up to the voters that are committed. It never goes back.
 async fn record_voters(node: &Host, run: &Incarnation) -> Result<()> {
-    let mut has_failed = false;
+    let (config, files) = (node.config.clone(), run.files.clone());
+    let (voters, recorded) = (run.committed_voters(node), run.recorded.lock().clone());
+    let written = blocking(move || match voters.log_id() > recorded.log_id() {
+        true => voters_file::write(&config, &files, &voters).map(|()| voters),
+        // The file may be from before this data directory.
+        false => files.mark_recorded().map(|()| recorded),
+    });
+    let written = written.await??;
+    *run.recorded.lock() = written;
+    Ok(())
+}
+
+async fn keep_recording(node: &Host, run: &Incarnation) -> Result<()> {
     loop {
+        sleep(RECORD_CHECK_EVERY).await;
         let recorded = *run.recorded.lock().log_id();
-        let is_news = |id: Option<LogId>| id > recorded && id.index() > Some(0);
-        node.applier.until(|position| is_news(*position.voters.log_id())).await;
-        let (config, voters) = (node.config.clone(), node.applier.position().voters.clone());
-        if !is_news(*voters.log_id()) {
-            continue;
-        }
-        match blocking(move || voters_file::write(&config, &voters).map(|()| voters)).await? {
-            Ok(voters) => (*run.recorded.lock(), has_failed) = (voters, false),
-            Err(error) => {
-                if !std::mem::replace(&mut has_failed, true) {
-                    let file = node.config.voters_file.display();
-                    tracing::error!(%error, %file, "the voters file cannot be written; trying again");
-                }
-                sleep(CHORES_EVERY).await;
-            }
+        if *run.committed_voters(node).log_id() > recorded
+            && let Err(error) = record_voters(node, run).await
+        {
+            tracing::debug!(%error, "the voters file cannot be written");
+            sleep(CHORES_EVERY).await;
         }
     }
 }

@@ -1,7 +1,8 @@
 //! Servers that were once the voters never lead a chain of their own, whatever disks they have.
 
 use crate::harness::{Cluster, copy_dir, member};
-use forkwood_replica::{AdminCommand, Phase, Role};
+use forkwood_disk::Simulator;
+use forkwood_replica::{AdminCommand, Phase, Replica, ReplicaConfig, Role};
 use forkwood_trees::{Code, ServerId};
 use std::path::PathBuf;
 
@@ -168,4 +169,53 @@ async fn a_damaged_voters_file_is_not_taken_for_none_and_is_written_again() {
     cluster.wire.heal();
     cluster.assert_all_at(&header).await;
     cluster.until("it is written again", || std::fs::read(&file).unwrap() != b"damage").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_data_directory_on_a_new_machine_without_its_voters_file_waits() {
+    let cluster = Cluster::of(1).await;
+    take_snapshots(&cluster, &ids([1])).await;
+    for id in [2, 3] {
+        cluster.start(ServerId(id)).await;
+        cluster.admin(ServerId(1), add(id)).await.unwrap();
+    }
+    let header = cluster.commit(ServerId(2)).await;
+    put_snapshots_back(&cluster, &ids([1])).await;
+    std::fs::remove_file(cluster.config(ServerId(1)).voters_file).unwrap();
+    cluster.wire.cut(&ids([1]), &ids([2, 3]));
+    cluster.start(ServerId(1)).await;
+    let tip = cluster.replica(ServerId(1)).current().await.map(|store| store.tip());
+    assert_eq!(tip.unwrap_err().code, Code::Unavailable);
+    cluster.until_says(ServerId(1), "its voters file").await;
+    cluster.wire.heal();
+    cluster.assert_all_at(&header).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_voter_is_refused_a_voters_file_in_its_data_directory_however_it_is_spelled() {
+    let cluster = Cluster::founded(1, 1, |_| {}).await;
+    let link = cluster.dir.path().join("link");
+    std::os::unix::fs::symlink(cluster.data_dir(ServerId(1)), &link).unwrap();
+    for voters_file in [link.join("voters"), link.join("../1/voters")] {
+        let config = ReplicaConfig { voters_file, ..cluster.config(ServerId(1)) };
+        let refusal = Replica::start(config).await.err().unwrap();
+        assert!(refusal.message.contains("set `voters_file`"), "{refusal}");
+    }
+    cluster.edit(ServerId(2), |config| config.voters_file = config.data_dir.join("voters"));
+    cluster.start_all([1, 2]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_records_a_newcomer_though_its_store_lags() {
+    let cluster = Cluster::founded(2, 0, |_| {}).await;
+    let (leader, slow) = (ServerId(1), ServerId(2));
+    let disk = Simulator::new(&cluster.data_dir(slow)).unwrap();
+    cluster.edit(slow, |config| config.store.disk = disk.disk());
+    cluster.start_all(1..=2).await;
+    cluster.admin(leader, AdminCommand::HandOver { to: Some(leader) }).await.unwrap();
+    cluster.current(slow).await;
+    disk.set_full_under(Some(&cluster.data_dir(slow).join("layers")));
+    cluster.commit(leader).await;
+    cluster.start(ServerId(3)).await;
+    cluster.admin(leader, add(3)).await.unwrap();
 }

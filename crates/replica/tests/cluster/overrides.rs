@@ -1,7 +1,7 @@
 //! An override commits no entry that the lost voters may have replaced, and drops none that it can
 //! prove to be committed.
 
-use crate::harness::{Cluster, copy_dir};
+use crate::harness::{Cluster, copy_dir, dir_bytes};
 use forkwood_disk::Simulator;
 use forkwood_replica::AdminCommand;
 use forkwood_trees::{Code, Header, ServerId};
@@ -152,4 +152,60 @@ async fn a_late_copy_of_an_override_ends_no_later_wait() {
         assert_eq!(skip(attempt).await.unwrap_err().code, Code::InvalidArgument);
     }
     assert_eq!(cluster.replica(id).current().await.err().unwrap().code, Code::Unavailable);
+}
+
+/// One voter is down, and the other two acknowledge a block. The leader is lost for good, and the
+/// other is killed, or loses power, before it has applied the block.
+async fn the_only_remaining_copy_is_kept(loses_power: bool) {
+    // An election would sync the log.
+    let cluster = Cluster::founded(3, 0, |config| config.leader_lease *= 6).await;
+    let [holder, absent, leader] = [1, 2, 3].map(ServerId);
+    let disk = Simulator::new(&cluster.data_dir(holder)).unwrap();
+    cluster.edit(holder, |config| config.store.disk = disk.disk());
+    cluster.start_all(1..=3).await;
+    cluster.admin(leader, AdminCommand::HandOver { to: Some(leader) }).await.unwrap();
+    cluster.kill(absent).await;
+    cluster.current(holder).await;
+    disk.set_full_under(Some(&cluster.data_dir(holder).join("layers")));
+    let header = cluster.commit(leader).await;
+    cluster.until_says(holder, "no storage space").await;
+    if loses_power {
+        disk.cut_power_after(0);
+    } else {
+        // Its log takes this one after the news of the first.
+        cluster.commit(leader).await;
+    }
+    cluster.kill(leader).await;
+    cluster.kill(holder).await;
+    disk.set_full_under(None);
+    if loses_power {
+        let image = |seed: u64| {
+            let image = cluster.dir.path().join(format!("image-{seed}"));
+            disk.crash_image(&image, seed).unwrap();
+            image
+        };
+        let barest = (0..32).map(image).min_by_key(|it| dir_bytes(&it.join("raft/log"))).unwrap();
+        cluster
+            .edit(holder, |config| (config.data_dir, config.store.disk) = (barest, <_>::default()));
+    }
+    for id in [holder, absent] {
+        cluster.start(id).await;
+    }
+    for id in [holder, absent] {
+        cluster.until_says(id, "[3] have not answered").await;
+        cluster.admin(id, AdminCommand::SkipCatchUp).await.unwrap();
+    }
+    assert_eq!(cluster.current(absent).await.header(header.number).unwrap(), header);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_block_that_one_voter_knew_to_be_committed_before_it_was_killed_is_kept() {
+    the_only_remaining_copy_is_kept(false).await;
+}
+
+/// A known issue: that entry cannot be told from one that the missing voters have replaced.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it was lost when an operator skipped a catch-up")]
+async fn a_block_whose_only_remaining_holder_does_not_know_of_its_commit_is_kept() {
+    the_only_remaining_copy_is_kept(true).await;
 }

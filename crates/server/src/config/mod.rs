@@ -185,8 +185,6 @@ impl ServerConfig {
         ];
         let has_a_dir = !self.data_dir.as_os_str().is_empty();
         BadSetting::unless(has_a_dir, "data_dir", "must not be empty")?;
-        let is_inside = self.voters_file.as_ref().is_some_and(|it| it.starts_with(&self.data_dir));
-        BadSetting::unless(!is_inside, "voters_file", "must be outside `data_dir`")?;
         // The name is all that keeps the servers of two clusters with one genesis apart.
         BadSetting::unless(!self.cluster.is_empty(), "cluster", "must not be empty")?;
         for (key, value) in positive {
