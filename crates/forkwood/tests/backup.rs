@@ -173,6 +173,16 @@ fn a_history_that_is_damaged_or_gone_is_neither_verified_nor_left_out() {
 }
 
 #[test]
+fn verify_finds_a_flipped_bit_in_a_spans_manifest() {
+    let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=6);
+    until_folded(&shell, 2, 5);
+    shell.ok(&format!("backup {CLUSTER} --to b --server 2"));
+    flip(&shell, "b/archive/0/manifest", 20);
+    shell.fails("verify --data b", &["corrupt", "manifest"]);
+}
+
+#[test]
 fn a_backup_of_a_spread_base_that_has_lost_a_part_does_not_verify() {
     let shell = Shell::with_cluster("--voters 1 --parts 2 --leaves 40000");
     shell.ok(&format!("backup {CLUSTER} --to b"));

@@ -37,6 +37,12 @@ impl Span {
         })
     }
 
+    /// A start works a lost or damaged manifest out again, but a check must still report it.
+    pub fn verify_manifest(&self) -> Result<()> {
+        let damaged = || record::damaged(self.dir.join(MANIFEST).display().to_string());
+        self.read_manifest()?.map(drop).ok_or_else(damaged)
+    }
+
     /// The manifest of this span once `last` is its last block.
     pub(super) fn manifest_at(&self, last: BlockNumber) -> Manifest {
         let written = self.rest().written().unwrap_or(last);

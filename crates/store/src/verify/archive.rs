@@ -33,6 +33,7 @@ impl Stopped {
             let header = |block| self.state().header(block);
             let first = header(span.first())?;
             let last = header(span.last())?;
+            span.verify_manifest()?;
             span.verify_state(&first, &|| Ok(()))?;
             let origin = header(span.origin())?.height.0;
             let done = AtomicU64::new(0);
