@@ -4,7 +4,7 @@
 
 ## The drain
 
-A copy of a drain that came after the undrain drained the server again. A server remembers the attempts of the drains that its process has had.
+A copy of a drain that came after the undrain drained the server again. A server remembers the attempts of the drains that its process has had. The test is `server::misread_input::an_operators_command_needs_an_attempt_and_takes_effect_once`.
 
 ## The override
 
