@@ -22,18 +22,18 @@ pub struct Cost {
     pub scratch_bytes: u64,
 }
 
-/// Estimates the cost of one fork's requests, from those that came before.
+/// Estimates the cost of one fork's requests.
 pub(super) struct Estimator {
     kinds: Vec<TreeKind>,
-    unhashed_items: u64,
 }
 
 impl Estimator {
     pub fn new(kinds: Vec<TreeKind>) -> Self {
-        Self { kinds, unhashed_items: 0 }
+        Self { kinds }
     }
 
-    pub fn cost_of(&mut self, ops: &[Op]) -> Cost {
+    /// `unhashed_items` are those that the fork holds before `ops`.
+    pub fn cost_of(&self, ops: &[Op], mut unhashed_items: u64) -> Cost {
         let mut cost = Cost::default();
         let mut hashed_items = 0;
         for op in ops {
@@ -41,19 +41,21 @@ impl Estimator {
                 Op::Write(write) => {
                     for (tree, items) in &write.trees {
                         cost.growth_bytes += self.write(*tree, items);
+                        unhashed_items += items.len() as u64;
                     }
                 }
                 Op::Insert { tree, items, .. } => {
                     cost.growth_bytes += self.write(*tree, items);
-                    hashed_items = hashed_items.max(self.unhashed_items);
+                    unhashed_items += items.len() as u64;
+                    hashed_items = hashed_items.max(unhashed_items);
                 }
                 Op::Checkpoint => cost.growth_bytes += CHECKPOINT_BYTES,
                 // A path hashes only its own tree, so the count stays.
                 Op::Read(Read::Path { .. } | Read::Get { paths: true, .. }) => {
-                    hashed_items = hashed_items.max(self.unhashed_items);
+                    hashed_items = hashed_items.max(unhashed_items);
                 }
                 Op::Read(Read::Roots) | Op::Publish => {
-                    hashed_items = hashed_items.max(std::mem::take(&mut self.unhashed_items));
+                    hashed_items = hashed_items.max(std::mem::take(&mut unhashed_items));
                 }
                 _ => {}
             }
@@ -64,9 +66,8 @@ impl Estimator {
         cost
     }
 
-    fn write(&mut self, tree: TreeId, items: &[Item]) -> u64 {
+    fn write(&self, tree: TreeId, items: &[Item]) -> u64 {
         let count = items.len() as u64;
-        self.unhashed_items += count;
         let is_indexed = self.kinds.get(tree.at()).is_some_and(|kind| kind.is_indexed());
         count * if is_indexed { KEY_BYTES } else { LEAF_BYTES }
     }

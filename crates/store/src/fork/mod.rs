@@ -36,6 +36,8 @@ pub struct Fork {
     estimator: Estimator,
     proposals: Arc<Proposals>,
     pub(crate) proposal: Option<Proposal>,
+    /// The attempt of a [`crate::Store::commit`] whose caller has not had its verdict.
+    pub(crate) unanswered_commit: Option<AttemptId>,
 }
 
 impl Fork {
@@ -54,6 +56,7 @@ impl Fork {
             estimator: Estimator::new(kinds),
             proposals,
             proposal: None,
+            unanswered_commit: None,
         }
     }
 
@@ -65,9 +68,9 @@ impl Fork {
         set
     }
 
-    /// The memory that `ops` may need. Ask once for each request, in the order that they run.
-    pub fn cost_of(&mut self, ops: &[Op]) -> Cost {
-        self.estimator.cost_of(ops)
+    /// The memory that `ops` may need. Ask when the requests before them have run.
+    pub fn cost_of(&self, ops: &[Op]) -> Cost {
+        self.estimator.cost_of(ops, self.watcher.unhashed_changes())
     }
 
     /// [`crate::Store::fork_bytes`] of its store.
@@ -94,6 +97,9 @@ impl Fork {
 
     /// [`Fork::run`] on a client's share of the CPU.
     pub async fn run_as(&mut self, share: &Share, ops: Vec<Op>) -> Vec<Result<Answer>> {
+        if ops.iter().any(|op| !matches!(op, Op::Read(_))) {
+            self.end_if_commit_is_unanswered();
+        }
         let (state, count) = (self.watcher.take(), ops.len());
         if let Ok(state) = &state {
             state.renew_lease(&self.proposals);
@@ -120,6 +126,13 @@ impl Fork {
             Err(error) => answers.resize(count, Err(self.watcher.end(error))),
         }
         answers
+    }
+
+    /// Call it before a change, for which the earlier commit's verdict could not answer.
+    fn end_if_commit_is_unanswered(&mut self) {
+        if self.unanswered_commit.take().is_some() {
+            self.revoke("it was changed after an abandoned commit, which may have made a block");
+        }
     }
 
     /// [`Fork::run`] for one operation.

@@ -37,6 +37,7 @@ impl Fork {
 
     /// [`Fork::seal`] on a client's share of the CPU.
     pub async fn seal_as(&mut self, share: &Share) -> Result<Proposal> {
+        self.end_if_commit_is_unanswered();
         let trees = self.roots(share).await?;
         let mut state = self.watcher.take()?;
         let sealed = state.seal(trees, &self.proposals);

@@ -75,6 +75,13 @@ impl ForkWatcher {
         slot.holdings.clone()
     }
 
+    /// At most this many of its changes have yet to be hashed.
+    pub(super) fn unhashed_changes(&self) -> u64 {
+        let slot = self.0.slot.lock();
+        let cursors = slot.state.iter().flat_map(|state| &state.view.cursors);
+        cursors.map(|cursor| u64::from(cursor.unhashed_changes())).sum()
+    }
+
     /// The time since the fork's lease was last renewed.
     pub fn idle(&self) -> Duration {
         self.0.slot.lock().last_use.elapsed()

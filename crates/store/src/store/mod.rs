@@ -82,6 +82,7 @@ pub(crate) struct Inner {
     tip: watch::Sender<Arc<Header>>,
     /// Held by the one command that is being applied, with the error that stopped all further ones.
     writer: Arc<tokio::sync::Mutex<Option<Error>>>,
+    dropped_rewinds: embedded::DroppedRewinds,
     prepared: Mutex<Option<Arc<apply::Prepared>>>,
     forks: Mutex<Vec<ForkWatcher>>,
     proposals: Arc<Proposals>,

@@ -180,6 +180,7 @@ impl Store {
             proposal_fetches: <_>::default(),
             forks: Default::default(),
             pruning: Default::default(),
+            dropped_rewinds: Default::default(),
             fold_waiters: Default::default(),
             pruning_error: Default::default(),
             indexing_error: Default::default(),

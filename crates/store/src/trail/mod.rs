@@ -248,6 +248,12 @@ impl Cursor {
         self.count - self.padding
     }
 
+    /// At most this many changes lie between the last hashed point and here.
+    pub fn unhashed_changes(&self) -> u32 {
+        let hashed = self.hashed.as_ref().map_or(0, |point| point.count);
+        (self.count - hashed).min(self.change_count())
+    }
+
     fn is_at(&self, other: &Self) -> bool {
         self.count == other.count && self.shares_segment_with(other)
     }

@@ -149,7 +149,7 @@ impl Snapshot {
             }
             // `block_pruned` is for good, and another server or the next store may have the block.
             for error in answers.iter_mut().filter_map(|answer| answer.as_mut().err()) {
-                if error.code == Code::BlockPruned && self.0.block.is_closed() {
+                if error.code == Code::BlockPruned && self.0.block.ground().is_closed() {
                     error.code = Code::Unavailable;
                 }
             }
