@@ -11,9 +11,12 @@ use parking_lot::Mutex;
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// A draft is kept for two slots. A commit that comes later is proved again.
 const DRAFT_LIFETIME: Duration = Duration::from_secs(12);
+/// Each holds an open file. A draft that finds no place is written when it wins.
+const MAX_STAGED: usize = 64;
 
 /// The body of a layer whose block has no number yet.
 pub(crate) struct Draft {
@@ -32,6 +35,7 @@ pub(crate) struct Staged {
     pub file: StagedFile,
     /// For each tree.
     pub keys: Vec<PreparedKeys>,
+    pub _place: OwnedSemaphorePermit,
 }
 
 impl Draft {
@@ -58,25 +62,57 @@ pub(crate) struct Drafting {
 }
 
 /// Owns every [`Drafting`], so that the memory of those that lose goes with the verdict.
-#[derive(Default)]
-pub(crate) struct Drafts(Mutex<Vec<(Instant, Arc<Drafting>)>>);
+pub(crate) struct Drafts {
+    all: Mutex<Vec<(Instant, Arc<Drafting>)>>,
+    staging: Arc<Semaphore>,
+}
+
+impl Default for Drafts {
+    fn default() -> Self {
+        Self { all: Mutex::default(), staging: Arc::new(Semaphore::new(MAX_STAGED)) }
+    }
+}
 
 impl Drafts {
+    /// Leave to stage one more draft, if there is room.
+    pub fn place_to_stage(&self) -> Option<OwnedSemaphorePermit> {
+        self.staging.clone().try_acquire_owned().ok()
+    }
+
     pub fn add(&self, drafting: Drafting) -> Arc<Drafting> {
         let drafting = Arc::new(drafting);
-        self.0.lock().push((Instant::now(), drafting.clone()));
+        self.all.lock().push((Instant::now(), drafting.clone()));
         drafting
     }
 
     /// A draft that leads from `base` to `trees` and has not failed. A finished one goes first, and
     /// among those one that was proved here.
     pub fn find(&self, base: Parent, trees: &[TreeState]) -> Option<Arc<Drafting>> {
-        let drafts = self.0.lock();
+        let drafts = self.all.lock();
         let same =
             drafts.iter().map(|(_, it)| it).filter(|it| it.base == base && it.trees == trees);
         let sound = same.filter(|it| !matches!(it.job.finished(), Some(Err(_))));
         let is_proved = |it: &&Arc<Drafting>| Some(it.job.finished()?.ok()?.is_proved);
         sound.min_by_key(|it| Reverse(is_proved(it))).cloned()
+    }
+
+    /// Keeps `proved` only if no other proved draft is the same layer, and returns the one that is
+    /// kept. So a commit that is asked for again and again holds one.
+    pub fn keep_once(&self, proved: Arc<Drafting>) -> Arc<Drafting> {
+        let digest = |it: &Drafting| {
+            it.job.finished()?.ok().filter(|draft| draft.is_proved).map(|draft| draft.digest)
+        };
+        let Some(own) = digest(&proved) else { return proved };
+        let is_same = |it: &Drafting| {
+            it.base == proved.base && it.trees == proved.trees && digest(it) == Some(own)
+        };
+        let mut all = self.all.lock();
+        let mut others = all.iter_mut().filter(|(_, it)| !Arc::ptr_eq(it, &proved));
+        let Some((since, kept)) = others.find(|(_, it)| is_same(it)) else { return proved };
+        *since = Instant::now();
+        let kept = kept.clone();
+        all.retain(|(_, it)| !Arc::ptr_eq(it, &proved));
+        kept
     }
 
     pub fn forget(&self, drafts: &[Arc<Drafting>]) {
@@ -96,7 +132,7 @@ impl Drafts {
     }
 
     fn remove(&self, goes: impl Fn(Instant, &Drafting) -> bool) {
-        let gone: Vec<_> = self.0.lock().extract_if(.., |(since, it)| goes(*since, it)).collect();
+        let gone: Vec<_> = self.all.lock().extract_if(.., |(since, it)| goes(*since, it)).collect();
         if !gone.is_empty() {
             sched::discard(gone);
         }

@@ -12,12 +12,14 @@ use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Result, TreeId, TreeState};
 use futures::future::try_join_all;
 use std::sync::Arc;
+use tokio::sync::OwnedSemaphorePermit;
 
 impl View {
     /// Stages `draft`, which leads from this view's block to `trees`, if that block is the tip.
     pub async fn stage(&self, draft: &Draft, trees: &[TreeState]) {
         let Some(number) = self.next_number_if_tip() else { return };
-        match stage(&self.block, number, draft, trees).await {
+        let Some(place) = self.block.storage.drafts.place_to_stage() else { return };
+        match stage(&self.block, number, draft, trees, place).await {
             Ok(staged) => *draft.staged.lock() = Some(staged),
             // The commit will meet the same error, or do without the file.
             Err(error) => tracing::debug!(%error, "a published block's layer was not staged"),
@@ -30,6 +32,7 @@ async fn stage(
     number: BlockNumber,
     draft: &Draft,
     trees: &[TreeState],
+    place: OwnedSemaphorePermit,
 ) -> Result<Staged> {
     let mut pieces = write::body_of(number, parent.header.number, &draft.bodies);
     pieces.extend(parent.if_still_valid(link(parent, number, trees, draft.positions()).await)?);
@@ -40,7 +43,7 @@ async fn stage(
         sched::run_by_cost(layer.key_count(tree), move || storage.window_keys(tree).prepare(&layer))
     };
     let keys = try_join_all(parent.storage.trees().map(index_tree)).await?;
-    Ok(Staged { file, keys })
+    Ok(Staged { file, keys, _place: place })
 }
 
 /// The links of a new layer that changes the groups at `positions`, one piece for each tree.

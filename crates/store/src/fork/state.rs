@@ -277,7 +277,9 @@ impl State {
         let drafting = Drafting { base: block.name(), trees: states, job };
         let drafting = block.storage.drafts.add(drafting);
         self.drafting = Arc::downgrade(&drafting);
-        Ok((trees, drafting.job.wait().await?))
+        let draft = drafting.job.wait().await?;
+        self.drafting = Arc::downgrade(&block.storage.drafts.keep_once(drafting));
+        Ok((trees, draft))
     }
 
     fn go_back(&mut self, cursors: Vec<Cursor>) {

@@ -186,7 +186,7 @@ impl Trail {
         }
     }
 
-    fn note_root(&self, cursor: &Cursor, hashed: &Arc<Hashed>, state: TreeState) {
+    fn note_root(&self, cursor: &Cursor, hashed: &Arc<Hashed>, state: TreeState, may_linger: bool) {
         let mut trie = self.trie.lock();
         if self.has_discarded(cursor) {
             return;
@@ -200,7 +200,7 @@ impl Trail {
         rooted.push_back(Rooted { state, segment, hashed, padding: cursor.padding });
 
         // Whoever published a segment keeps it alive.
-        if cursor.segment.is_followed() && !cursor.segment.is_published {
+        if may_linger && cursor.segment.is_followed() && !cursor.segment.is_published {
             lingering.retain(|(_, other)| !other.is_at(cursor));
             if lingering.len() == MAX_LINGERING {
                 lingering.pop_front();

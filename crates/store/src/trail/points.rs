@@ -295,7 +295,8 @@ impl Cursor {
         if let (Some(overlay), Some(point)) = (self.overlay(), &self.hashed) {
             overlay.set_root(root);
             let state = TreeState { root, size: self.size };
-            block.trails[self.tree.at()].note_root(self, point, state);
+            let may_linger = block.storage.has_memory_to_spare();
+            block.trails[self.tree.at()].note_root(self, point, state, may_linger);
         }
     }
 
