@@ -8,8 +8,8 @@
 
 **Wrong guesses.** A pin's deadline in mid-commit, and a replayable fork that tried again under an old id. The spread base and the archives, on which it had been seen both times, have nothing to do with it.
 
-**Fix.** A refusal in the client ends its attempt too.
+**Fix.** A refusal in the client ends its attempt too. The TypeScript client had the same.
 
-**Test.** `server`: `refused_changes::a_question_about_a_commit_that_was_never_sent_does_not_bar_the_next`.
+**Test.** `server`: `refused_changes::a_question_about_a_commit_that_was_never_sent_does_not_bar_the_next`, and its like in `call-order.test.ts`.
 
 **Cost.** None.

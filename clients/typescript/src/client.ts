@@ -79,6 +79,11 @@ export class Client implements AsyncDisposable {
     return this.#cluster.validatorServers;
   }
 
+  /** @internal */
+  get leaseMs(): number | undefined {
+    return this.#cluster.leaseMs;
+  }
+
   /** An unwritten fork is also how to pin a snapshot. */
   async fork(given: ForkOptions = {}): Promise<Fork> {
     const known = ['block', 'proposal', 'server', 'keepAliveMs', 'replayable'] as const;
@@ -124,6 +129,8 @@ export class Client implements AsyncDisposable {
   /**
    * Lets any reader fork a proposal and any committer commit it, on any server, and shares its work
    * as `Fork.publish` does. Its uncommitted ancestors are published with it.
+   *
+   * After `outcome_unknown` it may be published. The call is safe to repeat.
    */
   async publishProposal(id: string): Promise<void> {
     await this.#proposals.publish(proposalId(id));

@@ -34,6 +34,13 @@ export class Fork extends View implements AsyncDisposable {
   readonly #channel: Channel;
   /** The changes whose promises are not settled yet. */
   readonly #unheard = new Set<Change>();
+  /**
+   * Changes whose callers hear of them through a view, and so later than this fork's promises tell.
+   * @internal
+   */
+  readonly unheardOutside = new Set<Change>();
+  /** @internal */
+  lastChange: Change | undefined;
 
   /** @internal */
   constructor(
@@ -146,9 +153,10 @@ export class Fork extends View implements AsyncDisposable {
    */
   async seal(): Promise<Proposal> {
     this.#channel.link.checkHasProposals();
-    const seal = new Seal([...this.#unheard]);
+    const seal = new Seal(this.#trusted());
     this.#channel.seal(seal);
     this.#unheard.add(seal);
+    this.lastChange = seal;
     try {
       const proposal = await seal.promise;
       this.onSealed(proposal.id);
@@ -169,7 +177,7 @@ export class Fork extends View implements AsyncDisposable {
    */
   async commit(metadata?: Uint8Array, roots?: ExpectedRoots): Promise<Header> {
     const content = this.genesis.commitContent(metadata, roots);
-    return this.genesis.header(await this.#channel.commit(content, [...this.#unheard]));
+    return this.genesis.header(await this.#channel.commit(content, this.#trusted()));
   }
 
   /** Lets go of the fork once the operations already submitted have run. It never fails. */
@@ -179,6 +187,10 @@ export class Fork extends View implements AsyncDisposable {
 
   [Symbol.asyncDispose](): Promise<void> {
     return this.close();
+  }
+
+  #trusted(): Change[] {
+    return [...this.#unheard, ...this.unheardOutside];
   }
 
   /** Callers return this very promise, so that its end is when their own caller can know. */
@@ -196,6 +208,7 @@ export class Fork extends View implements AsyncDisposable {
       change = { refusal: error as Error, promise: Promise.reject(error) };
     }
     this.#unheard.add(change);
+    this.lastChange = change;
     try {
       return convert(ofKind(await change.promise, kind));
     } finally {

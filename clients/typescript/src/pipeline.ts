@@ -155,16 +155,15 @@ export class Pipeline implements Channel {
   #refuse(commit: Commit): boolean {
     // To refuse an attempt that is in doubt would pass for its verdict.
     if (this.inDoubt) return false;
-    const refusal = unheardRefusal('commit', commit.trustsIn);
-    if (refusal) {
-      commit.reject(refusal);
-      return true;
-    }
-    if (commit.content.roots.length > 0 && !this.link.cluster.protocolRevision) {
-      commit.reject(invalid('servers of release 0.1 would commit without checking the roots'));
-      return true;
-    }
-    return false;
+    const isUnchecked = commit.content.roots.length > 0 && !this.link.cluster.protocolRevision;
+    const refusal =
+      unheardRefusal('commit', commit.trustsIn) ??
+      (isUnchecked && invalid('servers of release 0.1 would commit without checking the roots'));
+    if (!refusal) return false;
+    // Its caller may ask about this attempt, which would bar the next.
+    this.attempt = randomBytes(16);
+    commit.reject(refusal);
+    return true;
   }
 
   #refuseSeal(seal: Seal): boolean {

@@ -51,10 +51,13 @@ export class PendingOp extends Deferred<Answer> implements Submission {
       this.resolve(answer);
       return;
     }
-    this.refusal = answer
-      ? errorFromWire(answer.value)
-      : new ForkwoodError('unavailable', 'an answer of an unknown kind');
-    this.reject(this.refusal);
+    const unknown = () => new ForkwoodError('unavailable', 'an answer of an unknown kind');
+    this.refuse(answer ? errorFromWire(answer.value) : unknown());
+  }
+
+  refuse(refusal: ForkwoodError): void {
+    this.refusal = refusal;
+    this.reject(refusal);
   }
 }
 

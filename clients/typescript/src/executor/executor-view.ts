@@ -10,7 +10,7 @@ import type { Fork } from '../fork.js';
 import { invalid, options, whole } from '../input.js';
 import type { ExpectedRoots, Header, Proposal, Roots } from '../types.js';
 import type { View } from '../view.js';
-import { Base, type Fetches, isOutOfReach, KEYS_PER_READ, type KeyList } from './base.js';
+import { Base, type Fetches, KEYS_PER_READ, type KeyList } from './base.js';
 import { Cache, type Value } from './cache.js';
 import { dryRun, type Execute } from './dry-run.js';
 import { knownOfBase } from './known.js';
@@ -53,11 +53,9 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     cachedKeys: number,
     private readonly itemsPerWrite: number,
   ) {
-    super(
-      client.genesis,
-      new Overlay(new Map(), knownOfBase(Object.values((fork.proposal ?? fork.base).trees))),
-    );
-    this.#writer = new Writer(fork, this.overlay);
+    const known = knownOfBase(client.genesis, (fork.proposal ?? fork.base).trees);
+    super(client.genesis, new Overlay(new Map(), known));
+    this.#writer = new Writer(fork, this.overlay, (client.leaseMs || Number.POSITIVE_INFINITY) / 4);
     this.trees = new ViewTrees(client.genesis, this.overlay, this.#writer);
     const fetches = { roundTrips: 0, keys: 0, misses: 0 };
     const state = Promise.resolve(this.#parentOn(undefined));
@@ -123,10 +121,13 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
    * Like `Fork.seal`. The view goes on with the next block at once: its writes move into its bounded
    * cache, and `keysRead` starts again.
    */
-  async seal(): Promise<Proposal> {
-    this.#writer.checkMayChange();
+  seal(): Promise<Proposal> {
+    return this.#writer.change(() => this.#seal());
+  }
+
+  #seal(): Promise<Proposal> {
     if (this.depth > 0) throw invalid('the view has an open checkpoint');
-    const sealed = this.#writer.seal();
+    const sealed = this.#writer.ask((fork) => fork.seal());
     const state = sealed.then(
       ({ id }) => this.client.atProposal(id),
       ({ reason }) =>
@@ -208,8 +209,8 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
   protected read(key: Key): Value | Promise<Value> {
     this.#writer.checkSound();
     const value = this.overlay.values.get(key) ?? this.#base.read(key);
-    if (value === UNCERTAIN) return this.#readOnFork(key);
-    if (value instanceof Promise) return this.#orOnFork(key, value);
+    if (value === UNCERTAIN) return this.#writer.ask(() => this.#readOnFork(key));
+    if (value instanceof Promise) return this.#writer.orElse(value, () => this.#readOnFork(key));
     if (!this.#mustYield) return value;
     this.#mustYield = false;
     return nextTurn(value);
@@ -233,22 +234,10 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
       : this.client.at(base.number, { server });
   }
 
-  async #orOnFork(key: Key, miss: Promise<Value>): Promise<Value> {
-    const base = this.#base;
-    try {
-      return await miss;
-    } catch (error) {
-      // The fork would answer with a write that was called after this read.
-      const isOvertaken = base !== this.#base || this.overlay.values.has(key);
-      if (!isOutOfReach(error) || isOvertaken) throw error;
-      return this.#readOnFork(key);
-    }
-  }
-
   async #readOnFork(key: Key): Promise<Value> {
     this.#base.fetches.roundTrips += 1;
     const tree = this.genesis.trees[key.charCodeAt(0)]?.name ?? '';
-    const [value] = await this.#writer.ask((fork) => fork.values(tree, [fieldOf(key)]));
+    const [value] = await this.fork.values(tree, [fieldOf(key)]);
     return value?.toString('latin1') ?? null;
   }
 }

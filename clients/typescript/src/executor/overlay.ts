@@ -84,6 +84,11 @@ export class Overlay {
     return this.#fresh.length >= items && this.depth === 0;
   }
 
+  /** The keeps and reverts of checkpoints that the fork has. They may overtake what is fresh. */
+  takeClosings(): Step[] {
+    return this.#queue.splice(0);
+  }
+
   /** The steps that bring the fork to the view's state. */
   takeSteps(): Step[] {
     const steps = this.#queue;

@@ -7,8 +7,9 @@
 import type { Field } from '../field.js';
 import type { Fork } from '../fork.js';
 import type { Genesis } from '../genesis.js';
+import { list } from '../input.js';
 import type * as types from '../types.js';
-import type { KnownTree } from './known.js';
+import { copyOf, type KnownTree } from './known.js';
 import { type Overlay, UNCERTAIN } from './overlay.js';
 import { keyOf } from './packed.js';
 import type { Writer } from './writer.js';
@@ -37,7 +38,7 @@ export class ViewTrees {
     if (!known.state) this.#askForRoots();
     const state = await (known.state as Promise<types.TreeState>);
     this.writer.checkSound();
-    return state;
+    return copyOf(state);
   }
 
   /** `state` of every tree. */
@@ -62,8 +63,8 @@ export class ViewTrees {
     return this.#remembered(tree, `leaf ${index}`, (fork) => fork.leaf(tree, index));
   }
 
-  async path(tree: string, index: number): Promise<Field[]> {
-    return [...(await this.#remembered(tree, `path ${index}`, (fork) => fork.path(tree, index)))];
+  path(tree: string, index: number): Promise<Field[]> {
+    return this.#remembered(tree, `path ${index}`, (fork) => fork.path(tree, index));
   }
 
   find(tree: string, values: readonly Field[], from?: number): Promise<(number | undefined)[]> {
@@ -78,33 +79,32 @@ export class ViewTrees {
    * Writes to one tree, and waits for the server only if that is indexed. Its refusal there is only
    * this call's, as is that of the two inserts.
    */
-  async write(tree: string, items: readonly types.Item[]): Promise<void> {
+  write(tree: string, items: readonly types.Item[]): Promise<void> {
     const write = (fork: Fork) => fork.write({ [tree]: items });
-    if (this.genesis.tree(tree).kind !== 'append_only') return this.#change(tree, items, write);
-    this.writer.checkMayChange();
-    this.writer.flush();
-    this.writer.tell(write(this.writer.fork));
-    this.overlay.known[this.genesis.id(tree)] = undefined;
-    if (this.writer.unanswered > MAX_UNANSWERED) await this.writer.drain();
+    return this.writer.change(() => {
+      if (this.genesis.tree(tree).kind !== 'append_only') return this.#change(tree, items, write);
+      this.writer.flush();
+      this.writer.tell(write(this.writer.fork));
+      this.overlay.known[this.genesis.id(tree)] = undefined;
+      return this.writer.unanswered > MAX_UNANSWERED ? this.writer.drain() : Promise.resolve();
+    });
   }
 
-  async insertSequential(
-    tree: string,
-    items: readonly types.Item[],
-  ): Promise<types.SequentialWitness> {
-    if (items.length > 0 || this.genesis.tree(tree).kind === 'append_only') {
-      return this.#change(tree, items, (fork) => fork.insertSequential(tree, items));
-    }
-    this.writer.checkMayChange();
-    return { lowLeaves: [], insertions: [] };
+  insertSequential(tree: string, items: readonly types.Item[]): Promise<types.SequentialWitness> {
+    return this.writer.change(() =>
+      items.length > 0 || this.genesis.tree(tree).kind === 'append_only'
+        ? this.#change(tree, items, (fork) => fork.insertSequential(tree, items))
+        : Promise.resolve({ lowLeaves: [], insertions: [] }),
+    );
   }
 
-  async insertBatch(
+  insertBatch(
     tree: string,
     items: readonly types.Item[],
     subtreeHeight: number,
   ): Promise<types.BatchWitness> {
-    return this.#change(tree, items, (fork) => fork.insertBatch(tree, items, subtreeHeight));
+    const insert = (fork: Fork) => fork.insertBatch(tree, items, subtreeHeight);
+    return this.writer.change(() => this.#change(tree, items, insert));
   }
 
   #known(tree: string): KnownTree {
@@ -119,12 +119,13 @@ export class ViewTrees {
     items: readonly types.Item[],
     change: (fork: Fork) => Promise<T>,
   ): Promise<T> {
-    this.writer.checkMayChange();
     const id = this.genesis.id(tree);
-    const changed = this.writer.change((fork) => {
+    const keys = list('items', items).map((item): unknown =>
+      Array.isArray(item) ? item[0] : item,
+    );
+    const changed = this.writer.ask((fork) => {
       this.overlay.known[id] = undefined;
-      for (const item of items) {
-        const key: unknown = Array.isArray(item) ? item[0] : item;
+      for (const key of keys) {
         if (!(key instanceof Uint8Array)) continue;
         const packed = Buffer.prototype.toString.call(key, 'latin1');
         this.overlay.setValue(keyOf(id, packed), UNCERTAIN);
@@ -143,12 +144,12 @@ export class ViewTrees {
     this.writer.checkSound();
     const known = this.#known(tree);
     const remembered = known.answers.get(question);
-    if (remembered) return remembered as Promise<T>;
+    if (remembered) return copyOf((await remembered) as T);
     if (known.answers.size >= MAX_ANSWERS) known.answers.clear();
     const answer = this.#ask((fork) => read(fork, known));
     known.answers.set(question, answer);
     answer.catch(() => known.answers.delete(question));
-    return answer;
+    return copyOf(await answer);
   }
 
   #ask<T>(call: (fork: Fork) => Promise<T>): Promise<T> {

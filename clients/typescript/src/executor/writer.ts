@@ -1,10 +1,11 @@
 // Sends a view's changes to its fork, and remembers whether one of them has failed.
 
+import type { Change } from '../channel.js';
 import { ForkwoodError } from '../errors.js';
 import type { Fork } from '../fork.js';
 import { invalid } from '../input.js';
-import type { ExpectedRoots, Header, Proposal } from '../types.js';
-import type { Overlay } from './overlay.js';
+import type { ExpectedRoots, Header } from '../types.js';
+import type { Overlay, Step } from './overlay.js';
 
 export class Writer {
   /** The changes that nobody waits for, and that the server has yet to answer. */
@@ -13,18 +14,25 @@ export class Writer {
   #failure: ForkwoodError | undefined;
   /** Settles once every change so far is answered. It never rejects. */
   #written: Promise<unknown> = Promise.resolve();
-  /** The changes whose callers wait for the answer, and have yet to get it. */
-  readonly #unheard = new Set<Promise<unknown>>();
+  /** Reads that may yet be needed, and must be sent before the fork changes. */
+  readonly #standingBy = new Set<() => unknown>();
+  #renewedMs = performance.now();
   /** The last commit that was called, while it has won or still may. */
   #frozenBy: object | undefined;
 
   constructor(
     readonly fork: Fork,
     private readonly overlay: Overlay,
+    private readonly renewalPeriodMs: number,
   ) {}
 
+  /** Each use of the view comes by here, and most need no fork, so this also renews its lease. */
   checkSound(): void {
     if (this.#failure) throw this.#failure;
+    if (performance.now() - this.#renewedMs > this.renewalPeriodMs) {
+      this.#renewedMs = performance.now();
+      this.fork.sizes().catch(() => {});
+    }
   }
 
   checkMayChange(): void {
@@ -39,17 +47,57 @@ export class Writer {
 
   /** Brings the fork to the view's state, without waiting. */
   flush(): void {
-    for (const step of this.overlay.takeSteps()) {
+    this.#send(this.overlay.takeSteps());
+  }
+
+  #send(steps: Step[]): void {
+    for (const send of this.#standingBy) send();
+    for (const step of steps) {
       this.tell(typeof step === 'string' ? this.fork[step]() : this.fork.write(step));
+    }
+  }
+
+  /**
+   * Gives `answer`, or if that fails, what `read` finds on the fork before any later change. The
+   * view must not have written what is read.
+   */
+  async orElse<T>(answer: Promise<T>, read: (fork: Fork) => Promise<T>): Promise<T> {
+    // The fork may still have a write that the view has reverted.
+    const closings = this.overlay.takeClosings();
+    if (closings.length > 0) this.#send(closings);
+    let sent: Promise<T> | undefined;
+    const send = () => {
+      this.#standingBy.delete(send);
+      sent ??= read(this.fork);
+      sent.catch(() => {});
+      return sent;
+    };
+    this.#standingBy.add(send);
+    try {
+      return await answer;
+    } catch {
+      return send();
+    } finally {
+      this.#standingBy.delete(send);
     }
   }
 
   /** Takes a change that the view reports as done. Should it fail, so does every later call. */
   tell(change: Promise<unknown>): void {
     this.unanswered += 1;
-    const answered = change.catch(({ code, reason }: ForkwoodError) =>
-      this.fail(new ForkwoodError(code, `a write failed: ${reason}`)),
-    );
+    const made = this.fork.lastChange as Change;
+    // Its own entry, since `change` may have one for the same.
+    const told = {
+      get refusal() {
+        return made.refusal;
+      },
+    };
+    this.fork.unheardOutside.add(told);
+    const answered = change
+      .catch(({ code, reason }: ForkwoodError) =>
+        this.fail(new ForkwoodError(code, `a write failed: ${reason}`)),
+      )
+      .then(() => this.fork.unheardOutside.delete(told));
     const earlier = this.#written;
     this.#written = answered.then(() => {
       this.unanswered -= 1;
@@ -76,20 +124,28 @@ export class Writer {
     }
   }
 
-  /** `ask` for a change. Its refusal is its caller's, and that of a commit called meanwhile. */
-  async change<T>(call: (fork: Fork) => Promise<T>): Promise<T> {
-    const asked = this.ask(call);
-    this.#unheard.add(asked);
+  /**
+   * Makes a change whose refusal is its caller's, and that of a seal or commit called meanwhile.
+   * Callers return this very promise, so that its end is when their own caller can know.
+   */
+  async change<T>(make: () => Promise<T>): Promise<T> {
+    const { fork } = this;
+    const earlier = fork.lastChange;
+    let change: Change = { refusal: undefined };
+    let answer: Promise<T>;
     try {
-      return await asked;
-    } finally {
-      this.#unheard.delete(asked);
+      this.checkMayChange();
+      answer = make();
+      if (fork.lastChange !== earlier) change = fork.lastChange as Change;
+    } catch (error) {
+      [change, answer] = [{ refusal: error as Error }, Promise.reject(error)];
     }
-  }
-
-  /** Seals the fork behind every change so far. Its refusal is like that of a change. */
-  seal(): Promise<Proposal> {
-    return this.change((fork) => fork.seal());
+    fork.unheardOutside.add(change);
+    try {
+      return await answer;
+    } finally {
+      fork.unheardOutside.delete(change);
+    }
   }
 
   async commit(metadata?: Uint8Array, roots?: ExpectedRoots): Promise<Header> {
@@ -98,29 +154,20 @@ export class Writer {
     this.#frozenBy = attempt;
     try {
       this.flush();
-      await this.#checkEarlierChanges();
       return await this.fork.commit(metadata, roots);
     } catch (error) {
-      if (this.#frozenBy === attempt && !this.fork.inDoubt) this.#frozenBy = undefined;
+      if (this.fork.inDoubt) throw error;
+      if (this.#frozenBy === attempt) this.#frozenBy = undefined;
+      // A write that failed says more than the commit behind it.
+      await this.drain();
       throw error;
     }
   }
 
   async close(): Promise<void> {
-    // A commit that has been called is waiting for the same, and so goes first.
-    await this.#checkEarlierChanges().catch(() => {});
+    this.#send([]);
     await this.fork.close();
+    await this.#written;
     this.fail(new ForkwoodError('fork_not_found', 'the view is closed'));
-  }
-
-  async #checkEarlierChanges(): Promise<void> {
-    const answers = await Promise.allSettled([this.#written, ...this.#unheard]);
-    this.checkSound();
-    const refusal = answers.find((answer) => answer.status === 'rejected')?.reason;
-    if (refusal) {
-      throw invalid(
-        `the commit was called before an earlier change was refused (${refusal.message})`,
-      );
-    }
   }
 }

@@ -197,8 +197,9 @@ export class Replayer implements Channel {
       } catch (error) {
         this.inDoubt = hasCode(error, 'outcome_unknown');
         if (hasCode(error, 'fork_not_found')) this.#loss = error;
-        if (!hasCode(error, 'not_committed', 'fork_not_found') || tries === MAX_REBUILDS)
-          throw error;
+        if (hasCode(error, 'not_committed', 'fork_not_found') && tries < MAX_REBUILDS) continue;
+        if (hasCode(error, 'fork_not_found')) void this.#finish(error);
+        throw error;
       } finally {
         this.#askAnother = undefined;
       }
@@ -230,8 +231,9 @@ export class Replayer implements Channel {
 
   #lose(why: ForkwoodError): void {
     this.#loss = why;
-    // A commit may have won, so no second fork may exist.
-    if (this.inDoubt) this.#rejectForwarded(why);
+    // A commit may have won, so no second fork may exist. If it has not, one may yet be made.
+    const frozen = 'the fork is frozen until the outcome of its commit is known';
+    if (this.inDoubt) this.#rejectForwarded(new ForkwoodError('unavailable', frozen));
     else void this.#rebuild();
   }
 
@@ -290,7 +292,7 @@ export class Replayer implements Channel {
   }
 
   #rejectForwarded(why: ForkwoodError): void {
-    for (const op of this.#forwarded) op.reject(why);
+    for (const op of this.#forwarded) op.refuse(why);
     this.#forwarded.clear();
     this.#startHeld();
   }

@@ -32,6 +32,8 @@ export interface Routing {
   block?: number;
   /** Tries only this server, and once. */
   server?: number;
+  /** Tries each server once, but for this one. */
+  others?: { except: number | undefined };
   /** Whether the call changes the chain, and if so whether an earlier one may have done it. */
   change?: 'new' | 'in_doubt';
   /** The caller asks for a verdict itself, and is told if it may not. */
@@ -54,7 +56,7 @@ export class Cluster {
 
   readonly #archives: Archives;
 
-  constructor(private readonly settings: Settings) {
+  constructor(readonly settings: Settings) {
     this.#archives = new Archives(
       {
         links: () => this.#links,
@@ -75,6 +77,14 @@ export class Cluster {
     const usable = this.#links.filter((link) => link.cores > 0 && !link.health.isShunned);
     const named = usable.filter((link) => link.isForValidators);
     return (named.length > 0 ? named : usable).map((link) => link.server.id);
+  }
+
+  get isClosed(): boolean {
+    return this.#closed;
+  }
+
+  get leaseMs(): number | undefined {
+    return this.#facts.leaseMs;
   }
 
   isShunned(server: number | undefined): boolean {
@@ -104,6 +114,7 @@ export class Cluster {
     if (isPartial && !this.#facts.id) this.#list.lifeMs = SHORT_LIST_LIFE_MS;
     this.#facts.id ??= described.clusterId;
     this.#facts.protocolRevision = described.protocolRevision;
+    this.#facts.leaseMs = described.leaseMs;
     if (!this.#closed) this.#takeList(described);
     return described;
   }
@@ -139,8 +150,8 @@ export class Cluster {
       if (performance.now() - this.#list.askedMs > lifeMs) this.describe(0).catch(() => {});
       return this.#ranked(this.#links, routing);
     };
-    const { server, block } = routing;
-    if (server !== undefined) return this.#goRound(links, call, 0, routing);
+    const { server, others, block } = routing;
+    if (server !== undefined || others) return this.#goRound(links, call, 0, routing);
     const usual = () => this.#goRound(links, call, this.settings.retryMs, routing);
     return block === undefined ? usual() : this.#archives.route(block, call, usual);
   }
@@ -206,8 +217,9 @@ export class Cluster {
     return detours < MOST_DETOURS && ms < SERVER_TIMEOUT_MS ? ms : undefined;
   }
 
-  #ranked(links: Link[], { forFork, server }: Routing): Link[] {
-    const allowed = links.filter((link) => server === undefined || link.server.id === server);
+  #ranked(links: Link[], { forFork, server, others }: Routing): Link[] {
+    const isAllowed = (id: number) => id === (server ?? id) && id !== others?.except;
+    const allowed = links.filter((link) => isAllowed(link.server.id));
     if (!forFork) return rank(allowed, 'call');
     rank(allowed, (this.saidItBuilds ?? this.#mayCommit) ? 'build' : 'validate');
     // In the background, so it is later forks that gain.

@@ -16,6 +16,7 @@ export interface ClusterFacts {
   /** Every call names it, so that another cluster at the same address refuses the call. */
   id?: string;
   protocolRevision?: number;
+  leaseMs?: number;
 }
 
 export class Link {
@@ -66,6 +67,8 @@ export class Link {
     const { id } = this.cluster;
     return connection.call(method, {
       ...(id && { 'forkwood-cluster-bin': Buffer.from(id).toString('base64') }),
+      // A seed's is 0, since any server may answer there.
+      ...(this.server.id && { 'forkwood-server': this.server.id }),
       ...(maxLagMs && { 'forkwood-max-lag-ms': maxLagMs }),
     });
   }

@@ -1,0 +1,149 @@
+// Calls on views and replayable forks take their places when they are made, and tell the truth.
+
+import assert from 'node:assert/strict';
+import { readFile, writeFile } from 'node:fs/promises';
+import { after, test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { ExecutorView, field } from '../src/index.js';
+import { LocalCluster } from './support/cluster.js';
+import { Network } from './support/proxy.js';
+
+const cluster = await LocalCluster.start('--voters', '1', '--history-blocks', '1');
+const client = await cluster.connect({ retryMs: 30_000 });
+after(async () => {
+  await client.close();
+  await cluster[Symbol.asyncDispose]();
+});
+
+const REFUSED = { code: 'invalid_argument' };
+const SPENT = field(1);
+
+test('a replayable fork commits no block without a write that failed while it was in doubt', async () => {
+  await using network = await Network.before(cluster, { retryMs: 200, resumeMs: 200 });
+  await using fork = await network.client.fork({ replayable: true });
+  const first = fork.commit();
+  network.down = true;
+  network.cut();
+  await assert.rejects(first, { code: 'outcome_unknown' });
+  network.down = false;
+  await Promise.all([
+    assert.rejects(fork.write({ notes: [field(1)] }), { code: 'unavailable' }),
+    assert.rejects(fork.commit(), REFUSED),
+  ]);
+  assert.deepEqual(await client.tip(), fork.base);
+});
+
+test('a question about a commit that was never sent does not bar the next', async () => {
+  await using fork = await client.fork();
+  const { attempt } = fork;
+  await Promise.allSettled([fork.write({ nullifiers: [SPENT] }), fork.commit()]);
+  await assert.rejects(client.outcome(attempt), { code: 'not_committed' });
+  await fork.commit();
+});
+
+test("a view's seal and commit fail behind every refusal that is unheard", async () => {
+  const changes: ((view: ExecutorView) => Promise<unknown>)[] = [
+    (view) => view.trees.write('nullifiers', [SPENT]),
+    (view) => view.trees.write('misspelt', [SPENT]),
+    (view) => view.trees.insertSequential('misspelt', [SPENT]),
+    (view) => {
+      view.checkpoint();
+      const sealed = view.seal();
+      view.keep();
+      return sealed;
+    },
+  ];
+  for (const change of changes) {
+    for (const end of ['seal', 'commit'] as const) {
+      await using view = await ExecutorView.open(client);
+      await Promise.all([assert.rejects(change(view)), assert.rejects(view[end](), REFUSED)]);
+    }
+  }
+  // At each moment between the fork's hearing of a refusal and the caller's.
+  for (let turns = 0; turns < 12; turns++) {
+    await using view = await ExecutorView.open(client);
+    let isHeard = false;
+    const read = view.trees.find('notes', [field(1)]);
+    view.trees.write('nullifiers', [SPENT]).catch(() => {
+      isHeard = true;
+    });
+    await read;
+    for (let turn = 0; turn < turns; turn++) await Promise.resolve();
+    // A promise that has rejected runs its handler before anything that is queued later.
+    const [sealed] = [view.seal(), await Promise.resolve()];
+    if (isHeard) await sealed.catch(() => {});
+    else await assert.rejects(sealed, REFUSED);
+  }
+});
+
+test("a view's commit takes its arguments and its place when it is called", async () => {
+  const own = await cluster.connect();
+  const view = await ExecutorView.open(own);
+  const metadata = Buffer.from('kept');
+  const committed = view.commit(metadata);
+  metadata.fill(0);
+  await own.close();
+  assert.equal((await committed).metadata.toString(), 'kept');
+});
+
+test('a view hands out nothing that its caller can alter', async () => {
+  await using view = await ExecutorView.open(client);
+  await using plain = await client.fork();
+  const ask = (on: typeof view.trees | typeof plain) =>
+    Promise.all([on.roots(), on.leaf('nullifiers', 5), on.path('nullifiers', 5)]);
+  const [roots, leaf, path] = await ask(view.trees);
+  for (const bytes of [roots.notes?.root, leaf?.key, path[3], view.base.trees.messages?.root]) {
+    bytes?.reverse();
+  }
+  assert.deepEqual(await ask(view.trees), await ask(plain));
+});
+
+test('a read on a pruned base sees no later write, and no earlier one that was reverted', async () => {
+  await using view = await ExecutorView.open(client);
+  for (let blocks = 0; blocks < 3; blocks++) await (await client.fork()).commit();
+  const [first, second, third] = [field(900), field(901), field(902)];
+  const reads = [view.get('public_data', first)];
+  view.put('public_data', first, field(8));
+
+  view.checkpoint();
+  view.put('public_data', second, field(8));
+  await view.roots();
+  view.revert();
+  reads.push(view.get('public_data', second), view.get('public_data', third));
+  view.put('public_data', third, field(8));
+  await view.seal();
+  assert.deepEqual(await Promise.all(reads), [undefined, undefined, undefined]);
+});
+
+test('a view reads on after a refused seal', async () => {
+  await using view = await ExecutorView.open(client);
+  await Promise.allSettled([view.trees.write('nullifiers', [SPENT]), view.seal()]);
+  const old = view.get('public_data', field(903));
+  view.put('public_data', field(903), field(8));
+  assert.equal(await old, undefined);
+});
+
+test('a view tells a tree whose name is a number from the others', async () => {
+  const genesis = `${cluster.dir}/numbered.toml`;
+  const tree = (name: string, kind: string) =>
+    `[[trees]]\nname = "${name}"\nkind = "${kind}"\nheight = 20\n`;
+  await writeFile(
+    genesis,
+    `name = "numbered"\n${tree('notes', 'append_only')}${tree('1', 'indexed_set')}prefill = 2\n`,
+  );
+  await using small = await LocalCluster.start('--voters', '1', '--genesis', genesis);
+  await using own = await small.connect();
+  await using view = await ExecutorView.open(own);
+  assert.deepEqual(await view.trees.roots(), (await own.tip()).trees);
+});
+
+test('a view that is only read keeps its fork', async () => {
+  await using small = await LocalCluster.start('--voters', '1');
+  await small.limit([1], { lease_ms: 4000 });
+  await using own = await small.connect();
+  await using view = await ExecutorView.open(own);
+  for (const ends = performance.now() + 6000; performance.now() < ends; await sleep(50)) {
+    await view.get('nullifiers', field(1));
+  }
+  assert.doesNotMatch(await readFile(`${small.dir}/node-1/log`, 'utf8'), /lease ran out/);
+});

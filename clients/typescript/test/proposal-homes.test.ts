@@ -1,0 +1,64 @@
+// A call about a proposal says only what is known of it, and gets its own verdict.
+
+import assert from 'node:assert/strict';
+import { after, test } from 'node:test';
+import { type Client, field } from '../src/index.js';
+import { LocalCluster, until } from './support/cluster.js';
+import { Network } from './support/proxy.js';
+
+const cluster = await LocalCluster.start();
+const client = await cluster.connect({ retryMs: 30_000 });
+after(async () => {
+  await client.close();
+  await cluster[Symbol.asyncDispose]();
+});
+
+async function sealOn(on: Client, server: number) {
+  await using fork = await on.fork({ server });
+  await fork.write({ notes: [field(1)] });
+  return { ...(await fork.seal()), address: on.servers[server - 1]?.address };
+}
+
+test('a proposal whose server is out of reach for a while is not called lost', async () => {
+  await using network = await Network.before(cluster, { resumeMs: 60_000 });
+  const { id, address } = await sealOn(network.client, 1);
+  network.unreachable = address;
+  network.cut();
+  const asked = network.client.proposal(id);
+  setTimeout(() => {
+    network.unreachable = undefined;
+  }, 1500);
+  assert.equal((await asked).id, id);
+});
+
+test('a publish that may have arrived is not told that the proposal is lost', async () => {
+  await using network = await Network.before(cluster, { resumeMs: 500, livenessMs: 500 });
+  const { id, address } = await sealOn(network.client, 1);
+  network.loseRequests(address);
+  network.unreachable = address;
+  await assert.rejects(network.client.publishProposal(id), { code: 'outcome_unknown' });
+});
+
+test('a commit gets its own verdict, and not that of an earlier call in flight', async () => {
+  await using network = await Network.before(cluster, { retryMs: 30_000, livenessMs: 2000 });
+  await using fork = await network.client.fork({ server: 1 });
+  const [parent, child] = await Promise.all([fork.seal(), fork.seal()]);
+  await client.publishProposal(child.id);
+  const entries = async () => (await client.status(1)).appliedEntries;
+  const before = await entries();
+  network.loseReplies(network.client.servers[0]?.address);
+  const early = network.client.commitProposal(child.id).catch(() => {});
+  await until(async () => (await entries()) > before);
+  const block = await client.commitProposal(parent.id);
+  assert.equal((await network.client.commitProposal(child.id)).parent, block.number);
+  await early;
+});
+
+test('a call for one server is not answered by another at its address', async () => {
+  await using network = await Network.before(cluster);
+  network.divertedTo = network.client.servers[0]?.address;
+  network.cut();
+  await until(() => network.client.status(1).then(Boolean, () => false));
+  await network.client.status(2).catch(() => {});
+  await assert.rejects(network.client.status(2), { code: 'unavailable' });
+});
