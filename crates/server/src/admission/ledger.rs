@@ -84,6 +84,8 @@ pub(crate) struct Held {
     pub changes_bytes: u64,
     /// The part of that which was noted since the last count began.
     uncounted_bytes: u64,
+    /// What was noted during the last count, and may be in that too.
+    doubtful_bytes: u64,
 }
 
 impl Held {
@@ -404,7 +406,9 @@ impl Ledger {
     /// Replaces the estimates of [`Ledger::note_growth`] with a count.
     pub fn set_changes(&mut self, bytes: &HashMap<Level, u64>) {
         let set = |level, held: &mut Held| {
-            held.changes_bytes = bytes.get(&level).unwrap_or(&0) + held.uncounted_bytes;
+            let counted_bytes = bytes.get(&level).copied().unwrap_or(0);
+            held.changes_bytes = counted_bytes + held.uncounted_bytes;
+            held.doubtful_bytes = counted_bytes.min(held.uncounted_bytes);
         };
         set(Level::Everyone, &mut self.everyone);
         set(Level::Readers, &mut self.readers);
@@ -435,7 +439,10 @@ impl Ledger {
     pub fn review(&mut self, now: Instant) -> Vec<Shortage> {
         let claims = self.waiting.values().flatten().map(|waiter| (waiter.ticket, waiter.claim));
         for (ticket, claim) in claims.collect::<Vec<_>>() {
-            if let Err(level) = self.check_may_grow(claim.client, self.need_bytes(&claim)) {
+            // A claim that fits without these waits for the next count.
+            let doubtful_bytes = self.held(Level::Client(claim.client)).doubtful_bytes;
+            let need_bytes = self.need_bytes(&claim).saturating_sub(doubtful_bytes);
+            if let Err(level) = self.check_may_grow(claim.client, need_bytes) {
                 self.decide(ticket, claim, Err(level));
             }
         }

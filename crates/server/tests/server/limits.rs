@@ -116,7 +116,7 @@ async fn what_a_client_s_forks_share_counts_once() {
 
 /// The memory is large, since the servers of all these tests share one process.
 fn a_share_of_about_50_mib() -> Limits {
-    Limits { memory_bytes: Some(12 << 30), client_share_percent: Some(1), ..Limits::default() }
+    Limits { memory_bytes: Some(17 << 30), client_share_percent: Some(1), ..Limits::default() }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -191,3 +191,22 @@ fn four_thousand_validators_of_one_identity_fit_on_six_cores_of_4_gib() {
         assert!(4000 * each / servers + block_bytes < ledger.limit_bytes(Level::Client(FIRST)));
     }
 }
+
+#[test]
+fn a_write_that_is_both_noted_and_counted_gets_no_claim_refused() {
+    let mut ledger = ledger();
+    let own = Level::Client(FIRST);
+    let bytes = ledger.limit_bytes(own) * 2 / 5;
+    let counted = HashMap::from([own, Level::Readers, Level::Everyone].map(|at| (at, bytes)));
+    ledger.begin_count();
+    ledger.note_growth(FIRST, bytes, bytes);
+    ledger.set_changes(&counted);
+    let asked = ask(&mut ledger, write(FIRST, bytes));
+    ledger.review(Instant::now());
+    assert_eq!(answer(&mut ledger, asked), None);
+
+    ledger.begin_count();
+    ledger.set_changes(&counted);
+    ledger.review(Instant::now());
+    assert_eq!(answer(&mut ledger, asked), Some(Ok(())));
+}
