@@ -49,12 +49,12 @@ export class Genesis {
 
   /** @internal */
   roots(trees: proto.TreeState[]): Roots {
-    return this.byName(trees.map(({ root, size }) => ({ root: orZero(root), size })));
+    return this.byName(trees.map(({ root, size }) => ({ root: Buffer.from(orZero(root)), size })));
   }
 
   /** @internal */
   header(header: proto.Header): Header {
-    return { ...header, trees: this.roots(header.trees) };
+    return { ...header, metadata: Buffer.from(header.metadata), trees: this.roots(header.trees) };
   }
 
   /** @internal */

@@ -3,7 +3,6 @@
 import assert from 'node:assert/strict';
 import { readFile, writeFile } from 'node:fs/promises';
 import { after, test } from 'node:test';
-import { setTimeout as sleep } from 'node:timers/promises';
 import { ExecutorView, field } from '../src/index.js';
 import { LocalCluster } from './support/cluster.js';
 import { Network } from './support/proxy.js';
@@ -115,6 +114,50 @@ test('a read on a pruned base sees no later write, and no earlier one that was r
   assert.deepEqual(await Promise.all(reads), [undefined, undefined, undefined]);
 });
 
+test('a read behind a refused write and a seal gives no value from before an earlier put', async () => {
+  await using view = await ExecutorView.open(client, { cachedKeys: 10 });
+  for (let key = 1000; key < 1100; key++) view.put('public_data', field(key), field(1));
+  view.insert('nullifiers', SPENT);
+  await Promise.all([
+    assert.rejects(view.seal()),
+    assert.rejects(async () => view.get('public_data', field(1000)), { code: 'duplicate_key' }),
+  ]);
+});
+
+test('a refused commit does not open a view whose other commit may win, or has', async () => {
+  await using view = await ExecutorView.open(client);
+  const committed = view.commit();
+  for (const before of [undefined, committed]) {
+    await before;
+    await assert.rejects(view.commit('no buffer' as never), REFUSED);
+    assert.throws(() => view.put('public_data', field(904), field(8)), REFUSED);
+  }
+});
+
+test('a closed view still tells the outcome of its commit', async () => {
+  await using network = await Network.before(cluster, { retryMs: 200, resumeMs: 200 });
+  const view = await ExecutorView.open(network.client);
+  const block = await view.commit();
+  await view.close();
+  assert.deepEqual(await view.commit(), block);
+});
+
+test('a view keeps the roots that it has handed out', async () => {
+  await using view = await ExecutorView.open(client);
+  view.put('public_data', field(905), field(8));
+  const root = (await view.seal()).trees.public_data?.root as Buffer;
+  const before = Buffer.from(root);
+  root.reverse();
+  assert.deepEqual(view.proposal?.trees.public_data?.root, before);
+});
+
+test('a read of the roots does not send the misses again', async () => {
+  await using view = await ExecutorView.open(client);
+  const misses = [906, 907, 908].map((key) => view.get('public_data', field(key)));
+  await Promise.all([view.roots(), ...misses]);
+  assert.equal(view.fetches.roundTrips, 1);
+});
+
 test('a view reads on after a refused seal', async () => {
   await using view = await ExecutorView.open(client);
   await Promise.allSettled([view.trees.write('nullifiers', [SPENT]), view.seal()]);
@@ -142,7 +185,7 @@ test('a view that is only read keeps its fork', async () => {
   await small.limit([1], { lease_ms: 4000 });
   await using own = await small.connect();
   await using view = await ExecutorView.open(own);
-  for (const ends = performance.now() + 6000; performance.now() < ends; await sleep(50)) {
+  for (const ends = performance.now() + 6000; performance.now() < ends; ) {
     await view.get('nullifiers', field(1));
   }
   assert.doesNotMatch(await readFile(`${small.dir}/node-1/log`, 'utf8'), /lease ran out/);

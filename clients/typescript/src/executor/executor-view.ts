@@ -44,8 +44,6 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
   /** Each seal replaces it, and reads that were called before go on with the old one. */
   #base: Base;
   readonly #writer: Writer;
-  /** A run of hits never leaves the event loop's turn, and would keep a write from being sent. */
-  #mustYield = false;
 
   private constructor(
     private readonly client: Client,
@@ -211,8 +209,8 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     const value = this.overlay.values.get(key) ?? this.#base.read(key);
     if (value === UNCERTAIN) return this.#writer.ask(() => this.#readOnFork(key));
     if (value instanceof Promise) return this.#writer.orElse(value, () => this.#readOnFork(key));
-    if (!this.#mustYield) return value;
-    this.#mustYield = false;
+    if (!this.#writer.mustYield) return value;
+    this.#writer.mustYield = false;
     return nextTurn(value);
   }
 
@@ -222,7 +220,7 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     const changed = change();
     if (this.overlay.hasSettled(this.itemsPerWrite)) {
       this.#writer.flush();
-      this.#mustYield = true;
+      this.#writer.mustYield = true;
     }
     return changed;
   }

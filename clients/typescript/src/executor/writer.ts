@@ -10,6 +10,8 @@ import type { Overlay, Step } from './overlay.js';
 export class Writer {
   /** The changes that nobody waits for, and that the server has yet to answer. */
   unanswered = 0;
+  /** A run of hits never leaves the event loop's turn, and would keep a request from being sent. */
+  mustYield = false;
   /** Why the view takes no more calls. */
   #failure: ForkwoodError | undefined;
   /** Settles once every change so far is answered. It never rejects. */
@@ -17,8 +19,8 @@ export class Writer {
   /** Reads that may yet be needed, and must be sent before the fork changes. */
   readonly #standingBy = new Set<() => unknown>();
   #renewedMs = performance.now();
-  /** The last commit that was called, while it has won or still may. */
-  #frozenBy: object | undefined;
+  /** The commits that have won, or have yet to be answered. */
+  #commits = 0;
 
   constructor(
     readonly fork: Fork,
@@ -32,12 +34,17 @@ export class Writer {
     if (performance.now() - this.#renewedMs > this.renewalPeriodMs) {
       this.#renewedMs = performance.now();
       this.fork.sizes().catch(() => {});
+      this.mustYield = true;
     }
   }
 
   checkMayChange(): void {
     this.checkSound();
-    if (this.#frozenBy) throw invalid("the view's commit has been called");
+    if (this.#mayHaveWon) throw invalid("the view's commit has been called");
+  }
+
+  get #mayHaveWon(): boolean {
+    return this.#commits > 0 || this.fork.inDoubt;
   }
 
   /** Fails every later call. */
@@ -50,8 +57,12 @@ export class Writer {
     this.#send(this.overlay.takeSteps());
   }
 
-  #send(steps: Step[]): void {
+  #sendStandingReads(): void {
     for (const send of this.#standingBy) send();
+  }
+
+  #send(steps: Step[]): void {
+    if (steps.length > 0) this.#sendStandingReads();
     for (const step of steps) {
       this.tell(typeof step === 'string' ? this.fork[step]() : this.fork.write(step));
     }
@@ -63,8 +74,8 @@ export class Writer {
    */
   async orElse<T>(answer: Promise<T>, read: (fork: Fork) => Promise<T>): Promise<T> {
     // The fork may still have a write that the view has reverted.
-    const closings = this.overlay.takeClosings();
-    if (closings.length > 0) this.#send(closings);
+    this.#send(this.overlay.takeClosings());
+    const written = this.#written;
     let sent: Promise<T> | undefined;
     const send = () => {
       this.#standingBy.delete(send);
@@ -76,7 +87,7 @@ export class Writer {
     try {
       return await answer;
     } catch {
-      return send();
+      return this.#behind(written, send);
     } finally {
       this.#standingBy.delete(send);
     }
@@ -115,7 +126,10 @@ export class Writer {
   async ask<T>(call: (fork: Fork) => Promise<T>): Promise<T> {
     this.checkSound();
     this.flush();
-    const written = this.#written;
+    return await this.#behind(this.#written, call);
+  }
+
+  async #behind<T>(written: Promise<unknown>, call: (fork: Fork) => Promise<T>): Promise<T> {
     try {
       return await call(this.fork);
     } finally {
@@ -135,6 +149,7 @@ export class Writer {
     let answer: Promise<T>;
     try {
       this.checkMayChange();
+      this.#sendStandingReads();
       answer = make();
       if (fork.lastChange !== earlier) change = fork.lastChange as Change;
     } catch (error) {
@@ -149,15 +164,16 @@ export class Writer {
   }
 
   async commit(metadata?: Uint8Array, roots?: ExpectedRoots): Promise<Header> {
-    this.checkSound();
-    const attempt = {};
-    this.#frozenBy = attempt;
+    // Once a commit may have won, only the fork can tell what became of it.
+    if (!this.#mayHaveWon) this.checkSound();
+    this.#commits += 1;
     try {
+      this.#sendStandingReads();
       this.flush();
       return await this.fork.commit(metadata, roots);
     } catch (error) {
+      this.#commits -= 1;
       if (this.fork.inDoubt) throw error;
-      if (this.#frozenBy === attempt) this.#frozenBy = undefined;
       // A write that failed says more than the commit behind it.
       await this.drain();
       throw error;
@@ -165,7 +181,7 @@ export class Writer {
   }
 
   async close(): Promise<void> {
-    this.#send([]);
+    this.#sendStandingReads();
     await this.fork.close();
     await this.#written;
     this.fail(new ForkwoodError('fork_not_found', 'the view is closed'));
