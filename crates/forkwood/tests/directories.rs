@@ -147,3 +147,15 @@ fn a_follower_is_not_founded_again() {
     shell.fails("found --config c/node-2/server.toml", &["must not be founded again"]);
     shell.ok("cluster up --dir c");
 }
+
+#[test]
+fn a_follower_that_the_first_release_left_in_mid_copy_joins() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1");
+    shell.kill("c/node-2/pid");
+    fs::remove_dir_all(shell.path("c/node-2/data")).unwrap();
+    fs::create_dir_all(shell.path("c/node-2/data/base/top")).unwrap();
+    shell.write("c/node-2/data/base/top/0.nodes", "half a file");
+    shell.write("c/node-2/data/copying", "");
+    assert!(shell.ok("upgrade --config c/node-2/server.toml").contains("needs no upgrade"));
+    shell.ok("cluster up --dir c");
+}

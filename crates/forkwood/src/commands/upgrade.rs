@@ -30,7 +30,8 @@ impl Args {
         let dir = config.data_dir.display();
         let found = Inspected::of(&config.data_dir)?;
         found.check_is_finished()?;
-        if matches!(found.contents, Contents::Empty | Contents::OtherFiles) {
+        let will_be_copied = found.contents != Contents::Store && found.has_a_cut_copy();
+        if will_be_copied || matches!(found.contents, Contents::Empty | Contents::OtherFiles) {
             return output::line(format_args!("{dir} holds no store, so it needs no upgrade."));
         }
         let is_incomplete = |error: &anyhow::Error| {

@@ -12,6 +12,8 @@ use std::path::{Path, PathBuf};
 
 /// Begins the name of an empty file in a server's directory. The rest stands for its cluster.
 const SERVER_MARKER: &str = "server-of-";
+/// Release 0.1.0 copied a state in place, and kept its progress in this file.
+const FORMAT_1_PROGRESS: &str = "copying";
 
 /// A command that fills a directory in several steps. Its marker is there from before the first
 /// until after the last, and nothing else takes the directory meanwhile.
@@ -123,6 +125,14 @@ impl Inspected {
         self.has(RAFT)
     }
 
+    /// Whether a server was stopped here while it copied the state.
+    pub fn has_a_cut_copy(&self) -> bool {
+        let in_copy = |name| self.dir.join(INCOMING).join(name).is_file();
+        let is_of_format_1 = matches!(self.contents, Contents::Remains(_))
+            && self.dir.join(FORMAT_1_PROGRESS).is_file();
+        in_copy(PROGRESS) || in_copy(CHECKED) || is_of_format_1
+    }
+
     /// Refuses what a command has yet to finish.
     pub fn check_is_finished(&self) -> Result<()> {
         let Some((work, source)) = &self.unfinished else { return Ok(()) };
@@ -197,9 +207,8 @@ impl Inspected {
         }
         // Servers of 0.2.0 and earlier left no marker, but nobody else leaves a log or a copy.
         let has_log = self.dir.join(RAFT).join(RAFT_LOG).is_dir();
-        let in_copy = |name| self.dir.join(INCOMING).join(name).is_file();
         match &self.contents {
-            _ if has_log || in_copy(PROGRESS) || in_copy(CHECKED) => Ok(()),
+            _ if has_log || self.has_a_cut_copy() => Ok(()),
             Contents::Empty | Contents::OtherFiles => Ok(()),
             Contents::Remains(names) if names.iter().all(|it| [ARCHIVE, RAFT].contains(it)) => {
                 Ok(())
