@@ -1,7 +1,7 @@
 //! Operations on names: renaming, removing and syncing directories.
 
-use crate::parent;
 use crate::{Simulator, at, direct::RecentPages, resident::ResidentBudget, sim::Change};
+use crate::{parent, reserve::Reserves};
 use std::{
     fs, io,
     path::Path,
@@ -19,6 +19,7 @@ pub struct Disk {
     resident_bytes: u64,
     pub(crate) resident: ResidentBudget,
     pub(crate) recent_pages: Arc<RecentPages>,
+    pub(crate) reserves: Reserves,
 }
 
 impl Disk {
@@ -57,18 +58,11 @@ impl Disk {
 
     /// The room that is left on the file system of `dir`.
     pub fn free_bytes(&self, dir: &Path) -> io::Result<u64> {
-        if let Some(free) = self.simulator.as_ref().and_then(Simulator::free_bytes) {
+        if let Some(free) = self.simulator.as_ref().and_then(|it| it.free_bytes(dir)) {
             return Ok(free);
         }
         let found = at(dir, rustix::fs::statvfs(dir).map_err(Into::into))?;
         Ok(found.f_bavail.saturating_mul(found.f_frsize))
-    }
-
-    /// Takes room on the file system of `dir` until the file is closed. It has no name.
-    pub fn reserve(&self, dir: &Path, bytes: u64) -> io::Result<fs::File> {
-        let file = at(dir, tempfile::tempfile_in(dir))?;
-        let taken = rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::empty(), 0, bytes);
-        at(dir, taken.map_err(Into::into)).map(|()| file)
     }
 
     /// The failed sync that has stopped all writing, if any.
@@ -140,7 +134,7 @@ impl Disk {
         &self,
         path: &Path,
         change: Change,
-        real: impl FnOnce() -> io::Result<T>,
+        real: impl Fn() -> io::Result<T>,
     ) -> io::Result<T> {
         let result = match (self.failure(), &self.simulator) {
             _ if self.is_read_only => Err(io::Error::new(
@@ -150,8 +144,10 @@ impl Disk {
             (Some(failure), _) => {
                 Err(io::Error::other(format!("no writes follow a failed sync ({failure})")))
             }
-            (None, Some(simulator)) => simulator.record(path, change, real),
-            (None, None) => real(),
+            (None, Some(simulator)) => self.with_reserve(path, change, |has_room| {
+                simulator.record(path, change, has_room, &real)
+            }),
+            (None, None) => self.with_reserve(path, change, |_| real()),
         };
         at(path, result)
     }
@@ -160,7 +156,7 @@ impl Disk {
         &self,
         path: &Path,
         change: Change,
-        real: impl FnOnce() -> io::Result<()>,
+        real: impl Fn() -> io::Result<()>,
     ) -> io::Result<()> {
         if self.is_read_only {
             return Ok(());

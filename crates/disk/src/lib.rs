@@ -22,6 +22,7 @@ mod map;
 mod page_read;
 mod prefetch;
 mod pressure;
+mod reserve;
 mod resident;
 mod scratch;
 mod sim;
@@ -33,6 +34,7 @@ pub use gather::Gather;
 pub use journal::Journal;
 pub use map::{Map, PAGE_BYTES, is_churning, read_ahead};
 pub use prefetch::Prefetch;
+pub use reserve::{Reserve, Volume};
 pub use scratch::Scratch;
 pub use sim::{Harm, Moment, Simulator, WriteFault};
 

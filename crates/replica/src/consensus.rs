@@ -131,7 +131,11 @@ pub fn advance(applied: &mut alias::SnapshotMetaOf<Types>, entry: &Entry) {
 
 /// Roughly what an entry takes. Small ones count for more, which bounds their number too.
 pub fn weight_bytes(entry: &Entry) -> u64 {
-    let candidate = submission(entry).and_then(|submission| submission.action.candidate());
+    weight_with(submission(entry).and_then(|submission| submission.action.candidate()))
+}
+
+/// [`weight_bytes`] of an entry that has this block, or none.
+pub fn weight_with(candidate: Option<&Candidate>) -> u64 {
     2048 + candidate.map_or(0, |candidate| candidate.steps.len() + candidate.metadata.len()) as u64
 }
 

@@ -46,6 +46,7 @@ mod recent;
 mod relay;
 mod replica;
 mod reserve;
+mod room;
 mod roster;
 mod scrub;
 mod service;

@@ -8,6 +8,7 @@ use crate::{
     log::Log,
     peer::{Health, Links},
     read_index::ReadIndex,
+    room::Room,
     roster::HeardRoster,
     unsettled::Unsettled,
 };
@@ -42,8 +43,8 @@ pub struct Node {
     pub unsettled: Unsettled,
     /// An operator's override, until a survey has used it.
     pub skip_catch_up: AtomicBool,
-    /// The server has given up its reserve of disk.
-    pub is_short_of_disk: AtomicBool,
+    /// As last measured.
+    pub room: Mutex<Option<Room>>,
     pub runtime: Handle,
     pub tasks: TaskTracker,
     pub stop: CancellationToken,
@@ -95,7 +96,7 @@ impl Node {
             progress: Mutex::default(),
             unsettled: Unsettled::default(),
             skip_catch_up: AtomicBool::new(false),
-            is_short_of_disk: AtomicBool::new(false),
+            room: Mutex::default(),
             runtime,
             tasks: TaskTracker::new(),
             stop: CancellationToken::new(),
@@ -142,6 +143,14 @@ impl Node {
     pub fn trouble(&self) -> Option<String> {
         let of_log = self.log.lock().as_ref().and_then(Log::trouble);
         of_log.or_else(|| self.applier.trouble().map(|error| error.message))
+    }
+
+    /// As last measured, but there is none on a disk that refuses writes, whatever it reports.
+    pub fn room(&self) -> Option<Room> {
+        let is_refused = self.log.lock().as_ref().and_then(Log::trouble).is_some()
+            || self.applier.trouble().is_some_and(|error| error.code == Code::Storage);
+        let room = (*self.room.lock())?;
+        Some(if is_refused { Room { for_blocks: 0, for_log: 0, ..room } } else { room })
     }
 
     /// Damage to the store that is not repaired yet.
@@ -229,7 +238,7 @@ impl Node {
             .or_else(|| (!self.in_touch()).then(|| self.out_of_touch()))
             .or_else(|| uncallable.as_ref().map(|why| format!("it cannot call the leader: {why}")));
         let problem = problem.or_else(|| self.read_index.lasting_failure(self.touch_limit()));
-        let is_short = self.is_short_of_disk.load(Ordering::SeqCst);
+        let is_short = self.room().is_some_and(|room| room.is_short());
         let problem = problem.or_else(|| is_short.then(|| "its disk is nearly full".into()));
         let is_cut_off = !self.hears_leader()
             || uncallable.is_some()

@@ -1,13 +1,19 @@
-//! Keeps some disk back, so that a cluster whose disks fill can still be read and repaired.
+//! Measures the room on each of a server's volumes, and keeps some back, so that a cluster whose
+//! disks fill can still be read and repaired.
 //!
-//! Elections, `admin history` and the folds that free space all need to write. So when room runs
-//! short a server gives up its reserve, and the leader takes no more blocks until a majority of
-//! the voters has a reserve again.
+//! Elections, `admin history` and the folds that free space all need to write. They get their room
+//! from the reserve, which the leader does not count as room for blocks.
 
-use crate::node::{Node, blocking};
+use crate::{
+    node::{Node, blocking},
+    room::Room,
+};
+use forkwood_disk::{Disk, Reserve, Volume};
+use forkwood_store::{Inspected, RAFT};
 use std::{
-    fs::File,
-    sync::{Arc, atomic::Ordering},
+    collections::HashMap,
+    path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
@@ -18,35 +24,73 @@ const RESERVED_LAYERS: u64 = 4;
 const LEAST_BYTES: u64 = 4 << 20;
 const MOST_BYTES: u64 = 256 << 20;
 
+#[derive(Default)]
+struct Watched {
+    reserve: Option<Arc<Reserve>>,
+    is_short: bool,
+    /// With the reserve.
+    free_bytes: u64,
+}
+
+type Volumes = HashMap<Volume, Watched>;
+
 pub async fn run(node: Arc<Node>) {
-    let mut held = None;
+    let mut volumes = Volumes::new();
     loop {
         let checking = node.clone();
-        let Ok(kept) = blocking(move || adjust(&checking, held)).await else { return };
-        held = kept;
+        let Ok(found) = blocking(move || measure(&checking, volumes)).await else { return };
+        volumes = found;
         tokio::time::sleep(CHECK_EVERY).await;
     }
 }
 
-fn adjust(node: &Node, held: Option<(File, u64)>) -> Option<(File, u64)> {
-    let (disk, dir) = (&node.config.store.disk, &node.config.data_dir);
-    let Ok(free_bytes) = disk.free_bytes(dir) else { return held };
+fn measure(node: &Node, mut before: Volumes) -> Volumes {
+    let (options, data_dir) = (&node.config.store, &node.config.data_dir);
+    let (disk, applied) = (&options.disk, node.applier.applied());
     let stats = node.applier.store().map(|store| store.stats());
     let layer_bytes = stats.map_or(0, |stats| stats.layer_bytes / stats.layers.max(1));
     let wanted = (RESERVED_LAYERS * layer_bytes).next_power_of_two().clamp(LEAST_BYTES, MOST_BYTES);
-    let was_short = node.is_short_of_disk.load(Ordering::SeqCst);
-    // Giving up the reserve frees as much again, which must not end the shortage.
-    let is_short = free_bytes < if was_short { 3 * wanted } else { wanted };
-    node.is_short_of_disk.store(is_short, Ordering::SeqCst);
-    match (was_short, is_short) {
-        (false, true) => tracing::warn!(free_bytes, "the disk is nearly full"),
-        (true, false) => tracing::info!(free_bytes, "the disk has room again"),
-        _ => {}
+
+    let log_dir = data_dir.join(RAFT);
+    let dirs = Inspected::volumes(data_dir, options.archive).into_iter().chain([log_dir.clone()]);
+    // A directory that is not there yet will be on the data directory's volume.
+    let on_volume = |dir: PathBuf| Some((disk.volume(&dir).ok()?, dir));
+    let mut volumes = Volumes::new();
+    for (volume, dir) in dirs.filter_map(on_volume) {
+        volumes.entry(volume).or_insert_with(|| {
+            let mut watched = before.remove(&volume).unwrap_or_default();
+            watched.adjust(disk, &dir, wanted);
+            watched
+        });
     }
-    match held {
-        _ if is_short => None,
-        Some((file, bytes)) if bytes >= wanted || free_bytes < 2 * wanted => Some((file, bytes)),
-        // A file system that cannot set room aside still gets the early refusals.
-        _ => disk.reserve(dir, wanted).ok().map(|file| (file, wanted)),
+
+    let for_blocks = |it: &Watched| if it.is_short { 0 } else { it.free_bytes - wanted };
+    let of_log = disk.volume(&log_dir).ok().and_then(|volume| volumes.get(&volume));
+    *node.room.lock() = Some(Room {
+        for_blocks: volumes.values().map(for_blocks).min().unwrap_or(0),
+        for_log: of_log.map_or(0, |it| for_blocks(it).saturating_sub(wanted)),
+        applied,
+    });
+    volumes
+}
+
+impl Watched {
+    fn adjust(&mut self, disk: &Disk, dir: &Path, wanted: u64) {
+        let held = self.reserve.as_ref().map_or(0, |reserve| reserve.bytes());
+        let free_bytes = disk.free_bytes(dir).map_or(self.free_bytes, |it| it.saturating_add(held));
+        let is_short = free_bytes < if self.is_short { 3 * wanted } else { 2 * wanted };
+        match (self.is_short, is_short) {
+            (false, true) => tracing::warn!(free_bytes, ?dir, "the disk is nearly full"),
+            (true, false) => tracing::info!(free_bytes, ?dir, "the disk has room again"),
+            _ => {}
+        }
+        (self.free_bytes, self.is_short) = (free_bytes, is_short);
+        // Some is left for the files that are written by other means, such as the server's own log.
+        let target = wanted.min(free_bytes / 2);
+        if target > held {
+            self.reserve = self.reserve.take().or_else(|| disk.reserve(dir).ok());
+            // A file system that cannot set room aside still gets the early refusals.
+            let _ = self.reserve.as_ref().map(|reserve| reserve.grow_to(target));
+        }
     }
 }

@@ -152,10 +152,10 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
             let _the_store_refuses_if_not = tokio::time::timeout(wait, applied).await;
             return store.answer(request).await;
         }
-        Request::Submit { leader, submission, built_on } => {
+        Request::Submit { leader, submission, built_on, layer_bytes } => {
             let run = node.run()?;
             let is_ours = built_on.is_none_or(|digest| run.shares_history(node, digest));
-            encode(&(is_ours && run.propose(node, leader, submission).await?))
+            encode(&(is_ours && run.propose(node, leader, submission, layer_bytes).await?))
         }
         Request::Abridged(abridged) => match abridge::restore(node, abridged) {
             Some(whole) => encode(&Some(Box::pin(answer(node, from, whole)).await?)),

@@ -7,7 +7,7 @@ use crate::{
     raft::Host,
 };
 use forkwood_store::{Command, Verdict};
-use forkwood_trees::{AttemptId, Code, Result};
+use forkwood_trees::{AttemptId, Code, Error, Result};
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::{future::pending, time::Duration};
 
@@ -23,11 +23,13 @@ pub async fn submit(node: &Host, action: Action) -> Verdict {
     {
         return verdict;
     }
-    let for_lack_of_room = refusal(node, &action);
+    let is_unsent = is_unsent(node, &action);
+    let refused =
+        |why: Error| if is_unsent { why } else { Code::OutcomeUnknown.because(why.message) };
     if let Some(trouble) = node.trouble() {
         let verdict =
             if let Some(attempt) = attempt { ask_peers(node, attempt).await } else { None };
-        return verdict.unwrap_or_else(|| Err(for_lack_of_room.because(trouble)));
+        return verdict.unwrap_or_else(|| Err(refused(Code::Storage.because(trouble))));
     }
     attempt.into_iter().for_each(|attempt| node.unsettled.add(attempt));
     node.applier.prepare(action.candidate());
@@ -37,7 +39,7 @@ pub async fn submit(node: &Host, action: Action) -> Verdict {
         tokio::select! {
             biased;
             Ok(verdict) = verdict => Ok(verdict),
-            why = keep_offering(node, &submission) => Ok(Err(for_lack_of_room.because(why))),
+            why = keep_offering(node, &submission) => Ok(Err(refused(why))),
         }
     };
     node.within(TIMEOUT, settled).await.map_err(|e| Code::OutcomeUnknown.because(e.message))?
@@ -76,53 +78,71 @@ async fn ask_peers(node: &Host, attempt: AttemptId) -> Option<Verdict> {
     None
 }
 
-/// What to call a refusal. Only a commit is sure not to have been sent by another server.
-fn refusal(node: &Host, action: &Action) -> Code {
+/// Whether a refusal is final. Only a commit is sure not to have been sent by another server.
+fn is_unsent(node: &Host, action: &Action) -> bool {
     match action.candidate() {
-        Some(candidate) if !node.unsettled.contains(candidate.attempt) => Code::Storage,
-        _ if action.attempt().is_some() => Code::OutcomeUnknown,
-        _ => Code::Storage,
+        Some(candidate) => !node.unsettled.contains(candidate.attempt),
+        None => action.attempt().is_none(),
     }
 }
 
-/// Returns only if the voters have no room for it, and no earlier offer can have been logged.
-async fn keep_offering(node: &Host, submission: &Submission) -> String {
+/// How an offer ended, if the submission may be offered again.
+enum Offered {
+    NotLogged,
+    /// Not logged, as the voters have no room for it or are too far behind.
+    Refused(Error),
+    Doubtful,
+}
+
+/// Returns only if the leader refuses it, and no earlier offer can have been logged.
+async fn keep_offering(node: &Host, submission: &Submission) -> Error {
+    let layer_bytes = match (&submission.action, node.applier.store()) {
+        (Action::Chain(command), Ok(store)) => store.layer_bytes_of(command),
+        _ => None,
+    };
     let mut ended = None;
-    let mut is_first_offer = true;
+    let mut may_be_logged = false;
     loop {
         let leader = node.leader_other_than(ended).await;
         // Once an entry of a later leader is applied, this leader's entries are applied or gone.
         let superseded = node.applier.until(|at| at.last.is_some_and(|id| id.leader_id > leader));
         tokio::select! {
             biased;
-            () = superseded => ended = Some(leader),
-            refused = offer(node, leader, submission) => {
-                if let Some(why) = refused.filter(|_| is_first_offer) {
-                    return why;
-                }
+            () = superseded => (ended, may_be_logged) = (Some(leader), true),
+            offered = offer(node, leader, submission, layer_bytes) => match offered {
+                Offered::Refused(why) if !may_be_logged => return why,
+                Offered::Doubtful => may_be_logged = true,
+                _ => {}
             }
         }
-        is_first_offer = false;
         // The verdict may have come with that entry, and the caller looks at it first.
         tokio::task::yield_now().await;
     }
 }
 
-/// Returns only if the submission may be offered again, with the reason if there is no room for it.
-async fn offer(node: &Host, leader: Leadership, submission: &Submission) -> Option<String> {
+/// Returns only if the submission may be offered again.
+async fn offer(
+    node: &Host,
+    leader: Leadership,
+    submission: &Submission,
+    layer_bytes: Option<u64>,
+) -> Offered {
     let sent: Result<bool> = if leader.node_id == node.me.id {
-        async { node.run()?.propose(node, leader, submission.clone()).await }.await
+        async { node.run()?.propose(node, leader, submission.clone(), layer_bytes).await }.await
     } else {
         let built_on = submission.action.candidate().and(node.applier.digest_up_to(u64::MAX));
-        let request = Request::Submit { leader, submission: submission.clone(), built_on };
+        let submission = submission.clone();
+        let request = Request::Submit { leader, submission, built_on, layer_bytes };
         abridge::call(node, leader.node_id, request, TIMEOUT).await
     };
     // An attempt gets one verdict however often it is logged, and the roster is a set.
     let harmless_twice = !matches!(&submission.action, Action::Chain(c) if c.attempt().is_none());
-    let no_room = sent.clone().err().filter(|error| error.code == Code::Storage);
-    if sent.unwrap_or(!harmless_twice) {
-        pending::<()>().await;
-    }
+    let offered = match sent {
+        Ok(false) => Offered::NotLogged,
+        Err(why) if matches!(why.code, Code::Storage | Code::Overloaded) => Offered::Refused(why),
+        Err(_) if harmless_twice => Offered::Doubtful,
+        _ => pending().await,
+    };
     let _ = tokio::time::timeout(RETRY_PAUSE, node.leader_other_than(Some(leader))).await;
-    no_room.map(|error| error.message)
+    offered
 }

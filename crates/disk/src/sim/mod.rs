@@ -53,7 +53,10 @@ struct State {
     failing_sync: Option<u64>,
     /// Nothing under this path can grow.
     full_under: Option<PathBuf>,
-    capacity_bytes: Option<u64>,
+    /// Nothing can grow, but into room that a reserve has just given.
+    is_room_taken: bool,
+    /// Directories with their sizes. A path is on the last that holds it.
+    volumes: Vec<(PathBuf, u64)>,
     /// The writes to let through first, and what happens to the next.
     write_fault: Option<(u64, WriteFault)>,
     /// The writes to let through before one is skipped.
@@ -78,7 +81,8 @@ impl Simulator {
             failing_call: None,
             failing_sync: None,
             full_under: None,
-            capacity_bytes: None,
+            is_room_taken: false,
+            volumes: Vec::new(),
             write_fault: None,
             skipped_write: None,
             cache: Cache::default(),
@@ -165,25 +169,40 @@ impl Simulator {
         self.0.lock().full_under = dir.map(Into::into);
     }
 
+    /// [`Simulator::set_full`] by another program, which leaves a [`crate::Reserve`] of use.
+    pub fn set_room_taken(&self, is_taken: bool) {
+        self.0.lock().is_room_taken = is_taken;
+    }
+
     /// Makes [`crate::Disk::free_bytes`] report a disk of this size. Writes past it still succeed.
     pub fn set_capacity(&self, bytes: u64) {
-        self.0.lock().capacity_bytes = Some(bytes);
+        let root = self.0.lock().root.clone();
+        self.set_capacity_under(&root, bytes);
+    }
+
+    /// [`Simulator::set_capacity`] for one directory, as if it were a volume of its own.
+    pub fn set_capacity_under(&self, dir: &Path, bytes: u64) {
+        let volumes = &mut self.0.lock().volumes;
+        match volumes.iter_mut().find(|(known, _)| known == dir) {
+            Some((_, capacity)) => *capacity = bytes,
+            None => volumes.push((dir.into(), bytes)),
+        }
     }
 
     /// The disk that the watched files take, without their holes.
     pub fn used_bytes(&self) -> u64 {
-        fn below(path: &Path) -> u64 {
-            match entries(path) {
-                Ok(entries) => entries.into_iter().map(|entry| below(&entry.path())).sum(),
-                Err(_) => path.metadata().map_or(0, |file| file.blocks() * 512),
-            }
-        }
-        below(&self.0.lock().root)
+        used_below(&self.0.lock().root)
     }
 
-    pub(crate) fn free_bytes(&self) -> Option<u64> {
-        let capacity = self.0.lock().capacity_bytes?;
-        Some(capacity.saturating_sub(self.used_bytes()))
+    pub(crate) fn volume(&self, path: &Path) -> Option<usize> {
+        self.0.lock().volumes.iter().rposition(|(dir, _)| path.starts_with(dir))
+    }
+
+    pub(crate) fn free_bytes(&self, path: &Path) -> Option<u64> {
+        let volume = self.volume(path)?;
+        let state = self.0.lock();
+        let (dir, capacity) = &state.volumes[volume];
+        Some(capacity.saturating_sub(used_below(dir)))
     }
 
     /// From now on each write and sync takes its time, and every other call waits behind it.
@@ -216,11 +235,12 @@ impl Simulator {
         &self,
         path: &Path,
         change: Change,
+        was_given_room: bool,
         real: impl FnOnce() -> io::Result<T>,
     ) -> io::Result<T> {
         // Held over the real call, so that the account has the same order as the files.
         let mut state = self.0.lock();
-        state.admit(path, change)?;
+        state.admit(path, change, was_given_room)?;
         std::thread::sleep(state.time_for(change));
         if let Change::Write { inode: Some(inode), offset, bytes } = change {
             let written = offset..offset + bytes.len() as u64;
@@ -255,7 +275,7 @@ impl State {
         due.map(|(_, fault)| fault)
     }
 
-    fn admit(&mut self, path: &Path, change: Change) -> io::Result<()> {
+    fn admit(&mut self, path: &Path, change: Change, was_given_room: bool) -> io::Result<()> {
         let call = self.calls;
         self.calls += 1;
         if call >= self.power_cut_at {
@@ -277,7 +297,8 @@ impl State {
             }
             _ => false,
         };
-        let is_full = self.full_under.as_ref().is_some_and(|dir| path.starts_with(dir));
+        let is_full = self.full_under.as_ref().is_some_and(|dir| path.starts_with(dir))
+            || (self.is_room_taken && !was_given_room);
         match (fails, grows && is_full) {
             (true, _) => Err(io::Error::other("simulated disk failure")),
             (_, true) => Err(io::ErrorKind::StorageFull.into()),
@@ -341,6 +362,13 @@ impl fmt::Debug for Simulator {
 /// Counts one call, and says whether it is the one that `countdown` waits for.
 fn is_due(countdown: &mut Option<u64>) -> bool {
     std::mem::replace(countdown, countdown.and_then(|calls| calls.checked_sub(1))) == Some(0)
+}
+
+fn used_below(path: &Path) -> u64 {
+    match entries(path) {
+        Ok(entries) => entries.into_iter().map(|entry| used_below(&entry.path())).sum(),
+        Err(_) => path.metadata().map_or(0, |file| file.blocks() * 512),
+    }
 }
 
 /// The entries of a real directory, in a fixed order.

@@ -46,8 +46,14 @@ pub enum Request {
         request: bytes::Bytes,
     },
     /// Logs a submission under that leadership or not at all: `true` once it is committed,
-    /// `false` if it was not logged. A block comes with the digest of the sender's state.
-    Submit { leader: Leadership, submission: Submission, built_on: Option<Digest> },
+    /// `false` if it was not logged. A block comes with the digest of the sender's state, and
+    /// with the size of its layer if the sender knows that.
+    Submit {
+        leader: Leadership,
+        submission: Submission,
+        built_on: Option<Digest>,
+        layer_bytes: Option<u64>,
+    },
     /// A count of entries that covers all that was acknowledged before the request: `u64`.
     ReadIndex { leader_only: bool },
     /// To the leader: the count of entries after which it has taken effect, as `u64`.

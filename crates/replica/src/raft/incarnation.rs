@@ -1,14 +1,16 @@
 //! One run of a voter, from opening its log until Raft stops: the gate in front of Raft.
 
 use super::{
-    Files, Raft, probe, stopped,
+    Files, Raft,
+    intake::Intake,
+    probe, stopped,
     survey::{Floor, Standing, highest_vote},
     voters_file,
 };
 use crate::{
     ReplicaConfig,
     applier::Digest,
-    consensus::{self, Entry, Leadership, Submission, Types, Vote, Voters},
+    consensus::{self, Entry, Leadership, Types, Vote, Voters},
     era,
     log::Log,
     node::Node,
@@ -20,8 +22,6 @@ use openraft::{
     LogIdOptionExt, ReadPolicy, Snapshot,
     alias::SnapshotMetaOf,
     async_runtime::WatchReceiver,
-    errors::ClientWriteError,
-    impls::ProgressResponder,
     raft::{
         AppendEntriesRequest, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
         TransferLeaderResponse, VoteRequest,
@@ -36,7 +36,7 @@ use std::{
     },
     time::{Duration, Instant},
 };
-use tokio::sync::RwLock;
+use tokio::sync::{Notify, RwLock};
 
 /// A voter that is further behind than this is no use as a relay, or as the next leader.
 pub const CLOSE_BEHIND_ENTRIES: u64 = 32;
@@ -47,6 +47,8 @@ pub struct Incarnation {
     pub files: Files,
     pub log: Log,
     pub answers: Mutex<probe::Answers>,
+    /// Has the voters that answer probed again at once.
+    pub answers_wanted: Notify,
     /// Who has probed this voter before it caught up. They may be all that is left of the voters.
     pub callers: Mutex<BTreeSet<ServerId>>,
     /// What the voters file holds.
@@ -63,6 +65,8 @@ pub struct Incarnation {
     pub block_gate: RwLock<()>,
     /// The vote of a newer era for which the run before this one ended.
     pub new_era: Option<Vote>,
+    /// Of this voter's latest leadership. It is locked before the log's index.
+    pub(super) intake: Mutex<Option<Intake>>,
     raft: OnceLock<Raft>,
     floor: Mutex<Option<Floor>>,
     intact: bool,
@@ -99,6 +103,7 @@ impl Incarnation {
             intact: files.is_intact() && recorded.is_ok(),
             files,
             answers: Mutex::default(),
+            answers_wanted: Notify::new(),
             callers: Mutex::default(),
             awaited: Mutex::default(),
             recorded: Mutex::new(recorded.unwrap_or_default()),
@@ -107,6 +112,7 @@ impl Incarnation {
             held_until: Mutex::new(Instant::now()),
             block_gate: RwLock::default(),
             new_era,
+            intake: Mutex::default(),
             raft: OnceLock::new(),
             floor: Mutex::default(),
             caught_up: AtomicBool::new(false),
@@ -184,7 +190,7 @@ impl Incarnation {
         let caught_up = self.is_caught_up();
         let recorded = self.recorded.lock().clone();
         let leaving = node.progress.lock().leaving;
-        let can_write = node.trouble().is_none();
+        let (can_write, room) = (node.trouble().is_none(), node.room());
         let fit = caught_up && !leaving && can_write && node.in_touch();
         let unreachable = node.links.suspects().into_keys().collect();
         let position = node.applier.position();
@@ -199,7 +205,8 @@ impl Incarnation {
             intact: self.intact || caught_up,
             fit,
             can_write,
-            is_short_of_disk: node.is_short_of_disk.load(Ordering::SeqCst),
+            room,
+            applied: position.applied(),
             vote: index.vote,
             last: match position.last {
                 Some(applied) if !index.continues(applied) => Some(applied),
@@ -321,61 +328,12 @@ impl Incarnation {
         raft.install_full_snapshot(vote, Snapshot { meta, snapshot: () }).await.map_err(stopped)
     }
 
-    /// True once committed, and false if not logged. After an error it may be either, but `Storage`
-    /// means that it was not logged, and is not worth offering again.
-    pub async fn propose(
-        &self,
-        node: &Node,
-        leader: Leadership,
-        submission: Submission,
-    ) -> Result<bool> {
-        let Some(raft) = self.raft.get().filter(|_| node.trouble().is_none()) else {
-            return Ok(false);
-        };
-        if submission.action.candidate().is_some() {
-            drop(self.block_gate.read().await);
-            self.check_room(node)?;
-        }
-        node.applier.prepare(submission.action.candidate());
-        let (responder, committed, completed) = ProgressResponder::new();
-        raft.write(submission).with_leader(leader).responder(responder).await.map_err(stopped)?;
-        // The leader's own apply may wait for a layer from the very server that asks.
-        if committed.await.is_ok() {
-            return Ok(true);
-        }
-        match completed.await.map_err(stopped)? {
-            Ok(_) => Ok(true),
-            Err(ClientWriteError::ForwardToLeader(_)) => Ok(false),
-            Err(error) => Err(Code::OutcomeUnknown.because(error.to_string())),
-        }
-    }
-
     /// Whether a peer's state is of this voter's history, as far as it can tell without waiting. A
     /// block names its base by number, and one that was built on another might fail on every voter.
     pub fn shares_history(&self, node: &Node, theirs: Digest) -> bool {
         let own = node.applier.digest_up_to(theirs.applied);
         own.is_none_or(|own| own.applied != theirs.applied || own == theirs)
             && theirs.last.is_none_or(|last| self.log.index().continues(last))
-    }
-
-    /// A block is taken only while the voters with a reserve of disk are a majority.
-    fn check_room(&self, node: &Node) -> Result<()> {
-        let voters = self.voters(node);
-        let answers = self.answers.lock();
-        let is_short = |id: &ServerId| match answers.get(id) {
-            Some(answer) => answer.standing.is_short_of_disk,
-            None => *id == node.me.id && node.is_short_of_disk.load(Ordering::SeqCst),
-        };
-        for set in voters.get_joint_config() {
-            let short: Vec<_> = set.iter().copied().filter(is_short).collect();
-            if 2 * short.len() >= set.len() {
-                return Err(Code::Storage.because(format!(
-                    "the disks of voters {short:?} are nearly full; make room, or keep fewer \
-                     blocks with `forkwood admin history`"
-                )));
-            }
-        }
-        Ok(())
     }
 
     /// On the leader: the committed entries, once a majority has confirmed that it still leads.

@@ -2,10 +2,12 @@
 
 mod files;
 mod incarnation;
+mod intake;
 #[cfg(test)]
 mod model;
 mod network;
 pub mod probe;
+mod propose;
 mod state_machine;
 mod survey;
 pub mod voters_file;

@@ -1,5 +1,5 @@
 //! Voters ask each other for their standing all the time: to catch up, to keep tickets fresh,
-//! and to notice who has gone silent.
+//! to learn who keeps up and has room, and to notice who has gone silent.
 
 use super::{
     Incarnation,
@@ -35,6 +35,7 @@ pub type Answers = HashMap<ServerId, Answer>;
 pub async fn run<T>(node: &Node, run: &Incarnation) -> T {
     let mut asking = BTreeSet::new();
     let mut probes = FuturesUnordered::new();
+    let ask = |id| async move { (id, probe(node, run, id, TIMEOUT).await) };
     loop {
         let targets = targets(node, run);
         run.answers.lock().retain(|id, _| targets.contains(id));
@@ -44,14 +45,17 @@ pub async fn run<T>(node: &Node, run: &Incarnation) -> T {
             .keys()
             .filter(|id| !targets.contains(id))
             .for_each(|id| node.links.trust(*id));
-        for id in targets.into_iter().filter(|id| asking.insert(*id)) {
-            probes.push(async move { (id, probe(node, run, id, TIMEOUT).await) });
-        }
+        probes.extend(targets.into_iter().filter(|id| asking.insert(*id)).map(ask));
         let pause = if run.floor().is_some() { EVERY } else { EVERY_WHILE_WAITING };
         let mut next_round = std::pin::pin!(tokio::time::sleep(pause));
         loop {
             let (id, result) = tokio::select! {
                 () = &mut next_round => break,
+                () = run.answers_wanted.notified() => {
+                    let answering = Vec::from_iter(run.answers.lock().keys().copied());
+                    probes.extend(answering.into_iter().filter(|id| asking.insert(*id)).map(ask));
+                    continue;
+                }
                 Some(probed) = probes.next() => probed,
             };
             asking.remove(&id);

@@ -6,6 +6,7 @@
 use crate::{
     consensus::{LogId, Vote, Voters},
     era,
+    room::Room,
 };
 use forkwood_trees::ServerId;
 use serde::{Deserialize, Serialize};
@@ -25,7 +26,10 @@ pub struct Standing {
     pub fit: bool,
     /// False while its disk refuses writes.
     pub can_write: bool,
-    pub is_short_of_disk: bool,
+    /// `None` until it has measured its disks.
+    pub room: Option<Room>,
+    /// The entries in its store. 0 without one.
+    pub applied: u64,
     pub vote: Option<Vote>,
     pub last: Option<LogId>,
     /// The newest entry that it knows to be committed.

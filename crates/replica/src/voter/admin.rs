@@ -123,7 +123,8 @@ async fn move_leadership(
             return refuse(node, attempt, error).await;
         }
         let can_catch_up = run.answers.lock().iter().any(|(id, answer)| {
-            is_eligible(*id) && answer.standing.caught_up && !answer.standing.is_short_of_disk
+            let has_room = answer.standing.room.is_some_and(|room| !room.is_short());
+            is_eligible(*id) && answer.standing.caught_up && has_room
         });
         if !can_catch_up {
             closed_gate = None;

@@ -167,12 +167,15 @@ async fn trim(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     }
     // A follower that only lags would otherwise end its forks and copy the whole state.
     let needed = node.load_reports.oldest_needed_entry(FOLLOWER_SILENCE);
-    let has_room = !node.is_short_of_disk.load(Ordering::SeqCst);
-    let needed = needed.filter(|_| has_room).unwrap_or(u64::MAX);
-    let needed = if *run.held_until.lock() > std::time::Instant::now() { 0 } else { needed };
+    let is_held = *run.held_until.lock() > std::time::Instant::now();
+    let needed = if is_held { 0 } else { needed.unwrap_or(u64::MAX) };
+    let room_bytes = node.room().map_or(0, |room| room.for_log);
     let (first_kept, purged) = {
         let index = run.log.index();
-        let [usual, utmost] = [0, HELD_BYTES]
+        // Peers get at most half of the room that there would be without them.
+        let held_bytes = index.bytes().saturating_sub(node.config.log_keep_bytes);
+        let spare_bytes = if room_bytes > 0 { room_bytes.saturating_add(held_bytes) } else { 0 };
+        let [usual, utmost] = [0, HELD_BYTES.min(spare_bytes / 2)]
             .map(|extra| index.tail_within(node.config.log_keep_bytes.saturating_add(extra)));
         (needed.clamp(utmost, usual).max(run.log.condemned()), index.purged)
     };

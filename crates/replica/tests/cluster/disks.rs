@@ -8,14 +8,14 @@ use forkwood_trees::{Code, ServerId};
 use std::{os::unix::fs::FileExt, path::Path};
 
 /// Three voters, each on a simulated disk.
-async fn simulated() -> (Cluster, Vec<Simulator>) {
+pub async fn simulated() -> (Cluster, Vec<Simulator>) {
     let cluster = Cluster::founded(3, 0, |config| config.log_keep_bytes = 64 << 10).await;
     let simulators = (1..=3).map(|id| simulate(&cluster, ServerId(id))).collect();
     cluster.start_all(1..=3).await;
     (cluster, simulators)
 }
 
-fn simulate(cluster: &Cluster, id: ServerId) -> Simulator {
+pub fn simulate(cluster: &Cluster, id: ServerId) -> Simulator {
     let simulator = Simulator::new(&cluster.data_dir(id)).unwrap();
     cluster.edit(id, |config| config.store.disk = simulator.disk());
     simulator

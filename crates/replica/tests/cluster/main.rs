@@ -11,4 +11,5 @@ mod handover;
 mod harness;
 mod membership;
 mod overrides;
+mod room;
 mod strangers;

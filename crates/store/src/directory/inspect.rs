@@ -115,6 +115,12 @@ impl Inspected {
         Ok(None)
     }
 
+    /// The places that a store in `dir` writes to, each of which may be a volume of its own.
+    pub fn volumes(dir: &Path, has_archive: bool) -> Vec<PathBuf> {
+        let names = VOLUMES.into_iter().filter(|name| has_archive || *name != ARCHIVE);
+        [dir.into()].into_iter().chain(names.map(|name| dir.join(name))).collect()
+    }
+
     /// Whether a server was founded here, or has kept a state here.
     pub fn is_a_servers(&self) -> bool {
         self.is_a_voters() || self.server_marker().is_some()

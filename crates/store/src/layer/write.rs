@@ -1,5 +1,6 @@
 //! Encoding a layer's body.
 
+use super::links::RECORD_BYTES as LINK_BYTES;
 use super::{Counts, Head, KEY_BYTES, Layer, MAGIC, PREAMBLE_BYTES, VERSION, levels};
 use crate::record::{self, CHECKSUM_BYTES, Mask, NODE_BYTES, NodeAt};
 use bytes::{Bytes, BytesMut};
@@ -81,6 +82,12 @@ impl TreeBody {
         let end = section.keys + section.counts.keys as usize * KEY_BYTES;
         let pieces = vec![layer.bytes.slice(section.positions..end)];
         Ok(Self { counts: section.counts, positions: layer.positions(tree)?, pieces })
+    }
+
+    /// What it takes in a layer's file, with its links.
+    pub fn disk_bytes(&self) -> u64 {
+        let links = self.counts.nodes.saturating_sub(self.counts.groups) as usize + 1;
+        (self.pieces.iter().map(Bytes::len).sum::<usize>() + links * LINK_BYTES) as u64
     }
 
     /// The tree's size before the layer, and its state after.

@@ -7,7 +7,7 @@ use crate::owner::Owner;
 use crate::proposal::{ProposalLease, Sealed, lost};
 use crate::sched::Share;
 use crate::view::{Extent, Snapshot, View};
-use forkwood_trees::{AttemptId, Code, Header, Proposal, ProposalId, Result};
+use forkwood_trees::{AttemptId, Code, Header, Parent, Proposal, ProposalId, Result};
 use std::sync::Arc;
 
 /// A proposal that its caller may use. Holding this keeps the proposal alive.
@@ -25,6 +25,16 @@ pub(super) enum Found {
 }
 
 impl Store {
+    /// The disk that a commit's layer will take, if a fork or a proposal here has made it.
+    pub fn layer_bytes_of(&self, command: &Command) -> Option<u64> {
+        let (candidate, links) = (command.candidate()?, command.links());
+        let kept = links.id.and_then(|id| self.inner.proposals.get(id)?.drafting());
+        let mut bases = links.parent.map(Parent::from).into_iter().chain([candidate.base.into()]);
+        let made = || bases.find_map(|base| self.inner.storage.drafts.find(base, &candidate.trees));
+        let draft = kept.or_else(made)?.job.finished()?.ok()?;
+        Some(draft.bodies.iter().map(|body| body.disk_bytes()).sum())
+    }
+
     /// The proposal with this id, or `fork_not_found`. Asking renews its lease.
     pub async fn proposal(&self, id: ProposalId) -> Result<ProposalHandle> {
         self.proposal_for(id, Owner::Local, &Share::default()).await

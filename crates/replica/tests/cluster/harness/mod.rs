@@ -243,6 +243,20 @@ impl Cluster {
         self.settle(id, command).await.unwrap()
     }
 
+    /// Commits a block, with a new attempt after each refusal for lack of room.
+    pub async fn commit_when_there_is_room(&self, id: ServerId, leaves: u64) -> Arc<Header> {
+        let start = Instant::now();
+        loop {
+            let (_fork, command) = self.propose(id, leaves).await;
+            match self.settle(id, command).await {
+                Err(error) if error.code == Code::Storage => {
+                    self.check_not_hung(&error.message, start);
+                }
+                verdict => return verdict.unwrap(),
+            }
+        }
+    }
+
     /// Commits blocks through one server until `work` is done, and returns the last.
     pub async fn under_load(&self, id: ServerId, work: impl Future<Output = ()>) -> Arc<Header> {
         let done = std::cell::Cell::new(false);

@@ -1,0 +1,215 @@
+//! The rule by which the leader takes a block: a majority of the voters has said that it is close
+//! behind, and has room for that block and those before it. Silence is neither. It does no I/O.
+//!
+//! Raft needs only their logs. But a block that no majority can soon apply leaves the cluster without
+//! a tip, at once or when the leader dies.
+
+#[cfg(test)]
+mod tests;
+
+use crate::{
+    consensus::{Leadership, Voters},
+    room::Room,
+};
+use forkwood_trees::{Parent, ServerId};
+use itertools::Itertools;
+use std::{
+    collections::{BTreeSet, HashMap, VecDeque},
+    sync::{Arc, OnceLock},
+};
+
+/// A voter is close behind while it has fewer blocks than this to apply.
+pub const MOST_BLOCKS_BEHIND: u64 = 8;
+const MOST_REMEMBERED: usize = 1024;
+
+/// What a voter has lately said of itself.
+#[derive(Clone, Copy)]
+pub struct Report {
+    /// 0 while it copies a state.
+    pub applied: u64,
+    pub can_write: bool,
+    pub room: Room,
+}
+
+/// The disk that a commit takes on each voter.
+#[derive(Clone, Copy, Default)]
+pub struct Cost {
+    pub entry_bytes: u64,
+    pub layer_bytes: u64,
+}
+
+impl Cost {
+    /// For a commit whose layer nobody has measured.
+    pub fn guessed(entry_bytes: u64) -> Self {
+        Self { entry_bytes, layer_bytes: 8 * entry_bytes }
+    }
+
+    /// A layer is deleted only once the base has grown by about as much.
+    pub fn bytes(self) -> u64 {
+        self.entry_bytes.saturating_add(self.layer_bytes.saturating_mul(2))
+    }
+
+    /// Only one of the commits that race can have a layer.
+    fn with_rival(self, rival: Self) -> Self {
+        Self {
+            entry_bytes: self.entry_bytes + rival.entry_bytes,
+            layer_bytes: self.layer_bytes.max(rival.layer_bytes),
+        }
+    }
+}
+
+/// Why a block is not taken, with the voters that are to blame.
+#[derive(Debug, PartialEq)]
+pub enum Refusal {
+    /// This passes as they apply their logs.
+    Behind(Vec<ServerId>),
+    NoRoom(Vec<ServerId>),
+    Unheard,
+}
+
+/// A count of entries that includes a commit's. Empty until it has its place in the log.
+pub type End = Arc<OnceLock<u64>>;
+
+struct Taken {
+    /// Counts up. Commits that race for one base have the same.
+    block: u64,
+    cost: Cost,
+    end: End,
+}
+
+/// The newest commits in the log of one leadership.
+pub struct Intake {
+    pub leader: Leadership,
+    taken: VecDeque<Taken>,
+    /// Nothing is known of the first this many entries.
+    forgotten: u64,
+    /// That of the newest commit, unless the tip may have gone back since.
+    base: Option<Parent>,
+    /// How many entries each voter had yet to apply when the newest block was taken.
+    lags: HashMap<ServerId, u64>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stand {
+    Ready,
+    /// It is ready once it has applied one more block.
+    Near,
+    /// It is far behind, but less so than at the block before.
+    Gaining,
+    Behind,
+    NoRoom,
+    Unheard,
+}
+
+impl Intake {
+    /// `newest` are the weights of the last entries of a log that has `logged` in all.
+    pub fn new(leader: Leadership, logged: u64, newest: &[u64]) -> Self {
+        let forgotten = logged - newest.len() as u64;
+        let inherit = |(end, bytes): (u64, &u64)| Taken {
+            block: end,
+            cost: Cost::guessed(*bytes),
+            end: Arc::new(end.into()),
+        };
+        let taken = (forgotten + 1..).zip(newest).map(inherit).collect();
+        Self { leader, taken, forgotten, base: None, lags: HashMap::new() }
+    }
+
+    /// Takes a commit on `base` into a log of `logged` entries, or says why not.
+    pub fn take(
+        &mut self,
+        (base, cost): (Parent, Cost),
+        logged: u64,
+        voters: &Voters,
+        reports: &HashMap<ServerId, Report>,
+    ) -> Result<End, Refusal> {
+        let is_rival = self.base == Some(base);
+        let stand = |id| match reports.get(&id) {
+            None => Stand::Unheard,
+            Some(report) if report.room.for_blocks < cost.bytes() => Stand::NoRoom,
+            Some(report) if report.room.for_blocks - cost.bytes() < self.owed(report) => {
+                Stand::Behind
+            }
+            Some(_) if is_rival => Stand::Ready,
+            Some(report) => self.stand_by_lag(id, report, logged),
+        };
+        voters.get_joint_config().iter().try_for_each(|set| judge(set, stand))?;
+
+        if !is_rival {
+            let lag = |report: &Report| logged.saturating_sub(report.applied);
+            self.lags = reports.iter().map(|(id, report)| (*id, lag(report))).collect();
+        }
+        let (block, end) = (self.blocks() + u64::from(!is_rival), End::default());
+        self.base = Some(base);
+        self.taken.push_back(Taken { block, cost, end: end.clone() });
+        if self.taken.len() > MOST_REMEMBERED {
+            let oldest = self.taken.pop_front().and_then(|oldest| oldest.end.get().copied());
+            self.forgotten = self.forgotten.max(oldest.unwrap_or(logged));
+        }
+        Ok(end)
+    }
+
+    /// The next commit is a block of its own, whatever its base.
+    pub fn note_rewind(&mut self) {
+        self.base = None;
+    }
+
+    /// Rises by one with each block that is taken.
+    pub fn blocks(&self) -> u64 {
+        self.taken.back().map_or(0, |newest| newest.block)
+    }
+
+    /// How many blocks follow the first `applied` entries. `None` if too many to remember.
+    pub fn blocks_after(&self, applied: u64) -> Option<u64> {
+        let blocks = || self.after(applied).map(|taken| taken.block).dedup().count() as u64;
+        (applied >= self.forgotten).then(blocks)
+    }
+
+    fn after(&self, applied: u64) -> impl Iterator<Item = &Taken> {
+        self.taken.iter().filter(move |taken| taken.end.get().is_none_or(|end| *end > applied))
+    }
+
+    /// The room that the voter had yet to give to earlier commits when it measured.
+    fn owed(&self, report: &Report) -> u64 {
+        if report.applied == 0 {
+            // It takes room for a state, of which most of those are part.
+            return 0;
+        }
+        let blocks = self.after(report.room.applied).chunk_by(|taken| taken.block);
+        let costs = blocks.into_iter().map(|(_, rivals)| {
+            rivals.map(|taken| taken.cost).fold(Cost::default(), Cost::with_rival)
+        });
+        costs.map(Cost::bytes).fold(0, u64::saturating_add)
+    }
+
+    fn stand_by_lag(&self, id: ServerId, report: &Report, logged: u64) -> Stand {
+        let lag = logged.saturating_sub(report.applied);
+        match self.blocks_after(report.applied) {
+            // The copy will bring it close, and commits must not wait that long.
+            _ if report.applied == 0 => Stand::Gaining,
+            Some(..MOST_BLOCKS_BEHIND) => Stand::Ready,
+            Some(MOST_BLOCKS_BEHIND) if report.can_write => Stand::Near,
+            _ if self.lags.get(&id).is_none_or(|before| lag < *before) => Stand::Gaining,
+            _ => Stand::Behind,
+        }
+    }
+}
+
+/// A voter that fell far behind while it was not needed may be needed now. To wait until it is close
+/// would take without bound, so blocks then go on at a pace that lets it gain.
+fn judge(set: &BTreeSet<ServerId>, stand: impl Fn(ServerId) -> Stand) -> Result<(), Refusal> {
+    use Stand::*;
+    let stands = Vec::from_iter(set.iter().map(|id| (*id, stand(*id))));
+    let with = |any: &[Stand]| {
+        Vec::from_iter(stands.iter().filter(|(_, it)| any.contains(it)).map(|(id, _)| *id))
+    };
+    let are_most = |any: &[Stand]| with(any).len() > set.len() / 2;
+    if are_most(&[Ready]) || (are_most(&[Ready, Gaining]) && !are_most(&[Ready, Near])) {
+        Ok(())
+    } else if are_most(&[Ready, Near, Gaining, Behind]) {
+        Err(Refusal::Behind(with(&[Near, Behind])))
+    } else if with(&[NoRoom]).is_empty() {
+        Err(Refusal::Unheard)
+    } else {
+        Err(Refusal::NoRoom(with(&[NoRoom])))
+    }
+}

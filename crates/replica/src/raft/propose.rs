@@ -1,0 +1,152 @@
+//! The leader logs a submission. A block must first pass the [intake](super::intake).
+
+use super::{
+    Incarnation,
+    intake::{Cost, End, Intake, MOST_BLOCKS_BEHIND, Refusal, Report},
+    stopped,
+    survey::Standing,
+};
+use crate::{
+    consensus::{self, Action, Leadership, Submission},
+    node::Node,
+};
+use forkwood_store::Command;
+use forkwood_trees::{Code, Parent, Result};
+use openraft::{LogIdOptionExt, errors::ClientWriteError, impls::ProgressResponder};
+use parking_lot::{MappedMutexGuard, MutexGuard};
+use std::time::{Duration, Instant};
+
+/// A block waits this long for voters that are behind, which is half of the time that a commit has.
+const PATIENCE: Duration = Duration::from_secs(5);
+const SHORTEST_PAUSE: Duration = Duration::from_millis(1);
+const LONGEST_PAUSE: Duration = Duration::from_millis(25);
+
+/// Gives a commit that was taken its place in the log, however its caller ends.
+struct Placing<'a>(&'a Incarnation, End);
+
+impl Drop for Placing<'_> {
+    fn drop(&mut self) {
+        self.1.get_or_init(|| self.0.log.index().last().next_index());
+    }
+}
+
+impl Incarnation {
+    /// True once committed, and false if not logged. After an error it may be either, but `Storage`
+    /// and `Overloaded` mean that it was not logged, and is not worth offering again. `layer_bytes`
+    /// is the size of a block's layer, if its sender knows it.
+    pub async fn propose(
+        &self,
+        node: &Node,
+        leader: Leadership,
+        submission: Submission,
+        layer_bytes: Option<u64>,
+    ) -> Result<bool> {
+        let Some(raft) = self.raft().ok().filter(|_| can_log(node, leader)) else {
+            return Ok(false);
+        };
+        let mut _placing = None;
+        if let Some(block) = block(&submission, layer_bytes) {
+            let Some(end) = self.admit(node, leader, block).await? else { return Ok(false) };
+            _placing = Some(Placing(self, end));
+        } else if matches!(submission.action, Action::Chain(Command::Rewind { .. })) {
+            self.intake(leader).note_rewind();
+        }
+        node.applier.prepare(submission.action.candidate());
+        let (responder, committed, completed) = ProgressResponder::new();
+        raft.write(submission).with_leader(leader).responder(responder).await.map_err(stopped)?;
+        // The leader's own apply may wait for a layer from the very server that asks.
+        if committed.await.is_ok() {
+            return Ok(true);
+        }
+        match completed.await.map_err(stopped)? {
+            Ok(_) => Ok(true),
+            Err(ClientWriteError::ForwardToLeader(_)) => Ok(false),
+            Err(error) => Err(Code::OutcomeUnknown.because(error.to_string())),
+        }
+    }
+
+    /// Waits until the block is taken. `None` if another offer may do better.
+    async fn admit(
+        &self,
+        node: &Node,
+        leader: Leadership,
+        block: (Parent, Cost),
+    ) -> Result<Option<End>> {
+        let start = Instant::now();
+        loop {
+            drop(self.block_gate.read().await);
+            if !can_log(node, leader) {
+                return Ok(None);
+            }
+            let has_waited = start.elapsed() > PATIENCE;
+            match self.take(node, leader, block) {
+                Ok(end) => return Ok(Some(end)),
+                Err(Refusal::NoRoom(voters)) => {
+                    return Err(Code::Storage.because(format!(
+                        "the disks of voters {voters:?} are nearly full, and the block needs {} \
+                         bytes; make room, or keep fewer blocks with `forkwood admin history`",
+                        block.1.bytes()
+                    )));
+                }
+                Err(Refusal::Behind(voters)) if has_waited => {
+                    return Err(Code::Overloaded
+                        .because(format!("voters {voters:?} have yet to apply earlier blocks")));
+                }
+                Err(Refusal::Unheard) if has_waited => return Ok(None),
+                Err(_) => self.answers_wanted.notify_one(),
+            }
+            tokio::time::sleep((start.elapsed() / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
+        }
+    }
+
+    fn take(&self, node: &Node, leader: Leadership, block: (Parent, Cost)) -> Result<End, Refusal> {
+        let (voters, own) = (self.voters(node), self.standing(node, 0));
+        let reports = {
+            let answers = self.answers.lock();
+            let standings = answers.iter().map(|(id, answer)| (*id, &answer.standing));
+            let standings = standings.chain([(node.me.id, &own)]);
+            standings.filter_map(|(id, standing)| Some((id, report(standing)?))).collect()
+        };
+        let mut intake = self.intake(leader);
+        let end = intake.take(block, own.last.next_index(), &voters, &reports)?;
+        // Or quick blocks would wait for news of voters that are not behind at all.
+        if intake.blocks().is_multiple_of(MOST_BLOCKS_BEHIND / 4) {
+            self.answers_wanted.notify_one();
+        }
+        Ok(end)
+    }
+
+    /// That of `leader`, or of a later leadership.
+    fn intake(&self, leader: Leadership) -> MappedMutexGuard<'_, Intake> {
+        MutexGuard::map(self.intake.lock(), |intake| {
+            intake.take_if(|it| it.leader < leader);
+            intake.get_or_insert_with(|| {
+                let index = self.log.index();
+                let logged = index.last().next_index();
+                let newest = index.slots(logged.saturating_sub(MOST_BLOCKS_BEHIND)..);
+                Intake::new(leader, logged, &Vec::from_iter(newest.map(|slot| slot.bytes)))
+            })
+        })
+    }
+}
+
+fn can_log(node: &Node, leader: Leadership) -> bool {
+    *node.leader.borrow() == Some(leader)
+        && leader.node_id == node.me.id
+        && node.trouble().is_none()
+}
+
+/// What the submission builds on and what it costs, if it is a commit.
+fn block(submission: &Submission, layer_bytes: Option<u64>) -> Option<(Parent, Cost)> {
+    let Action::Chain(command) = &submission.action else { return None };
+    let candidate = command.candidate()?;
+    let guessed = Cost::guessed(consensus::weight_with(Some(candidate)));
+    let cost = layer_bytes.map_or(guessed, |layer_bytes| Cost { layer_bytes, ..guessed });
+    Some((command.links().parent.map_or(candidate.base.into(), Parent::from), cost))
+}
+
+/// A voter that has not caught up may not even be running Raft.
+fn report(standing: &Standing) -> Option<Report> {
+    let Standing { caught_up, applied, can_write, room, .. } = *standing;
+    Some(Report { applied, can_write, room: room.filter(|_| caught_up)? })
+}

@@ -1,0 +1,20 @@
+//! How much more a server's disks can take.
+
+use serde::{Deserialize, Serialize};
+
+/// One measurement.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Room {
+    /// What blocks may take on the fullest volume. 0 while one is nearly full.
+    pub for_blocks: u64,
+    /// What the log can grow by before its volume is nearly full.
+    pub for_log: u64,
+    /// This many entries were applied before the measurement, and so need no more room.
+    pub applied: u64,
+}
+
+impl Room {
+    pub fn is_short(&self) -> bool {
+        self.for_blocks == 0
+    }
+}

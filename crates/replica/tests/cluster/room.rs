@@ -1,0 +1,98 @@
+//! The leader takes no block that a majority of the voters has no room for.
+
+use crate::{
+    disks::{simulate, simulated},
+    harness::Cluster,
+};
+use forkwood_replica::AdminCommand;
+use forkwood_store::Command;
+use forkwood_trees::{Code, Header, ServerId};
+
+/// The commit is refused for good, and the cluster still has its tip and takes an operator's word.
+async fn assert_refused(cluster: &Cluster, via: ServerId, commit: Command, tip: &Header) {
+    let refusal = cluster.replica(via).submit(commit).await.unwrap_err();
+    assert_eq!(refusal.code, Code::Storage, "{refusal}");
+    cluster.settle(via, Command::SetHistory { blocks: 1 }).await.unwrap();
+    cluster.assert_all_at(tip).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_block_that_does_not_fit_is_refused_and_a_smaller_one_is_not() {
+    let cluster = Cluster::founded(3, 0, |_| {}).await;
+    for id in (1..=3).map(ServerId) {
+        let disk = simulate(&cluster, id);
+        disk.set_capacity(disk.used_bytes() + (16 << 20));
+    }
+    cluster.start_all(1..=3).await;
+    let (_, others) = cluster.leader().await;
+    let tip = cluster.commit(others[0]).await;
+    let (_fork, large) = cluster.propose(others[0], 64_000).await;
+    assert_refused(&cluster, others[0], large, &tip).await;
+    // Its entry is 1.3 MB, so this one fits only if the leader is told the size of its layer.
+    cluster.commit_leaves(others[0], 20_000).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_volume_must_have_room() {
+    for folder in ["base", "layers", "raft"] {
+        let cluster = Cluster::founded(3, 0, |_| {}).await;
+        for id in (1..=3).map(ServerId) {
+            simulate(&cluster, id).set_capacity_under(&cluster.data_dir(id).join(folder), 1 << 20);
+        }
+        cluster.start_all(1..=3).await;
+        let tip = cluster.current(ServerId(1)).await.tip();
+        let (_fork, commit) = cluster.propose(ServerId(1), 5).await;
+        assert_refused(&cluster, ServerId(1), commit, &tip).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_nearly_full_voter_stops_commits_only_once_another_is_dead() {
+    let cluster = Cluster::founded(3, 0, |_| {}).await;
+    let [leader, dead, short] = [1, 2, 3].map(ServerId);
+    simulate(&cluster, short).set_capacity(1 << 20);
+    cluster.start_all(1..=3).await;
+    cluster.admin(leader, AdminCommand::HandOver { to: Some(leader) }).await.unwrap();
+    cluster.commit(leader).await;
+    cluster.kill(dead).await;
+    // Until the leader has noticed, the dead voter's last word stands for a few blocks.
+    for _ in 0..=8 {
+        let (_fork, commit) = cluster.propose(leader, 5).await;
+        if let Err(refusal) = cluster.settle(leader, commit).await {
+            assert_eq!(refusal.code, Code::Storage, "{refusal}");
+            let tip = cluster.current(leader).await.tip();
+            let (_fork, commit) = cluster.propose(leader, 5).await;
+            return assert_refused(&cluster, leader, commit, &tip).await;
+        }
+    }
+    panic!("no commit was refused");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_reserve_sees_a_commit_through_when_another_program_takes_all_room() {
+    let (cluster, disks) = simulated().await;
+    let (leader, _) = cluster.leader().await;
+    cluster.commit(leader).await;
+    disks.iter().for_each(|disk| disk.set_room_taken(true));
+    let (_fork, commit) = cluster.propose(leader, 300).await;
+    let header = cluster.replica(leader).submit(commit).await.unwrap();
+    cluster.settle(leader, Command::SetHistory { blocks: 1 }).await.unwrap();
+    cluster.assert_all_at(&header).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_that_is_kept_for_a_copy_that_fails_gives_way_to_blocks() {
+    let cluster = Cluster::founded(1, 1, |config| config.log_keep_bytes = 64 << 10).await;
+    let (voter, joiner) = (ServerId(1), ServerId(2));
+    simulate(&cluster, voter).set_capacity_under(&cluster.data_dir(voter).join("raft"), 12 << 20);
+    std::fs::create_dir(cluster.data_dir(joiner)).unwrap();
+    let joiners_disk = simulate(&cluster, joiner);
+    cluster.start_all([voter]).await;
+    joiners_disk.set_full(true);
+    cluster.start(joiner).await;
+    cluster.until_says(joiner, "it must copy the state, but cannot yet").await;
+    // Each entry has 256 kB. A refusal may come between two rounds of trimming, and must pass.
+    for _ in 0..48 {
+        cluster.commit_when_there_is_room(voter, 4000).await;
+    }
+}
