@@ -70,8 +70,11 @@ impl Applier {
     }
 
     pub fn store(&self) -> Result<Store> {
-        let missing = || Code::Unavailable.because("this server has no state at present");
-        self.store.borrow().clone().ok_or_else(missing)
+        self.store.borrow().clone().ok_or_else(Self::no_store)
+    }
+
+    pub fn no_store() -> Error {
+        Code::Unavailable.because("this server has no state at present")
     }
 
     /// The store, if it has applied `count` entries. One that replaced it may not have.

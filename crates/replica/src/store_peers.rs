@@ -1,8 +1,9 @@
 //! Opens the store and lends it the links, for its copies, its repairs and a spread base.
 
 use crate::{
+    applier::Applier,
     node::{Node, blocking},
-    peer::{Lane, Request},
+    peer::{Lane, Links, Request},
     position::Position,
     relay,
     roster::Roster,
@@ -12,17 +13,19 @@ use forkwood_store::{
     OpenError, Store, lacks_archive,
     peers::{self, Peers},
 };
-use forkwood_trees::{Code, Result, ServerId};
+use forkwood_trees::{Code, Error, Result, ServerId};
 use futures::future::{BoxFuture, Either, join_all};
 use std::{
     collections::BTreeSet,
     sync::{Arc, Weak},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 /// The store sets its own, shorter deadlines.
 const TIMEOUT: Duration = Duration::from_secs(600);
 const ROSTER_TIMEOUT: Duration = Duration::from_secs(1);
+/// The longest that news of a server which is well takes to go round.
+const NEWS_DELAY: Duration = Duration::from_secs(10);
 
 pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
     if lacks_history(node).await {
@@ -55,18 +58,21 @@ pub async fn learn_members(node: &Node, from: impl IntoIterator<Item = ServerId>
 
 /// The store's way to its peers. The pointer is weak, because the node owns the store that owns
 /// this.
-pub struct StorePeers(Weak<Node>);
+pub struct StorePeers {
+    node: Weak<Node>,
+    since: Instant,
+}
 
 impl StorePeers {
     pub fn new(node: &Arc<Node>) -> Arc<Self> {
-        Arc::new(Self(Arc::downgrade(node)))
+        Arc::new(Self { node: Arc::downgrade(node), since: Instant::now() })
     }
 }
 
 impl Peers for StorePeers {
     /// The nearest come first.
     fn ids(&self) -> Vec<ServerId> {
-        let Some(node) = self.0.upgrade() else { return Vec::new() };
+        let Some(node) = self.node.upgrade() else { return Vec::new() };
         let mut ids = relay::upstream(&node);
         let configured = node.config.members.iter().map(|member| member.id);
         let mut rest: BTreeSet<_> = node.applier.position().followers.keys().copied().collect();
@@ -83,7 +89,7 @@ impl Peers for StorePeers {
         lane: peers::Lane,
         body: Bytes,
     ) -> BoxFuture<'static, Result<Bytes>> {
-        let node = self.0.upgrade();
+        let node = self.node.upgrade();
         Box::pin(async move {
             let node = node.ok_or_else(|| Code::Unavailable.because("this server has stopped"))?;
             let (links, request) = (&node.links, Request::Store(body));
@@ -95,5 +101,18 @@ impl Peers for StorePeers {
             };
             node.unless_stopped(reply).await
         })
+    }
+
+    /// Load reports come by way of any server, so one broken link is no silence. Nor is this
+    /// server's own being cut off.
+    fn is_lost(&self, peer: ServerId, failure: &Error, lease: Duration) -> bool {
+        let silence = lease.saturating_add(NEWS_DELAY);
+        let is_silent = |node: Arc<Node>| {
+            node.in_touch()
+                && self.since.elapsed() > silence
+                && node.load_reports.of(peer, silence).is_none()
+        };
+        [Links::refused_by(peer), Applier::no_store()].contains(failure)
+            || self.node.upgrade().is_some_and(is_silent)
     }
 }

@@ -5,7 +5,7 @@ use super::{
     dial::Dialer,
     pieces,
     proto::{Envelope, Piece, peer_client::PeerClient},
-    rpc::RpcConnection,
+    rpc::{Ended, RpcConnection},
 };
 use crate::{ReplicaConfig, codec, consensus::Voters, era, position::Position};
 use bytes::{Bytes, BytesMut};
@@ -143,12 +143,19 @@ impl Links {
     /// A call at a fraction of the cost, for those that are small and many. It has no deadline.
     pub async fn ask(&self, to: ServerId, request: &Request) -> Result<Bytes> {
         let answer = self.rpc_connection(to)?.call(self.envelope(to, request)).await;
-        match answer.ok_or_else(|| unreachable(to, "its connection broke"))? {
-            answer if answer.failed => {
+        match answer {
+            Ok(answer) if answer.failed => {
                 self.heed(Err(codec::decode("a peer's error", &answer.data)?))
             }
-            answer => Ok(answer.data),
+            Ok(answer) => Ok(answer.data),
+            Err(Ended::Refused) => Err(Self::refused_by(to)),
+            Err(Ended::Broken) => Err(unreachable(to, "its connection broke")),
         }
+    }
+
+    /// The error of [`Self::ask`] when nothing listens at the peer's address.
+    pub fn refused_by(id: ServerId) -> Error {
+        unreachable(id, "it refuses connections")
     }
 
     fn rpc_connection(&self, to: ServerId) -> Result<RpcConnection> {

@@ -37,7 +37,15 @@ pub(super) struct RpcConnection {
 struct Waiting {
     callers: HashMap<u64, oneshot::Sender<RpcResponse>>,
     last_number: u64,
-    has_ended: bool,
+    ended: Option<Ended>,
+}
+
+/// Why a connection takes no more requests.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Ended {
+    /// The peer's host said that nothing listens there.
+    Refused,
+    Broken,
 }
 
 /// Forgets a request that is given up.
@@ -51,27 +59,37 @@ impl Drop for InFlight<'_> {
 
 impl RpcConnection {
     pub fn start(dialer: Dialer, cut: CancellationToken, runtime: &Handle) -> Self {
-        let (requests, queue) = mpsc::channel(REQUESTS_AT_ONCE);
+        let (requests, mut queue) = mpsc::channel(REQUESTS_AT_ONCE);
         let waiting = Arc::<Mutex<Waiting>>::default();
         let connection = Self { requests, waiting: waiting.clone() };
         runtime.spawn(async move {
-            if let Some(Err(why)) = cut.run_until_cancelled(drive(dialer, queue, &waiting)).await {
+            let mut ended = Ended::Broken;
+            let driving = drive(dialer, &mut queue, &waiting);
+            if let Some(Err(why)) = cut.run_until_cancelled(driving).await {
                 tracing::debug!("an RPC connection to a peer broke: {why}");
+                if why.kind() == io::ErrorKind::ConnectionRefused {
+                    ended = Ended::Refused;
+                }
             }
-            *waiting.lock() = Waiting { has_ended: true, ..Waiting::default() };
+            *waiting.lock() = Waiting { ended: Some(ended), ..Waiting::default() };
         });
         connection
     }
 
     pub fn is_open(&self) -> bool {
-        !self.waiting.lock().has_ended
+        self.waiting.lock().ended.is_none()
     }
 
-    /// Sends a request and gives its response, or `None` if the connection has broken.
-    pub async fn call(self, envelope: Envelope) -> Option<RpcResponse> {
+    /// Sends a request and gives its response.
+    pub async fn call(self, envelope: Envelope) -> Result<RpcResponse, Ended> {
+        let response = self.exchange(envelope).await;
+        response.ok_or_else(|| self.waiting.lock().ended.unwrap_or(Ended::Broken))
+    }
+
+    async fn exchange(&self, envelope: Envelope) -> Option<RpcResponse> {
         let (caller, mut response) = oneshot::channel();
         let in_flight = {
-            let mut waiting = Some(self.waiting.lock()).filter(|waiting| !waiting.has_ended)?;
+            let mut waiting = Some(self.waiting.lock()).filter(|waiting| waiting.ended.is_none())?;
             waiting.last_number += 1;
             let number = waiting.last_number;
             waiting.callers.insert(number, caller);
@@ -90,7 +108,7 @@ impl RpcConnection {
 
 async fn drive(
     dialer: Dialer,
-    mut queue: mpsc::Receiver<RpcRequest>,
+    queue: &mut mpsc::Receiver<RpcRequest>,
     waiting: &Mutex<Waiting>,
 ) -> io::Result<()> {
     let mut socket = dialer.connect().await?;

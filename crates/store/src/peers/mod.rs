@@ -12,8 +12,9 @@ pub use request::layer_request;
 pub(crate) use request::{Request, decode, encode};
 
 use bytes::Bytes;
-use forkwood_trees::{Result, ServerId};
+use forkwood_trees::{Error, Result, ServerId};
 use futures::future::BoxFuture;
+use std::time::Duration;
 
 /// Requests of different lanes must not share a connection, lest a read queue behind a copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -31,4 +32,10 @@ pub trait Peers: Send + Sync + 'static {
 
     /// Dropping the future gives the request up. The caller sets the deadline.
     fn ask(&self, peer: ServerId, lane: Lane, request: Bytes) -> BoxFuture<'static, Result<Bytes>>;
+
+    /// Whether what a peer had in memory is lost, given that a request to it has just failed so:
+    /// it runs no store, or no server has heard from it for longer than a `lease`.
+    fn is_lost(&self, _peer: ServerId, _failure: &Error, _lease: Duration) -> bool {
+        false
+    }
 }

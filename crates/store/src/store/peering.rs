@@ -67,7 +67,7 @@ impl Store {
                 sched::off_thread(move || inner.lend_archive(request)).await
             }
             Request::Announce(announcement) => Ok(encode(&inner.hear_of(&announcement).await?)),
-            Request::FindProposal(id) => Ok(encode(&inner.whereabouts(id).await)),
+            Request::FindProposal(id) => Ok(encode(&inner.whereabouts(id).await?)),
             Request::ProposalSteps(id) => inner.proposal_steps(id).await,
             Request::KeepProposal(id, publisher) => {
                 let (owner, share) = (Owner::Committer(publisher), Share::default());

@@ -30,11 +30,10 @@ const PUBLICATION_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A holder can die, or see the proposal committed, between two requests.
 const MAX_FETCHES: usize = 3;
 
-/// What a peer knows of a proposal.
+/// What a peer knows of a proposal. A secret one is unknown, also in how long the search takes.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Whereabouts {
     Unknown,
-    Secret,
     Published(Proposal),
     Committed(BlockNumber),
 }
@@ -87,7 +86,7 @@ impl Inner {
             }
             let link = self.link.get().ok_or_else(|| unknown(id))?;
             fetches_left -= 1;
-            match locate(link, id).await {
+            match locate(link, id, self.storage.options.lease).await? {
                 Some((holder, Whereabouts::Published(proposal))) => {
                     // The parent has had its own tries. More would multiply with each generation.
                     let parent = self.published_view(proposal.parent, &share).await;
@@ -101,9 +100,7 @@ impl Inner {
                     self.wait_for_block(block).await?;
                 }
                 Some((_, Whereabouts::Committed(block))) => return Err(lacks(block)),
-                Some((_, Whereabouts::Unknown | Whereabouts::Secret)) | None => {
-                    return Err(unknown(id));
-                }
+                Some((_, Whereabouts::Unknown)) | None => return Err(unknown(id)),
             }
         }
     }
@@ -171,12 +168,14 @@ impl Inner {
         timeout(BLOCK_TIMEOUT, applied).await.map_err(|_| lacks(block))
     }
 
-    pub(super) async fn whereabouts(&self, id: ProposalId) -> Whereabouts {
+    pub(super) async fn whereabouts(&self, id: ProposalId) -> Result<Whereabouts> {
         match self.proposal_here(id, &Owner::Local).await {
-            Ok(Some(Found::Committed(block))) => Whereabouts::Committed(block.number),
-            Ok(Some(Found::Sealed(sealed))) if !sealed.is_published() => Whereabouts::Secret,
-            Ok(Some(Found::Sealed(sealed))) => Whereabouts::Published(sealed.describe()),
-            Ok(None) | Err(_) => Whereabouts::Unknown,
+            Ok(Some(Found::Committed(block))) => Ok(Whereabouts::Committed(block.number)),
+            Ok(Some(Found::Sealed(sealed))) if sealed.is_published() => {
+                Ok(Whereabouts::Published(sealed.describe()))
+            }
+            Err(error) if error.code != Code::ForkNotFound => Err(error),
+            Ok(_) | Err(_) => Ok(Whereabouts::Unknown),
         }
     }
 
@@ -189,24 +188,33 @@ impl Inner {
     }
 }
 
-/// The first peer that knows of the proposal, and what it knows.
-async fn locate(link: &Link, id: ProposalId) -> Option<(ServerId, Whereabouts)> {
+/// The first peer that knows of the proposal, and what it knows. `None` needs the word or the loss
+/// of every peer, since any may have fetched a copy.
+async fn locate(
+    link: &Link,
+    id: ProposalId,
+    lease: Duration,
+) -> Result<Option<(ServerId, Whereabouts)>> {
     let peers = link.peers.ids();
     let has_home = peers.iter().any(|peer| id.may_be_from(*peer));
     let ask = async |peer| {
         if has_home && !id.may_be_from(peer) {
             sleep(HOME_TIMEOUT).await;
         }
-        (peer, link.runtime.spawn(link.ask(peer, &Request::FindProposal(id))).await)
+        let reply = link.runtime.spawn(link.ask(peer, &Request::FindProposal(id))).await;
+        (peer, reply.unwrap_or_else(|_| Err(Code::Unavailable.because("this server has stopped"))))
     };
     let mut replies: FuturesUnordered<_> = peers.into_iter().map(ask).collect();
+    let mut verdict = Ok(None);
     while let Some((peer, reply)) = replies.next().await {
         match reply {
-            Ok(Ok(Whereabouts::Unknown) | Err(_)) | Err(_) => {}
-            Ok(Ok(whereabouts)) => return Some((peer, whereabouts)),
+            Ok(Whereabouts::Unknown) => {}
+            Ok(whereabouts) => return Ok(Some((peer, whereabouts))),
+            Err(failure) if link.peers.is_lost(peer, &failure, lease) => {}
+            Err(failure) => verdict = Err(in_doubt(id, peer, &failure)),
         }
     }
-    None
+    verdict
 }
 
 async fn run_steps(mut view: View, steps: Bytes) -> Result<View> {
@@ -226,6 +234,14 @@ fn out_of_reach(id: ProposalId, holder: ServerId, error: Error) -> Error {
         )),
         _ => error,
     }
+}
+
+fn in_doubt(id: ProposalId, peer: ServerId, failure: &Error) -> Error {
+    Code::Unavailable.because(format!(
+        "server {peer} may have proposal {id}, and cannot be asked ({}); ask again when it is \
+         back, or has been away for longer than a lease",
+        failure.message
+    ))
 }
 
 fn lacks(block: BlockNumber) -> Error {

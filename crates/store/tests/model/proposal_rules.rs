@@ -8,6 +8,7 @@ use forkwood_trees::{
     Result, ServerId, SharedKeys, TreeId, Write,
 };
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 fn nullifiers(keys: Range<u64>) -> Op {
@@ -122,6 +123,27 @@ async fn a_published_proposal_outlives_its_server_and_a_secret_one_does_not() {
     Pair { fork, state }.read_all().await;
     let lost = fork_as(worlds[3].store(), secret, Owner::Local).await;
     assert_eq!(lost.err(), Some(Code::ForkNotFound));
+    net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_proposal_is_called_lost_while_a_server_that_may_have_it_cannot_be_asked() {
+    let (worlds, net) = ([0, 1, 2].map(|_| World::new(&Genesis::default(), 8)), Net::default());
+    (1..).zip(&worlds[..2]).for_each(|(id, world)| net.join(ServerId(id), world.store()));
+    let mut pair = worlds[0].fork_tip();
+    let [published, secret] = [seal(&mut pair, 1..9).await, seal(&mut pair, 9..20).await];
+    publish(worlds[0].store(), published).await;
+    net.join(ServerId(3), worlds[2].store());
+    let code = async |id| fork_as(worlds[2].store(), id, committer("next")).await.err();
+    *net.hook.lock() = Some(Arc::new(|peer, _| {
+        let cut = Err(Code::Unavailable.because("its connection broke"));
+        Box::pin(std::future::ready(if peer == ServerId(2) { cut } else { Ok(()) }))
+    }));
+    assert_eq!(code(secret).await, code(ProposalId(secret.0 ^ 1)).await, "it gives a secret away");
+    net.leave(ServerId(1)).await;
+    assert_eq!(code(published).await, Some(Code::Unavailable));
+    net.hook.lock().take();
+    assert_eq!([code(published).await, code(secret).await], [None, Some(Code::ForkNotFound)]);
     net.dissolve().await;
 }
 

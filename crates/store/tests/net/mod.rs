@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use forkwood_store::Store;
 use forkwood_store::peers::{Lane, Peers};
-use forkwood_trees::{Code, Result, ServerId};
+use forkwood_trees::{Code, Error, Result, ServerId};
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use std::collections::BTreeMap;
@@ -69,6 +69,10 @@ impl Peers for Port {
             let store = net.stores.read().get(&peer).cloned().flatten().filter(|_| !is_muted);
             store.ok_or_else(|| Code::Unavailable.because("it is down"))?.answer(request).await
         })
+    }
+
+    fn is_lost(&self, peer: ServerId, _: &Error, _: Duration) -> bool {
+        self.0.stores.read()[&peer].is_none()
     }
 }
 
