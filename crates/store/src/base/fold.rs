@@ -98,14 +98,16 @@ impl Base {
         let parts: Vec<_> =
             self.held().into_iter().skip(1).chain(joining.parts.iter().cloned()).collect();
         let due = between(layers, least_folded(&parts), self.horizon());
-        self.fold_parts(&parts, &due[..due.len().min(Self::MAX_LAYERS_PER_FOLD)], throttle)?;
+        let step = &due[..due.len().min(Self::MAX_LAYERS_PER_FOLD)];
+        let later = between(layers, step.last().map(|layer| layer.number()), last.number());
+        self.fold_parts(&parts, step, later, throttle)?;
 
         let elsewhere = self.holders.as_ref().map(|holders| holders.folded_by_majority(self));
         let needed = [least_folded(&parts), joining.fetching_from, elsewhere].into_iter().flatten();
         let due = between(layers, Some(self.folded()), needed.fold(last.number(), Ord::min));
         let step = &due[..due.len().min(LAYERS_GATHERED)];
         self.top_written_to.fetch_max(step.last().map_or(0, |it| it.number().0), SeqCst);
-        self.fold_parts([&self.top], step, &mut |_| Ok(()))
+        self.fold_parts([&self.top], step, &[], &mut |_| Ok(()))
     }
 
     /// The room that is left on the base's disk.
@@ -132,6 +134,7 @@ impl Base {
         &self,
         parts: impl IntoIterator<Item = &'a Arc<Part>>,
         step: Layers,
+        later: Layers,
         throttle: Throttle,
     ) -> Result<()> {
         let Some(last) = step.last() else { return Ok(()) };
@@ -150,7 +153,7 @@ impl Base {
             self.write_records(&mut folds, layout, step, &mut progress)?;
             if parts.iter().any(|part| part.id != PartId::TOP) {
                 for layers in step.chunks(LAYERS_GATHERED) {
-                    self.fold_keys(layout, layers, &mut || progress.give_way())?;
+                    self.fold_keys(layout, layers, later, &mut || progress.give_way())?;
                 }
                 self.index(layout.tree).map_or(Ok(()), |index| index.keys.sync())?;
             }

@@ -13,6 +13,7 @@ use arc_swap::ArcSwapOption;
 use forkwood_trees::{BlockNumber, Code, Error, Field, Leaf, LeafIndex, Result, TreeId};
 use rayon::{ThreadPoolBuilder, prelude::*};
 use rustc_hash::FxHashMap;
+use std::iter::successors;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -54,9 +55,36 @@ struct HeldLeaves<'a> {
     layout: &'a Layout,
     parts: PartSet,
     newer: FxHashMap<u64, Vec<u8>>,
+    /// The layers that follow, up to [`Base::started`]. No repair mends a group that one of them
+    /// replaces, since no view reads it any more.
+    later: &'a [Arc<Layer>],
 }
 
 impl HeldLeaves<'_> {
+    /// A version of the group from a later layer. Its leaves have the same keys, but other links.
+    #[cold]
+    fn later_group(&self, position: u64) -> Option<Group<'_>> {
+        let tree = self.layout.tree;
+        self.later.iter().find_map(|layer| {
+            let ordinal = layer.positions(tree).ok()?.binary_search(&position).ok()?;
+            layer.group(tree, ordinal as u32, position).ok()
+        })
+    }
+
+    /// Appends the entries of the leaves that a part of this `size` has in a group.
+    fn list_stored(&self, position: u64, size: u64, entries: &mut Vec<Entry>) -> Result<()> {
+        let listed = self.with_group(position, |it| self.list(position, it, |_, _| true, entries));
+        listed.or_else(|error| {
+            let (group, level) = (self.later_group(position), group_level(self.layout.kind));
+            let group = group.ok_or(error)?;
+            let leaves = (position << level..size.min((position + 1) << level))
+                .map(|index| (LeafIndex(index), group.leaf(index)))
+                .filter(|(_, leaf)| !leaf.is_empty());
+            entries.extend(leaves.map(|(index, leaf)| Entry::whole(&leaf.key, index)));
+            Ok(())
+        })
+    }
+
     fn with_group<T>(&self, group: u64, read: impl FnOnce(Group) -> T) -> Result<T> {
         let (layout, record) = (self.layout, Record::Group(group));
         let decode = |bytes: &[u8]| Group::decode(layout.kind, group, bytes).map(read);
@@ -93,7 +121,8 @@ impl Leaves for HeldLeaves<'_> {
     /// A key never changes, so any version of its group will do.
     fn key_at(&self, index: LeafIndex) -> Result<Field> {
         let group = index.0 >> group_level(self.layout.kind);
-        self.with_group(group, |leaves| leaves.leaf(index.0).key)
+        let key = |leaves: Group| leaves.leaf(index.0).key;
+        self.with_group(group, key).or_else(|error| self.later_group(group).map(key).ok_or(error))
     }
 
     #[inline]
@@ -184,18 +213,19 @@ impl Base {
     }
 
     /// Adds the leaves of `step`, whose records are written, to a tree's index. It does not sync.
-    /// `give_way` is called before each step of merging.
+    /// `later` are the other layers of this fold. `give_way` is called before each step of merging.
     pub(super) fn fold_keys(
         &self,
         layout: &Layout,
         step: &[Arc<Layer>],
+        later: &[Arc<Layer>],
         give_way: &mut dyn FnMut() -> Result<()>,
     ) -> Result<()> {
         let (Some(index), Some(last)) = (self.index(layout.tree), step.last()) else {
             return Ok(());
         };
         let (tree, keys) = (layout.tree, &index.keys);
-        let leaves = HeldLeaves { base: self, layout, parts: index.parts, newer: <_>::default() };
+        let leaves = HeldLeaves { base: self, layout, parts: index.parts, newer: <_>::default(), later };
         let mut entries = Vec::new();
         for layer in step.iter().filter(|layer| layer.number() > keys.block()) {
             if !has_reach(layout) {
@@ -245,9 +275,11 @@ impl Base {
         let Some(block) = held.iter().map(|part| part.folding().started).max() else {
             return Ok(());
         };
+        let lineage = successors(layers.get(&self.started()), |it| layers.get(&it.parent_number()));
+        let later = &Vec::from_iter(lineage.take_while(|it| it.number() > block).cloned());
         // Parts are folded to different blocks, and may be torn. Layers bring them all to `block`.
-        let mut leaves =
-            HeldLeaves { base: self, layout, parts: self.held_parts(), newer: <_>::default() };
+        let (parts, newer) = (self.held_parts(), <_>::default());
+        let mut leaves = HeldLeaves { base: self, layout, parts, newer, later };
         let mut at = block;
         while held.iter().any(|part| part.folding().folded < at) {
             let lacking = || Code::Unavailable.because(format!("layer {at} is not at hand"));
@@ -273,9 +305,7 @@ impl Base {
                 let mut entries = Vec::new();
                 let groups = layout::groups_of(layout.kind, &layout::stripe_leaves(stripe, size));
                 for at in groups.filter(|at| !leaves.newer.contains_key(at)) {
-                    leaves.with_group(at, |group| {
-                        leaves.list(at, group, |_, _| true, &mut entries)
-                    })?;
+                    leaves.list_stored(at, size, &mut entries)?;
                 }
                 builder.add_unsorted(&entries)
             })?;

@@ -117,8 +117,12 @@ impl History {
 
     /// Adds the commit of a block that has a nullifier for each of `keys`.
     pub async fn push_block(&mut self, keys: Range<u64>) {
+        self.push_keys(keys.map(Field::from_noise)).await;
+    }
+
+    pub async fn push_keys(&mut self, nullifiers: impl Iterator<Item = Field>) {
         let mut fork = self.reference.fork(None).unwrap();
-        let items = keys.map(|key| Item::from(Field::from_noise(key))).collect();
+        let items = nullifiers.map(Item::from).collect();
         let write = Write { trees: vec![(TreeId::NULLIFIERS, items)] };
         fork.run_one(Op::Write(write.into())).await.unwrap();
         let proposal = fork.propose(AttemptId(self.commands.len() as u128), Vec::new()).await;

@@ -233,3 +233,43 @@ async fn the_scrub_writes_a_key_indexs_stale_manifest_again() {
     drop(store);
     Store::verify(dir.path(), &|_, _| ()).unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_damaged_leaf_that_a_much_later_layer_replaces_stops_no_fold() {
+    // A fold needs the whole key to tell it from the one just below. The one above changes its leaf.
+    let [below, key, above] = [0, 1, 2].map(|last| {
+        let mut bytes = *Field::from_noise(1).as_bytes();
+        bytes[31] = last;
+        Field::from_bytes(bytes).unwrap()
+    });
+    let mut history = History::new(17, 100, 0, 1, Field::from_noise).await;
+    let others = |keys: std::ops::Range<u64>| keys.map(Field::from_noise);
+    history.push_keys(others(10..200).chain([key]).chain(others(200..400))).await;
+    for block in 2..=150 {
+        let keys = [(6, below), (140, above)].into_iter().filter(|(at, _)| *at == block);
+        history.push_keys(keys.map(|(_, key)| key)).await;
+    }
+    for is_index_damaged in [false, true] {
+        let dir = tempdir().unwrap();
+        let store = history.create(dir.path(), &quick_options(dir.path())).unwrap();
+        history.run_to(&store, 5).await;
+        let pin = store.snapshot(store.tip().number).unwrap();
+        history.run_to(&store, history.commands.len()).await;
+
+        let path = dir.path().join("base/part-1/1.leaves");
+        let leaves = std::fs::read(&path).unwrap();
+        let copies = leaves.windows(32).enumerate().filter(|(_, it)| it == key.as_bytes());
+        // The other copy is the link of its low leaf, which block 6 replaces.
+        copies.for_each(|(at, _)| flip(&path, at as u64 + 20));
+        if is_index_damaged {
+            let index = files(&dir.path().join("base/keys/1"));
+            index.iter().filter(|it| !it.ends_with("manifest")).for_each(|it| flip(it, 100));
+        }
+        drop(pin);
+        eventually("all is folded", async || store.stats().folded == store.chain().oldest.number)
+            .await;
+        history.check(&store, 1).await;
+        drop(store);
+        Store::verify(dir.path(), &|_, _| ()).unwrap();
+    }
+}
