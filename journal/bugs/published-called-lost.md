@@ -1,13 +1,17 @@
-# A published proposal is called lost while its holders are silent (open)
+# A published proposal was called lost while its holders were silent
 
 **Found by** an independent model tester of the TypeScript client's fixes.
 
 **How it showed.** Its home restarted, and the servers with copies were paused for 4 s. `proposal` and `commitProposal` said `fork_not_found`, and the same commit won afterwards. 0.2.0 does it too.
 
-**Cause.** `locate` in the store's `proposal_transfer.rs` takes a peer that gives no answer for one that lacks the proposal. That is from reading.
+**Cause.** `locate` in the store's `proposal_transfer.rs` took a peer that gave no answer for one that lacks the proposal. A peer that could not read its chain index also said that it lacked it.
 
-**Fix.** None has been tried. Answering `unavailable` whenever a peer is silent would make every lost proposal `unavailable` for as long as one machine is off, so it needs a bound, and `Peers::ask` must tell a refused connection from silence.
+**Fix.** `fork_not_found` needs the word or the loss of every peer. Otherwise the answer is `unavailable`, and names the server. A peer is lost if it refuses connections, runs no store, or has sent no load report
+to anyone for `lease_ms` and 10 s more. Reports are passed on, so one broken link is no silence, and a server that is itself out of touch judges nobody. The clients needed no change.
+A peer now answers alike for a secret proposal and an unknown id. The search used to end early at a secret one, which would have shown as another error code.
 
-**Test.** `open-bugs.test.ts`, expected to fail.
+**Tests.** `no_proposal_is_called_lost_while_…` in the store's `proposal_rules.rs`, `a_proposal_is_in_doubt_until_…` in the server's `proposals.rs`, and "a published proposal is not called lost while its holders are paused" in TypeScript.
 
-**Cost.** None yet.
+**Cost.** For 70 s after a machine falls silent, a proposal that is really lost is `unavailable`. An unpublished one whose home lost power used to be `fork_not_found` after 6 s.
+
+**Considered.** No bound at all: no pipeline could then learn of a loss until the dead machine was removed. Leaving the home's silence to the client: the home may have the last copy.

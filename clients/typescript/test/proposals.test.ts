@@ -2,6 +2,7 @@
 
 import assert from 'node:assert/strict';
 import { after, test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { Client, ExecutorView, field, type Proposal } from '../src/index.js';
 import { forkwood, LocalCluster, until } from './support/cluster.js';
 import { Network } from './support/proxy.js';
@@ -130,6 +131,22 @@ test('a replayable fork outlives its server on a published proposal, and ends wi
   await assert.rejects(secretive.roots(), GONE);
   assert.equal((await client.commitProposal(child.id)).parent, block.number);
   await cluster.up();
+});
+
+test('a published proposal is not called lost while its holders are paused', async () => {
+  await using fork = await client.fork({ server: 1 });
+  const [, { id }] = await Promise.all([fork.write({ notes: [field(7)] }), fork.seal()]);
+  await client.publishProposal(id);
+  await cluster.signal(1, 'SIGKILL');
+  await cluster.up();
+
+  await using fresh = await cluster.connect({ retryMs: 60_000 });
+  for (const server of [2, 3]) await cluster.signal(server, 'SIGSTOP');
+  const answer = fresh.proposal(id).catch(({ code }) => ({ id: code }));
+  await sleep(4000);
+  for (const server of [2, 3]) await cluster.signal(server, 'SIGCONT');
+  assert.equal((await answer).id, id);
+  await client.commitProposal(id);
 });
 
 test('a view that seals each block gives the roots of one that commits each', async () => {

@@ -89,7 +89,8 @@ impl RpcConnection {
     async fn exchange(&self, envelope: Envelope) -> Option<RpcResponse> {
         let (caller, mut response) = oneshot::channel();
         let in_flight = {
-            let mut waiting = Some(self.waiting.lock()).filter(|waiting| waiting.ended.is_none())?;
+            let mut waiting =
+                Some(self.waiting.lock()).filter(|waiting| waiting.ended.is_none())?;
             waiting.last_number += 1;
             let number = waiting.last_number;
             waiting.callers.insert(number, caller);

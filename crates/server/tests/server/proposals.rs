@@ -118,6 +118,19 @@ async fn a_replayable_fork_outlives_its_server_if_its_proposal_is_published() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_proposal_is_in_doubt_until_its_silent_server_has_been_so_for_a_lease() {
+    let mut cluster = Cluster::configured(1, 2, |config| config.limits.lease_ms = Some(5000)).await;
+    let client = cluster.direct_client().await;
+    let id = client.on(3).fork(None).await.unwrap().seal().await.unwrap().id;
+    let code = async || code_of_fork(&client.on(2), id).await.unwrap();
+    cluster.stop(3).await;
+    let silent = tokio::net::TcpListener::bind(&cluster.configs[0].members[2].address).await;
+    assert_eq!(code().await, Code::Unavailable);
+    until(async || code().await == Code::ForkNotFound).await;
+    drop(silent.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn proposals_count_against_the_share_of_whoever_keeps_them() {
     // A share of about 50 MiB, and proposals of about 5 MiB.
     let limits =
