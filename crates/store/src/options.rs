@@ -26,6 +26,8 @@ pub struct Options {
     pub pin_budget_bytes: u64,
     /// How many keys their layers may keep in the window's index, which is in memory.
     pub pin_budget_keys: u64,
+    /// How many layers they may keep. Each is a memory mapping, of which Linux allows 65,530.
+    pub pin_budget_layers: u64,
     /// Memory for one fork's changes.
     pub fork_budget_bytes: u64,
     /// Memory for all forks' changes. What several forks share counts once.
@@ -111,6 +113,8 @@ impl Options {
             pin_deadline: Duration::from_secs(600),
             pin_budget_bytes: 4 << 30,
             pin_budget_keys: memory / 32 / WINDOW_KEY_BYTES,
+            // Twice as many may wait to be folded, beside the largest window and its dropped blocks.
+            pin_budget_layers: 1 << 14,
             fork_budget_bytes: (memory / 2).min(2 << 30),
             forks_budget_bytes: memory / 2,
             forks_spare_bytes: memory / 6,

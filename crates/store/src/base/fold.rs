@@ -105,9 +105,11 @@ impl Base {
         let elsewhere = self.holders.as_ref().map(|holders| holders.folded_by_majority(self));
         let needed = [least_folded(&parts), joining.fetching_from, elsewhere].into_iter().flatten();
         let due = between(layers, Some(self.folded()), needed.fold(last.number(), Ord::min));
-        let step = &due[..due.len().min(LAYERS_GATHERED)];
-        self.top_written_to.fetch_max(step.last().map_or(0, |it| it.number().0), SeqCst);
-        self.fold_parts([&self.top], step, &[], &mut |_| Ok(()))
+        for step in due[..due.len().min(Self::MAX_LAYERS_PER_FOLD)].chunks(LAYERS_GATHERED) {
+            self.top_written_to.fetch_max(step.last().map_or(0, |it| it.number().0), SeqCst);
+            self.fold_parts([&self.top], step, &[], &mut |_| Ok(()))?;
+        }
+        Ok(())
     }
 
     /// The room that is left on the base's disk.
@@ -127,6 +129,12 @@ impl Base {
             return layers.len();
         }
         between(layers, least_folded(&self.held()[1..]), self.horizon()).len()
+    }
+
+    /// The block after which the [`Base::backlog`] begins.
+    pub(crate) fn folded_here(&self) -> BlockNumber {
+        let of_parts = self.holders.as_ref().and_then(|_| least_folded(&self.held()[1..]));
+        of_parts.unwrap_or_else(|| self.folded())
     }
 
     /// Folds `step` into those of `parts` that lack it. No two of them have the same id.

@@ -2,7 +2,7 @@
 
 use super::fetched::Answers;
 use super::query::Query;
-use super::{Base, Spread};
+use super::{Base, PartId, Spread};
 use forkwood_trees::{BlockNumber, Result, ServerId};
 use futures::future::BoxFuture;
 
@@ -35,6 +35,9 @@ pub(crate) trait Holders: Send + Sync {
 
     /// The newest block that a majority of the copies of every part has folded.
     fn folded_by_majority(&self, base: &Base) -> BlockNumber;
+
+    /// A part of which no majority of the copies has been heard from lately, if there is one.
+    fn part_without_majority(&self, base: &Base) -> Option<PartId>;
 
     /// A view must descend from this block to be read. Holders fold past a pin only if they have
     /// passed its server over.

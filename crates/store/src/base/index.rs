@@ -225,7 +225,8 @@ impl Base {
             return Ok(());
         };
         let (tree, keys) = (layout.tree, &index.keys);
-        let leaves = HeldLeaves { base: self, layout, parts: index.parts, newer: <_>::default(), later };
+        let leaves =
+            HeldLeaves { base: self, layout, parts: index.parts, newer: <_>::default(), later };
         let mut entries = Vec::new();
         for layer in step.iter().filter(|layer| layer.number() > keys.block()) {
             if !has_reach(layout) {

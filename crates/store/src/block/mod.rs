@@ -75,6 +75,22 @@ impl Block {
         }
     }
 
+    /// [`Block::new`] for a child of this block, in a time that does not grow with the layers.
+    pub fn child(&self, header: Arc<Header>, roots: Vec<NodePointer>) -> Self {
+        assert_eq!(header.parent, self.header.number);
+        let (folded, number) = (self.storage.layer_set.load().folded, header.number);
+        let unfolded = self.lineage.iter().take_while(|run| *run.end() > folded);
+        let mut lineage = Vec::from_iter(
+            unfolded.map(|run| BlockNumber(run.start().0.max(folded.0 + 1))..=*run.end()),
+        );
+        match lineage.first_mut().filter(|run| run.end().0 + 1 == number.0) {
+            Some(run) => *run = *run.start()..=number,
+            None => lineage.insert(0, number..=number),
+        }
+        let (storage, revoked) = (self.storage.clone(), OnceLock::new());
+        Self { storage, header, roots, lineage, revoked, pending: None, past: None }
+    }
+
     pub fn past(storage: Arc<Storage>, header: Arc<Header>, past: Past) -> Self {
         let (roots, lineage, revoked) = Default::default();
         Self { storage, header, roots, lineage, revoked, pending: None, past: Some(past) }

@@ -150,6 +150,11 @@ impl Chain {
         self.canonical.binary_search(&block).is_ok()
     }
 
+    /// The canonical blocks that follow `block`, which is the folded one or later.
+    pub fn canonical_after(&self, block: BlockNumber) -> impl Iterator<Item = BlockNumber> {
+        self.canonical.range(self.canonical.partition_point(|&it| it <= block)..).copied()
+    }
+
     pub fn is_readable(&self, block: BlockNumber) -> bool {
         (self.is_canonical(block) && block >= self.oldest().number)
             || self.dropped.contains_key(&block)

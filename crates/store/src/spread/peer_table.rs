@@ -125,6 +125,13 @@ impl PeerTable {
         self.cut.reached_by_majority(folds).unwrap_or_default()
     }
 
+    /// Whether the servers that are not silent have `part` in no majority of the copies.
+    pub fn is_short_of(&self, part: PartId, own: &Report, now: Instant) -> bool {
+        let reports = self.recent(now).chain([own]);
+        let folds = reports.filter_map(|it| Some((it.copy, it.held.get(&part)?.folded)));
+        now - self.born >= self.silence && self.cut.reached_by_majority(folds).is_none()
+    }
+
     /// Each copy with each part that none of its servers has or is to fetch. Nothing can be told
     /// before every peer has been heard from.
     pub fn unassigned(&self, own: &Report, peers: &[ServerId]) -> Vec<(u16, PartId)> {

@@ -189,6 +189,14 @@ impl Holders for Remote {
         parts.map(|part| known.peer_table.folded_by_majority(part, &own)).min().unwrap_or_default()
     }
 
+    fn part_without_majority(&self, base: &Base) -> Option<PartId> {
+        let own = self.own_report(base);
+        let (known, now) = (self.known.read(), Instant::now());
+        (1..=self.spread.parts)
+            .map(PartId)
+            .find(|part| known.peer_table.is_short_of(*part, &own, now))
+    }
+
     fn readable_from(&self, base: &Base) -> BlockNumber {
         let own = self.own_report(base);
         let (known, now) = (self.known.read(), Instant::now());

@@ -1,7 +1,6 @@
 //! Applying a command: deciding it, getting a new block's layer, and publishing the result.
 
 use super::{Inner, Store};
-use crate::block::Block;
 use crate::chain::Event;
 use crate::command::{Candidate, Command, LayerSource, Links, Verdict};
 use crate::drafts::{Draft, Staged};
@@ -242,8 +241,8 @@ impl Inner {
             let number = layer.number();
             self.storage
                 .change_layer_set(|layer_set| drop(layer_set.layers.insert(number, layer.clone())));
-            let mut block =
-                TrailedBlock::new(Block::new(self.storage.clone(), &chain, number, roots));
+            let header = chain.tip().clone();
+            let mut block = TrailedBlock::new(blocks.readable[&header.parent].child(header, roots));
             let sealed = proposal.and_then(|id| self.proposals.get(id));
             if let Some(sealed) = sealed.as_ref().filter(|sealed| sealed.check_alive().is_ok()) {
                 // So the proposal's forks and the block's share their work.

@@ -1,6 +1,9 @@
 //! Pruning: folding old layers into the base, deleting dropped ones, and ending overdue pins.
 
+mod pace;
 mod schedule;
+
+pub(super) use pace::Pace as FoldWaiters;
 
 use super::{Blocks, Inner};
 use crate::block::Block;
@@ -10,34 +13,11 @@ use crate::sched;
 use crate::trail::TrailedBlock;
 use forkwood_trees::{BlockNumber, Code, Result};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, Instant};
-
-/// Commits wait while more layers than this are due to be folded, besides two batches, and nothing
-/// pins them.
-const MAX_FOLDS_BEHIND: usize = 64;
+use std::time::Instant;
 
 /// The newest layer that was seen waiting for a batch, and since when.
 #[derive(Default)]
 pub(super) struct Waiting(Option<(BlockNumber, Instant)>);
-
-/// Counts those who wait for folding. While there are any, it neither batches nor gives way.
-#[derive(Default)]
-pub(super) struct FoldWaiters(AtomicUsize);
-
-impl FoldWaiters {
-    /// The caller counts until it drops the guard.
-    pub fn join(&self) -> impl Drop {
-        struct Waiter<'a>(&'a AtomicUsize);
-        impl Drop for Waiter<'_> {
-            fn drop(&mut self) {
-                self.0.fetch_sub(1, Relaxed);
-            }
-        }
-        self.0.fetch_add(1, Relaxed);
-        Waiter(&self.0)
-    }
-}
 
 /// What pruning can do at one moment.
 struct Plan {
@@ -78,7 +58,11 @@ impl Inner {
         self.remove_layers(&plan.delete)?;
         let batch = self.next_batch(&plan.fold, &mut waiting);
         plan.fold.truncate(batch);
+        let before = self.storage.base.folded_here();
         self.fold(&plan.fold, go_on).map_err(|error| self.storage.base.record_corruption(error))?;
+        let after = self.storage.base.folded_here();
+        let is_new = |layer: &&Arc<Layer>| before < layer.number() && layer.number() <= after;
+        self.fold_waiters.note_folded(plan.fold.iter().filter(is_new).count());
         let folded = self.storage.base.folded();
         let done = plan.fold.iter().filter(|layer| layer.number() <= folded);
         done.clone()
@@ -129,7 +113,7 @@ impl Inner {
 
     /// A repair waits for a fold to end, and may need what it writes.
     fn is_fold_awaited(&self) -> bool {
-        self.fold_waiters.0.load(Relaxed) > 0 || !self.storage.base.damage.lock().is_empty()
+        self.fold_waiters.is_awaited() || !self.storage.base.damage.lock().is_empty()
     }
 
     /// Takes one step of folding. A batch gives way to forks while it is ahead of its schedule.
@@ -188,21 +172,13 @@ impl Inner {
 
     fn plan(&self) -> Plan {
         let (blocks, chain) = (self.blocks.read(), self.chain.read());
-        let layer_set = self.storage.layer_set.load();
-        let pins = blocks.pruned.iter().filter_map(|(block, _)| block.upgrade());
-        let pins: Vec<Arc<Block>> = pins.filter(|block| block.revoked().is_none()).collect();
-        let shared = pins.iter().map(|block| {
-            chain.branch_point(block.header.number).expect("a pin descends from the folded block")
-        });
-        let oldest = chain.oldest().number;
-        let fold_to = shared.fold(oldest, Ord::min);
-
-        let mut plan = Plan { fold: Vec::new(), delete: Vec::new(), pinned: Vec::new() };
-        for (&number, layer) in &layer_set.layers {
+        let (pins, oldest) = (live_pins(&blocks), chain.oldest().number);
+        let fold_to = shared_by(&pins, &chain);
+        let fold = self.foldable_through(&chain, fold_to);
+        let mut plan = Plan { fold, delete: Vec::new(), pinned: Vec::new() };
+        for (&number, layer) in &self.storage.layer_set.load().layers {
             if chain.is_canonical(number) {
-                if number <= fold_to {
-                    plan.fold.push(layer.clone());
-                } else if number <= oldest {
+                if fold_to < number && number <= oldest {
                     plan.pinned.push(layer.clone());
                 }
             } else if !blocks.readable.range(number..).any(|(_, block)| block.includes(number)) {
@@ -213,13 +189,27 @@ impl Inner {
                 }
             }
         }
-        // A whole base that passed its successors could not be given up until they caught up.
-        if let Some(folded) = self.successors.limit(oldest, &self.storage.options) {
-            let last = folded.max(self.storage.base.started());
-            plan.fold.retain(|layer| layer.number() <= last);
-        }
-        plan.fold.sort_unstable_by_key(|layer| layer.number());
         plan
+    }
+
+    /// [`Plan::fold`], in a time that does not grow with the layers that are pinned.
+    fn due_layers(&self) -> Vec<Arc<Layer>> {
+        let (blocks, chain) = (self.blocks.read(), self.chain.read());
+        self.foldable_through(&chain, shared_by(&live_pins(&blocks), &chain))
+    }
+
+    fn foldable_through(&self, chain: &Chain, last: BlockNumber) -> Vec<Arc<Layer>> {
+        // A whole base that passed its successors could not be given up until they caught up.
+        let limit = self.successors.limit(chain.oldest().number, &self.storage.options);
+        let limit = limit.map_or(last, |folded| folded.max(self.storage.base.started()));
+        self.layers_through(chain, last.min(limit))
+    }
+
+    /// The unfolded canonical layers up to `last`, oldest first.
+    fn layers_through(&self, chain: &Chain, last: BlockNumber) -> Vec<Arc<Layer>> {
+        let layer_set = self.storage.layer_set.load();
+        let blocks = chain.canonical_after(layer_set.folded).take_while(|&block| block <= last);
+        blocks.filter_map(|block| layer_set.layers.get(&block).cloned()).collect()
     }
 
     /// Revokes the pins that are past their deadline, then the oldest while over the budget.
@@ -243,7 +233,7 @@ impl Inner {
             } else if pruned_at.elapsed() > options.pin_deadline {
                 format!("the deadline of {:?}", options.pin_deadline)
             } else if may_pass_budget
-                && let Some(budget) = self.budget_passed_by(&self.plan().pinned)
+                && let Some(budget) = self.budget_passed_by(&self.plan().pinned, 1)
             {
                 budget
             } else {
@@ -258,36 +248,33 @@ impl Inner {
         }
     }
 
-    fn budget_passed_by(&self, pinned: &[Arc<Layer>]) -> Option<String> {
+    /// The budget for pins that `layers` pass, if any, when each is taken so many `times`.
+    fn budget_passed_by(&self, layers: &[Arc<Layer>], times: u64) -> Option<String> {
         let options = &self.storage.options;
-        let used = |of: fn(&Layer) -> u64| pinned.iter().map(|layer| of(layer)).sum::<u64>();
+        let used = |of: fn(&Layer) -> u64| layers.iter().map(|layer| of(layer)).sum::<u64>();
         let budgets = [
             (used(Layer::disk_bytes), options.pin_budget_bytes, "bytes"),
             (used(Layer::all_keys), options.pin_budget_keys, "keys"),
+            (layers.len() as u64, options.pin_budget_layers, "layers"),
         ];
+        let budgets =
+            budgets.map(|(used, budget, unit)| (used, budget.saturating_mul(times), unit));
         let passed = budgets.into_iter().find(|(used, budget, _)| used > budget);
         passed.map(|(_, budget, unit)| format!("the budget of {budget} {unit}"))
     }
+}
 
-    /// Keeps commits from outrunning the disk, which would let layers pile up without bound.
-    pub(super) async fn wait_for_folding(&self) -> Result<()> {
-        let is_behind = || {
-            let due = self.plan().fold;
-            let backlog = self.storage.base.backlog(&due);
-            let sizes = due.iter().map(|layer| layer.disk_bytes());
-            let batch = || match self.batch_bytes() {
-                0 => 0,
-                bytes => schedule::full_batch(sizes, bytes).unwrap_or(due.len()),
-            };
-            backlog > MAX_FOLDS_BEHIND && backlog > MAX_FOLDS_BEHIND + 2 * batch()
-        };
-        while is_behind() {
-            let _waiter = self.fold_waiters.join();
-            self.pruning_error.lock().clone().map_or(Ok(()), Err)?;
-            tokio::time::sleep(Duration::from_millis(5)).await;
-        }
-        Ok(())
-    }
+fn live_pins(blocks: &Blocks) -> Vec<Arc<Block>> {
+    let pins = blocks.pruned.iter().filter_map(|(block, _)| block.upgrade());
+    pins.filter(|block| block.revoked().is_none()).collect()
+}
+
+/// The newest block from which the window and all `pins` descend.
+fn shared_by(pins: &[Arc<Block>], chain: &Chain) -> BlockNumber {
+    let shared = pins.iter().map(|block| {
+        chain.branch_point(block.header.number).expect("a pin descends from the folded block")
+    });
+    shared.fold(chain.oldest().number, Ord::min)
 }
 
 fn unless_closed(is_open: bool) -> Result<()> {

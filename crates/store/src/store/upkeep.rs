@@ -111,6 +111,7 @@ impl Inner {
 
     fn sweep(&self) {
         self.end_overdue_pins();
+        self.watch_pile();
         self.sessions.end_idle();
         self.publications.sweep();
         self.storage.drafts.sweep();

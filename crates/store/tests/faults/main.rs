@@ -13,6 +13,7 @@ mod dead_holder;
 mod failed_syncs;
 mod failing_disk;
 mod outlived_stores;
+mod pacing;
 mod padding;
 mod past_blocks;
 mod peer_requests;

@@ -181,6 +181,32 @@ async fn a_pin_on_one_server_holds_back_the_others() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn blocks_are_refused_while_layers_pile_up_for_a_majority_of_holders_that_is_down() {
+    let mut history = History::new(29, 100, 0, 1, Field::from_noise).await;
+    for _ in 0..80 {
+        history.push_empty_block().await;
+    }
+    let mut cluster = Cluster::new(history, HASTY).await;
+    cluster.stop(7).await;
+    cluster.disks.get_mut(&7).unwrap().1.pin_budget_layers = 70;
+    cluster.start(7);
+    cluster.stop(1).await;
+    cluster.stop(2).await;
+    cluster.run_to(80).await;
+    let refusal = |cluster: &Cluster| cluster.up[&7].check_takes_blocks().err();
+    eventually("blocks are refused", async || refusal(&cluster).is_some()).await;
+    let refused = refusal(&cluster).unwrap();
+    assert!(refused.code == Code::Storage && refused.message.contains("part 1"), "{refused}");
+    assert_eq!(cluster.up[&3].check_takes_blocks(), Ok(()), "it is within this one's budget");
+
+    cluster.start(2);
+    cluster.run_to(80).await;
+    cluster.folded().await;
+    eventually("blocks are taken", async || refusal(&cluster).is_none()).await;
+    cluster.net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_lost_copy_stops_nothing_and_a_server_left_behind_gets_errors_not_wrong_answers() {
     let mut cluster =
         Cluster::new(History::new(22, 20_000, 24, 200, Field::from_noise).await, HASTY).await;

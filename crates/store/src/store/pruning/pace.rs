@@ -1,0 +1,128 @@
+//! Keeps commits from outrunning folding, which would let layers pile up without bound.
+//!
+//! While this server's own disk is behind, commits are slowed. While the layers wait for other
+//! servers, slowing would only hide that, so blocks are refused past a bound.
+
+use super::schedule;
+use crate::base::Base;
+use crate::store::{Inner, Store};
+use forkwood_trees::{Code, Error, Result};
+use parking_lot::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+/// Folding is behind while more layers than this are due, besides two batches, and nothing pins
+/// them.
+const MAX_FOLDS_BEHIND: usize = 64;
+/// What a commit owes while folding is behind. More than one, so that the backlog shrinks. A pin's
+/// layers all fall due at once, so a commit cannot wait for the whole backlog.
+const FOLDS_PER_COMMIT: usize = 2;
+/// Commits wait while they owe this much, which is what one step of folding pays.
+const MAX_FOLDS_OWED: usize = Base::MAX_LAYERS_PER_FOLD;
+/// Backlogs and batches stay below this, so fewer layers than this never count as a pile.
+const MIN_PILE_LAYERS: usize = 1024;
+
+#[derive(Default)]
+pub(in crate::store) struct Pace {
+    waiters: AtomicUsize,
+    folds_owed: AtomicUsize,
+    refusal: Mutex<Option<Error>>,
+}
+
+impl Pace {
+    /// The caller waits for folding until it drops the guard.
+    pub fn join(&self) -> impl Drop {
+        struct Waiter<'a>(&'a AtomicUsize);
+        impl Drop for Waiter<'_> {
+            fn drop(&mut self) {
+                self.0.fetch_sub(1, Relaxed);
+            }
+        }
+        self.waiters.fetch_add(1, Relaxed);
+        Waiter(&self.waiters)
+    }
+
+    /// If so, folding neither batches nor gives way.
+    pub fn is_awaited(&self) -> bool {
+        self.waiters.load(Relaxed) > 0 || self.folds_owed.load(Relaxed) > 0
+    }
+
+    pub fn note_folded(&self, layers: usize) {
+        let _always_ok =
+            self.folds_owed.fetch_update(Relaxed, Relaxed, |it| Some(it.saturating_sub(layers)));
+    }
+}
+
+impl Store {
+    /// Fails as `storage` while too many layers wait to be folded. Commits that are decided are
+    /// still applied, so it is for whoever admits new ones.
+    pub fn check_takes_blocks(&self) -> Result<()> {
+        self.inner.fold_waiters.refusal.lock().clone().map_or(Ok(()), Err)
+    }
+}
+
+impl Inner {
+    /// Call it once for each new block.
+    pub(in crate::store) async fn wait_for_folding(&self) -> Result<()> {
+        let owed = &self.fold_waiters.folds_owed;
+        while self.is_folding_behind() {
+            if owed.load(Relaxed) < MAX_FOLDS_OWED {
+                owed.fetch_add(FOLDS_PER_COMMIT, Relaxed);
+                return Ok(());
+            }
+            self.pruning_error.lock().clone().map_or(Ok(()), Err)?;
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        owed.store(0, Relaxed);
+        Ok(())
+    }
+
+    fn is_folding_behind(&self) -> bool {
+        let due = self.due_layers();
+        let backlog = self.storage.base.backlog(&due);
+        let sizes = due.iter().map(|layer| layer.disk_bytes());
+        let batch = || match self.batch_bytes() {
+            0 => 0,
+            bytes => schedule::full_batch(sizes, bytes).unwrap_or(due.len()),
+        };
+        backlog > MAX_FOLDS_BEHIND && backlog > MAX_FOLDS_BEHIND + 2 * batch()
+    }
+
+    pub(in crate::store) fn watch_pile(&self) {
+        let refusal = self.check_pile().err();
+        match (std::mem::replace(&mut *self.fold_waiters.refusal.lock(), refusal.clone()), refusal)
+        {
+            (None, Some(error)) => tracing::warn!("{}", error.message),
+            (Some(_), None) => tracing::info!("the layers have been folded, so blocks are taken"),
+            _ => {}
+        }
+    }
+
+    /// A pin on any server may hold back the budget for pins, and commits go on while that is
+    /// folded. So only twice as much is a pile, unless there is no majority to fold it.
+    fn check_pile(&self) -> Result<()> {
+        let (base, oldest) = (&self.storage.base, self.chain.read().oldest().number);
+        let short_part = base.holders.as_ref().and_then(|it| it.part_without_majority(base));
+        let (least_layers, budgets) =
+            if short_part.is_some() { (MAX_FOLDS_BEHIND, 1) } else { (MIN_PILE_LAYERS, 2) };
+        let pile = self.layers_through(&self.chain.read(), oldest);
+        let passed = (pile.len() > least_layers).then(|| self.budget_passed_by(&pile, budgets));
+        let Some(budget) = passed.flatten() else { return Ok(()) };
+        let cause = match (short_part, self.pruning_error.lock().clone()) {
+            (Some(part), _) => format!(
+                "no majority of the copies of part {} answers; start its holders, or replace them",
+                part.0
+            ),
+            (None, Some(error)) => format!("folding fails: {}", error.message),
+            (None, None) => {
+                "some server lags or does not fold; `forkwood status` shows which, and \
+                             it must catch up or be stopped"
+                    .into()
+            }
+        };
+        Err(Code::Storage.because(format!(
+            "no blocks are taken while {} layers wait to be folded, which is over {budget}: {cause}",
+            pile.len()
+        )))
+    }
+}

@@ -1,0 +1,46 @@
+//! Commits beside pins, and beside folding that is behind.
+
+use crate::history::{History, applied, options, quick_options};
+use crate::net::eventually;
+use forkwood_disk::Simulator;
+use forkwood_store::Options;
+use forkwood_trees::{Code, Field, Read};
+use tempfile::tempdir;
+
+async fn empty_blocks(count: usize) -> History {
+    let mut history = History::new(50, 100, 0, 1, Field::from_noise).await;
+    for _ in 0..count {
+        history.push_empty_block().await;
+    }
+    history
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_commit_waits_for_its_share_of_folding_and_not_for_all_that_a_pin_has_kept() {
+    let (history, dir) = (empty_blocks(400).await, tempdir().unwrap());
+    let disk = Simulator::new(dir.path()).unwrap();
+    let store = history.create(dir.path(), &options(disk.disk())).unwrap();
+    let pin = store.snapshot(store.tip().number).unwrap();
+    history.run_to(&store, 300).await;
+    disk.set_full_under(Some(&dir.path().join("base")));
+    drop(pin);
+    while history.step(&store).await == Ok(true) {}
+    assert_eq!((applied(&store), store.stats().folded.0), (300 + 64, 0));
+
+    disk.set_full_under(None);
+    eventually("all is applied", async || history.step(&store).await == Ok(false)).await;
+    history.check(&store, 7).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_pin_keeps_only_so_many_layers_however_small_they_are() {
+    let (history, dir) = (empty_blocks(30).await, tempdir().unwrap());
+    let options = Options { pin_budget_layers: 20, ..quick_options(dir.path()) };
+    let store = history.create(dir.path(), &options).unwrap();
+    let pin = store.snapshot(store.tip().number).unwrap();
+    history.run_to(&store, 22).await;
+    assert!(pin.read(&[Read::Roots]).await[0].is_ok());
+    history.run_to(&store, 30).await;
+    eventually("all is folded", async || store.stats().folded == store.chain().oldest.number).await;
+    assert_eq!(pin.read(&[Read::Roots]).await[0].as_ref().unwrap_err().code, Code::BlockPruned);
+}
