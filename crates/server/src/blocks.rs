@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 /// Besides the fork: its list of changes, the entry on its way to each voter, and the layer.
 const CHANGE_BYTES: u64 = 512;
-/// A server that hashes the block again holds an item for each position.
+/// Padding is only a count in memory, but every server steps over it, and a fold writes it out.
 const PADDING_BYTES: u64 = 64;
 /// A leader holds an entry about this many times over: as received, logged, and sent to each voter.
 const ENTRY_COPIES: u64 = 16;

@@ -9,15 +9,15 @@ use crate::drafts::Draft;
 use crate::layer::write::TreeBody;
 use crate::proof::prove_trail;
 use crate::sched;
-use crate::trail::{Cursor, TrailedBlock};
+use crate::trail::{Cursor, StepList, TrailedBlock};
 use crate::view::{View, decode_steps};
-use forkwood_trees::{Code, Error, Item, Result, TreeId, TreeState};
+use forkwood_trees::{Code, Error, Result, TreeId, TreeState};
 use futures::{FutureExt, future::BoxFuture, future::Shared};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-type StepsByTree = Arc<Vec<Vec<Item>>>;
+type StepsByTree = Arc<Vec<StepList>>;
 
 /// Adds one to `runs` if it succeeds.
 pub(super) async fn run(

@@ -27,12 +27,14 @@ mod points;
 mod published;
 mod rehash;
 mod segment;
+mod step_list;
 mod trailed_block;
 mod versions;
 
 pub(crate) use log::{Change, Effect, Logs};
 pub(crate) use moments::{Moments, Observed};
 pub(crate) use published::Audience;
+pub(crate) use step_list::StepList;
 pub(crate) use trailed_block::{Beneath, Proposed, TrailedBlock};
 
 use crate::record::top_level;

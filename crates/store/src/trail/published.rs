@@ -6,7 +6,7 @@
 //! own changes and its next step are the start of that segment's.
 
 use super::segment::Segment;
-use super::{CHANGES_PER_STEP, Cursor, TrailedBlock};
+use super::{CHANGES_PER_STEP, Cursor, StepList, TrailedBlock};
 use crate::block::PartialTree;
 use crate::sched::TimeSlice;
 use forkwood_trees::{Item, Result, TreeId};
@@ -54,11 +54,13 @@ impl Cursor {
     pub async fn run_on_block(
         block: &Arc<TrailedBlock>,
         tree: TreeId,
-        steps: &[Item],
+        steps: &StepList,
     ) -> Result<Self> {
         let mut cursor = Self::start_to_publish(block, tree);
-        let taken = cursor.resolve(block, steps).await?;
-        assert_eq!(taken, steps.len(), "nobody else knows the segment yet");
+        for piece in steps.pieces() {
+            let taken = cursor.resolve(block, &piece).await?;
+            assert_eq!(taken, piece.len(), "nobody else knows the segment yet");
+        }
         Ok(cursor)
     }
 
@@ -67,19 +69,21 @@ impl Cursor {
     pub async fn run_on_proof(
         block: &Arc<TrailedBlock>,
         tree: TreeId,
-        steps: &[Item],
+        steps: &StepList,
         proved: &Arc<PartialTree>,
     ) -> Result<Option<Self>> {
         let mut cursor = Self::start_to_publish(block, tree);
         cursor.attach(proved);
-        let keys = steps.iter().filter(|step| !step.is_empty()).map(|step| step.key);
+        let keys = steps.filled().map(|step| step.key);
         let lows = match block.hasher(tree).kind().is_indexed() {
             true => proved.low_leaves(keys.collect()).await,
             false => Some(Vec::new()),
         };
-        let Some(lows) = lows else { return Ok(None) };
-        let taken = cursor.append(block, steps, lows.into_iter()).await?;
-        assert_eq!(taken, steps.len(), "nobody else knows the segment yet");
+        let Some(mut lows) = lows.map(Vec::into_iter) else { return Ok(None) };
+        for piece in steps.pieces() {
+            let taken = cursor.append(block, &piece, &mut lows).await?;
+            assert_eq!(taken, piece.len(), "nobody else knows the segment yet");
+        }
         Ok(Some(cursor))
     }
 
@@ -199,6 +203,12 @@ mod tests {
         (0..10 * STEPS_PER_WRITE as u64).map(|key| Field::from_noise(key).into()).collect()
     }
 
+    fn step_list() -> StepList {
+        let mut list = StepList::default();
+        list.extend(steps());
+        list
+    }
+
     /// Takes the `nth` write of [`steps`], and gives the root after it.
     async fn write(view: &mut View, nth: usize) -> Field {
         let items = steps().chunks(STEPS_PER_WRITE).nth(nth).unwrap().to_vec();
@@ -223,7 +233,7 @@ mod tests {
         write(&mut ahead, 1).await;
         let point = Arc::downgrade(ahead.cursors[TREE.at()].hashed.as_ref().unwrap());
 
-        let mut end = Cursor::run_on_block(&start.block, TREE, &steps()).await.unwrap();
+        let mut end = Cursor::run_on_block(&start.block, TREE, &step_list()).await.unwrap();
         end.open_to_all(&start.block);
         assert_eq!(write(&mut ahead, 2).await, roots[2]);
         assert_eq!(write(&mut behind, 1).await, roots[1]);
@@ -244,7 +254,7 @@ mod tests {
         let mut view = store.snapshot(store.tip().number).unwrap().0;
         write(&mut view, 0).await;
         view.block.trails[TREE.at()].discard();
-        let end = Cursor::run_on_block(&view.block, TREE, &steps()).await.unwrap();
+        let end = Cursor::run_on_block(&view.block, TREE, &step_list()).await.unwrap();
         end.open_to_all(&view.block);
         let next = steps()[STEPS_PER_WRITE];
         assert!(!view.cursors[TREE.at()].join_published(&view.block, next).await);

@@ -3,7 +3,7 @@
 use super::View;
 use crate::block::Block;
 use crate::sched::{self, TimeSlice};
-use crate::trail::{Change, Cursor};
+use crate::trail::{Change, Cursor, StepList, TrailedBlock};
 use bytes::{Buf, BufMut, Bytes};
 use forkwood_trees::{Code, Field, Genesis, Item, Result, TreeId, TreeKind, TreeSpec, Write};
 use futures::future::try_join_all;
@@ -23,23 +23,37 @@ const PARALLEL_STEPS: usize = 2048;
 pub(crate) enum Steps {
     /// One of a write's lists, as it is.
     Listed(Arc<Write>, usize),
-    Own(Vec<Item>),
+    Own(StepList),
 }
 
 impl Steps {
-    fn items(&self) -> &[Item] {
+    fn len(&self) -> usize {
         match self {
-            Self::Listed(write, list) => &write.trees[*list].1,
-            Self::Own(items) => items,
+            Self::Listed(write, list) => write.trees[*list].1.len(),
+            Self::Own(steps) => steps.len(),
         }
     }
 
     fn append(&mut self, more: impl Iterator<Item = Item>) {
         match self {
-            Self::Listed(..) => {
-                *self = Self::Own(self.items().iter().copied().chain(more).collect())
+            Self::Listed(write, list) => {
+                let mut steps = StepList::default();
+                steps.extend(write.trees[*list].1.iter().copied().chain(more));
+                *self = Self::Own(steps);
             }
-            Self::Own(items) => items.extend(more),
+            Self::Own(steps) => steps.extend(more),
+        }
+    }
+
+    async fn take(&self, cursor: &mut Cursor, block: &Arc<TrailedBlock>) -> Result<()> {
+        match self {
+            Self::Listed(write, list) => cursor.extend(block, &write.trees[*list].1).await,
+            Self::Own(steps) => {
+                for piece in steps.pieces() {
+                    cursor.extend(block, &piece).await?;
+                }
+                Ok(())
+            }
         }
     }
 }
@@ -76,7 +90,7 @@ impl View {
             let message = format!("a write holds at most {MAX_WRITE_ITEMS} items");
             return Err(Code::InvalidArgument.because(message));
         }
-        let mut steps = vec![Steps::Own(Vec::new()); self.cursors.len()];
+        let mut steps = vec![Steps::Own(StepList::default()); self.cursors.len()];
         let mut time_slice = TimeSlice::new();
         for (list, (tree, items)) in write.trees.iter().enumerate() {
             let spec = self.spec(*tree)?;
@@ -88,7 +102,7 @@ impl View {
                 skips |= spec.kind == TreeKind::IndexedMap && items.contains(&Item::EMPTY);
             }
             let steps = &mut steps[tree.at()];
-            if steps.items().is_empty() && !skips {
+            if steps.len() == 0 && !skips {
                 *steps = Steps::Listed(write.clone(), list);
             } else {
                 steps.append(items.iter().copied().filter(|item| !(skips && item.is_empty())));
@@ -117,15 +131,14 @@ impl View {
 
     /// Takes one list of steps for each tree. After an error the view must be thrown away.
     pub async fn take_steps(&mut self, steps: Vec<Steps>) -> Result<()> {
-        let extended = if steps.iter().map(|s| s.items().len()).sum::<usize>() < PARALLEL_STEPS {
-            let trees = self.cursors.iter_mut().zip(&steps).filter(|(_, s)| !s.items().is_empty());
-            let extending: Vec<_> =
-                trees.map(|(at, s)| at.extend(&self.block, s.items())).collect();
+        let extended = if steps.iter().map(Steps::len).sum::<usize>() < PARALLEL_STEPS {
+            let trees = self.cursors.iter_mut().zip(&steps).filter(|(_, s)| s.len() > 0);
+            let extending: Vec<_> = trees.map(|(at, s)| s.take(at, &self.block)).collect();
             try_join_all(extending).await.map(drop)
         } else {
             let job = |(mut cursor, steps): (Cursor, Steps)| {
                 let block = self.block.clone();
-                async move { cursor.extend(&block, steps.items()).await.map(|()| cursor) }
+                async move { steps.take(&mut cursor, &block).await.map(|()| cursor) }
             };
             let jobs = self.cursors.iter().cloned().zip(steps).map(job).collect();
             sched::on_idle_cores(jobs).await.map(|cursors| self.cursors = cursors)
@@ -180,24 +193,23 @@ pub(crate) async fn encode_steps(block: &Block, cursors: &[Cursor], mut bytes: V
     .await
 }
 
-pub(crate) fn decode_steps(genesis: &Genesis, mut bytes: &[u8]) -> Result<Vec<Vec<Item>>> {
+pub(crate) fn decode_steps(genesis: &Genesis, mut bytes: &[u8]) -> Result<Vec<StepList>> {
     genesis.trees.iter().map(|spec| decode_tree_steps(spec.kind, &mut bytes)).collect()
 }
 
 /// Takes one tree's steps off the front of `bytes`.
-fn decode_tree_steps(kind: TreeKind, bytes: &mut &[u8]) -> Result<Vec<Item>> {
-    let mut steps = Vec::new();
+fn decode_tree_steps(kind: TreeKind, bytes: &mut &[u8]) -> Result<StepList> {
+    let mut steps = StepList::default();
     for _ in 0..bytes.try_get_u32_le().map_err(cut_short)? {
         for _ in 0..bytes.try_get_u32_le().map_err(cut_short)? {
             let key = take_field(bytes)?;
             let value = if kind == TreeKind::IndexedMap { take_field(bytes)? } else { Field::ZERO };
-            steps.push(Item { key, value });
+            steps.extend([Item { key, value }]);
         }
-        let end = steps.len() + bytes.try_get_u32_le().map_err(cut_short)? as usize;
-        if end > MAX_CHANGES as usize {
+        steps.pad(bytes.try_get_u32_le().map_err(cut_short)? as usize);
+        if steps.len() > MAX_CHANGES as usize {
             return Err(Code::Corrupt.because("a block has more steps than a fork can"));
         }
-        steps.resize(end, Item::EMPTY);
     }
     Ok(steps)
 }
