@@ -1,14 +1,15 @@
 //! Admitting each call by its caller's role and budget, and starting what serves it.
 
 use crate::{
-    admission::{Seat, Use},
+    admission::{Permit, Seat, Use},
+    answers::Answers,
     blocks,
     credentials::Access,
     intake::Body,
     intent,
     lag::MaxLag,
     node::{Caller, Node},
-    outbox::{Outbox, holding},
+    outbox::Outbox,
     reads,
     service::Service,
     session,
@@ -37,6 +38,7 @@ use tonic_health::server::HealthReporter;
 const SMALL_REQUEST_BYTES: usize = 8 << 10;
 
 const SERVICE_PATH: &str = "/forkwood.v1.Forkwood/";
+const REFLECTION_PATH: &str = "/grpc.reflection.";
 
 pub(crate) struct Router {
     pub node: Arc<Node>,
@@ -51,7 +53,7 @@ fn role_for(path: &str) -> Access {
         Some("WatchTip" | "Events" | "Changes" | "Status") => Access::Reader,
         Some("GetProposal" | "ReleaseProposal") => Access::Reader,
         Some(_) => Access::Admin,
-        None if path.starts_with("/grpc.health.") || path.starts_with("/grpc.reflection.") => {
+        None if path.starts_with("/grpc.health.") || path.starts_with(REFLECTION_PATH) => {
             Access::Reader
         }
         None => Access::Peer,
@@ -100,8 +102,9 @@ impl Router {
         let role = role_for(path);
         let meant = intent::check_cluster(request.headers(), &self.node.config.cluster)
             .and_then(|()| intent::check_server(request.headers(), self.node.config.id));
-        let call = match meant.and_then(|()| admit(caller, role)) {
-            Ok(call) => call,
+        let admitted = meant.and_then(|()| Ok((admit(caller, role)?, work_ahead(caller, path)?)));
+        let (call, ahead) = match admitted {
+            Ok(admitted) => admitted,
             Err(error) => {
                 self.node.counters.refusals.count(error.code);
                 let head = wire::to_status(error).into_http();
@@ -142,7 +145,8 @@ impl Router {
             let room = entry_bytes.map(|bytes| blocks::room_for_entry(&peer, bytes));
             let _room = OptionFuture::from(room).await;
             // A broken stream leaves nobody to tell.
-            let _ = through_tonic(routes, request, respond, Arc::new(call), &refusals).await;
+            let _ = through_tonic(routes, request, respond, call, &refusals).await;
+            drop(ahead);
         });
     }
 }
@@ -150,6 +154,17 @@ impl Router {
 fn admit(caller: &Caller, role: Access) -> Result<Option<Seat>> {
     caller.identity.require(role)?;
     (role != Access::Peer).then(|| caller.connection.admit(Use::Call)).transpose()
+}
+
+/// Reflection makes two answers before they are wanted, and keeps the buffer of the last one sent.
+/// Each is at most the descriptors, and the request twice.
+fn work_ahead(caller: &Caller, path: &str) -> Result<Option<Permit>> {
+    let take = || {
+        let answer_bytes = proto::FILE_DESCRIPTOR_SET.len() + 2 * SMALL_REQUEST_BYTES;
+        let mut memory = caller.connection.for_messages();
+        memory.resize(4 * answer_bytes as u64).map(|()| memory)
+    };
+    path.starts_with(REFLECTION_PATH).then(take).transpose()
 }
 
 /// The one request of a call to Forkwood's own service, behind its gRPC prefix.
@@ -166,7 +181,7 @@ async fn through_tonic(
     mut routes: Routes,
     request: Request<Body>,
     mut respond: SendResponse<Bytes>,
-    call: Arc<Option<Seat>>,
+    call: Option<Seat>,
     refusals: &Refusals,
 ) -> Result<(), Broken> {
     let entry = request.body().entry.clone();
@@ -191,7 +206,7 @@ async fn through_tonic(
     if let Some(refusal) = status.as_ref().and_then(wire::from_status) {
         refusals.count(refusal.code);
     }
-    let _memory_of_the_response = std::mem::take(&mut head.extensions);
+    let mut answers = Answers::new(call, &mut head.extensions);
     let is_all = http_body::Body::is_end_stream(&body);
     let mut outbox =
         Outbox::open(&mut respond, http::Response::from_parts(head, ()), is_all, entry)?;
@@ -205,13 +220,26 @@ async fn through_tonic(
             _ = poll_fn(|cx| outbox.stream.poll_reset(cx)) => return Ok(()),
         };
         let Some(frame) = frame else { return Ok(outbox.stream.send_data(Bytes::new(), true)?) };
-        match frame.map_err(|status| Broken::Protocol(status.to_string()))?.into_data() {
-            Ok(data) => outbox.send(holding(data, call.clone())).await?,
+        let frame = frame.map_err(|status| Broken::Protocol(status.to_string()))?;
+        let answer = match frame.into_data() {
+            Ok(answer) => answer,
             Err(last) => {
-                return Ok(outbox
-                    .stream
-                    .send_trailers(last.into_trailers().unwrap_or_default())?);
+                let trailers = last.into_trailers().unwrap_or_default();
+                return Ok(outbox.stream.send_trailers(trailers)?);
             }
+        };
+        let pieces = tokio::select! {
+            biased;
+            pieces = answers.charge(answer) => pieces,
+            _ = poll_fn(|cx| outbox.stream.poll_reset(cx)) => return Ok(()),
+        };
+        refusals.count_among([&pieces]);
+        match pieces {
+            Ok([own, shared]) => {
+                outbox.send(own).await?;
+                outbox.send(shared).await?;
+            }
+            Err(refusal) => return outbox.finish(Err(refusal)),
         }
     }
 }

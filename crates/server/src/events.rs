@@ -1,28 +1,32 @@
-//! The `Events` and `Changes` calls. Each gives one page, so a slow consumer holds nothing here.
+//! The `Events` and `Changes` calls. Each gives one page, which is all that a slow consumer holds.
 
 use crate::{
     admission::Reservation,
+    answers::Room,
     lag::MaxLag,
     node::{Caller, Node},
 };
 use forkwood_proto::{proto, wire::off_thread_if_large};
-use forkwood_store::CHANGES_PAGE_LEAVES;
-use forkwood_trees::{BlockNumber, Code, EventsFrom, LeafIndex, Result, TreeId};
-use std::{sync::Arc, time::Duration};
+use forkwood_store::{CHANGES_PAGE_LEAVES, EVENTS_PER_PAGE};
+use forkwood_trees::{
+    BlockNumber, Code, EventsFrom, LeafIndex, MAX_METADATA_BYTES, Result, TreeId,
+};
+use std::time::Duration;
 use tokio::time::timeout;
 use tonic::Response;
 
 /// After this long without an event the reply is empty, so that a server which is cut off cannot
 /// pass for a quiet chain.
 const EVENT_TIMEOUT: Duration = Duration::from_secs(2);
-/// A leaf as it is read, as a message, and encoded.
-const MEMORY_PER_LEAF: u64 = 3 * 120;
+const EVENT_BYTES: u64 = MAX_METADATA_BYTES as u64 + 1024;
+const LEAF_BYTES: u64 = 120;
 
 pub(crate) async fn events(
     node: &Node,
+    caller: &Caller,
     max_lag: MaxLag,
     from: EventsFrom,
-) -> Result<proto::EventsPage> {
+) -> Result<Response<proto::EventsPage>> {
     if let EventsFrom::Cursor(cursor) = from {
         let news = node.replica.until(|store| store.event_cursor() != cursor);
         let _quiet = timeout(EVENT_TIMEOUT, news).await;
@@ -32,7 +36,24 @@ pub(crate) async fn events(
         (EventsFrom::Cursor(cursor), Ok(store)) if store.event_cursor() > cursor => store,
         _ => node.current(max_lag).await?,
     };
-    off_thread_if_large(usize::MAX, move || store.events(from)).await.map(Into::into)
+    // Every subscriber wakes at each block, so those that keep up must ask for little.
+    let count = match from {
+        EventsFrom::Now => 0,
+        EventsFrom::Cursor(cursor) => store.event_cursor().0.saturating_sub(cursor.0),
+        EventsFrom::AfterBlock(_) => u64::MAX,
+    };
+    let count = count.clamp(1, EVENTS_PER_PAGE as u64);
+    // A copy of the state starts only when the old store is gone, so no wait may hold on to it.
+    drop(store);
+    let room = Room::for_answer(&caller.connection, count * EVENT_BYTES).await?;
+    let store = node.replica.store()?;
+    let make = move || {
+        let mut page = store.events(from)?;
+        page.events.truncate(count as usize);
+        page.next = page.events.last().map_or(page.next, |event| event.cursor);
+        Ok(room.with(page.into()))
+    };
+    off_thread_if_large(usize::MAX, make).await
 }
 
 pub(crate) async fn changes(
@@ -44,16 +65,12 @@ pub(crate) async fn changes(
     let invalid = |why| Code::InvalidArgument.because(why);
     let block = BlockNumber(request.block.ok_or_else(|| invalid("`Changes` needs a `block`"))?);
     let tree = TreeId(request.tree.try_into().map_err(|_| invalid("there is no such tree"))?);
-    // A copy of the state starts only when the old store is gone, so no wait may hold on to it.
     drop(node.with_block(block, max_lag).await?);
-    let place = Reservation::take(&caller.account)?;
-    let memory = place.reserve_work(CHANGES_PAGE_LEAVES as u64 * MEMORY_PER_LEAF, 0, 0).await?;
+    let _read_at_a_block = Reservation::take(&caller.account)?;
+    let room =
+        Room::for_answer(&caller.connection, CHANGES_PAGE_LEAVES as u64 * LEAF_BYTES).await?;
     let store = node.replica.store()?;
     let page = store.changes(&caller.cpu, block, tree, LeafIndex(request.from)).await?;
-    let bytes = page.leaves.len() as u64 * MEMORY_PER_LEAF;
-    let page = off_thread_if_large(bytes as usize, move || page.into()).await;
-    let mut response = Response::new(page);
-    // The call keeps its response's extensions until it has sent it.
-    response.extensions_mut().insert(Arc::new(place.keep(memory, bytes)));
-    Ok(response)
+    let bytes = page.leaves.len() * LEAF_BYTES as usize;
+    Ok(off_thread_if_large(bytes, move || room.with(page.into())).await)
 }

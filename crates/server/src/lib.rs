@@ -24,6 +24,7 @@ mod admission;
 mod writes;
 
 // Connections, and the messages on them.
+mod answers;
 mod batch;
 mod cork;
 mod gate;

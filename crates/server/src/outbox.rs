@@ -2,7 +2,8 @@
 
 use crate::intake::Entry;
 use bytes::Bytes;
-use forkwood_proto::wire::Broken;
+use forkwood_proto::wire::{self, Broken};
+use forkwood_trees::Result;
 use h2::{SendStream, server::SendResponse};
 use http::{HeaderValue, Response, header::CONTENT_TYPE};
 use std::future::poll_fn;
@@ -44,6 +45,14 @@ impl Outbox {
             self.stream.send_data(holding(piece, self.entry.clone()), false)?;
         }
         Ok(())
+    }
+
+    /// Ends the call in order, behind what has been sent.
+    pub fn finish(mut self, result: Result<()>) -> Result<(), Broken> {
+        let status = result.map_or_else(wire::to_status, |()| tonic::Status::ok(""));
+        let mut trailers = http::HeaderMap::new();
+        status.add_header(&mut trailers).map_err(|bad| Broken::Protocol(bad.to_string()))?;
+        Ok(self.stream.send_trailers(trailers)?)
     }
 }
 

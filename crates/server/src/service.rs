@@ -1,6 +1,7 @@
 //! The calls that carry no operations. The connection has checked the caller's role already.
 
 use crate::{
+    answers::{Room, SharedField},
     credentials::{Access, Identity},
     events,
     lag::MaxLag,
@@ -20,6 +21,11 @@ use std::{
     time::Duration,
 };
 use tonic::{Request, Response, Status, codegen::BoxStream};
+
+/// The number of `Description.genesis_toml`, which can take hundreds of megabytes.
+const GENESIS_FIELD: u32 = 5;
+/// Nearly every answer to a backup is a piece of a file of this size.
+const BACKUP_ANSWER_BYTES: u64 = 1 << 20;
 
 pub(crate) struct Service(pub Arc<Node>);
 
@@ -94,6 +100,7 @@ impl Service {
 impl Forkwood for Service {
     async fn describe(&self, request: Request<Empty>) -> Reply<proto::Description> {
         let store = self.0.replica.store().map_err(to_status)?;
+        let genesis = SharedField { number: GENESIS_FIELD, value: store.genesis_toml().await };
         let server = |Member { id, address, role }| proto::Server {
             id: id.0,
             address,
@@ -110,12 +117,12 @@ impl Forkwood for Service {
         };
         let caller = request.extensions().get::<Arc<Identity>>();
         let load_reports = self.0.replica.load_reports(Duration::MAX);
-        Ok(Response::new(proto::Description {
+        let mut response = Response::new(proto::Description {
             cluster_id: self.0.config.cluster.clone(),
             server_id: self.0.config.id.0,
             servers: self.0.replica.members().into_iter().map(server).collect(),
             trees: store.genesis().trees.iter().map(tree).collect(),
-            genesis_toml: store.genesis().to_toml(),
+            genesis_toml: String::new(),
             archives: self.0.replica.archives().map(|id| id.0).collect(),
             offered_cores: load_reports
                 .iter()
@@ -128,7 +135,9 @@ impl Forkwood for Service {
             may_commit: caller.is_some_and(|caller| caller.require(Access::Committer).is_ok()),
             protocol_revision: PROTOCOL_REVISION,
             lease_ms: self.0.lease.as_millis() as u64,
-        }))
+        });
+        response.extensions_mut().insert(genesis);
+        Ok(response)
     }
 
     async fn tip(&self, request: Request<Empty>) -> Reply<proto::Header> {
@@ -160,7 +169,8 @@ impl Forkwood for Service {
     }
 
     async fn events(&self, request: Request<proto::EventsRequest>) -> Reply<proto::EventsPage> {
-        reply(events::events(&self.0, max_lag(&request), request.into_inner().into())).await
+        let from = (*request.get_ref()).into();
+        events::events(&self.0, caller(&request), max_lag(&request), from).await.map_err(to_status)
     }
 
     async fn changes(&self, request: Request<proto::ChangesRequest>) -> Reply<proto::ChangesPage> {
@@ -220,12 +230,13 @@ impl Forkwood for Service {
     }
 
     async fn back_up(&self, request: Request<proto::BackupMessage>) -> Reply<proto::BackupMessage> {
-        reply(async {
+        let answer = async {
+            let room = Room::for_answer(&caller(&request).connection, BACKUP_ANSWER_BYTES).await?;
             let store = self.0.replica.store()?;
             let body = store.answer_backup(request.into_inner().body.into()).await?;
-            Ok(proto::BackupMessage { body: body.into() })
-        })
-        .await
+            Ok(room.with(proto::BackupMessage { body: body.into() }))
+        };
+        answer.await.map_err(to_status)
     }
 
     async fn list_forks(&self, _: Request<Empty>) -> Reply<proto::ForkList> {

@@ -129,16 +129,11 @@ impl Stream {
 
     /// Ends the call in order, behind what has been sent. If a response was cut short, it resets
     /// the call instead, which frees that response now and not when the client reads.
-    pub fn finish(mut self, result: Result<()>) {
+    pub fn finish(self, result: Result<()>) {
         self.refusals.count_among([&result]);
-        if self.is_in_mid_message {
-            return;
-        }
-        let status = result.map_or_else(wire::to_status, |()| tonic::Status::ok(""));
-        let mut trailers = http::HeaderMap::new();
-        if status.add_header(&mut trailers).is_ok() {
+        if !self.is_in_mid_message {
             // This fails only if the client has gone.
-            let _ = self.outbox.stream.send_trailers(trailers);
+            let _ = self.outbox.finish(result);
         }
     }
 }

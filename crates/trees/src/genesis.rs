@@ -2,11 +2,13 @@
 
 use crate::{BadSetting, Code, Field, Item, Leaf, LeafIndex, Result, TreeId};
 use serde::{Deserialize, Deserializer, Serialize};
+use std::collections::BTreeMap;
 
 /// The most leaves that a tree of any height can store, since indices take five bytes on disk.
 pub const MAX_TREE_SIZE: u64 = 1 << 40;
 const MAX_PREFILL: u64 = 1 << 20;
 const MAX_TREES: usize = 16;
+const LEAF_TEXT_BYTES: usize = 170;
 
 /// The trees of a state and their content at block 0. A state keeps its genesis for good.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,7 +105,22 @@ impl Genesis {
 
     /// The text of a genesis file, which [`Genesis::from_toml`] reads back.
     pub fn to_toml(&self) -> String {
-        toml::to_string(self).expect("a genesis holds only tables, lists, strings and integers")
+        // A table at a time, since the library takes over a kilobyte for each until it is done.
+        let leaves: usize = self.trees.iter().map(|tree| tree.leaves.len()).sum();
+        let mut text = String::with_capacity(4096 + leaves * LEAF_TEXT_BYTES);
+        text += &setting("name", &self.name);
+        for tree in &self.trees {
+            let (first, others) = tree.leaves.split_at(tree.leaves.len().min(1));
+            let head = TreeSpec { name: tree.name.clone(), leaves: first.to_vec(), ..*tree };
+            text.extend(["\n", &setting("trees", &[head])]);
+            for item in others {
+                text.extend(["\n[[trees.leaves]]\n", &table(item)]);
+            }
+        }
+        if let Some(seed) = &self.seed {
+            text.extend(["\n", &setting("seed", seed)]);
+        }
+        text
     }
 
     /// Checks the number of trees, that their names differ, and each tree's height and prefill.
@@ -194,6 +211,14 @@ impl TreeSpec {
             return None;
         })
     }
+}
+
+fn setting(key: &str, value: &impl Serialize) -> String {
+    table(&BTreeMap::from([(key, value)]))
+}
+
+fn table(table: &impl Serialize) -> String {
+    toml::to_string(table).expect("a genesis holds only tables, lists, strings and integers")
 }
 
 fn invalid<T>(message: String) -> Result<T> {

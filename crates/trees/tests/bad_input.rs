@@ -1,6 +1,6 @@
 //! A malformed field or genesis is refused with a message that says what is wrong.
 
-use forkwood_trees::{Code, Field, Genesis};
+use forkwood_trees::{Code, Field, Genesis, Item, Seed};
 
 const MODULUS: &str = "0x30644e72e131a029b85045b68181585d2833e84879b9709143e1f593f0000001";
 
@@ -23,6 +23,20 @@ fn a_genesis_survives_being_written_out() {
         genesis.trees[1].leaf_separator = Some(u64::from(u32::MAX));
         genesis.trees[1].node_separator = Some(u64::MAX);
         assert_eq!(Genesis::from_toml(&genesis.to_toml()), Ok(genesis));
+    }
+}
+
+/// The digest by which a cluster's founders know each other covers this text.
+#[test]
+fn a_genesis_is_written_as_earlier_releases_wrote_it() {
+    for (leaves, seed) in [(0, None), (1, None), (3, None), (3, Some(Seed { seed: 1, leaves: 9 }))]
+    {
+        let mut genesis = Genesis { name: "a \"name\"\n".into(), seed, ..Genesis::default() };
+        let item = |key: u64| Item { key: Field::from(1000 + key), value: Field::from(key) };
+        for tree in genesis.trees.iter_mut().step_by(2) {
+            tree.leaves = (0..leaves).map(item).collect();
+        }
+        assert_eq!(genesis.to_toml(), toml::to_string(&genesis).unwrap());
     }
 }
 

@@ -192,6 +192,13 @@ impl Holder {
         Ok(self.permit(usage, bytes))
     }
 
+    /// [`Holder::reserve`] for running a request, in the class of its size.
+    pub async fn reserve_work(self: &Arc<Self>, bytes: u64, growth_bytes: u64) -> Result<Permit> {
+        let is_small = bytes <= self.account.sizes().small_claim_bytes();
+        let class = if is_small { Class::Small } else { Class::Large };
+        self.reserve(class, Use::Work, bytes, growth_bytes).await
+    }
+
     /// A permit for no bytes yet, which [`Permit::resize`] can grow.
     pub fn for_messages(self: &Arc<Self>) -> Permit {
         self.permit(Use::Message, 0)
@@ -288,6 +295,12 @@ impl Permit {
         self.holder.ledger().lock().take(&claim).map_err(out_of_memory)?;
         self.set(self.usage, bytes);
         Ok(())
+    }
+
+    /// Keeps or finds `bytes` at once, for a response that has been made.
+    pub fn keep_message(&mut self, bytes: u64) -> Result<()> {
+        self.turn_into(Use::Message, bytes.min(self.bytes));
+        self.resize(bytes)
     }
 
     /// Keeps `bytes` for another use, and gives back the rest.

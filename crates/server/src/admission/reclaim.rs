@@ -18,6 +18,9 @@ use std::{
 /// What an evicted holder still has after this long is stuck in its connection.
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A leaf that the genesis lists: twice in the store, and in the text that clients get.
+const GENESIS_LEAF_BYTES: u64 = 300;
+
 /// A fork, as far as charging and evicting it goes.
 pub(crate) trait Evictable {
     fn account(&self) -> &Account;
@@ -48,11 +51,11 @@ pub(crate) fn round<F: Evictable>(
     let leases = store.as_ref().map_or_else(Vec::new, |it| leases::charged(admission, it));
     let mut changes = count(&forks, &leases);
     changes.insert(Level::Everyone, store.as_ref().map_or(0, |store| store.fork_bytes()));
-    let window_bytes = store.as_ref().map_or(0, |store| store.window_keys() * WINDOW_KEY_BYTES);
+    let server_bytes = store.as_ref().map_or(0, server_bytes);
 
     let mut ledger = admission.ledger.lock();
     ledger.set_changes(&changes);
-    ledger.server_bytes = window_bytes;
+    ledger.server_bytes = server_bytes;
     if let Some(excess_bytes) = memory.excess_bytes() {
         ledger.squeeze(excess_bytes);
     }
@@ -70,6 +73,12 @@ pub(crate) fn round<F: Evictable>(
         evict(&account, shortage, &forks);
     }
     leases
+}
+
+/// What the chain takes from the account.
+fn server_bytes(store: &Store) -> u64 {
+    let genesis_leaves: usize = store.genesis().trees.iter().map(|tree| tree.leaves.len()).sum();
+    store.window_keys() * WINDOW_KEY_BYTES + genesis_leaves as u64 * GENESIS_LEAF_BYTES
 }
 
 /// The bytes of changes that each client, and all readers, keep alive.

@@ -80,9 +80,8 @@ impl Reservation {
             return Ok(own);
         }
         self.check_size(answers_bytes)?;
+        let permit = self.holder().reserve_work(bytes, growth_bytes).await?;
         let is_small = bytes <= self.holder().account.sizes().small_claim_bytes();
-        let class = if is_small { Class::Small } else { Class::Large };
-        let permit = self.holder().reserve(class, Use::Work, bytes, growth_bytes).await?;
         Ok(if is_small { Reserved::Small(permit) } else { Reserved::Large(permit) })
     }
 

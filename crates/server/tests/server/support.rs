@@ -33,6 +33,15 @@ impl Cluster {
     }
 
     pub async fn configured(voters: u64, followers: u64, edit: impl Fn(&mut ServerConfig)) -> Self {
+        Self::founded_on(&Genesis::default(), voters, followers, edit).await
+    }
+
+    pub async fn founded_on(
+        genesis: &Genesis,
+        voters: u64,
+        followers: u64,
+        edit: impl Fn(&mut ServerConfig),
+    ) -> Self {
         let servers = voters + followers;
         let dir = TempDir::new().unwrap();
         let authority = Authority::create(&dir.path().join("authority"), "test").unwrap();
@@ -58,7 +67,7 @@ impl Cluster {
             let files = cluster.authority.issue(home, &name, Access::Peer, hosts, 1).unwrap();
             config.tls = Some(files.beside(&home.join("server.toml")));
             edit(&mut config);
-            forkwood_server::found(&config, &Genesis::default(), 256, &|_| ()).unwrap();
+            forkwood_server::found(&config, genesis, 256, &|_| ()).unwrap();
             cluster.configs.push(config);
             cluster.proxies.push(Proxy::to(address).await);
             cluster.running.push(None);

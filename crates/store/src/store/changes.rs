@@ -10,7 +10,8 @@ use std::sync::Arc;
 
 /// The most leaves on one page.
 pub const CHANGES_PAGE_LEAVES: usize = 16_384;
-const EVENTS_PER_PAGE: usize = 64;
+/// The most events on one page.
+pub const EVENTS_PER_PAGE: usize = 64;
 const LEAVES_PER_STEP: usize = 512;
 /// Bounds the work of a page whose groups have few changes each.
 const STEPS_PER_PAGE: usize = 128;

@@ -25,7 +25,7 @@ mod upkeep;
 mod verifying;
 
 pub use chain_file::ChainCheck;
-pub use changes::CHANGES_PAGE_LEAVES;
+pub use changes::{CHANGES_PAGE_LEAVES, EVENTS_PER_PAGE};
 pub use open::OpenError;
 pub use proposals::ProposalHandle;
 pub use restoring::restore_state;
@@ -41,7 +41,7 @@ use crate::layer::files::LayerFiles;
 use crate::peers::Link;
 use crate::proposal::{Proposals, Sealed};
 use crate::publish::Publications;
-use crate::sched;
+use crate::sched::{self, Background};
 use crate::spread::{Remote, Successors};
 use crate::storage::Storage;
 use crate::trail::TrailedBlock;
@@ -88,6 +88,7 @@ pub(crate) struct Inner {
     proposals: Arc<Proposals>,
     publications: Arc<Publications>,
     proposal_fetches: proposal_transfer::Fetches,
+    genesis_toml: OnceLock<Background<Bytes>>,
     /// Held for a round of pruning or of repair, outside every other lock.
     pruning: Mutex<pruning::Waiting>,
     fold_waiters: pruning::FoldWaiters,
@@ -181,6 +182,16 @@ impl Store {
     /// The trees that the store was created with.
     pub fn genesis(&self) -> &Genesis {
         &self.inner.storage.genesis
+    }
+
+    /// [`Genesis::to_toml`], made once and shared.
+    pub async fn genesis_toml(&self) -> Bytes {
+        let storage = &self.inner.storage;
+        let start = || {
+            let storage = storage.clone();
+            Background::start(None, sched::off_thread(move || storage.genesis.to_toml().into()))
+        };
+        self.inner.genesis_toml.get_or_init(start).wait().await
     }
 
     /// The newest canonical block that this store has applied.

@@ -178,6 +178,7 @@ impl Store {
             proposals: Arc::default(),
             publications: Arc::default(),
             proposal_fetches: <_>::default(),
+            genesis_toml: <_>::default(),
             forks: Default::default(),
             pruning: Default::default(),
             dropped_rewinds: Default::default(),

@@ -1,0 +1,16 @@
+# On a genesis with many `leaves`, connecting readers took a server past `memory_bytes`
+
+**Found by** an independent model tester of the store.
+
+**How it showed.** With 200,000 `leaves`, 48 connections that called `Describe` took a server of 1 GiB to 1,970 MiB, and a fork waited seconds.
+
+**Cause.** Each call wrote the genesis file anew, and its 34 MB were charged to nobody. The TOML library also takes over a kilobyte for each leaf while it writes.
+
+**Fix.** The store makes the text once, off the forks' threads and a table at a time. Every answer sends that one copy as its last field. The account gives up 300 bytes for each listed leaf.
+With 2^20 leaves a server of 1 GiB now peaks near 700 MiB.
+
+**Test.** `all_who_connect_share_one_text_of_a_large_genesis` in `crates/server/tests/memory.rs`. The founders' digest covers the text, so `a_genesis_is_written_as_earlier_releases_wrote_it` holds it to the byte.
+
+**Cost.** The text stays in memory. Clients still get all of it each time that they refresh their list of servers.
+
+**Wrong guess.** After the fix the tester's fork still waited 4.4 s. That was its own interpreter, decoding the 48 answers: from another process the slowest read took 0.17 s.
