@@ -132,3 +132,48 @@ fn a_holder_without_a_state_says_that_its_parts_are_missing() {
         "{metrics}"
     );
 }
+
+#[test]
+fn the_parts_of_a_removed_voter_are_listed_as_missing_also_after_a_restart() {
+    let shell = Shell::with_cluster("--parts 2");
+    shell.kill("c/node-3/pid");
+    shell.ok(&format!("admin remove 3 {CLUSTER}"));
+    let await_gap = || {
+        eventually("server 6 lists the parts of server 3", || {
+            let status = shell.output(&format!("status {CLUSTER} --json"), b"").stdout;
+            let Ok(status) = serde_json::from_slice::<Value>(&status) else { return false };
+            let lists = |it: &Value| it["id"] == 6 && it["missing_parts"] == json!([1, 3, 5, 7]);
+            status["servers"].as_array().unwrap().iter().any(lists)
+        })
+    };
+    await_gap();
+    shell.kill("c/node-6/pid");
+    let mut restarted = shell.serve("c/node-6");
+    await_gap();
+    restarted.kill().unwrap();
+    restarted.wait().unwrap();
+}
+
+#[test]
+fn commits_are_refused_while_layers_pile_up_for_a_holder_that_is_down() {
+    let shell = Shell::with_cluster("--voters 1 --parts 2 --history-blocks 2");
+    shell.ok("cluster down --dir c");
+    let config = shell.read("c/node-1/server.toml");
+    let mut config: toml::Table = config.parse().unwrap();
+    let limits = config.entry("limits").or_insert(toml::Table::new().into());
+    let limits = limits.as_table_mut().unwrap();
+    limits.extend([("lease_ms".into(), 8000.into()), ("pin_budget_bytes".into(), 1.into())]);
+    shell.write("c/node-1/server.toml", config.to_string());
+    shell.ok("cluster up --dir c");
+    shell.kill("c/node-2/pid");
+
+    let block = [json!({"op": "fork", "name": "f"}), json!({"op": "commit", "fork": "f"})];
+    let commit = || shell.script(CLUSTER, &block).remove(1);
+    eventually("a commit is refused", || {
+        shell.script(CLUSTER, &Vec::from_iter(block.iter().cloned().cycle().take(20)));
+        let answer = commit();
+        answer["error"] == "storage" && answer["message"].to_string().contains("copies of part 2")
+    });
+    shell.ok("cluster up --dir c");
+    eventually("commits go on", || commit().get("error").is_none());
+}

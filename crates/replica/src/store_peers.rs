@@ -1,6 +1,7 @@
 //! Opens the store and lends it the links, for its copies, its repairs and a spread base.
 
 use crate::{
+    Member, Role,
     applier::Applier,
     node::{Node, blocking},
     peer::{Lane, Links, Request},
@@ -67,6 +68,13 @@ impl StorePeers {
     pub fn new(node: &Arc<Node>) -> Arc<Self> {
         Arc::new(Self { node: Arc::downgrade(node), since: Instant::now() })
     }
+
+    fn other_members(&self) -> impl Iterator<Item = Member> {
+        self.node.upgrade().into_iter().flat_map(|node| {
+            let members = node.roster.members(&node.applier.position(), &node.config);
+            members.into_iter().filter(move |member| member.id != node.me.id)
+        })
+    }
 }
 
 impl Peers for StorePeers {
@@ -81,6 +89,14 @@ impl Peers for StorePeers {
         rest.retain(|id| *id != node.me.id && !ids.contains(id));
         ids.extend(rest);
         ids
+    }
+
+    fn members(&self) -> Vec<ServerId> {
+        self.other_members().map(|member| member.id).collect()
+    }
+
+    fn is_voter(&self, peer: ServerId) -> bool {
+        self.other_members().any(|member| member.id == peer && member.role == Role::Voter)
     }
 
     fn ask(
@@ -107,12 +123,12 @@ impl Peers for StorePeers {
     /// server's own being cut off.
     fn is_lost(&self, peer: ServerId, failure: &Error, lease: Duration) -> bool {
         let silence = lease.saturating_add(NEWS_DELAY);
-        let is_silent = |node: Arc<Node>| {
-            node.in_touch()
-                && self.since.elapsed() > silence
-                && node.load_reports.of(peer, silence).is_none()
+        let is_gone = |node: Arc<Node>| {
+            let is_silent =
+                self.since.elapsed() > silence && node.load_reports.of(peer, silence).is_none();
+            node.in_touch() && (is_silent || !self.members().contains(&peer))
         };
         [Links::refused_by(peer), Applier::no_store()].contains(failure)
-            || self.node.upgrade().is_some_and(is_silent)
+            || self.node.upgrade().is_some_and(is_gone)
     }
 }

@@ -78,6 +78,7 @@ impl Incarnation {
             if !can_log(node, leader) {
                 return Ok(None);
             }
+            node.applier.store().map_or(Ok(()), |store| store.check_takes_blocks())?;
             let has_waited = start.elapsed() > PATIENCE;
             match self.take(node, leader, block) {
                 Ok(end) => return Ok(Some(end)),

@@ -203,10 +203,16 @@ impl StateCopy<'_> {
                 spread.holds.iter().copied().collect()
             }
             (Some(spread), Purpose::Join) => {
+                let unfit = |what| {
+                    let why = format!("the donor is {what}, which keeps no layers for the holders");
+                    Err(Code::Unavailable.because(why).into())
+                };
+                let Borrower { link, donor: id, .. } = self.borrower;
                 match donor {
-                    DonorKind::Archive => {
-                        let why = "the donor is an archive, which keeps no layers for the holders";
-                        return Err(Code::Unavailable.because(why).into());
+                    DonorKind::Archive => return unfit("an archive"),
+                    // Whole voters are what a growth starts from.
+                    DonorKind::Whole if !link.peers.is_voter(id) => {
+                        return unfit("a follower with a whole base");
                     }
                     DonorKind::Whole if spread.from_whole_base => {}
                     _ => spread.check_fits(donors_parts).map_err(CopyError::Misfit)?,

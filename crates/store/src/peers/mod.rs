@@ -27,14 +27,24 @@ pub enum Lane {
 
 /// Carries opaque requests to another server's `Store::answer`, and brings back its result.
 pub trait Peers: Send + Sync + 'static {
-    /// The cluster's other servers.
+    /// The other servers that are in the cluster, or may be.
     fn ids(&self) -> Vec<ServerId>;
+
+    /// Those of [`Peers::ids`] that belong to the cluster now. The others are only worth asking.
+    fn members(&self) -> Vec<ServerId> {
+        self.ids()
+    }
+
+    /// Whether a peer is one of the voters.
+    fn is_voter(&self, _peer: ServerId) -> bool {
+        true
+    }
 
     /// Dropping the future gives the request up. The caller sets the deadline.
     fn ask(&self, peer: ServerId, lane: Lane, request: Bytes) -> BoxFuture<'static, Result<Bytes>>;
 
     /// Whether what a peer had in memory is lost, given that a request to it has just failed so:
-    /// it runs no store, or no server has heard from it for longer than a `lease`.
+    /// it runs no store, has left the cluster, or has been heard by none for longer than a `lease`.
     fn is_lost(&self, _peer: ServerId, _failure: &Error, _lease: Duration) -> bool {
         false
     }

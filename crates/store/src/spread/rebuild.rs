@@ -34,7 +34,7 @@ impl PartMover<'_> {
         let remote = self.remote;
         let (base, disk) = (&self.storage.base, &self.storage.options.disk);
         let Ok(link) = remote.link() else { return Ok(()) };
-        let (own, peers) = (remote.own_report(base), link.peers.ids());
+        let (own, peers) = (remote.own_report(base), link.peers.members());
         let (horizon, mut settled) = (remote.horizon(base), Ok(()));
         // Most parts are other servers' business, and this runs ten times a second.
         let names = disk.list(base.part_dir(PartId::TOP).parent().expect("it is in the base"))?;

@@ -148,8 +148,8 @@ impl Remote {
         let Some(link) = self.link().ok().filter(|_| own.is_of_a_holder()) else {
             return Vec::new();
         };
-        let peers = link.peers.ids();
-        self.known.read().peer_table.unassigned(&own, &peers)
+        let members = link.peers.members();
+        self.known.read().peer_table.unassigned(&own, &members)
     }
 }
 

@@ -176,6 +176,24 @@ async fn a_holder_turns_from_an_archive_to_another_donor() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_holder_copies_a_whole_base_only_from_a_voter() {
+    let mut cluster = cluster(51, HASTY).await;
+    cluster.add_whole(8, false);
+    cluster.stop(4).await;
+    let (dir, mut options) = cluster.disks.remove(&4).unwrap();
+    options.spread.as_mut().unwrap().from_whole_base = true;
+    let peers = cluster.net.peers_of(ServerId(4));
+    let copy = || copy_state(dir.path(), &options, peers.clone(), ServerId(8), |_| ());
+    cluster.net.follower.lock().replace(ServerId(8));
+    assert!(
+        matches!(copy().await, Err(CopyError::Failed(why)) if why.message.contains("follower"))
+    );
+    cluster.net.follower.lock().take();
+    copy().await.unwrap();
+    cluster.net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_holder_does_not_serve_the_parts_that_it_has_of_another_chain() {
     let (mut lost, mut cluster) = (cluster(47, PATIENT).await, cluster(48, PATIENT).await);
     lost.run_to(10).await;
