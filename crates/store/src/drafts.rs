@@ -9,7 +9,7 @@ use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Parent, ProposalId, Result, TreeState};
 use parking_lot::Mutex;
 use std::cmp::Reverse;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -35,7 +35,6 @@ pub(crate) struct Staged {
     pub file: StagedFile,
     /// For each tree.
     pub keys: Vec<PreparedKeys>,
-    pub _place: OwnedSemaphorePermit,
 }
 
 impl Draft {
@@ -65,18 +64,30 @@ pub(crate) struct Drafting {
 pub(crate) struct Drafts {
     all: Mutex<Vec<(Instant, Arc<Drafting>)>>,
     staging: Arc<Semaphore>,
+    /// The place of a write that took too long, until that has ended.
+    overdue: Mutex<Weak<OwnedSemaphorePermit>>,
 }
 
 impl Default for Drafts {
     fn default() -> Self {
-        Self { all: Mutex::default(), staging: Arc::new(Semaphore::new(MAX_STAGED)) }
+        Self {
+            all: Mutex::default(),
+            staging: Arc::new(Semaphore::new(MAX_STAGED)),
+            overdue: Mutex::default(),
+        }
     }
 }
 
 impl Drafts {
     /// Leave to stage one more draft, if there is room.
     pub fn place_to_stage(&self) -> Option<OwnedSemaphorePermit> {
-        self.staging.clone().try_acquire_owned().ok()
+        let disk_answers = self.overdue.lock().strong_count() == 0;
+        self.staging.clone().try_acquire_owned().ok().filter(|_| disk_answers)
+    }
+
+    /// More writes would each hold up their commit, a thread and a layer's memory.
+    pub fn stage_none_while(&self, overdue: Weak<OwnedSemaphorePermit>) {
+        *self.overdue.lock() = overdue;
     }
 
     pub fn add(&self, drafting: Drafting) -> Arc<Drafting> {

@@ -9,10 +9,14 @@ use crate::layer::write;
 use crate::sched;
 use crate::view::View;
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Result, TreeId, TreeState};
+use forkwood_trees::{BlockNumber, Code, Result, TreeId, TreeState};
 use futures::future::try_join_all;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::sync::OwnedSemaphorePermit;
+
+/// A commit does without the file rather than wait for a disk that hangs.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl View {
     /// Stages `draft`, which leads from this view's block to `trees`, if that block is the tip.
@@ -37,13 +41,20 @@ async fn stage(
     let mut pieces = write::body_of(number, parent.header.number, &draft.bodies);
     pieces.extend(parent.if_still_valid(link(parent, number, trees, draft.positions()).await)?);
     let files = parent.storage.layer_files.clone();
-    let file = sched::off_thread(move || files.stage(number, &pieces)).await?;
+    // The write keeps its place to its end, whether or not anybody waits for it.
+    let place = Arc::new(place);
+    let writing = Arc::downgrade(&place);
+    let written = sched::off_thread(move || files.stage(number, &pieces, place));
+    let file = sched::timeout(WRITE_TIMEOUT, written).await.ok_or_else(|| {
+        parent.storage.drafts.stage_none_while(writing);
+        Code::Storage.because("the disk is too slow")
+    })??;
     let index_tree = |tree: TreeId| {
         let (storage, layer) = (parent.storage.clone(), file.layer().clone());
         sched::run_by_cost(layer.key_count(tree), move || storage.window_keys(tree).prepare(&layer))
     };
     let keys = try_join_all(parent.storage.trees().map(index_tree)).await?;
-    Ok(Staged { file, keys, _place: place })
+    Ok(Staged { file, keys })
 }
 
 /// The links of a new layer that changes the groups at `positions`, one piece for each tree.

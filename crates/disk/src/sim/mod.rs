@@ -21,7 +21,7 @@ use std::{
     ops::Range,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -66,6 +66,8 @@ struct State {
     bad_sectors: Vec<(usize, u64)>,
     /// The bytes written a second, and the time that a sync takes.
     speed: Option<(u64, Duration)>,
+    /// Calls under each path wait while its handle lives.
+    hangs: Vec<Weak<PathBuf>>,
 }
 
 impl Simulator {
@@ -88,6 +90,7 @@ impl Simulator {
             cache: Cache::default(),
             bad_sectors: Vec::new(),
             speed: None,
+            hangs: Vec::new(),
         }))))
     }
 
@@ -210,6 +213,18 @@ impl Simulator {
         self.0.lock().speed = Some((bytes_per_s, sync));
     }
 
+    /// No call that changes anything under `dir` returns until the result is dropped.
+    #[must_use]
+    pub fn hang_under(&self, dir: &Path) -> impl Sized + use<> {
+        let hang = Arc::new(dir.to_owned());
+        self.0.lock().hangs.push(Arc::downgrade(&hang));
+        hang
+    }
+
+    fn hangs_at(&self, path: &Path) -> bool {
+        self.0.lock().hangs.iter().filter_map(Weak::upgrade).any(|dir| path.starts_with(&*dir))
+    }
+
     /// Writes to the directory `to` what a power cut at this moment could leave: all that was
     /// synced, and a seeded choice of the other sectors, lengths and names.
     pub fn crash_image(&self, to: &Path, seed: u64) -> io::Result<()> {
@@ -238,6 +253,9 @@ impl Simulator {
         was_given_room: bool,
         real: impl FnOnce() -> io::Result<T>,
     ) -> io::Result<T> {
+        while self.hangs_at(path) {
+            std::thread::sleep(Duration::from_millis(5));
+        }
         // Held over the real call, so that the account has the same order as the files.
         let mut state = self.0.lock();
         state.admit(path, change, was_given_room)?;

@@ -6,9 +6,20 @@ use forkwood_disk::{Disk, File, Map, PAGE_BYTES};
 use forkwood_trees::{BlockNumber, Code, Header, Result, TreeId};
 use rustc_hash::FxHashMap;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock, mpsc};
+use tokio::sync::OwnedSemaphorePermit;
 
 pub(crate) const LAYERS: &str = "layers";
+
+/// Staged files are dropped on any thread, which a disk that hangs must not hold up.
+static REMOVALS: LazyLock<mpsc::Sender<Removal>> = LazyLock::new(|| {
+    let (removals, queue) = mpsc::channel::<Removal>();
+    let thread = std::thread::Builder::new().name("unstage".into());
+    thread.spawn(|| queue.into_iter().for_each(|run| run())).expect("a thread can be started");
+    removals
+});
+
+type Removal = Box<dyn FnOnce() + Send>;
 
 #[derive(Clone)]
 pub(crate) struct LayerFiles {
@@ -23,6 +34,8 @@ pub(crate) struct StagedFile {
     path: PathBuf,
     /// The layer and its file, until they are installed.
     opened: Option<(Arc<Layer>, File)>,
+    /// Held until the file is installed or removed.
+    place: Arc<OwnedSemaphorePermit>,
 }
 
 impl StagedFile {
@@ -33,9 +46,13 @@ impl StagedFile {
 
 impl Drop for StagedFile {
     fn drop(&mut self) {
-        if self.opened.take().is_some() {
-            let _the_next_start_removes_it = self.disk.remove_all(&self.path);
-        }
+        let Some(opened) = self.opened.take() else { return };
+        let (disk, path, place) = (self.disk.clone(), self.path.clone(), self.place.clone());
+        let remove = move || {
+            let _the_next_start_removes_it = disk.remove_all(&path);
+            drop((opened, place));
+        };
+        REMOVALS.send(Box::new(remove)).expect("the thread lasts as long as the process");
     }
 }
 
@@ -83,11 +100,16 @@ impl LayerFiles {
     }
 
     /// Writes a layer that may become that of block `number`.
-    pub fn stage(&self, number: BlockNumber, pieces: &[Bytes]) -> Result<StagedFile> {
+    pub fn stage(
+        &self,
+        number: BlockNumber,
+        pieces: &[Bytes],
+        place: Arc<OwnedSemaphorePermit>,
+    ) -> Result<StagedFile> {
         let path = self.dir.join(format!("{number}.staged-{:x}", rand::random::<u64>()));
         let (layer, file) = self.write_at(&path, pieces)?;
         let opened = Some((Arc::new(layer), file));
-        Ok(StagedFile { number, disk: self.disk.clone(), path, opened })
+        Ok(StagedFile { number, disk: self.disk.clone(), path, opened, place })
     }
 
     /// [`LayerFiles::write`] for a layer that is written already.
@@ -165,7 +187,7 @@ impl LayerFiles {
             let (number, is_draft) =
                 name.split_once('.').map_or((&*name, false), |it| (it.0, true));
             if number.parse().is_ok_and(|block| is_draft || !keep(BlockNumber(block))) {
-                self.disk.remove(&self.dir.join(name))?;
+                self.disk.remove_all(&self.dir.join(name))?;
             }
         }
         Ok(())
